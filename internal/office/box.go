@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
@@ -45,8 +46,11 @@ type Box struct {
 	upstreams []*upstream // relays, and other boxes of the office
 	parent    *upstream   // nil while it has none
 	former    *upstream   // the last, until it has confirmed that it sends no more
+	leading   bool        // its latest parent is a relay, so its media crosses the line
+	feeder    string      // the relay that last fed the office, and so has its streams
 	orphaned  mono.Time   // since when it has had a choice of parents, and taken none
 	intake    intake
+	line      congestion.Legacy
 	followers []*follower
 	nextTick  mono.Time
 }
@@ -173,8 +177,8 @@ type follower struct {
 }
 
 func (f *follower) advance(now mono.Time) {
-	if fit := f.box.leads() && !f.box.report.Draining; f.told == nil || f.told.Fit != fit {
-		f.told = &standing{Fit: fit}
+	if b := f.box; f.told == nil || f.told.Fit != b.leading || f.told.Parent != b.feeder {
+		f.told = &standing{Fit: b.leading, Parent: b.feeder}
 		f.send(message{Standing: f.told})
 	}
 	f.feeder.advance(now)

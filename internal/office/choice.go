@@ -13,25 +13,31 @@ import (
 // choiceSpan is how long a box with no parent waits for a better one than it could have now.
 const choiceSpan = 500 * time.Millisecond
 
-// leads reports whether this box is one whose media crosses the line.
+// FedMessage is what a box logs when it has taken a parent.
+const FedMessage = "media comes from a new parent"
+
+// leads reports whether its parent is a relay just now.
 func (b *Box) leads() bool { return b.parent != nil && b.parent.sibling == 0 }
 
 // rank orders the possible parents, best first: a box that leads, then the relays that are fit, by distance, and then the others.
-// Of two boxes that lead, the one with the higher number gives way, unless the other drains.
+// Of two boxes that lead, the one with the higher number gives way.
 func (b *Box) rank(u *upstream) (rank int, possible bool) {
 	switch {
 	case u.standing == nil:
 		return 0, false
 	case u.sibling != 0:
-		return -1, u.standing.Fit && (!b.leads() || u.sibling < uint32(b.id) || b.report.Draining)
+		return -1, u.standing.Fit && (!b.leading || u.sibling < uint32(b.id))
 	case u.standing.Fit:
 		return u.Distance, true
 	}
 	return mostRelays + u.Distance, true
 }
 
-// lot spreads the offices over a region's relays.
+// lot spreads the offices over a region's relays. A box that takes over from another keeps its parent.
 func (b *Box) lot(u *upstream) uint64 {
+	if u.Name == b.feeder {
+		return 0
+	}
 	return rand.NewPCG(uint64(cluster.IDOf(b.roster.Office)), uint64(cluster.IDOf(u.Name))).Uint64()
 }
 
@@ -49,6 +55,11 @@ func (b *Box) bestParent() (best *upstream) {
 
 // chooseParent asks the next parent only once the last has stopped, or is gone.
 func (b *Box) chooseParent(now mono.Time) {
+	if b.leads() {
+		b.feeder = b.parent.Name
+	} else if b.parent != nil {
+		b.feeder = b.parent.standing.Parent
+	}
 	best := b.bestParent()
 	switch {
 	case best == b.parent:
@@ -62,9 +73,10 @@ func (b *Box) chooseParent(now mono.Time) {
 	if now.Sub(b.orphaned) < choiceSpan && b.awaitsOthers(best) {
 		return
 	}
-	b.parent, b.former, b.orphaned, best.nonce = best, nil, 0, nil
+	b.parent, b.leading, b.former, b.orphaned, best.nonce = best, best.sibling == 0, nil, 0, nil
+	best.peer.send(message{Feed: new(true), Line: b.line})
 	b.intake.adopt(now, best.peer)
-	b.config.Log.Info("media comes from a new parent", "parent", best.Name, "websocket", best.peer.route.Stream())
+	b.config.Log.Info(FedMessage, "parent", best.Name, "websocket", best.peer.route.Stream())
 }
 
 // awaitsOthers reports whether the last parent may still send, another box is about to lead, or a nearer relay has yet to answer.
@@ -76,6 +88,6 @@ func (b *Box) awaitsOthers(best *upstream) bool {
 		if !u.met {
 			return u.sibling != 0 || u.Distance < best.Distance
 		}
-		return u.sibling != 0 && u.standing != nil && u.sibling < uint32(b.id) && u != b.former
+		return !b.leading && u.sibling != 0 && u.standing != nil && u.sibling < uint32(b.id) && u != b.former
 	})
 }

@@ -9,7 +9,9 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/ops/inspect"
@@ -30,6 +32,8 @@ type HubConfig struct {
 	Random *rand.ChaCha8
 	// Feed and Count are two taps on the cascade. Their events go to HandleFeed and HandleCount.
 	Feed, Count func(feed.Request)
+	// Expect is line.Table's.
+	Expect func(now mono.Time, key netip.Prefix, capacity units.Rate)
 	// Await runs start on the Hub's goroutine, and waits for its answer.
 	Await func(ctx context.Context, start func(done func(inspect.Reception))) (inspect.Reception, error)
 	Log   *slog.Logger
@@ -53,6 +57,7 @@ type site struct {
 	cluster.Office
 	keys  []cluster.Key
 	boxes []*remote
+	line  congestion.Legacy // by their word
 	// admitted counts this relay's viewers there.
 	admitted ordered.Map[grant, int]
 }
@@ -105,7 +110,7 @@ func (h *Hub) tellStanding(s *site) {
 				told.Siblings = append(told.Siblings, sibling{uint32(box.id), box.report.Media})
 			}
 		}
-		to.send(message{Standing: told})
+		to.send(message{Standing: told, Line: s.line})
 	}
 }
 
@@ -158,6 +163,14 @@ func (h *Hub) Near(client netip.Addr) signalling.Office {
 		return nil
 	}
 	return best
+}
+
+// expectViewers has an office's line rationed, if its last box is going and has served more than fits well.
+func (h *Hub) expectViewers(now mono.Time, going *remote) {
+	capacity := going.site.line.Capacity
+	if capacity > 0 && 2*going.report.Served > int64(capacity) && !slices.ContainsFunc(going.site.boxes, (*remote).takesViewers) {
+		h.config.Expect(now, line.KeyOf(going.route.Remote()), capacity)
+	}
 }
 
 // Advance acts on the inputs so far and on the time. It returns when it must next be called.

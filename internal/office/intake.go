@@ -84,7 +84,6 @@ func (in *intake) leave(name string) {
 // adopt asks a new parent for all that is wanted.
 func (in *intake) adopt(now mono.Time, parent *peer) {
 	in.parent = parent
-	parent.send(message{Feed: new(true)})
 	for _, m := range in.meetings.All() {
 		in.gather(now, m)
 	}

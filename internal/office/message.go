@@ -13,6 +13,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/congestion"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
@@ -45,6 +46,9 @@ type message struct {
 
 	// From a relay to a box, and from there to its parent.
 	Pass *pass
+
+	// Line goes with a Nonce, a Show, a Standing and a Feed. It is what the latest parent has measured of the office's line.
+	Line congestion.Legacy
 
 	// The rest is about a viewer, by the number that its relay has given it.
 	Viewer   uint32
@@ -81,6 +85,7 @@ type Report struct {
 type standing struct {
 	// Fit says that a relay reaches the cluster, or that a box has a relay as its parent.
 	Fit      bool
+	Parent   string // of such a box
 	Siblings []sibling
 }
 

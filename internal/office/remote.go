@@ -42,9 +42,10 @@ func (r *remote) Answerer() rtc.Answerer {
 func (r *remote) receive(now mono.Time, m *message) {
 	switch {
 	case m.Report != nil:
-		r.takeReport(m.Report)
+		r.takeReport(now, m.Report)
 	case m.Show != nil:
 		r.nonce = m.Show
+		r.site.line = m.Line
 		for g := range r.site.admitted.All() {
 			r.sendPass(g)
 		}
@@ -61,6 +62,10 @@ func (r *remote) receive(now mono.Time, m *message) {
 		}
 	case m.Feed != nil && *m.Feed:
 		r.fed, r.warden.drawnAt = true, 0
+		r.changed = true // so the line is surveyed before anybody watches
+		if m.Line.Measured {
+			r.link.Succeed(now, m.Line)
+		}
 		r.send(message{Nonce: r.warden.draw(now, r.port)})
 	default:
 		r.fed = r.fed && m.Feed == nil
@@ -68,11 +73,14 @@ func (r *remote) receive(now mono.Time, m *message) {
 	}
 }
 
-func (r *remote) takeReport(fresh *Report) {
+func (r *remote) takeReport(now mono.Time, fresh *Report) {
 	before := r.report
 	r.report, fresh.Media = fresh, fresh.Media[:min(len(fresh.Media), mostCandidates)]
 	if before == nil {
 		r.hub.config.Log.Info("an office relay has connected", "office", r.site.Name, "host", fresh.Host, "address", r.route.Remote())
+	}
+	if fresh.Draining {
+		r.hub.expectViewers(now, r)
 	}
 	if before == nil || !slices.Equal(before.Media, fresh.Media) {
 		r.hub.tellStanding(r.site)
@@ -95,7 +103,7 @@ func (r *remote) tend(now mono.Time) {
 		return
 	}
 	if nonce := r.warden.draw(now, r.port); nonce != nil {
-		r.send(message{Nonce: nonce, lazy: true})
+		r.send(message{Nonce: nonce, Line: r.link.Limit(r.site.line), lazy: true})
 	}
 }
 
@@ -104,6 +112,7 @@ func (r *remote) end(now mono.Time) {
 	r.gone, r.site.boxes = true, slices.DeleteFunc(r.site.boxes, func(other *remote) bool { return other == r })
 	if r.report != nil {
 		r.hub.config.Log.Info("an office relay is lost", "office", r.site.Name, "host", r.report.Host, "viewers", r.viewers.Len())
+		r.hub.expectViewers(now, r)
 	}
 	for _, v := range r.viewers.All() {
 		v.lose("the office's relay is out of reach: resume")

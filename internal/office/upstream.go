@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"slices"
 
 	"trunkline/internal/backbone/link"
@@ -72,7 +73,7 @@ func (u *upstream) takeAnswer(now mono.Time, hello link.Hello, route Route) {
 	u.peer.party = u
 	u.peer.send(message{Report: new(b.report)})
 	if b.leads() {
-		u.peer.send(message{Show: b.parent.nonce})
+		u.peer.send(message{Show: b.parent.nonce, Line: b.line})
 	}
 }
 
@@ -83,7 +84,7 @@ func (u *upstream) receive(now mono.Time, m *message) {
 	case m.Viewer != 0:
 		u.command(m)
 	case m.Standing != nil:
-		u.standing, u.met = m.Standing, true
+		u.standing, u.met, b.line = m.Standing, true, cmp.Or(b.line, m.Line)
 		for _, s := range m.Standing.Siblings {
 			b.meet(s)
 		}
@@ -93,9 +94,10 @@ func (u *upstream) receive(now mono.Time, m *message) {
 		b.parent.peer.send(*m)
 	case u != b.parent:
 	case m.Nonce != nil:
+		b.line = cmp.Or(m.Line, b.line)
 		for _, to := range b.upstreams {
 			if to.peer != nil && to.sibling == 0 {
-				to.peer.send(message{Show: m.Nonce, lazy: u.nonce != nil})
+				to.peer.send(message{Show: m.Nonce, Line: b.line, lazy: u.nonce != nil})
 			}
 		}
 		u.nonce = m.Nonce

@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"net/netip"
 	"sync"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/sys/mono"
@@ -33,6 +35,12 @@ func (l *lines) open() line.Exchange {
 		defer l.mu.Unlock()
 		return l.table.Exchange(now, shard, usage)
 	}
+}
+
+func (l *lines) expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.table.Expect(now, key, capacity)
 }
 
 func (l *lines) receive(from cluster.RelayID, payload []byte) {

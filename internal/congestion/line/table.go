@@ -42,7 +42,8 @@ type entry struct {
 	key            netip.Prefix
 	shards, relays []report // by sender
 	alarmedAt      mono.Time
-	ticks          int // since the alarm began
+	expectedUntil  mono.Time // see Expect
+	ticks          int       // since the alarm began
 	controller
 }
 
@@ -137,7 +138,7 @@ func (t *Table) tick(now mono.Time) {
 		e.shards, e.relays = slices.DeleteFunc(e.shards, stale), slices.DeleteFunc(e.relays, stale)
 		if len(e.shards) == 0 || !e.active(now) {
 			e.ticks = 0
-			return len(e.shards)+len(e.relays) == 0 && (e.state != Separate || now.Sub(e.alarmedAt) > separateSpan)
+			return len(e.shards)+len(e.relays) == 0 && now >= e.expectedUntil && (e.state != Separate || now.Sub(e.alarmedAt) > separateSpan)
 		}
 		own := e.take(e.shards)
 		e.decide(now, t.config.Self, own)

@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/ports"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/sys/mono"
@@ -45,6 +46,7 @@ type Config struct {
 	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
 	// MediaPorts, if known, are the relays'. What comes from another port is not held against them.
 	MediaPorts []uint16
+	Boxes      []ports.Box // in the order of Scenario.Boxes
 	// RealNetwork says that packets can be lost on their way from the relays, where the lab does not see it.
 	RealNetwork bool
 }

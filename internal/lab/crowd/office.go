@@ -23,7 +23,9 @@ type office struct {
 	*cast.Office
 	loop    *loop
 	link    *netem.Link
-	entered mono.Time // by its latest datagram
+	entered mono.Time   // by its latest datagram
+	uplink  *netem.Link // for its relays
+	left    mono.Time   // by their latest packet
 
 	waiter    *udp.Waiter  // nil until the first socket
 	lines     map[int]line // by descriptor
@@ -45,15 +47,17 @@ func (l *loop) officeOf(script *cast.Office) *office {
 	}
 	if l.offices[script] == nil {
 		seed := l.cast.Random(cast.ForOffice, script.Number).Uint64()
-		l.offices[script] = &office{Office: script, loop: l, link: netem.NewLink(script.Line, seed, 0), lines: map[int]line{}}
+		l.offices[script] = &office{Office: script, loop: l, link: netem.NewLink(script.Line, seed, 0), uplink: netem.NewLink(script.Line, seed, 1), lines: map[int]line{}}
 	}
 	return l.offices[script]
 }
 
-// address is that of the office's NAT, whose ports the kernel draws.
-func (o *office) address() netip.Addr {
+func (o *office) address() netip.Addr { return OfficeAddress(o.Number) }
+
+// OfficeAddress is that of an office's NAT, whose ports the kernel draws.
+func OfficeAddress(number int) netip.Addr {
 	const perBlock = 250
-	return netip.AddrFrom4([4]byte{127, byte(1 + o.Number/perBlock/perBlock), byte(o.Number / perBlock % perBlock), byte(1 + o.Number%perBlock)})
+	return netip.AddrFrom4([4]byte{127, byte(1 + number/perBlock/perBlock), byte(number / perBlock % perBlock), byte(1 + number%perBlock)})
 }
 
 // source is the address that a member's connection to a relay comes from. It is zero for the host's own,
@@ -74,6 +78,14 @@ func (o *office) send(at mono.Time, packet []byte) netem.Fate {
 	fate := o.link.Send(o.entered, len(packet))
 	o.loop.book.EnteredLine(o.Office, at, len(packet), fate.Outcome)
 	return fate
+}
+
+// crossLine is send for a datagram of a call, which may have no office's line to cross.
+func (m *member) crossLine(c *call, at mono.Time, packet []byte) netem.Fate {
+	if m.office == nil || c.local {
+		return netem.Fate{At: at}
+	}
+	return m.office.send(at, packet)
 }
 
 // watch has the office read a call's socket, until it is closed.
@@ -102,7 +114,7 @@ func (o *office) collect(now mono.Time) {
 	}
 	slices.SortStableFunc(o.batch, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	for _, a := range o.batch {
-		a.fate = o.send(a.at, a.data)
+		a.fate = a.member.crossLine(a.call, a.at, a.data)
 		a.member.arrivals = append(a.member.arrivals, a)
 	}
 }

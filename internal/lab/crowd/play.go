@@ -106,7 +106,7 @@ func (m *member) play(now mono.Time) {
 // offerRun offers datagrams that the relay sent at one instant. On a plain line, the first brings the member's clock there for all.
 func (m *member) offerRun(c *call, run *udp.Run, now mono.Time) {
 	at := audit.FromMono(run.At)
-	together := m.down.plain && c.connected && at.Add(c.detour) <= now
+	together := m.down.plain && c.connected && at.Add(c.mediaDetour) <= now
 	m.offer(c, at, run.Next(), now)
 	for len(run.Data) > 0 {
 		packet := run.Next()
@@ -136,11 +136,7 @@ func (m *member) describe(c *call, at mono.Time, packet []byte) *witness.Offer {
 
 // offer puts a datagram from the relay on the last mile.
 func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
-	fate := netem.Fate{At: at}
-	if m.office != nil {
-		fate = m.office.send(at, packet)
-	}
-	m.offerAfter(fate, c, at, packet, now)
+	m.offerAfter(m.crossLine(c, at, packet), c, at, packet, now)
 }
 
 // offerAfter is offer for a datagram whose fate on the shared line, if there is one, is known.
@@ -164,7 +160,7 @@ func (m *member) offerAfter(fate netem.Fate, c *call, at mono.Time, packet []byt
 	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {
 		m.alertUntil = at.Add(alertFor)
 	}
-	switch arrives := fate.At.Add(c.detour); {
+	switch arrives := fate.At.Add(c.mediaDetour); {
 	case fate.Outcome != netem.Delivered:
 	case arrives > now || fate.Twice || passable:
 		m.putDatagram(&m.down, c, fate, packet)

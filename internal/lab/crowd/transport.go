@@ -27,8 +27,11 @@ const synRetry = time.Second
 // call is one connection to a relay: a WebSocket and, once it is answered, a UDP socket.
 type call struct {
 	witness.Call
-	id     clientcore.ConnID
-	detour time.Duration // to a relay in another region, each way
+	id          clientcore.ConnID
+	detour      time.Duration // to a relay in another region, each way
+	mediaDetour time.Duration
+	// local says that its media is on an office relay, and walledOff that this is in another office.
+	local, walledOff bool
 
 	hungUp, connected bool
 	overflowed        bool      // its simulated socket has
@@ -70,10 +73,14 @@ func (t transport) Dial(id clientcore.ConnID, relay protocol.Relay) {
 		t.down.put(parcel{at: t.clock, kind: closing, call: c, why: fmt.Errorf("%s is no relay of this lab", relay.URL)})
 		return
 	}
-	// No trunks lead to some regions, but their relays are still on the internet.
-	c.detour = min(time.Second, t.loop.cast.Delays[t.person.Region][t.loop.cast.Relays[number].Region])
+	c.detour = t.loop.detour(t.person.Region, number)
 	c.RoundTrip = 2 * (t.up.delay(t.clock) + c.detour)
 	t.up.put(parcel{at: t.up.signal(t.clock.Add(c.RoundTrip), c.detour, &c.lastUp), kind: opening, call: c})
+}
+
+// detour is at most a second. No trunks lead to some regions, but their relays are still on the internet.
+func (l *loop) detour(region, relay int) time.Duration {
+	return min(time.Second, l.cast.Delays[region][l.cast.Relays[relay].Region])
 }
 
 func (t transport) SendMessage(id clientcore.ConnID, message *protocol.Message) {
@@ -96,6 +103,7 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 		local = netip.IPv6Unspecified()
 	}
 	c := t.find(id)
+	t.locate(c, remote)
 	socket, err := udp.Listen(netip.AddrPortFrom(cmp.Or(t.source(c.Relay), local), 0), udp.Options{GRO: !t.loop.NoGRO, Timestamps: true, Buffer: socketBuffer})
 	if err != nil {
 		t.loop.fail(t.person.Name, err)
@@ -112,18 +120,18 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	c := t.find(id)
 	c.sentAt = t.clock
-	fate := t.up.send(t.clock, packet)
+	fate := t.sendUp(c, packet)
 	switch {
 	case fate.Outcome != netem.Delivered || c.socket == nil:
-	case fate.At.Add(c.detour) <= t.swept && !fate.Twice && !t.mustLeaveOnTime(c) && t.up.next() == mono.Never:
+	case fate.At.Add(c.mediaDetour) <= t.swept && !fate.Twice && !t.mustLeaveOnTime(c) && t.up.next() == mono.Never:
 		// It is due and nothing is ahead of it, so it needs no copy.
 		t.loop.writer.Send(c.socket, c.path, packet)
-		t.loop.lags.AddDuration(&t.loop.strain.FeedbackLag, t.swept.Sub(fate.At.Add(c.detour)))
+		t.loop.lags.AddDuration(&t.loop.strain.FeedbackLag, t.swept.Sub(fate.At.Add(c.mediaDetour)))
 	default:
 		t.putDatagram(&t.up, c, fate, packet)
 	}
 	if t.nacking {
-		t.loop.strain.NACKLag.AddDuration(t.swept.Sub(t.clock.Add(t.up.delay(t.clock) + c.detour)))
+		t.loop.strain.NACKLag.AddDuration(t.swept.Sub(t.clock.Add(t.mediaDelay(c))))
 	}
 	t.nacking = false
 }
@@ -133,9 +141,9 @@ func (m *member) mustLeaveOnTime(c *call) bool { return m.sends || m.thin || m.n
 
 func (m *member) putDatagram(l *lane, c *call, fate netem.Fate, packet []byte) {
 	urgent := l == &m.up && m.mustLeaveOnTime(c)
-	l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet), urgent: urgent})
+	l.put(parcel{at: fate.At.Add(c.mediaDetour), call: c, data: m.loop.hold(packet), urgent: urgent})
 	if fate.Twice {
-		l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet)})
+		l.put(parcel{at: fate.At.Add(c.mediaDetour), call: c, data: m.loop.hold(packet)})
 	}
 }
 

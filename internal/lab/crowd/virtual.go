@@ -195,10 +195,12 @@ func (m *member) newClient(config clientcore.Config) (*clientcore.Client, error)
 // virtualTransport is a transport with no UDP socket.
 type virtualTransport struct{ transport }
 
-func (virtualTransport) OpenMedia(clientcore.ConnID, netip.AddrPort) {}
+func (t virtualTransport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
+	t.locate(t.find(id), remote)
+}
 
 func (t virtualTransport) SendDatagram(id clientcore.ConnID, packet []byte) {
-	if fate := t.up.send(t.clock, packet); fate.Outcome == netem.Delivered {
+	if fate := t.sendUp(t.find(id), packet); fate.Outcome == netem.Delivered {
 		t.putDatagram(&t.up, t.find(id), fate, packet)
 	}
 }

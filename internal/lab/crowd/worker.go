@@ -123,6 +123,9 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			}
 		}
 	}
+	if err := w.openNATs(venue, share); err != nil {
+		return err
+	}
 	if err := w.addSenders(venue, share); err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ type Fault struct {
 	*scenario.Event
 	Due    time.Duration // from the run's start, or from the first join
 	Relay  int           // the victim, once it has begun
+	Box    int           // the victim in its place, or -1
 	Record audit.Event
 
 	scenario *scenario.Scenario
@@ -39,6 +40,7 @@ func Plan(s *scenario.Scenario, index int) *Fault { return plan(s, audit.Event{I
 
 func plan(s *scenario.Scenario, record audit.Event) *Fault {
 	f := &Fault{Event: record.Stated(s), Record: record, scenario: s, names: s.Relays(), random: rand.New(rand.NewPCG(s.Seed, uint64(record.Index)))}
+	f.Box = s.BoxNamed(f.Victim)
 	draw := f.random.Float64()
 	if f.Sibling > 0 {
 		draw = rand.New(rand.NewPCG(s.Seed, uint64(record.Index-f.Sibling))).Float64()
@@ -55,7 +57,9 @@ func (f *Fault) named(name string) int {
 // Resolve picks the victims. In a partition, a relay that is picked leaves the side that it
 // was named on, so [[busiest], [east, west]] sets one relay apart from the rest.
 func (f *Fault) Resolve(census Census) {
-	if f.Victim != "" {
+	if f.Box >= 0 {
+		f.Record.Relay = f.Victim
+	} else if f.Victim != "" {
 		f.Relay = f.pick(f.Victim, nil, census)
 		f.Record.Relay = f.names[f.Relay].Name
 	}

@@ -46,6 +46,7 @@ type Relay interface {
 type Stage struct {
 	Scenario  *scenario.Scenario
 	Relays    []Relay // in the order of Scenario.Relays; those of other hosts are down
+	Boxes     []Relay // in the order of Scenario.Boxes
 	Hosts     *hosts.Group
 	Placement hosts.Placement
 	// Rank gives each relay's claim to be a victim such as busiest, as this host sees it.
@@ -183,19 +184,19 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 	switch f.Kind {
 	case scenario.Crash, scenario.Drain:
 		if f.Silent {
-			d.Relays[f.Relay].Silence()
-			return func() error { return d.restart(f.Relay) }
+			d.victim(f).Silence()
+			return func() error { return d.restart(f) }
 		}
 		d.stop(ctx, f)
-		err := d.closePort(f.Relay)
-		return func() error { return errors.Join(err, d.restart(f.Relay)) }
+		err := d.closePort(f)
+		return func() error { return errors.Join(err, d.restart(f)) }
 	case scenario.Pause:
-		resume = d.Relays[f.Relay].Pause()
+		resume = d.victim(f).Pause()
 	case scenario.Fill:
-		free, err := d.Relays[f.Relay].FillDisk()
+		free, err := d.victim(f).FillDisk()
 		return func() error { free(); return err }
 	case scenario.Stutter:
-		resume = inBackground(ctx, func(ctx context.Context) { stutter(ctx, f, d.Relays[f.Relay]) })
+		resume = inBackground(ctx, func(ctx context.Context) { stutter(ctx, f, d.victim(f)) })
 	case scenario.Throttle:
 		var throttles []func(context.Context)
 		for _, name := range f.Record.Sides[0] {
@@ -211,16 +212,29 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 }
 
 // closePort does nothing if another event has started the relay again meanwhile.
-func (d *director) closePort(relay int) error {
+func (d *director) closePort(f *Fault) error {
+	if f.Box >= 0 {
+		return nil
+	}
 	d.ports.Lock()
 	defer d.ports.Unlock()
-	return d.SetClosed(relay, d.Relays[relay].State() == fleet.Down)
+	return d.SetClosed(f.Relay, d.victim(f).State() == fleet.Down)
 }
 
-func (d *director) restart(relay int) error {
+func (d *director) victim(f *Fault) Relay {
+	if f.Box >= 0 {
+		return d.Boxes[f.Box]
+	}
+	return d.Relays[f.Relay]
+}
+
+func (d *director) restart(f *Fault) error {
+	if f.Box >= 0 {
+		return d.victim(f).Start()
+	}
 	d.ports.Lock()
 	defer d.ports.Unlock()
-	return errors.Join(d.SetClosed(relay, false), d.Relays[relay].Start())
+	return errors.Join(d.SetClosed(f.Relay, false), d.victim(f).Start())
 }
 
 // inBackground runs jobs until ctx ends or stop is called, which waits for them.
@@ -258,7 +272,7 @@ func (d *director) copyDisks(f *Fault) error {
 }
 
 func (d *director) stop(ctx context.Context, f *Fault) {
-	relay := d.Relays[f.Relay]
+	relay := d.victim(f)
 	if f.Kind == scenario.Drain {
 		select {
 		case <-relay.Drain():
@@ -273,7 +287,7 @@ func (d *director) stop(ctx context.Context, f *Fault) {
 
 // prepareDisk gives a relay the disk that it is to restart with.
 func (d *director) prepareDisk(f *Fault) error {
-	relay := d.Relays[f.Relay]
+	relay := d.victim(f)
 	switch {
 	case d.actor(f) != d.Placement.Self, relay.State() != fleet.Down: // another event may have restarted it
 	case f.Disk == scenario.EmptyDisk:

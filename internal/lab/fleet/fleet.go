@@ -58,6 +58,7 @@ type Roster struct {
 
 // Fleet is the relays of one run, in the order of Scenario.Relays. Those of other hosts stay down here.
 type Fleet struct {
+	offices
 	Relays []*Relay
 	Roster Roster // has this host's relays; add the others' before Start
 
@@ -74,7 +75,11 @@ func New(s *scenario.Scenario, options Options) (*Fleet, error) {
 	f := &Fleet{scenario: s, options: options, Roster: Roster{config.NewKey(), map[int]netip.AddrPort{}}}
 	var open context.Context
 	open, f.closing = context.WithCancel(context.Background())
-	if err := f.prepare(); err != nil {
+	err := f.prepare()
+	if err == nil {
+		err = f.prepareBoxes()
+	}
+	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.Throttle }) {
@@ -201,7 +206,7 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 
 func (f *Fleet) describe(advertised func(relay int) netip.AddrPort) *config.File {
 	s, links := f.scenario, f.LinkAddresses()
-	file := &config.File{Key: f.Roster.Key, Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
+	file := &config.File{Key: f.Roster.Key, Offices: f.listed, Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
 	for _, region := range s.Regions {
 		file.Regions = append(file.Regions, config.Region{Name: region.Name})
 	}
@@ -240,7 +245,7 @@ func ready(ctx context.Context, url string) bool {
 // Failures describes each relay process that ended without being told to, and each relay that has outlived a panic.
 func (f *Fleet) Failures() []string {
 	var failures []string
-	for _, relay := range f.Relays {
+	for _, relay := range slices.Concat(f.Relays, f.Boxes) {
 		relay.mutex.Lock()
 		failures = append(failures, relay.failures...)
 		relay.mutex.Unlock()
@@ -253,7 +258,7 @@ func (f *Fleet) Failures() []string {
 
 // Freeze stops every relay for good. Each keeps its state and its sockets until Close.
 func (f *Fleet) Freeze() {
-	for _, relay := range f.Relays {
+	for _, relay := range slices.Concat(f.Relays, f.Boxes) {
 		relay.hold(0)
 	}
 }
@@ -262,12 +267,12 @@ func (f *Fleet) Freeze() {
 func (f *Fleet) Close() error {
 	f.closing()
 	var killing sync.WaitGroup
-	for _, relay := range f.Relays {
+	for _, relay := range slices.Concat(f.Relays, f.Boxes) {
 		killing.Go(relay.Kill)
 	}
 	killing.Wait()
-	var errs []error
-	for _, relay := range f.Relays {
+	errs := []error{f.proxy.Close()}
+	for _, relay := range slices.Concat(f.Relays, f.Boxes) {
 		if relay.ports != nil {
 			errs = append(errs, relay.ports.Release())
 		}

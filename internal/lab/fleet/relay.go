@@ -31,10 +31,11 @@ const (
 // Relay is one relay over all of its lives. Its methods may be called from any goroutine, and
 // those that signal it do nothing while it is down.
 type Relay struct {
-	Name    string
-	fleet   *Fleet
-	ports   *ports.Pair    // nil for another host's
-	outside netip.AddrPort // see Options.Outside
+	Name      string
+	fleet     *Fleet
+	ports     *ports.Pair    // nil for another host's
+	outside   netip.AddrPort // see Options.Outside
+	arguments []string       // of a box
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down
@@ -87,6 +88,9 @@ func (r *Relay) Start() error {
 	}
 	defer func() { _ = log.Close() }()
 	command := exec.Command(r.fleet.options.Binary, "relay", "--config", r.fleet.ClusterFile(), "--name", r.Name)
+	if r.arguments != nil {
+		command.Args = append(command.Args[:1], r.arguments...)
+	}
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.fleet.guard.group()}

@@ -12,6 +12,12 @@ const (
 	parityAllowance = 50_000
 )
 
+// These bound an office's line too.
+const ParitySpan, MaxCopyShare = paritySpan, maxCopyShare
+
+// MostParity is how many bytes of it may go with so many of media, and so many that were dropped.
+func MostParity(media, dropped int64) int64 { return media/2 + 2*dropped + parityAllowance }
+
 // parityBudget holds the bytes of one way over the last paritySpan.
 type parityBudget [paritySpan / sliceLength]parityBytes
 
@@ -25,7 +31,7 @@ func (a *Auditor) judgeParity(w *way) {
 	for _, slice := range &w.budget {
 		sum.media, sum.parity, sum.dropped = sum.media+slice.media, sum.parity+slice.parity, sum.dropped+slice.dropped
 	}
-	allowed := sum.media/2 + 2*sum.dropped + parityAllowance
+	allowed := MostParity(sum.media, sum.dropped)
 	a.figures.ParityBudgetUsedMax = max(a.figures.ParityBudgetUsedMax, float64(sum.parity)/float64(allowed))
 	if sum.parity > allowed && a.now.Sub(w.overspentAt) >= paritySpan {
 		w.overspentAt = a.now

@@ -158,6 +158,9 @@ func (r *Report) writeFigures(t table) {
 	if len(r.Offices) > 0 {
 		t.line("Offices\t%d; at worst a stage share of %s, and %s of sound lost", len(r.Offices), number(r.OfficeStageShareMin, 4, "-"), number(r.OfficeSoundLostMax, 4, "-"))
 	}
+	if r.OfficeOverheadMax != nil {
+		t.line("Office relays\tat worst %s times one copy on the line", number(r.OfficeOverheadMax, 3, "-"))
+	}
 	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
 	if sound := r.Sound; sound != nil {
 		t.line("Sound\tdelay excess p50 %s and p99 %s ms, lost share %s, %d of %d turns clipped, back in at most %s ms, %d silent packets on trunks",

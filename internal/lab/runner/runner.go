@@ -154,12 +154,16 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		r.OnReady(cluster)
 	}
 	r.crowd, err = crowd.Start(crowd.Config{
-		Scenario: s, URLs: signalURLs(cluster), MediaPorts: mediaPorts(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement,
+		Scenario: s, URLs: signalURLs(cluster), MediaPorts: mediaPorts(cluster), Boxes: r.fleet.BoxPorts,
+		Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement,
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer r.crowd.Close()
+	if err := r.fleet.StartBoxes(ctx); err != nil {
+		return nil, err
+	}
 	return r.observe(ctx)
 }
 
@@ -258,6 +262,9 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
 	}
 	for _, relay := range r.fleet.Relays {
 		stage.Relays = append(stage.Relays, relay)
+	}
+	for _, box := range r.fleet.Boxes {
+		stage.Boxes = append(stage.Boxes, box)
 	}
 	var first *sample
 	awaitStart := sync.OnceValue(func() mono.Time {

@@ -148,6 +148,7 @@ func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	for i := range f.Events {
 		b.addEvent(root.At("events", i), &f.Events[i])
 	}
+	b.checkBoxEvents(root.At("events"))
 	if b.err != nil {
 		return nil, b.err
 	}

@@ -17,6 +17,7 @@ type Office struct {
 	Family string // the name in the file
 	Region int
 	Line   netem.Shape
+	Relays int // inside it
 }
 
 type officeKeys struct {
@@ -37,9 +38,7 @@ func (b *builder) addOffice(at strictyaml.Place, keys *officeKeys) {
 		!b.require(keys.Relays >= 0 && keys.Relays <= maxOfficeRelays, at.At("relays"), "must be from 0 to %d", maxOfficeRelays) {
 		return
 	}
-	if keys.Relays > 0 {
-		b.lacks(at.At("relays"), "there are no office relays yet")
-	}
+	office.Relays = keys.Relays
 	free := func(name string) {
 		taken := b.officesNamed(name) != nil || slices.ContainsFunc(b.Regions, func(r Region) bool { return r.Name == name })
 		b.require(!taken, at.At("name"), "there is already an office or a region %q", name)
@@ -53,7 +52,7 @@ func (b *builder) addOffice(at strictyaml.Place, keys *officeKeys) {
 		}
 		b.Offices = append(b.Offices, office)
 		for box := range keys.Relays {
-			b.unbuiltRelays[relayName(office.Name+"-box", box+1)] = true
+			b.Boxes = append(b.Boxes, Box{relayName(office.Name+"-box", box+1), len(b.Offices) - 1})
 		}
 	}
 }

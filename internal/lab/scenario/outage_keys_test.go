@@ -83,7 +83,6 @@ func TestMistakesInOutagesAndOffices(t *testing.T) {
 
 func TestWhatRelaysLackIsValidButNotRun(t *testing.T) {
 	for _, test := range [][3]string{
-		{"copies: 2", "copies: 2, relays: 1", "keys.yaml:5: offices[0].relays: there are no office relays"},
 		{"crash: east-1", "drain: east-5}\n  - {at: 0s, add: {east: 2}", "events[1].add"},
 	} {
 		s, err := edited(test[0], test[1])

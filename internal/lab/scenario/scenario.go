@@ -26,6 +26,7 @@ type Scenario struct {
 	MaxAttendees int  // per relay; zero is the product's default
 	Trunks       []Trunk
 	Offices      []Office  // one for each copy
+	Boxes        []Box     // office by office
 	Meetings     []Meeting // one for each copy
 	Events       []Event   // one for each relay or office that an event of the file names
 

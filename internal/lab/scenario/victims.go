@@ -16,7 +16,7 @@ func (b *builder) isVictim(name string) bool {
 	if name == Recorder {
 		return slices.ContainsFunc(b.Meetings, func(m Meeting) bool { return m.Record })
 	}
-	return slices.Contains(resolvedVictims, name) || b.unbuiltRelays[name] || slices.ContainsFunc(b.Relays(), func(r Relay) bool { return r.Name == name })
+	return slices.Contains(resolvedVictims, name) || b.BoxNamed(name) >= 0 || b.unbuiltRelays[name] || slices.ContainsFunc(b.Relays(), func(r Relay) bool { return r.Name == name })
 }
 
 func (b *builder) victim(at strictyaml.Place, name string) string {

@@ -32,6 +32,7 @@ type conn struct {
 	name      string
 	meeting   string
 	media     *edge.Client
+	inOffice  *boxClient                    // in its place
 	onConnect func()                        // nil once media has connected
 	onLost    func(protocol.Reason, string) // nil once it has been called
 }
@@ -45,7 +46,10 @@ func (w *world) Accept(relay int, client crowd.ClientLine) crowd.Line {
 		return c
 	}
 	p.conns = append(p.conns, c)
-	c.post(schedule.ToNothing, func(now mono.Time) { c.signalled = p.signalling.Open(now, socket{c}) })
+	c.post(schedule.ToNothing, func(now mono.Time) {
+		c.signalled = p.signalling.Open(now, socket{c})
+		c.signalled.SetAddress(client.Address())
+	})
 	return c
 }
 
@@ -74,6 +78,10 @@ func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
+	if c.inOffice != nil {
+		c.inOffice.datagram(packet)
+		return
+	}
 	c.post(schedule.ToAll, func(now mono.Time) {
 		if c.media != nil && c.media.Err() != nil {
 			if lost := c.onLost; lost != nil {
@@ -113,6 +121,10 @@ func (c *conn) Close(mono.Time, error) {
 }
 
 func (c *conn) sendDatagram(packet []byte) {
+	if c.inOffice != nil {
+		c.deliver(packet)
+		return
+	}
 	w := c.process.host.world
 	work := sendCost(packet)
 	if w.now.Sub(c.visitedAt) >= visitGap {

@@ -11,9 +11,9 @@ import (
 // fault is one of the scenario's events, from its planning to its end.
 type fault struct {
 	*faults.Fault
-	world  *world
-	paused *process
-	conns  []*conn // that a silent crash has left open
+	world   *world
+	unpause func()  // nil unless it has stopped a process
+	conns   []*conn // that a silent crash has left open
 }
 
 // planFaults plans those that count from the first join, or else the others, from now.
@@ -54,6 +54,8 @@ func (f *fault) begin() {
 	f.Record.Start = w.now
 	w.inForce = append(w.inForce, f.Fault)
 	switch h := w.hosts[f.Relay]; {
+	case f.Box >= 0:
+		w.boxes[f.Box].hit(f)
 	case f.Kind == scenario.Stutter:
 		f.stutter()
 	case f.Kind == scenario.Throttle:
@@ -90,17 +92,21 @@ func (f *fault) throttle() {
 }
 
 func (f *fault) pause() {
-	f.paused = f.world.hosts[f.Relay].process
-	if f.paused != nil {
-		f.paused.pauses++
+	if f.Box >= 0 {
+		f.unpause = f.world.boxes[f.Box].pause()
+	} else if p := f.world.hosts[f.Relay].process; p != nil {
+		p.pauses++
+		f.unpause = func() {
+			p.pauses--
+			p.wakeSoon()
+		}
 	}
 }
 
 func (f *fault) resume() {
-	if f.paused != nil {
-		f.paused.pauses--
-		f.paused.wakeSoon()
-		f.paused = nil
+	if f.unpause != nil {
+		f.unpause()
+		f.unpause = nil
 	}
 }
 
@@ -120,6 +126,10 @@ func (f *fault) end() {
 	w := f.world
 	f.resume()
 	switch h := w.hosts[f.Relay]; {
+	case f.Box >= 0:
+		if f.Kind == scenario.Crash || f.Kind == scenario.Drain {
+			w.boxes[f.Box].restart()
+		}
 	case f.Kind == scenario.Drain && h.process != nil && h.process.drainingSince != 0:
 		w.after(auditEvery, f.end)
 		return

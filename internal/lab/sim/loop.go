@@ -35,6 +35,14 @@ func (p *process) emit(tap cascade.Tap, event feed.Event) {
 	}
 	_, switched := event.(feed.FloorChanged)
 	p.loop.ringing = p.loop.ringing || switched
+	if tap == feedTap {
+		p.hub.HandleFeed(p.now(), event)
+		return
+	}
+	if tap == countTap {
+		p.hub.HandleCount(event)
+		return
+	}
 	if tap == boardTap {
 		p.moderated.see(event)
 		return
@@ -67,6 +75,9 @@ func (p *process) sleep(deadline mono.Time) {
 	}
 	for _, s := range p.shards {
 		sendBy = min(sendBy, s.SendBy())
+	}
+	if p.hub != nil {
+		sendBy = min(sendBy, p.hub.SendBy())
 	}
 	if deadline > now {
 		deadline, p.loop.attention = p.loop.ticks.Sleep(now, deadline, sendBy)

@@ -17,6 +17,7 @@ import (
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/office"
 	"trunkline/internal/ops/webhook/reporter"
 	"trunkline/internal/relay"
 	"trunkline/internal/signal/signalling"
@@ -63,7 +64,8 @@ type process struct {
 	sessions   *session.Store
 	saving     *quorum.Commit
 	signalling *signalling.Node
-	moderated  *moderated // nil unless Options.Moderated
+	hub        *office.Hub // nil unless the scenario has office relays
+	moderated  *moderated  // nil unless Options.Moderated
 	conns      []*conn
 	reading    *conn // whose message signalling is handling
 	joins      int
@@ -246,6 +248,9 @@ func (p *process) turn(now mono.Time) mono.Time {
 	moderateAt := p.moderate()
 	p.signalling.Poll(now)
 	deadline := min(p.advanceBackbone(now), p.sessions.Turn(), p.signalling.Deadline(), moderateAt)
+	if p.hub != nil {
+		deadline = min(deadline, p.hub.Advance(now))
+	}
 	if p.activity != nil {
 		deadline = min(deadline, p.activity.Advance(now))
 	}

@@ -41,8 +41,8 @@ func (p *process) startSignalling(random *rand.Rand) {
 			p.requests = append(p.requests, request{call: func(now mono.Time) { p.cascade.EndEarlier(now, meeting, id, incarnation) }})
 			p.wakeSoon()
 		},
-		Activity: p.activityPort(),
-		Post:     p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
+		Activity: p.activityPort(), Offices: p.startHub(),
+		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
 	})
 	p.signalling.SetRulingsCurrent(p.now())
 }
@@ -73,7 +73,7 @@ func (p shardPool) Attach(a shard.Attachment) signalling.Media {
 // shardClient stands in for shard.Client.
 type shardClient struct {
 	*edge.Client
-	process *process
+	process interface{ now() mono.Time }
 }
 
 func (c shardClient) SetView(view protocol.View)     { c.Client.SetView(c.process.now(), view) }

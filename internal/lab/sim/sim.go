@@ -68,6 +68,8 @@ type world struct {
 	hosts       []*host // in the order of Scenario.Relays
 	byID        map[cluster.RelayID]*host
 	network     *network
+	boxes       []*boxHost
+	attaching   map[string]*boxClient // by ICE user name
 	crowd       *crowd.Virtual
 	application *application // nil without Webhooks
 
@@ -105,7 +107,7 @@ func Run(s *scenario.Scenario, options Options) (result *Result) {
 	if w.Webhooks {
 		w.application = newApplication(w)
 	}
-	w.crowd = crowd.NewVirtual(crowd.Config{Scenario: s, URLs: urls}, w)
+	w.crowd = crowd.NewVirtual(crowd.Config{Scenario: s, URLs: urls, Boxes: w.addBoxes()}, w)
 	if err := w.play(); err != nil {
 		w.violate(KeepsRunning, "%v", err)
 	}

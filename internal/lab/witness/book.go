@@ -26,7 +26,8 @@ const Nowhere = -1
 // Book is shared by the checkers of one goroutine, and gathers their records. Each checker must be
 // given its observations in the order of their instants.
 type Book struct {
-	cast *cast.Cast
+	crossed crossed
+	cast    *cast.Cast
 	chronicle
 	records  *Records
 	messages messageIndex

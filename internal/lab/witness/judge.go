@@ -74,6 +74,7 @@ func Judge(c *cast.Cast, timeline audit.Timeline, end mono.Time, records *Record
 		j.starved(starved)
 	}
 	j.overflowedLines()
+	j.copiesOnLines()
 	j.strays()
 	return j.figures(end)
 }

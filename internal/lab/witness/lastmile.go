@@ -55,6 +55,8 @@ type Offer struct {
 type LastMile struct {
 	// LabDropped, if set, reports whether the lab's own socket has dropped a packet of this connection.
 	LabDropped func() bool
+	// Local says that its media comes from a relay inside the office.
+	Local bool
 
 	viewer  *Viewer
 	relay   int
@@ -309,7 +311,7 @@ func (m *LastMile) checkResend(offer *Offer) {
 func (m *LastMile) tally(layer protocol.Layer, offer *Offer) {
 	overflowed := offer.Outcome == netem.Overflowed
 	m.slices[slicesPerSecond-1].count(layer, overflowed && !offer.OnLine)
-	if b, office := m.viewer.book, m.viewer.attendee.Office; office != nil && offer.At >= m.judgedFrom {
+	if b, office := m.viewer.book, m.viewer.attendee.Office; office != nil && !m.Local && offer.At >= m.judgedFrom {
 		b.records.Offices[office.Number].slice(b.sliceOf(offer.At)).count(layer, overflowed && offer.OnLine)
 	}
 }

@@ -20,6 +20,7 @@ type OfficeRecords struct {
 	Slices []offered    // from the launch, without each connection's first second
 	// Bytes of datagrams, during the scenario's duration.
 	Offered, Carried int64
+	Boxes            BoxRecords
 }
 
 // OfficeFigures are a report's fields about offices. They are over the whole run, and nil with no office.
@@ -27,6 +28,7 @@ type OfficeFigures struct {
 	OfficeStageShareMin *float64       `json:"office_stage_share_min"`
 	OfficeSoundLostMax  *float64       `json:"office_sound_lost_max"`
 	Offices             []OfficeDetail `json:"offices,omitempty"`
+	BoxFigures
 }
 
 // OfficeDetail is one office.
@@ -36,6 +38,7 @@ type OfficeDetail struct {
 	SoundLost     *float64 `json:"sound_lost_share"`
 	OfferedMbps   float64  `json:"offered_mbps"`
 	CarriedMbps   float64  `json:"carried_mbps"`
+	Overhead      *float64 `json:"overhead,omitempty"` // see BoxFigures
 }
 
 func (r *OfficeRecords) slice(index int) *offered {
@@ -48,6 +51,7 @@ func (b *Book) sliceOf(at mono.Time) int { return max(0, int(at.Sub(b.timeline.L
 func (r *OfficeRecords) merge(other *OfficeRecords) {
 	r.Whole.add(other.Whole, 1)
 	r.Sound.merge(&other.Sound)
+	r.Boxes.merge(&other.Boxes)
 	r.Offered, r.Carried = r.Offered+other.Offered, r.Carried+other.Carried
 	for index, theirs := range other.Slices {
 		ours := r.slice(index)
@@ -139,9 +143,10 @@ func (j *judge) starvedInOffice(office *cast.Office, s Starved) bool {
 }
 
 // lineFull reports whether a shared line had no room for one more base layer beside all that played behind it.
+// That is no excuse while a relay inside could serve them.
 func (j *judge) lineFull(w window) bool {
 	office := w.attendee.Office
-	if office == nil {
+	if office == nil || j.hasBox(office, w) {
 		return false
 	}
 	base := func(a *cast.Attendee) units.Rate { return j.cast.Meetings[a.Meeting].Media.Layers[0] }
@@ -175,5 +180,6 @@ func (j *judge) offices(end mono.Time) (f OfficeFigures) {
 		}
 		f.Offices = append(f.Offices, detail)
 	}
+	f.BoxFigures = j.boxFigures(end, f.Offices)
 	return f
 }

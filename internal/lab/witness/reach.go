@@ -40,7 +40,7 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 		n.trunks = append(n.trunks, trunk.Shape)
 	}
 	for _, event := range timeline.Events {
-		if !event.InForce(at) {
+		if !event.InForce(at) || c.Scenario.BoxNamed(event.Relay) >= 0 {
 			continue
 		}
 		switch stated := event.Stated(c.Scenario); event.Kind {

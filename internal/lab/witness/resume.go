@@ -110,7 +110,8 @@ func (j *judge) excused(w window) bool {
 			return slices.ContainsFunc(j.speakers(w), func(sender int) bool { return j.unlisted(sender, w) })
 		case shown.Sender == cast.Nobody:
 			return j.seatUnfilled(shown.Seat, w)
-		case shown.Notice == protocol.LastMileCongested && (j.lastMileFull(w) || j.lineFull(w)):
+		case shown.Notice == protocol.LastMileCongested && (j.lastMileFull(w) || j.lineFull(w)),
+			shown.Notice == protocol.TrunkCongested && j.boxLineFull(w):
 			return true
 		}
 		return shown.Notice != "" && (j.unavailable(shown.Sender, w) || j.throttled(shown.Sender, w))

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/coder/websocket"
 
 	"trunkline/internal/backbone"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -30,6 +32,7 @@ type HubConfig struct {
 	Loop     *schedule.Loop // of the backbone, the media port and signalling
 	Backbone *backbone.Backbone
 	Shards   *shard.Pool
+	Expect   func(now mono.Time, key netip.Prefix, capacity units.Rate) // is line.Table's
 	Log      *slog.Logger
 }
 
@@ -58,7 +61,7 @@ func NewHub(config HubConfig) *Hub {
 		return func(request feed.Request) { opened.Send(request) }
 	}
 	h.Logic = office.NewHub(office.HubConfig{
-		Random: newRandom(), Log: config.Log,
+		Random: newRandom(), Expect: config.Expect, Log: config.Log,
 		Feed:  tap(func(now mono.Time, event feed.Event) { h.Logic.HandleFeed(now, event) }),
 		Count: tap(func(_ mono.Time, event feed.Event) { h.Logic.HandleCount(event) }),
 		Await: func(ctx context.Context, start func(func(inspect.Reception))) (inspect.Reception, error) {
