@@ -30,6 +30,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Repair on a trunk](trunk-repair.md) | Sliding-window parity and no resends, with the speaker's keyframes first. |
 | [A ration for parity](a-ration-for-parity.md) | One bucket, filled by media and by losses, bounds all parity. |
 | [Four hundred relays](four-hundred-relays.md) | A relay hears only of meetings that it serves or carries, and finds their regions by a search. |
+| [A thousand relays](a-thousand-relays.md) | A region shares one pace for clocks, a host states which hands it wants, and one link fills a region. Webhooks still ask all. |
 
 ## Congestion
 

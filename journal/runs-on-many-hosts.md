@@ -102,3 +102,13 @@ These are of `04590ba`, on the only machines that could be had. The full size ne
 - A region of 25 with its crowd takes 5 to 6.6 cores of the busiest hosts at 10,600 attendees. The two void runs that broke promises are not traced, and we kept no relay's log of them. The `ordered_once` is a resend that no report allowed.
 - With a region or two to a host, the first host gets the largest region and the audit too. On 8 hosts its shaper was the latest by far, so on 14 we put the fastest machine first.
 - The first attempt never began: hosts that started over 10 s before the last one asked for the time, and gave up. Until then they had always been started together.
+
+## 25,000 with sound
+
+**The questions,** written before the runs. One machine of 32 cores is full at 12,000 attendees, so it can answer none of them.
+
+1. Does a meeting of 25,000 in 16 regions keep every promise through two crashes, in a valid run? Is the p99 of 1,300 ms gone once relays do not wait for cores, and is control under 2 Mbps?
+2. What is the all-hands' switch excess when CPU is plentiful?
+3. Do the outages hold at full size, and does a zone that really loses its power differ from one that the lab stops?
+
+The smallest cluster for the first is 27 hosts with three relays and about 1,000 attendees each, and one that audits. The other two runs fit on those side by side.
