@@ -57,6 +57,7 @@ type WayFigures struct {
 	Mbps           float64 `json:"last_second_mbps"`
 	PeakMbps       float64 `json:"peak_mbps"`
 	ControlKbpsMax float64 `json:"control_kbps_max"`
+	ControlMaxAt   float64 `json:"control_max_at_s"` // from the first join
 	// Sender is the relay that last sent media into it, and Handovers how often that changed.
 	Sender    string `json:"sender"`
 	Handovers int64  `json:"handovers"`
@@ -65,6 +66,7 @@ type WayFigures struct {
 type trunk struct {
 	ways           [2]way
 	controlKbpsMax float64
+	slicesEnded    int
 }
 
 // way is one direction of a trunk.
@@ -172,13 +174,16 @@ func (w *way) openAllSecond() bool {
 
 func (t *trunk) endSlice() {
 	var controlKbps float64
+	t.slicesEnded++
 	for i := range t.ways {
 		w := &t.ways[i]
 		second := w.lastSecond()
 		w.Mbps = float64(second.bytes) * 8 / 1e6
 		w.PeakMbps = max(w.PeakMbps, w.Mbps)
 		kbps := float64(second.controlBytes) * 8 / 1e3
-		w.ControlKbpsMax = max(w.ControlKbpsMax, kbps)
+		if kbps > w.ControlKbpsMax {
+			w.ControlKbpsMax, w.ControlMaxAt = kbps, float64(t.slicesEnded)/slicesPerSecond
+		}
 		controlKbps += kbps
 		copy(w.slices[:], w.slices[1:])
 		w.slices[slicesPerSecond-1] = traffic{}
