@@ -20,6 +20,8 @@ const maxOriginBytes = 3000
 type Site struct {
 	// Relays gives the http or https URLs of the cluster's relays. The page may connect to no others.
 	Relays func() []string
+	// Grows, if set, reports whether relays join by themselves. The page may then connect to any host.
+	Grows func() bool
 	// FrameAncestors, if set, gives the origins that may frame the page.
 	FrameAncestors func() []string
 	// SignsIn, if set, reports whether the page may have to sign in through another relay than its own.
@@ -144,7 +146,7 @@ func (s Site) sources(kinds ...string) string {
 		slices.Sort(sources)
 		return strings.Join(slices.Compact(sources), " ")
 	}
-	if exact := list(origins); len(exact) <= maxOriginBytes && !strings.ContainsAny(exact, "[_;,'") {
+	if exact := list(origins); len(exact) <= maxOriginBytes && !strings.ContainsAny(exact, "[_;,'") && (s.Grows == nil || !s.Grows()) {
 		return exact
 	}
 	return list(schemes)

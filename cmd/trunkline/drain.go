@@ -2,56 +2,54 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"trunkline/internal/config"
-	"trunkline/internal/relay"
-	"trunkline/internal/signal/token"
 )
 
 type drainCommand struct {
-	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
-	Name   string `required:"" help:"The relay to drain."`
+	adminFlags
+	Name  string `required:"" help:"The relay to drain."`
+	Leave bool   `help:"Have a relay of the file also hand over its data and leave, as one that has joined does."`
 }
 
 func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	cluster, err := config.Load(c.Config)
-	var target config.Relay
-	if err == nil {
-		target, err = cluster.Relay(c.Name)
-	}
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
-	bearer, err := token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(10*time.Minute))
-	if err != nil {
+	listed, unlisted := cluster.Relay(c.Name)
+	if unlisted == nil {
+		c.URL = listed.HTTP.URL
+	}
+	bearer, status, err := c.reach(ctx, cluster)
+	if err != nil && unlisted != nil {
+		return exitError{exitBadInput, errors.Join(unlisted, err)}
+	} else if err != nil {
 		return err
 	}
-	if err := c.warnOfEncoders(ctx, stdout, target.HTTP.URL, bearer); err != nil {
-		return err
+	target, found := status.Relay(c.Name)
+	if unlisted == nil {
+		target.URL = c.URL
+	} else if !found {
+		return exitError{exitBadInput, fmt.Errorf("%w, and none of that name has joined", unlisted)}
 	}
-	response, err := callAPI(ctx, http.MethodPost, target.HTTP.URL, "/relays/"+c.Name+"/drain", bearer, relay.DrainTimeout+statusPatience)
+	if target.Health != nil && target.Health.Encoders > 0 {
+		_, _ = fmt.Fprintf(stdout, "warning: this ends the WHIP sessions on %s (%d). Each encoder must post again, and a backup on another relay takes the stage.\n",
+			c.Name, target.Health.Encoders)
+	}
+	path := "/relays/" + c.Name + "/drain"
+	if c.Leave {
+		path = "/relays/" + c.Name + "/leave"
+	}
+	response, err := callAPI(ctx, http.MethodPost, target.URL, path, bearer, 0) // a leave takes as long as its data needs
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	_, err = fmt.Fprintf(stdout, "%s has drained and stopped\n", c.Name)
-	return err
-}
-
-func (c *drainCommand) warnOfEncoders(ctx context.Context, stdout io.Writer, url, bearer string) error {
-	status, err := fetchStatus(ctx, url, bearer)
-	if err != nil {
-		return err
-	}
-	for _, member := range status.Relays {
-		if member.Name == c.Name && member.Health != nil && member.Health.Encoders > 0 {
-			_, err = fmt.Fprintf(stdout, "warning: this ends the WHIP sessions on %s (%d). Each encoder must post again, and a backup on another relay takes the stage.\n",
-				c.Name, member.Health.Encoders)
-		}
-	}
 	return err
 }

@@ -33,6 +33,7 @@ type eventCommand struct {
 type meetingFlags struct {
 	Config  string `required:"" placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
 	Meeting string `required:"" help:"The meeting's name."`
+	URL     string `help:"Ask only this address of the cluster."`
 }
 
 type (
@@ -131,7 +132,10 @@ func (f *meetingFlags) connect() (*meetingAPI, *config.Cluster, error) {
 	if err != nil {
 		return nil, nil, exitError{exitBadInput, err}
 	}
-	api := &meetingAPI{urls: cluster.URLs(), meeting: f.Meeting, caller: rand.Text()}
+	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text()}
+	if len(api.urls) == 0 {
+		return exitError{exitBadInput, errNoURL}
+	}
 	api.bearer, api.err = token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(time.Hour))
 	return api, cluster, nil
 }

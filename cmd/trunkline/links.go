@@ -117,6 +117,9 @@ func (c *linksCommand) door(cluster *config.Cluster, region string) (string, err
 	if c.URL != "" {
 		return strings.TrimRight(c.URL, "/"), nil
 	}
+	if len(cluster.Relays) == 0 {
+		return "", errNoURL
+	}
 	var names []string
 	for _, known := range cluster.Layout.Regions {
 		if region == "" || strings.EqualFold(known.Name, region) {

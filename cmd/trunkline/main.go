@@ -22,6 +22,7 @@ type commands struct {
 	Relay     relayCommand     `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
 	Office    officeCommand    `cmd:"" help:"Run a relay inside an office, so that each stream crosses its line once."`
 	Drain     drainCommand     `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
+	Recover   recoverCommand   `cmd:"" help:"Take out the relays that are out of reach, after most of the voters are lost for good."`
 	Token     tokenCommand     `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
 	Links     linksCommand     `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`
 	Event     eventCommand     `cmd:"" help:"Set a meeting up, with a backstage and one link for all, or go live."`

@@ -1,13 +1,14 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"syscall"
 
@@ -25,8 +26,9 @@ const relayHugeBytes = 96 << 20
 const relayGCPercent = 50
 
 type relayCommand struct {
-	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
-	Name   string `required:"" help:"Which of the file's relays this is."`
+	Config  string    `placeholder:"FILE" help:"The cluster file."`
+	Name    string    `required:"" help:"Which of the file's relays this is, or the name under which it joins."`
+	Joining joinFlags `embed:"" group:"For a relay that no file lists"`
 	logFlags
 }
 
@@ -38,12 +40,7 @@ type logFlags struct {
 func (c *relayCommand) Run(ctx context.Context) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	cluster, err := config.Load(c.Config)
-	if err == nil {
-		var self config.Relay
-		self, err = cluster.Relay(c.Name)
-		err = cmp.Or(err, self.Unresolved)
-	}
+	start, err := c.prepare(ctx)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
@@ -55,7 +52,7 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 			err = errors.Join(err, errors.New("records of visits are lost, since the log cannot be written"))
 		}
 	}()
-	running, err := relay.Start(cluster, c.Name, log)
+	running, err := start(log)
 	if err != nil {
 		return err
 	}
@@ -81,7 +78,36 @@ func (c *logFlags) format(out io.Writer) slog.Handler {
 	return slog.NewTextHandler(out, options)
 }
 
+// prepare checks what can be checked before the relay starts.
+func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*relay.Relay, error), err error) {
+	var cluster *config.Cluster
+	if c.Config != "" {
+		cluster, err = config.Load(c.Config)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !reflect.ValueOf(c.Joining).IsZero():
+		j, err := c.Joining.joiner(c.Name, cluster)
+		return func(log *slog.Logger) (*relay.Relay, error) { return join(ctx, j, log) }, err
+	case cluster == nil:
+		return nil, errors.New("give --config, or have the relay join with --region, --join and --key-file")
+	}
+	self, err := cluster.Relay(c.Name)
+	if err != nil {
+		return nil, fmt.Errorf("%w (with --region it would join)", err)
+	}
+	return func(log *slog.Logger) (*relay.Relay, error) { return relay.Start(cluster, c.Name, log) }, self.Unresolved
+}
+
 func (c *relayCommand) reload(running *relay.Relay) error {
+	if c.Config == "" {
+		keys, err := config.ReadKeys(c.Joining.KeyFile)
+		if err != nil {
+			return err
+		}
+		return running.ReloadKeys(keys)
+	}
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err

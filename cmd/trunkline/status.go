@@ -18,6 +18,8 @@ import (
 // statusPatience is how long one relay gets before the next is asked.
 const statusPatience = 4 * time.Second
 
+var errNoURL = errors.New("the cluster file lists no relay: give an address of the cluster with --url")
+
 type statusCommand struct {
 	Config string `placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
 	URL    string `help:"Ask only the relay at this URL."`
@@ -80,6 +82,9 @@ func (c *statusCommand) access(cluster *config.Cluster) (urls []string, bearer s
 
 func firstStatus(ctx context.Context, urls []string, bearer string) (*admin.Status, error) {
 	const failuresShown = 3
+	if len(urls) == 0 {
+		return nil, exitError{exitBadInput, errNoURL}
+	}
 	var failures []error
 	for _, url := range urls {
 		status, err := fetchStatus(ctx, url, bearer)

@@ -16,16 +16,14 @@ var validName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]{0,62}$`)
 // checker builds a Cluster, and remembers what must be unique in it.
 type checker struct {
 	Cluster
-	dir     string
 	regions map[string]int
 	names   map[cluster.RelayID]string
 	claims  map[claim]string // who has each
 }
 
-func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
+func (f *File) check(root strictyaml.Place, dir string, source *Source, keys []cluster.Key) (*Cluster, error) {
 	c := checker{
-		Cluster: Cluster{Layout: &cluster.Layout{Epoch: max(f.Epoch, 1)}, Limits: f.Limits.WithDefaults()},
-		dir:     dir,
+		Cluster: Cluster{Layout: &cluster.Layout{Epoch: max(f.Epoch, 1)}, Limits: f.Limits.WithDefaults(), Source: source, defaults: f.Defaults, dir: dir},
 		regions: map[string]int{},
 		names:   map[cluster.RelayID]string{},
 		claims:  map[claim]string{},
@@ -66,10 +64,14 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 	if err := cmp.Or(c.setWebhook(root.At("webhook"), f.Webhook), c.setSignIn(root, f), c.setRecordings(root.At("recordings"), f.Recordings), c.setOffices(root.At("offices"), f.Offices)); err != nil {
 		return nil, err
 	}
-	keys, err := f.readKeys(root, dir)
-	if err != nil {
-		return nil, err
+	if keys == nil {
+		var err error
+		keys, err = f.readKeys(root, dir)
+		if err != nil {
+			return nil, err
+		}
 	}
+	c.declared, c.Layout = c.Layout, c.Layout.Only(func(cluster.Relay) bool { return true })
 	c.Key, c.OtherKeys = keys[0], keys[1:]
 	return &c.Cluster, nil
 }
@@ -79,8 +81,8 @@ func (f *File) fillRelays(root strictyaml.Place) error {
 	var relays []*Relay
 	var places []strictyaml.Place
 	for i, region := range f.Regions {
-		if count := len(region.Relays); count == 0 || count > wire.MaxRelaysPerRegion {
-			return root.At("regions", i, "relays").Errorf("a region has 1 to %d relays, not %d", wire.MaxRelaysPerRegion, count)
+		if count := len(region.Relays); count > wire.MaxRelaysPerRegion {
+			return root.At("regions", i, "relays").Errorf("a region lists 1 to %d relays, or none, and not %d", wire.MaxRelaysPerRegion, count)
 		}
 		for j := range region.Relays {
 			relay, at := &region.Relays[j], root.At("regions", i, "relays", j)

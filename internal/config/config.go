@@ -4,7 +4,6 @@ package config
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/config/strictyaml"
 	"trunkline/protocol"
 )
 
@@ -144,7 +142,14 @@ type Cluster struct {
 	KeepRecordings time.Duration // zero is for good
 	Bucket         *BucketTarget // nil unless the file names one
 
+	// Source is nil unless the cluster was loaded.
+	Source *Source
+
 	unjoined error
+	declared *cluster.Layout
+	listed   *Cluster
+	defaults Settings
+	dir      string
 }
 
 // Keys are all that are accepted, the one that signs first.
@@ -172,12 +177,11 @@ func (c *Cluster) For(self Relay) *Cluster {
 // Load reads and checks a cluster file. Relative paths in it start from its directory. A host name that
 // cannot be looked up is no error, since other relays must run without that one: see Unresolved.
 func Load(path string) (*Cluster, error) {
-	var file File
-	root, err := strictyaml.ReadFile(path, &file)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return file.check(root, filepath.Dir(path))
+	return (&Source{Text: text, Secrets: map[string]string{}}).load(path, nil)
 }
 
 // SignalURL is the WebSocket of the relay with this http or https URL.

@@ -157,6 +157,7 @@ func TestAWrittenFileReadsBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	got.Relays[0].DataDir = want.Relays[0].DataDir // relative to the file
+	got.Source, got.dir = want.Source, want.dir
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got.Relays, want.Relays)
 	}

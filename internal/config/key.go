@@ -55,15 +55,20 @@ func (f *File) readKeys(root strictyaml.Place, dir string) ([]cluster.Key, error
 
 // ReadKey reads the first key of a file such as key_file names.
 func ReadKey(path string) (cluster.Key, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return cluster.Key{}, err
-	}
-	keys, err := parseKeys(string(text))
+	keys, err := ReadKeys(path)
 	if err != nil {
 		return cluster.Key{}, err
 	}
 	return keys[0], nil
+}
+
+// ReadKeys reads all of them.
+func ReadKeys(path string) ([]cluster.Key, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseKeys(string(text))
 }
 
 // parseKeys reads one key, or during a rotation several with white space between them.

@@ -11,14 +11,18 @@ import (
 // The errors here never quote the name of a file or a variable, since the secret itself is often put there by mistake.
 
 // readSecret returns the text in a file or an environment variable, or nothing if neither is named.
-func (c *checker) readSecret(at strictyaml.Place, file, variable string) (string, error) {
-	switch {
+func (c *checker) readSecret(at strictyaml.Place, file, variable string) (secret string, err error) {
+	name := file + "$" + variable
+	switch known := c.Source.Secrets[name]; {
+	case known != "" || file+variable == "":
+		return known, nil
 	case file != "":
-		return readSecretFile(at.At("secret_file"), c.dir, file)
-	case variable != "":
-		return readSecretVariable(at.At("secret_env"), variable)
+		secret, err = readSecretFile(at.At("secret_file"), c.dir, file)
+	default:
+		secret, err = readSecretVariable(at.At("secret_env"), variable)
 	}
-	return "", nil
+	c.Source.Secrets[name] = secret
+	return secret, err
 }
 
 func readSecretFile(at strictyaml.Place, dir, file string) (string, error) {

@@ -20,7 +20,7 @@ func TestAWebhookMayHaveSeveralSecrets(t *testing.T) {
 		"whsec_" + a + "\nwhsec_short=": nil,
 	} {
 		t.Setenv("SECRET", text)
-		c := new(checker)
+		c := &checker{Cluster: Cluster{Source: &Source{Secrets: map[string]string{}}}}
 		err := c.setWebhook(strictyaml.Place{}, &Webhook{URL: "https://app.test", SecretEnv: "SECRET"})
 		if (err != nil) != (want == nil) || err == nil && !slices.EqualFunc(c.Webhook.Secrets, want, bytes.Equal) {
 			t.Errorf("%q gives %+v: %v", text, c.Webhook, err)

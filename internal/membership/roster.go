@@ -138,9 +138,8 @@ func relaysOf(file *cluster.Layout, region int, members []Member) []cluster.Rela
 	return relays
 }
 
-// refusal says why a relay cannot join now, if it cannot.
-func (n *Node) refusal(applicant Member) error {
-	file := n.config.File()
+// CheckApplicant says why a cluster file has no place for a relay that would join, if it has none.
+func CheckApplicant(file *cluster.Layout, applicant Member) error {
 	if !slices.ContainsFunc(file.Regions, func(region cluster.Region) bool { return region.Name == applicant.Region }) {
 		return fmt.Errorf("the cluster has no region %q: add it to the cluster file, with `relays: []` and its trunks", applicant.Region)
 	}
@@ -149,6 +148,14 @@ func (n *Node) refusal(applicant Member) error {
 	}
 	if len(encode(applicant)) > maxMember {
 		return fmt.Errorf("its names and addresses take over %d bytes", maxMember)
+	}
+	return nil
+}
+
+// refusal says why a relay cannot join now, if it cannot.
+func (n *Node) refusal(applicant Member) error {
+	if err := CheckApplicant(n.config.File(), applicant); err != nil {
+		return err
 	}
 	for _, m := range n.roster.Members {
 		switch same := m.Name == applicant.Name; {

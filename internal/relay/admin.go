@@ -14,7 +14,8 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	b := r.backbone.Load()
 	service := admin.New(admin.Config{
 		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
-		Activity: r.activity.Load(), Recordings: r.recordings.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
+		Activity: r.activity.Load(), Recordings: r.recordings.Load(), Members: r.members,
+		Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	r.admin.Store(service)
 	if c.Webhook != nil {

@@ -23,6 +23,8 @@ const (
 	pieceChannel
 )
 
+const memberChannel channel = 14
+
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
 func (r *Relay) sender(on channel) func(to cluster.RelayID, payload []byte) {
 	return func(to cluster.RelayID, payload []byte) {
@@ -58,6 +60,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 	switch payload := datagram[1:]; channel(datagram[0]) {
 	case sessionChannel:
 		r.sessions.HandleDatagram(from, payload)
+	case memberChannel:
+		r.members.HandleDatagram(from, payload)
 	case rulingChannel:
 		r.moderation.HandleRulings(from, payload)
 	case attendanceChannel:

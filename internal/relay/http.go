@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"fmt"
 	"log"
 	"net/http"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/logs"
@@ -26,6 +26,7 @@ func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
 	web.Site{
 		Relays:         func() []string { return r.cluster.Load().URLs() },
+		Grows:          func() bool { return r.cluster.Load().Layout.Roster != 0 },
 		FrameAncestors: func() []string { return r.cluster.Load().FrameAncestors },
 		SignsIn:        func() bool { return r.cluster.Load().SignIn != nil },
 	}.Register(mux)
@@ -34,17 +35,14 @@ func (r *Relay) newServer() *http.Server {
 	mux.Handle("GET "+protocol.Path, r.signalling)
 	mux.HandleFunc("POST /v1/standing", r.signalling.ServeStanding)
 	whip.Register(mux, r.signalling, r.cluster.Load().Limits.MaxMessageBytes)
-	// Load balancers ask with any method: HAProxy's default is OPTIONS.
-	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if why := r.unready(); why != "" {
-			http.Error(w, why, http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = fmt.Fprintln(w, "ready")
-	})
+	r.registerMembers(mux)
+	registerProbes(mux, r.unready)
 	r.admin.Load().Register(mux)
 	console.Register(mux, false)
+	return r.serverFor(mux)
+}
+
+func (r *Relay) serverFor(mux *http.ServeMux) *http.Server {
 	return admin.WatchConnections(&http.Server{
 		Handler:           admin.RefuseUnclean(mux),
 		ReadHeaderTimeout: httpTimeout,
@@ -72,6 +70,10 @@ func (r *Relay) unready() string {
 		return string(reason)
 	case reason != "":
 		return string(reason)
+	case r.stopping.Load():
+		return string(protocol.Draining)
+	case r.members.View().Stage != cluster.Active:
+		return joiningTrouble
 	case logs.Full(r.log):
 		return "its log cannot be written"
 	case r.lacksCertificate():

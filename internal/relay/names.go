@@ -46,12 +46,12 @@ func (p *peers) choose(found []config.Address) netip.AddrPort {
 	return found[0].AddrPort
 }
 
-// relink gives the backbone a cluster file, which becomes the relay's own unless that refuses it.
-func (r *Relay) relink(c *config.Cluster) error {
+// relink gives the backbone the relays to link to. Unless it refuses them, c becomes the relay's cluster.
+func (r *Relay) relink(c, linked *config.Cluster) error {
 	r.peers.mu.Lock()
 	defer r.peers.mu.Unlock()
-	addresses := r.peers.of(c)
-	if err := r.backbone.Load().Reload(c.Layout, c.Keys(), addresses); err != nil {
+	addresses := r.peers.of(linked)
+	if err := r.backbone.Load().Reload(linked.Layout, c.Keys(), addresses); err != nil {
 		return err
 	}
 	r.peers.addresses = addresses

@@ -22,6 +22,8 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/membership"
+	members "trunkline/internal/membership/service"
 	"trunkline/internal/office/driver"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/logs"
@@ -85,9 +87,17 @@ type Relay struct {
 	stopChores  func()
 	drained     chan struct{} // an operator has had it drain
 
+	self      config.Relay
+	member    membership.Member
+	joiner    *Joiner // nil for a relay of the file
+	members   *members.Service
+	reloading sync.Mutex
+	stopping  atomic.Bool
+
 	mu         sync.Mutex // the backbone reports on stranding before signalling has started
 	signalling *server.Server
 	stranded   bool
+	holds      []hold
 }
 
 // Start opens the sockets and data directory of the named relay, and serves until Close.
@@ -102,25 +112,40 @@ func StartOn(host schedule.Host, c *config.Cluster, name string, log *slog.Logge
 	if err != nil {
 		return nil, err
 	}
-	c = c.For(self)
-	listener, err := host.Listen(self.HTTP.Listen.AddrPort)
-	if err != nil {
+	r := newRelay(name, log)
+	listed, _ := c.Layout.Find(cluster.IDOf(name))
+	r.member = membership.Member{Name: name, Region: c.Layout.Regions[listed.Region].Name, Listed: true}
+	if err := r.openMembers(c, self); err != nil {
 		return nil, err
 	}
+	return r.start(host, self)
+}
+
+func newRelay(name string, log *slog.Logger) *Relay {
 	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1), quotas: make(chan float64, 1)}
+	r.close, r.release, r.stopChores = sync.OnceValue(r.stop), sync.OnceValue(r.stopParts), func() {}
+	return r
+}
+
+func (r *Relay) start(host schedule.Host, self config.Relay) (*Relay, error) {
+	listener, err := host.Listen(self.HTTP.Listen.AddrPort)
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	c, linked := r.withMembers(r.cluster.Load())
 	r.cluster.Store(c)
 	r.lines, r.turn = r.newLines(), turnserver.New()
 	running, stop := context.WithCancel(context.Background())
 	r.stopChores = stop
-	r.close, r.release = sync.OnceValue(r.stop), sync.OnceValue(r.stopParts)
-	if err := r.assemble(host, c, self); err != nil {
+	if err := r.assemble(host, c, linked, self); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
 	r.doors, err = r.openDoors(self, listener)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
-	r.startAdmin(c, name)
+	r.startAdmin(c, r.name)
+	r.startMembers(running)
 	r.warnOfNames(c)
 	r.chores.Go(func() { r.followNames(running) })
 	r.chores.Go(func() { r.followOwnAddresses(running, r.surveyor) })
@@ -134,7 +159,7 @@ func StartOn(host schedule.Host, c *config.Cluster, name string, log *slog.Logge
 	return r, nil
 }
 
-func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Relay) error {
+func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self config.Relay) error {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return err
@@ -151,7 +176,7 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 		return fmt.Errorf("open the session store: %w", err)
 	}
 	r.moderation, err = moderation.Open(moderation.Config{
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log, Joined: r.joinedLate(),
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
 		Listen: r.hosted, Recorded: r.recorded, Region: regionOf(c, self.Name),
 		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // no client comes before the backbone
@@ -178,10 +203,10 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 
 	r.startVisits(c)
 	r.peers.listen = self.Link.Listen.Addr()
-	r.peers.addresses = r.peers.of(c)
+	r.peers.addresses = r.peers.of(linked)
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
+		Layout: linked.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 		OnOldPin: func(meeting string, version uint64, source protocol.SourceID) {
 			r.moderation.ImportPin(meeting, version, source, nil)
@@ -271,7 +296,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	case err := <-r.served:
 		return errors.Join(fmt.Errorf("serve HTTP: %w", err), r.Close())
 	case <-ctx.Done():
-		r.drainAndExit()
+		r.drainAndExit(false)
 	case <-r.drained:
 	}
 	reply, cancel := context.WithTimeout(context.WithoutCancel(ctx), replyGrace)
@@ -281,8 +306,8 @@ func (r *Relay) Run(ctx context.Context) error {
 }
 
 // drainAndExit frees the ports and the data directory before the operator has a reply, so a successor can start at once.
-func (r *Relay) drainAndExit() {
-	r.Drain()
+func (r *Relay) drainAndExit(forGood bool) {
+	r.depart(forGood)
 	_ = r.release() // Close returns the same
 	select {
 	case r.drained <- struct{}{}:
@@ -341,6 +366,9 @@ func (r *Relay) stop() error {
 func (r *Relay) stopParts() (err error) {
 	r.stopChores()
 	r.chores.Wait()
+	if r.members != nil {
+		defer func() { err = errors.Join(err, r.members.Close()) }()
+	}
 	if reporter := r.webhooks.Load(); reporter != nil {
 		reporter.Close()
 	}

@@ -1,31 +1,30 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/membership"
 )
 
 // Reload takes a changed cluster file while the relay serves on. After an error nothing has changed.
-// Calls must not overlap.
 func (r *Relay) Reload(stated *config.Cluster) error {
-	old := r.cluster.Load()
-	if err := checkChange(old, stated, r.name); err != nil {
+	r.reloading.Lock()
+	defer r.reloading.Unlock()
+	old := r.cluster.Load().Listed()
+	if err := cmp.Or(checkPlace(stated, r.member), checkChange(old, stated)); err != nil {
 		return err
 	}
 	c, deferred := keepFixed(old, stated, r.name)
-	if err := r.relink(c); err != nil {
+	if err := r.apply(c); err != nil {
 		return err
 	}
 	r.issuers.Reload(c.Issuers)
 	r.warnOfNames(c)
-	r.sessions.Reload(c.Layout, c.Keys())
-	r.moderation.Reload(c.Layout)
-	r.signalling.Reload()
 	r.log.Info("reloaded", "epoch", c.Layout.Epoch, "regions", len(c.Layout.Regions), "relays", len(c.Relays),
 		"trunks", len(c.Layout.Trunks), "keys", len(c.Keys()))
 	if len(deferred) > 0 {
@@ -34,17 +33,24 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 	return nil
 }
 
-func checkChange(old, fresh *config.Cluster, name string) error {
-	was, _ := old.Layout.Find(cluster.IDOf(name))
-	is, stays := fresh.Layout.Find(was.ID)
-	switch from := old.Layout.Regions[was.Region].Name; {
+func checkPlace(fresh *config.Cluster, self membership.Member) error {
+	is, stays := fresh.Layout.Find(self.ID())
+	switch name, from := self.Name, self.Region; {
+	case !self.Listed:
+		return membership.CheckApplicant(fresh.Declared(), self)
 	case !stays:
 		return fmt.Errorf("the file no longer has this relay, %s: drain it instead", name)
 	case fresh.Layout.Regions[is.Region].Name != from:
 		return fmt.Errorf("the file moves this relay from %s to %s: restart it instead", from, fresh.Layout.Regions[is.Region].Name)
+	}
+	return nil
+}
+
+func checkChange(old, fresh *config.Cluster) error {
+	switch {
 	case fresh.Layout.Epoch < old.Layout.Epoch:
 		return fmt.Errorf("the file is of epoch %d, and this relay already has %d: to go back, raise the old file's epoch", fresh.Layout.Epoch, old.Layout.Epoch)
-	case fresh.Layout.Epoch == old.Layout.Epoch && !fresh.Layout.Covers(old.Layout):
+	case fresh.Layout.Epoch == old.Layout.Epoch && !fresh.Declared().Covers(old.Declared()):
 		return fmt.Errorf("the file lacks a relay or a trunk, and is still of epoch %d: if it is whole, raise its epoch", fresh.Layout.Epoch)
 	case !slices.Contains(old.Keys(), fresh.Key):
 		return errors.New("the first cluster key is new, so other relays may not have it: put it second, and reload every relay first")
@@ -56,8 +62,11 @@ func checkChange(old, fresh *config.Cluster, name string) error {
 func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, deferred []string) {
 	c = new(*fresh)
 	c.Relays = slices.Clone(fresh.Relays)
-	self, _ := old.Relay(name)
-	own := &c.Relays[slices.IndexFunc(c.Relays, func(relay config.Relay) bool { return relay.Name == name })]
+	self, _ := old.Relay(name) // one that has joined has no entry
+	own := new(self)
+	if i := slices.IndexFunc(c.Relays, func(relay config.Relay) bool { return relay.Name == self.Name }); i >= 0 {
+		own = &c.Relays[i]
+	}
 	if !own.SameEntry(self) {
 		deferred = append(deferred, "this relay's own entry")
 	}

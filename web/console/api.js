@@ -4,7 +4,7 @@
  * @typedef {"low" | "medium" | "high"} Layer
  * @typedef {Record<Layer, number>} PerLayer
  * @typedef {{ready: boolean, trouble?: string, fault?: {kind: string, evidence: string}, version: string, layout: string, uptime_s: number, attendees: number, senders: number, frozen?: number, failing_senders?: string[], load: number}} Health
- * @typedef {{name: string, region: string, health?: Health}} Relay
+ * @typedef {{name: string, region: string, member?: number, stage?: string, voter?: boolean, health?: Health}} Relay
  * @typedef {"no_room" | "loss" | "unsteady" | "cost" | "no_transit"} Cause
  * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer, avoided?: Cause}} Way
  * @typedef {{between: [string, string], ways: Way[]}} Trunk

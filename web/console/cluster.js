@@ -51,10 +51,12 @@ function lineRow(line) {
 }
 
 /** @param {Relay} relay */
-function relayRow({ name, region, health }) {
-  if (!health) return row(name, [region, "text"], ["unreached", "text bad"], ...Array(5).fill(""));
+function relayRow({ name, region, health, member, stage = "active", voter }) {
+  const origin = member ? "joined" : "listed";
+  const standing = (stage === "active" ? origin : stage) + (voter ? ", voter" : "");
+  if (!health) return row(name, [region, "text"], [standing, "text"], ["unreached", "text bad"], ...Array(5).fill(""));
   const state = health.trouble ?? (health.fault ? `${health.fault.kind}: ${health.fault.evidence}` : "ready");
-  return row(name, [region, "text"], [state, `text ${state === "ready" ? "good" : "warning"}`],
+  return row(name, [region, "text"], [standing, "text"], [state, `text ${state === "ready" ? "good" : "warning"}`],
     count(health.attendees), count(health.senders), percent(health.load), duration(health.uptime_s), health.version);
 }
 

@@ -19,6 +19,7 @@ var drivers = strings.Fields(`
 	config config/certs config/strictyaml
 	edge/shard
 	office/driver
+	membership/service
 	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
 	recording/bucket recording/replica recording/service recording/transfer
 	relay relay/relaytest

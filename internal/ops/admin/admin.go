@@ -19,6 +19,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/shard"
+	members "trunkline/internal/membership/service"
 	"trunkline/internal/ops/inquiry"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/version"
@@ -43,8 +44,9 @@ type Config struct {
 	Recordings Archive
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
-	// Drain returns when the relay has drained, and has it exit.
-	Drain func()
+	// Drain returns when the relay has drained, and has it exit. With forGood, a relay of the file leaves the cluster too.
+	Drain   func(forGood bool)
+	Members *members.Service
 	// Send offers a datagram to the HandleDatagram of another relay.
 	Send func(to cluster.RelayID, payload []byte)
 	Log  *slog.Logger
@@ -243,9 +245,10 @@ func (s *Service) addTally(ctx context.Context, a *answer) {
 }
 
 func (s *Service) health() inspect.Health {
-	layout := s.Cluster().Layout
+	file := s.Cluster().Listed()
+	layout := file.Layout
 	h := inspect.Health{
-		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout), Settings: s.Cluster().SettingsDigest(),
+		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout), Settings: file.SettingsDigest(),
 		Order:  orderOf(layout),
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}

@@ -18,6 +18,7 @@ type Relay struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	URL    string `json:"url"`
+	Membership
 	// LinkVersion is zero for one that was neither reached nor heard.
 	LinkVersion int `json:"link_version,omitempty"`
 	// Health is nil for one that was not reached.
@@ -57,7 +58,7 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 		maps.Copy(otherVersions, a.OtherVersions)
 	}
 	for i, member := range layout.Relays() {
-		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL}
+		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL, Membership: s.membershipOf(member)}
 		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
 			relay.Health, relay.LinkVersion = answers[found].Health, wire.Version
 		}

@@ -54,7 +54,9 @@ type route struct {
 var routes = []route{
 	{"GET", "/status", shared(func(s *Service, r *http.Request) any { return s.status(r.Context(), aboutHealth|aboutMeetings) })},
 	{"GET", "/relays", (*Service).getRelays},
-	{"POST", "/relays/{relay}/drain", (*Service).drain},
+	{"POST", "/relays/{relay}/drain", func(s *Service, r *http.Request) any { return s.stop(r, false) }},
+	{"POST", "/relays/{relay}/leave", (*Service).leave},
+	{"POST", "/recover", whileFresh((*Service).recoverMembers)},
 	{"GET", "/trunks", (*Service).getTrunks},
 	{"GET", "/lines", (*Service).getLines},
 	{"GET", "/meetings", (*Service).getMeetings},
@@ -105,6 +107,9 @@ func (s *Service) Register(mux *http.ServeMux) {
 			needed = token.Read
 		}
 		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
+			if r.PathValue("relay") != "" { // a leave takes as long as its data needs
+				_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+			}
 			if problem := takeNames(r); problem != nil {
 				reply(w, problem)
 			} else {
@@ -160,12 +165,12 @@ func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerF
 	}
 }
 
-// drain wants the relay's own name, so that a load balancer or a wrong URL cannot stop another.
-func (s *Service) drain(r *http.Request) any {
+// stop wants the relay's own name, so that a load balancer or a wrong URL cannot stop another.
+func (s *Service) stop(r *http.Request, forGood bool) any {
 	if r.PathValue("relay") != s.Name {
 		return &Problem{code: http.StatusNotFound, Message: "this is " + s.Name + ": a relay drains only itself"}
 	}
-	s.Drain()
+	s.Drain(forGood)
 	return nil
 }
 

@@ -107,7 +107,8 @@ func (c collector) collectRelay(s scrape) {
 	}
 	s.gauge("load_ratio", "How busy the shards are, as a share of their cores. New sessions are refused above 0.8.", health.Load)
 	s.gauge("cpu_shed_step", "0 with CPU to spare. At 1 sends wait for each other, from 2 layers are given up, from 4 tiles, and from 6 stages.", float64(c.Shards.Shed()))
-	s.gauge("relays_unreachable", "Relays of the cluster file to which this one has no path.", float64(len(c.Cluster().Relays)-len(c.Backbone.Reachable())))
+	s.gauge("relays_unreachable", "Members of the cluster to which this relay has no path.", float64(max(0, len(c.Cluster().Relays)-len(c.Backbone.Reachable()))))
+	c.collectMembers(s)
 	s.gauge("attendees", "Clients that receive.", float64(health.Attendees))
 	s.gauge("attendees_limit", "The most that it admits.", float64(c.Cluster().Limits.MaxAttendees))
 	s.gauge("senders", "Clients that only send.", float64(health.Senders))

@@ -398,6 +398,23 @@ paths:
       responses:
         "204": {description: It has drained}
         default: {$ref: "#/components/responses/Problem"}
+  /relays/{relay}/leave:
+    parameters: [{name: relay, in: path, required: true, description: It must be the relay that is asked, schema: {type: string}}]
+    post:
+      operationId: leaveCluster
+      summary: Drain this relay, hand its data over, leave the cluster and exit
+      responses:
+        "204": {description: It has left}
+        default: {$ref: "#/components/responses/Problem"}
+  /recover:
+    post:
+      operationId: recoverCluster
+      summary: Take out every relay that this one cannot reach, and choose voters among the rest
+      responses:
+        "200":
+          description: The relays that were taken out
+          content: {application/json: {schema: {type: object, required: [removed], properties: {removed: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
 
 components:
   securitySchemes:
@@ -627,6 +644,10 @@ components:
         name: {type: string}
         region: {type: string}
         url: {type: string}
+        zone: {type: string}
+        member: {type: integer, description: The number under which it joined by itself. Absent for a relay of the file}
+        stage: {type: string, enum: [joining, active, leaving]}
+        voter: {type: boolean, description: It is one of those that agree on the members}
         link_version: {type: integer, description: "Of the protocol between relays. Absent for a relay that was neither reached nor heard"}
         health: {$ref: "#/components/schemas/Health"}
     Health:

@@ -59,6 +59,7 @@ func (s *Status) Troubles() (troubles []string) {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")
 	}
 	troubles = append(troubles, s.fileTroubles(layouts, settings, orders)...)
+	troubles = append(troubles, s.voterTroubles()...)
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
 			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))
@@ -115,16 +116,16 @@ func (s *Status) Table() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
 	line := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
-	line("RELAY\tREGION\tSTATE\tATTENDEES\tSENDERS\tLOAD\tUP FOR\tEPOCH\tVERSION\tLINK")
+	line("RELAY\tREGION\tSTATE\tATTENDEES\tSENDERS\tLOAD\tUP FOR\tEPOCH\tVERSION\tLINK\tMEMBER")
 	for _, relay := range s.Relays {
 		switch h := relay.Health; {
 		case relay.apartByVersion():
-			line("%s\t%s\tother link version\t-\t-\t-\t-\t-\t-\t%d", relay.Name, relay.Region, relay.LinkVersion)
+			line("%s\t%s\tother link version\t-\t-\t-\t-\t-\t-\t%d\t%s", relay.Name, relay.Region, relay.LinkVersion, relay.describe())
 		case h == nil:
-			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-\t-", relay.Name, relay.Region)
+			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-\t-\t%s", relay.Name, relay.Region, relay.describe())
 		default:
-			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s\t%d", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
-				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version, relay.LinkVersion)
+			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s\t%d\t%s", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
+				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version, relay.LinkVersion, relay.describe())
 		}
 	}
 	if len(s.Trunks) > 0 {

@@ -17,13 +17,13 @@ type Version struct {
 	// Generation counts the foundings, and Log is drawn at each.
 	Generation, Log uint64
 	Index, Term     uint64
-	sum             uint32 // of the state, which differs at one index only after too many disks were lost
+	Sum             uint32 // of the state, which differs at one index only after too many disks were lost
 }
 
 // After reports whether v is the newer.
 func (v Version) After(other Version) bool {
 	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Index, other.Index), cmp.Compare(v.Term, other.Term),
-		cmp.Compare(v.Log, other.Log), cmp.Compare(v.sum, other.sum)) > 0
+		cmp.Compare(v.Log, other.Log), cmp.Compare(v.Sum, other.Sum)) > 0
 }
 
 func (v Version) sameLog(other Version) bool {
@@ -31,7 +31,7 @@ func (v Version) sameLog(other Version) bool {
 }
 
 func (v Version) append(w pack.Writer) pack.Writer {
-	return w.Uint(v.Generation).Uint(v.Log).Uint(v.Index).Uint(v.Term).Uint32(v.sum)
+	return w.Uint(v.Generation).Uint(v.Log).Uint(v.Index).Uint(v.Term).Uint32(v.Sum)
 }
 
 func readVersion(r *pack.Reader) Version {
@@ -47,7 +47,7 @@ type Snapshot struct {
 
 func newSnapshot(version Version, voters []cluster.RelayID, state []byte) Snapshot {
 	s := Snapshot{Voters: slices.Sorted(slices.Values(voters)), State: state}
-	version.sum = crc32.ChecksumIEEE(s.append(nil))
+	version.Sum = crc32.ChecksumIEEE(s.append(nil))
 	s.Version = version
 	return s
 }

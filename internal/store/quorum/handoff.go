@@ -55,7 +55,14 @@ type copyOwner struct {
 // inheritance is what a claim has found of such copies.
 type inheritance struct {
 	members uint8 // a bit for each
+	kept    uint8 // and for each that stays, and cannot recover without them, but has its log
 	askAt   mono.Time
+}
+
+func (i *inheritance) noteKept(member int, promise *message) {
+	if promise.fresh {
+		i.kept |= 1 << member
+	}
 }
 
 func (c *lastCopy) message(kind kind, member cluster.RelayID) message {
@@ -227,6 +234,7 @@ func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
 			return mono.Never
 		}
 		if h.inUse && !h.entry.ended && c.best.liveAt(c.age) && c.best.value.Rank >= h.floor {
+			h.inherits = true
 			n.setBit(retiredKey(h.key))
 			n.goOnFrom(now, h, c.value(), false)
 			return mono.Never
@@ -252,7 +260,9 @@ func (n *Node) mayInherit(h *Holder) bool {
 			witnesses |= 1 << i
 		}
 	}
-	return bits.OnesCount8(witnesses) >= h.cell.majority() && c.rival == (epoch{}) && !n.retired(h) && 2*len(n.absent) < len(n.config.Layout.Relays())
+	recovers := bits.OnesCount8(witnesses|c.inherited.kept) > h.cell.mergeSources() // as many copies as a restarted member would merge
+	enough := c.inherited.members != 0 && (bits.OnesCount8(witnesses) >= h.cell.majority() || recovers)
+	return enough && c.rival == (epoch{}) && !n.retired(h) && 2*len(n.absent) < len(n.config.Layout.Relays())
 }
 
 // lastCopyNotes has two for each: one with all but the value, and then one with that, unless it is empty.

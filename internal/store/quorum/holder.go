@@ -75,6 +75,7 @@ type Holder struct {
 	decided      bool // see decide
 	mayHaveEnded bool // it is lost, and may have missed a tombstone
 	abandoned    bool // it is lost, but its cell may yet answer a resume
+	inherits     bool // it is lost, and has retired its record: see inherit
 	refused      bool // an operation has run out of time while it claimed
 	wrote        bool // entry has a value of its own, not one that it found
 

@@ -77,6 +77,7 @@ func (n *Node) answer(now mono.Time, p *peer, m *message, rep *replica, repeat b
 	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket, unsure: !able}
 	if m.kind == kindPrepare {
 		answer.kind, answer.entry, answer.able = kindPromised, rep.entry, able
+		answer.fresh = !counts && rep.doubt == nil && len(n.config.Layout.Departed) > 0
 		answer.lag, answer.last = n.lag(now), n.ended.has(cmp.Or(m.name, m.key))
 	}
 	early := !counts || repeat && m.kind == kindPrepare && (!n.disk.clean() || rep.pledge != nil)

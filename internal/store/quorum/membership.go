@@ -153,7 +153,7 @@ func (n *Node) handOverIfSafe(now mono.Time, h *Holder) {
 // noteHarmless takes a member's answer to a holder that is being forwarded.
 // One that has just started gets a Timeout to recover.
 func (n *Node) noteHarmless(now mono.Time, h *Holder, p *peer, m *message) {
-	unable := m.unsure && now.Sub(n.timeOf(p.bootSeen)) >= Timeout
+	unable := m.unsure && (h.inherits || now.Sub(n.timeOf(p.bootSeen)) >= Timeout)
 	if h.successor != nil && m.ticket >= h.endedAt && (unable || m.counts && m.kind == kindAccepted) {
 		h.harmless |= 1 << slices.Index(h.cell.Members(), p.id)
 		n.driveBy(now)

@@ -55,7 +55,7 @@ type message struct {
 	entry    entry
 	ticket   ticket // a request's own, which its answer echoes
 	counts   bool   // the answer is on disk, and comes from a member that has forgotten nothing
-	fresh    bool   // the key is younger than the receiver's process
+	fresh    bool   // the key is younger than the receiver's process; in a promise that does not count, the sender has kept its log
 	claimed  bool   // the end of the sender's claim is, and the sender is no member
 	unsure   bool   // the sender may have forgotten some of the record
 	pledged  bool   // the receiver of the page has pledged this record

@@ -68,7 +68,10 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 		return nil
 	}
 	for _, region := range p.layout.Nearest(p.region) {
-		for _, id := range n.answering(region) {
+		for _, id := range p.regions[region] {
+			if peer := n.peers.Get(id); peer != nil && peer.silent {
+				continue
+			}
 			if relay, _ := p.layout.Find(id); relay.Stage == cluster.Active && id != n.config.Self && len(heirs) < keepers {
 				heirs = append(heirs, id)
 			}

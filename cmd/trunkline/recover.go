@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/signal/token"
+)
+
+// adminFlags say how a command that changes a cluster reaches it.
+type adminFlags struct {
+	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
+	URL    string `help:"An address of the cluster, if none of the file's relays runs."`
+}
+
+// reach returns an admin token, and the status from the first relay that answers.
+func (f *adminFlags) reach(ctx context.Context, cluster *config.Cluster) (string, *admin.Status, error) {
+	bearer, err := token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(10*time.Minute))
+	if err != nil {
+		return "", nil, err
+	}
+	status, err := firstStatus(ctx, urlsOf(cluster, f.URL), bearer)
+	return bearer, status, err
+}
+
+// urlsOf is the one that was given, or else those of the file.
+func urlsOf(cluster *config.Cluster, given string) []string {
+	if given != "" {
+		return []string{strings.TrimRight(given, "/")}
+	}
+	return cluster.URLs()
+}
+
+type recoverCommand struct{ adminFlags }
+
+func (c *recoverCommand) Run(ctx context.Context, stdout io.Writer) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	bearer, status, err := c.reach(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	asked, _ := status.Relay(status.AnsweredBy)
+	response, err := callAPI(ctx, http.MethodPost, cmp.Or(strings.TrimRight(c.URL, "/"), asked.URL), "/recover", bearer, statusPatience)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var recovery admin.Recovery
+	if err := json.NewDecoder(response.Body).Decode(&recovery); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(stdout, "the relays in reach are now the cluster; taken out: %s\n", cmp.Or(strings.Join(recovery.Removed, ", "), "none"))
+	return err
+}

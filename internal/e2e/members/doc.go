@@ -1,0 +1,2 @@
+// Package members tests clusters whose relays join and leave by themselves.
+package members

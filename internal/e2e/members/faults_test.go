@@ -1,0 +1,125 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/membership"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/relay"
+	"trunkline/internal/relay/relaytest"
+)
+
+func TestADeadRelayIsTakenOutAndComesBackAsANewMember(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 2, 0)
+		f.join("east-3")
+		first := f.status("east-1").Relays[2].Member
+		f.Crash("east-3")
+		time.Sleep(membership.DeadAfter - 10*time.Second)
+		if len(f.status("east-1").Relays) != 3 {
+			t.Fatal("it is taken out early")
+		}
+		f.awaitWhole("east-1", 2)
+		f.write("east-1", "heckler", 4)
+		f.join("east-3")
+		f.read("east-3", "heckler", 4)
+		if second := f.status("east-1").Relays[2].Member; first == 0 || second <= first {
+			t.Errorf("it was member %d, and is member %d", first, second)
+		}
+	})
+}
+
+func TestRelaysThatAreOnlyCutOffLoseNothing(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		f.join("east-4", "east-5")
+		time.Sleep(10 * time.Second)
+		f.cut("east-4", "east-5")
+		time.Sleep(10 * time.Second)
+		f.write("east-4", "beyond", 2)
+		time.Sleep(membership.DeadAfter + 10*time.Second)
+		f.write("east-1", "here", 2)
+		f.cut()
+		f.awaitWhole("east-1", 5)
+		time.Sleep(10 * time.Second)
+		f.read("east-2", "beyond", 2)
+		f.read("east-5", "here", 2)
+	})
+}
+
+func TestOneCommandMendsAClusterThatHasLostMostVoters(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 2, 1)
+		f.join("east-3", "west-2")
+		time.Sleep(10 * time.Second)
+		f.write("east-1", "heckler", 4)
+		for _, name := range []string{"east-3", "west-1", "west-2"} {
+			f.Crash(name)
+		}
+		if _, err := f.try(t.Context(), f.joiner("east-4")); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a join with two voters of five: %v", err)
+		}
+		f.call("east-2", "POST", admin.Prefix+"/recover", "")
+		f.join("east-4")
+		f.awaitWhole("east-1", 3)
+		f.read("east-4", "heckler", 4)
+		f.Restart("west-1") // they were not lost after all
+		f.join("east-3", "west-2")
+		f.awaitWhole("west-2", 6)
+	})
+}
+
+func TestFoundersBeginAClusterThatNoFileLists(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f, all := describe(t, 0, 0), []string{"east-1", "east-2", "west-1", "west-2"}
+		file, joiners := f.Config, []relay.Joiner{}
+		for _, name := range all {
+			joiners = append(joiners, f.joiner(name))
+		}
+		for i := range joiners {
+			joiners[i].File, joiners[i].URLs, joiners[i].Founders = file, f.Config.URLs(), all[:3]
+		}
+		if _, err := f.try(t.Context(), joiners[0]); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("one founder of three: %v", err)
+		}
+		f.joinAs(joiners...)
+		f.write("west-2", "heckler", 4)
+		f.Crash("east-1")
+		f.must(os.RemoveAll(joiners[0].Entry.DataDir))
+		f.joinAs(joiners[0])
+		f.read("east-1", "heckler", 4)
+
+		f.terminate(all...) // none can leave
+		f.joinAs(joiners...)
+		f.read("east-2", "heckler", 4)
+		f.awaitWhole("west-1", 4)
+	})
+}
+
+func TestARelayThatCannotJoinIsToldWhy(t *testing.T) {
+	for want, spoil := range map[string]func(*relay.Joiner){
+		"another key":       func(j *relay.Joiner) { j.Keys = []cluster.Key{{1}} },
+		`no region "north"`: func(j *relay.Joiner) { j.Region = "north" },
+		"lists east-1":      func(j *relay.Joiner) { j.Entry.Name = "east-1" },
+		"east-2 is running": func(j *relay.Joiner) { j.Entry.Name = "east-2" },
+		"is not a name":     func(j *relay.Joiner) { j.Entry.Zone = "a b" },
+		"data_dir":          func(j *relay.Joiner) { j.Entry.DataDir = "" },
+	} {
+		relaytest.Run(t, want, func(t *testing.T) {
+			f := start(t, 1, 0)
+			f.join("east-2")
+			j := f.joiner("east-3")
+			spoil(&j)
+			_, err := f.try(t.Context(), j)
+			if _, bad := errors.AsType[relay.BadJoiner](err); !bad || !strings.Contains(err.Error(), want) {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,240 @@
+package service
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/membership"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// patience is how long one address gets. The next is tried beside it after nextAfter.
+	patience, nextAfter = 3 * time.Second, 250 * time.Millisecond
+	applyAgain          = 100 * time.Millisecond
+	// A refusal counts once it has lasted refusedAfter. A relay that has just died still seems to have its name.
+	refusedAfter = 3 * time.Second
+	warnEvery    = 10 * time.Second
+)
+
+// ErrRefused says that the cluster will not have this relay as it is set up.
+var ErrRefused = errors.New("the cluster refuses this relay")
+
+var errOtherKey = errors.New("the cluster has another key")
+
+// Client reaches a cluster over HTTP.
+type Client struct {
+	Key cluster.Key
+	// URLs are those of relays, or of load balancers. Each address of a name is tried.
+	URLs []string
+}
+
+// ParseURL reads an address of a cluster, which may be a bare host and port.
+func ParseURL(address string) (string, error) {
+	text := address
+	if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	if parsed, err := url.Parse(text); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("%q is not an address of a cluster: write it like https://meet.example.com or relays.internal:7002", address)
+	}
+	return strings.TrimRight(text, "/"), nil
+}
+
+type target struct {
+	url string
+	ip  netip.Addr
+}
+
+func (c Client) targets(ctx context.Context) (found []target, err error) {
+	for _, text := range c.URLs {
+		parsed, _ := url.Parse(text) // it has been checked
+		if ip, notIP := netip.ParseAddr(parsed.Hostname()); notIP == nil {
+			found = append(found, target{text, ip})
+			continue
+		}
+		addresses, failed := config.Address{Host: parsed.Hostname()}.LookUp(ctx)
+		err = cmp.Or(failed, err)
+		for _, address := range addresses {
+			found = append(found, target{text, address.Addr()})
+		}
+	}
+	rand.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+	return found, err
+}
+
+func (c Client) post(ctx context.Context, to target, asked application) (*answer, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	dial := transport.DialContext
+	transport.Proxy, transport.DisableKeepAlives = nil, true
+	// The seal shows who answers. A certificate seldom has the name under which relays find each other.
+	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{InsecureSkipVerify: true}, false
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		_, port, _ := net.SplitHostPort(address)
+		return dial(ctx, network, net.JoinHostPort(to.ip.String(), port))
+	}
+	sealed := seal(c.Key, asked, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.url+Path, bytes.NewReader(sealed))
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: patience}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer)) // what is cut short does not open
+	switch reply := new(answer); {
+	case bytes.HasPrefix(body, []byte(errOtherKey.Error())):
+		return nil, fmt.Errorf("%w: %w", ErrRefused, errOtherKey)
+	case !unseal(c.Key, body, sealed, reply):
+		return nil, fmt.Errorf("%s answers %q, so it is no relay that takes members", to.url, response.Status)
+	case reply.Refusal != "":
+		return nil, fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+	default:
+		return reply, nil
+	}
+}
+
+// ask returns the first answer that passes a check, or else the most telling error.
+func (c Client) ask(ctx context.Context, asked application, check func(*answer) error) (*answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		*answer
+		err error
+	}
+	targets, failure := c.targets(ctx)
+	outcomes := make(chan outcome, len(targets))
+	for started, ended := 0, 0; ended < len(targets); {
+		var next <-chan time.Time
+		if started < len(targets) {
+			to := targets[started]
+			started, next = started+1, time.After(nextAfter)
+			go func() {
+				reply, err := c.post(ctx, to, asked)
+				outcomes <- outcome{reply, err}
+			}()
+		}
+		select {
+		case <-next:
+		case o := <-outcomes:
+			ended++
+			if o.err == nil {
+				o.err = check(o.answer)
+			}
+			if o.err == nil {
+				return o.answer, nil
+			}
+			if failure == nil || o.answer != nil || errors.Is(o.err, ErrRefused) {
+				failure = o.err
+			}
+		}
+	}
+	return nil, cmp.Or(failure, errors.New("it has no address of the cluster"))
+}
+
+// persist tries until that succeeds, or has been refused for a while. A try that is not done and has no error is repeated.
+func persist(ctx context.Context, log *slog.Logger, try func() (done bool, err error)) error {
+	unrefusedAt, warnAt := time.Now(), time.Now().Add(refusedAfter)
+	for {
+		done, err := try()
+		if done {
+			return nil
+		}
+		if !errors.Is(err, ErrRefused) {
+			unrefusedAt = time.Now()
+		} else if time.Since(unrefusedAt) >= refusedAfter {
+			return err
+		}
+		if time.Now().After(warnAt) {
+			warnAt = time.Now().Add(warnEvery)
+			log.Warn("waiting to join the cluster", "cause", cmp.Or(err, errors.New("its voters have not admitted this relay: most may be down")))
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(applyAgain):
+		}
+	}
+}
+
+// Settings waits for the cluster's settings, for a relay that has no file.
+func (c Client) Settings(ctx context.Context, log *slog.Logger) (source *config.Source, err error) {
+	err = persist(ctx, log, func() (bool, error) {
+		reply, err := c.ask(ctx, application{Source: noSource}, func(*answer) error { return nil })
+		if err == nil {
+			source = reply.Source
+		}
+		return source != nil, err
+	})
+	return source, err
+}
+
+// ChangedSettings returns those of a relay that reads its own file, if one answers and they differ.
+func (c Client) ChangedSettings(ctx context.Context, old *config.Source) *config.Source {
+	reply, err := c.ask(ctx, application{Source: old.Digest()}, func(reply *answer) error {
+		if !reply.HasFile {
+			return errors.ErrUnsupported
+		}
+		return nil
+	})
+	if err != nil {
+		return nil
+	}
+	return reply.Source
+}
+
+// Apply asks once to be admitted. Both relays end up with the newer list of members.
+func (s *Service) Apply(ctx context.Context, c Client) error {
+	asked := application{Member: &s.self, Has: s.View().Version}
+	var newer []byte
+	founded := func(reply *answer) error {
+		if snapshot := s.snapshotFor(reply.Has); snapshot != nil {
+			newer = snapshot
+		}
+		if reply.Unfounded {
+			return membership.ErrUnfounded
+		}
+		return nil
+	}
+	reply, err := c.ask(ctx, asked, founded)
+	if newer != nil {
+		asked.Snapshot = newer
+		reply, err = c.ask(ctx, asked, founded)
+	}
+	return s.call(func(now mono.Time) error {
+		if err == nil {
+			s.adopt(now, reply.Snapshot)
+		} else if !errors.Is(err, ErrRefused) && ctx.Err() == nil {
+			s.node.FoundWithFounders(now)
+		}
+		return err
+	})
+}
+
+// Join returns once this relay has been admitted. One that was a member when it stopped does not wait.
+func (s *Service) Join(ctx context.Context, c Client) error {
+	return persist(ctx, s.log, func() (bool, error) {
+		var err error
+		if !s.View().Admitted {
+			err = s.Apply(ctx, c)
+		}
+		return s.View().Admitted, err
+	})
+}

@@ -1,0 +1,163 @@
+// Package service drives package membership. It gives that a disk and a goroutine, and carries
+// the applications of relays that have no link yet over HTTP (apply.go).
+package service
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/membership"
+	"trunkline/internal/store/consensus"
+	"trunkline/internal/store/disklog"
+	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// logPath is within a relay's data directory.
+	logPath = "members/members.log"
+	// maxInbox bounds the datagrams that wait for a turn.
+	maxInbox = 8192
+)
+
+var errClosed = errors.New("this relay is shutting down")
+
+// View is what a relay knew of the cluster's members at its last turn.
+type View struct {
+	consensus.Snapshot
+	Roster          *membership.Roster
+	Stage           cluster.Stage
+	Admitted, Leads bool
+}
+
+// Service runs one relay's membership. Any goroutine may call its methods.
+type Service struct {
+	self    membership.Member
+	log     *slog.Logger
+	node    *membership.Node // only the keeper's turns use it
+	keeper  *keeper.Keeper
+	view    atomic.Pointer[View]
+	changed chan struct{}
+	stopped chan struct{}
+	stop    func()
+	inbox   chan func(mono.Time)
+}
+
+// Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
+func Open(config membership.Config, dir string) (*Service, error) {
+	log, contents, err := disklog.Open(filepath.Join(dir, logPath))
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{self: config.Self, log: config.Log, changed: make(chan struct{}, 1), stopped: make(chan struct{}), inbox: make(chan func(mono.Time), maxInbox)}
+	s.stop = sync.OnceFunc(func() { close(s.stopped) })
+	s.keeper = keeper.New(keeper.Config{
+		Log: log, Logger: config.Log, Contents: "the cluster's members", Turn: s.turn,
+		Saved: func(err error) { s.later(func(now mono.Time) { s.node.Saved(now, err) }) },
+	})
+	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	config.Save = func(frame []byte) { s.keeper.Save(quorum.Commit{Data: frame, Snapshot: true}) }
+	s.node, err = membership.New(config, slices.Concat(contents.Frames...)) // there is one at most
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s in %s: %w", logPath, dir, err), s.keeper.Close())
+	}
+	s.publish()
+	s.keeper.Start()
+	return s, nil
+}
+
+// View is never nil.
+func (s *Service) View() *View { return s.view.Load() }
+
+// Changed has a value when the View has a new Roster.
+func (s *Service) Changed() <-chan struct{} { return s.changed }
+
+func (s *Service) later(task func(mono.Time)) {
+	select {
+	case s.inbox <- task:
+		s.keeper.Wake()
+	case <-s.keeper.Stopping():
+	}
+}
+
+// call returns once the View shows what a task has done.
+func (s *Service) call(task func(mono.Time) error) error {
+	result := make(chan error, 1)
+	s.later(func(now mono.Time) {
+		err := task(now)
+		s.publish()
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-s.keeper.Stopping():
+		return errClosed
+	}
+}
+
+// HandleDatagram takes what another relay gave to Config.Send. It neither blocks nor keeps payload.
+func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
+	payload = slices.Clone(payload)
+	select {
+	case s.inbox <- func(now mono.Time) { s.node.Receive(now, from, payload) }:
+		s.keeper.Wake()
+	default:
+	}
+}
+
+func (s *Service) turn() mono.Time {
+	for range len(s.inbox) {
+		(<-s.inbox)(mono.Now())
+	}
+	next := s.node.Advance(mono.Now())
+	s.publish()
+	if s.node.Stopped() {
+		s.stop()
+	}
+	return next
+}
+
+func (s *Service) publish() {
+	view := &View{s.node.Snapshot(), s.node.Roster(), s.node.Stage(), s.node.Admitted(), s.node.Leads()}
+	if old := s.view.Swap(view); old != nil && old.Roster != view.Roster {
+		select {
+		case s.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Stop returns when the relay may exit. The steps run on the service's goroutine, and must not block.
+func (s *Service) Stop(steps membership.Departure) {
+	s.later(func(now mono.Time) { s.node.Stop(now, steps) })
+	select {
+	case <-s.stopped:
+	case <-s.keeper.Stopping():
+	}
+}
+
+// Recover is membership.Node's.
+func (s *Service) Recover() ([]string, error) {
+	removed := make(chan []string, 1)
+	err := s.call(func(now mono.Time) error {
+		names, err := s.node.Recover(now)
+		removed <- names
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return <-removed, nil
+}
+
+// Close stops it.
+func (s *Service) Close() error { return s.keeper.Close() }

@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"trunkline/internal/config/cluster"
+)
+
+// Membership is a relay's place in the cluster's log of members.
+type Membership struct {
+	Zone string `json:"zone,omitempty"`
+	// Member is the number under which it joined by itself, or zero for a relay of the file.
+	Member uint64        `json:"member,omitempty"`
+	Stage  cluster.Stage `json:"stage"`
+	Voter  bool          `json:"voter,omitempty"`
+}
+
+func (s *Service) membershipOf(relay cluster.Relay) Membership {
+	view := s.Members.View()
+	described := Membership{Zone: relay.Zone, Stage: relay.Stage, Voter: slices.Contains(view.Voters, relay.ID)}
+	if m, found := view.Roster.Find(relay.Name); found && !m.Listed {
+		described.Member = m.Number
+	}
+	return described
+}
+
+// describe is for a table.
+func (m Membership) describe() string {
+	words := []string{"listed"}
+	if m.Stage != cluster.Active {
+		words[0] = m.Stage.String()
+	} else if m.Member != 0 {
+		words[0] = "joined"
+	}
+	if m.Voter {
+		words = append(words, "voter")
+	}
+	return strings.Join(words, ",")
+}
+
+func (s *Status) voterTroubles() []string {
+	voters, unreached := 0, 0
+	for _, relay := range s.Relays {
+		if relay.Voter {
+			voters++
+		}
+		if relay.Voter && relay.Health == nil {
+			unreached++
+		}
+	}
+	if voters == 0 || 2*unreached < voters {
+		return nil
+	}
+	return []string{fmt.Sprintf("no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters)}
+}
+
+// Relay finds one by name.
+func (s *Status) Relay(name string) (Relay, bool) {
+	if i := slices.IndexFunc(s.Relays, func(relay Relay) bool { return relay.Name == name }); i >= 0 {
+		return s.Relays[i], true
+	}
+	return Relay{}, false
+}
+
+// leave is drain, and tells if the relay has had to stay a member.
+func (s *Service) leave(r *http.Request) any {
+	if problem := s.stop(r, true); problem != nil || s.Members.View().Stage >= cluster.Left {
+		return problem
+	}
+	return &Problem{code: http.StatusConflict, Message: s.Name + " has stopped and is still a member, since no other stays or most voters are out of reach: keep its disk"}
+}
+
+// Recovery names the relays that were taken out.
+type Recovery struct {
+	Removed []string `json:"removed"`
+}
+
+func (s *Service) recoverMembers(*http.Request) any {
+	removed, err := s.Members.Recover()
+	if err != nil {
+		return unavailable(err)
+	}
+	return Recovery{append([]string{}, removed...)}
+}
+
+func (c collector) collectMembers(s scrape) {
+	view, stages := c.Members.View(), map[cluster.Stage]int{}
+	for _, relay := range c.Cluster().Layout.Relays() {
+		stages[relay.Stage]++
+	}
+	for stage := range cluster.Left {
+		s.gauge("members", "Relays of the cluster, as this one knows them.", float64(stages[stage]), "stage", stage.String())
+	}
+	reached := slices.DeleteFunc(c.Backbone.Reachable(), func(relay cluster.Relay) bool { return !slices.Contains(view.Voters, relay.ID) })
+	s.gauge("voters", "Relays that agree on the members. With none, no relay can join yet.", float64(len(view.Voters)))
+	s.gauge("voters_unreachable", "Those of them to which this relay has no path.", float64(len(view.Voters)-len(reached)))
+}

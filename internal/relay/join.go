@@ -1,0 +1,125 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/certs"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/membership"
+	members "trunkline/internal/membership/service"
+	"trunkline/internal/sys/schedule"
+)
+
+const joiningTrouble = "joining the cluster"
+
+// Joiner is a relay that no cluster file lists.
+type Joiner struct {
+	// Entry need have only what the file's defaults do not give.
+	Entry  config.Relay
+	Region string
+	// URLs lead to the cluster. Those of the file's relays are tried too.
+	URLs []string
+	// Founders are membership.Config's.
+	Founders []string
+	// File may be nil. The cluster then gives its settings, and Keys are needed.
+	File *config.Cluster
+	Keys []cluster.Key
+}
+
+// BadJoiner is an error in what a Joiner says.
+type BadJoiner struct{ error }
+
+// Join waits until the cluster has admitted a relay, or ctx ends, and then starts it. Meanwhile it answers health checks.
+func Join(ctx context.Context, host schedule.Host, j Joiner, log *slog.Logger) (*Relay, error) {
+	r := newRelay(j.Entry.Name, log)
+	r.joiner = &j
+	self, err := r.admit(ctx, host)
+	if errors.Is(err, members.ErrRefused) {
+		err = BadJoiner{err}
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r.start(host, self)
+}
+
+func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, error) {
+	j, c := r.joiner, r.joiner.File
+	if c == nil {
+		source, err := members.Client{Key: j.Keys[0], URLs: j.URLs}.Settings(ctx, r.log)
+		if err == nil {
+			c, err = source.Load(j.Keys)
+		}
+		if err != nil {
+			return config.Relay{}, err
+		}
+	}
+	self, err := c.Unlisted(j.Entry)
+	if err != nil {
+		return self, BadJoiner{err}
+	}
+	r.member = membership.Member{Name: self.Name, Region: j.Region, Zone: self.Zone, Link: self.Link.Advertise.String(), URL: self.HTTP.URL}
+	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
+		return self, BadJoiner{err}
+	}
+	if err := r.openMembers(c, self); err != nil || r.members.View().Admitted {
+		return self, err
+	}
+	stop, err := r.serveWhileJoining(host, self)
+	if err != nil {
+		return self, err
+	}
+	defer stop()
+	return self, r.members.Join(ctx, r.clusterAt(c.URLs()))
+}
+
+// clusterAt is a client for some relays, and for the addresses at which this one joined.
+func (r *Relay) clusterAt(urls []string) members.Client {
+	return members.Client{Key: r.cluster.Load().Key, URLs: slices.Concat(r.joiner.URLs, urls)}
+}
+
+// serveWhileJoining also lets founders find each other.
+func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop func(), err error) {
+	listener, err := host.Listen(self.HTTP.Listen.AddrPort)
+	if err != nil {
+		return nil, err
+	}
+	if self.HTTP.TLS.On() {
+		secure, err := certs.Listen(listener, self, r.log)
+		if err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+		listener = secure
+	}
+	mux := http.NewServeMux()
+	r.registerMembers(mux)
+	registerProbes(mux, func() string { return joiningTrouble })
+	server, served := r.serverFor(mux), make(chan error)
+	go func() { served <- server.Serve(listener) }()
+	return func() {
+		_ = server.Close() // it fails only on a listener that is closed
+		<-served
+	}, nil
+}
+
+func (r *Relay) registerMembers(mux *http.ServeMux) {
+	mux.Handle("POST "+members.Path, r.members.Sponsor(r.cluster.Load, r.joiner == nil || r.joiner.File != nil))
+}
+
+func registerProbes(mux *http.ServeMux, unready func() string) {
+	// Load balancers ask with any method: HAProxy's default is OPTIONS.
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if why := unready(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ready")
+	})
+}
