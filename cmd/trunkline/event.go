@@ -134,7 +134,7 @@ func (f *meetingFlags) connect() (*meetingAPI, *config.Cluster, error) {
 	}
 	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text()}
 	if len(api.urls) == 0 {
-		return exitError{exitBadInput, errNoURL}
+		return nil, nil, exitError{exitBadInput, errNoURL}
 	}
 	api.bearer, api.err = token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(time.Hour))
 	return api, cluster, nil

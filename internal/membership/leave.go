@@ -14,7 +14,7 @@ const (
 	settleFor = 300 * time.Millisecond
 	// drainBy is how long a drain waits for the log.
 	drainBy = 1500 * time.Millisecond
-	// logPatience is how long a relay that has joined by itself waits for a log that has no leader.
+	// logPatience is how long a leave waits for a log that has no leader, or for any active relay to be in reach.
 	logPatience = 20 * time.Second
 	// reportEvery is how often a relay says what its leave waits for.
 	reportEvery = 10 * time.Second
@@ -67,15 +67,15 @@ func (n *Node) depart(now mono.Time) {
 	if index := n.log.Snapshot().Index; index != d.index {
 		d.index, d.movedAt = index, now
 	}
-	hopeless := d.stays || stage > cluster.Leaving || !n.reachesMostVoters()
+	hopeless := d.stays || stage > cluster.Leaving || !n.Founded() || n.expectedBack() && d.leavingAt == 0 && now.Sub(d.began) >= drainBy
 	due := hopeless || n.expectedBack() || now.Sub(d.began) >= drainBy || d.leavingAt != 0 && now.Sub(d.leavingAt) >= settleFor
 	if !due || !d.Drain() {
 		return
 	}
-	if stage == cluster.Leaving && n.reachesAnHeir() && !n.handOver(now, hopeless) {
+	if stage == cluster.Leaving && n.reachesAnHeir() && !n.handOver(now) {
 		return
 	}
-	d.over = hopeless || now.Sub(d.movedAt) >= logPatience || n.expectedBack() && d.leavingAt == 0 && now.Sub(d.began) >= drainBy
+	d.over = hopeless || now.Sub(d.movedAt) >= logPatience
 	switch {
 	case !d.over:
 	case stage > cluster.Leaving:
@@ -86,14 +86,14 @@ func (n *Node) depart(now mono.Time) {
 }
 
 // handOver reports whether only the log is still awaited.
-func (n *Node) handOver(now mono.Time, hopeless bool) bool {
+func (n *Node) handOver(now mono.Time) bool {
 	d := n.departure
 	if d.boot != 0 {
 		return true
 	}
 	holding := d.Holding()
 	if len(holding) == 0 {
-		if hopeless || slices.Contains(n.log.Snapshot().Voters, n.id) {
+		if slices.Contains(n.log.Snapshot().Voters, n.id) {
 			return true
 		}
 		d.boot, holding = d.HandOnSessions(), []string{"sessions"}
