@@ -45,6 +45,7 @@ type Estimator struct {
 	baseline baseline
 	updated  mono.Time
 	uneasyAt mono.Time // when a report last showed a queue or a run of losses
+	skew     micros    // see SetSkew
 	demand   Demand
 	sharing  sharing
 	verdict
@@ -98,6 +99,9 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 		e.bursts.sent(packet, e.history.next-1)
 	}
 }
+
+// SetSkew says how much later than the time given to Sent recent packets may have left. So much delay is no sign of a download.
+func (e *Estimator) SetSkew(skew time.Duration) { e.skew = microsOf(skew) }
 
 // Arrived records that a packet arrived at a time on the far clock, which has any origin and does not wrap.
 // Within a report, call Arrived and Lost in order of seq. Repeats and unknown packets are ignored.
@@ -176,7 +180,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.readProbe(now)
 	e.readBurst(now)
 	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
-		if e.crowd.add(now, report.fastest.delay, e.sway()) {
+		if e.crowd.add(now, report.fastest.delay, e.sway(), e.skew) {
 			e.heedClimb(now)
 		}
 		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)

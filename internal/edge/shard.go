@@ -142,6 +142,9 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 	return min(next, s.scheduler.TellLinks(now))
 }
 
+// Left says that the packets of the last Poll have left.
+func (s *Shard) Left(now mono.Time) { s.scheduler.Left(s.polledAt, now) }
+
 // SendBy is the latest time to which a driver may put Poll off, and keep each limited last mile at its rate.
 func (s *Shard) SendBy() mono.Time { return s.scheduler.SendBy() }
 

@@ -135,6 +135,7 @@ func (l *loop) run() mono.Time {
 	l.schedule.WakeBy(l.shard.SendBy())
 	l.tellCascade()
 	l.writer.Flush()
+	l.shard.Left(mono.Now())
 	if l.spins() {
 		return l.now
 	}
@@ -152,6 +153,7 @@ func (l *loop) poll() mono.Time {
 	for end := now.Add(slice); next <= now && now < end && !l.schedule.Called(now); next = l.shard.Poll(now) {
 		l.writer.Flush()
 		now = mono.Now()
+		l.shard.Left(now)
 	}
 	return next
 }

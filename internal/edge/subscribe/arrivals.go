@@ -108,6 +108,7 @@ func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
 		}
 		count -= symbols
 	}
+	sub.mile.estimator.SetSkew(sub.scheduler.skew.most())
 	if sub.mile.estimator.Update(now) || sub.mile.mute {
 		sub.ReviewSoon(now)
 	}

@@ -46,6 +46,7 @@ type Scheduler struct {
 	stageOnly bool // of the visits under way
 
 	lateness time.Duration // see TakeLateness
+	skew     skew
 
 	lines   lines
 	surveys ratelimit.Bucket // of time spent on surveys of new last miles
