@@ -108,9 +108,14 @@ func New(config Config) *Board { return &Board{config: config, toldSpare: absent
 
 // SetNeighbours names the region's other relays. This one's hello lists the first few, and as many of the last list this one.
 func (b *Board) SetNeighbours(others []cluster.Relay, listed int) {
-	b.region, b.listed = nil, min(listed, len(others))
+	known := b.region
+	b.region, b.listed, b.restateAt = nil, min(listed, len(others)), 0
 	for _, relay := range others {
-		b.region = append(b.region, neighbour{Relay: relay})
+		fresh := neighbour{Relay: relay}
+		if i := slices.IndexFunc(known, func(n neighbour) bool { return n.Relay == relay }); i >= 0 {
+			fresh = known[i]
+		}
+		b.region = append(b.region, fresh)
 	}
 }
 

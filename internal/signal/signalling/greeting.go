@@ -44,6 +44,11 @@ func ring(region cluster.Region, first int) []cluster.Relay {
 	return slices.Concat(members[first:], members[:first])
 }
 
+// serving is the layout of one relay, and of those to which it may send clients.
+func serving(layout *cluster.Layout, name string) *cluster.Layout {
+	return layout.Only(func(relay cluster.Relay) bool { return relay.Stage == cluster.Active || relay.Name == name })
+}
+
 // find returns a relay, and its place in its region's ring.
 func find(layout *cluster.Layout, name string) (cluster.Relay, int) {
 	named := func(member cluster.Relay) bool { return member.Name == name }
@@ -59,20 +64,21 @@ func socketURL(httpURL string) string {
 // greeting is a relay's hello. Each relay starts its picks at its own place in its region, so that
 // the clients of a failed region spread over all of the next.
 func greeting(c *config.Cluster, name string) protocol.Message {
+	layout := serving(c.Layout, name)
 	describe := func(member cluster.Relay) protocol.Relay {
 		relay, _ := c.Relay(member.Name)
-		return protocol.Relay{Name: member.Name, Region: c.Layout.Regions[member.Region].Name, URL: socketURL(relay.HTTP.URL)}
+		return protocol.Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: socketURL(relay.HTTP.URL)}
 	}
-	self, place := find(c.Layout, name)
+	self, place := find(layout, name)
 	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasScreenSound: true, HasBackstage: true, HasICEServers: len(c.ICEServers) > 0}
 	own, _ := c.Relay(name)
 	hello.HasTURN = own.TURN() != ""
 	var unlisted [][]cluster.Relay
-	for rank, region := range c.Layout.Nearest(self.Region) {
-		members, count := ring(c.Layout.Regions[region], place*relaysPerFarRegion), relaysPerFarRegion
+	for rank, region := range layout.Nearest(self.Region) {
+		members, count := ring(layout.Regions[region], place*relaysPerFarRegion), relaysPerFarRegion
 		switch {
 		case region == self.Region:
-			members, count = ring(c.Layout.Regions[region], place)[1:], nearRelays
+			members, count = ring(layout.Regions[region], place)[1:], nearRelays
 		case rank > farRegions:
 			count = 0
 		}

@@ -31,7 +31,7 @@ func (n *Node) ReceivePlacement(now mono.Time, from cluster.RelayID, payload []b
 
 // loadNeighbours gives the board the rest of the region, beginning with those that the hello lists.
 func (n *Node) loadNeighbours() {
-	layout := n.config.Cluster().Layout
+	layout := serving(n.config.Cluster().Layout, n.config.Name)
 	self, place := find(layout, n.config.Name)
 	n.board.SetNeighbours(ring(layout.Regions[self.Region], place)[1:], nearRelays)
 }
