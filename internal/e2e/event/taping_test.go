@@ -135,9 +135,7 @@ func (w *taping) fill(relay string) {
 	}
 }
 
-// whole reads the recording through a relay. It must have all that the witness played, once, in order and at its time.
-func (w *taping) whole(relay string) (samples []recording.Sample) {
-	w.t.Helper()
+func (w *taping) samples(relay string) (samples []recording.Sample) {
 	library := w.Relays[relay].Recordings()
 	for _, piece := range must(library.Index(w.t.Context(), relaytest.Meeting, w.id)).Pieces {
 		for _, s := range must(recording.Parse(must(library.Piece(w.t.Context(), relaytest.Meeting, w.id, piece.Name)))) {
@@ -145,6 +143,13 @@ func (w *taping) whole(relay string) (samples []recording.Sample) {
 			samples = append(samples, s)
 		}
 	}
+	return samples
+}
+
+// whole reads the recording through a relay. It must have all that the witness played, once, in order and at its time.
+func (w *taping) whole(relay string) (samples []recording.Sample) {
+	w.t.Helper()
+	samples = w.samples(relay)
 	for _, track := range []recording.Track{recording.Camera, recording.Voice} {
 		var numbers []uint32
 		var last recording.Sample

@@ -57,7 +57,7 @@ func (d *Disk) Replicas() (replicas []*Replica, err error) {
 	for _, entry := range entries {
 		if r, failure := d.open(entry.Name()); failure == nil {
 			replicas = append(replicas, r)
-		} else {
+		} else if !entry.IsDir() || os.Remove(filepath.Join(d.root, entry.Name())) != nil { // an empty folder is of a copy that never began
 			err = errors.Join(err, fmt.Errorf("%s: %w", entry.Name(), failure))
 		}
 	}

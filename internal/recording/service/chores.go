@@ -163,15 +163,17 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source) error {
 		}
 		r.unseen, r.cursor, r.digest = follow(r.unseen, r.cursor, changes), changes.Cursor, changes.Digest
 	}
-	if err := j.takePieces(ctx, p, from.ID, r); err != nil {
+	if err := j.takePieces(ctx, p, from, r); err != nil {
 		return err
 	}
 	p.held.Update(func(m *replica.Meta) {
 		m.FromStart = m.FromStart || from.Meta.FromStart
 		r.settled = true
-		if len(r.unseen) == 0 || p.until == m.End.Time() {
+		switch {
+		case m.Taken[from.ID] != taken: // it has lost a piece meanwhile
+		case len(r.unseen) == 0 || p.until == m.End.Time():
 			m.SetTaken(from.ID, r.digest)
-		} else if m.Taken[from.ID] == 0 {
+		case taken == 0:
 			m.SetTaken(from.ID, someTaken)
 		}
 	})
@@ -192,7 +194,7 @@ func follow(pieces recording.Manifest, since replica.Cursor, changes replica.Cha
 	return pieces
 }
 
-func (j *job) takePieces(ctx context.Context, p plan, from cluster.RelayID, r *reader) error {
+func (j *job) takePieces(ctx context.Context, p plan, from source, r *reader) error {
 	for {
 		var wanted []request
 		seen := 0
@@ -206,16 +208,7 @@ func (j *job) takePieces(ctx context.Context, p plan, from cluster.RelayID, r *r
 		if seen == 0 {
 			return nil
 		}
-		var fetches errgroup.Group
-		samples := make([][]recording.Sample, len(wanted))
-		for i := range wanted {
-			fetches.Go(func() (err error) {
-				piece, unread := j.fetch(ctx, from, wanted[i])
-				samples[i], err = recording.Parse(piece)
-				return cmp.Or(unread, err)
-			})
-		}
-		err := fetches.Wait()
+		samples, err := j.fetchAll(ctx, from, wanted)
 		for i := 0; err == nil && i < len(wanted); i++ {
 			err = p.held.Add(*wanted[i].Window, samples[i])
 		}
@@ -224,6 +217,26 @@ func (j *job) takePieces(ctx context.Context, p plan, from cluster.RelayID, r *r
 		}
 		r.unseen = slices.Clone(r.unseen[seen:])
 	}
+}
+
+// fetchAll takes turns with the other finished recordings, of which a lost disk can leave hundreds to copy.
+func (j *job) fetchAll(ctx context.Context, from source, wanted []request) ([][]recording.Sample, error) {
+	if from.Meta.State == recording.Ready && len(wanted) > 0 {
+		if err := j.copying.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer j.copying.Release(1)
+	}
+	var fetches errgroup.Group
+	samples := make([][]recording.Sample, len(wanted))
+	for i := range wanted {
+		fetches.Go(func() (err error) {
+			piece, unread := j.fetch(ctx, from.ID, wanted[i])
+			samples[i], err = recording.Parse(piece)
+			return cmp.Or(unread, err)
+		})
+	}
+	return samples, fetches.Wait()
 }
 
 // store has the first holder put the recording into the bucket. It gives the Meta of which the bucket has everything, or nil.
@@ -246,7 +259,7 @@ func (j *job) store(ctx context.Context, p plan) (*replica.Meta, error) {
 	case meta.State == recording.Ready && p.rank == 0:
 		err = c.upload.Finish(ctx, own.Pieces, meta.End.Time())
 		done = err == nil
-	default:
+	case meta.State == recording.Ready || p.rank < 0:
 		done, err = c.upload.Done(ctx, own.Pieces, meta.End.Time())
 	}
 	if !done {

@@ -72,6 +72,7 @@ func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
 func (j *job) run() {
 	ctx, cancel := context.WithCancel(j.stopping)
 	defer cancel()
+	j.look()
 	for {
 		j.mu.Lock()
 		pace := j.turn(ctx, j.reach.Load())

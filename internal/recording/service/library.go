@@ -200,7 +200,13 @@ func (s *Service) refresh(ctx context.Context, v *view, info recording.Info) err
 	}
 	holders, err := copies[info.ID], recording.ErrNotFound
 	if s.Bucket != nil && s.Moderation.Recording(info.Meeting).ID != info.ID {
-		err = s.refreshFromBucket(ctx, v, info)
+		wait := shift
+		if len(holders) > 0 {
+			wait = patience
+		}
+		brief, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		err = s.refreshFromBucket(brief, v, info)
 	}
 	switch {
 	case err != nil && len(holders) > 0:

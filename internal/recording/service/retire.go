@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
 )
 
@@ -78,6 +79,9 @@ func (s *Service) tidy(replicas []*replica.Replica) {
 	for _, held := range slices.Backward(replicas) {
 		if s.stopping.Err() == nil {
 			_, _ = held.Changes(replica.Cursor{}) // its job sees what is missing
+		}
+		if held.Meta().State == recording.Ready {
+			held.Unload()
 		}
 	}
 	for wait := time.Minute; s.Bucket != nil && sleep(s.stopping, wait); wait = time.Hour {

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"trunkline/internal/activity"
 	"trunkline/internal/backbone"
 	"trunkline/internal/config/cluster"
@@ -59,6 +61,7 @@ type Service struct {
 	inquiry  *inquiry.Exchange
 	transfer *transfer.Exchange
 	tap      *backbone.Tap
+	copying  *semaphore.Weighted
 	leaving  atomic.Bool
 	reach    atomic.Pointer[reach]
 	woken    chan struct{}
@@ -91,7 +94,7 @@ func (r *reach) most() bool { return 2*len(r.relays) >= len(r.layout.Relays()) }
 // Start takes up the copies on the relay's disk.
 func Start(config Config) *Service {
 	s := &Service{
-		Config: config, disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
+		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -196,20 +199,21 @@ func (s *Service) run() {
 		for meeting, waiters := range news {
 			s.begin(meeting, waiters)
 		}
-		var next <-chan time.Time
+		pace := time.Hour
 		for _, j := range s.allJobs() {
 			if _, ruled := news[j.info.Meeting]; ruled || changed {
 				wake(j.woken)
 			}
-			if next == nil {
-				next = time.After(briskly)
+			pace = min(pace, steadily)
+			if j.live.Load() {
+				pace = briskly
 			}
 		}
 		select {
 		case <-s.stopping.Done():
 			return
 		case <-s.woken:
-		case <-next:
+		case <-time.After(pace):
 		}
 	}
 }
