@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"trunkline/internal/recording/export"
+	"trunkline/internal/recording/replay"
+	"trunkline/internal/sys/ffmpeg"
+)
+
+var errNoRoom = errors.New("this relay's disk has too little room for the file: use another, or trunkline recording export")
+
+// getExport makes the whole file first, since its head says where its parts are.
+func (s *Service) getExport(r *http.Request) any {
+	meeting, id := r.PathValue("meeting"), r.PathValue("recording")
+	format := cmp.Or(export.Format(r.URL.Query().Get("format")), export.WebM)
+	if format != export.WebM && format != export.MP4 {
+		return &Problem{code: http.StatusBadRequest, Message: "the format is webm or mp4"}
+	}
+	index, err := s.Recordings.Index(r.Context(), meeting, id)
+	if err != nil {
+		return problemOf(err)
+	}
+	self, err := s.Cluster().Relay(s.Name)
+	if err != nil {
+		return problemOf(err)
+	}
+	job := export.Job{Index: index, Format: format, Cores: 1, Piece: func(ctx context.Context, name string) ([]byte, error) {
+		if replay.FreeBytes(self.DataDir) < replay.DiskReserve+2*index.Bytes {
+			return nil, errNoRoom
+		}
+		return s.Recordings.Piece(ctx, meeting, id, name)
+	}}
+	return func(w http.ResponseWriter) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // which a server's writers all allow
+		file, problem := s.export(r.Context(), job, filepath.Join(self.DataDir, "export"))
+		if problem != nil {
+			reply(w, problem)
+			return
+		}
+		defer func() { _ = file.Close() }()
+		w.Header().Set("Content-Type", "video/"+string(format))
+		w.Header().Set("Content-Disposition", "attachment; filename="+index.ID+"."+string(format))
+		http.ServeContent(w, r, "", time.Time{}, file)
+	}
+}
+
+// export returns a file that has no name any more.
+func (s *Service) export(ctx context.Context, job export.Job, path string) (*os.File, *Problem) {
+	if !s.exporting.TryLock() {
+		return nil, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
+	}
+	defer s.exporting.Unlock()
+	defer func() { _ = os.Remove(path) }()
+	switch err := job.Write(ctx, path); {
+	case errors.Is(err, ffmpeg.ErrMissing):
+		return nil, &Problem{code: http.StatusNotImplemented, Message: "on " + s.Name + ", " + err.Error()}
+	case errors.Is(err, export.ErrEmpty):
+		return nil, &Problem{code: http.StatusConflict, Message: err.Error()}
+	case err != nil:
+		return nil, problemOf(err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, problemOf(err)
+	}
+	return file, nil
+}

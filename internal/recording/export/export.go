@@ -1,0 +1,201 @@
+// Package export makes one file of a recording, with its voices mixed, its captions and its chapters.
+//
+// WebM takes VP8 as it was sent, in all its sizes, and so needs no other program. Other pictures go through ffmpeg:
+// H.264 for WebM, which cannot hold it, and everything for MP4, whose players expect one size. They go in stretches that
+// begin at a keyframe, so all cores can work, and a change of codec needs no care.
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/language"
+
+	"trunkline/internal/base/matroska"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/mix"
+	"trunkline/internal/sys/ffmpeg"
+)
+
+// Format is a file's extension, without the dot.
+type Format string
+
+// The formats.
+const (
+	WebM Format = "webm"
+	MP4  Format = "mp4"
+)
+
+const (
+	soundTrack = matroska.PictureTrack + 1
+	// fetchers is how many pieces are on their way at once.
+	fetchers = 8
+	// captionSpan is how long a caption stays if no other follows.
+	captionSpan = 6 * time.Second
+)
+
+// ErrEmpty is the error for a recording with no piece.
+var ErrEmpty = errors.New("nothing has been recorded yet")
+
+// Job is one export.
+type Job struct {
+	Index  *recording.Index
+	Piece  func(ctx context.Context, name string) ([]byte, error)
+	Format Format
+	// Cores is how many it may keep busy.
+	Cores int
+	// Progress, if set, is told how far it has got.
+	Progress func(time.Duration)
+}
+
+// Write makes the file at a path. For MP4 it needs as much room again beside that.
+func (j Job) Write(ctx context.Context, path string) error {
+	if len(j.Index.Pieces) == 0 {
+		return ErrEmpty
+	}
+	if j.Format == WebM {
+		return j.writeMatroska(ctx, path, toVP8)
+	}
+	program, err := ffmpeg.Find()
+	if err != nil {
+		return err
+	}
+	height, err := j.height(ctx)
+	if err != nil {
+		return err
+	}
+	draft := path + ".mkv"
+	defer func() { _ = os.Remove(draft) }()
+	if err := j.writeMatroska(ctx, draft, toH264(height)); err != nil {
+		return err
+	}
+	options := strings.Fields("-y -map 0 -c:v copy -c:a aac -aac_coder fast -b:a 128k -c:s mov_text -movflags +faststart -f mp4")
+	return program.Gently().Run(ctx, slices.Concat([]string{"-i", "file:" + draft}, options, []string{"file:" + path}), nil, func(io.Reader) error { return nil })
+}
+
+func (j Job) writeMatroska(ctx context.Context, path string, convert converter) (err error) {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	file := &matroska.File{To: out, Duration: j.Index.Duration, Tracks: []matroska.Track{{Number: soundTrack, Codec: matroska.Opus}}}
+	for _, note := range j.Index.Chapters {
+		file.Chapters = append(file.Chapters, matroska.Chapter{At: note.At, Name: note.Text})
+	}
+	captions := addCaptions(file, j.Index.Captions)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var largest matroska.Track
+	converted := inParallel(ctx, fail, j.Cores, stretches(j.pieces(ctx, fail), captions), func(s stretch) (stretch, error) { return s.convert(ctx, convert) })
+	for s := range converted {
+		if s.track.Width*s.track.Height > largest.Width*largest.Height {
+			largest = s.track
+		}
+		blocks := slices.Concat(s.pictures, s.rest)
+		slices.SortStableFunc(blocks, func(a, b matroska.Block) int { return cmp.Compare(a.At, b.At) })
+		for _, b := range blocks {
+			if err := file.Add(b); err != nil {
+				return err
+			}
+		}
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	return file.Finish(largest)
+}
+
+// addCaptions gives each language a track, and returns the cues in order.
+func addCaptions(file *matroska.File, notes []recording.Note) (cues []matroska.Block) {
+	last := map[string]int{}
+	for _, note := range slices.SortedStableFunc(slices.Values(notes), func(a, b recording.Note) int { return cmp.Compare(a.At, b.At) }) {
+		// A cue opens with a line for its name, and one for its settings.
+		cue := matroska.Block{At: note.At, Duration: max(min(captionSpan, file.Duration-note.At), time.Millisecond), Data: []byte("\n\n" + escape.Replace(note.Text))}
+		if i, known := last[note.Language]; known {
+			cue.Track, cues[i].Duration = cues[i].Track, max(min(cues[i].Duration, note.At-cues[i].At), time.Millisecond)
+		} else {
+			base, _ := language.Make(note.Language).Base()
+			cue.Track = soundTrack + len(file.Tracks)
+			file.Tracks = append(file.Tracks, matroska.Track{Number: cue.Track, Codec: matroska.WebVTT, Language: base.ISO3()})
+		}
+		last[note.Language], cues = len(cues), append(cues, cue)
+	}
+	return cues
+}
+
+var escape = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
+
+// piece is one of the recording's, on its way through the export.
+type piece struct {
+	recording.Piece
+	before, samples []recording.Sample
+	sound           [][]byte
+}
+
+func (j Job) fetch(ctx context.Context, fail context.CancelCauseFunc, wanted []recording.Piece) iter.Seq[piece] {
+	return inParallel(ctx, fail, fetchers, slices.Values(wanted), func(entry recording.Piece) (piece, error) {
+		data, err := j.Piece(ctx, entry.Name)
+		if err != nil {
+			return piece{}, err
+		}
+		samples, err := recording.Parse(data)
+		return piece{Piece: entry, samples: samples}, err
+	})
+}
+
+// pieces gives them all, with their sound.
+func (j Job) pieces(ctx context.Context, fail context.CancelCauseFunc) iter.Seq[piece] {
+	chained := func(yield func(piece) bool) {
+		var before []recording.Sample
+		for p := range j.fetch(ctx, fail, j.Index.Pieces) {
+			p.before, before = before, p.samples
+			if j.Progress != nil {
+				j.Progress(p.Start)
+			}
+			if !yield(p) {
+				return
+			}
+		}
+	}
+	return inParallel(ctx, fail, j.Cores, chained, func(p piece) (piece, error) {
+		p.sound = mix.Track(p.before, p.samples)
+		return p, nil
+	})
+}
+
+// inParallel works on so many values at once, and gives the results in order. It ends early if the context does, as at an error.
+func inParallel[In, Out any](ctx context.Context, fail context.CancelCauseFunc, width int, values iter.Seq[In], work func(In) (Out, error)) iter.Seq[Out] {
+	return func(yield func(Out) bool) {
+		var running []chan Out
+		next := func() bool {
+			result := <-running[0]
+			running = running[1:]
+			return ctx.Err() == nil && yield(result)
+		}
+		for value := range values {
+			if len(running) == width && !next() {
+				return
+			}
+			done := make(chan Out, 1)
+			running = append(running, done)
+			go func() {
+				result, err := work(value)
+				if err != nil {
+					fail(err)
+				}
+				done <- result
+			}()
+		}
+		for more := true; more && len(running) > 0; {
+			more = next()
+		}
+	}
+}

@@ -1,0 +1,206 @@
+// Package replay serves recordings to the meeting page, from a cache that each region shares.
+//
+// Each request has a token of the meeting, as "Authorization: Bearer". Any relay gives the same answers, so a player that
+// loses its relay asks the next for the same thing.
+//
+//	GET /v1/recordings                 those that the token opens, and a relay of each region
+//	GET /v1/recordings/ID              its pieces, captions and chapters
+//	GET /v1/recordings/ID/PLACE?tag=T  a piece as a segment, or 409 if the piece at that place now has another tag
+//
+// A segment is the length of its header in four bytes, the header in JSON, a WebM head, a WebM cluster with the mixed
+// voices, and the frames. The page plays the sound through Media Source, and decodes the frames with WebCodecs.
+package replay
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
+
+	"trunkline/internal/recording"
+)
+
+const (
+	// Path is where a relay serves them.
+	Path = "/v1/recordings"
+	// unsettled is how many of a live recording's newest pieces are held back, since its copies are still being compared.
+	unsettled = 2
+	// Mixed sound is small, and costs far more to make than to keep.
+	soundLife, soundBudget = time.Hour, 32 << 20
+)
+
+// Viewer is the holder of a genuine token.
+type Viewer struct {
+	Meeting string
+	Title   string
+	// May reports whether the token opens a recording of the meeting.
+	May func(recording.Info) bool
+}
+
+// BarredError says that no relay would take a token.
+type BarredError struct{ Why error }
+
+func (e BarredError) Error() string { return e.Why.Error() }
+
+// Config is what a Server needs of its relay.
+type Config struct {
+	Region *Region
+	Admit  func(ctx context.Context, token string) (Viewer, error)
+	// Relays gives the URL of one relay in each region.
+	Relays func() []string
+}
+
+// Server answers players.
+type Server struct {
+	config   Config
+	contents memo[[]byte]
+	sounds   memo[[]byte]
+	// mixing leaves all cores but one to live media.
+	mixing *semaphore.Weighted
+}
+
+// Register adds a Server under Path.
+func Register(mux *http.ServeMux, config Config) {
+	s := &Server{
+		config: config, mixing: semaphore.NewWeighted(1), contents: memo[[]byte]{life: listLife / 2},
+		sounds: memo[[]byte]{life: soundLife, budget: soundBudget, size: func(sound []byte) int { return len(sound) }},
+	}
+	for path, handle := range map[string]func(http.ResponseWriter, *http.Request, Viewer) error{
+		Path: s.list, Path + "/{id}": s.describe, Path + "/{id}/{place}": s.segment,
+	} {
+		mux.HandleFunc("GET "+path, s.guard(handle))
+		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+			w.WriteHeader(http.StatusNoContent)
+		})
+	}
+}
+
+func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		for name, value := range map[string]string{
+			"Access-Control-Allow-Origin": "*", "Cache-Control": "no-store", "X-Content-Type-Options": "nosniff", "Content-Type": "application/json",
+		} {
+			w.Header().Set(name, value)
+		}
+		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		viewer, err := s.config.Admit(r.Context(), token)
+		if err == nil {
+			err = handle(w, r, viewer)
+		}
+		switch _, barred := errors.AsType[BarredError](err); {
+		case err == nil:
+		case barred:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case errors.Is(err, recording.ErrNotFound):
+			http.Error(w, err.Error(), http.StatusGone) // an older relay says 404
+		case errors.Is(err, recording.ErrChanged):
+			http.Error(w, err.Error(), http.StatusConflict)
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+// summary and the rest have their times in seconds.
+type summary struct {
+	ID       string    `json:"id"`
+	Started  time.Time `json:"started"`
+	Duration float64   `json:"duration"`
+	Live     bool      `json:"live"`
+}
+
+func summarize(info recording.Info) summary {
+	return summary{info.ID, info.Started, info.Duration.Seconds(), info.State != recording.Ready}
+}
+
+func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
+	all, err := s.config.Region.List(r.Context(), viewer.Meeting)
+	if err != nil {
+		return err
+	}
+	open := []summary{}
+	for _, info := range all {
+		if viewer.May(info) && info.Duration > 0 {
+			open = append(open, summarize(info))
+		}
+	}
+	_ = json.NewEncoder(w).Encode(map[string]any{"title": viewer.Title, "recordings": open, "relays": s.config.Relays()}) // fails only when the reader has gone
+	return nil
+}
+
+func (s *Server) index(r *http.Request, viewer Viewer) (*recording.Index, error) {
+	index, err := s.config.Region.Index(r.Context(), viewer.Meeting, r.PathValue("id"))
+	if err == nil && !viewer.May(index.Info) {
+		return nil, recording.ErrNotFound
+	}
+	return index, err
+}
+
+// contents is what a player is told of an Index.
+type contents struct {
+	summary
+	Span float64 `json:"span"`
+	// Each piece has a tag, and its start needs the keyframe that is so many pieces back.
+	Tags     []uint32 `json:"tags"`
+	Back     []int    `json:"back"`
+	Captions []note   `json:"captions"`
+	Chapters []note   `json:"chapters"`
+}
+
+type note struct {
+	At       float64 `json:"at"`
+	Text     string  `json:"text"`
+	Language string  `json:"language,omitempty"`
+}
+
+func tagOf(piece recording.Piece) uint32 { return uint32(xxh3.HashString(piece.Name)) }
+
+func contentsOf(index *recording.Index) contents {
+	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}}
+	pieces := index.Pieces
+	if c.Live {
+		pieces = pieces[:max(0, len(pieces)-unsettled)]
+		c.Duration = c.Span * float64(len(pieces))
+	}
+	for i, piece := range pieces {
+		c.Tags, c.Back = append(c.Tags, tagOf(piece)), append(c.Back, i-piece.KeyPiece)
+	}
+	notes := func(all []recording.Note) []note {
+		told := []note{}
+		for _, n := range all {
+			if at := n.At.Round(time.Millisecond).Seconds(); at < c.Duration {
+				told = append(told, note{at, n.Text, n.Language})
+			}
+		}
+		return told
+	}
+	c.Captions, c.Chapters = notes(index.Captions), notes(index.Chapters)
+	return c
+}
+
+func (s *Server) describe(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
+	index, err := s.index(r, viewer)
+	if err != nil {
+		return err
+	}
+	packed, err := s.contents.get(r.Context(), s.config.Region.life, keyOf(index.Meeting, index.ID), func(context.Context) ([]byte, error) {
+		var out bytes.Buffer
+		packer := gzip.NewWriter(&out)
+		err := errors.Join(json.NewEncoder(packer).Encode(contentsOf(index)), packer.Close())
+		return out.Bytes(), err
+	})
+	if err == nil {
+		w.Header().Set("Content-Encoding", "gzip")
+		_, _ = w.Write(packed) // fails only when the reader has gone
+	}
+	return err
+}

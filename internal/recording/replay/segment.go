@@ -1,0 +1,104 @@
+package replay
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"trunkline/internal/base/matroska"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/mix"
+	"trunkline/internal/webrtc/codec"
+)
+
+var soundHead = matroska.Head(matroska.Track{Number: 1, Codec: matroska.Opus})
+
+type segmentHeader struct {
+	Head   int     `json:"head"`
+	Sound  int     `json:"sound"`
+	Frames []frame `json:"frames"`
+}
+
+type frame struct {
+	// At is in microseconds from the start of the recording.
+	At   int64 `json:"at"`
+	Size int   `json:"size"`
+	// Only a keyframe has the rest.
+	Codec  string `json:"codec,omitempty"`
+	Width  int    `json:"width,omitempty"`
+	Height int    `json:"height,omitempty"`
+	Turns  uint8  `json:"turns,omitempty"`
+}
+
+func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
+	index, err := s.index(r, viewer)
+	if err != nil {
+		return err
+	}
+	place, err := strconv.Atoi(r.PathValue("place"))
+	if err != nil || place < 0 || place >= len(index.Pieces) || r.URL.Query().Get("tag") != fmt.Sprint(tagOf(index.Pieces[place])) {
+		return recording.ErrChanged
+	}
+	samples, err := s.samples(r.Context(), index, place)
+	if err != nil {
+		return err
+	}
+	sound, err := s.sound(r.Context(), index, place, samples)
+	if err != nil {
+		return err
+	}
+	header, parts := segmentHeader{len(soundHead), len(sound), []frame{}}, [][]byte{soundHead, sound}
+	size := len(soundHead) + len(sound)
+	for _, sample := range samples {
+		if !sample.Track.OnStage() {
+			continue
+		}
+		f := frame{At: (index.Pieces[place].Start + sample.At).Microseconds(), Size: len(sample.Data)}
+		if sample.Key {
+			picture, _ := codec.Describe(sample.Codec, sample.Data) // or the player finds it damaged
+			f.Codec, f.Width, f.Height, f.Turns = picture.Codec, picture.Width, picture.Height, sample.Turns
+		}
+		header.Frames, parts, size = append(header.Frames, f), append(parts, sample.Data), size+f.Size
+	}
+	text, _ := json.Marshal(header) // of plain data
+	opening := append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(len(opening)+size))
+	for _, part := range append([][]byte{opening}, parts...) {
+		_, _ = w.Write(part) // fails only when the reader has gone
+	}
+	return nil
+}
+
+func (s *Server) samples(ctx context.Context, index *recording.Index, place int) ([]recording.Sample, error) {
+	if place < 0 {
+		return nil, nil
+	}
+	piece, err := s.config.Region.Piece(ctx, index.Meeting, index.ID, index.Pieces[place].Name)
+	if err != nil {
+		return nil, err
+	}
+	return recording.Parse(piece)
+}
+
+func (s *Server) sound(ctx context.Context, index *recording.Index, place int, samples []recording.Sample) ([]byte, error) {
+	piece := index.Pieces[place]
+	cluster := func(track [][]byte) []byte { return matroska.Cluster(mix.Blocks(track, piece, 1)...) }
+	if track, ok := mix.Copy(samples); ok {
+		return cluster(track), nil
+	}
+	return s.sounds.get(ctx, s.config.Region.life, keyOf(index.Meeting, index.ID, piece.Name, piece.Start.String()), func(ctx context.Context) ([]byte, error) {
+		before, err := s.samples(ctx, index, place-1)
+		if err == nil {
+			err = s.mixing.Acquire(ctx, 1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		defer s.mixing.Release(1)
+		return cluster(mix.Track(before, samples)), nil
+	})
+}

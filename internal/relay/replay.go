@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/replay"
+	"trunkline/internal/signal/signalling"
+	"trunkline/protocol"
+)
+
+// replayChannel is for a region's cache of recordings.
+const replayChannel channel = 24
+
+// startReplay needs the recordings.
+func (r *Relay) startReplay(self config.Relay) {
+	id := cluster.IDOf(self.Name)
+	r.replay.Store(replay.NewRegion(replay.RegionConfig{
+		Self: id, Send: r.bulkSender(replayChannel), Library: r.Recordings(), Folder: self.DataDir,
+		Members: func() []cluster.Relay {
+			layout, all, _ := r.backbone.Load().InReach()
+			own, _ := layout.Find(id)
+			return slices.DeleteFunc(slices.Clone(all), func(other cluster.Relay) bool { return other.Region != own.Region })
+		},
+	}))
+}
+
+func (r *Relay) registerReplay(mux *http.ServeMux) {
+	replay.Register(mux, replay.Config{Region: r.replay.Load(), Admit: r.admitViewer, Relays: r.oneOfEachRegion})
+}
+
+func (r *Relay) admitViewer(ctx context.Context, signed string) (replay.Viewer, error) {
+	claims, err := r.signalling.Verify(signed)
+	if err == nil {
+		err = r.moderation.Await(ctx, claims.Meeting)
+	} else if signalling.Reason(err) == protocol.BadToken {
+		err = replay.BarredError{Why: err}
+	}
+	if err != nil {
+		return replay.Viewer{}, err
+	}
+	viewer := replay.Viewer{Meeting: claims.Meeting, Title: claims.Meeting, May: func(info recording.Info) bool {
+		return r.moderation.MayWatch(claims, info.Generation) && !r.moderation.Deleted(claims.Meeting, info.ID)
+	}}
+	if event := r.moderation.Standing(claims).Event; event != nil && event.Title != "" {
+		viewer.Title = event.Title
+	}
+	return viewer, nil
+}
+
+// oneOfEachRegion draws them anew each time, which spreads the viewers of one link over a region.
+func (r *Relay) oneOfEachRegion() []string {
+	layout, reachable, _ := r.backbone.Load().InReach()
+	urls := map[int]string{}
+	for _, i := range rand.Perm(len(reachable)) {
+		if relay, err := r.cluster.Load().Relay(reachable[i].Name); err == nil && !layout.Regions[reachable[i].Region].Terminal {
+			urls[reachable[i].Region] = relay.HTTP.URL
+		}
+	}
+	return slices.Collect(maps.Values(urls))
+}

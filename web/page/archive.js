@@ -1,0 +1,132 @@
+// A meeting's recordings, from whichever relay answers.
+
+import { relaysByHTTP } from "./entry.js";
+
+/**
+ * Times are in seconds.
+ * @typedef {{id: string, started: string, duration: number, live: boolean}} Summary
+ * @typedef {{at: number, text: string, language?: string}} Note
+ * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
+ * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec.
+ * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[]}} Segment
+ */
+
+/** A relay that has sent nothing for so many milliseconds is asked whether it lives, and has as long again to answer. */
+const patience = 2000;
+
+/** An answer that every relay would give. */
+export class ArchiveError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} words
+   */
+  constructor(status, words) {
+    super(words.trim());
+    /** Whether new contents would help. */
+    this.outdated = status === 409;
+  }
+}
+
+/** @param {string} relay */
+const knock = (relay) => fetch(`${relay}/v1/recordings`, { method: "HEAD", signal: AbortSignal.timeout(patience) });
+
+export class Archive {
+  #token;
+  /** The first is in use. */
+  #relays = relaysByHTTP();
+  #heardAt = 0;
+  /** One of each region. @type {string[]} */
+  #regions = [];
+
+  /** @param {string} token */
+  constructor(token) {
+    this.#token = token;
+  }
+
+  /** @returns {Promise<{title: string, recordings: Summary[]}>} */
+  async list() {
+    const reply = await new Response(await this.#get("")).json();
+    this.#regions = reply.relays ?? [];
+    return reply;
+  }
+
+  /** Goes over to the nearest region, whose cache spares the trunks. */
+  async approach() {
+    const race = async (/** @type {string} */ relay) => {
+      await knock(relay); // opens the connection
+      const start = performance.now();
+      await knock(relay);
+      const time = performance.now() - start;
+      if (time < least) [least, this.#relays] = [time, [...new Set([relay, ...this.#relays])]];
+    };
+    let least = Infinity;
+    await Promise.allSettled(this.#regions.map(race));
+  }
+
+  /**
+   * @param {string} id
+   * @returns {Promise<Contents>}
+   */
+  async contents(id) {
+    return new Response(await this.#get(`/${encodeURIComponent(id)}`)).json();
+  }
+
+  /**
+   * @param {Contents} contents
+   * @param {number} place
+   * @param {AbortSignal} signal
+   * @returns {Promise<Segment>}
+   */
+  async segment({ id, tags }, place, signal) {
+    const bytes = await this.#get(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}`, signal);
+    let offset = 4;
+    const take = (/** @type {number} */ size) => new Uint8Array(bytes, (offset += size) - size, size);
+    const { head, sound, frames } = JSON.parse(new TextDecoder().decode(take(new DataView(bytes).getUint32(0))));
+    return { head: take(head), sound: take(sound), frames: frames.map((/** @type {Frame} */ frame) => ({ ...frame, data: take(frame.size) })) };
+  }
+
+  /**
+   * Tries each relay once.
+   * @param {string} path
+   * @param {AbortSignal} [signal]
+   */
+  async #get(path, signal) {
+    for (let left = this.#relays.length; ; ) {
+      const [relay = ""] = this.#relays;
+      try {
+        return await this.#getFrom(relay, path, signal);
+      } catch (error) {
+        if (error instanceof ArchiveError || signal?.aborted) throw error;
+        this.#relays = [...this.#relays.filter((other) => other !== relay), relay];
+        if (--left === 0) throw error;
+      }
+    }
+  }
+
+  /**
+   * A piece may wait long behind live media, so only a relay that answers nothing at all is given up.
+   * @param {string} relay
+   * @param {string} path
+   * @param {AbortSignal} [signal]
+   */
+  async #getFrom(relay, path, signal) {
+    const asking = new AbortController();
+    signal?.addEventListener("abort", () => asking.abort());
+    const silent = () => performance.now() - this.#heardAt >= patience;
+    const watch = setInterval(() => silent() && knock(relay).catch(() => silent() && asking.abort()), patience);
+    try {
+      const response = await fetch(`${relay}/v1/recordings${path}`, { headers: { Authorization: `Bearer ${this.#token}` }, signal: asking.signal });
+      if ([403, 409, 410].includes(response.status)) throw new ArchiveError(response.status, await response.text());
+      if (!response.ok) throw new Error(await response.text());
+      const noted = new TransformStream({
+        transform: (chunk, out) => {
+          this.#heardAt = performance.now();
+          out.enqueue(chunk);
+        },
+      });
+      return await new Response(response.body?.pipeThrough(noted)).arrayBuffer();
+    } finally {
+      clearInterval(watch);
+    }
+  }
+}

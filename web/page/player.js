@@ -1,0 +1,190 @@
+// Plays a recording. An audio element has the sound and is the clock, so it seeks, stalls and keeps the pitch at any speed.
+
+import { sleep } from "../src/async.js";
+import { ArchiveError } from "./archive.js";
+import { Projector } from "./projector.js";
+
+/** @import { Archive, Contents, Segment } from "./archive.js" */
+
+/** So many seconds are fetched ahead, which outlasts a relay's failure, and so many are kept behind. */
+const ahead = 24;
+const behind = 12;
+const mostFetches = 4;
+/** In milliseconds: how often a live recording's contents are fetched near its end and elsewhere, and the pause after a failure. */
+const refreshNear = 4000;
+const refreshFar = 30_000;
+const retryAfter = 1000;
+
+const soundType = 'audio/webm; codecs="opus"';
+
+export const canPlay = () => "VideoDecoder" in window && "MediaSource" in window && MediaSource.isTypeSupported(soundType);
+
+export class Player {
+  #archive;
+  #sound;
+  #projector;
+  #closing;
+  #media = new MediaSource();
+  /** @type {SourceBuffer | undefined} */
+  #buffer;
+  #hasHead = false;
+  /** @type {Map<number, Segment>} */
+  #segments = new Map();
+  /** @type {Map<number, AbortController>} */
+  #fetches = new Map();
+  /** The segments whose sound is in the buffer. @type {WeakSet<Segment>} */
+  #appended = new WeakSet();
+  #refreshedAt = performance.now();
+  #outdated = false;
+  /** Whether no relay answered when they were last asked. */
+  cutOff = false;
+  /** Why it cannot go on. */
+  refusal = "";
+
+  /**
+   * @param {Archive} archive
+   * @param {Contents} contents
+   * @param {{sound: HTMLAudioElement, canvas: HTMLCanvasElement}} outlets
+   * @param {AbortSignal} signal Closes it.
+   */
+  constructor(archive, contents, { sound, canvas }, signal) {
+    this.#archive = archive;
+    this.contents = contents;
+    this.#sound = sound;
+    this.#closing = signal;
+    this.#projector = new Projector(canvas, { now: () => sound.currentTime, segment: (place) => this.#segments.get(place) });
+    sound.muted = false;
+    this.#load();
+    sound.addEventListener("error", () => this.#goOnMuted(), { signal });
+    sound.addEventListener("seeking", () => this.#projector.stop(), { signal });
+    const timer = setInterval(this.#tend, 250);
+    const paint = () => {
+      if (signal.aborted) return;
+      this.#projector.advance();
+      requestAnimationFrame(paint);
+    };
+    signal.addEventListener("abort", () => {
+      clearInterval(timer);
+      this.#drop(() => true);
+      this.#projector.stop();
+      sound.removeAttribute("src");
+      sound.load();
+    });
+    for (const event of ["seeking", "timeupdate"]) sound.addEventListener(event, this.#tend, { signal });
+    this.#tend();
+    paint();
+  }
+
+  /** The codec of the pictures, while this browser cannot decode them. */
+  get lacks() {
+    return this.#projector.lacks;
+  }
+
+  /** @param {number} time In seconds. */
+  seek(time) {
+    this.#projector.stop();
+    this.#sound.currentTime = Math.max(0, Math.min(time, this.contents.duration));
+  }
+
+  #load() {
+    const media = (this.#media = new MediaSource());
+    const url = (this.#sound.src = URL.createObjectURL(media));
+    [this.#buffer, this.#hasHead, this.#appended] = [undefined, false, new WeakSet()];
+    const open = () => {
+      URL.revokeObjectURL(url);
+      this.#buffer = media.addSourceBuffer(soundType);
+      this.#buffer.onupdateend = this.#tend;
+      this.#tend();
+    };
+    media.addEventListener("sourceopen", open, { once: true });
+  }
+
+  /** Firefox fails a sound that it has no device for, unless it is muted. */
+  #goOnMuted() {
+    const sound = this.#sound;
+    const { currentTime, error, muted } = sound;
+    if (muted) return void (this.refusal = `this browser cannot play its sound (${error?.message})`);
+    this.#load();
+    Object.assign(sound, { muted: true, currentTime }).play().catch(() => {}); // the button shows a refusal
+  }
+
+  /** Does whatever the position calls for. */
+  #tend = () => {
+    if (this.#closing.aborted || this.refusal) return;
+    const { span, tags, back, live, duration } = this.contents;
+    const { currentTime, playbackRate } = this.#sound;
+    const projector = this.#projector;
+    const placeOf = (/** @type {number} */ time) => Math.max(0, Math.min(Math.floor(time / span), tags.length - 1));
+    const now = placeOf(currentTime);
+    const keyed = now - (back[now] ?? 0);
+    if (document.hidden || projector.place < keyed) projector.stop();
+    const first = document.hidden ? now : projector.cued ? Math.min(projector.place, now) : keyed;
+    const lacking = (/** @type {number} */ from, /** @type {number} */ to) =>
+      Array.from({ length: to - from + 1 }, (_, i) => from + i).filter((place) => place < tags.length && !this.#segments.has(place));
+    // What the first picture needs has the line to itself.
+    const urgent = [...new Set([...lacking(placeOf(currentTime - 0.1), placeOf(currentTime + 0.5)), ...lacking(first, now)])];
+    const last = placeOf(currentTime + ahead * Math.max(1, playbackRate));
+    this.#drop((place) => place > last || place < Math.min(first, placeOf(currentTime - behind)));
+    for (const place of urgent.length ? urgent : lacking(now, last)) if (this.#fetches.size < mostFetches && !this.#fetches.has(place)) void this.#fetch(place);
+    if (!projector.cued && !document.hidden && !lacking(keyed, now).length) projector.cue(keyed, now);
+    projector.advance();
+    if (!live && projector.place === tags.length) projector.drain();
+    this.#feedSound();
+    const refreshEvery = this.#outdated ? retryAfter : !live ? Infinity : duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
+    if (performance.now() - this.#refreshedAt > refreshEvery) void this.#refresh();
+  };
+
+  /** @param {(place: number) => boolean} unwanted */
+  #drop(unwanted) {
+    for (const place of this.#segments.keys()) if (unwanted(place)) this.#segments.delete(place);
+    for (const [place, fetching] of this.#fetches) if (unwanted(place) && this.#fetches.delete(place)) fetching.abort();
+  }
+
+  /** @param {number} place */
+  async #fetch(place) {
+    const fetching = new AbortController();
+    this.#fetches.set(place, fetching);
+    const segment = await this.#archive.segment(this.contents, place, fetching.signal).catch((error) => (fetching.signal.aborted ? undefined : this.#suffer(error)));
+    if (fetching.signal.aborted) return;
+    this.#fetches.delete(place);
+    if (segment) this.#segments.set(place, segment);
+    this.cutOff &&= !segment;
+    this.#tend();
+  }
+
+  /** @param {unknown} error */
+  async #suffer(error) {
+    if (!(error instanceof ArchiveError)) this.cutOff = true;
+    else if (error.outdated) this.#outdated = true;
+    else this.refusal = error.message;
+    if (this.refusal) this.#sound.pause();
+    await sleep(retryAfter);
+    return undefined;
+  }
+
+  async #refresh() {
+    this.#refreshedAt = Infinity;
+    const before = this.contents;
+    const after = (await this.#archive.contents(before.id).catch((error) => this.#suffer(error))) ?? before;
+    [this.contents, this.#refreshedAt, this.#outdated] = [after, performance.now(), false];
+    const changed = (/** @type {number} */ place) => before.tags[place] !== after.tags[place];
+    if ([...this.#segments.keys()].some((place) => place <= this.#projector.place && changed(place))) this.#projector.stop();
+    this.#drop(changed);
+    this.#tend();
+  }
+
+  /** The buffer takes one thing at a time. The browser itself evicts old sound. */
+  #feedSound() {
+    const [buffer, media, { duration, live, tags }] = [this.#buffer, this.#media, this.contents];
+    if (!buffer || buffer.updating || media.readyState === "closed") return;
+    if (media.readyState === "open" && duration > 0 && !(media.duration >= duration)) media.duration = duration;
+    const [, next] = [...this.#segments].sort(([a], [b]) => a - b).find(([, segment]) => !this.#appended.has(segment)) ?? [];
+    if (next) {
+      buffer.appendBuffer(this.#hasHead ? next.sound : next.head);
+      if (this.#hasHead) this.#appended.add(next);
+      this.#hasHead = true;
+    } else if (!live && media.readyState === "open" && !this.#fetches.size && this.#segments.has(tags.length - 1)) {
+      media.endOfStream();
+    }
+  }
+}

@@ -1,0 +1,164 @@
+// Draws a recording's pictures to a clock. A media element would stall wherever a screen rests or nobody has a camera.
+
+/** @import { Frame, Segment } from "./archive.js" */
+
+/** How many frames may wait to be decoded, and to be shown. A hardware decoder stops if more of its frames are held. */
+const mostQueued = 6;
+const mostReady = 3;
+
+/** VP8 cannot state them, and WebCodecs would assume BT.709. @type {VideoColorSpaceInit} */
+const vp8Colours = { matrix: "smpte170m", primaries: "bt709", transfer: "bt709", fullRange: false };
+
+export class Projector {
+  #canvas;
+  #source;
+  /** @type {VideoDecoder | undefined} */
+  #decoder;
+  /** What the decoder was made for. */
+  #format = "";
+  /** The decoder is giving up its last frames, and then needs a keyframe. */
+  #draining = false;
+  /** The next frame to decode. */
+  #cursor = { place: 0, frame: 0 };
+  /** @type {{picture: VideoFrame, turns: number}[]} */
+  #ready = [];
+  /** Frames before this time only lead up to a seek's. */
+  #showFrom = 0;
+  /** The codec that this browser cannot decode, while its pictures last. */
+  lacks = "";
+  /** Whether it knows where to decode from. */
+  cued = false;
+
+  /**
+   * @param {HTMLCanvasElement} canvas
+   * @param {{now: () => number, segment: (place: number) => Segment | undefined}} source `now` is in seconds.
+   */
+  constructor(canvas, source) {
+    this.#canvas = canvas;
+    this.#source = source;
+  }
+
+  /** The first segment that it still needs. */
+  get place() {
+    return this.#cursor.place;
+  }
+
+  /** Drops all, and leaves the picture standing until the next cue. */
+  stop() {
+    this.#close();
+    for (const { picture } of this.#ready.splice(0)) picture.close();
+    this.cued = false;
+  }
+
+  /**
+   * Starts from the last keyframe before now, in segments that have all come.
+   * @param {number} first
+   * @param {number} last
+   */
+  cue(first, last) {
+    const now = this.#source.now() * 1e6;
+    [this.#cursor, this.#showFrom, this.cued, this.lacks] = [{ place: first, frame: 0 }, -1, true, ""];
+    for (let place = first; place <= last; place++) {
+      this.#source.segment(place)?.frames.forEach(({ at, codec }, frame) => {
+        if (at <= now) this.#showFrom = at;
+        if (at <= now && codec) this.#cursor = { place, frame };
+      });
+    }
+    if (this.#showFrom < 0) this.#canvas.getContext("2d")?.reset();
+  }
+
+  /** Shows what is due, and decodes ahead. */
+  advance = () => {
+    const now = this.#source.now() * 1e6;
+    const due = this.#ready.splice(0, this.#ready.filter(({ picture }) => picture.timestamp <= now).length);
+    const newest = due.at(-1);
+    if (newest && newest.picture.timestamp >= this.#showFrom) this.#draw(newest.picture, newest.turns);
+    for (const { picture } of due) picture.close();
+    while (this.cued && !this.#draining && this.#ready.length < mostReady && (this.#decoder?.decodeQueueSize ?? 0) < mostQueued && this.#feed(now));
+  };
+
+  /**
+   * @param {number} now
+   * @returns {boolean} Whether there may be more.
+   */
+  #feed(now) {
+    const cursor = this.#cursor;
+    const frames = this.#source.segment(cursor.place)?.frames;
+    if (!frames) return false;
+    // A decoder that is too slow skips to the newest keyframe that is due.
+    for (const [index, { at, codec }] of frames.entries()) if (codec && at <= now && index > cursor.frame) cursor.frame = index;
+    const frame = frames[cursor.frame];
+    if (!frame) {
+      this.#cursor = { place: cursor.place + 1, frame: 0 };
+      return true;
+    }
+    const format = [frame.codec, frame.width, frame.height, frame.turns].join();
+    if (frame.codec && this.#decoder && format !== this.#format) {
+      this.drain();
+      return false;
+    }
+    if (frame.codec && !this.#decoder) this.#open(frame, format);
+    cursor.frame++;
+    try {
+      this.#decoder?.decode(new EncodedVideoChunk({ type: frame.codec ? "key" : "delta", timestamp: frame.at, data: frame.data }));
+    } catch {
+      this.#close(); // until the next keyframe
+    }
+    return true;
+  }
+
+  /** Has the decoder give up the frames that it holds, when no more of their kind follow. */
+  drain() {
+    const decoder = this.#decoder;
+    if (!decoder || this.#draining) return;
+    this.#draining = true;
+    const done = () => {
+      if (decoder === this.#decoder) this.#close();
+      this.advance();
+    };
+    decoder.flush().then(done, done);
+  }
+
+  /**
+   * @param {Frame} keyframe
+   * @param {string} format
+   */
+  #open({ codec = "", width, height, turns = 0 }, format) {
+    const decoder = new VideoDecoder({
+      output: (picture) => {
+        this.lacks = "";
+        this.#ready.push({ picture, turns });
+        this.advance();
+      },
+      error: ({ name }) => {
+        if (decoder !== this.#decoder) return;
+        if (name === "NotSupportedError") this.lacks = codec;
+        this.#close();
+      },
+    });
+    decoder.ondequeue = this.advance;
+    const colorSpace = codec === "vp8" ? vp8Colours : undefined;
+    decoder.configure({ codec, colorSpace, codedWidth: width, codedHeight: height, optimizeForLatency: true });
+    [this.#decoder, this.#format] = [decoder, format];
+  }
+
+  #close() {
+    if (this.#decoder?.state === "configured") this.#decoder.close();
+    [this.#decoder, this.#draining] = [undefined, false];
+  }
+
+  /**
+   * @param {VideoFrame} picture
+   * @param {number} turns
+   */
+  #draw(picture, turns) {
+    const canvas = this.#canvas;
+    const { displayWidth, displayHeight, timestamp } = picture;
+    const [width, height] = turns % 2 ? [displayHeight, displayWidth] : [displayWidth, displayHeight];
+    if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+    const pen = canvas.getContext("2d");
+    pen?.setTransform(new DOMMatrix().translate(width / 2, height / 2).rotate(90 * turns));
+    pen?.drawImage(picture, -displayWidth / 2, -displayHeight / 2);
+    canvas.dataset.at = String(timestamp / 1e6);
+  }
+}

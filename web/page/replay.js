@@ -1,0 +1,203 @@
+// Watching a recording: the buttons that offer it, and the player's dialog, which covers the lobby or the meeting.
+
+import { Archive, ArchiveError } from "./archive.js";
+import { favourite, nameOf } from "./captions.js";
+import { byId, dress, element, setText } from "./dom.js";
+import { memory, remember } from "./memory.js";
+import { canPlay, Player } from "./player.js";
+
+/** @import { Contents, Summary } from "./archive.js" */
+
+/** In seconds: one step back or on, and how long a caption stays. */
+const step = 10;
+const captionLasts = 8;
+const mostCaptions = 2;
+const drawEvery = 100;
+
+const dialog = byId("replay", HTMLDialogElement);
+const sound = byId("replay-sound", HTMLAudioElement);
+const canvas = byId("replay-picture", HTMLCanvasElement);
+const position = byId("replay-position", HTMLInputElement);
+const volume = byId("replay-volume", HTMLInputElement);
+const speed = byId("replay-speed", HTMLSelectElement);
+const language = byId("replay-language", HTMLSelectElement);
+
+/** Such as 4:07 or 1:04:07. @param {number} seconds */
+function clockWords(seconds) {
+  const [hours, minutes, rest] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
+  return [...(hours ? [hours] : []), minutes, rest].map((part, i) => String(part).padStart(i ? 2 : 1, "0")).join(":");
+}
+
+/** @param {Summary} recording */
+const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * Fills a place with a button for each recording that a token opens, newest first.
+ * @param {HTMLElement} place
+ * @param {string} token
+ */
+export async function offerRecordings(place, token) {
+  const mark = element("span", { hidden: true });
+  place.replaceChildren(mark);
+  if (!token) return;
+  const archive = new Archive(token);
+  const { title = "", recordings = [] } = (await archive.list().catch(() => undefined)) ?? {}; // the lobby says what is wrong with a token
+  const offer = (/** @type {Summary} */ recording) => {
+    const words = recording.live ? "Watch from the start" : recordings.length === 1 ? "Watch the recording" : `Watch ${dateWords(recording)}`;
+    const onclick = () => watch(archive, title, recording);
+    return element("button", { type: "button", ariaLabel: words, onclick }, words, element("span", { className: "faint" }, clockWords(recording.duration)));
+  };
+  mark.replaceWith(...recordings.map(offer).reverse()); // unless a later call has replaced it
+}
+
+/**
+ * Shows the newest recording, until the person goes back to the meeting.
+ * @param {string} token
+ * @returns {Promise<boolean>} Whether there is one.
+ */
+export async function watchFromTheStart(token) {
+  const archive = new Archive(token);
+  const { title, recordings } = await archive.list();
+  const newest = recordings.at(-1);
+  if (newest) await watch(archive, title, newest);
+  return Boolean(newest);
+}
+
+/**
+ * @param {Archive} archive
+ * @param {string} title
+ * @param {Summary} recording
+ */
+async function watch(archive, title, recording) {
+  if (dialog.open) return;
+  const closing = new AbortController();
+  const closed = new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true })).then(() => closing.abort());
+  setText(byId("replay-title"), title);
+  setText(byId("replay-date"), dateWords(recording));
+  nameTheWayOut();
+  byId("replay-close").onclick = () => dialog.close();
+  for (const id of ["replay-controls", "replay-chapters"]) byId(id).hidden = true;
+  for (const id of ["replay-chapters", "replay-captions", "replay-language"]) byId(id).replaceChildren();
+  canvas.getContext("2d")?.reset();
+  delete canvas.dataset.at;
+  setText(byId("replay-note"), canPlay() ? "Loading…" : "This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address.");
+  dialog.showModal();
+  if (canPlay()) {
+    try {
+      void archive.approach();
+      const contents = await archive.contents(recording.id);
+      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas }, closing.signal), closing.signal);
+    } catch (error) {
+      setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error.message) : "The recording cannot be reached. Try again in a moment.");
+    }
+  }
+  await closed;
+  if (document.fullscreenElement === byId("replay-frame")) void document.exitFullscreen();
+}
+
+const nameTheWayOut = () => setText(byId("replay-close"), byId("room").hidden ? "Close" : "Back to live");
+
+/** @param {string} why */
+const refusalWords = (why) => `The recording cannot be played: ${why}.`;
+
+class Controls {
+  #player;
+  /** Those that the chapters and languages were listed from. @type {Contents | undefined} */
+  #listed;
+
+  /**
+   * @param {Player} player
+   * @param {AbortSignal} signal
+   */
+  constructor(player, signal) {
+    this.#player = player;
+    const play = () => void (sound.paused ? sound.play().catch(() => {}) : sound.pause()); // the button shows a refusal
+    const fill = () => void (document.fullscreenElement ? document.exitFullscreen() : byId("replay-frame").requestFullscreen());
+    const caption = () => remember({ captions: { ...memory.captions, on: !memory.captions.on } });
+    const skip = (/** @type {number} */ seconds) => () => player.seek(sound.currentTime + seconds);
+    const hasten = (/** @type {number} */ steps) => () => {
+      speed.selectedIndex = Math.max(0, Math.min(speed.selectedIndex + steps, speed.length - 1));
+      sound.playbackRate = sound.defaultPlaybackRate = Number(speed.value);
+    };
+    const list = () => (byId("replay-chapters").hidden = !byId("replay-chapters").hidden);
+    for (const [id, act] of Object.entries({ play, picture: play, back: skip(-step), on: skip(step), caption, list, fill })) byId(`replay-${id}`).onclick = () => void act();
+    dress(byId("replay-back"), "rewind", `Back ${step} seconds`);
+    dress(byId("replay-on"), "forward", `Forward ${step} seconds`);
+    position.oninput = () => player.seek(position.valueAsNumber);
+    volume.oninput = () => (sound.volume = volume.valueAsNumber);
+    sound.volume = volume.valueAsNumber = memory.volume;
+    speed.onchange = hasten(0);
+    hasten(0)();
+    language.onchange = () => remember({ captions: { ...memory.captions, language: language.value } });
+
+    /** @type {Record<string, () => unknown>} */
+    const keys = { " ": play, arrowleft: skip(-step), arrowright: skip(step), home: skip(-Infinity), end: skip(Infinity) };
+    if (memory.shortcuts) Object.assign(keys, { k: play, c: caption, f: fill, "<": hasten(-1), ">": hasten(1) });
+    const press = (/** @type {KeyboardEvent} */ event) => {
+      const { key, target, ctrlKey, metaKey, altKey } = event;
+      const native = target instanceof HTMLSelectElement || (target === volume && key.length > 1) || (target instanceof HTMLButtonElement && key === " ");
+      const act = keys[key.toLowerCase()];
+      if (!act || native || ctrlKey || metaKey || altKey) return;
+      event.preventDefault();
+      act();
+    };
+    addEventListener("keydown", press, { signal });
+    const timer = setInterval(() => this.#draw(), drawEvery);
+    signal.addEventListener("abort", () => clearInterval(timer));
+    byId("replay-controls").hidden = false;
+    byId("replay-chapters").hidden = player.contents.chapters.length < 2 || innerHeight < 500;
+    play();
+    this.#draw();
+    byId("replay-play").focus();
+  }
+
+  #draw() {
+    const { contents } = this.#player;
+    const { currentTime, paused } = sound;
+    if (contents !== this.#listed) this.#list((this.#listed = contents));
+    const [played, whole] = [clockWords(Math.min(currentTime, contents.duration)), clockWords(contents.duration)];
+    Object.assign(position, { max: contents.duration, value: currentTime, ariaValueText: `${played} of ${whole}` });
+    nameTheWayOut();
+    setText(byId("replay-time"), `${played} / ${whole}`);
+    setText(byId("replay-note"), this.#noteWords());
+    const [captioned, listed, filled] = [memory.captions.on, !byId("replay-chapters").hidden, document.fullscreenElement];
+    dress(byId("replay-play"), paused ? "play" : "pause", paused ? "Play" : "Pause");
+    dress(byId("replay-caption"), "captions", captioned ? "Hide captions" : "Show captions", captioned ? "on" : "");
+    dress(byId("replay-list"), "chapters", listed ? "Hide chapters" : "Show chapters", listed ? "on" : "");
+    dress(byId("replay-fill"), filled ? "shrink" : "expand", filled ? "Leave full screen" : "Full screen");
+    language.hidden = !captioned || language.length < 2;
+
+    const said = contents.captions.filter((note) => captioned && note.at <= currentTime && note.at > currentTime - captionLasts && note.language === language.value);
+    const lines = said.slice(-mostCaptions).map(({ text }) => element("p", { lang: language.value, dir: "auto" }, text));
+    if (byId("replay-captions").textContent !== lines.map((line) => line.textContent).join("")) byId("replay-captions").replaceChildren(...lines);
+    const current = contents.chapters.filter(({ at }) => at <= currentTime + 0.01).length - 1;
+    for (const [index, button] of [...byId("replay-chapters").children].entries()) button.ariaCurrent = index === current ? "true" : null;
+  }
+
+  #noteWords() {
+    const { refusal, cutOff, lacks, contents } = this.#player;
+    if (refusal) return refusalWords(refusal);
+    if (sound.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || sound.ended) {
+      return lacks ? "This browser cannot show this part’s picture, which is H.264." : sound.muted ? "There is no sound. Connect speakers, and open the recording again." : "";
+    }
+    if (cutOff) return "Connection lost. Reconnecting…";
+    return contents.live && contents.duration - sound.currentTime < 1 ? "You have caught up with the meeting." : "Loading…";
+  }
+
+  /** Leaves the buttons that are still right, since one may have the focus. @param {Contents} contents */
+  #list({ chapters, captions }) {
+    const list = byId("replay-chapters");
+    for (const [index, { at, text }] of chapters.entries()) {
+      const button = element("button", { type: "button", onclick: () => this.#player.seek(at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));
+      const old = list.children[index];
+      if (!old) list.append(button);
+      else if (old.textContent !== button.textContent) old.replaceWith(button);
+    }
+    while (list.children.length > chapters.length) list.lastElementChild?.remove();
+    const tags = [...new Set(captions.map((note) => note.language ?? ""))];
+    if (tags.length !== language.length) language.replaceChildren(...tags.map((tag) => new Option(nameOf(tag), tag, false, tag === favourite(tags))));
+    byId("replay-caption").hidden = !tags.length;
+    byId("replay-list").hidden = !chapters.length;
+    byId("replay-fill").hidden = !document.fullscreenEnabled;
+  }
+}
