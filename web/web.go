@@ -24,8 +24,6 @@ type Site struct {
 	Grows func() bool
 	// FrameAncestors, if set, gives the origins that may frame the page.
 	FrameAncestors func() []string
-	// SignsIn, if set, reports whether the page may have to sign in through another relay than its own.
-	SignsIn func() bool
 	// Demo has the page ask its server for a token. No relay sets it.
 	Demo *Demo
 }
@@ -112,18 +110,13 @@ func (s Site) describe() []byte {
 }
 
 func (s Site) policy() string {
-	relays, framers := s.socketSources(), ""
-	if s.SignsIn != nil && s.SignsIn() {
-		relays = s.sources("ws", "http")
-	}
+	relays, framers := s.sources("ws", "http"), ""
 	if s.FrameAncestors != nil {
 		framers = strings.Join(s.FrameAncestors(), " ")
 	}
-	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' https: http:; connect-src 'self' " + relays +
+	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' https: http:; media-src blob:; connect-src 'self' " + relays +
 		"; base-uri 'none'; form-action 'none'; frame-ancestors " + cmp.Or(framers, "'none'") + "; require-trusted-types-for 'script'"
 }
-
-func (s Site) socketSources() string { return s.sources("ws") }
 
 // sources names the relays under some schemes or their secure forms, or only those schemes where the list would be too long
 // or has an IPv6 address, which a policy cannot express.

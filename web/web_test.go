@@ -20,7 +20,7 @@ func TestFilesAreServedWithTheirTypeAndThePolicy(t *testing.T) {
 	}
 	for path, want := range map[string]string{"/": "text/html", "/src/index.js": "text/javascript", "/page/icon.svg": "image/svg", "/site.json": "application/json"} {
 		header := get(path, "").Header()
-		if !strings.HasPrefix(header.Get("Content-Type"), want) || !strings.Contains(header.Get("Content-Security-Policy"), "'self' wss://east.example;") {
+		if !strings.HasPrefix(header.Get("Content-Type"), want) || !strings.Contains(header.Get("Content-Security-Policy"), "'self' https://east.example wss://east.example;") {
 			t.Errorf("%s: %v", path, header)
 		}
 		if code := get(path, header.Get("ETag")).Code; code != http.StatusNotModified {
@@ -44,7 +44,7 @@ func TestThePolicyNamesRelaysWhereItCan(t *testing.T) {
 		"ws:":                               {"http://[::1]:80"},
 		"wss:":                              many,
 	} {
-		if got := (Site{Relays: func() []string { return relays }}).socketSources(); got != want {
+		if got := (Site{Relays: func() []string { return relays }}).sources("ws"); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

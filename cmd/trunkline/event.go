@@ -132,11 +132,11 @@ func (f *meetingFlags) connect() (*meetingAPI, *config.Cluster, error) {
 	if err != nil {
 		return nil, nil, exitError{exitBadInput, err}
 	}
-	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text()}
+	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text(), patience: statusPatience}
 	if len(api.urls) == 0 {
 		return nil, nil, exitError{exitBadInput, errNoURL}
 	}
-	api.bearer, api.err = token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(time.Hour))
+	api.bearer, api.err = token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(24*time.Hour)) // an export can take hours
 	return api, cluster, nil
 }
 
@@ -188,6 +188,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 type meetingAPI struct {
 	urls                    []string // the first has not failed yet
 	bearer, meeting, caller string
+	patience                time.Duration
 	sequence                int
 	spreading               admin.Spreading
 	err                     error
@@ -217,7 +218,7 @@ func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, valu
 		return "", false, err
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + a.bearer}, "If-Match": {cmp.Or(ifMatch, "*")}, admin.SequenceHeader: {fmt.Sprint(a.caller, ":", a.sequence)}}
-	response, err := (&http.Client{Timeout: statusPatience}).Do(request)
+	response, err := (&http.Client{Timeout: a.patience}).Do(request)
 	if err != nil {
 		return "", true, err
 	}
@@ -225,6 +226,10 @@ func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, valu
 	reply, tag := json.NewDecoder(response.Body), response.Header.Get("ETag")
 	switch response.StatusCode {
 	case http.StatusOK:
+		if octets, is := value.(*[]byte); is {
+			*octets, err = io.ReadAll(response.Body)
+			return tag, err != nil, err
+		}
 		return tag, false, reply.Decode(value)
 	case http.StatusAccepted:
 		return tag, false, reply.Decode(&a.spreading)

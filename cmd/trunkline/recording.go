@@ -18,6 +18,7 @@ type recordingCommand struct {
 	Start  startRecordingCommand  `cmd:"" help:"Record a meeting, and tell everybody in it. It prints the recording's id."`
 	Stop   stopRecordingCommand   `cmd:"" help:"Stop recording, and keep what has been recorded."`
 	List   listRecordingsCommand  `cmd:"" help:"Print a meeting's recordings."`
+	Export exportCommand          `cmd:"" help:"Write a recording as one WebM or MP4 file."`
 	Delete deleteRecordingCommand `cmd:"" help:"Delete a recording for good."`
 }
 

@@ -25,6 +25,8 @@ const (
 type Info struct {
 	ID      string `json:"id"`
 	Meeting string `json:"meeting"`
+	// Generation was the meeting's when it began. A token that was void then does not open it.
+	Generation uint64 `json:"generation"`
 	// Region is the one whose audience's stage is kept, where regions saw different ones.
 	Region  string    `json:"region"`
 	Started time.Time `json:"started"`

@@ -82,6 +82,10 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		}
 	case recordingChannel, pieceChannel:
 		r.receiveRecording(channel(datagram[0]), from, payload)
+	case replayChannel:
+		if cache := r.replay.Load(); cache != nil {
+			cache.HandleDatagram(from, payload)
+		}
 	case adminChannel:
 		if service := r.admin.Load(); service != nil {
 			service.HandleDatagram(from, payload)

@@ -28,9 +28,9 @@ func (r *Relay) newServer() *http.Server {
 		Relays:         func() []string { return r.cluster.Load().URLs() },
 		Grows:          func() bool { return r.cluster.Load().Layout.Roster != 0 },
 		FrameAncestors: func() []string { return r.cluster.Load().FrameAncestors },
-		SignsIn:        func() bool { return r.cluster.Load().SignIn != nil },
 	}.Register(mux)
 	r.registerSignIn(mux)
+	r.registerReplay(mux)
 	r.offices.Register(mux)
 	mux.Handle("GET "+protocol.Path, r.signalling)
 	mux.HandleFunc("POST /v1/standing", r.signalling.ServeStanding)

@@ -29,6 +29,7 @@ import (
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
+	"trunkline/internal/recording/replay"
 	recordings "trunkline/internal/recording/service"
 	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
@@ -61,6 +62,7 @@ type Relay struct {
 	moderation  *moderation.Store
 	activity    atomic.Pointer[service.Service]
 	recordings  atomic.Pointer[recordings.Service]
+	replay      atomic.Pointer[replay.Region]
 	visits      *visits.Book
 	batcher     *webhook.Batcher // nil unless configured
 	issuers     *issuers.Set
@@ -239,6 +241,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	if err := r.startRecordings(c, self); err != nil {
 		return err
 	}
+	r.startReplay(self)
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
 	r.offices = driver.NewHub(driver.HubConfig{Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Expect: r.lines.expect, Log: r.log})
 	started, err := server.Start(signalling.Config{
@@ -375,6 +378,9 @@ func (r *Relay) stopParts() (err error) {
 	if r.server != nil {
 		_ = r.doors.Close() // the server may have begun to, so the port is free only once that has returned
 		r.serving.Wait()
+	}
+	if cache := r.replay.Load(); cache != nil {
+		cache.Close()
 	}
 	if recorder := r.recordings.Load(); recorder != nil {
 		recorder.Close()

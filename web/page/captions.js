@@ -11,12 +11,18 @@ const lineLasts = 10_000;
 const sizes = { Small: 0.8, Medium: 1, Large: 1.4, "Very large": 1.9 };
 
 /** A language's name in that language. @param {string} tag */
-function nameOf(tag) {
+export function nameOf(tag) {
   try {
     return new Intl.DisplayNames([tag, "en"], { type: "language" }).of(tag) ?? tag;
   } catch {
     return tag; // relays check only its form
   }
+}
+
+/** The language that the person has chosen, or else that their browser likes best. @param {string[]} all */
+export function favourite(all) {
+  const liked = navigator.languages.flatMap((wish) => all.filter((tag) => tag.split("-")[0] === wish.split("-")[0]));
+  return [memory.captions.language, ...liked, ...all].find((tag) => all.includes(tag)) ?? "";
 }
 
 /** The captions over the pictures, their button, and their part of the settings. */
@@ -72,13 +78,12 @@ export class Captions {
     this.#lines.style.setProperty("--size", String(size));
   }
 
-  /** Until the person chooses, the language is the one that their browser likes best. @param {Item} caption */
+  /** @param {Item} caption */
   #learn({ language = "" }) {
     if (this.#languages.has(language)) return;
     const all = [...this.#languages.add(language)];
     this.#language.add(Object.assign(new Option(nameOf(language), language), { lang: language }));
-    const liked = navigator.languages.flatMap((wish) => all.filter((tag) => tag.split("-")[0] === wish.split("-")[0]));
-    this.#language.value = [memory.captions.language, ...liked, ...all].find((tag) => all.includes(tag)) ?? "";
+    this.#language.value = favourite(all);
   }
 }
 

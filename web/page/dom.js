@@ -34,6 +34,11 @@ const icons = {
   up: "M6 14l6-6 6 6",
   bin: "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13",
   close: "M6 6l12 12M18 6L6 18",
+  play: "M8 5l11 7-11 7z",
+  pause: "M7 5h3v14H7zM14 5h3v14h-3z",
+  rewind: "M11 7l-7 5 7 5zM19 7l-7 5 7 5z",
+  forward: "M13 7l7 5-7 5zM5 7l7 5-7 5z",
+  chapters: "M4 6h1M9 6h11M4 12h1M9 12h11M4 18h1M9 18h11",
   previous: "M15 5l-7 7 7 7",
   next: "M9 5l7 7-7 7",
 };

@@ -31,6 +31,9 @@ export function learnRelays(addresses) {
   remember({ relays: knownRelays });
 }
 
+/** The known relays' base URLs, the page's own first. */
+export const relaysByHTTP = () => [...new Set(knownRelays.map((relay) => relay.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "")))];
+
 /** An invitation works without it, since a relay names the others. @returns {Promise<Site>} */
 export const fetchSite = () => fetch("site.json", { signal: AbortSignal.timeout(sitePatience) }).then((response) => response.json()).catch(() => ({}));
 

@@ -6,6 +6,7 @@ import { byId, setText, showScreen } from "./dom.js";
 import { awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
 import { tokenIn } from "./links.js";
 import { memory, remember } from "./memory.js";
+import { offerRecordings } from "./replay.js";
 import { linkedMeeting, signIn } from "./signin.js";
 import { bars, failureWords, isRemoval } from "./words.js";
 
@@ -104,6 +105,7 @@ export class Lobby {
     const token = tokenIn(this.#token.value);
     const claims = this.#claims();
     const review = this.#reviews;
+    void offerRecordings(byId("lobby-recordings"), claims ? token : "");
     if (!claims) return this.#refuse(token && flawIn(token));
     this.#refused = false;
     this.#offer("Checking your invitation…");

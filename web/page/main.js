@@ -10,6 +10,7 @@ import { awaitReadmission, fetchSite, knownRelays, learnRelays, takeInvitation }
 import { noteFormer, succeedFormer } from "./former.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
+import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
 import { followLink, linkedMeeting } from "./signin.js";
 import { bars, failureWords, isRemoval, readmittedWords, refusedLinkWords } from "./words.js";
@@ -65,6 +66,7 @@ async function join(entry) {
     if (unloading) return;
     forget();
     explainEnd(cause);
+    void offerRecordings(byId("farewell-recordings"), entry.token);
     if (isRemoval(cause)) void awaitReadmission(entry.token, () => !byId("farewell").hidden, explainEnd);
   });
   const publishAll = () => Promise.all([...devices.tracks.keys()].map((kind) => joining.mayPublish(kind) && publish(kind)));

@@ -5,6 +5,7 @@ import { memory, remember } from "./memory.js";
 import { stageNews } from "./news.js";
 import { panel } from "./panel.js";
 import { People } from "./people.js";
+import { watchFromTheStart } from "./replay.js";
 import { Show } from "./show.js";
 import { lastingWords, passingWords, standingIn } from "./standing.js";
 import { addTalk } from "./talk.js";
@@ -65,6 +66,7 @@ export class Room {
     byId("layout").onclick = () => this.#gallery.toggleLayout();
     byId("full-screen").onclick = () => this.#setTheatre(!inTheatre());
     byId("open-settings").onclick = () => byId("settings", HTMLDialogElement).showModal();
+    byId("from-start").onclick = () => this.#rewind();
     byId("leave").onclick = () => meeting.leave();
     const keys = byId("shortcuts", HTMLInputElement);
     keys.checked = memory.shortcuts;
@@ -96,7 +98,15 @@ export class Room {
     panel.clear();
     setTheatre(false);
     byId("news").replaceChildren();
-    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    for (const dialog of document.querySelectorAll("dialog")) if (dialog.id !== "replay") dialog.close(); // a latecomer watches on after the end
+  }
+
+  /** The meeting is neither seen nor heard behind its recording. */
+  async #rewind() {
+    this.#meeting.setVolume(0);
+    const found = await watchFromTheStart(memory.inside?.token ?? "").catch(() => false);
+    this.#meeting.setVolume(memory.volume);
+    if (!found) this.tell("The recording cannot be watched yet. Try again in a moment.");
   }
 
   /** @param {string} words Empty when the last has passed. */
@@ -147,6 +157,8 @@ export class Room {
     byId("screen").hidden = watches || !navigator.mediaDevices?.getDisplayMedia;
     dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");
     dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? "Show the speaker" : "Show the gallery");
+    byId("from-start").hidden = !watches || !this.#meeting.recording;
+    if (!watches) byId("replay", HTMLDialogElement).close(); // a host has brought them on stage
     byId("hand").hidden = role === "host";
     dress(byId("hand"), "hand", handRaised ? "Lower your hand" : "Raise your hand", handRaised ? "on" : "");
     dress(byId("full-screen"), inTheatre() ? "shrink" : "expand", inTheatre() ? "Leave full screen" : "Full screen");

@@ -1,7 +1,7 @@
 // A meeting's one link. The page goes to the firm's identity provider and comes back with a code, which any relay turns into a token.
 
 import { readToken } from "../src/index.js";
-import { knownRelays } from "./entry.js";
+import { relaysByHTTP } from "./entry.js";
 import { forget, memory, remember } from "./memory.js";
 import { SignInError } from "./words.js";
 
@@ -30,7 +30,7 @@ let choose = false;
  */
 async function ask(step, fields) {
   const body = new URLSearchParams({ ...fields, meeting: linkedMeeting, redirect_uri: pageAddress });
-  const [own, ...others] = new Set(knownRelays.map((relay) => relay.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "")));
+  const [own, ...others] = relaysByHTTP();
   const first = Math.floor(Math.random() * others.length);
   let words = "The meeting's servers cannot be reached. Check your connection.";
   for (const relay of [own, ...others.slice(first), ...others.slice(0, first)].slice(0, mostRelaysAsked)) {

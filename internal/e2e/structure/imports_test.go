@@ -21,7 +21,7 @@ var drivers = strings.Fields(`
 	office/driver
 	membership/service
 	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
-	recording/bucket recording/replica recording/service recording/transfer
+	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session

@@ -55,9 +55,10 @@ type Config struct {
 // Service answers operators, and the Services of other relays.
 type Service struct {
 	Config
-	exchange *inquiry.Exchange
-	started  time.Time
-	recent   recentReplies
+	exchange  *inquiry.Exchange
+	started   time.Time
+	exporting sync.Mutex
+	recent    recentReplies
 }
 
 // New returns a Service. It runs only while it is asked something.

@@ -92,6 +92,7 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/recordings", (*Service).getRecordings},
 	{"GET", "/meetings/{meeting}/recordings/{recording}", (*Service).getContents},
 	{"GET", "/meetings/{meeting}/recordings/{recording}/pieces/{piece}", (*Service).getPiece},
+	{"GET", "/meetings/{meeting}/recordings/{recording}/export", (*Service).getExport},
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}", fresh((*Service).deleteRecording)},
 	{"GET", "/meetings/{meeting}/activity", (*Service).getActivity},
 	{"GET", "/meetings/{meeting}/activity.csv", (*Service).getActivityCSV},
@@ -186,6 +187,10 @@ func reply(w http.ResponseWriter, body any) {
 	if data, is := body.(octets); is {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = w.Write(data) // fails only when the reader has gone
+		return
+	}
+	if write, is := body.(func(http.ResponseWriter)); is {
+		write(w)
 		return
 	}
 	if sheet, is := body.(spreadsheet); is {

@@ -299,6 +299,17 @@ paths:
       responses:
         "200": {description: In the stored format, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}/export:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: exportRecording
+      summary: A recording as one file, which the relay makes first. 501 says that it lacks ffmpeg
+      parameters: [{name: format, in: query, schema: {type: string, enum: [webm, mp4], default: webm}}]
+      responses:
+        "200":
+          description: With the voices mixed, captions and chapters
+          content: {video/webm: {schema: {type: string, format: binary}}, video/mp4: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/backstage:
     parameters: [{$ref: "#/components/parameters/meeting"}]
     get:

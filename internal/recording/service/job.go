@@ -55,7 +55,7 @@ func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
 	if j := s.jobs[info.ID]; j != nil {
 		return j
 	}
-	info = recording.Info{ID: info.ID, Meeting: info.Meeting, Region: info.Region, Started: info.Started}
+	info = recording.Info{ID: info.ID, Meeting: info.Meeting, Generation: info.Generation, Region: info.Region, Started: info.Started}
 	j := &job{Service: s, info: info, woken: make(chan struct{}, 1), peers: map[cluster.RelayID]*peer{}, changedAt: time.Now()}
 	if held != nil {
 		j.held.Store(held)

@@ -43,7 +43,8 @@ func (s *Store) recordingOf(now mono.Time, meeting string) Recorded {
 	}
 	date, region, _ := strings.Cut(rest, " ")
 	started, _ := strconv.ParseInt(date, 10, 64) // only a relay writes it
-	return Recorded{recording.Info{ID: id, Meeting: meeting, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, uint64(version)}
+	generation := generationAfter(s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended}))
+	return Recorded{recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, uint64(version)}
 }
 
 // Deleted reports whether a recording has been, in a meeting that the store Knows. That is never forgotten.
