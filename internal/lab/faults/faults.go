@@ -128,7 +128,11 @@ func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
 	}
 	f.Resolve(census)
 	var undo func() error
-	if err := d.mark(ctx, f, &f.Record.Start, func() error { undo = d.hit(ctx, f); return nil }); err != nil {
+	act := func() error { undo = d.hit(ctx, f); return nil }
+	if f.Kind == scenario.Add {
+		act = func() error { return d.restart(f) }
+	}
+	if err := d.mark(ctx, f, &f.Record.Start, act); err != nil {
 		return err
 	}
 	if f.Lasts == 0 && (f.Kind == scenario.Throttle || f.Kind == scenario.Stutter) {

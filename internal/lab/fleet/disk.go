@@ -18,7 +18,7 @@ func (r *Relay) copyDir(label string) string {
 // CopyDisk keeps a copy of the relay's data as it is now, as a backup of a running machine would.
 func (r *Relay) CopyDisk(label string) (err error) {
 	for range copyAttempts {
-		err = os.RemoveAll(r.copyDir(label))
+		err = errors.Join(os.RemoveAll(r.copyDir(label)), os.MkdirAll(r.dataDir(), 0o750)) // it may not have been added yet
 		if err == nil {
 			err = os.CopyFS(r.copyDir(label), os.DirFS(r.dataDir()))
 		}

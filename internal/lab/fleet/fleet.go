@@ -167,6 +167,7 @@ func (f *Fleet) LinkAddresses() []netip.AddrPort {
 func (f *Fleet) ClusterFile() string { return filepath.Join(f.dir, "cluster.yaml") }
 
 // Start writes the cluster file, starts this host's relays, and waits until all are ready.
+// The Relays of the result are the scenario's, with those that events add.
 func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.AddrPort) (*config.Cluster, error) {
 	if err := f.describe(advertised).Write(f.ClusterFile()); err != nil {
 		return nil, err
@@ -175,9 +176,15 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 	if err != nil {
 		return nil, err
 	}
+	for i, relay := range f.Relays {
+		if clients := (config.Address{AddrPort: f.Roster.Clients[i]}); relay.joinAs != nil {
+			entry := config.Relay{Name: relay.Name, Media: config.Media{Listen: clients}, HTTP: config.HTTP{URL: "http://" + clients.String()}}
+			cluster.Relays = slices.Insert(cluster.Relays, i, entry)
+		}
+	}
 	packed := f.options.Placement.Packed(f.scenario)
 	for _, relay := range f.Relays {
-		if relay.ports == nil {
+		if relay.ports == nil || relay.joinAs != nil {
 			continue
 		}
 		if err := relay.Start(); err != nil {
@@ -190,7 +197,7 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("waited %v", readyTimeout))
 	defer cancel()
 	for i, relay := range f.Relays {
-		for f.options.Placement.Here(i) && !ready(ctx, cluster.Relays[i].HTTP.URL) {
+		for f.options.Placement.Here(i) && relay.joinAs == nil && !ready(ctx, cluster.Relays[i].HTTP.URL) {
 			if failures := f.Failures(); len(failures) > 0 {
 				return nil, errors.New(failures[0])
 			}
@@ -213,6 +220,13 @@ func (f *Fleet) describe(advertised func(relay int) netip.AddrPort) *config.File
 	for i, relay := range s.Relays() {
 		clients := config.Address{AddrPort: f.Roster.Clients[i]}
 		region := &file.Regions[relay.Region]
+		if relay.Added {
+			f.Relays[i].joinAs = []string{
+				"--region", region.Name, "--zone=" + relay.Zone, "--data-dir", f.Relays[i].dataDir(), "--link-listen", links[i].String(),
+				"--link-advertise", advertised(i).String(), "--media-listen", clients.String(), "--http-listen", clients.String(),
+			}
+			continue
+		}
 		region.Relays = append(region.Relays, config.Relay{
 			Name: relay.Name, Zone: relay.Zone, DataDir: f.Relays[i].dataDir(),
 			Link:  config.Link{Listen: config.Address{AddrPort: cmp.Or(links[i], advertised(i))}, Advertise: config.Address{AddrPort: advertised(i)}},

@@ -36,6 +36,7 @@ type Relay struct {
 	ports     *ports.Pair    // nil for another host's
 	outside   netip.AddrPort // see Options.Outside
 	arguments []string       // of a box
+	joinAs    []string       // the options of one that the file does not list
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down
@@ -88,6 +89,7 @@ func (r *Relay) Start() error {
 	}
 	defer func() { _ = log.Close() }()
 	command := exec.Command(r.fleet.options.Binary, "relay", "--config", r.fleet.ClusterFile(), "--name", r.Name)
+	command.Args = append(command.Args, r.joinAs...)
 	if r.arguments != nil {
 		command.Args = append(command.Args[:1], r.arguments...)
 	}

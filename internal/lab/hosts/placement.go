@@ -34,8 +34,8 @@ func (p Placement) Here(relay int) bool { return p.Of(relay) == p.Self }
 func (p Placement) Packed(s *scenario.Scenario) bool {
 	const relaysPerCore = 8
 	here := 0
-	for index := range s.Relays() {
-		if p.Here(index) {
+	for index, relay := range s.Relays() {
+		if p.Here(index) && !relay.Added {
 			here++
 		}
 	}
@@ -46,7 +46,7 @@ func (p Placement) Packed(s *scenario.Scenario) bool {
 func (p Placement) Attendees(s *scenario.Scenario) (attendees int) {
 	here := make([]int, len(s.Regions))
 	for index, relay := range s.Relays() {
-		if p.Here(index) {
+		if p.Here(index) && !relay.Added {
 			here[relay.Region]++
 		}
 	}
@@ -120,8 +120,8 @@ func splitRegions(s *scenario.Scenario, loads []int, count int) (homes []int) {
 	first := 1
 	for region, share := range shares {
 		relays := s.Regions[region].Relays
-		for rank := range relays {
-			homes = append(homes, first+rank*share/relays)
+		for rank := range relays + s.Added[region] {
+			homes = append(homes, first+rank%relays*share/relays)
 		}
 		first += share
 	}

@@ -80,6 +80,7 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		Kind: b.eventKind(at), At: keys.At.Std(), Within: b.finite(at.At("within"), keys.Within),
 		Joining: keys.At.joining, Disk: KeptDisk, OneWay: keys.OneWay, Silent: keys.Silent,
 	}
+	b.reading = keys
 	end := b.Duration
 	if event.Joining {
 		end += b.JoinOver()
@@ -115,6 +116,8 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		event.Share, event.Lasts = float64(keys.Hands+keys.Poll), max(b.finite(at.At("over"), keys.Over), 1)
 		b.require(event.Share > 0, own, "say what share of the attendees take part, like 50%%")
 	case Add:
+		b.addAdditions(keys, event)
+		return
 	case Throttle:
 		event.Group = b.group(own, keys.Throttle)
 		if event.Group == nil {

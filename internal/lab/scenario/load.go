@@ -100,8 +100,8 @@ type builder struct {
 	Scenario
 	err error
 
-	unbuiltRelays map[string]bool // victims that come with a key in Unbuilt
-	added         map[string]int  // relays, by region
+	added   []addition
+	reading *eventKeys
 }
 
 // require notes a mistake unless ok, and returns ok.
@@ -120,7 +120,6 @@ func (b *builder) note(err error) {
 
 func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	b := &builder{Scenario: Scenario{Name: f.Name, Seed: f.Seed, Duration: f.Duration.Std(), Zones: f.Zones, MaxAttendees: f.Relay.MaxAttendees}}
-	b.unbuiltRelays, b.added = map[string]bool{}, map[string]int{}
 	b.require(f.Zones >= 1 && f.Zones <= maxZones || !root.At("zones").Present(), root.At("zones"), "must be from 1 to %d", maxZones)
 	b.require(f.Duration > 0 && f.Duration < units.Never, root.At("duration"), "must be a time above zero, like 60s")
 	b.require(b.MaxAttendees >= 0, root.At("relay", "max_attendees"), "must not be negative; 0 is the product's default")
@@ -142,7 +141,7 @@ func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	}
 	for i := range f.Events { // first, since any event may name the relays that one adds
 		if at := root.At("events", i, string(Add)); at.Present() {
-			b.checkAdd(at, f.Events[i].Add)
+			b.numberAdded(at, &f.Events[i])
 		}
 	}
 	for i := range f.Events {

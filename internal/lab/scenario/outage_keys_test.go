@@ -70,6 +70,7 @@ func TestMistakesInOutagesAndOffices(t *testing.T) {
 		{"crash: east-1", "line: shop, set: {loss: 1%}", `no office "shop"`},
 		{"crash: east-1", "hands: 0%", "say what share"},
 		{"crash: east-1", "add: {north: 1}", `no region "north"`},
+		{"crash: east-1", "drain: east-5}\n  - {at: 2s, add: {east: 2}", "east-5 has not been added by then"},
 		{"crash: east-1", "add: {east: 0}", "must be from 1"},
 		{"at: 1s", "at: joining+99s", "before the run ends"},
 		{"name: branch", "name: east", "already an office or a region"},
@@ -81,16 +82,16 @@ func TestMistakesInOutagesAndOffices(t *testing.T) {
 	}
 }
 
-func TestWhatRelaysLackIsValidButNotRun(t *testing.T) {
-	for _, test := range [][3]string{
-		{"crash: east-1", "drain: east-5}\n  - {at: 0s, add: {east: 2}", "events[1].add"},
-	} {
-		s, err := edited(test[0], test[1])
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := s.Runnable(); err == nil || !strings.Contains(err.Error(), test[2]) {
-			t.Errorf("%s: got %v, want %q", test[1], err, test[2])
-		}
+func TestAddedRelaysAreNumberedOnAndJoinGroupsOnlyLater(t *testing.T) {
+	s, err := edited("crash: east-1", "pause: east/zone-a}\n  - {at: 2s, add: {east: 2}}\n  - {at: 3s, drain: east/zone-a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, event := range s.Events {
+		got = append(got, string(event.Kind)+" "+event.Victim)
+	}
+	if want := "pause east-1, pause east-3, add east-4, add east-5, drain east-1, drain east-3, drain east-5"; strings.Join(got, ", ") != want {
+		t.Errorf("got %v", got)
 	}
 }

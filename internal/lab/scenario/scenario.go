@@ -30,6 +30,8 @@ type Scenario struct {
 	Meetings     []Meeting // one for each copy
 	Events       []Event   // one for each relay or office that an event of the file names
 
+	// Added counts, by region, the relays that events add.
+	Added map[int]int
 	// Unbuilt says, for each key that needs a feature which relays lack, where it is and what is lacking.
 	Unbuilt []string
 }
@@ -45,7 +47,7 @@ func (s *Scenario) Runnable() error {
 // Region is a set of relays, named after it: east-1, east-2 and so on.
 type Region struct {
 	Name   string
-	Relays int
+	Relays int // that the cluster file lists
 }
 
 // Trunk joins two regions. Each way is shaped apart.

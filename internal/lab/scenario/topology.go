@@ -12,14 +12,15 @@ type Relay struct {
 	Name   string
 	Region int
 	Zone   string // empty in a scenario with none
+	Added  bool   // by an event, and down until then
 }
 
 // Relays returns every relay, region by region. The lab numbers relays by their place in it.
 func (s *Scenario) Relays() []Relay {
 	var relays []Relay
 	for index, region := range s.Regions {
-		for i := range region.Relays {
-			relays = append(relays, Relay{Name: relayName(region.Name, i+1), Region: index, Zone: s.zone(i)})
+		for i := range region.Relays + s.Added[index] {
+			relays = append(relays, Relay{Name: relayName(region.Name, i+1), Region: index, Zone: s.zone(i), Added: i >= region.Relays})
 		}
 	}
 	return relays

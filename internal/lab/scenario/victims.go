@@ -16,11 +16,12 @@ func (b *builder) isVictim(name string) bool {
 	if name == Recorder {
 		return slices.ContainsFunc(b.Meetings, func(m Meeting) bool { return m.Record })
 	}
-	return slices.Contains(resolvedVictims, name) || b.BoxNamed(name) >= 0 || b.unbuiltRelays[name] || slices.ContainsFunc(b.Relays(), func(r Relay) bool { return r.Name == name })
+	return slices.Contains(resolvedVictims, name) || b.BoxNamed(name) >= 0 || slices.ContainsFunc(b.Relays(), func(r Relay) bool { return r.Name == name })
 }
 
 func (b *builder) victim(at strictyaml.Place, name string) string {
 	b.require(name != Recorder || b.isVictim(name), at, "there is no recorder: no meeting has record: true")
+	b.require(!b.awaited(name), at, "%s has not been added by then", name)
 	b.require(b.isVictim(name), at, "there is no relay %q: name one, like %s, or use %s",
 		name, relayName(b.Regions[0].Name, 1), strings.Join(resolvedVictims, ", "))
 	return name
@@ -41,6 +42,9 @@ func (b *builder) member(at strictyaml.Place, name string) string {
 func (b *builder) group(at strictyaml.Place, name string) (members []string) {
 	var inRegion []string
 	for _, relay := range b.Relays() {
+		if b.awaited(relay.Name) {
+			continue
+		}
 		region, zone := b.Regions[relay.Region].Name, "zone-"+relay.Zone
 		if name == region {
 			inRegion = append(inRegion, relay.Name)

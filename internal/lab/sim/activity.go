@@ -43,7 +43,7 @@ func (p *process) startActivity(wall time.Time) {
 				return nil, nil, nil
 			}
 			all, neighbours := p.cascade.Mesh.InReach()
-			return h.layout, all, neighbours
+			return p.linked, all, neighbours
 		},
 		Save: func(frame []byte, snapshot bool) {
 			h.after(leastSync+h.within(syncSpread), func() {

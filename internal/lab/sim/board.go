@@ -59,7 +59,7 @@ func newBoard(w *world) *board {
 	if !w.Moderated {
 		return nil
 	}
-	b := &board{world: w, Rand: rand.New(rand.NewPCG(w.scenario.Seed, 1)), disks: make([]rulingsDisk, len(w.layout.Relays()))}
+	b := &board{world: w, Rand: rand.New(rand.NewPCG(w.scenario.Seed, 1)), disks: make([]rulingsDisk, len(w.scenario.Relays()))}
 	skew := []time.Duration{wallSkew, 4 * time.Second, widestSkew}[b.IntN(3)]
 	for i := range b.disks {
 		b.disks[i].skew = b.within(2*skew) - skew
@@ -235,7 +235,7 @@ func (b *board) finish() {
 	b.asking = false
 	b.inForce = nil
 	b.network.set(shaper.NormalConditions(b.scenario))
-	for _, h := range b.hosts {
+	for _, h := range b.lasting() {
 		h.start()
 		h.process.pauses = 0
 		h.process.wakeSoon()
@@ -243,7 +243,7 @@ func (b *board) finish() {
 	b.runUntil(b.now.Add(settling))
 	b.judge()
 	b.over = true
-	for _, h := range b.hosts {
+	for _, h := range b.lasting() {
 		h.process.wakeSoon()
 	}
 }
@@ -252,7 +252,7 @@ func (b *board) judge() {
 	tally := b.result.Promises[RulingsHold]
 	for _, subject := range b.subjects.All() {
 		readings := map[history.Reading]string{}
-		for _, h := range b.hosts {
+		for _, h := range b.lasting() {
 			reading := b.read(h, &subject)
 			readings[reading] = h.Name
 			if len(readings) > 1 {

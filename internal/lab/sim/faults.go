@@ -60,14 +60,17 @@ func (f *fault) begin() {
 		f.stutter()
 	case f.Kind == scenario.Throttle:
 		f.throttle()
+	case f.Kind == scenario.Add:
+		h.start()
 	case h.process == nil:
+		h.joining = h.joining && f.Kind != scenario.Crash && f.Kind != scenario.Drain
 	case f.Kind == scenario.Crash:
 		if f.Silent {
 			f.conns, h.process.conns = h.process.conns, nil
 		}
 		h.kill()
 	case f.Kind == scenario.Drain:
-		h.process.post(h.process.drain)
+		h.process.post(h.process.terminate)
 	case f.Kind == scenario.Pause:
 		f.pause()
 	}
@@ -130,12 +133,12 @@ func (f *fault) end() {
 		if f.Kind == scenario.Crash || f.Kind == scenario.Drain {
 			w.boxes[f.Box].restart()
 		}
-	case f.Kind == scenario.Drain && h.process != nil && h.process.drainingSince != 0:
+	case f.Kind == scenario.Drain && h.process != nil && h.process.stopping:
 		w.after(auditEvery, f.end)
 		return
 	case (f.Kind == scenario.Crash || f.Kind == scenario.Drain) && h.process == nil:
 		if f.Disk != scenario.KeptDisk { // an old disk is a copy, which the store discards
-			h.disk = nil
+			h.disk, h.membersDisk = nil, nil
 			w.board.loseDisk(h)
 			h.activityDisk.lose(f.Disk)
 			if w.application != nil {

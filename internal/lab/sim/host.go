@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/consensus"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
@@ -30,6 +31,9 @@ type host struct {
 	disk         [][]byte // commits, oldest first
 	webhookDisk  webhookDisk
 	activityDisk activityDisk
+	membersDisk  []byte
+	admission    consensus.Snapshot // that its sponsor gave it
+	joining      bool
 	process      *process
 	trunkBytes   int64
 	cpu          cpu
@@ -39,10 +43,19 @@ type host struct {
 func (h *host) running() bool { return h.process != nil && h.process.pauses == 0 }
 
 func (h *host) start() {
-	if h.process == nil {
-		h.process = newProcess(h)
-		h.watch.networkChanged()
+	switch {
+	case h.process != nil || h.joining:
+	case h.member().Listed:
+		h.launch()
+	default:
+		h.joining = true
+		h.join()
 	}
+}
+
+func (h *host) launch() {
+	h.process = newProcess(h)
+	h.watch.networkChanged()
 }
 
 // kill ends the process. A commit that was under way may or may not be on the disk.

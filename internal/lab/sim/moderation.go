@@ -47,7 +47,7 @@ func (p *process) startModeration() {
 		p.wakeSoon()
 	}
 	p.moderated = &moderated{Store: must(moderation.New(moderation.Config{
-		Layout: h.layout, Self: h.ID, Log: h.logger(), SendRulings: p.sender(rulingChannel), SendAttendance: p.sender(attendanceChannel),
+		Layout: p.cluster.Layout, Joined: !h.member().Listed, Self: h.ID, Log: h.logger(), SendRulings: p.sender(rulingChannel), SendAttendance: p.sender(attendanceChannel),
 		Listen: func(meeting string, listens bool) {
 			onBackbone(func(now mono.Time) { p.cascade.Listen(now, meeting, listens) })
 		},

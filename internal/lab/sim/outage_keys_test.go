@@ -2,10 +2,8 @@ package sim_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
-	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
@@ -88,12 +86,5 @@ func TestRaisedHandsAreAcknowledged(t *testing.T) {
 	result := withKeys(t, "", "{at: 1s, hands: 100%, over: 2s}")
 	if hands := result.Clients.HandAck; hands.Count != 12 || hands.Max == nil || result.Failure() != "" {
 		t.Errorf("hands: %+v\n%s", hands, result.Failure())
-	}
-}
-
-func TestWhatRelaysLackIsNotSimulated(t *testing.T) {
-	tally := withKeys(t, "", "{at: 1s, add: {east: 1}}").Promises[audit.KeepsRunning]
-	if tally.Violations != 1 || !strings.Contains(tally.Examples[0], "cannot be run") {
-		t.Errorf("got %+v", tally)
 	}
 }

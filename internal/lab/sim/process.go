@@ -12,11 +12,13 @@ import (
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/membership"
 	"trunkline/internal/office"
 	"trunkline/internal/ops/webhook/reporter"
 	"trunkline/internal/relay"
@@ -73,6 +75,12 @@ type process struct {
 	activity   *activity.Node // nil unless the scenario has some
 	visitors   map[string]int // by room
 
+	members             *membership.Node // nil unless the scenario adds relays
+	roster              *membership.Roster
+	cluster             *config.Cluster
+	linked              *cluster.Layout
+	stopping, handingOn bool
+
 	// What waits for the next turn.
 	packets  []*packet
 	tasks    []func(mono.Time)
@@ -104,13 +112,14 @@ func newProcess(h *host) *process {
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(h.random.Uint64(), h.random.Uint64())) }
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], h.random.Uint64())
+	p.openMembers()
 	p.cascade = cascade.New(p.now(), mesh.Config{
-		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
+		Layout: p.linked, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
 		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
 		Undeliverable: func(to cluster.RelayID) { p.sessions.HandleUndeliverable(to) },
 		Transmit:      p.transmit,
 	}, p.emit)
-	p.lines = line.NewTable(line.Config{Self: h.ID, Layout: func() *cluster.Layout { return h.layout }, Send: p.sender(lineChannel)})
+	p.lines = line.NewTable(line.Config{Self: h.ID, Layout: func() *cluster.Layout { return p.cluster.Layout }, Send: p.sender(lineChannel)})
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
 			Lines:  func(now mono.Time, usage []line.Usage) []line.Grant { return p.lines.Exchange(now, int(tap), usage) },
@@ -142,6 +151,7 @@ const (
 	attendanceChannel
 	activityChannel
 	lineChannel
+	memberChannel
 )
 
 func (p *process) sender(channel byte) func(cluster.RelayID, []byte) {
@@ -155,6 +165,8 @@ func (p *process) receiveDatagram(from cluster.RelayID, datagram []byte) {
 	switch datagram[0] {
 	case placementChannel:
 		p.signalling.ReceivePlacement(p.now(), from, datagram[1:])
+	case memberChannel:
+		p.members.Receive(p.now(), from, datagram[1:])
 	case lineChannel:
 		p.lines.Receive(p.now(), from, datagram[1:])
 	case webhookChannel:
@@ -251,6 +263,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	if p.hub != nil {
 		deadline = min(deadline, p.hub.Advance(now))
 	}
+	deadline = min(deadline, p.advanceMembers(now))
 	if p.activity != nil {
 		deadline = min(deadline, p.activity.Advance(now))
 	}
@@ -334,14 +347,15 @@ func (p *process) drain(now mono.Time) {
 	}
 }
 
-// standDown ends a draining process once its clients and its trunks have gone, or have had their time.
-func (p *process) standDown() {
-	if p.drainingSince == 0 {
-		return
-	}
+// drained reports whether its clients and its trunks have gone, or have had their time.
+func (p *process) drained() bool {
 	waited := p.now().Sub(p.drainingSince)
-	if waited < relay.DrainTimeout && !p.signalling.Drained() ||
-		waited < handoverLimit && !p.cascade.Mesh.Drained() {
+	return p.drainingSince != 0 && (waited >= relay.DrainTimeout || p.signalling.Drained()) && (waited >= handoverLimit || p.cascade.Mesh.Drained())
+}
+
+// standDown ends a process that has drained, and has left if it is to.
+func (p *process) standDown() {
+	if !p.drained() || p.members != nil && !p.members.Stopped() {
 		return
 	}
 	p.signalling.Close()

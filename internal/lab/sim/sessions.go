@@ -13,7 +13,7 @@ import (
 func (p *process) startSessions(random io.Reader) {
 	h := p.host
 	config := session.Config{
-		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}},
+		Layout: p.cluster.Layout, Self: h.ID, Keys: []cluster.Key{{}},
 		Send: p.sender(sessionChannel), Reaches: func(id cluster.RelayID) bool { return p.cascade.Mesh.Reaches(id) },
 	}
 	p.sessions = must(session.New(config, session.Driver{

@@ -97,11 +97,13 @@ func Run(s *scenario.Scenario, options Options) (result *Result) {
 	w.cluster = &config.Cluster{Layout: w.layout, Limits: config.Limits{MaxAttendees: s.MaxAttendees}.WithDefaults()}
 	w.began = time.Now()
 	var urls []string
-	for index, relay := range w.layout.Relays() {
-		h := &host{world: w, Relay: relay, index: index}
-		w.hosts, w.byID[relay.ID], urls = append(w.hosts, h), h, append(urls, "ws://"+relay.Name+protocol.Path)
-		w.cluster.Relays = append(w.cluster.Relays, config.Relay{Name: relay.Name, HTTP: config.HTTP{URL: "http://" + relay.Name}})
-		w.after(w.within(startSpread), h.start)
+	for index, relay := range s.Relays() {
+		h := &host{world: w, Relay: relayOf(relay), index: index}
+		w.hosts, w.byID[h.ID], urls = append(w.hosts, h), h, append(urls, "ws://"+relay.Name+protocol.Path)
+		if !relay.Added {
+			w.cluster.Relays = append(w.cluster.Relays, h.entry())
+			w.after(w.within(startSpread), h.start)
+		}
 	}
 	w.network, w.watch, w.board = newNetwork(w), newWatch(w), newBoard(w)
 	if w.Webhooks {
@@ -185,8 +187,8 @@ func (w *world) await(limit, every time.Duration, holds func() bool) bool {
 
 // ready reports whether every relay would pass its readiness check.
 func (w *world) ready() bool {
-	for _, h := range w.hosts {
-		if p := h.process; p == nil || p.stranded || !p.cascade.Mesh.Joined(p.now()) || !p.sessionsReady() || p.moderated != nil && !p.moderated.current {
+	for _, relay := range w.layout.Relays() {
+		if p := w.byID[relay.ID].process; p == nil || p.stranded || !p.cascade.Mesh.Joined(p.now()) || !p.sessionsReady() || p.moderated != nil && !p.moderated.current {
 			return false
 		}
 	}
@@ -238,14 +240,20 @@ func (w *world) violate(promise, format string, args ...any) {
 	w.result.Promises[promise].Violate("%s: %s", w.stamp(w.now), fmt.Sprintf(format, args...))
 }
 
+func relayOf(relay scenario.Relay) cluster.Relay {
+	return cluster.Relay{ID: cluster.IDOf(relay.Name), Name: relay.Name, Region: relay.Region, Zone: relay.Zone}
+}
+
+// layoutOf is that of the cluster file.
 func layoutOf(s *scenario.Scenario) *cluster.Layout {
 	layout := &cluster.Layout{}
 	for _, region := range s.Regions {
 		layout.Regions = append(layout.Regions, cluster.Region{Name: region.Name})
 	}
 	for _, relay := range s.Relays() {
-		region := &layout.Regions[relay.Region]
-		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.IDOf(relay.Name), Name: relay.Name, Region: relay.Region, Zone: relay.Zone})
+		if region := &layout.Regions[relay.Region]; !relay.Added {
+			region.Relays = append(region.Relays, relayOf(relay))
+		}
 	}
 	for _, trunk := range s.Trunks {
 		layout.Trunks = append(layout.Trunks, cluster.Trunk{Between: trunk.Between, Delay: trunk.Shape.Delay})

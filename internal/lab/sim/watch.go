@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/sys/mono"
@@ -138,8 +139,14 @@ func (w *watch) died(h *host) {
 	}
 }
 
+// bit is its own in its region. The relays that events add take the remaining ones in turn.
 func (h *host) bit() uint64 {
-	return 1 << (h.index - h.byID[h.layout.Regions[h.Region].Relays[0].ID].index)
+	listed := h.layout.Regions[h.Region].Relays
+	rank := h.index - h.byID[listed[0].ID].index
+	if rank >= wire.MaxRelaysPerRegion {
+		rank = len(listed) + (rank-len(listed))%(wire.MaxRelaysPerRegion-len(listed))
+	}
+	return 1 << rank
 }
 
 // draining lasts until the far ends of its trunks have had the time to hear of its exit.

@@ -67,7 +67,7 @@ func (a *application) loseDisk(h *host) {
 
 func (a *application) wasCutAfter(at mono.Time) bool {
 	return slices.ContainsFunc(a.timeline.Events, func(e audit.Event) bool {
-		return e.Kind != scenario.Crash && (e.End == 0 || e.End.Add(copiedWithin) > at)
+		return e.Kind != scenario.Crash && e.Kind != scenario.Add && (e.End == 0 || e.End.Add(copiedWithin) > at)
 	})
 }
 
@@ -75,7 +75,7 @@ func (a *application) wasCutAfter(at mono.Time) bool {
 func (a *application) finish() {
 	a.inForce = nil
 	a.network.set(faults.Conditions(a.scenario, nil))
-	for _, h := range a.hosts {
+	for _, h := range a.lasting() {
 		h.start()
 		if h.process.pauses > 0 {
 			h.process.pauses = 0
@@ -120,7 +120,7 @@ func (a *application) shortfalls() (lacks []string) {
 			lacks = append(lacks, fmt.Sprint(subject, " has not ended"))
 		}
 	}
-	for _, h := range a.hosts {
+	for _, h := range a.lasting() {
 		if held := h.process.webhooks.Streams.Size(); held > 0 {
 			lacks = append(lacks, fmt.Sprint(h.Name, " still holds ", held, " bytes of facts"))
 		}

@@ -88,7 +88,7 @@ func (p *process) startWebhooks(wall time.Time) {
 		Date:  func(at mono.Time) time.Time { return wall.Add(time.Duration(at)) },
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			all, neighbours := p.cascade.Mesh.InReach()
-			return h.layout, all, neighbours
+			return p.linked, all, neighbours
 		},
 		SendStreams: func(to cluster.RelayID, payload []byte) {
 			datagram := append([]byte{streamChannel}, payload...)

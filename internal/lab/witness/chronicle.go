@@ -42,7 +42,7 @@ func (b *Book) SetTimeline(timeline audit.Timeline) {
 	b.edges, b.unquiet = slices.Compact(b.edges), b.unquiet.Union()
 	b.noteLineChanges()
 	b.eras = make([]*network, len(b.edges)+1)
-	if len(timeline.Events) < len(b.cast.Relays) {
+	if len(timeline.Events) < len(slices.DeleteFunc(slices.Clone(b.cast.Relays), func(r scenario.Relay) bool { return r.Added })) {
 		return
 	}
 	for i, until := range slices.Concat(b.edges[1:], []mono.Time{mono.Never}) {

@@ -27,13 +27,24 @@ type cell struct {
 	own, borrowed []int
 }
 
-func (j *judge) cellOf(home int) (c cell) {
+// cellOf leaves out the relays that have yet to be added at an instant, or have left.
+func (j *judge) cellOf(home int, at mono.Time) (c cell) {
+	outside := func(relay scenario.Relay) bool {
+		out := relay.Added
+		for _, event := range j.timeline.Events {
+			if event.Relay == relay.Name && event.InForce(at) && (event.Kind == scenario.Add || j.leaves(event)) {
+				out = event.Kind != scenario.Add
+			}
+		}
+		return out
+	}
 	region := j.cast.Relays[home].Region
 	distance := func(relay scenario.Relay) time.Duration { return j.cast.Delays[region][relay.Region] }
-	nearest := slices.SortedFunc(slices.Values(j.cast.Relays), func(a, b scenario.Relay) int { return cmp.Compare(distance(a), distance(b)) })
+	nearest := slices.SortedFunc(slices.Values(slices.DeleteFunc(slices.Clone(j.cast.Relays), outside)), func(a, b scenario.Relay) int { return cmp.Compare(distance(a), distance(b)) })
 	farthest := distance(nearest[min(leastKeepers, len(nearest))-1])
 	for number, relay := range j.cast.Relays {
 		switch {
+		case outside(relay):
 		case relay.Region == region:
 			c.own = append(c.own, number)
 		case j.cast.Scenario.Regions[region].Relays < leastKeepers && distance(relay) <= farthest && distance(relay) < scenario.NoPath:
@@ -66,7 +77,7 @@ func (c cell) count(among func(relay int) bool) int {
 func (j *judge) lostSession(lost LostSession) {
 	unfound := lost.Reason == protocol.NoQuorum
 	for _, home := range lost.Homes {
-		c := j.cellOf(home)
+		c := j.cellOf(home, lost.From)
 		if (unfound || lost.Reason == protocol.Ended || lost.Reason == protocol.BadToken) && j.disksLost(c, lost) || unfound && j.keptApart(c, lost) {
 			return
 		}

@@ -43,7 +43,7 @@ func (b *Book) duration() audit.Span {
 // aftermath is the time that an event's figures cover.
 func aftermath(event *audit.Event) audit.Span {
 	switch {
-	case event.Kind == scenario.Crash:
+	case event.Kind == scenario.Crash || event.Kind == scenario.Add:
 		return audit.Span{From: event.Start, To: event.Start.Add(audit.Settling)}
 	case event.End == 0:
 		return audit.Span{From: event.Start, To: mono.Never}

@@ -122,7 +122,7 @@ func (b *Book) faultSpans() (spans audit.Spans) {
 	for _, event := range b.timeline.Events {
 		end := event.End
 		switch {
-		case event.Kind == scenario.Hands || event.Kind == scenario.Poll:
+		case event.Kind == scenario.Hands || event.Kind == scenario.Poll || event.Kind == scenario.Add:
 			continue
 		case (event.Kind == scenario.Crash || event.Kind == scenario.Drain) && event.Stated(b.cast.Scenario).Lasts == 0:
 			end = event.Start + 1
@@ -150,6 +150,11 @@ func (b *Book) mustAgree(at mono.Time) bool {
 	return first >= 0
 }
 
+// leaves reports whether an event drains a relay that was added, which hands all its data over.
+func (b *Book) leaves(event audit.Event) bool {
+	return event.Kind == scenario.Drain && slices.ContainsFunc(b.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay && r.Added })
+}
+
 // unpromised is the last instant at which a second disk went while another was gone or just back, or a cluster lost its only one.
 // What was acknowledged before need not survive.
 func (b *Book) unpromised() (until mono.Time) {
@@ -157,6 +162,9 @@ func (b *Book) unpromised() (until mono.Time) {
 	for _, event := range b.timeline.Events {
 		stated := event.Stated(b.cast.Scenario)
 		if event.Kind != scenario.Crash && event.Kind != scenario.Drain || stated.Disk == scenario.KeptDisk && stated.Lasts != 0 {
+			continue
+		}
+		if b.leaves(event) {
 			continue
 		}
 		together := func(other audit.Event) bool {

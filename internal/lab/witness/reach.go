@@ -39,6 +39,9 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 	for _, trunk := range c.Scenario.Trunks {
 		n.trunks = append(n.trunks, trunk.Shape)
 	}
+	for number, relay := range c.Relays {
+		n.down[number] = relay.Added
+	}
 	for _, event := range timeline.Events {
 		if !event.InForce(at) || c.Scenario.BoxNamed(event.Relay) >= 0 {
 			continue
@@ -48,6 +51,8 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 			n.trunks[stated.Trunk] = stated.Set.Apply(n.trunks[stated.Trunk])
 		case scenario.Partition:
 			n.split(event.Sides)
+		case scenario.Add:
+			n.down[relayNumber(c, event.Relay)] = false
 		case scenario.Isolate:
 			n.cutOff[relayNumber(c, event.Relay)] = true
 		case scenario.Crash, scenario.Pause, scenario.Drain:

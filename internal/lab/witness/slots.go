@@ -66,7 +66,7 @@ func interrupts(event *scenario.Event) bool {
 	case scenario.SetTrunk, scenario.Grey, scenario.SetLine:
 		return event.Set.Loss != nil && *event.Set.Loss >= 1
 	default:
-		return event.Kind != scenario.Throttle && event.Kind != scenario.Hands && event.Kind != scenario.Poll
+		return event.Kind != scenario.Throttle && event.Kind != scenario.Hands && event.Kind != scenario.Poll && event.Kind != scenario.Add
 	}
 }
 
