@@ -34,7 +34,7 @@ type crowd struct {
 	climbingUntil mono.Time
 }
 
-// add takes the least delay of a report, and reports whether it has climbed further. Skew alone makes too few stairs for that.
+// add takes the least delay of a report, and reports whether it has climbed further.
 func (c *crowd) add(now mono.Time, delay, jitter, skew micros) bool {
 	if c.partAt == 0 {
 		c.least, c.foot, c.top = [windowParts]micros{delay, delay, delay}, delay, delay
@@ -44,10 +44,10 @@ func (c *crowd) add(now mono.Time, delay, jitter, skew micros) bool {
 	} else if delay-c.least[0] < 0 {
 		c.least[0] = delay
 	}
-	switch rise, step := min(c.least[0]-c.top, c.least[1]-c.top, c.least[2]-c.top), stair+jitter/4+skew/crowdStairs; {
+	switch rise, step := min(c.least[0]-c.top, c.least[1]-c.top, c.least[2]-c.top), stair+jitter/4; {
 	case rise < -2*step || rise < 0 && c.stairs == 0:
 		c.foot, c.top, c.stairs = c.top+rise, c.top+rise, 0
-	case rise >= step:
+	case rise >= step+skew:
 		if now.Sub(c.stairAt) > stairGap {
 			c.foot, c.stairs = c.top, 0
 		}

@@ -183,7 +183,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		if e.crowd.add(now, report.fastest.delay, e.sway(), e.skew) {
 			e.heedClimb(now)
 		}
-		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
+		e.heedSpill(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
 		e.heedTide(now, report)
 		e.refuteCrowd(now, report)
 		e.keepBases(report.fastestIndex)

@@ -32,7 +32,7 @@ func TestASenderThatLosesItsCoreFindsNoDownload(t *testing.T) {
 
 func TestADelayThatClimbsBeyondTheSkewIsAQueue(t *testing.T) {
 	var e Estimator
-	e.SetSkew(30 * ms)
+	e.SetSkew(10 * ms)
 	if climb(&e, 60*ms); !e.Crowded() {
 		t.Error("the queue is not seen")
 	}

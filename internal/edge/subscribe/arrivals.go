@@ -108,7 +108,7 @@ func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
 		}
 		count -= symbols
 	}
-	sub.mile.estimator.SetSkew(sub.scheduler.skew.most())
+	sub.mile.estimator.SetSkew(sub.scheduler.skews[sub.place].most())
 	if sub.mile.estimator.Update(now) || sub.mile.mute {
 		sub.ReviewSoon(now)
 	}

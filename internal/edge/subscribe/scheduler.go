@@ -35,9 +35,11 @@ type Scheduler struct {
 	wakes       []mono.Time
 	visitedAt   []mono.Time
 	sendBy      []mono.Time // of its pacer, after its last visit
+	skews       []skew
 	vacant      []int32
 	cursor      int
 	due         [pollBatch]int32
+	visited     []int32         // by the last Poll
 	footprints  []prefetch.List // by place too
 
 	// first are the places of the clients whose stage is about to change. They are served before all others, and only that.
@@ -46,7 +48,6 @@ type Scheduler struct {
 	stageOnly bool // of the visits under way
 
 	lateness time.Duration // see TakeLateness
-	skew     skew
 
 	lines   lines
 	surveys ratelimit.Bucket // of time spent on surveys of new last miles
@@ -72,6 +73,7 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 	} else {
 		place = int32(len(s.subscribers))
 		s.subscribers, s.wakes = append(s.subscribers, sub), append(s.wakes, mono.Never)
+		s.skews = append(s.skews, skew{})
 		s.footprints, s.visitedAt = append(s.footprints, nil), append(s.visitedAt, 0)
 	}
 	s.visitedAt[place] = now
@@ -108,6 +110,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 			}
 		}
 	}
+	s.visited = due
 	for i, place := range due {
 		if i == 0 {
 			s.footprints[place].Fetch()
