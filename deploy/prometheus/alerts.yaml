@@ -68,6 +68,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} attendees in {{ $labels.region }} lack pictures on a shared line. `trunkline status` names it. It needs more capacity, or a relay behind it."
+      - alert: TrunklineOfficeRelayDown
+        expr: max by (office) (trunkline_office_relays) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Office {{ $labels.office }} has no relay running, so each viewer there takes a copy through its line."
+      - alert: TrunklineOfficeLineShedding
+        expr: sum by (office) (trunkline_office_shed_streams) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The line of office {{ $labels.office }} has no room for {{ $value }} streams, even as one copy."
       - alert: TrunklineUploadFailing
         expr: trunkline_senders_failing > 0
         for: 1m

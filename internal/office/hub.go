@@ -28,6 +28,7 @@ const (
 
 // HubConfig connects a Hub to its relay. Nothing in it but Await may block, or call the Hub.
 type HubConfig struct {
+	Name string // of the relay
 	// Random must be unpredictable, except in a simulation.
 	Random *rand.ChaCha8
 	// Feed and Count are two taps on the cascade. Their events go to HandleFeed and HandleCount.

@@ -33,6 +33,8 @@ func (r *remote) takesViewers() bool {
 	return r.report != nil && len(r.report.Media) > 0 && !r.Leaving() && r.report.Load <= mostLoad
 }
 
+func (r *remote) Name() string { return r.site.Name }
+
 func (r *remote) Leaving() bool { return r.gone || r.report.Draining }
 
 func (r *remote) Answerer() rtc.Answerer {

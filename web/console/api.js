@@ -9,7 +9,9 @@
  * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer, avoided?: Cause}} Way
  * @typedef {{between: [string, string], ways: Way[]}} Trunk
  * @typedef {{address: string, viewers: number, lowered: number, stopped: number, rate_bps: number, capacity_bps: number, wanted_bps: number, meetings: string[]}} Line
- * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], lines?: Line[], meetings: {name: string, clients: number}[]}} Status
+ * @typedef {{name: string, load: number, parent?: string, websocket?: boolean, draining?: boolean}} OfficeRelay
+ * @typedef {{name: string, viewers: number, rate_bps: number, saved_bps: number, capacity_bps: number, shed: number, meetings: string[], relays: OfficeRelay[]}} Office
+ * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], lines?: Line[], offices?: Office[], meetings: {name: string, clients: number}[]}} Status
  * @typedef {{id: number, kind: string, participant: string, name?: string, home: string, has_floor: boolean, lost: boolean}} Source
  * @typedef {{from: string, to: string, cause: Cause}} Avoided
  * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[], avoids?: Avoided}} Hop

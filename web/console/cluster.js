@@ -1,6 +1,6 @@
-// The totals, and the tables of trunks, shared lines and relays.
+// The totals, and the tables of trunks, offices, shared lines and relays.
 
-/** @import { Line, Relay, Status, Trunk } from "./api.js" */
+/** @import { Line, Office, Relay, Status, Trunk } from "./api.js" */
 import { byId, html, row, show } from "./dom.js";
 import { byLayer, count, duration, percent, rate, streams, sum } from "./format.js";
 
@@ -14,7 +14,7 @@ export function showVerdict(text, style) {
 const total = (relays, of) => sum(relays.map(({ health }) => health?.[of] ?? 0));
 
 /** @param {Status} status */
-function judge({ unreached, relays, trunks, lines = [], answered_by: asked }) {
+function judge({ unreached, relays, trunks, lines = [], offices = [], answered_by: asked }) {
   const mostNamed = 4;
   const unready = relays.filter((relay) => relay.health?.ready === false).map((relay) => relay.name);
   /** @param {string[]} names */
@@ -30,7 +30,9 @@ function judge({ unreached, relays, trunks, lines = [], answered_by: asked }) {
   else if (trunks.some((trunk) => trunk.ways.some(({ avoided }) => avoided && avoided !== "cost"))) showVerdict("Trees go round a trunk", "warning");
   else if (failing.length) showVerdict(`The upload of ${failing.slice(0, mostNamed).join(", ")} is failing`, "warning");
   else if (lines.some((line) => line.lowered)) showVerdict("A shared line is too thin for its viewers", "warning");
+  else if (offices.some((office) => office.shed)) showVerdict("An office's line is shedding layers", "warning");
   else if (frozen && 100 * frozen >= total(relays, "attendees")) showVerdict(`Pictures are frozen for ${count(frozen)} of ${count(total(relays, "attendees"))}`, "warning");
+  else if (offices.some((office) => office.relays.length === 0)) showVerdict("An office has no relay running", "warning");
   else showVerdict(`All is well, says ${asked}`, "good");
 }
 
@@ -42,6 +44,14 @@ function trunkRows({ between, ways }) {
     return row(name, [way.gateway, "text"], rate(way.rate_bps), way.capacity_bps ? rate(way.capacity_bps) : "–", percent(way.loss),
       `${way.rtt_ms.toFixed(0)} ms`, count(streams(way.carried)), [byLayer(way.shed), streams(way.shed) ? "warning" : ""]);
   });
+}
+
+/** @param {Office} office */
+function officeRow(office) {
+  const relays = office.relays.map(({ name, load, parent, websocket, draining }) =>
+    `${name} (${[`${percent(load)} CPU`, parent && `fed by ${parent}`, websocket && "over TCP", draining && "draining"].filter(Boolean).join(", ")})`);
+  return row(office.name, relays.length ? [relays.join("; "), "text"] : ["none running", "text bad"], [office.meetings.join(", "), "text"], count(office.viewers),
+    rate(office.rate_bps), office.capacity_bps ? rate(office.capacity_bps) : "", rate(office.saved_bps), [count(office.shed), office.shed ? "warning" : ""]);
 }
 
 /** @param {Line} line */
@@ -72,6 +82,8 @@ export function drawCluster(status) {
     "Streams shed": count(sum(ways.map((way) => streams(way.shed)))),
   }).map(([name, value]) => html("div", { class: "card" }, html("dt", {}, name), html("dd", {}, value))));
   show("trunks", ...status.trunks.flatMap(trunkRows));
+  show("office-rows", ...(status.offices ?? []).map(officeRow));
+  byId("offices").hidden = !status.offices;
   show("lines", ...(status.lines ?? []).map(lineRow));
   byId("shared-lines").hidden = !status.lines;
   show("relays", ...status.relays.map(relayRow));

@@ -234,7 +234,11 @@ func (m *member) eventEnded(event audit.Event) {
 	if m.phase == present {
 		m.role.afterEnd(event)
 	}
-	m.planCheck(event, event.End, slices.IndexFunc(m.loop.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay }))
+	relay := slices.IndexFunc(m.loop.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay })
+	if m.loop.Scenario.BoxNamed(event.Relay) >= 0 {
+		relay = m.person.Relay
+	}
+	m.planCheck(event, event.End, relay)
 }
 
 func (m *member) planCheck(event audit.Event, from mono.Time, door int) {

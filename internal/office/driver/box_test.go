@@ -1,11 +1,9 @@
 package driver_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -41,10 +39,7 @@ func onSite(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		s := &site{t: t, Cluster: relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 1})}
-		s.credential = driver.NewCredential([]string{s.HTTP("east-1"), s.HTTP("east-2")})
-		s.Amend(func(file *config.File) {
-			file.Offices = []config.Office{{Name: "branch", Region: "east", SHA256: fmt.Sprintf("%x", s.credential.Digest())}}
-		})
+		s.credential = s.AddOffice("branch", "east")
 		s.StartAll()
 		var err error
 		s.speaker, err = relaytest.Speak(relaytest.Context(t), client.Config{Relays: []string{s.URL("west-1")}, Token: s.Token("ada", token.Host)})
@@ -55,47 +50,10 @@ func onSite(t *testing.T, test func(*testing.T, *site)) {
 	})
 }
 
-type box struct {
-	*driver.Box
-	t      *testing.T
-	listen netip.AddrPort
-	drain  func()
-	ended  chan error
-}
-
-func (s *site) start(change func(*driver.BoxConfig)) *box {
-	described := driver.BoxConfig{
-		Credential: s.credential, Name: "cupboard", Listen: relaytest.Network(s.t).FreePort(), Host: relaytest.Host(s.t),
-		Client: http.DefaultClient, Log: slog.New(slog.NewTextHandler(s.t.Output(), nil)),
-	}
-	if change != nil {
-		change(&described)
-	}
-	started, err := driver.StartBox(described)
-	ok(s.t, err)
-	ctx, drain := context.WithCancel(context.Background())
-	b := &box{started, s.t, described.Listen, drain, make(chan error, 1)}
-	go func() {
-		b.ended <- started.Run(ctx)
-		close(b.ended)
-	}()
-	s.t.Cleanup(func() {
-		started.Close()
-		<-b.ended
-	})
-	time.Sleep(3 * time.Second)
-	return b
-}
-
-func (b *box) viewers() int {
-	count, err := b.Viewers(b.t.Context())
-	ok(b.t, err)
-	return count
-}
-
-func (b *box) serves(viewers int) {
-	b.t.Helper()
-	relaytest.Await(b.t, fmt.Sprint(viewers, " viewers on the box"), func() bool { return b.viewers() == viewers })
+func (s *site) start(described driver.BoxConfig) *relaytest.Box {
+	described.Credential = s.credential
+	defer time.Sleep(3 * time.Second)
+	return s.StartBox(described)
 }
 
 func (s *site) watch(relay string) *relaytest.Viewer {
@@ -140,12 +98,12 @@ func (s *site) play(viewers []*relaytest.Viewer) {
 
 func TestViewersPlayOnWhenTheirBoxDiesAndReturnToTheNext(t *testing.T) {
 	onSite(t, func(_ *testing.T, s *site) {
-		b := s.start(nil)
+		b := s.start(driver.BoxConfig{})
 		viewers := s.fill()
-		b.serves(3)
+		b.Serves(3)
 		b.Close()
 		s.play(viewers)
-		s.start(nil).serves(3)
+		s.start(driver.BoxConfig{}).Serves(3)
 		s.play(viewers)
 	})
 }
@@ -154,11 +112,11 @@ func TestViewersStayOnTheBoxWhicheverRelayDies(t *testing.T) {
 	for _, relay := range []string{"east-1", "east-2", "east-3"} {
 		t.Run(relay, func(t *testing.T) {
 			onSite(t, func(_ *testing.T, s *site) {
-				b := s.start(nil)
+				b := s.start(driver.BoxConfig{})
 				viewers := s.fill()
 				s.Crash(relay)
 				s.play(viewers)
-				b.serves(3)
+				b.Serves(3)
 			})
 		})
 	}
@@ -166,22 +124,22 @@ func TestViewersStayOnTheBoxWhicheverRelayDies(t *testing.T) {
 
 func TestOneWhoCannotReachTheBoxPlaysFromTheRegion(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(func(c *driver.BoxConfig) { c.Advertise = []netip.AddrPort{relaytest.Network(t).FreePort()} })
+		b := s.start(driver.BoxConfig{Advertise: []netip.AddrPort{relaytest.Network(t).FreePort()}})
 		began := time.Now()
 		v := s.watch("east-1")
 		if took := time.Since(began); took < time.Second || took > 2*time.Second {
 			t.Errorf("the join took %v, and should have tried the box for a second", took)
 		}
 		s.play([]*relaytest.Viewer{v})
-		b.serves(0)
+		b.Serves(0)
 	})
 }
 
 func TestABoxWithNoUDPToTheClusterUsesWebSockets(t *testing.T) {
-	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(func(c *driver.BoxConfig) { c.Client = &http.Client{Transport: noUDP{}} })
+	onSite(t, func(_ *testing.T, s *site) {
+		b := s.start(driver.BoxConfig{Client: &http.Client{Transport: noUDP{}}})
 		s.fill()
-		b.serves(3)
+		b.Serves(3)
 	})
 }
 
@@ -200,10 +158,10 @@ func (noUDP) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestADrainingBoxHandsItsViewersToTheOther(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		first := s.start(nil)
+		first := s.start(driver.BoxConfig{})
 		viewers := s.fill()
-		second := s.start(nil)
-		first.drain()
+		second := s.start(driver.BoxConfig{})
+		first.Drain()
 		for range 40 {
 			time.Sleep(100 * time.Millisecond)
 			for _, v := range viewers {
@@ -212,24 +170,81 @@ func TestADrainingBoxHandsItsViewersToTheOther(t *testing.T) {
 				}
 			}
 		}
-		ok(t, <-first.ended)
-		second.serves(3)
+		ok(t, <-first.Ended)
+		second.Serves(3)
 		s.play(viewers)
 	})
 }
 
 func TestARevokedBoxIsDroppedAndRefused(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(nil)
+		b := s.start(driver.BoxConfig{})
 		viewers := s.fill()
 		s.Amend(func(file *config.File) { file.Offices = nil })
 		for _, relay := range s.Relays {
 			ok(t, relay.Reload(s.Config))
 		}
 		s.play(viewers)
-		b.serves(0)
-		if err := <-s.start(nil).ended; !errors.Is(err, driver.ErrRefused) {
+		b.Serves(0)
+		if err := <-s.start(driver.BoxConfig{}).Ended; !errors.Is(err, driver.ErrRefused) {
 			t.Errorf("a box with that credential ends with %v", err)
 		}
 	})
+}
+
+func TestABoxOutlivesAChangeOfClusterKey(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		b := s.start(driver.BoxConfig{})
+		viewers := s.fill()
+		old, fresh := fmt.Sprintf("%x", s.Config.Key), config.NewKey()
+		for _, keys := range []string{old + " " + fresh, fresh + " " + old, fresh} {
+			s.Amend(func(file *config.File) { file.Key = keys })
+			for _, relay := range s.Relays {
+				ok(t, relay.Reload(s.Config))
+			}
+			s.play(viewers)
+		}
+		b.Serves(3)
+		if losses := viewers[0].Losses.Load(); losses > 0 {
+			t.Errorf("a viewer has lost its connection %d times", losses)
+		}
+	})
+}
+
+func TestAnOfficeIsHeldDuringARehearsalAndPlaysAfterIt(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		b := s.start(driver.BoxConfig{})
+		viewers := s.fill()
+		ok(t, s.speaker.GoBackstage(t.Context()))
+		time.Sleep(time.Second)
+		viewers = append(viewers, s.watch("east-1"))
+		ok(t, s.speaker.SetRole(t.Context(), "viewer-1", protocol.Speaker))
+		ok(t, s.speaker.TakeFloor(t.Context()))
+		frames := viewers[1].Frames.Load()
+		s.play(viewers[:1])
+		b.Serves(3) // the one who rehearses has left it
+		time.Sleep(10 * time.Second)
+		if viewers[1].Frames.Load() != frames || viewers[3].Frames.Load() != 0 {
+			t.Error("the audience has seen the rehearsal")
+		}
+		ok(t, s.speaker.GoLive(t.Context()))
+		ok(t, s.speaker.TakeFloor(t.Context()))
+		s.play(viewers)
+		b.Serves(4)
+	})
+}
+
+func TestACredentialIsReadAsEditorsSaveIt(t *testing.T) {
+	const word = "tloffice1_eyJzZWNyZXQiOiJzIiwidXJscyI6WyJodHRwczovL2EuZXhhbXBsZSJdfQ"
+	utf16 := "\xff\xfe" + strings.Join(strings.Split(word, ""), "\x00") + "\x00"
+	for _, text := range []string{word, "\ufeff" + word + "\r\n", word[:20] + "\n " + word[20:], utf16} {
+		if c, err := driver.ParseCredential(text); err != nil || c.Encode() != word {
+			t.Errorf("%q is read as %v, %v", text, c, err)
+		}
+	}
+	for _, text := range []string{"", word[:40], word[1:]} {
+		if _, err := driver.ParseCredential(text); err == nil {
+			t.Errorf("%q is taken", text)
+		}
+	}
 }

@@ -28,6 +28,7 @@ import (
 
 // HubConfig is the parts of a relay that its Hub needs.
 type HubConfig struct {
+	Name     string
 	Cluster  func() *config.Cluster
 	Loop     *schedule.Loop // of the backbone, the media port and signalling
 	Backbone *backbone.Backbone
@@ -61,7 +62,7 @@ func NewHub(config HubConfig) *Hub {
 		return func(request feed.Request) { opened.Send(request) }
 	}
 	h.Logic = office.NewHub(office.HubConfig{
-		Random: newRandom(), Expect: config.Expect, Log: config.Log,
+		Name: config.Name, Random: newRandom(), Expect: config.Expect, Log: config.Log,
 		Feed:  tap(func(now mono.Time, event feed.Event) { h.Logic.HandleFeed(now, event) }),
 		Count: tap(func(_ mono.Time, event feed.Event) { h.Logic.HandleCount(event) }),
 		Await: func(ctx context.Context, start func(func(inspect.Reception))) (inspect.Reception, error) {
@@ -100,6 +101,12 @@ func (h *Hub) Start() {
 func (h *Hub) Close() {
 	h.stop()
 	h.cancel()
+}
+
+// Inspect is the Hub's. It returns nothing once ctx has ended.
+func (h *Hub) Inspect(ctx context.Context) []inspect.Office {
+	offices, _ := await(ctx, &h.task, func(now mono.Time, done func([]inspect.Office)) { done(h.Logic.Inspect(now)) })
+	return offices
 }
 
 // Register adds the paths that boxes dial.

@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +40,7 @@ type Config struct {
 	Signalling *server.Server
 	Moderation *moderation.Store
 	Activity   *service.Service
+	Offices    func(context.Context) []inspect.Office
 	Recordings Archive
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
@@ -84,6 +84,7 @@ const (
 	aboutReception                     // of Participant in Meeting
 	aboutPeople                        // whom the hosts of Meeting are told of
 	aboutGeneration                    // of Meeting
+	aboutBehind                        // is aboutAttendees, of those Behind one line or in one office
 )
 
 // question is JSON between relays, so that releases which know different fields understand each other.
@@ -93,6 +94,7 @@ type question struct {
 	Participant string `json:"participant,omitempty"`
 	After       string `json:"after,omitempty"`
 	Limit       int    `json:"limit,omitempty"`
+	Behind      string `json:"behind,omitempty"`
 	// Find is answered with the Attendees of Meeting whose name or id has its words.
 	Find string `json:"find,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
@@ -110,9 +112,10 @@ func (q question) encode() []byte {
 }
 
 type answer struct {
-	Health *inspect.Health `json:"health,omitempty"`
-	Ways   []inspect.Way   `json:"ways,omitempty"`
-	Lines  inspect.Lines   `json:"lines,omitempty"`
+	Health  *inspect.Health  `json:"health,omitempty"`
+	Ways    []inspect.Way    `json:"ways,omitempty"`
+	Lines   inspect.Lines    `json:"lines,omitempty"`
+	Offices []inspect.Office `json:"offices,omitempty"`
 	// OtherVersions are the link versions of the relays that dial this one in vain.
 	OtherVersions map[string]int       `json:"other_versions,omitempty"`
 	Presences     []inspect.Presence   `json:"presences,omitempty"`
@@ -205,11 +208,8 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	if q.About&aboutHops != 0 {
 		a.Hops = append(s.Backbone.Hops(q.Meeting), s.Backbone.Hops(media.BackstageOf(q.Meeting))...)
 	}
-	if q.About&aboutAttendees != 0 {
-		onPage := func(participant string) bool {
-			return participant > q.After && strings.HasPrefix(participant, q.Participant)
-		}
-		for _, seat := range s.Signalling.Attendees(q.Meeting, onPage, q.Limit) {
+	if q.About&(aboutAttendees|aboutBehind) != 0 {
+		for _, seat := range s.listed(q) {
 			a.Attendees = append(a.Attendees, seat.Attendee)
 		}
 	}
@@ -243,6 +243,7 @@ func (s *Service) addTally(ctx context.Context, a *answer) {
 	defer cancel()
 	tally, _ := s.Shards.Tally(ctx)
 	a.Health.Frozen, a.Health.FailingSenders, a.Lines = tally.Frozen, tally.FailingSenders, tally.Lines
+	a.Offices = s.ownOffices(ctx)
 }
 
 func (s *Service) health() inspect.Health {

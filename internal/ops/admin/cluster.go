@@ -39,7 +39,8 @@ type Status struct {
 	Trunks   []Trunk   `json:"trunks"`
 	Meetings []Summary `json:"meetings"`
 	// Lines are those that viewers are known to share.
-	Lines inspect.Lines `json:"lines,omitempty"`
+	Lines   inspect.Lines    `json:"lines,omitempty"`
+	Offices []inspect.Office `json:"offices,omitempty"`
 
 	expected *config.Cluster // the asker's own file, if it has one
 }
@@ -83,6 +84,7 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 			status.Lines.Add(part)
 		}
 	}
+	status.Offices = mergeOffices(file.Offices, answers)
 	for _, meeting := range mergeMeetings(answers) {
 		status.Meetings = append(status.Meetings, Summary{
 			Name: meeting.Name, Clients: meeting.Clients, Sources: len(meeting.Sources), Relays: len(meeting.Relays),

@@ -59,6 +59,7 @@ var routes = []route{
 	{"POST", "/recover", whileFresh((*Service).recoverMembers)},
 	{"GET", "/trunks", (*Service).getTrunks},
 	{"GET", "/lines", (*Service).getLines},
+	{"GET", "/offices", (*Service).getOffices},
 	{"GET", "/meetings", (*Service).getMeetings},
 	{"GET", "/meetings/{meeting}", shared((*Service).getMeeting)},
 	{"GET", "/meetings/{meeting}/attendees", shared((*Service).getAttendees)},
@@ -281,7 +282,7 @@ func (s *Service) getAttendees(r *http.Request) any {
 	if err != nil || limit < 1 || limit > maxPage {
 		return &Problem{code: http.StatusBadRequest, Message: fmt.Sprintf("the limit is a number from 1 to %d", maxPage)}
 	}
-	return s.attendees(r.Context(), r.PathValue("meeting"), query.Get("prefix"), query.Get("after"), limit)
+	return s.attendees(r.Context(), r.PathValue("meeting"), query.Get("prefix"), query.Get("behind"), query.Get("after"), limit)
 }
 
 func (s *Service) getParticipant(r *http.Request) any {

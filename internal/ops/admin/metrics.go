@@ -87,6 +87,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := scrape{out, prometheus.Labels{"relay": c.Name, "region": layout.Regions[region].Name}}
 	c.collectRelay(s)
 	c.collectClients(s)
+	c.collectOffices(s)
 	ways := c.Backbone.Ways()
 	for _, trunk := range layout.Trunks {
 		for end, near := range trunk.Between {

@@ -75,6 +75,7 @@ func TestDashboardAlertsAndDocsNameOnlyRealMetrics(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newWorld(t)
+		w.openOffice("hub")
 		scraped := w.scrape("hub-1") + admin.LimitedTrunkMetrics()
 		// All of these metrics, and none of PromQL's functions in use, start with one of three words.
 		metric := regexp.MustCompile(`\b(trunkline|go|process)_\w+`)

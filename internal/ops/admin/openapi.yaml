@@ -39,6 +39,13 @@ paths:
       responses:
         "200": {description: The lines, content: {application/json: {schema: {$ref: "#/components/schemas/Lines"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /offices:
+    get:
+      operationId: listOffices
+      summary: The offices of the cluster file, and their relays
+      responses:
+        "200": {description: The offices, content: {application/json: {schema: {$ref: "#/components/schemas/Offices"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings:
     get:
       operationId: listMeetings
@@ -80,6 +87,7 @@ paths:
         - {name: limit, in: query, description: How many participants, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: after, in: query, description: The "next" of the page before, schema: {type: string}}
         - {name: prefix, in: query, description: Only participants that start with this, schema: {type: string}}
+        - {name: behind, in: query, description: "Only those on this office's relays, or at this line's address", schema: {type: string}}
       responses:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -558,6 +566,7 @@ components:
         trunks: {type: array, items: {$ref: "#/components/schemas/Trunk"}}
         meetings: {type: array, items: {$ref: "#/components/schemas/Summary"}}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+        offices: {type: array, items: {$ref: "#/components/schemas/Office"}}
     Relays:
       type: object
       required: [answered_by, unreached, relays]
@@ -579,6 +588,41 @@ components:
         answered_by: {type: string}
         unreached: {$ref: "#/components/schemas/Unreached"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+    Offices:
+      type: object
+      required: [answered_by, unreached, offices]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        offices: {type: array, items: {$ref: "#/components/schemas/Office"}}
+    Office:
+      type: object
+      required: [name, region, viewers, meetings, rate_bps, served_bps, saved_bps, capacity_bps, shed, relays]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        viewers: {type: integer, description: Those whose media comes from its relays}
+        meetings: {type: array, items: {type: string}}
+        rate_bps: {type: integer, format: int64, description: What crosses its line for those relays}
+        served_bps: {type: integer, format: int64, description: "What they send to the viewers, by their own word"}
+        saved_bps: {type: integer, format: int64, description: The difference}
+        capacity_bps: {type: integer, format: int64, description: "The line's limit, or zero if it has shown none"}
+        shed: {type: integer, description: Streams that are wanted and have no room on the line}
+        relays: {type: array, items: {$ref: "#/components/schemas/OfficeRelay"}}
+    OfficeRelay:
+      type: object
+      required: [id, name, version, address, viewers, load, served_bps]
+      properties:
+        id: {type: integer, format: int64, description: Drawn at each start}
+        name: {type: string}
+        version: {type: string}
+        address: {type: string, description: That it dials from}
+        parent: {type: string, description: The relay that feeds it. Absent if another relay of its office does}
+        websocket: {type: boolean, description: Its link has no UDP}
+        draining: {type: boolean}
+        viewers: {type: integer}
+        load: {type: number}
+        served_bps: {type: integer, format: int64}
     Line:
       type: object
       required: [address, viewers, lowered, stopped, rate_bps, capacity_bps, wanted_bps, meetings]
@@ -791,6 +835,7 @@ components:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         relay: {type: string}
+        office: {type: string, description: The office whose relay serves its media}
     Connection:
       type: object
       required: [participant, role, relay, connected, rate_bps, loss, slots]
@@ -799,6 +844,7 @@ components:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         relay: {type: string}
+        office: {type: string, description: The office whose relay serves its media}
         connected: {type: boolean, description: Its media handshake is over}
         rate_bps: {type: integer, format: int64, description: What its layers need}
         capacity_bps: {type: integer, format: int64, description: Absent until its last mile has shown a limit}

@@ -23,9 +23,13 @@ type Page struct {
 }
 
 // attendees returns the connections of up to limit participants, so that no page splits one.
-func (s *Service) attendees(ctx context.Context, meeting, prefix, after string, limit int) *Page {
+func (s *Service) attendees(ctx context.Context, meeting, prefix, behind, after string, limit int) *Page {
+	about := aboutAttendees
+	if behind != "" {
+		about = aboutBehind // which an older relay leaves unanswered
+	}
 	next := func(relay cluster.Relay, after string, count int) *answer {
-		return s.ask(ctx, relay, question{About: aboutAttendees, Meeting: meeting, Participant: prefix, After: after, Limit: count})
+		return s.ask(ctx, relay, question{About: about, Meeting: meeting, Participant: prefix, Behind: behind, After: after, Limit: count})
 	}
 	share := shareOf(limit, len(s.Cluster().Relays))
 	answers, coverage := s.gather(func(relay cluster.Relay) *answer { return next(relay, after, share) })

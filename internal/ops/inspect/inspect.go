@@ -145,6 +145,7 @@ type Attendee struct {
 	Name        string        `json:"name,omitempty"`
 	Role        protocol.Role `json:"role"`
 	Relay       string        `json:"relay"`
+	Office      string        `json:"office,omitempty"` // whose relay serves its media
 }
 
 // Reception is what one connection is sent.

@@ -2,6 +2,7 @@ package signalling
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 
 	"trunkline/internal/ops/inspect"
@@ -11,7 +12,8 @@ import (
 // Attendee is a connection that has joined.
 type Attendee struct {
 	inspect.Attendee
-	Media Media
+	Media   Media
+	Address netip.Addr // of its WebSocket
 }
 
 // Counts returns how many clients receive, how many only send, and how many are still connecting.
@@ -40,11 +42,15 @@ func (n *Node) Attendees(meeting string, match func(participant string) bool, pa
 
 func (c *Conn) describe() Attendee {
 	s := c.session
-	return Attendee{inspect.Attendee{Participant: s.claims.Subject, Name: s.claims.Name, Role: s.standing.Role}, s.media}
+	described := Attendee{inspect.Attendee{Participant: s.claims.Subject, Name: s.claims.Name, Role: s.standing.Role}, s.media, c.address}
+	if c.office != nil {
+		described.Office = c.office.Name()
+	}
+	return described
 }
 
 func (g *Guest) describe() Attendee {
-	return Attendee{inspect.Attendee{Participant: g.claims.Subject, Name: g.claims.Name, Role: g.standing.Role}, g.media}
+	return Attendee{Attendee: inspect.Attendee{Participant: g.claims.Subject, Name: g.claims.Name, Role: g.standing.Role}, Media: g.media}
 }
 
 // Refusals counts the requests that were refused since the relay started.

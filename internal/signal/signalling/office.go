@@ -26,6 +26,7 @@ type Offices interface {
 
 // Office is a relay inside an office. It takes a viewer's media, and all else stays here.
 type Office interface {
+	Name() string // of the office
 	Answerer() rtc.Answerer
 	Attach(shard.Attachment) Media
 	// Leaving reports whether its viewers should move.

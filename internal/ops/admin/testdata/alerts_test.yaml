@@ -22,6 +22,10 @@ tests:
       - {series: 'trunkline_attendees{region="east"}', values: 2000x80}
       - {series: 'trunkline_attendees_frozen{region="east"}', values: 10x39 80x40}
       - {series: 'trunkline_attendees_on_full_lines{region="east"}', values: 0x39 12x40}
+      - {series: 'trunkline_office_relays{relay="east-1",office="berlin"}', values: 1x39 0x40}
+      - {series: 'trunkline_office_relays{relay="east-1",office="lyon"}', values: 0x80}
+      - {series: 'trunkline_office_relays{relay="east-2",office="lyon"}', values: 2x80}
+      - {series: 'trunkline_office_shed_streams{relay="east-2",office="lyon"}', values: 0x39 1x40}
       - {series: 'trunkline_senders_failing{relay="east-1"}', values: 0x39 1x40}
       - {series: 'trunkline_attendees_limit{relay="east-2"}', values: 1000x80}
       - {series: 'trunkline_refusals_total{region="east",reason="no_quorum"}', values: 0x39 5+5x40}
@@ -45,6 +49,8 @@ tests:
           - {labels: '{alertname="TrunklineRelayNearlyFull"}', value: 2}
           - {labels: '{alertname="TrunklinePicturesFrozen"}', value: 1}
           - {labels: '{alertname="TrunklineSharedLineFull"}', value: 1}
+          - {labels: '{alertname="TrunklineOfficeRelayDown"}', value: 1}
+          - {labels: '{alertname="TrunklineOfficeLineShedding"}', value: 1}
           - {labels: '{alertname="TrunklineUploadFailing"}', value: 1}
           - {labels: '{alertname="TrunklineSessionsNotSaved"}', value: 1}
           - {labels: '{alertname="TrunklineSocketDrops"}', value: 1}
