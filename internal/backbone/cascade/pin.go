@@ -80,5 +80,5 @@ func (m *meeting) floorEvent() feed.FloorChanged {
 	if m.floor == 0 {
 		return feed.FloorChanged{Meeting: m.name}
 	}
-	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floorPinned, Claim: m.claim.at}
+	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floorPinned, Claim: m.claim.at, Since: m.claimedBy}
 }

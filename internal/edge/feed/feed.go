@@ -154,6 +154,8 @@ type FloorChanged struct {
 	Source  protocol.SourceID
 	Pinned  bool
 	Claim   uint64 // the version of Source's claim
+	// Since is when that had been made, at the latest.
+	Since mono.Time
 }
 
 // CountChanged tells how many clients a meeting has on all relays, at most every second or two.

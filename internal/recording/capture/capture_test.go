@@ -179,3 +179,21 @@ func TestH264IsKeptInAnnexB(t *testing.T) {
 		t.Errorf("got %x, want %x", got, want)
 	}
 }
+
+// Another copy has the last speaker until then, and the stage goes to the later keyframe.
+func TestARecorderThatStartsDatesNoPictureBeforeItsSourceHadTheFloor(t *testing.T) {
+	first := mono.Never
+	tap := newTap(func(at mono.Time, _ recording.Sample) { first = min(first, at) })
+	tap.list(feed.Source{ID: 1}, 0)
+	since := tap.now.Add(-200 * ms)
+	tap.events = append(tap.events, feed.FloorChanged{Meeting: meeting, Source: 1, Since: since})
+	for i := range uint32(20) { // a second of the cache
+		tap.send(1, media.Header{Key: i == 0, Timestamp: i * 4500}, []byte{0x10, 1})
+	}
+	for range 5 {
+		tap.pass(Tick)
+	}
+	if first != since {
+		t.Errorf("its first picture is %v from the claim", first.Sub(since))
+	}
+}

@@ -105,6 +105,9 @@ func (c *Capture) switchLayer(now mono.Time, best protocol.Layer) {
 // enter starts on a layer. The base layer fills any gap before its keyframe.
 func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
 	s := &c.stage
+	if s.source.ID == c.floor.Source { // its cache may go back to when another had the stage
+		s.lastAt = max(s.lastAt, min(now, c.floor.Since).Add(-leastStep))
+	}
 	frames, base := s.source.layers[layer].entry(s.lastAt), s.source.layers[protocol.Low].entry(s.lastAt)
 	if end := slices.IndexFunc(base, func(f *media.Frame) bool { return f.Ready >= frames[0].Ready }); end >= 0 {
 		base = base[:end]
