@@ -5,10 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/admin"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/signal/signalling"
@@ -20,6 +23,7 @@ const replayChannel channel = 24
 
 // startReplay needs the recordings.
 func (r *Relay) startReplay(self config.Relay) {
+	_ = os.RemoveAll(filepath.Join(self.DataDir, admin.ExportFolder)) // what a crash has left, or else the next export does
 	id := cluster.IDOf(self.Name)
 	r.replay.Store(replay.NewRegion(replay.RegionConfig{
 		Self: id, Send: r.bulkSender(replayChannel), Library: r.Recordings(), Folder: self.DataDir,

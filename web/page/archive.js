@@ -13,6 +13,7 @@ import { relaysByHTTP } from "./entry.js";
 
 /** A relay that has sent nothing for so many milliseconds is asked whether it lives, and has as long again to answer. */
 const patience = 2000;
+const mostRelaysAsked = 4;
 
 /** An answer that every relay would give. */
 export class ArchiveError extends Error {
@@ -41,6 +42,7 @@ export class Archive {
   /** @param {string} token */
   constructor(token) {
     this.#token = token;
+    this.#relays.push(...this.#relays.splice(1, Math.random() * this.#relays.length)); // so that one relay's viewers do not all go to the same next
   }
 
   /** @returns {Promise<{title: string, recordings: Summary[]}>} */
@@ -86,12 +88,12 @@ export class Archive {
   }
 
   /**
-   * Tries each relay once.
+   * Tries some relays in turn. A later call goes on with the next.
    * @param {string} path
    * @param {AbortSignal} [signal]
    */
   async #get(path, signal) {
-    for (let left = this.#relays.length; ; ) {
+    for (let left = Math.min(this.#relays.length, mostRelaysAsked); ; ) {
       const [relay = ""] = this.#relays;
       try {
         return await this.#getFrom(relay, path, signal);

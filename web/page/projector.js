@@ -123,10 +123,12 @@ export class Projector {
    * @param {Frame} keyframe
    * @param {string} format
    */
-  #open({ codec = "", width, height, turns = 0 }, format) {
+  #open({ at, codec = "", width, height, turns = 0 }, format) {
     const decoder = new VideoDecoder({
       output: (picture) => {
         this.lacks = "";
+        // The frames that lead up to a seek's can take most of a second, so their keyframe stands in.
+        if (picture.timestamp === at && at < this.#showFrom) this.#draw(picture, turns);
         this.#ready.push({ picture, turns });
         this.advance();
       },

@@ -171,7 +171,10 @@ class Controls {
     const lines = said.slice(-mostCaptions).map(({ text }) => element("p", { lang: language.value, dir: "auto" }, text));
     if (byId("replay-captions").textContent !== lines.map((line) => line.textContent).join("")) byId("replay-captions").replaceChildren(...lines);
     const current = contents.chapters.filter(({ at }) => at <= currentTime + 0.01).length - 1;
-    for (const [index, button] of [...byId("replay-chapters").children].entries()) button.ariaCurrent = index === current ? "true" : null;
+    const [marked, due] = [byId("replay-chapters").querySelector("[aria-current]"), byId("replay-chapters").children[current]];
+    if (marked === due) return;
+    marked?.removeAttribute("aria-current");
+    due?.setAttribute("aria-current", "true");
   }
 
   #noteWords() {

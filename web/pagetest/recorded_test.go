@@ -39,7 +39,7 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	stages := func(name string) {
 		t.Helper()
 		gil.Await("names('#stage')[0] === %s && visible('#stage .playing').length && (window.from = (await recorded())?.duration)", name)
-		gil.Await("(await recorded())?.duration >= from + 6")
+		gil.Await("(await recorded())?.duration >= from + 4")
 	}
 	ada.press("Turn camera on")
 	ada.press("Unmute")

@@ -66,7 +66,8 @@ func serveShow(t *testing.T, show *recordingtest.Show, hangs *atomic.Bool) (link
 }
 
 func (open opener) watching(link, offer string) *tab {
-	p := open.page(link)
+	p := open(link)
+	p.Do(helpers)
 	p.Do(replayHelpers)
 	p.Describe = "[sound.currentTime, sound.readyState, sound.paused, sound.error?.message, shown.dataset.at, document.body.innerText.slice(0, 400)].join()"
 	p.press(offer)

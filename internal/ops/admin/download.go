@@ -14,6 +14,9 @@ import (
 	"trunkline/internal/sys/ffmpeg"
 )
 
+// ExportFolder, in the data directory, has the file that is being made.
+const ExportFolder = "unfinished-export"
+
 var errNoRoom = errors.New("this relay's disk has too little room for the file: use another, or trunkline recording export")
 
 // getExport makes the whole file first, since its head says where its parts are.
@@ -39,7 +42,7 @@ func (s *Service) getExport(r *http.Request) any {
 	}}
 	return func(w http.ResponseWriter) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // which a server's writers all allow
-		file, problem := s.export(r.Context(), job, filepath.Join(self.DataDir, "export"))
+		file, problem := s.export(r.Context(), job, filepath.Join(self.DataDir, ExportFolder))
 		if problem != nil {
 			reply(w, problem)
 			return
@@ -52,13 +55,14 @@ func (s *Service) getExport(r *http.Request) any {
 }
 
 // export returns a file that has no name any more.
-func (s *Service) export(ctx context.Context, job export.Job, path string) (*os.File, *Problem) {
+func (s *Service) export(ctx context.Context, job export.Job, folder string) (*os.File, *Problem) {
 	if !s.exporting.TryLock() {
 		return nil, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
 	}
 	defer s.exporting.Unlock()
-	defer func() { _ = os.Remove(path) }()
-	switch err := job.Write(ctx, path); {
+	defer func() { _ = os.RemoveAll(folder) }()
+	path := filepath.Join(folder, "file")
+	switch err := cmp.Or(os.MkdirAll(folder, 0o700), job.Write(ctx, path)); {
 	case errors.Is(err, ffmpeg.ErrMissing):
 		return nil, &Problem{code: http.StatusNotImplemented, Message: "on " + s.Name + ", " + err.Error()}
 	case errors.Is(err, export.ErrEmpty):

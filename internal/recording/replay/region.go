@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
@@ -22,6 +23,7 @@ const (
 	listLife = 2 * time.Second
 	// A neighbour that answers no ping within pingTimeout has stopped, or is of an older release. Either verdict holds for pingLife.
 	pingTimeout, pingLife = time.Second, 2 * time.Second
+	diskTimeout           = time.Second
 	sweepEvery            = time.Minute
 )
 
@@ -45,9 +47,10 @@ type Region struct {
 	life     context.Context
 	end      context.CancelFunc
 
-	disk    diskCache
-	lists   memo[[]recording.Info]
-	indexes memo[*recording.Index]
+	disk     diskCache
+	diskTurn *semaphore.Weighted
+	lists    memo[[]recording.Info]
+	indexes  memo[*recording.Index]
 	// pieces are for its own viewers, and owned is what it has from the Library.
 	pieces, owned memo[[]byte]
 	pings         memo[bool]
@@ -57,7 +60,7 @@ type Region struct {
 func NewRegion(config RegionConfig) *Region {
 	size := func(piece []byte) int { return len(piece) }
 	r := &Region{
-		config: config, disk: diskCache{folder: config.Folder, budget: diskBudget, files: map[title]*cacheFile{}},
+		config: config, diskTurn: semaphore.NewWeighted(1), disk: diskCache{folder: config.Folder, budget: diskBudget, files: map[title]*cacheFile{}},
 		lists: memo[[]recording.Info]{life: listLife}, indexes: memo[*recording.Index]{life: listLife}, pings: memo[bool]{life: pingLife},
 		pieces: memo[[]byte]{life: pieceLife, size: size, budget: pieceBudget}, owned: memo[[]byte]{life: pieceLife, size: size, budget: pieceBudget},
 	}
@@ -160,6 +163,26 @@ func (r *Region) answersPings(ctx context.Context, owner cluster.Relay) bool {
 	return answers
 }
 
+// onDisk gives nil in place of a result that is late, so that a disk which hangs is only a cache that misses.
+func (r *Region) onDisk(ctx context.Context, work func() []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	if r.diskTurn.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	done := make(chan []byte, 1)
+	go func() {
+		defer r.diskTurn.Release(1)
+		done <- work()
+	}()
+	select {
+	case result := <-done:
+		return result
+	case <-ctx.Done():
+		return nil
+	}
+}
+
 // ping is no key.
 const ping = "\x00"
 
@@ -173,13 +196,16 @@ func (r *Region) answer(ctx context.Context, _ cluster.RelayID, question []byte)
 		return nil, recording.ErrNotFound
 	}
 	return r.owned.get(ctx, r.life, string(question), func(ctx context.Context) ([]byte, error) {
-		kept := r.disk.get(of, name)
+		kept := r.onDisk(ctx, func() []byte { return r.disk.get(of, name) })
 		if _, err := recording.Parse(kept); err == nil {
 			return kept, nil
 		}
 		piece, err := r.config.Library.Piece(ctx, of.meeting, of.id, name)
 		if err == nil {
-			r.disk.put(of, name, piece)
+			r.onDisk(ctx, func() []byte {
+				r.disk.put(of, name, piece)
+				return nil
+			})
 		}
 		return piece, err
 	})

@@ -113,6 +113,15 @@ func TestTheOthersAgreeOnAnOwnerWhenOneIsSilent(t *testing.T) {
 	})
 }
 
+func TestPiecesComeThoughADiskHangs(t *testing.T) {
+	inRegion(t, func(t *testing.T, r *region) {
+		hung := make(chan []byte)
+		defer close(hung)
+		r.relays[0].onDisk(t.Context(), func() []byte { return <-hung })
+		r.watch(t, 3, pieceCount)
+	})
+}
+
 func TestTheDiskDropsTheRecordingThatWasWatchedLongestAgo(t *testing.T) {
 	inRegion(t, func(t *testing.T, r *region) {
 		disk := &r.relays[0].disk
