@@ -89,7 +89,7 @@ func toH264(height int) converter {
 	return func(s stretch) (matroska.Codec, string) {
 		fit := fmt.Sprintf("scale=%[1]d:%[2]d:force_original_aspect_ratio=decrease:force_divisible_by=2:out_color_matrix=bt709:out_range=tv,pad=%[1]d:%[2]d:-1:-1", height*16/9, height)
 		if s.rests() { // which editors and some players take badly
-			fit += fmt.Sprintf(",fps=30:eof_action=pass,tpad=stop=-1:stop_mode=clone,trim=end=%f", s.end.Seconds())
+			fit += fmt.Sprintf(",tpad=stop=-1:stop_mode=clone,fps=30,trim=end=%f", s.end.Seconds())
 		}
 		// All stretches must get the same parameter sets.
 		return matroska.H264, "-vf " + strings.Repeat("transpose=clock,", int(s.turns)) + fit + ",setsar=1,setparams=colorspace=bt709:color_primaries=bt709:color_trc=bt709" +
