@@ -110,6 +110,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 |---|---|
 | [Changing a running cluster](changing-a-running-cluster.md) | Links translate relays' numbers, sessions are copied to a new cell, and keys change in place. |
 | [A studio's feed](a-studios-feed.md) | A command ends RTMP and SRT, and ffmpeg makes three layers of H.264, since VP8 costs three times as much. |
+| [Playing and exporting a recording](playing-a-recording.md) | WebCodecs follows the clock of one sound track, which relays mix only where voices overlap. |
 | [Inspection](inspection.md) | The API asks all relays over the backbone, and keeps nothing. **Overturned in part:** webhooks no longer poll. |
 | [Nudges for webhooks](nudges-for-webhooks.md) | A relay says "ask me" when its meetings have changed. **Overturned.** |
 | [Activity](activity.md) | Questions, polls, chat and captions are streams that every relay folds. Keepers confirm, and a lot draws who writes an anonymous question. |

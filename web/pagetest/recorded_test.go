@@ -1,6 +1,7 @@
 package pagetest
 
 import (
+	"flag"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/signal/token"
 )
+
+var recordedMeeting = flag.Bool("recorded-meeting", false, "record a meeting of real browsers, and play and export it")
 
 // noteParts keeps when the player first showed the studio, and the codecs that it has decoded.
 const noteParts = `(() => {
@@ -24,6 +27,9 @@ const noteParts = `(() => {
 })()`
 
 func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
+	if !*recordedMeeting {
+		t.Skip("it takes two minutes: give -recorded-meeting")
+	}
 	t.Parallel()
 	folder := t.TempDir()
 	feed := filepath.Join(folder, "feed.mkv")
