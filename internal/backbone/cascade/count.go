@@ -42,7 +42,7 @@ type headCount struct {
 	tendedAt  mono.Time
 	lookedAt  mono.Time
 	toldAt    mono.Time
-	region int // its clients at the start of this round
+	region    int   // its clients at the start of this round
 	snapshots []int // oldest first
 }
 
@@ -183,13 +183,14 @@ func (n *Node) reported(m *meeting, kind entryKind) listing {
 }
 
 // report writes a count with the pin and any vacated claim, unless the directory says that already.
-func (n *Node) report(now mono.Time, m *meeting, kind entryKind, count census) (written bool) {
+func (n *Node) report(now mono.Time, m *meeting, kind entryKind, count census) {
 	key, reported := keyOf(kind, n.Mesh.Self()), n.reported(m, kind)
-	if count.clients == 0 && reported.clients > 0 {
-		return n.originate(now, m, key, listing{state: ended, census: count}) != nil
+	switch fresh := (listing{census: count, pin: n.countedPin(m), vacated: m.vacated()}); {
+	case count.clients == 0 && reported.clients > 0:
+		n.originate(now, m, key, listing{state: ended, census: count})
+	case count.clients > 0 && fresh != reported:
+		n.originate(now, m, key, fresh)
 	}
-	fresh := listing{census: count, pin: n.countedPin(m), vacated: m.vacated()}
-	return count.clients > 0 && fresh != reported && n.originate(now, m, key, fresh) != nil
 }
 
 // Listen tells the relays that serve a meeting whether this one wants to hear from them, through
