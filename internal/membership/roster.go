@@ -113,7 +113,7 @@ func (r *Roster) Over(file *cluster.Layout, self Member) (serving, linked *clust
 	if len(r.Members) > 0 {
 		all.Roster, all.Departed = r.Index, map[cluster.RelayID]uint32{}
 	}
-	for _, m := range members {
+	for _, m := range r.Members {
 		if m.Boot != 0 {
 			all.Departed[m.ID()] = m.Boot
 		}

@@ -22,15 +22,14 @@ func chooseVoters(relays []cluster.Relay, cost func(cluster.Relay) int) (voters 
 		wanted--
 	}
 	relays = slices.Clone(relays)
-	inRegion, inZone := map[int]int{}, map[cluster.Relay]int{}
-	zone := func(relay cluster.Relay) cluster.Relay { return cluster.Relay{Region: relay.Region, Zone: relay.Zone} }
+	inRegion, inZone := map[int]int{}, map[string]int{} // zones of one name may fail together in all regions
 	for range wanted {
 		next := slices.MinFunc(relays, func(a, b cluster.Relay) int {
-			return cmp.Or(inRegion[a.Region]-inRegion[b.Region], inZone[zone(a)]-inZone[zone(b)], cost(a)-cost(b))
+			return cmp.Or(inRegion[a.Region]-inRegion[b.Region], inZone[a.Zone]-inZone[b.Zone], cost(a)-cost(b))
 		})
 		voters, relays = append(voters, next.ID), slices.DeleteFunc(relays, func(relay cluster.Relay) bool { return relay == next })
 		inRegion[next.Region]++
-		inZone[zone(next)]++
+		inZone[next.Zone]++
 	}
 	return voters
 }

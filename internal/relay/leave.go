@@ -42,7 +42,7 @@ func (r *Relay) depart(forGood bool) {
 	r.mu.Lock()
 	holds := r.holds
 	r.mu.Unlock()
-	drained, done := make(chan struct{}), map[string]bool{}
+	drained := make(chan struct{})
 	drain := sync.OnceFunc(func() {
 		go func() {
 			defer close(drained)
@@ -57,8 +57,7 @@ func (r *Relay) depart(forGood bool) {
 		},
 		Holding: func() (names []string) {
 			for _, h := range holds {
-				done[h.name] = done[h.name] || h.handedOver()
-				if !done[h.name] {
+				if !h.handedOver() {
 					names = append(names, h.name)
 				}
 			}

@@ -114,6 +114,7 @@ type Mesh struct {
 	greatest   bool      // no other company of relays can be greater
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
+	strangerAt mono.Time // see warnOfStranger
 	foreign    map[cluster.RelayID]foreignHello
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
 	unknown    bool      // see shunned

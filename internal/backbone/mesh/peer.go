@@ -109,7 +109,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 	}
 	relay := m.roster.byID[hello.From]
 	if relay == nil || relay == m.self || hello.To != m.self.ID || relay.Region != m.self.Region && m.trunkTo(relay.Region) == nil {
-		m.warn(now, packet, errStranger)
+		m.warnOfStranger(now, packet)
 		return
 	}
 	t := m.trunkTo(relay.Region)

@@ -29,6 +29,16 @@ func (m *Mesh) warn(now mono.Time, packet []byte, err error) {
 	m.config.Log.Warn("ignoring a packet on the link port", "from", from, "cause", err)
 }
 
+// warnOfStranger waits for a reloadSpan, since a relay that joins may dial before the news of it has come.
+func (m *Mesh) warnOfStranger(now mono.Time, hello []byte) {
+	switch waited := now.Sub(m.strangerAt); {
+	case m.strangerAt == 0 || waited > 2*reloadSpan:
+		m.strangerAt = now
+	case waited >= reloadSpan:
+		m.warn(now, hello, errStranger)
+	}
+}
+
 // compareFiles logs a neighbour whose cluster file has long been another than this relay's.
 func (m *Mesh) compareFiles(now mono.Time) {
 	for _, peer := range m.peers {

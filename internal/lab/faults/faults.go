@@ -216,8 +216,9 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 }
 
 // closePort does nothing if another event has started the relay again meanwhile.
+// Nor does it for one that has left for good, since nobody sends to that, and a closed port takes a socket for each sender.
 func (d *director) closePort(f *Fault) error {
-	if f.Box >= 0 {
+	if f.Box >= 0 || f.Kind == scenario.Drain && f.Lasts == 0 && f.names[f.Relay].Added {
 		return nil
 	}
 	d.ports.Lock()

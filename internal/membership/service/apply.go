@@ -164,7 +164,7 @@ func persist(ctx context.Context, log *slog.Logger, try func() (done bool, err e
 		}
 		if time.Now().After(warnAt) {
 			warnAt = time.Now().Add(warnEvery)
-			log.Warn("waiting to join the cluster", "cause", cmp.Or(err, errors.New("its voters have not admitted this relay: most may be down")))
+			log.Warn("waiting to join the cluster", "cause", cmp.Or(err, errors.New("its voters have not admitted this relay: if most are gone for good, run `trunkline recover`")))
 		}
 		select {
 		case <-ctx.Done():

@@ -95,7 +95,10 @@ func (n *Node) HandOff(now mono.Time) uint32 {
 	return n.boot
 }
 
-func (n *Node) answers() bool { return n.handOff == nil || !n.handOff.stopped }
+// answers is also false of a later process, for as long as others may rely on the last copies.
+func (n *Node) answers() bool {
+	return (n.handOff == nil || !n.handOff.stopped) && n.config.Layout.Departed[n.config.Self] == 0
+}
 
 func (n *Node) storesLive(now mono.Time) bool {
 	for rep := range n.replica.all() {

@@ -275,6 +275,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.nextSweep = now.Add(sweepInterval)
 		n.renew(now)
 		n.forget(now)
+		n.forgetPeers(now)
 		for _, p := range n.peers {
 			p.trim()
 		}
