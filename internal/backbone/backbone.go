@@ -294,7 +294,9 @@ func (b *Backbone) run(mono.Time) mono.Time {
 	b.inputs, b.inbox = b.inbox, b.inputs[:0]
 	b.mutex.Unlock()
 	now := mono.Now() // after every input's time
-	b.takeRefusals(now)
+	if b.socket.Errored() {
+		b.takeRefusals(now)
+	}
 	for _, in := range b.inputs {
 		if in.call != nil {
 			in.call(now)
@@ -335,11 +337,12 @@ func (b *Backbone) report(now mono.Time) {
 }
 
 func closeIf(signal chan struct{}, condition bool) {
+	if !condition {
+		return
+	}
 	select {
 	case <-signal:
 	default:
-		if condition {
-			close(signal)
-		}
+		close(signal)
 	}
 }

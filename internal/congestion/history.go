@@ -44,6 +44,8 @@ func (r *record) came() bool { return r.fate == arrived || r.fate == overtaken }
 
 const (
 	minHistory = 64
+	// restedHistory holds what a last mile is usually sent between two rests. Its survey has needed ten times as much.
+	restedHistory = 256
 	// Packets are forgotten so many at a time, which saves waiting for memory at each one.
 	forgetBlock = 16
 	// maxHistory keeps 16-bit sequence numbers unambiguous.
@@ -55,7 +57,7 @@ const (
 )
 
 // history is a ring of the packets that were sent last. It grows to fit the link's packet rate
-// and round trip, and then stays as it is. Packets are numbered without wrapping.
+// and round trip, and shrinks only when it starts afresh. Packets are numbered without wrapping.
 type history struct {
 	ring   []record // its length is a power of two
 	oldest int64
@@ -97,6 +99,9 @@ func (h *history) skipTo(seq uint16, sent micros) {
 	if gap := int64(seq - uint16(h.next)); gap > minHistory {
 		h.next += gap
 		h.oldest = h.next
+		if len(h.ring) > restedHistory {
+			h.ring = make([]record, restedHistory)
+		}
 	}
 	for uint16(h.next) != seq {
 		h.push(record{sent: sent})

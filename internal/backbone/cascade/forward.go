@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A new incarnation's first packets may overtake its entry. So many are held, for so long.
@@ -15,7 +16,7 @@ const (
 	earlySpan = 500 * time.Millisecond
 )
 
-// A packet that overtakenBy later ones have passed has waited for a repair, and is holding them up.
+// A packet that overtakenBy later ones have passed has waited for a repair, and is holding them up. For a stage's, one is enough.
 const overtakenBy = 2
 
 type earlyPacket struct {
@@ -72,7 +73,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 		if m := &b.marks[c.Layer]; !c.trail.Replay && m.from == 0 {
 			m.from = c.Seq
 		}
-		if !c.trail.Replay && st.newest-c.Seq >= overtakenBy {
+		if !c.trail.Replay && (st.newest-c.Seq >= overtakenBy || c.Seq < st.newest && (c.trail.Floor || c.Layer == protocol.High)) {
 			b.peer.Link.Hurry()
 		}
 	}

@@ -130,7 +130,11 @@ func (st *stream) latestOfFrame(first *cached) (last media.Seq, at mono.Time) {
 	return last, at
 }
 
+// keep grows the array by little. The taps share it, so frames that have expired stay alive until it is replaced.
 func (st *stream) keep(frame *media.Frame) {
+	if n := len(st.recent); n == cap(st.recent) {
+		st.recent = append(make([]*media.Frame, 0, n+n/8+1), st.recent...)
+	}
 	st.recent, st.recentBytes = append(st.recent, frame), st.recentBytes+frame.Bytes
 }
 
@@ -141,9 +145,7 @@ func (st *stream) expireFrames(now mono.Time) {
 	for i, frame := range st.recent {
 		later -= frame.Bytes
 		if age := now.Sub(frame.Ready); age <= feed.FrameSpan || age <= longest && later < st.keyframeBytes {
-			if i > 0 { // the taps share the old array, which would keep its frames alive for as long again
-				st.recent = append(make([]*media.Frame, 0, len(st.recent)+1), st.recent[i:]...)
-			}
+			st.recent = st.recent[i:]
 			return
 		}
 		st.recentBytes = later
@@ -191,8 +193,11 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		start := st.next
 		end := st.frameEnd(start, &st.nextScan)
 		if end == 0 {
-			start, end = st.keyframe, st.frameEnd(st.keyframe, &st.keyframeScan)
-			if start <= st.next || end == 0 {
+			start = st.keyframe
+			if start > st.next {
+				end = st.frameEnd(start, &st.keyframeScan)
+			}
+			if end == 0 {
 				return
 			}
 			st.previous = 0

@@ -37,8 +37,8 @@ const (
 	repairWait = 150 * time.Millisecond
 	// While live base layers wait this long, parity ahead of loss would only hold them up.
 	parityWait = 100 * time.Millisecond
-	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
-	// all else that it does with a packet.
+	// Inside a region the tiles' packets wait this long at most, for others to leave with. A send costs more than
+	// all else that is done with a packet.
 	tileBeat = mono.Time(16 * time.Millisecond)
 	// Padding never takes a packet beyond wire.MaxDatagram.
 	padLengthSize = 2
@@ -111,12 +111,20 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	if header.Key && classOf(header) == classSpeaker && header.Source != l.hush.speaker {
 		l.hush.speaker, l.hush.openedAt = header.Source, now
 	}
-	// A keyframe that waited could reach a relay after a client that has had it, and be taken for new.
-	if l.trunk || header.Key || header.Floor || header.Replay || header.Layer == protocol.High || header.Kind != media.Camera {
+	if l.trunk || isUrgent(header) {
 		l.wakeAt(l.pacer.Next())
 	} else {
-		l.wakeAt(now - now%tileBeat + tileBeat)
+		l.wakeAt(now + tileBeat)
 	}
+}
+
+// isUrgent reports whether a packet leaves at once inside a region too. Viewers get only whole frames, so a stage's
+// packets wait for the last of theirs, unless they have another trunk to cross.
+func isUrgent(header *wire.MediaHeader) bool {
+	if header.Key || header.Replay || header.Kind != media.Camera {
+		return true // a keyframe that waited could reach a relay after a client that has had it, and be taken for new
+	}
+	return (header.Floor || header.Layer == protocol.High) && (header.Last || header.Regions != 0)
 }
 
 // Hurry sends the media that is queued without waiting for company.

@@ -8,7 +8,7 @@ type Arena struct {
 }
 
 // Bytes returns n zero bytes.
-func (a *Arena) Bytes(n int) []byte { return a.bytes.Take(n, 64<<10) }
+func (a *Arena) Bytes(n int) []byte { return a.bytes.Take(n, 16<<10) }
 
 // Packet returns a packet with a copy of payload.
 func (a *Arena) Packet(header Header, payload []byte) *Packet {

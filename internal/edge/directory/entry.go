@@ -13,8 +13,9 @@ import (
 type Entry struct {
 	feed.SourceChanged
 	Key       media.SourceKey
-	Listed    bool      // false while the directory does not have it
-	ReachedAt mono.Time // of one that is Unreachable, when it last was not
+	Listed    bool           // false while the directory does not have it
+	Live      media.LayerSet // the layers that have a rate
+	ReachedAt mono.Time      // of one that is Unreachable, when it last was not
 	// Wanted are the layers that the cascade was last asked for.
 	Wanted media.LayerSet
 	// Datings are the home's latest for each layer of this incarnation.

@@ -167,11 +167,11 @@ type Change struct {
 func (m *Meeting) ChangeSource(now mono.Time, event feed.SourceChanged) (*Entry, Change) {
 	e := m.Entry(event.ID)
 	before, wasListed := e.SourceChanged, e.Listed
-	e.SourceChanged, e.Listed = event, true
+	e.SourceChanged, e.Listed, e.Live = event, true, feed.LiveLayers(event.Rates)
 	if !before.Unreachable {
 		e.ReachedAt = now
 	}
-	otherLayers := feed.LiveLayers(before.Rates) != feed.LiveLayers(event.Rates)
+	otherLayers := feed.LiveLayers(before.Rates) != e.Live
 	change := Change{
 		Listed: !wasListed, Codec: !wasListed || before.Codec != event.Codec, Restarted: !wasListed || before.Incarnation != event.Incarnation,
 		Layers: otherLayers || before.Withheld != event.Withheld || before.Unreachable != event.Unreachable,

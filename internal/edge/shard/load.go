@@ -153,7 +153,7 @@ func (l *loop) govern() mono.Time {
 		l.measure(l.now, p.governor.Probing())
 		return l.now.Add(meterSpan)
 	}
-	if p.governor.Turn(l.now, l.schedule.Host().ProcessTime(), slept.Idle) {
+	if p.governor.WantsTurn(l.now, slept.Idle) && p.governor.Turn(l.now, l.schedule.Host().ProcessTime(), slept.Idle) {
 		l.measure(l.now, p.governor.Probing())
 		p.governor.Measure(p.sample())
 		p.economise()

@@ -130,6 +130,12 @@ func (g *Governor) WakeBy() mono.Time {
 	return mono.Never
 }
 
+// WantsTurn is false while a turn can neither end a span nor show a stop, and so is not worth reading the CPU time for.
+func (g *Governor) WantsTurn(now mono.Time, slept time.Duration) bool {
+	awake := now.Sub(g.last.at) - (slept - g.slept)
+	return g.quota.limit > 0 || g.span.stop > 0 || awake >= leastStop/4 || now >= g.Due()
+}
+
 // Turn notes a turn of the first loop, which has so far slept for so long of its own will. It reports whether to call Measure.
 func (g *Governor) Turn(now mono.Time, used, slept time.Duration) (spanEnds bool) {
 	denied := now.Sub(g.last.at) - (slept - g.slept) - (used - g.last.used)

@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/edge/switching"
@@ -37,7 +36,7 @@ const (
 
 // nearest is the live layer that is closest to the one asked for, from below if it can be.
 func (s *slot) nearest() protocol.Layer {
-	live := feed.LiveLayers(s.source.Rates)
+	live := s.source.Live
 	if below := live & media.UpTo(s.asked); below != 0 {
 		return media.Highest(below)
 	}
@@ -50,7 +49,7 @@ func (s *slot) offered() media.LayerSet {
 	if !src.Listed || nearest == media.NoLayer || !s.sub.wire.carries(src.Codec) {
 		return 0
 	}
-	return feed.LiveLayers(src.Rates) & media.UpTo(nearest) &^ src.Withheld
+	return src.Live & media.UpTo(nearest) &^ src.Withheld
 }
 
 // served returns the offered layers that the relay has the CPU for. The least of them stands in for a base layer that is not sent.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strconv"
 	"sync"
 	"time"
@@ -11,16 +12,12 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-const (
-	// queuedLife is how long one reading of the threads serves.
-	queuedLife = 50 * time.Millisecond
-	// threadsLife is how long a new thread may go unseen. To list them costs more than to read them all.
-	threadsLife = time.Second
-)
+// queuedLife is how long one reading of the threads serves.
+const queuedLife = 50 * time.Millisecond
 
 var space = []byte(" ")
 
-var processQueue = runQueue{tasks: "/proc/self/task", threads: map[string]*thread{}}
+var processQueue = runQueue{tasks: "/proc/self/task", started: pprof.Lookup("threadcreate").Count, threads: map[string]*thread{}}
 
 // QueuedTime is how long this process's threads have waited for a core, added up. Only Linux tells: elsewhere it is zero.
 func QueuedTime() time.Duration { return processQueue.time(mono.Now()) }
@@ -28,12 +25,15 @@ func QueuedTime() time.Duration { return processQueue.time(mono.Now()) }
 // runQueue follows the schedstat files in a folder of threads.
 type runQueue struct {
 	tasks string
+	// started counts the threads. To list them costs more than to read them all, and wakes the runtime's monitor thread.
+	started func() int
 
-	mu               sync.Mutex
-	threads          map[string]*thread
-	listedAt, readAt mono.Time
-	total            time.Duration
-	text             [64]byte
+	mu      sync.Mutex
+	threads map[string]*thread
+	listed  int // of those started
+	readAt  mono.Time
+	total   time.Duration
+	text    [64]byte
 }
 
 type thread struct {
@@ -48,8 +48,8 @@ func (q *runQueue) time(now mono.Time) time.Duration {
 		return q.total
 	}
 	q.readAt = now
-	if now.Sub(q.listedAt) >= threadsLife {
-		q.listedAt = now
+	if started := q.started(); started != q.listed {
+		q.listed = started
 		q.list()
 	}
 	for id, t := range q.threads {

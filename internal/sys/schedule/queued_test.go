@@ -12,6 +12,10 @@ import (
 
 func TestTheWaitsOfAllThreadsAddUpAndNeverFall(t *testing.T) {
 	q, now := runQueue{tasks: t.TempDir(), threads: map[string]*thread{}}, mono.Time(time.Hour)
+	q.started = func() int {
+		entries, _ := os.ReadDir(q.tasks)
+		return len(entries)
+	}
 	for _, step := range []struct {
 		thread, schedstat string
 		want              time.Duration
@@ -26,7 +30,7 @@ func TestTheWaitsOfAllThreadsAddUpAndNeverFall(t *testing.T) {
 		if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "schedstat"), []byte(step.schedstat), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		now = now.Add(threadsLife)
+		now = now.Add(queuedLife)
 		if got := q.time(now); got != step.want {
 			t.Errorf("after %q of thread %s it is %v, want %v", step.schedstat, step.thread, got, step.want)
 		}

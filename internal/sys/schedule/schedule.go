@@ -81,6 +81,7 @@ type Loop struct {
 	calmAt   mono.Time // when the tasks that are not patient last had nothing due
 	slept    Sleep
 	rung     bool      // since this turn began
+	silent   bool      // the sleep before this turn has seen that no bell rang
 	bellsAt  mono.Time // when they were last read
 	stopped  bool
 }
@@ -212,7 +213,10 @@ func (l *Loop) run() {
 // turn reports whether packets or nudges had come, and when a task must next run.
 func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 	next, l.wakeBy = mono.Never, mono.Never
-	l.readBells(began)
+	if !l.silent {
+		l.readBells(began)
+	}
+	l.bellsAt, l.silent = began, false
 	if l.rung {
 		l.Rung()
 	}
@@ -288,11 +292,22 @@ func (l *Loop) sleep(now, next mono.Time) {
 		return
 	}
 	l.watch(attention)
-	l.waiter.Wait(until)
+	l.noteQuiet(l.waiter.Wait(until))
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
 	if woke >= until {
 		l.noteWait(woke.Sub(until))
+	}
+}
+
+// noteQuiet spares the next turn a look at what the sleep has watched in vain. A descriptor's id is the least Attention that watches it.
+func (l *Loop) noteQuiet(ready []int) {
+	quiet := func(kind Attention) bool { return l.watching >= kind && !slices.Contains(ready, int(kind)) }
+	l.silent = quiet(ToBell)
+	for _, task := range l.tasks {
+		if task.Sockets != nil && quiet(ToUrgent) {
+			task.Sockets.Quiet()
+		}
 	}
 }
 
@@ -308,7 +323,7 @@ func (l *Loop) watch(wanted Attention) {
 	change := func(fd int, least Attention) {
 		switch {
 		case wanted >= least && l.watching < least:
-			_ = l.waiter.AddDescriptor(fd, 0)
+			_ = l.waiter.AddDescriptor(fd, int(least))
 		case wanted < least && l.watching >= least:
 			l.waiter.RemoveDescriptor(fd)
 		}

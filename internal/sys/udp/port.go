@@ -32,6 +32,12 @@ func (s *Socket) Refusal(buffer []byte) (Packet, bool) {
 	return s.refusal(buffer)
 }
 
+// Errored reports whether a read or a send has met an error since the last call. The kernel fails the next of those for each Refusal.
+func (s *Socket) Errored() bool {
+	rung := s.bell != nil && s.bell.Errored()
+	return s.errored.Swap(false) || rung || s.port != nil
+}
+
 // Drops counts what was thrown away because the receive buffer was full. With GRO, a run of packets counts once.
 func (s *Socket) Drops() uint64 {
 	if s.port != nil {

@@ -77,6 +77,9 @@ func (r *Reader) ReadRuns(s *Socket) []Run {
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
 		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
+		if errno != unix.EAGAIN {
+			s.errored.Store(true)
+		}
 		return nil
 	}
 	r.filled = int(n)

@@ -69,7 +69,7 @@ type Options struct {
 	GRO bool
 	// Timestamps asks for the kernel's receive times.
 	Timestamps bool
-	// Refusals keeps the packets that come back from a closed port. The owner must call Socket.Refusal whenever it reads.
+	// Refusals keeps the packets that come back from a closed port. The owner must call Socket.Refusal whenever it has Errored.
 	Refusals bool
 	// Bell, unless zero, is the first byte of the packets that go to Socket.Bell instead.
 	Bell byte
@@ -99,6 +99,7 @@ type Socket struct {
 	unsent   atomic.Uint64
 	wildcard bool
 
+	errored       atomic.Bool // since the last Errored
 	offloadFailed atomic.Bool // on some path
 }
 

@@ -24,6 +24,7 @@ type Waiter struct {
 	state  atomic.Int32
 	poller Poller
 	ready  []int
+	quiet  bool // see Quiet
 
 	mu     sync.Mutex // keeps a late Wake from writing to a descriptor that has been reused
 	closed bool
@@ -82,9 +83,16 @@ func (w *Waiter) Wait(deadline mono.Time) []int {
 
 // Ready is Wait with no waiting, for a Waiter that another watches by its Descriptor.
 func (w *Waiter) Ready() []int {
+	if w.quiet {
+		w.quiet = false
+		return nil
+	}
 	w.ready = w.poller.Wait(0, w.ready[:0])
 	return w.ready
 }
+
+// Quiet says that the other has just found the Descriptor unreadable, which spares the next Ready its system call.
+func (w *Waiter) Quiet() { w.quiet = true }
 
 // Descriptor is readable while one of the Waiter's sockets is.
 func (w *Waiter) Descriptor() int { return w.poller.Descriptor() }

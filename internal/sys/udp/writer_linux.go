@@ -83,6 +83,9 @@ func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd.Load()),
 			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
 		stale--
+		if int(n) != to-from { // an error after the first message is not returned
+			s.errored.Store(true)
+		}
 		if errno != 0 && errno != unix.EAGAIN && s.options.Refusals && stale >= 0 {
 			continue
 		}
