@@ -143,7 +143,7 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 	if hook := r.playout.hooks.Arrival; hook != nil {
 		hook(packet)
 	}
-	if packet.Seq == s.next && packet.Seq == s.newest+1 && s.started && s.seen && len(s.window) == 0 && !repair && !packet.Padding && !replayed { // as nearly always
+	if s.awaitsOnly(packet.Seq) && !repair && !packet.Padding && !replayed { // as nearly always
 		r.noteMedia(s, packet)
 		s.newest, s.next = s.next, s.next+1
 		r.handUp(s, packet)

@@ -53,6 +53,11 @@ func hold(packet *Packet) *heldPacket {
 	return held
 }
 
+// awaitsOnly reports whether a packet is the next of a slot that holds and lacks none.
+func (s *slot) awaitsOnly(seq uint16) bool {
+	return seq == s.next && s.next == s.newest+1 && s.started && s.seen && len(s.window) == 0
+}
+
 func (r *Receiver) accept(s *slot, packet *Packet, now mono.Time) {
 	if !s.started && len(s.window) == 0 {
 		s.next = packet.Seq

@@ -243,10 +243,15 @@ func (m *LastMile) Offered(offer *Offer) {
 	order, layer := m.sourceIn(slot, offer.Source), offer.Origin.Layer()
 	order.offered, order.layer = offer.At, layer
 	m.tally(layer, offer)
-	if !first || layer >= protocol.LayerCount {
-		return
+	if first && layer < protocol.LayerCount {
+		m.checkOrder(slot, order, offer)
 	}
-	book.order.Checked++
+}
+
+// checkOrder wants a first transmission to be after all of its stream so far.
+func (m *LastMile) checkOrder(slot *slotOrder, order *sourceOrder, offer *Offer) {
+	layer := offer.Origin.Layer()
+	m.viewer.book.order.Checked++
 	if order.seen[layer] && !offer.Origin.After(order.last[layer]) {
 		m.violate(audit.OrderedOnce, offer.At, "was sent %s %s, origin %#x, as new after origin %#x",
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
