@@ -159,6 +159,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A crowd on its own clock](crowd-on-its-own-clock.md) | Sweep sockets, and replay at the kernel's timestamps. **Overturned in part** by the next page. |
 | [One loop to a core](one-loop-to-a-core.md) | Each loop of the crowd has a core, and does urgent work first. |
 | [The crowd's floor](the-crowds-floor.md) | The crowd could not be halved. When it is behind, it serves losses and due reports first. |
+| [A cheaper crowd](a-cheaper-crowd.md) | The lab takes a tenth less for each byte. Over half of its cost is AES, the kernel and the shaper. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
 | [Runs on many hosts](runs-on-many-hosts.md) | No decision: every such run. |
 
