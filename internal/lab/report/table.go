@@ -162,6 +162,9 @@ func (r *Report) writeFigures(t table) {
 		t.line("Office relays\tat worst %s times one copy on the line", number(r.OfficeOverheadMax, 3, "-"))
 	}
 	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
+	if made := r.Recording; made != nil {
+		t.line("Recording\tready in %.0f ms, lacking at most %.0f ms, sound and picture %s ms apart at p99", made.Ready, made.Lacking, number(made.Skew.P99, 0, "-"))
+	}
 	if sound := r.Sound; sound != nil {
 		t.line("Sound\tdelay excess p50 %s and p99 %s ms, lost share %s, %d of %d turns clipped, back in at most %s ms, %d silent packets on trunks",
 			number(sound.DelayExcess.P50, 1, "-"), number(sound.DelayExcess.P99, 1, "-"), number(sound.LostShare, 4, "-"),
