@@ -56,8 +56,11 @@ func (c *officeAddCommand) write() (credential driver.Credential, err error) {
 		return credential, err
 	}
 	near := office.RosterOf(loaded.Layout, nil, cluster.Office{Region: c.Region}).Relays
-	if len(near) == 0 {
+	switch {
+	case !slices.ContainsFunc(loaded.Layout.Regions, func(region cluster.Region) bool { return region.Name == c.Region }):
 		return credential, fmt.Errorf("the cluster has no region %q", c.Region)
+	case len(near)+len(c.URL) == 0:
+		return credential, errors.New("the cluster file lists no relay, so give --url")
 	}
 	var urls []string
 	for _, text := range c.URL {

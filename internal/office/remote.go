@@ -100,6 +100,7 @@ func (r *remote) sendPass(g grant) {
 // tend gives a link that nobody depends on the long lease, and so the slow heartbeat.
 func (r *remote) tend(now mono.Time) {
 	r.link.SetHalting(now, r.hub.halting || r.route.Stream() || r.viewers.Len()+r.meetings.Len() == 0)
+	r.link.SetIdle(r.meetings.Len() == 0)
 	r.feeder.tend(now)
 	if !r.fed {
 		return

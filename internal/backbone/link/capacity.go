@@ -244,8 +244,11 @@ func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }
 
 var padding [maxBody]byte
 
+// SetIdle says that nothing is wanted of a trunk's link. Once it has been surveyed, it then sends no probes.
+func (l *Link) SetIdle(idle bool) { l.room.idle = idle }
+
 func (l *Link) flushProbe(now mono.Time) {
-	if l.retired {
+	if l.retired || l.room.idle && !l.estimator.InDoubt() {
 		return
 	}
 	if now >= l.estimator.NextProbe() {

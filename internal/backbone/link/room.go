@@ -16,6 +16,7 @@ const (
 
 // room is what routes need of a trunk's link.
 type room struct {
+	idle           bool       // see SetIdle
 	cap            units.Rate // the operator's, or zero
 	lost, reported int        // since TakeLoss
 	random         float64    // the estimator's figure then

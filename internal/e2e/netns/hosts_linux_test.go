@@ -38,18 +38,29 @@ func onNarrowNetworks(t *testing.T, warnings int, test func(*testing.T, *network
 				test(t, newNetwork(t, prefix))
 				return
 			}
-			if output, err := isolated("nsenter", "--net=/proc/self/ns/net", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
-				t.Skipf("needs root, ip and nsenter to make network namespaces: %v: %s", err, output)
-			}
 			t.Parallel()
-			inner := isolated(os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-			inner.Env = append(os.Environ(), insideVariable+"=1")
-			output, err := inner.CombinedOutput()
-			if got := strings.Count(string(output), "segmentation offload"); err != nil || got != warnings || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
-				t.Errorf("%v, with %d warnings about offload instead of %d:\n%s", err, got, warnings, output)
+			if output := runInside(t); strings.Count(output, "segmentation offload") != warnings {
+				t.Errorf("there are not %d warnings about offload:\n%s", warnings, output)
 			}
 		})
 	}
+}
+
+// runInside runs the present test again, in a process with a network namespace of its own, and returns its output.
+func runInside(t *testing.T) string {
+	if output, err := isolated("nsenter", "--net=/proc/self/ns/net", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
+		t.Skipf("needs root, ip and nsenter to make network namespaces: %v: %s", err, output)
+	}
+	inner := isolated(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+	inner.Env = append(os.Environ(), insideVariable+"=1")
+	output, err := inner.CombinedOutput()
+	if err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()) {
+		t.Skipf("%s", output)
+	}
+	if err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	return string(output)
 }
 
 func isolated(name string, arguments ...string) *exec.Cmd {

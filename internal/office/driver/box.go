@@ -144,7 +144,7 @@ func (b *Box) Run(ctx context.Context) error {
 			}
 		}
 	})
-	if err := b.followRoster(ctx); err != nil {
+	if err := b.followRoster(ctx); err != nil || ctx.Err() == nil {
 		return err
 	}
 	b.drain()
