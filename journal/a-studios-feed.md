@@ -32,6 +32,17 @@ So H.264 is the default. VP8 is an option, on one thread for each layer, which l
 
 A running ffmpeg takes no request for a keyframe. Restarting it for one would put a gap in everybody's picture. So it makes one every second, which is as often as a relay may ask anyway, and a relay's cache reaches back about that far.
 
+## Results
+
+A 1080p feed of 30 frames a second and 6 Mbps, with B-frames and AAC, went to one headless Chromium behind a shaped line, for 10 s each. Encoder, relay and browser shared three cores, of which the command and its ffmpeg took 1.4.
+
+| Line | Layer | Frames a second received, by RTMP and SRT | Decoded |
+|---|---|---|---|
+| 1 Mbps | 360p | 30 and 30 | 31 and 30 |
+| 4 Mbps | 1080p, by SRT only for the last part | 31 and 30 | 28 and 30 |
+
+With the picture drawn too, the three cores ran short, and 1080p fell to between 23 and 28. Twenty Go clients had their first frame within 60 ms of joining the feed's relay. A flash and a beep that went in together came out within 13 ms of each other.
+
 ## What is left
 
 An ffmpeg that is short of CPU falls behind, and the command only says so. Dropping frames by the wall clock in a filter was considered. It cannot tell a backlog from an encoder that has paused its timestamps, and would then drop for good.

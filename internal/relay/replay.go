@@ -29,6 +29,9 @@ func (r *Relay) startReplay(self config.Relay) {
 		Self: id, Send: r.bulkSender(replayChannel), Library: r.Recordings(), Folder: self.DataDir,
 		Members: func() []cluster.Relay {
 			layout, all, _ := r.backbone.Load().InReach()
+			if layout == nil { // the backbone has closed
+				return nil
+			}
 			own, _ := layout.Find(id)
 			return slices.DeleteFunc(slices.Clone(all), func(other cluster.Relay) bool { return other.Region != own.Region })
 		},

@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 
 	"trunkline/internal/lab/browser/rig"
@@ -92,8 +94,13 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	}
 	files := httptest.NewServer(http.FileServer(http.Dir(folder)))
 	defer files.Close()
+	// One relay with a copy dies, and then one with none.
+	listed := rig.Must(command("recording", "list", "--config", c.Fleet.ClusterFile(), "--meeting", rig.MeetingName).Output())(t)
+	holders := regexp.MustCompile(`(east|west)-\d`).FindAllString(string(listed), -1)
+	bystander := slices.DeleteFunc([]string{"west-1", "west-2", "west-3"}, func(name string) bool { return slices.Contains(holders, name) })[0]
+	t.Log("the copies are on", holders)
 	inBothBrowsers(t, func(_ *testing.T, open opener, chromium bool) {
-		relay := map[bool]string{true: "west-2", false: "east-1"}[chromium]
+		relay := map[bool]string{true: holders[0], false: bystander}[chromium]
 		p := open.page(c.invitation("Lee", token.Audience, relay))
 		p.Await("button('Watch the recording')")
 		c.Process(relay).Kill()

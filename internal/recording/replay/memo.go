@@ -48,6 +48,13 @@ func (m *memo[V]) get(caller, lasting context.Context, key string, fetch func(co
 	}
 }
 
+// forget has the next get fetch anew.
+func (m *memo[V]) forget(key string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.entries, key)
+}
+
 func (m *memo[V]) fill(ctx context.Context, key string, e *entry[V], fetch func(context.Context) (V, error)) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()

@@ -117,7 +117,7 @@ func keyOf(parts ...string) string {
 // Piece gets one from its owner.
 func (r *Region) Piece(ctx context.Context, meeting, id, name string) ([]byte, error) {
 	key := keyOf(meeting, id, name)
-	return r.pieces.get(ctx, r.life, key, func(ctx context.Context) ([]byte, error) {
+	piece, err := r.pieces.get(ctx, r.life, key, func(ctx context.Context) ([]byte, error) {
 		byHash := func(a, b cluster.Relay) int {
 			return cmp.Compare(xxh3.HashString(a.Name+key), xxh3.HashString(b.Name+key))
 		}
@@ -131,6 +131,10 @@ func (r *Region) Piece(ctx context.Context, meeting, id, name string) ([]byte, e
 		}
 		return r.answer(ctx, r.config.Self, []byte(key))
 	})
+	if errors.Is(err, recording.ErrChanged) {
+		r.indexes.forget(keyOf(meeting, id))
+	}
+	return piece, err
 }
 
 // ask waits for as long as the owner answers pings.

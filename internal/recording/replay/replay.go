@@ -17,6 +17,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -192,7 +193,7 @@ func (s *Server) describe(w http.ResponseWriter, r *http.Request, viewer Viewer)
 	if err != nil {
 		return err
 	}
-	packed, err := s.contents.get(r.Context(), s.config.Region.life, keyOf(index.Meeting, index.ID), func(context.Context) ([]byte, error) {
+	packed, err := s.contents.get(r.Context(), s.config.Region.life, keyOf(index.Meeting, index.ID, fmt.Sprintf("%p", index)), func(context.Context) ([]byte, error) {
 		var out bytes.Buffer
 		packer := gzip.NewWriter(&out)
 		err := errors.Join(json.NewEncoder(packer).Encode(contentsOf(index)), packer.Close())
