@@ -100,7 +100,7 @@ func (e *Estimator) lostByChance(w *window) bool {
 // A run counts spillPackets at most.
 func (e *Estimator) spilled(first int64, rate units.Rate) (losses int) {
 	h := &e.history
-	full := max(shallowQueue*2/3, min(e.holds, deepQueue)/2) + e.sway()
+	full := max(shallowQueue*2/3, min(e.holds, deepQueue)/2) + e.sway() + e.skew
 	for i, run := first, 0; i <= h.newest; i++ {
 		switch packet := h.at(i); {
 		case packet.fate == lost && !packet.probe:

@@ -27,8 +27,6 @@ import (
 const (
 	fullClients = 230
 	fullLoad    = 0.5
-	// A crowded machine shares its cores by thread. So a relay that has taken a neighbour's clients starts shards though no core is free.
-	overfullClients = fullClients * 3 / 2
 )
 
 const (
@@ -126,7 +124,8 @@ func (p *Pool) place() *loop {
 		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
-	hasCore := p.economy.limit == 0 && (p.governor.HasCore() || best.clients.Load() >= overfullClients) || p.economy.limit > fullLoad*float64(len(p.loops))
+	// A crowded machine shares its cores by thread, so only a quota makes a further one useless.
+	hasCore := p.economy.limit == 0 || p.economy.limit > fullLoad*float64(len(p.loops))
 	if fullness(best) >= 1 && hasCore && len(p.loops) < p.config.Shards && !p.closed {
 		if p.wantsControl() {
 			p.controlled = true

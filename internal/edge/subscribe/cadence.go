@@ -1,6 +1,7 @@
 package subscribe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const frameHold = 34 * time.Millisecond
 // up cannot keep all pictures moving, so it favours the stages for up to tilesOverdue.
 const (
 	stageDue     = 3 * frameHold
-	tilesDue     = 2 * frameHold
+	tilesDue     = frameHold
 	tilesOverdue = 7 * frameHold
 )
 
@@ -39,7 +40,7 @@ type cadence struct {
 
 var (
 	prompt = cadence{hold: frameHold, sendWorth: sendWorth}
-	// In a crowd every second frame calls, and on a relay that is short of CPU every third.
+	// In a crowd every second frame calls, and on a relay that is giving layers up every third. That leaves little time before a freeze.
 	paired  = every(2 * frameHold)
 	sparing = every(3 * frameHold)
 )
@@ -58,9 +59,9 @@ func (s *Scheduler) SetPacked(packed bool) {
 // SetCadence suits the waits to the number of clients. Call it now and then.
 func (s *Scheduler) SetCadence() {
 	switch {
-	case s.shed != shedding.Nothing:
+	case s.shed > shedding.Delay:
 		s.cadence = sparing
-	case s.packed || len(s.subscribers)-len(s.vacant) >= crowd:
+	case s.packed || s.shed == shedding.Delay || len(s.subscribers)-len(s.vacant) >= crowd:
 		s.cadence = paired
 	default:
 		s.cadence = prompt
@@ -95,18 +96,20 @@ func (s *Scheduler) visitFirst(now mono.Time, place int32) {
 	}
 }
 
-// takeFirst returns a batch of those that visitFirst has named. When there are none, it names those whose stage is close to a freeze.
+// takeFirst returns a batch of those that visitFirst has named, or whose stage is close to a freeze. Who has waited longest goes first.
 func (s *Scheduler) takeFirst(now mono.Time) []int32 {
-	if len(s.first) == 0 && s.cadence.pressed {
+	if s.cadence.pressed {
 		for place, wake := range s.wakes {
 			if wake < now.Add(-frameHold) && now.Sub(s.visitedAt[place]) > stageDue {
 				s.first = append(s.first, int32(place))
 			}
 		}
 	}
+	slices.SortFunc(s.first, func(a, b int32) int { return cmp.Or(cmp.Compare(s.visitedAt[a], s.visitedAt[b]), cmp.Compare(a, b)) })
+	s.first = slices.Compact(s.first)
 	due, taken := s.due[:0], 0
 	for ; taken < len(s.first) && len(due) < pollBatch; taken++ {
-		if place := s.first[taken]; s.subscribers[place] != nil && !slices.Contains(due, place) {
+		if place := s.first[taken]; s.subscribers[place] != nil {
 			due = append(due, place)
 		}
 	}
