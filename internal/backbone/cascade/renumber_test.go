@@ -24,8 +24,11 @@ func TestAReloadThatWouldReuseANumberIsRefusedAndEndsNoLink(t *testing.T) {
 		w.watchEverywhere()
 		with := func(n int) *cluster.Layout { return file("a0 a1 b0 "+c.extra(n), "ab") }
 		for n := range c.room {
-			w.reload(with(n), "a0 a1 b0", cluster.Key{1})
+			for _, r := range w.relays { // all at one instant, so that no place has rested
+				w.must(r.Mesh.Reload(w.now, with(n), []cluster.Key{{1}}))
+			}
 		}
+		w.reload(with(c.room-1), "a0 a1 b0", cluster.Key{1})
 		m := w.relays["a0"].Mesh
 		if err := m.Reload(w.now, with(c.room), []cluster.Key{{1}}); err == nil || !strings.Contains(err.Error(), c.cause) {
 			t.Errorf("wanted a refusal for %s, got %v", c.cause, err)
@@ -37,6 +40,18 @@ func TestAReloadThatWouldReuseANumberIsRefusedAndEndsNoLink(t *testing.T) {
 		if lost := w.logged("link lost"); len(lost) > 0 {
 			t.Errorf("%v lost a link", lost)
 		}
+	}
+}
+
+func TestThePlacesOfRelaysThatHaveLeftAreGivenOutAgain(t *testing.T) {
+	w := newWorld(t, []int{2, 1}, "ab")
+	w.relays["a0"].publish(1, 1)
+	w.watchEverywhere()
+	for n := range 2 * wire.MaxRelaysPerRegion {
+		w.reload(file(fmt.Sprint("a0 a1 b0 a", 2+n), "ab"), "a0 a1 b0", cluster.Key{1})
+	}
+	if lost := w.logged("link lost"); len(lost) > 0 {
+		t.Errorf("%v lost a link", lost)
 	}
 }
 

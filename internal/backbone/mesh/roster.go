@@ -98,7 +98,7 @@ func (r *roster) checkRoom(layout *cluster.Layout, own int) error {
 	case len(regions) > wire.MaxRegions:
 		return fmt.Errorf("with this file the relay would have known more than %d regions since it started: restart it instead", wire.MaxRegions)
 	case len(relays) > wire.MaxRelaysPerRegion:
-		return fmt.Errorf("with those that have just left, its region would have more than %d relays: try again in %v", wire.MaxRelaysPerRegion, 3*restFor)
+		return fmt.Errorf("with those that have just left, the relay would know more than %d relays of its region: try again in %v", wire.MaxRelaysPerRegion, 3*restFor)
 	}
 	return nil
 }

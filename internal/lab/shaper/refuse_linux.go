@@ -23,6 +23,9 @@ func (s *Shaper) SetClosed(relay int, closed bool) error {
 	s.earsMutex.Lock()
 	defer s.earsMutex.Unlock()
 	first := s.ears[relay].Load() == nil
+	if first && !closed {
+		return nil
+	}
 	if first {
 		if err := s.openEars(relay); err != nil {
 			return err
