@@ -108,6 +108,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [A Raft log that trusts no disk](an-agreed-log.md) | A voter recovers from the others under a new incarnation. Snapshots spread by gossip. |
+| [Joining and leaving](joining-and-leaving.md) | The log holds only the difference from the file. A leaver hands on its last copies of sessions. |
 | [Changing a running cluster](changing-a-running-cluster.md) | Links translate relays' numbers, sessions are copied to a new cell, and keys change in place. |
 | [A studio's feed](a-studios-feed.md) | A command ends RTMP and SRT, and ffmpeg makes three layers of H.264, since VP8 costs three times as much. |
 | [Playing and exporting a recording](playing-a-recording.md) | WebCodecs follows the clock of one sound track, which relays mix only where voices overlap. |

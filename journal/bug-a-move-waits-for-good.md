@@ -35,7 +35,9 @@ Pledges were at first [never withdrawn](bug-a-pledge-outlives-the-removal.md).
 If one of the two dies between the pledge and the move, which is about a second, its sessions get `no_quorum` until it is back or out of the file. They used to move.
 So do sessions that are held outside the cell, while one of the two is down and the other has restarted.
 
-**Open.** The refusals remain if the restart comes before the exchange, which takes a few round trips from the reload, or if both relays restart together. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
+**A relay that still runs** now [hands its last copies on](joining-and-leaving.md#sessions-that-are-away), and the other two may then restart at any time. `TestASessionThatIsAwayOutlastsALeaveBesideRestarts` shows that.
+
+**Open.** After the removal of one that has not done so, the refusals remain if the restart comes before the exchange, which takes a few round trips from the reload, or if both relays restart together. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
 
 **Why no full fix is possible.** The two then hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
 Any answer could be an older view, and no wait brings the removed relay back. Pledges that were saved on disk could mend the restart of both. That was not built.

@@ -1,6 +1,7 @@
 # Changing a running cluster
 
 Unless it says otherwise, options were compared on paper and only the chosen one was built.
+[Joining and leaving](joining-and-leaving.md) has since overturned two things: places are given out again, and sessions with no connection are handed on.
 
 ## Numbers that differ between relays
 

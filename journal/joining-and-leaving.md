@@ -1,0 +1,46 @@
+# Relays that join and leave by themselves
+
+**Problem.** Going from 6 relays to 20 and back took 11 rounds of edits. When 14 of 20 were just stopped, a meeting whose keepers were all among them let nobody in: 1 of 12 in the outside case, even with [stand-ins](zones-and-stand-ins.md).
+
+## The file and the log
+
+| Option | Verdict |
+|---|---|
+| The [log](an-agreed-log.md) holds the whole layout, and SIGHUP proposes the file's changes | Not built. Taking a dead majority out of the file would stop working, and so would a cluster with one older relay. |
+| Temporary relays, which keep no data | Not built. The six would save every session of the twenty, and under Kubernetes all are temporary. |
+| The log holds only the difference from the file | **Chosen.** A cluster in which nobody joins runs as before. The stores were already right under layouts that differ, so a change of members is one more reload. |
+
+SIGTERM does not say whether a relay will be back. One that has joined always leaves. One of the file's leaves only as the third of its region to stop, which could break a cell. So a rolling restart copies nothing.
+It stays in the links' layout. Otherwise 14 that came back with empty disks would hear only each other, and take that for a cluster's first start.
+
+A newcomer applies over HTTP, since it has no link yet and a load balancer should do. The application is sealed under the key. An admin token would be given to whoever answers at that address.
+
+## Sessions that are away
+
+A connected session moves by itself. One that is away has a token that names five relays, and all five may leave.
+
+| Option | Verdict |
+|---|---|
+| Wait out the two minutes of its lease | Not built. Kubernetes allows 30 s by default. |
+| The leaver claims the record and moves it | Not built. It cannot tell a client that is away from one beyond a cut, and would end the second's session. |
+| Another relay runs the leaver's store for a while | Not built. One crash would take several members of a cell. |
+| The leaver stops answering, and gives its last copies to two others | **Chosen.** Those are as good as promises, since their member will never accept again. A resume asks all relays for them, and goes on under a new key. |
+
+This also mends [a removal beside a restart](bug-a-move-waits-for-good.md), where the relay still runs. The members that stay then cannot recover, but together with the last copies they show as much as a recovery would read.
+An earlier token is shut out by the retired bit, which takes up to about a second to spread. Our clients state `saved`, and are safe before that.
+
+## The other stores
+
+- **Rulings** already moved with their shelves. But a relay with an old list of members could hear "all" relays, none of which kept the shelf any more, and count itself current. A pull now states its roster, and gets no answer if that is old.
+- **Streams.** A leaver is no keeper, and asks the keepers how far they have synced.
+- **The webhook's book** needs a majority of all, and of those that stay.
+- **Places.** A ticket's number is given out again after it has stood for nobody for 10 s, and has been struck from every cached packet.
+
+## What failed
+
+| Found by | Fault | Fix |
+|---|---|---|
+| A whole region that left: 13.4 s | Only its first keeper knew a keeper in the next region, so they went one by one. | All ask those. It takes 4.8 s. |
+| A cut of 3 s in the simulator | Half of the leavers saw no voters, gave up at once, and exited with their data. | They wait 20 s. |
+| A restart of all six after the fourteen had left | Sessions with three members that stayed had no majority that counted. | The rule above. |
+| Ten rounds in the lab | It opened a socket for each pair of 146 relays. | A relay that has left gets no closed port. |
