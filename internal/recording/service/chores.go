@@ -21,6 +21,8 @@ const (
 	parallel = 4
 	// shift bounds one round of chores, so that the next goes by fresh news.
 	shift = time.Minute
+	// standIn is how long a new recorder leaves the past to two others that have it. Most faults are over by then.
+	standIn = 15 * time.Second
 	// longestWait is how long a copy that lacks the start waits for relays that may have it.
 	longestWait = 10 * time.Minute
 )
@@ -53,6 +55,7 @@ type plan struct {
 	rank     int
 	sources  []source
 	until    time.Duration // on the recording's clock
+	standsIn bool
 	mayEnd   bool
 	readyFor time.Duration
 }
@@ -85,6 +88,8 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	slices.SortStableFunc(p.sources, func(a, b source) int {
 		return cmp.Or(last(a.Unfit, b.Unfit), last(a.Region != self.Region, b.Region != self.Region))
 	})
+	whole := slices.DeleteFunc(slices.Clone(p.sources), func(s source) bool { return !s.Meta.FromStart || s.Unfit || s.Dropping })
+	p.standsIn = j.live.Load() && !own.Meta.FromStart && len(whole) >= 2 && time.Since(j.chosenAt) < standIn
 	p.mayEnd = own.Meta.State == recording.Finishing && j.heardAll(reach) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit }) &&
 		(own.Meta.FromStart || len(reach.relays) == len(reach.layout.Relays()) || p.readyFor > longestWait)
@@ -119,7 +124,7 @@ func last(a, b bool) int {
 
 // repair takes what a chosen copy lacks from the others. Once all have stopped, that makes it ready.
 func (j *job) repair(ctx context.Context, p plan) (err error) {
-	if p.rank < 0 {
+	if p.rank < 0 || p.standsIn {
 		return nil
 	}
 	for _, from := range p.sources {

@@ -36,7 +36,8 @@ type job struct {
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer
 	chosen    []cluster.Relay
-	version   uint64 // of the last start
+	chosenAt  time.Time // since when this relay has been
+	version   uint64    // of the last start
 	begunAt   time.Time
 	invitedAt time.Time
 	changedAt time.Time // when the State last did
@@ -116,6 +117,9 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 		return steadily
 	}
 	j.chosen = recording.Choose(reach.layout, j.described(), j.candidates(reach))
+	if j.rank(j.Self) < 0 || j.chosenAt.IsZero() {
+		j.chosenAt = time.Now()
+	}
 	j.takeUp(ctx, reach)
 	j.steer(reach)
 	j.followState()
@@ -173,7 +177,7 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 	if j.held.Load() == nil && !j.chores.busy && (j.begins() || j.heardAll(reach)) &&
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
 		j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli(), FromStart: j.begins()}))
-		j.chores = chores{}
+		j.chores, j.chosenAt = chores{}, time.Now()
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
 		j.startRecorder(ctx, held)
