@@ -75,7 +75,9 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 			return piece, own.err
 		},
 		Progress: func(done time.Duration) {
-			progress.Do(func() { _, _ = fmt.Fprintln(os.Stderr, done.Round(time.Second), "of", index.Duration.Round(time.Second)) })
+			progress.Do(func() {
+				_, _ = fmt.Fprintln(os.Stderr, done.Round(time.Second), "of", index.Duration.Round(time.Second))
+			})
 		},
 	}
 	draft := c.File + ".part"

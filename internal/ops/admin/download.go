@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/sys/ffmpeg"
 )
 
-// ExportFolder, in the data directory, has the file that is being made.
+// ExportFolder is in the data directory, and has the file that is being made.
 const ExportFolder = "unfinished-export"
 
 var errNoRoom = errors.New("this relay's disk has too little room for the file: use another, or trunkline recording export")

@@ -102,8 +102,8 @@ func TestOddFeedsBecomeThreeLayers(t *testing.T) {
 func TestPlayoutEvensOutBurstsAndHoldsLittle(t *testing.T) {
 	var clock playout
 	start := time.Now()
-	for _, step := range [][3]time.Duration{{0, 0, 0}, {100, 0, 100}, {200, 250, 250}, {300, 250, 350}, {2000, 300, 600}, {2100, 650, 700}} {
-		at, arrived, want := step[0]*time.Millisecond, step[1]*time.Millisecond, step[2]*time.Millisecond
+	for _, step := range [][3]int{{0, 0, 0}, {100, 0, 100}, {200, 250, 250}, {300, 250, 350}, {2000, 300, 600}, {2100, 650, 700}} {
+		at, arrived, want := time.Duration(step[0])*time.Millisecond, time.Duration(step[1])*time.Millisecond, time.Duration(step[2])*time.Millisecond
 		if got := clock.due(at, start.Add(arrived)).Sub(start); got != want {
 			t.Errorf("%v, which came at %v, is due at %v, want %v", at, arrived, got, want)
 		}
