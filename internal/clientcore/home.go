@@ -258,7 +258,9 @@ func (c *Client) handleFarewell(h *home, closed *protocol.Message, now mono.Time
 	if closed.Reason == protocol.BadRequest {
 		c.refuseLongest(h, refusalOf(closed), now)
 	}
-	if c.home == h {
+	if c.home == h && h.office && closed.Reason == protocol.TimedOut {
+		c.loseOffice(h, refusalOf(closed), now)
+	} else if c.home == h {
 		c.refusedByHome(refusalOf(closed), now)
 	}
 }

@@ -21,9 +21,18 @@ func (h *home) officeBy() mono.Time {
 	return h.answeredAt.Add(officePatience)
 }
 
-// leaveOffice joins again, for media from the relay itself. That has done nothing wrong, so it counts as untried.
+// leaveOffice joins again, for media from the relay itself.
 func (c *Client) leaveOffice(h *home, now mono.Time) {
 	c.directUntil = now.Add(avoidFor)
+	c.loseOffice(h, errNoOffice, now)
+}
+
+// loseOffice ends a home whose own relay has done nothing wrong. So that counts as untried, and comes before any abroad.
+func (c *Client) loseOffice(h *home, why error, now mono.Time) {
 	c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
-	c.loseHome(errNoOffice, now)
+	if !c.relays.hasNeighbour(h.relay) {
+		c.dropSpare(errNotSpare)
+		c.relays.fallback, h.settled = h.relay, false
+	}
+	c.loseHome(why, now)
 }

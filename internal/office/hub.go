@@ -15,7 +15,6 @@ import (
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
 )
 
@@ -46,6 +45,7 @@ type Hub struct {
 	config    HubConfig
 	keys      []cluster.Key
 	sites     ordered.Map[cluster.RelayID, *site]
+	networks  *networks // nil after a change
 	fanout    *fanout
 	audiences ordered.Map[string, *audience]
 	fit       bool
@@ -71,6 +71,7 @@ func NewHub(config HubConfig) *Hub {
 // Reload takes the cluster's keys and offices. It ends the links of a credential that is no longer listed.
 func (h *Hub) Reload(now mono.Time, keys []cluster.Key, offices []cluster.Office) {
 	old := h.sites
+	h.networks = nil
 	h.keys, h.sites = keys, ordered.Map[cluster.RelayID, *site]{}
 	for _, office := range offices {
 		id := cluster.IDOf(office.Name)
@@ -136,7 +137,7 @@ func (h *Hub) Receive(now, arrived mono.Time, route Route, packet []byte) {
 		}
 		box := &remote{hub: h, site: s, id: hello.From}
 		box.feeder = feeder{peer: accepted, fanout: h.fanout, access: box.warden.access}
-		accepted.party, s.boxes = box, append(s.boxes, box)
+		accepted.party, s.boxes, h.networks = box, append(s.boxes, box), nil
 		h.tellStanding(s)
 	}
 }
@@ -146,25 +147,6 @@ func (h *Hub) HandleFeed(now mono.Time, event feed.Event) { h.fanout.handle(now,
 
 // Linked implements signalling.Offices.
 func (h *Hub) Linked() bool { return h.peers.Len() > 0 }
-
-// Near implements signalling.Offices. Of an office's boxes it picks the one with the fewest of this relay's viewers.
-func (h *Hub) Near(client netip.Addr) signalling.Office {
-	var best *remote
-	client = client.Unmap()
-	key := line.KeyOf(client)
-	for _, s := range h.sites.All() {
-		listed := slices.ContainsFunc(s.Networks, func(network netip.Prefix) bool { return network.Contains(client) })
-		for _, box := range s.boxes {
-			if (listed || key.Contains(box.route.Remote())) && box.takesViewers() && (best == nil || box.viewers.Len() < best.viewers.Len()) {
-				best = box
-			}
-		}
-	}
-	if best == nil {
-		return nil
-	}
-	return best
-}
 
 // expectViewers has an office's line rationed, if its last box is going and has served more than fits well.
 func (h *Hub) expectViewers(now mono.Time, going *remote) {

@@ -2,6 +2,7 @@ package office
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -31,24 +32,26 @@ type pair struct {
 	box      *Box
 	tap      *Tap
 	underWay []func()
+	claims   netip.Addr     // as the source of the box's packets
 	requests []feed.Request // of the hub's feed
 	events   []feed.Event   // of the box's tap
 }
 
 type wireRoute struct {
 	*pair
-	up bool
+	up     bool
+	forged netip.Addr
 }
 
-func (wireRoute) Remote() netip.Addr { return officeAddress }
-func (wireRoute) Stream() bool       { return false }
+func (r wireRoute) Remote() netip.Addr { return cmp.Or(r.forged, officeAddress) }
+func (wireRoute) Stream() bool         { return false }
 
 func (r wireRoute) Send(packet []byte) {
-	receive, packet := r.box.Receive, bytes.Clone(packet)
+	receive, back, packet := r.box.Receive, wireRoute{pair: r.pair, up: !r.up}, bytes.Clone(packet)
 	if r.up {
-		receive = r.hub.Receive
+		receive, back.forged = r.hub.Receive, r.claims
 	}
-	r.underWay = append(r.underWay, func() { receive(r.now, r.now, wireRoute{r.pair, !r.up}, packet) })
+	r.underWay = append(r.underWay, func() { receive(r.now, r.now, back, packet) })
 }
 
 // newPair has a cascade in which each meeting has seven clients, and a camera that has just sent a keyframe.
@@ -61,7 +64,7 @@ func newPair() *pair {
 		}
 	}})
 	p.hub.Reload(p.now, keys, []cluster.Office{listed})
-	p.box = NewBox(BoxConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{p, true} }})
+	p.box = NewBox(BoxConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{pair: p, up: true} }})
 	p.box.SetReport(Report{Media: make([]netip.AddrPort, 1)}, false)
 	p.box.SetRoster(Roster{Office: listed.Name, Keys: linkKeys(keys, listed), Relays: []Relay{{Name: "east-1", Media: make([]netip.AddrPort, 1)}}})
 	p.tap = p.box.Tap(func(event feed.Event) { p.events = append(p.events, event) })
@@ -90,7 +93,9 @@ func (p *pair) run(span time.Duration) {
 	}
 }
 
-func (p *pair) attach(a shard.Attachment) signalling.Media { return p.hub.Near(officeAddress).Attach(a) }
+func (p *pair) attach(a shard.Attachment) signalling.Media {
+	return p.hub.Near(officeAddress).Attach(a)
+}
 
 // gets asks afresh for all of a meeting, and returns how many of its source, frame, floor and count come.
 func (p *pair) gets(meeting string) int {
@@ -150,6 +155,18 @@ func TestABoxTellsAViewerOnlyWhatAShardWould(t *testing.T) {
 	p.run(time.Second)
 	if told != `{"type":"count","count":3}` {
 		t.Errorf("the viewer is told %s", told)
+	}
+}
+
+func TestViewersAreMatchedByAProvenAddressOrAListedNetwork(t *testing.T) {
+	p := newPair()
+	p.box.config.Refresh, p.claims = func(string) {}, netip.MustParseAddr("192.0.2.10")
+	p.run(300 * time.Millisecond)
+	p.hub.Reload(p.now, p.hub.keys, []cluster.Office{{Name: "branch", Networks: []netip.Prefix{netip.MustParsePrefix("2001:db8::/48")}}})
+	for address, want := range map[string]bool{"192.0.2.9": true, "::ffff:192.0.2.9": true, "2001:db8:0:7::1": true, "192.0.2.10": false, "2001:db8:1::1": false} {
+		if got := p.hub.Near(netip.MustParseAddr(address)) != nil; got != want {
+			t.Errorf("%s is sent to the box: %t", address, got)
+		}
 	}
 }
 

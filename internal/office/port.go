@@ -2,6 +2,7 @@ package office
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 
 	"trunkline/internal/backbone/link"
@@ -18,10 +19,16 @@ const mostHalves = 4096
 // it dials by the id of the office's name, so that one finds the key.
 type port struct {
 	random  *rand.ChaCha8
-	peers   ordered.Map[uint16, *peer]     // by link id
-	halves  map[cluster.RelayID]*link.Half // for those that dial
+	peers   ordered.Map[uint16, *peer] // by link id
+	halves  map[caller]*link.Half      // for those that dial
 	scratch link.Scratch
 	codec   codec
+}
+
+// caller has the address too, so that a handshake proves it. Viewers are sent to a box by its address.
+type caller struct {
+	id      cluster.RelayID
+	address netip.Addr
 }
 
 // party is what one end keeps about the other.
@@ -65,12 +72,13 @@ func (p *port) start(now mono.Time, half *link.Half, secrets *link.Secrets, rout
 // accept answers the hello of one who dials, and returns the link if that is the last step.
 func (p *port) accept(now mono.Time, hello link.Hello, route Route, trunk bool) *peer {
 	if p.halves == nil || len(p.halves) > mostHalves {
-		p.halves = map[cluster.RelayID]*link.Half{}
+		p.halves = map[caller]*link.Half{}
 	}
-	half := p.halves[hello.From]
+	from := caller{hello.From, route.Remote()}
+	half := p.halves[from]
 	if half == nil {
 		half = p.newHalf()
-		p.halves[hello.From] = half
+		p.halves[from] = half
 	}
 	reply, secrets := hello.Respond(half)
 	if reply != nil {
@@ -79,17 +87,17 @@ func (p *port) accept(now mono.Time, hello link.Hello, route Route, trunk bool) 
 	if secrets == nil {
 		return nil
 	}
-	delete(p.halves, hello.From)
+	delete(p.halves, from)
 	return p.start(now, half, secrets, route, trunk)
 }
 
-// deliver gives a packet to its link, unless it is a hello. A link follows its peer to a new address, which a NAT may give it.
+// deliver gives a packet to its link, unless it is a hello. A link follows its peer to a new port, which a NAT may give it.
 func (p *port) deliver(now, arrived mono.Time, route Route, packet []byte) (hello bool) {
 	prefix, err := wire.ParsePrefix(packet)
 	if err != nil || prefix.Type == wire.Hello {
 		return err == nil
 	}
-	if from := p.peers.Get(prefix.LinkID); from != nil {
+	if from := p.peers.Get(prefix.LinkID); from != nil && from.route.Remote() == route.Remote() {
 		before := from.link.LastHeard()
 		from.link.Receive(now, arrived, prefix, packet)
 		if from.link.LastHeard() != before {

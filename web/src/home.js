@@ -114,6 +114,11 @@ export class Home {
     return !this.cause && !this.leaving && !this.moveReason && !this.silent && !this.successor;
   }
 
+  /** It has ended only because the office's relay has, so its own is still better than one abroad. */
+  get blameless() {
+    return this.office && this.cause?.reason === "timed_out";
+  }
+
   /** It will play on while the client joins the next. */
   get lingers() {
     return this.moveReason === "draining" || Boolean(this.successor);

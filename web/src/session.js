@@ -219,6 +219,7 @@ export class Session {
     } else if (this.home?.blocked) {
       this.#relays.block(this.home.door);
     }
+    if (this.home?.blameless) this.#spare.take()?.line.close();
     const spare = this.#spare.take();
     if (spare && this.home?.cause) return this.#join(spare, mayRetry);
     if (!this.home?.silent) spare?.line.close();
@@ -349,7 +350,7 @@ export class Session {
    */
   async #recover(error, failures) {
     const reason = reasonOf(error);
-    if (this.home?.cause && this.home.connected && failures === 0) this.#relays.shun(this.home.door);
+    if (this.home?.cause && this.home.connected && !this.home.blameless && failures === 0) this.#relays.shun(this.home.door);
     if (this.#cause) return;
     if (reason === "bad_token") return this.#replaceToken(error);
     if (final.includes(reason) || (reason === "ended" && this.#leaving)) return this.stop(error);

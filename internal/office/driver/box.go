@@ -162,7 +162,7 @@ func (b *Box) report() {
 		b.logic.SetReport(office.Report{
 			Host: b.config.Name, Version: version.String(), Fingerprint: b.identity.Fingerprint(), Media: media,
 			Draining: b.draining.Load(), Load: math.Round(10*b.shards.Load()) / 10, Served: tally.Rate,
-		}, b.halting.Load())
+		}, b.halting.Load() || b.shards.Load() >= shard.TightLoad)
 	})
 }
 
