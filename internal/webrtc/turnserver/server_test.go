@@ -116,7 +116,7 @@ func TestHTTPSIsServedWhetherOrNotItsHandshakeNamesIt(t *testing.T) {
 	p := open(t, nil)
 	for want, named := range map[string][]string{"over ": nil, "over http/1.1": {"http/1.1"}} {
 		asker := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: p.trust.RootCAs, NextProtos: named}}}
-		reply := must(asker.Get("https://" + p.address))
+		reply := must(asker.Get("https://" + p.address)) //nolint:bodyclose // it is, below
 		if body := must(io.ReadAll(reply.Body)); string(body) != want {
 			t.Errorf("the reply is %q, and not %q", body, want)
 		}
