@@ -24,8 +24,8 @@ const (
 	deathProcess
 )
 
-// A gateway is sent a heartbeat each watchPerRelay by its region as a whole.
-const watchPerRelay = 10 * time.Millisecond
+// A gateway is sent a heartbeat each watchPerRelay by its region as a whole, but by no relay more often than leastWatch.
+const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
 
 // refusalLife is how long a closed port counts as a death. Dials renew it, but Linux answers only one a second.
 const refusalLife = 3 * time.Second
@@ -56,7 +56,7 @@ func (m *Mesh) findRefusing(now mono.Time) {
 // watchGateways has the relays that a gateway feeds ask after it often. What reaches it between its death and the
 // news may have been read, so each stream with a packet in that time takes a keyframe.
 func (m *Mesh) watchGateways(now mono.Time) {
-	every := watchPerRelay * time.Duration(m.part.count())
+	every := max(leastWatch, watchPerRelay*time.Duration(m.part.count()))
 	for _, peer := range m.peers {
 		peer.Link.Watch(0)
 		if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
