@@ -104,8 +104,7 @@ func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) 
 		return sub.takeTurns(now, slots, protocol.High, b)
 	}
 	for _, s := range slots {
-		sub.gatherShared(now, s, b)
-		for sub.hasFrame(now, s) {
+		for sub.gatherShared(now, s, b); sub.hasFrame(now, s); sub.gatherShared(now, s, b) {
 			if sub.gatherFrame(now, s, b) {
 				return true
 			}
