@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/certs"
@@ -100,11 +101,11 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 	mux := http.NewServeMux()
 	r.registerMembers(mux)
 	registerProbes(mux, func() string { return joiningTrouble })
-	server, served := r.serverFor(mux), make(chan error)
-	go func() { served <- server.Serve(listener) }()
+	server, served := r.serverFor(mux), new(sync.WaitGroup)
+	served.Go(func() { _ = server.Serve(listener) }) // the relay's own server follows
 	return func() {
 		_ = server.Close() // it fails only on a listener that is closed
-		<-served
+		served.Wait()
 	}, nil
 }
 

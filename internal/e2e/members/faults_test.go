@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,21 +37,28 @@ func TestADeadRelayIsTakenOutAndComesBackAsANewMember(t *testing.T) {
 }
 
 func TestRelaysThatAreOnlyCutOffLoseNothing(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		f := start(t, 3, 0)
-		f.join("east-4", "east-5")
-		time.Sleep(10 * time.Second)
-		f.cut("east-4", "east-5")
-		time.Sleep(10 * time.Second)
-		f.write("east-4", "beyond", 2)
-		time.Sleep(membership.DeadAfter + 10*time.Second)
-		f.write("east-1", "here", 2)
-		f.cut()
-		f.awaitWhole("east-1", 5)
-		time.Sleep(10 * time.Second)
-		f.read("east-2", "beyond", 2)
-		f.read("east-5", "here", 2)
-	})
+	for region, membersInTheCut := range map[string]int{"east": 3, "west": 5} { // a whole region is not taken out
+		relaytest.Run(t, region, func(t *testing.T) {
+			f, apart := start(t, 3, 0), names(region, 4, 2)
+			f.join(apart...)
+			time.Sleep(10 * time.Second)
+			f.cut(apart...)
+			time.Sleep(10 * time.Second)
+			f.write(apart[0], "beyond", 2)
+			time.Sleep(membership.DeadAfter + 10*time.Second)
+			f.write("east-1", "here", 2)
+			// HTTP still passes, so those that were taken out are joining again.
+			active := slices.DeleteFunc(f.status("east-1").Relays, func(r admin.Relay) bool { return r.Stage != cluster.Active })
+			if len(active) != membersInTheCut {
+				t.Errorf("the cluster has %d active members during the cut", len(active))
+			}
+			f.cut()
+			f.awaitWhole("east-1", 5)
+			time.Sleep(10 * time.Second)
+			f.read("east-2", "beyond", 2)
+			f.read(apart[1], "here", 2)
+		})
+	}
 }
 
 func TestOneCommandMendsAClusterThatHasLostMostVoters(t *testing.T) {

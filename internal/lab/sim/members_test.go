@@ -14,7 +14,7 @@ import (
 var scalingSeeds = flag.Int("scaling", 2, "how many seeds of clusters that grow and shrink")
 
 // scaling has 8 relays join a cluster of 6, and leave it within a moment of each other.
-func scaling(t *testing.T, seed int, fault string) *sim.Result {
+func scaling(t *testing.T, seed int, fault string) {
 	t.Helper()
 	events := []string{"{at: 1s, within: 1s, add: {east: 4, west: 4}}"}
 	for i := range 8 {
@@ -42,7 +42,6 @@ events: [%s]
 	if left := strings.Count(log.String(), "has left the cluster"); left < 8-strings.Count(fault, "crash") {
 		t.Errorf("%s\n%d relays have left", fault, left)
 	}
-	return result
 }
 
 func forScalingSeeds(t *testing.T, test func(t *testing.T, seed int)) {
