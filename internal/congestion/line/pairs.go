@@ -33,7 +33,9 @@ func (p *Pairs) Add(other Pairs) {
 }
 
 // byteTime is the microseconds that the line takes over a byte.
-func (p *Pairs) byteTime() float64 { return float64(max(1, p.Products)) / float64(max(1, p.SizeSquares)) }
+func (p *Pairs) byteTime() float64 {
+	return float64(max(1, p.Products)) / float64(max(1, p.SizeSquares))
+}
 
 // variance is that of one gap around the fit.
 func (p *Pairs) variance() float64 {
