@@ -85,7 +85,6 @@ type relay struct {
 	frames       [protocol.LayerCount][]*media.Frame
 	asked        [protocol.LayerCount]int // keyframes
 	key          [protocol.LayerCount]bool
-	notBefore    mono.Time      // of the last request
 	gated        bool           // its sender is not asked for keyframes
 	paused       media.LayerSet // its sender leaves these out
 	control      int            // bytes that it has sent and been sent, but for media, parity and probes
@@ -276,7 +275,6 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		})
 	case feed.KeyframeWanted:
 		r.asked[e.Layer]++
-		r.notBefore = e.NotBefore
 		r.key[e.Layer] = !r.gated
 	case *feed.Frames:
 		frame, before := e.Recent[len(e.Recent)-1], r.frames[e.Layer]

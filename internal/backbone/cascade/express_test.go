@@ -57,22 +57,3 @@ func TestAKeyframeThatIsMadeAheadOfAClaimServesIt(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyOtherTilesKeyframesWaitOutALargeMeetingsSwitch(t *testing.T) {
-	for _, clients := range []int{100, 1000} {
-		w, home, _ := audienceOf(t, clients)
-		home.publish(2, 1)
-		home.publish(3, 1)
-		for _, speaker := range []protocol.SourceID{1, 2} {
-			w.run(2 * time.Second)
-			home.send(feed.TakeFloor{Source: media.KeyOf(meeting, speaker)})
-		}
-		for id, waits := range map[protocol.SourceID]bool{1: false, 2: false, 3: clients == 1000} {
-			before := home.asked[protocol.Low]
-			home.send(feed.WantKeyframe{Source: media.KeyOf(meeting, id), Incarnation: 1})
-			if wait := home.notBefore.Sub(w.now); home.asked[protocol.Low] == before || waits != (wait > 0) || wait > 550*time.Millisecond {
-				t.Errorf("with %d clients a relay, source %d is asked in %v", clients, id, wait)
-			}
-		}
-	}
-}

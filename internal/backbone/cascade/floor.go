@@ -143,7 +143,7 @@ func (n *Node) moveFloor(now mono.Time, m *meeting, floor protocol.SourceID) (mo
 	if old := n.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
 		old.floorUntil = now.Add(floorLinger)
 	}
-	m.floor, m.switchedAt = floor, now
+	m.floor = floor
 	n.tellFloor(m)
 	for _, to := range n.neighbours {
 		to.reallocate = to.reallocate || !to.roomy

@@ -245,7 +245,7 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if need.keyframe && (need.keyframeAfter > need.askedAfter || now.Sub(need.askedAt) >= askAgain) {
 		need.askedAfter, need.askedAt = need.keyframeAfter, now
 		if home {
-			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter, NotBefore: s.turnAfterSwitch()})
+			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
 		} else {
 			ask(s.parent, false, position{after: need.keyframeAfter})
 		}

@@ -38,7 +38,6 @@ type meeting struct {
 	sweptAt mono.Time // its entries were last renewed or expired
 
 	claimedBy   mono.Time   // when claim had been made, at the latest
-	switchedAt  mono.Time   // when the floor last moved
 	ownClaim    askedChoice // of those made here, the last to be asked for
 	floorPinned bool        // as the taps were told
 }

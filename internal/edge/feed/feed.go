@@ -171,8 +171,6 @@ type KeyframeWanted struct {
 	Incarnation uint32
 	Layer       protocol.Layer
 	After       media.Seq
-	// NotBefore puts off a new request. One that already waits keeps its time.
-	NotBefore mono.Time
 }
 
 // Frames delivers one new frame of a stream, the last in Recent. A shard gets it for every stream

@@ -26,7 +26,6 @@ type gate struct {
 
 	tries int       // above zero while somebody waits
 	after media.Seq // the wanted keyframe begins beyond this
-	from  mono.Time // and is not asked for before this
 
 	key   media.Seq // the newest keyframe
 	keyAt mono.Time // when a packet of it last came
@@ -41,18 +40,12 @@ func (g *gate) restart() {
 }
 
 // want records that somebody waits for a keyframe beyond after.
-func (g *gate) want(now mono.Time, after media.Seq) { g.wantFrom(now, after, 0) }
-
-// wantFrom is want for somebody who can wait until an instant.
-func (g *gate) wantFrom(now mono.Time, after media.Seq, from mono.Time) {
+func (g *gate) want(now mono.Time, after media.Seq) {
 	if g.key > after && now.Sub(g.keyAt) < feed.KeyframeInterval {
 		return // that keyframe is on its way to them, or in a cache
 	}
 	if g.tries == 0 || after > g.after {
 		g.after = after
-	}
-	if g.tries == 0 || from < g.from {
-		g.from = from
 	}
 	g.tries = gateTries
 }
@@ -80,7 +73,7 @@ func (g *gate) pass(now mono.Time) bool {
 		g.leaving, g.sentAt = false, now
 		g.shut(now)
 	}
-	if g.tries == 0 || g.untaken && now < g.takenBy || now < max(g.opensAt, g.from) {
+	if g.tries == 0 || g.untaken && now < g.takenBy || now < g.opensAt {
 		return false
 	}
 	g.tries--
@@ -101,9 +94,9 @@ func (g *gate) deadline(now mono.Time) mono.Time {
 	case g.leaving:
 		return now
 	case g.tries > 0 && !g.untaken:
-		return max(g.opensAt, g.from)
+		return g.opensAt
 	case g.tries > 0:
-		return max(g.opensAt, g.from, g.takenBy)
+		return max(g.opensAt, g.takenBy)
 	default:
 		return mono.Never
 	}

@@ -251,7 +251,7 @@ func (t *track) measure(now mono.Time) {
 func (pub *Publisher) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {
 	for _, t := range pub.tracks {
 		if t.key == event.Source && int(event.Layer) < len(t.layers) {
-			t.layers[event.Layer].gate.wantFrom(now, event.After, event.NotBefore)
+			t.layers[event.Layer].gate.want(now, event.After)
 			pub.wake(now)
 		}
 	}
