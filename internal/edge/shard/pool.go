@@ -27,6 +27,8 @@ import (
 const (
 	fullClients = 230
 	fullLoad    = 0.5
+	// Links, the port and saves cost the first loop as much as upkeepClients.
+	upkeepClients = 60
 )
 
 const (
@@ -121,7 +123,11 @@ func (p *Pool) place() *loop {
 		if l.control {
 			return math.Inf(1)
 		}
-		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
+		clients := l.clients.Load()
+		if l == p.loops[0] {
+			clients += upkeepClients
+		}
+		return max(float64(clients)/fullClients, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
 	// A crowded machine shares its cores by thread, so only a quota makes a further one useless.

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"trunkline/internal/sys/mono"
 )
 
 // crowd has the relay wait for a core at random, for so much of the time, whenever the machine is busy.
@@ -131,5 +133,23 @@ func TestABurstThatIsWorkedOffCostsNoLayer(t *testing.T) {
 	r.stopped = func(at time.Duration) bool { return burst(at) || steady(at) }
 	if r.run(30 * time.Second); !r.Crowded() || r.worst < 300*ms || r.least.Step() > Delay {
 		t.Errorf("it is crowded: %t, up to %v late, and gives up %v", r.Crowded(), r.worst, r.least.Step())
+	}
+}
+
+func TestALongBurstCostsLayersOnlyIfItIsVeryLate(t *testing.T) {
+	for late, cuts := range map[time.Duration]bool{150 * ms: false, 300 * ms: true} {
+		var g Governor
+		for at := period; at < 20*time.Second; at += period {
+			sample := Sample{Awake: 1, Working: 0.3, Queued: period / 2}
+			if at%(2*time.Second) < 900*ms {
+				sample.Late = late
+			}
+			if g.Turn(mono.Time(at), at*3/10, at*7/10) {
+				g.Measure(sample)
+			}
+		}
+		if !g.Crowded() || g.NearItsLimit() != cuts {
+			t.Errorf("%v late, it is crowded: %t, and has given layers up: %t", late, g.Crowded(), g.NearItsLimit())
+		}
 	}
 }

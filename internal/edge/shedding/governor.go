@@ -248,12 +248,15 @@ func (g *Governor) noteStutter() {
 
 func (g *Governor) noteWork(sample Sample) {
 	length := g.span.length()
-	late := sample.Late
+	late, counted := sample.Late, min(length, longStop)
 	if g.Crowded() { // frames wait in the socket too, before any visit is due for them
 		late += g.span.stop
+		if late < longStop { // a cut would cost viewers more than such lateness does
+			counted /= lateLeak
+		}
 	}
 	if sample.Awake > fullShare && late > lateLimit {
-		g.lateFor, g.calmFor, g.awakeFor = g.lateFor+min(length, longStop), 0, 0
+		g.lateFor, g.calmFor, g.awakeFor = g.lateFor+counted, 0, 0
 	} else {
 		g.lateFor, g.calmFor, g.awakeFor = max(0, g.lateFor-length/lateLeak), g.calmFor+length, g.awakeFor+time.Duration(sample.Awake*float64(length))
 		if !g.Crowded() {
