@@ -11,11 +11,11 @@ import (
 func climb(e *Estimator, most time.Duration) {
 	e.SetDemand(Demand{Used: units.Mbps, Full: units.Mbps})
 	var seq uint16
-	for burst := range time.Duration(40) {
-		now := simZero.Add(burst * 100 * ms)
+	for at := time.Duration(0); at < 4*time.Second; at += 100 * ms {
+		now := simZero.Add(at)
 		for range 10 {
 			e.Sent(now, seq, 1200)
-			e.Arrived(seq, burst*100*ms+min(burst*2*ms, most))
+			e.Arrived(seq, at+min(at/50, most))
 			seq++
 		}
 		e.Update(now.Add(90 * ms))

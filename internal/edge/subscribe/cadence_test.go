@@ -12,8 +12,8 @@ func TestInALateShardWhoHasWaitedLongestGoesFirst(t *testing.T) {
 	now := mono.Time(time.Hour)
 	s := NewScheduler(nil, nil, time.Time{})
 	s.SetPacked(true)
-	for _, waited := range []time.Duration{10, 60, 150, 40, 80} {
-		s.add(now.Add(-waited*time.Millisecond), new(Subscriber))
+	for _, waited := range []int{10, 60, 150, 40, 80} {
+		s.add(now.Add(-time.Duration(waited)*time.Millisecond), new(Subscriber))
 	}
 	s.wakes[2], s.wakes[4] = now.Add(-2*frameHold), now
 	for _, newStage := range []int32{0, 3, 1, 0} {
