@@ -43,7 +43,7 @@ An abandoned claim costs a second of the higher layers on the trunks, and moves 
 
 **Tiles' keyframes.** Among thousands, somebody's new tile needs a keyframe of nearly every camera, and all its viewers get it. In meetings of 1,000 or more those requests are spread from 200 to 550 ms after the switch.
 A new tile is later by that much, but for the last speaker's. [An earlier try](waiting-out-a-switch.md#not-kept) was dropped because it did not move the switch, and it still does not.
-At full size, one run each, the crowd's feedback was 144 ms late at p99 with it and 180 without. Frozen seconds were 11.4 and 12.8.
+At full size, one run each, the crowd's feedback was 144 ms late at p99 with it and 180 without. Frozen seconds were 11.4 and 12.8. **Overturned:** [they are asked for at once again](a-switch-on-a-full-machine.md).
 
 **A bell ends a long slice.** After a switch a gateway's turn takes up to 14 ms of signalling and visits. At half size, one run each, transit went from 45 to 41 ms.
 

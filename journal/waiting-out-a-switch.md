@@ -68,5 +68,5 @@ Removing the gathered saves seems to have cost the switch, and postponing them w
 ## Not kept
 
 - **Tiles that ask later** (`9a4f524`). The keyframes did move, to 0.3 to 0.7 s after the switch, but neither the slice nor the full size showed a clear gain. In the simulator,
-  with 1,200 attendees, the p99 went from 90 and 93 ms to 94 and 100. A new tile also stays blank for longer. **Overturned:** [large meetings now do this](the-speakers-way.md).
+  with 1,200 attendees, the p99 went from 90 and 93 ms to 94 and 100. A new tile also stays blank for longer. It was [built again](the-speakers-way.md), and [taken out again](a-switch-on-a-full-machine.md).
 - **Shards of 64.** Three runs cannot show a gain of that size, and small shards cost CPU where it is plentiful.

@@ -1,0 +1,84 @@
+# A switch on a full machine
+
+**Problem.** With the whole all-hands on 32 cores, a new speaker took 155 ms at p50 and 700 at p99, and viewers had their layer for 0.96 of the time. The aims are a p99 of 150 ms and 0.995. **Both are still missed.**
+
+**Method.** `harborline.yaml`, seed 72, on a 32-core AMD EPYC. Short runs have no faults, 10 to 14 s of joining and 15 s after it, so six switches. Each figure is one run.
+The host's speed drifts by more than most of these changes gain, so compare only within a table. Relays also counted the gaps between a stream's frames, as those arrived and as they left.
+
+## Where the time goes
+
+Means in ms, over the network's delay. The full size is d72f4f24's schedule.
+
+| Until | Half size | Full size | The slowest 1% at full size |
+|---|---|---|---|
+| The sender is asked | 13 to 15 | 19 to 24 | 21 |
+| It has captured the keyframe | 33 to 35 | 41 to 43 | 34 to 52 |
+| The viewer has the notice | 24 to 27 | 64 to 75 | 84 to 134 |
+| The keyframe is whole at the median relay | 64 to 66 | 87 to 97 | |
+| The viewer's first packet | 75 to 77 | 149 to 161 | 303 to 356 |
+| Its first frame | 79 to 81 | 155 to 168 | 362 to 416 |
+| A frame with no freeze after it | 79 to 81 | 158 to 176 | 443 to 529 |
+
+The slowest viewers are on relays with 270 to 450 of them on one thread. In the burst about 50 threads share 16 cores, so a round of such a shard takes an estimated 200 ms, which is a freeze.
+Of the gaps over 200 ms that left a relay, a sixth to a fifth had arrived so.
+
+## The floor
+
+These are estimates from the prices in [a large relay](a-large-relay.md) and [the cost of a visit](the-cost-of-a-visit.md).
+Before a viewer has the speaker, its relay must write a notice (20 µs), read and take a view (19), and copy, seal and send 37 kB (48). For 12,000 that is 1.04 core-seconds.
+The relays get 18 cores, less 1.7 for the shaper and senders, and use about 10.6 between switches. The "idle fifth" of the machine is mostly the time between bursts.
+
+| | The work takes | With 77 ms for a late capture, the sender's line and a home's |
+|---|---|---|
+| All else stands still meanwhile | 64 ms | 141 ms |
+| Tiles and links go on | 183 ms | 260 ms |
+
+The whole burst is about three times that work: acknowledgements, saves, the last speaker's frames, and 50 kB of tiles' keyframes for each viewer.
+
+## More wakes and threads lost
+
+We were sure that the crowded mode did the harm, with its tick of 24 ms, its single thread and its deafness to bells. It was the best of all these. No relay was allowed to cut.
+
+| Variant | Relays' cores | Switch p50 / p99 | Missed | Frozen seconds |
+|---|---|---|---|---|
+| The crowded mode | 12.0, 11.8 | 157 / 492, 145 / 399 | 17, 7 | 4.5, 3.4 |
+| None; 128 viewers on the first loop, and 170 on others | 13.7 | 156 / 640 | 119 | 3.0 |
+| None; 32 and 150 | 14.1, 14.3 | 198 / 856, 202 / 850 | 242, 277 | 5.9, 5.8 |
+| None; 32 and 100, and collections in a lull | 14.7 | 214 / 780 | 181 | 5.7 |
+| None; a control loop from the second shard on | 14.4 | 203 / 1,036 | 176 | 5.4 |
+
+The second row and one run of the third were void. All but the first row broke `resume_3s`, and most `base_last`.
+
+**The misses were a bug.** A batch of visits is dated at its start. A thread that loses its core sends the rest 20 to 200 ms later, and the estimator took that for a download's queue.
+On two saturated cores, 145 of 1,120 lines were held to base layers for 10 s, and then got 98 MB of probes. Each viewer's error is now measured and taken off (`subscribe/skew.go`).
+At full size with no crowded mode, one line was then misjudged and no switch missed.
+
+## What was kept
+
+These ran after that fix, again with no cuts. The first and fifth were narrowly void.
+
+| Variant | Relays' cores | Switch p50 / p99 | Notice | Gaps over 200 ms in 10,000: arriving; leaving | Frozen seconds |
+|---|---|---|---|---|---|
+| The crowded mode | 12.1 | 160 / 570 | 70 | 27; 122 | 5.8 |
+| **A: two frames a visit, not three; the longest wait first; tiles go along** | 12.1 | 155 / 516 | 71 | 23; 62 | 3.0 |
+| B: A, and saves wait 200 ms, not 40 | 12.2 | 149 / 690 | 75 | 31; 76 | 3.6 |
+| B, and **bells and requests end a tick** | 12.5 | 144 / 646 | 54 | 10; 61 | 2.9 |
+| B, bells, and `SCHED_BATCH` with slices of 10 ms | 12.0 | 166 / 620 | 69 | 34; 78 | 3.8 |
+| B, and **tiles' keyframes are not put off** | 12.3 | 147 / 544 | 78 | 36; 62 | 3.0 |
+
+The parts of A were not measured apart. Later saves only made acknowledgements 55 ms later.
+At half size, tiles' keyframes at once cost a little: a p99 of 158 ms against 150, and an asked-layer share of 0.9985 against 0.9991. But a new tile is no longer blank for up to 0.55 s, which no figure had counted.
+
+Three more changes rest on weaker evidence, from six runs on a host that grew quieter.
+
+- **Mild lateness counts half towards a cut.** Relays had cut for 7 to 30% of the time, and 3,600 to 14,000 switches were lowered. They froze no less than relays that might not cut.
+- **The first loop counts as having 60 more viewers, and a crowded relay keeps a thread for each shard.** With a lighter first loop, a fifth to a quarter fewer visits were over 200 ms apart.
+- **A crowded relay sends a late tile before it freezes.** Between bursts about half as many streams stood.
+
+A relay that has had to give layers up keeps the old deaf tick. On the crowded machine, in turn on one seed, the stage's share was 0.982 before A, the bells and the threads, and 0.981 after.
+On another it was 0.956 for a210a47d and 0.960 for d72f4f24, which admitted as many. So its earlier fall from 0.96 to 0.92 probably came from admitting a quarter more.
+
+## Not built
+
+- **New tiles from a longer cache.** By our estimate a quarter of the viewers would replay 25 kB, where now all get 50 kB of keyframes. It is the largest part of the burst that could go. But a cache must begin with a keyframe, so it only halves those, and only at this rate of switches.
+- **Shorter waits at a crash.** Streams that crossed the dead gateway's trunk wait for a keyframe, and the gate holds that for up to a second. [Sending the gap again](when-a-relay-dies.md) breaks `one_copy`.
