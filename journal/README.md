@@ -138,8 +138,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A large relay](a-large-relay.md) | Each shard has its clients' WebSockets, the first loop has no clients, and joins queue apart. |
 | [Heartbeats for pings](heartbeats-for-pings.md) | The relay fills silences, so a viewer finds a cut as soon with no ping. |
 | [One schedule](one-schedule.md) | Links, media and saves share one loop, and viewers are visited less often. |
-| [The speaker's way](the-speakers-way.md) | The speaker's frames ring each next relay, and tiles' keyframes wait. The lab's crowd could not be made much cheaper. |
+| [The speaker's way](the-speakers-way.md) | The speaker's frames ring each next relay. The lab's crowd could not be made much cheaper. |
 | [The burst at a switch](the-burst-at-a-switch.md) | No part is large, so cut several and order the rest: news first, by a bell, then stages, then tiles. |
+| [A switch on a full machine](a-switch-on-a-full-machine.md) | Who has waited longest goes first, and bells end a crowded relay's tick. More threads and wakes lost. |
 | [The cost of a visit](the-cost-of-a-visit.md) | The stage's frames call for one sweep, runs are chosen by cost, and histories are paged. It reached 0.86 of the CPU, not 0.6. |
 | [Shedding for CPU](shedding-for-cpu.md) | CPU is one more link. Pictures are lowered a few viewers at a time, and stopped only under a quota. |
 | [Saving a switch](saving-a-switch.md) | Write to a bare majority first, from the relay's loop. |
