@@ -15,7 +15,7 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	service := admin.New(admin.Config{
 		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
 		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members,
-		Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
+		Visits: r.visits, Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	r.admin.Store(service)
 	if c.Webhook != nil {

@@ -3,8 +3,8 @@
 /**
  * @typedef {"low" | "medium" | "high"} Layer
  * @typedef {Record<Layer, number>} PerLayer
- * @typedef {{ready: boolean, trouble?: string, fault?: {kind: string, evidence: string}, version: string, layout: string, uptime_s: number, attendees: number, senders: number, frozen?: number, failing_senders?: string[], load: number}} Health
- * @typedef {{name: string, region: string, member?: number, stage?: string, voter?: boolean, health?: Health}} Relay
+ * @typedef {{ready: boolean, trouble?: string, fault?: {kind: string, evidence: string}, version: string, layout: string, uptime_s: number, attendees: number, senders: number, sending?: number, frozen?: number, failing_senders?: string[], load: number}} Health
+ * @typedef {{name: string, region: string, url: string, member?: number, stage?: string, voter?: boolean, health?: Health}} Relay
  * @typedef {"no_room" | "loss" | "unsteady" | "cost" | "no_transit"} Cause
  * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer, avoided?: Cause}} Way
  * @typedef {{between: [string, string], ways: Way[]}} Trunk
@@ -17,7 +17,12 @@
  * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[], avoids?: Avoided}} Hop
  * @typedef {{sources: Source[], hops: Hop[]}} Meeting
  * @typedef {{participant: string, name?: string, role: string, relay: string}} Attendee
- * @typedef {{attendees: Attendee[], next?: string}} Page
+ * @typedef {{kind: "freeze" | "downgrade", reason: string, seconds: number}} Trouble
+ * @typedef {{frozen_s: number, downgraded_s: number, relays_lost?: number, causes?: Trouble[]}} Sum
+ * @typedef {Sum & {name: string, people: number, troubled: number, frozen_now?: number, downgraded_now?: number}} Group
+ * @typedef {Sum & Attendee & {region: string, office?: string, now?: Trouble}} Person
+ * @typedef {{unreached: string[], regions: Group[], offices: Group[], people: Person[], more: boolean}} Ranking
+ * @typedef {{relays: {relay: string, to: string, end: string}[], troubles: (Trouble & {picture: string, from: string, count: number})[]}} Visit
  * @typedef {{source: number, stage: boolean, asked: Layer, playing?: Layer, frozen?: boolean, reason?: string, path: Hop[]}} Slot
  * @typedef {Attendee & {connected: boolean, rate_bps: number, capacity_bps?: number, loss: number, slots: Slot[], upload?: {loss: number, stalled: boolean}}} Connection
  */
@@ -67,8 +72,8 @@ export async function getStatus() {
 /** @type {(meeting: string) => Promise<Meeting | undefined>} */
 export const getMeeting = (meeting) => get(`meetings/-?${query({ meeting })}`);
 
-/** @type {(meeting: string, prefix: string, limit: number) => Promise<Page | undefined>} */
-export const findAttendees = (meeting, prefix, limit) => get(`meetings/-/attendees?${query({ meeting, prefix, limit: String(limit) })}`);
+/** @type {(meeting: string, find: string, limit: number) => Promise<Ranking | undefined>} */
+export const getRanking = (meeting, find, limit) => get(`meetings/-/trouble?${query({ meeting, find, limit: String(limit) })}`);
 
-/** @type {(meeting: string, participant: string) => Promise<{connections: Connection[]} | undefined>} */
+/** @type {(meeting: string, participant: string) => Promise<{connections: Connection[], visits?: Visit[]} | undefined>} */
 export const getParticipant = (meeting, participant) => get(`meetings/-/attendees/-?${query({ meeting, participant })}`);

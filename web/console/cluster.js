@@ -67,7 +67,15 @@ function relayRow({ name, region, health, member, stage = "active", voter }) {
   if (!health) return row(name, [region, "text"], [standing, "text"], ["unreached", "text bad"], ...Array(5).fill(""));
   const state = health.trouble ?? (health.fault ? `${health.fault.kind}: ${health.fault.evidence}` : "ready");
   return row(name, [region, "text"], [standing, "text"], [state, `text ${state === "ready" ? "good" : "warning"}`],
-    count(health.attendees), count(health.senders), percent(health.load), duration(health.uptime_s), health.version);
+    count(health.attendees), count(health.sending ?? health.senders), percent(health.load), duration(health.uptime_s), health.version);
+}
+
+/** Links to the consoles of a few other relays that were ready, each in another region if it can be. @param {Status | undefined} status */
+export function offerOthers(status) {
+  const mostOffered = 3;
+  const others = (status?.relays ?? []).filter(({ name, url, health }) => name !== status?.answered_by && health?.ready && /^https?:/.test(url));
+  const offered = new Set([...new Map(others.map((relay) => [relay.region, relay])).values(), ...others]);
+  show("others", ...[...offered].slice(0, mostOffered).map(({ name, url }) => html("a", { href: `${url}/console/` }, `Open ${name}`)));
 }
 
 /** @param {Status} status */

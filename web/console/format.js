@@ -45,3 +45,26 @@ export function whyDetour(hops) {
 
 /** @param {Source} source */
 export const sourceName = (source) => (source.name || source.participant) + (source.kind === "camera" ? "" : ` (${source.kind})`);
+
+/** @type {Record<string, string>} */
+const reasons = {
+  trunk_congested: "A trunk on the way has no room",
+  last_mile_congested: "Their own connection has no room",
+  last_mile_loss: "Their own connection loses too much, so they cannot decode it",
+  overloaded: "Their relay is short of CPU",
+  layer_not_sent: "The sender does not send that layer",
+  source_unknown: "The source has ended, or never was",
+  source_unreachable: "There is no path to the sender",
+  source_stalled: "No media is arriving from the sender",
+  source_still: "The screen is still, so its last picture stands",
+  no_slot: "The client has no free slot",
+  codec_unsupported: "The client cannot decode the sender's codec",
+  media_blocked: "Their firewall lets no media through",
+  reconnecting: "They were reconnecting",
+};
+
+/** @param {string} reason */
+export const why = (reason) => reasons[reason] ?? reason;
+
+/** @param {number} time */
+export const seconds = (time) => (time < 10 ? `${Math.max(0.1, time).toFixed(1)} s` : duration(time));

@@ -1,16 +1,20 @@
 // Asks the API every second or few while the tab is visible, and draws what it says.
 
 /** @import { Connection, Meeting, Status } from "./api.js" */
-import { findAttendees, getMeeting, getParticipant, getStatus, hasToken, keepToken, refreshSeconds, Unauthorized } from "./api.js";
-import { drawCluster, showVerdict } from "./cluster.js";
+import { getMeeting, getParticipant, getRanking, getStatus, hasToken, keepToken, refreshSeconds, Unauthorized } from "./api.js";
+import { drawCluster, offerOthers, showVerdict } from "./cluster.js";
 import { drawDemo, startDemo } from "./demo.js";
 import { byId, field, show, showOptions } from "./dom.js";
 import { count, sourceName } from "./format.js";
 import { drawMap } from "./map.js";
-import { drawAttendee, drawAttendees, drawSources } from "./meeting.js";
+import { drawAttendee, drawHistory, drawSources } from "./meeting.js";
+import { drawRanking } from "./trouble.js";
 
 const typingMs = 150;
-const attendeesListed = 6;
+const fewListed = 6, mostListed = 1000;
+let listed = fewListed;
+/** @type {Status | undefined} */
+let lastStatus;
 
 /** @type {{demo: boolean}} */
 const { demo } = await (await fetch("site.json")).json();
@@ -42,18 +46,22 @@ async function update(current) {
   const holds = byOperator || status.meetings.some(isChosen) || (chosen.meeting && status.unreached.length > 0);
   if (!holds) chosen.meeting = status.meetings.toSorted((a, b) => b.clients - a.clients)[0]?.name ?? "";
   const meetings = !chosen.meeting || status.meetings.some(isChosen) ? status.meetings : [...status.meetings, { name: chosen.meeting, clients: 0 }];
-  const [meeting = { sources: [], hops: [] }, page, { connections } = { connections: [] }] = await Promise.all([
+  const [meeting = { sources: [], hops: [] }, ranking, person] = await Promise.all([
     chosen.meeting ? getMeeting(chosen.meeting) : undefined,
-    chosen.meeting ? findAttendees(chosen.meeting, field("search").value, attendeesListed) : undefined,
+    chosen.meeting ? getRanking(chosen.meeting, field("search").value, listed) : undefined,
     chosen.participant ? getParticipant(chosen.meeting, chosen.participant) : undefined,
   ]);
   if (!current()) return;
+  const connections = person?.connections ?? [];
+  lastStatus = status;
   showSignedIn(true);
   drawCluster(status);
   drawTree(status, meeting, connections);
   showOptions("meeting", meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
   drawSources(meeting.sources, chosen.source);
-  drawAttendees(page, chosen.participant);
+  show("places-title", chosen.meeting ? `Trouble in ${chosen.meeting}` : "Trouble");
+  drawRanking(ranking, chosen.participant, listed < mostListed);
+  drawHistory(person?.visits ?? []);
   drawAttendee(chosen.participant, connections, meeting.sources);
   if (demo) await drawDemo(status);
 }
@@ -64,6 +72,7 @@ function showSignedIn(signedIn) {
   byId("sign-out").hidden = !signedIn || demo;
   byId("cluster").hidden = !signedIn;
   byId("cluster").classList.remove("stale");
+  show("others");
 }
 
 /** @param {string} why */
@@ -87,6 +96,7 @@ function refresh(afterMs = 0) {
       if (error instanceof Unauthorized) return signOut(`Refused: ${error.message}.`);
       byId("cluster").classList.add("stale");
       showVerdict(demo ? "Waiting for the demo's relays" : "This relay does not answer. Any other has the same console.", "bad");
+      if (!demo) offerOthers(lastStatus);
     }
     if (current()) refresh(1000 * refreshSeconds());
   }, afterMs);
@@ -99,17 +109,28 @@ byId("sign-in").onsubmit = (event) => {
   refresh();
 };
 byId("sign-out").onclick = () => signOut("");
-byId("search").oninput = () => refresh(typingMs);
+byId("search").oninput = () => {
+  listed = fewListed;
+  refresh(typingMs);
+};
+byId("more").onclick = () => {
+  listed = Math.min(mostListed, 4 * listed);
+  refresh();
+};
 byId("meeting").onchange = () => {
   Object.assign(chosen, { meeting: field("meeting").value, source: 0, participant: "" });
   byOperator = true;
   refresh();
 };
 byId("cluster").onclick = ({ target }) => {
-  const { source, participant } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
+  const { source, participant, find } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
   if (source) chosen.source = Number(source);
   if (participant) chosen.participant = participant === chosen.participant ? "" : participant;
-  if (!source && !participant) return;
+  if (find) {
+    field("search").value = find;
+    byId("search").scrollIntoView({ block: "nearest" });
+  }
+  if (!source && !participant && !find) return;
   byOperator = true;
   refresh();
 };

@@ -20,6 +20,8 @@ const regionMargin = 52;
 /** Leaves room for a trunk's tag between two regions. */
 const regionGap = 110;
 const widening = 1.6;
+/** A phone has no width to spare. */
+const narrow = matchMedia("(max-width: 700px)");
 const fontSize = 13;
 /** The width at which the map is drawn at its natural size. */
 const usualWidth = 860;
@@ -50,7 +52,7 @@ function arrange(all) {
   /** @type {Map<string, Point>} */
   const places = new Map();
   members.forEach((relays, index) => {
-    const centre = onRing({ x: 0, y: 0 }, ringRadius(names.length, 2 * widest + regionGap), index, names.length, widening);
+    const centre = onRing({ x: 0, y: 0 }, ringRadius(names.length, 2 * widest + regionGap), index, names.length, narrow.matches ? 1 : widening);
     const ring = ringRadius(relays.length, relayGap);
     regions.set(names[index] ?? "", { ...centre, radius: ring + regionMargin, relays });
     relays.forEach((relay, place) => places.set(relay.name, onRing(centre, ring, place, relays.length)));
@@ -60,13 +62,13 @@ function arrange(all) {
 
 /** @param {Region[]} regions */
 function frame(regions) {
-  const title = 36;
+  const title = 36, natural = narrow.matches ? usualWidth / 2 : usualWidth;
   /** @type {(axis: "x" | "y", side: number) => number} */
   const edge = (axis, side) => side * Math.max(...regions.map((region) => side * region[axis] + region.radius + title));
-  const width = Math.max(edge("x", 1) - edge("x", -1), usualWidth);
+  const width = Math.max(edge("x", 1) - edge("x", -1), natural);
   const box = [(edge("x", -1) + edge("x", 1) - width) / 2, edge("y", -1), width, edge("y", 1) - edge("y", -1)].join(" ");
   // A large map is shrunk to fit, so its text grows as far as there is room.
-  return { box, zoom: Math.min(1.5, Math.sqrt(width / usualWidth)) };
+  return { box, zoom: Math.min(1.5, Math.sqrt(width / natural)) };
 }
 
 /** @type {(trunk: Trunk, from: Point, to: Point, zoom: number) => {line: Element, label: Element}} */

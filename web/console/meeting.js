@@ -1,23 +1,8 @@
 // One meeting: its sources, and why one attendee has the picture that they have.
 
-/** @import { Connection, Page, Slot, Source } from "./api.js" */
+/** @import { Connection, Slot, Source, Visit } from "./api.js" */
 import { html, show } from "./dom.js";
-import { percent, rate, sourceName, whyDetour } from "./format.js";
-
-/** @type {Record<string, string>} */
-const reasons = {
-  trunk_congested: "A trunk on the way has no room",
-  last_mile_congested: "Their own connection has no room",
-  last_mile_loss: "Their own connection loses too much, so they cannot decode it",
-  overloaded: "Their relay is short of CPU",
-  layer_not_sent: "The sender does not send that layer",
-  source_unknown: "The source has ended, or never was",
-  source_unreachable: "There is no path to the sender",
-  source_stalled: "No media is arriving from the sender",
-  source_still: "The screen is still, so its last picture stands",
-  no_slot: "The client has no free slot",
-  codec_unsupported: "The client cannot decode the sender's codec",
-};
+import { percent, rate, seconds, sourceName, why, whyDetour } from "./format.js";
 
 /** @param {string} text */
 const note = (text) => html("p", { class: "faint" }, text);
@@ -33,21 +18,24 @@ export function drawSources(sources, chosen) {
     }, sourceName(source) + (source.lost ? " (lost)" : ""))));
 }
 
-/** @type {(page: Page | undefined, chosen: string) => void} */
-export function drawAttendees(page, chosen) {
-  const people = new Map(page?.attendees.map((attendee) => [attendee.participant, attendee]));
-  show("attendees",
-    ...[...people.values()].map(({ participant, name, relay }) => html("button",
-      { "data-participant": participant, "aria-pressed": participant === chosen, title: `${name || participant} on ${relay}` }, participant)),
-    page?.next ? note("and more") : "", people.size ? "" : note("Nobody found."));
+/** What has gone wrong so far, the latest first. @param {Visit[]} visits */
+export function drawHistory(visits) {
+  const past = visits.flatMap(({ relays, troubles }) => [
+    ...relays.filter(({ end }) => end === "unreported").map(({ relay, to }) => ({ at: to, text: `Lost ${relay || "their relay"}, and its record of earlier troubles.` })),
+    ...troubles.map(({ kind, picture, reason, from, count, seconds: time }) => ({
+      at: from,
+      text: `${picture === "stage" ? "The stage" : "A tile"} ${kind === "freeze" ? "froze" : "was lowered"}${count > 1 ? ` ${count} times,` : ""} for ${seconds(time)}. ${why(reason)}.`,
+    })),
+  ]).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  show("history", ...past.map(({ at, text }) => html("li", {}, html("time", { class: "faint", datetime: at }, new Date(at).toLocaleTimeString()), ` ${text}`)));
 }
 
 /** @param {Slot} slot */
 function explain({ reason, asked, playing, path }) {
   if (!reason) return playing === asked ? "" : html("p", { class: "faint" }, `Waiting for a keyframe of ${asked}`);
   const shedder = reason === "trunk_congested" && path.find((hop) => hop.withheld.length);
-  const why = shedder ? `The trunk from ${shedder.from} to ${shedder.to} has no room` : (reasons[reason] ?? reason);
-  return html("p", { class: "warning" }, reason === "no_slot" ? why : `Asked for ${asked}. ${why}.`);
+  const cause = shedder ? `The trunk from ${shedder.from} to ${shedder.to} has no room` : why(reason);
+  return html("p", { class: "warning" }, reason === "no_slot" ? cause : `Asked for ${asked}. ${cause}.`);
 }
 
 /** @type {(slot: Slot, relay: string, source: Source | undefined) => Element} */

@@ -22,6 +22,7 @@ import (
 	"trunkline/internal/ops/inquiry"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/version"
+	"trunkline/internal/ops/visits"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
@@ -42,6 +43,7 @@ type Config struct {
 	Activity   *service.Service
 	Offices    func(context.Context) []inspect.Office
 	Recordings Archive
+	Visits     *visits.Book
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
 	// Drain returns when the relay has drained, and has it exit. With forGood, a relay of the file leaves the cluster too.
@@ -97,6 +99,8 @@ type question struct {
 	Behind      string `json:"behind,omitempty"`
 	// Find is answered with the Attendees of Meeting whose name or id has its words.
 	Find string `json:"find,omitempty"`
+	// Rank is answered with Ranked, of Meeting.
+	Rank *rankQuestion `json:"rank,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
 	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned. Only an upgrade needs it.
@@ -126,6 +130,8 @@ type answer struct {
 	Changes       *changes             `json:"changes,omitempty"`
 	Generation    uint64               `json:"generation,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
+	Ranked        *ranked              `json:"ranked,omitempty"`
+	Visits        []visits.Record      `json:"visits,omitempty"`
 
 	relay cluster.Relay
 }
@@ -225,14 +231,11 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	if q.Pin != nil {
 		a.Pinned = s.pinForOlderRelay(q.Meeting, *q.Pin)
 	}
-	if q.About&aboutReception != 0 {
-		for _, seat := range s.Signalling.Attendees(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {
-			reception, err := seat.Media.Inspect(ctx)
-			if err != nil {
-				return nil
-			}
-			a.Connections = append(a.Connections, Connection{seat.Attendee, reception})
-		}
+	if q.Rank != nil {
+		a.Ranked = s.rankHere(q.Meeting, *q.Rank)
+	}
+	if q.About&aboutReception != 0 && !s.addParticipant(ctx, q, a) {
+		return nil
 	}
 	return a
 }
@@ -257,5 +260,14 @@ func (s *Service) health() inspect.Health {
 	h.Ready, h.Fault = h.Trouble == "", s.Backbone.Fault()
 	h.Attendees, h.Senders, h.Connecting = s.Signalling.Counts()
 	h.Encoders = s.Signalling.Encoders()
+	for _, presence := range foldBackstage(s.Backbone.Presences()) {
+		sending := map[string]bool{}
+		for _, source := range presence.Sources {
+			if !source.Lost {
+				sending[source.Participant] = true
+			}
+		}
+		h.Sending += len(sending)
+	}
 	return h
 }

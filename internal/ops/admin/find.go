@@ -37,9 +37,8 @@ func (s *Service) Find(ctx context.Context, meeting, text string) *protocol.Mess
 func (s *Service) findHere(meeting, text string) (found []inspect.Attendee) {
 	words := strings.Fields(plainLetters(text))
 	for _, who := range s.Signalling.Attendees(meeting, func(string) bool { return true }, math.MaxInt) {
-		known := plainLetters(who.Name + " " + who.Participant)
 		again := len(found) > 0 && found[len(found)-1].Participant == who.Participant
-		if !again && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(known, word) }) {
+		if !again && hasWords(words, who.Name, who.Participant) {
 			found = append(found, who.Attendee)
 		}
 		if len(found) > mostFound {
@@ -47,6 +46,15 @@ func (s *Service) findHere(meeting, text string) (found []inspect.Attendee) {
 		}
 	}
 	return found
+}
+
+// hasWords reports whether each word, in plainLetters, is in one of some texts.
+func hasWords(words []string, texts ...string) bool {
+	if len(words) == 0 {
+		return true
+	}
+	known := plainLetters(strings.Join(texts, " "))
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(known, word) })
 }
 
 // plainLetters drops case and accents.

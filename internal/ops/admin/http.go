@@ -64,6 +64,7 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}", shared((*Service).getMeeting)},
 	{"GET", "/meetings/{meeting}/attendees", shared((*Service).getAttendees)},
 	{"GET", "/meetings/{meeting}/attendees/{participant}", (*Service).getParticipant},
+	{"GET", "/meetings/{meeting}/trouble", shared((*Service).getTrouble)},
 	{"GET", "/meetings/{meeting}/people", (*Service).getPeople},
 	{"GET", "/meetings/{meeting}/generation", (*Service).getGeneration},
 	{"GET", "/meetings/{meeting}/attendees/{participant}/removed", register(protocol.Remove)},
@@ -276,11 +277,19 @@ func (s *Service) getMeeting(r *http.Request) any {
 	return trees
 }
 
+func limitOf(query url.Values, usual int) (int, *Problem) {
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(usual)))
+	if err != nil || limit < 1 || limit > maxPage {
+		return 0, &Problem{code: http.StatusBadRequest, Message: fmt.Sprintf("the limit is a number from 1 to %d", maxPage)}
+	}
+	return limit, nil
+}
+
 func (s *Service) getAttendees(r *http.Request) any {
 	query := r.URL.Query()
-	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(usualPage)))
-	if err != nil || limit < 1 || limit > maxPage {
-		return &Problem{code: http.StatusBadRequest, Message: fmt.Sprintf("the limit is a number from 1 to %d", maxPage)}
+	limit, problem := limitOf(query, usualPage)
+	if problem != nil {
+		return problem
 	}
 	return s.attendees(r.Context(), r.PathValue("meeting"), query.Get("prefix"), query.Get("behind"), query.Get("after"), limit)
 }

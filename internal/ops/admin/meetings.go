@@ -8,6 +8,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
+	"trunkline/internal/ops/visits"
 	"trunkline/protocol"
 )
 
@@ -45,6 +46,8 @@ type Connection struct {
 type Participant struct {
 	Coverage
 	Connections []Connection `json:"connections"`
+	// Visits are their records so far.
+	Visits []visits.Record `json:"visits,omitempty"`
 }
 
 // mergeMeetings sorts by name. Of a source that has moved, only the latest home counts.
@@ -90,7 +93,7 @@ func (s *Service) participant(ctx context.Context, meeting, participant string) 
 	answers, coverage := s.askAll(ctx, question{About: aboutReception | aboutHops, Meeting: meeting, Participant: participant})
 	found, tree := &Participant{Coverage: coverage}, tree{}
 	for _, a := range answers {
-		found.Connections = append(found.Connections, a.Connections...)
+		found.Connections, found.Visits = append(found.Connections, a.Connections...), append(found.Visits, a.Visits...)
 		for _, hop := range a.Hops {
 			tree[branch{hop.Source, hop.To}] = hop
 		}

@@ -91,6 +91,17 @@ paths:
       responses:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/trouble:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: rankByTrouble
+      summary: The regions, offices and people of a running meeting, the worst off first
+      parameters:
+        - {name: find, in: query, description: "Words of a name, id, region, relay or office, in any case", schema: {type: string, maxLength: 128}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/attendees/{participant}:
     parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/participant"}]
     get:
@@ -692,6 +703,7 @@ components:
         answered_by: {type: string}
         unreached: {$ref: "#/components/schemas/Unreached"}
         connections: {type: array, items: {$ref: "#/components/schemas/Connection"}}
+        visits: {type: array, items: {type: object}, description: "Their records so far, as in docs/visits.md"}
     Relay:
       type: object
       required: [name, region, url]
@@ -720,6 +732,7 @@ components:
         uptime_s: {type: integer}
         attendees: {type: integer, description: Clients that receive}
         senders: {type: integer, description: Clients that only send}
+        sending: {type: integer, description: "Participants with a source here, whether they receive or not"}
         encoders: {type: integer, description: "Senders that came by WHIP, and cannot move"}
         connecting: {type: integer, description: Connections with no media yet}
         frozen: {type: integer, description: Attendees of whom some picture stands still or is missing}
@@ -836,6 +849,54 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         relay: {type: string}
         office: {type: string, description: The office whose relay serves its media}
+    Ranking:
+      type: object
+      required: [answered_by, unreached, all, regions, offices, people, more]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        all: {$ref: "#/components/schemas/Group"}
+        regions: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        offices: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        people: {type: array, items: {$ref: "#/components/schemas/RankedPerson"}, description: Each by their worst connection}
+        more: {type: boolean, description: A higher limit gives more people}
+    Group:
+      type: object
+      required: [name, people, troubled, seconds, frozen_s, downgraded_s]
+      properties:
+        name: {type: string}
+        people: {type: integer, description: A ranking counts each device}
+        troubled: {type: integer, description: Those who have had a bad time}
+        frozen_now: {type: integer}
+        downgraded_now: {type: integer}
+        seconds: {type: number, description: In the meeting}
+        frozen_s: {type: number}
+        downgraded_s: {type: number}
+        relays_lost: {type: integer, description: Connections whose relay failed. That freeze is not timed.}
+        causes: {type: array, items: {$ref: "#/components/schemas/TroubleCause"}, description: The worst first}
+    RankedPerson:
+      type: object
+      required: [participant, role, region, relay, seconds, frozen_s, downgraded_s]
+      properties:
+        participant: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        region: {type: string}
+        relay: {type: string}
+        office: {type: string}
+        now: {$ref: "#/components/schemas/TroubleCause"}
+        seconds: {type: number, description: In the meeting}
+        frozen_s: {type: number}
+        downgraded_s: {type: number}
+        relays_lost: {type: integer, description: Connections whose relay failed. That freeze is not timed.}
+        causes: {type: array, items: {$ref: "#/components/schemas/TroubleCause"}, description: The worst first}
+    TroubleCause:
+      type: object
+      required: [kind, reason, seconds]
+      properties:
+        kind: {type: string, enum: [freeze, downgrade]}
+        reason: {type: string}
+        seconds: {type: number}
     Connection:
       type: object
       required: [participant, role, relay, connected, rate_bps, loss, slots]

@@ -125,7 +125,7 @@ func (s *Status) Table() string {
 			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-\t-\t%s", relay.Name, relay.Region, relay.describe())
 		default:
 			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s\t%d\t%s", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
-				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version, relay.LinkVersion, relay.describe())
+				h.Attendees, max(h.Senders, h.Sending), 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version, relay.LinkVersion, relay.describe())
 		}
 	}
 	if len(s.Trunks) > 0 {

@@ -28,6 +28,8 @@ type Health struct {
 	Attendees  int `json:"attendees"`
 	Senders    int `json:"senders"`
 	Connecting int `json:"connecting"`
+	// Sending counts the participants with a source here, whether they receive or not.
+	Sending int `json:"sending"`
 	// Encoders are the senders that came by WHIP. They cannot move to another relay.
 	Encoders int `json:"encoders"`
 	// Frozen counts the attendees of whom some picture stands still or is missing, and FailingSenders names those whose Upload Fails.

@@ -46,6 +46,8 @@ type Config struct {
 	Log  *slog.Logger
 	// Written, if set, is given each record too. It must not block.
 	Written func(Record)
+	// Swept says that Sweep will be called, so closed connections wait for it.
+	Swept bool
 }
 
 // Book holds a relay's open records. Any goroutine may call its methods.
@@ -63,6 +65,8 @@ type Book struct {
 	written   written             // by the processes before this one
 	saved     int                 // how many of those the file has
 	startedAt time.Time
+	begun     uint64
+	unswept   []*visit
 }
 
 // Start runs a Book until Close.
@@ -100,6 +104,11 @@ func (b *Book) Begin(arrival inspect.Arrival) inspect.Diary {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.bySession[v.session] = append(b.bySession[v.session], v)
+	b.begun++
+	v.serial = b.begun
+	if b.config.Swept {
+		b.unswept = append(b.unswept, v)
+	}
 	return v
 }
 

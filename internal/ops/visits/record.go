@@ -36,9 +36,10 @@ type Record struct {
 
 // Stay is one connection to one relay.
 type Stay struct {
-	Relay string    `json:"relay"`
-	From  time.Time `json:"from,omitzero"` // unknown for some that are unreported
-	To    time.Time `json:"to"`
+	Relay  string    `json:"relay"`
+	Office string    `json:"office,omitempty"` // whose relay served its media
+	From   time.Time `json:"from,omitzero"`    // unknown for some that are unreported
+	To     time.Time `json:"to"`
 	// End is what the client was told, or one of those below.
 	End protocol.Reason `json:"end"`
 }
@@ -48,6 +49,8 @@ const (
 	left         protocol.Reason = "left"
 	moved        protocol.Reason = "moved"
 	disconnected protocol.Reason = "disconnected"
+	// present is a stay that goes on, in a Sample.
+	present protocol.Reason = "present"
 	// unreported is a stay whose relay has not handed its part of the record over.
 	unreported protocol.Reason = "unreported"
 )

@@ -16,7 +16,9 @@ type visit struct {
 	book        *Book
 	session     [16]byte
 	incarnation uint32
+	serial      uint64
 	part
+	inherited    Record // the troubles of earlier connections
 	previousName string // looked up at once, since the relay may be taken out of the file
 	rebegin      func(time.Time)
 
@@ -64,7 +66,7 @@ func (v *visit) dateOf(at time.Time) time.Time {
 func (v *visit) now() time.Time { return v.dateOf(time.Now()) }
 
 func newVisit(b *Book, a inspect.Arrival) *visit {
-	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
+	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, Office: a.Office, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
 	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
@@ -213,6 +215,7 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 		earlier.endAt(v.connectedAt) // a relay that was paused notices late
 		v.Joined = earlier.Joined
 		v.prepend(&earlier.Record)
+		v.inherit(&earlier.Record)
 	}
 	if earlier.Written {
 		v.Written, v.Joined = true, earlier.Joined

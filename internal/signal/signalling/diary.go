@@ -32,6 +32,9 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 		arrival.Session, arrival.Incarnation = s.record.ID(), s.record.Incarnation()
 		arrival.Previous, arrival.Began = s.record.Arrive(cluster.IDOf(n.config.Name), n.date())
 		arrival.Rebegin = later(n, s.rebegin)
+		if office := s.conn.office; office != nil {
+			arrival.Office = office.Name()
+		}
 	}
 	return n.config.Visit(arrival)
 }

@@ -1,0 +1,56 @@
+package admin_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/trouble"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+func TestTheWorstOffComeFirstAndAnybodyIsFound(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.talk("hub-1", "Zoë", token.Audience)
+		w.talk("west-1", "Zoë", token.Audience)
+		w.Crash("east-1")
+		time.Sleep(3 * time.Second)
+		w.speaker.Close()
+		time.Sleep(3 * time.Second)
+		r := get[admin.Ranking](w, "hub-1", meetingPath+"/trouble?find=WEST")
+		if len(r.People) != 2 || r.People[0].Participant != "bob" || r.People[0].Causes[0].Kind != trouble.Freeze || r.Regions[0].Name != "west" || r.Regions[0].Troubled != 1 || r.More {
+			t.Errorf("got %+v", r)
+		}
+		if bob := get[admin.Participant](w, "hub-1", meetingPath+"/attendees/bob"); len(bob.Visits) != 1 || len(bob.Visits[0].Spells) == 0 {
+			t.Errorf("the freeze has left no trace: %+v", bob)
+		}
+		for find, want := range map[string]int{"ZOE+": 1, "zoe+HUB": 1, "bob+hub": 0, "": 2} {
+			if r := get[admin.Ranking](w, "west-1", meetingPath+"/trouble?find="+find); len(r.People) != want {
+				t.Errorf("%q finds %+v", find, r.People)
+			}
+		}
+		w.call("hub-1", "GET", meetingPath+"/trouble?limit=0", http.StatusBadRequest)
+	})
+}
+
+func TestARankingIsExactThoughOneRelayHasAllOfTheFirst(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 9})}
+		w.admin = w.adminToken(token.Admin, time.Hour)
+		for i := range 8 {
+			w.talk("east-2", fmt.Sprint("a", i), token.Audience)
+			w.talk("east-3", fmt.Sprint("b", i), token.Audience)
+		}
+		time.Sleep(time.Second)
+		if r := get[admin.Ranking](w, "east-1", meetingPath+"/trouble?limit=8"); len(r.People) != 8 || r.People[7].Participant != "a7" || !r.More || r.All.People != 16 {
+			t.Errorf("got %+v", r)
+		}
+	})
+}
