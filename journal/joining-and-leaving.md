@@ -43,4 +43,19 @@ An earlier token is shut out by the retired bit, which takes up to about a secon
 | A whole region that left: 13.4 s | Only its first keeper knew a keeper in the next region, so they went one by one. | All ask those. It takes 4.8 s. |
 | A cut of 3 s in the simulator | Half of the leavers saw no voters, gave up at once, and exited with their data. | They wait 20 s. |
 | A restart of all six after the fourteen had left | Sessions with three members that stayed had no majority that counted. | The rule above. |
+| The outside check: relays left, and came back under their names with empty disks | Their return voided their last copies, so sessions that were away were lost. | The copies count for 6 minutes more, if every member is heard too. A second leave within a session's 2 minutes still voids the first. |
 | Ten rounds in the lab | It opened a socket for each pair of 146 relays. | A relay that has left gets no closed port. |
+
+## Figures
+
+Each is one run on three cores, unless it says more. None refused a join or a change, or ended a session.
+
+| Run | Promises | Longest gap at a drain |
+|---|---|---|
+| `outages/in-and-out.yaml` at `--audience 0.7`, real processes: 6 relays to 20 and back, ten times | Held, but the run was void: the lab's senders were once 611 ms late | 1,267 ms, where the aim is 500 |
+| The same at 0.5, in the simulator. No client was on a relay that left. | Held | 261 ms |
+| Its first two rounds at full size, in the simulator, three seeds | Held | 306 ms |
+| The all-hands with outages and a change of size, at 0.005, in the simulator | Held | 464 ms |
+
+In the real run, relays shed layers for lack of CPU. It has not been repeated on more cores.
+`TestAClusterGrowsAndShrinksBesideAFault -scaling 30` loses no ruling, post or event. In seed 2 a relay is paused within 3 s of the drains, and tiles are back 3.4 s after those.

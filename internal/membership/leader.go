@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -110,6 +111,7 @@ func (n *Node) grant(now mono.Time, layout *cluster.Layout) (commands []command)
 		m, _ := n.roster.Find(name)
 		next, stage := command{Member: p.Member}, n.roster.stageOf(p.Member)
 		granted := false
+		next.Boot = cmp.Or(p.Boot, m.Boot)
 		switch next.Number = m.Number; p.Stage {
 		case cluster.Joining:
 			if stage < cluster.Left {
@@ -121,7 +123,7 @@ func (n *Node) grant(now mono.Time, layout *cluster.Layout) (commands []command)
 			granted = granted && n.refusal(p.Member) == nil
 			delete(n.leader.requests, name)
 		case cluster.Active:
-			next.Drop, granted = p.Listed, stage != cluster.Active && (p.Listed || stage < cluster.Left)
+			next.Drop, granted = p.Listed && m.Boot == 0, stage != cluster.Active && (p.Listed || stage < cluster.Left)
 		case cluster.Leaving:
 			granted = stage < cluster.Leaving && now.Sub(p.first) >= gatherFor && n.letsLeave(now, layout, p.request)
 		default:
@@ -155,7 +157,7 @@ func (n *Node) letsLeave(now mono.Time, layout *cluster.Layout, asked request) b
 // expire returns the commands that the time calls for.
 func (n *Node) expire(now mono.Time, layout *cluster.Layout) (commands []command) {
 	for _, m := range n.roster.Members {
-		if _, listed := n.config.File().Find(m.ID()); listed {
+		if _, listed := n.config.File().Find(m.ID()); listed && m.Stage != cluster.Active {
 			continue
 		}
 		staged, absent := now.Sub(n.leader.staged[m]), time.Duration(0)
@@ -167,6 +169,9 @@ func (n *Node) expire(now mono.Time, layout *cluster.Layout) (commands []command
 			if staged >= quorum.Retention { // what it has handed on is no longer kept
 				commands = append(commands, command{m, true})
 			}
+		case m.Stage == cluster.Active && m.Boot != 0 && staged >= quorum.Retention:
+			m.Boot = 0
+			commands = append(commands, command{m, false})
 		case m.Stage == cluster.Left && (absent > 0 || staged >= exitWithin):
 			m.Stage = cluster.Removed
 			commands = append(commands, command{m, false})

@@ -20,7 +20,7 @@ type Member struct {
 	URL    string        `json:"url,omitempty"`
 	Listed bool          `json:"listed,omitempty"`
 	Stage  cluster.Stage `json:"stage"`
-	// Boot is that of its session store, once it has handed that on.
+	// Boot is that of its session store, once it has handed that on. It outlasts a return.
 	Boot uint32 `json:"boot,omitempty"`
 }
 
@@ -111,6 +111,8 @@ func (r *Roster) Over(file *cluster.Layout, self Member) (serving, linked *clust
 		all.Regions[i].Relays = relaysOf(file, i, members)
 	}
 	if len(r.Members) > 0 {
+		own, _ := r.Find(self.Name)
+		all.Unadmitted = own.Boot != 0 && own.Stage >= cluster.Left
 		all.Roster, all.Departed = r.Index, map[cluster.RelayID]uint32{}
 	}
 	for _, m := range r.Members {

@@ -61,8 +61,10 @@ type Layout struct {
 	Trunks  []Trunk
 	// Roster rises whenever a relay joins or leaves by itself. It is zero while the layout is the file's.
 	Roster uint64
-	// Departed has the relays that have lately handed their sessions on, each with the boot that did.
+	// Departed has the relays that have lately handed their sessions on, each with the boot that did. They may be back.
 	Departed map[RelayID]uint32
+	// Unadmitted says that the relay which has this layout has left, and the others have yet to take it back.
+	Unadmitted bool
 }
 
 // Relays returns every relay, region by region.

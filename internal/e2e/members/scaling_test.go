@@ -184,3 +184,23 @@ func TestASessionThatIsAwayOutlastsALeaveBesideRestarts(t *testing.T) {
 		f.comeBack("west-1", join, 3)
 	})
 }
+
+func TestASessionThatIsAwayOutlastsRelaysThatComeBackUnderTheirNames(t *testing.T) {
+	for _, disks := range []string{"empty", "kept"} {
+		relaytest.Run(t, disks, func(t *testing.T) {
+			f, added := start(t, 1, 0), append(names("west", 1, 3), "east-2", "east-3")
+			f.join(added...)
+			time.Sleep(time.Second)
+			away := []protocol.Message{f.goAway("west-1", "cy", 3), f.goAway("east-2", "di", 3)}
+			f.terminate(added...)
+			if disks == "empty" {
+				f.must(os.RemoveAll(f.dir))
+			}
+			f.join(added...)
+			time.Sleep(3 * time.Second)
+			for _, join := range away {
+				f.comeBack("west-2", join, 3).Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 4}})
+			}
+		})
+	}
+}

@@ -108,6 +108,8 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		}
 	}
 	switch {
+	case n.awaitsLastCopies(now, h):
+		return
 	case n.led(h):
 		n.follow(now, h)
 		return

@@ -16,7 +16,7 @@ import (
 //
 // A resume that cannot get a majority asks every relay for those. Together with the promises of the members that
 // stay, they include one of every majority, and the cell can take no later write. The holder goes on alone from the newest.
-// A copy counts only while the layout says that the process which made it was its relay's last.
+// A copy counts only while the layout names the process that made it. If its relay is back, every member must be heard too.
 
 const (
 	// moveSpan is how long holders get to move, before the member stops answering.
@@ -56,10 +56,14 @@ type copyOwner struct {
 type inheritance struct {
 	members uint8 // a bit for each
 	kept    uint8 // and for each that stays, and cannot recover without them, but has its log
+	best    entry // of the copies, and of the answers that are not void
 	askAt   mono.Time
 }
 
-func (i *inheritance) noteKept(member int, promise *message) {
+func (i *inheritance) notePromise(member int, promise *message) {
+	if !promise.entry.void() {
+		i.best.absorb(&promise.entry)
+	}
 	if promise.fresh {
 		i.kept |= 1 << member
 	}
@@ -95,9 +99,9 @@ func (n *Node) HandOff(now mono.Time) uint32 {
 	return n.boot
 }
 
-// answers is also false of a later process, for as long as others may rely on the last copies.
+// answers is also false of a later process, until the others know that it is back.
 func (n *Node) answers() bool {
-	return (n.handOff == nil || !n.handOff.stopped) && n.config.Layout.Departed[n.config.Self] == 0
+	return (n.handOff == nil || !n.handOff.stopped) && !n.config.Layout.Unadmitted
 }
 
 func (n *Node) storesLive(now mono.Time) bool {
@@ -215,6 +219,7 @@ func (n *Node) onLastCopy(now mono.Time, from *header, m *message) {
 	default:
 		m.entry.expires = rebase(m.entry.expires, from, c.age)
 		c.inherited.members |= 1 << member
+		c.inherited.best.absorb(&m.entry)
 		c.best.absorb(&m.entry)
 		n.driveBy(now)
 	}
@@ -223,14 +228,19 @@ func (n *Node) onLastCopy(now mono.Time, from *header, m *message) {
 // inherit ends a resume's claim that the members who have left would have had to answer. It returns when it must next be called.
 func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
 	c, layout := h.claim, n.config.Layout
-	departed := func(member cluster.RelayID) bool { return layout.Departed[member] != 0 }
-	if c == nil || c.held != (epoch{}) || h.closed != nil || !h.seated || h.cell.count(departed) == 0 {
+	if c == nil || c.held != (epoch{}) || h.closed != nil || !h.seated || h.cell.count(n.departed) == 0 {
 		return mono.Never
 	}
 	if guess := c.began.Add(guessAfter); now < guess && h.cell.count(n.stays) >= h.cell.majority() {
 		return guess
 	}
+	if now.Sub(c.began) >= Timeout && !c.postponed && h.round.reached(n.votesNeeded(&h.cell)) != 0 {
+		n.adopt(now, h) // see awaitsLastCopies
+		return now.Add(guessAfter)
+	}
 	if n.mayInherit(h) {
+		c.best = entry{}
+		c.best.absorb(&c.inherited.best)
 		if c.best.final() {
 			n.setBit(h.name)
 			n.close(h, ErrEnded)
@@ -252,14 +262,26 @@ func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
 	return c.inherited.askAt
 }
 
+func (n *Node) departed(member cluster.RelayID) bool { return n.config.Layout.Departed[member] != 0 }
+
+// awaitsLastCopies reports whether a majority that has shown nothing may be relays that have left, and are back with empty disks.
+func (n *Node) awaitsLastCopies(now mono.Time, h *Holder) bool {
+	c := h.claim
+	return (c.best.version == 0 || c.best.void()) && c.held == (epoch{}) && h.cell.count(n.departed) > 0 && now.Sub(c.began) < Timeout
+}
+
 // mayInherit wants most relays in reach, since the layout may otherwise be old.
 func (n *Node) mayInherit(h *Holder) bool {
 	c, witnesses := h.claim, h.claim.inherited.members
+	anyBack := slices.ContainsFunc(h.cell.Members(), func(member cluster.RelayID) bool { return n.departed(member) && n.stays(member) })
 	for i, member := range h.cell.Members() {
-		if n.stays(member) && n.present(member) && c.heard&(1<<i) == 0 {
+		if n.stays(member) && (anyBack || n.present(member)) && c.heard&(1<<i) == 0 {
 			return false
 		}
-		if answered := h.round.votes[i].answered; answered != 0 && answered >= h.round.floor {
+		if n.departed(member) {
+			c.inherited.kept &^= 1 << i // only its last copy speaks for it
+		}
+		if answered := h.round.votes[i].answered; answered != 0 && answered >= h.round.floor && !n.departed(member) && !c.promises[i].void() {
 			witnesses |= 1 << i
 		}
 	}

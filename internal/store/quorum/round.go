@@ -222,7 +222,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		if m.unsure {
 			c.unsure |= 1 << member
 		}
-		c.inherited.noteKept(member, m)
+		c.inherited.notePromise(member, m)
 		c.best.absorb(&m.entry)
 		c.age, c.horizon = max(c.age, from.age), max(c.horizon, horizonOf(from, m))
 		n.driveBy(c.began.Add(guessAfter))
