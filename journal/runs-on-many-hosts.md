@@ -112,3 +112,5 @@ These are of `04590ba`, on the only machines that could be had. The full size ne
 3. Do the outages hold at full size, and does a zone that really loses its power differ from one that the lab stops?
 
 The smallest cluster for the first is 27 hosts with three relays and about 1,000 attendees each, and one that audits. The other two runs fit on those side by side.
+
+The first run left a fourth: its relays took twice the CPU that was expected. Is that the build, the scenario or those hosts? Three of them can tell.
