@@ -28,3 +28,5 @@ Both are needed. The kernel's code was not traced. The guess is that it leaves a
 | **List the routes of devices with no checksum offload, aside, every 5 s** | Chosen. Runs to those destinations leave singly. |
 
 Ordinary network cards, veth and loopback all have checksum offload, so there the list is empty. A host whose default route is a tunnel sends everything singly, even what a narrower route takes elsewhere.
+
+The host's own addresses are left out of that list. A tunnel's route covers them too, which [made relays 3.8 times as dear](runs-on-many-hosts.md#25000-with-sound) for clients on the same host.

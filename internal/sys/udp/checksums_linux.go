@@ -23,41 +23,52 @@ import (
 // routesLife is how long it takes to notice a new tunnel.
 const routesLife = 5 * time.Second
 
+// destinations are the addresses of some routes, but for the host's own, which leave by no device.
+type destinations struct{ routed, own []netip.Prefix }
+
+func (d destinations) contains(addr netip.Addr) bool {
+	has := func(p netip.Prefix) bool { return p.Contains(addr) }
+	return slices.ContainsFunc(d.routed, has) && !slices.ContainsFunc(d.own, has)
+}
+
 var bareRoutes struct {
-	prefixes atomic.Pointer[[]netip.Prefix]
-	staleAt  atomic.Int64
+	latest  atomic.Pointer[destinations]
+	staleAt atomic.Int64
 }
 
 // bareDestinations is what devices with no checksum offload lead to. It is renewed aside, since asking can block.
-func bareDestinations() []netip.Prefix {
+func bareDestinations() destinations {
 	now, staleAt := mono.Now(), bareRoutes.staleAt.Load()
 	if int64(now) >= staleAt && bareRoutes.staleAt.CompareAndSwap(staleAt, int64(now.Add(routesLife))) {
 		go func() {
-			if prefixes, err := readBareRoutes(); err == nil {
-				bareRoutes.prefixes.Store(&prefixes)
+			if found, err := readBareRoutes(); err == nil {
+				bareRoutes.latest.Store(&found)
 			}
 		}()
 	}
-	if prefixes := bareRoutes.prefixes.Load(); prefixes != nil {
-		return *prefixes
+	if found := bareRoutes.latest.Load(); found != nil {
+		return *found
 	}
-	return nil
+	return destinations{}
 }
 
-func readBareRoutes() (prefixes []netip.Prefix, err error) {
+func readBareRoutes() (found destinations, err error) {
 	devices, err := bareDevices()
 	if len(devices) == 0 {
-		return nil, err
+		return found, err
 	}
 	table, err := syscall.NetlinkRIB(unix.RTM_GETROUTE, unix.AF_UNSPEC)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	routes, err := syscall.ParseNetlinkMessage(table)
 	for _, route := range routes {
-		attributes, _ := syscall.ParseNetlinkRouteAttr(&route) // the last message has none
+		attributes, _ := syscall.ParseNetlinkRouteAttr(&route)
+		if len(attributes) == 0 { // as in the last message
+			continue
+		}
 		destination, bare := netip.IPv4Unspecified(), false
-		if len(attributes) > 0 && route.Data[0] == unix.AF_INET6 {
+		if route.Data[0] == unix.AF_INET6 {
 			destination = netip.IPv6Unspecified()
 		}
 		for _, attribute := range attributes {
@@ -68,11 +79,15 @@ func readBareRoutes() (prefixes []netip.Prefix, err error) {
 				bare = slices.Contains(devices, int(binary.NativeEndian.Uint32(attribute.Value)))
 			}
 		}
-		if header := (*unix.RtMsg)(unsafe.Pointer(unsafe.SliceData(route.Data))); bare && header.Type == unix.RTN_UNICAST {
-			prefixes = append(prefixes, netip.PrefixFrom(destination, int(header.Dst_len)))
+		header := (*unix.RtMsg)(unsafe.Pointer(unsafe.SliceData(route.Data)))
+		switch prefix := netip.PrefixFrom(destination, int(header.Dst_len)); {
+		case header.Type == unix.RTN_LOCAL && header.Table == unix.RT_TABLE_LOCAL:
+			found.own = append(found.own, prefix)
+		case header.Type == unix.RTN_UNICAST && bare:
+			found.routed = append(found.routed, prefix)
 		}
 	}
-	return prefixes, err
+	return found, err
 }
 
 // bareDevices are the indexes of those that are up and have no checksum offload.
@@ -104,6 +119,6 @@ func bareDevices() (bare []int, err error) {
 }
 
 // mustLeaveSingly reports whether a run has several packets for one of the destinations.
-func (r *run) mustLeaveSingly(bare []netip.Prefix) bool {
-	return r.end-r.start > r.segment && slices.ContainsFunc(bare, func(p netip.Prefix) bool { return p.Contains(r.path.Remote.Addr().Unmap()) })
+func (r *run) mustLeaveSingly(bare destinations) bool {
+	return r.end-r.start > r.segment && bare.contains(r.path.Remote.Addr().Unmap())
 }

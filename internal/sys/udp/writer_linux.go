@@ -18,7 +18,7 @@ type sender struct {
 
 func (b *sender) send(s *Socket, buffer []byte, runs []run) {
 	bare, first := bareDestinations(), 0
-	for i := 0; i < len(runs) && len(bare) > 0; i++ {
+	for i := 0; i < len(runs) && len(bare.routed) > 0; i++ {
 		if runs[i].mustLeaveSingly(bare) {
 			b.sendRuns(s, buffer, runs[first:i])
 			b.sendPlainly(0, s, buffer, runs[i])
