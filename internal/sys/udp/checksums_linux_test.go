@@ -8,7 +8,7 @@ import (
 )
 
 func TestATunnelsRouteLeavesOutTheHostsOwnAddress(t *testing.T) {
-	const inside, setUp = "BESIDE_A_TUNNEL", "ip tuntap add t mode tun && ip address add 192.0.2.1/24 dev t && ip link set t up"
+	const inside, setUp = "BESIDE_A_TUNNEL", "ip tuntap add dev tun0 mode tun && ip address add 192.0.2.1/24 dev tun0 && ip link set tun0 up"
 	if os.Getenv(inside) == "" {
 		if err := exec.CommandContext(t.Context(), "unshare", "-rn", "sh", "-c", setUp).Run(); err != nil {
 			t.Skip("no tunnel can be made: ", err)
