@@ -14,7 +14,6 @@ type Office struct {
 	Number      int
 	Relay       int        // on whose host all its attendees run
 	Asked, Base units.Rate // at the layers asked for, and at the base layers
-	BaseOnce    units.Rate // the most that one copy of each base layer and voice takes
 	thinnest    units.Rate // that an event leaves its line; zero for no limit
 }
 
@@ -34,17 +33,11 @@ func (c *Cast) addOffices() {
 
 // groupOffices gives those in offices their groups, once it is known what they all ask for.
 func (c *Cast) groupOffices() {
-	bases := map[[2]int]units.Rate{} // by office and meeting
 	for _, a := range c.Attendees {
 		if meeting := &c.Meetings[a.Meeting]; a.Office != nil && a.Founder {
 			a.Office.Asked += meeting.rate(a.View, a.View.Stage, a.View.TileLayer)
 			a.Office.Base += meeting.rate(a.View, protocol.Low, protocol.Low)
-			bases[[2]int{a.Office.Number, a.Meeting}] += meeting.rate(a.View, protocol.Low, protocol.Low)
 		}
-	}
-	for place, base := range bases {
-		m := &c.Meetings[place[1]]
-		c.Offices[place[0]].BaseOnce += min(base, units.Rate(m.Seats)*m.Media.Layers[0]+units.Rate(min(m.Audio.Voices, m.Seats))*m.Audio.Rate)
 	}
 	for i := range c.Attendees {
 		if a := &c.Attendees[i]; a.Office != nil {

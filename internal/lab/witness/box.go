@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
@@ -12,6 +13,7 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // rememberFor is longer than any relay keeps a packet.
@@ -23,13 +25,13 @@ type BoxRecords struct {
 	Lag    audit.Distribution // of the lab's NAT
 }
 
-// BoxBytes are of one slice.
-type BoxBytes struct{ All, Media, Parity, Dropped, Distinct, Copies, Packets int64 }
+// BoxBytes are of one slice. Base is only the payload, of sound and base layers.
+type BoxBytes struct{ All, Media, Parity, Dropped, Distinct, Copies, Base, Packets int64 }
 
 func (b *BoxBytes) add(other BoxBytes) {
 	*b = BoxBytes{
 		b.All + other.All, b.Media + other.Media, b.Parity + other.Parity, b.Dropped + other.Dropped,
-		b.Distinct + other.Distinct, b.Copies + other.Copies, b.Packets + other.Packets,
+		b.Distinct + other.Distinct, b.Copies + other.Copies, b.Base + other.Base, b.Packets + other.Packets,
 	}
 }
 
@@ -91,6 +93,9 @@ func (b *Book) EnteredForBox(office *cast.Office, at mono.Time, packet []byte, o
 		} else if !entered {
 			bytes.Distinct = size
 		}
+		if !passed && outcome == netem.Delivered && h.Layer == protocol.Low {
+			bytes.Base = int64(len(packet) - wire.MediaStart - wire.MediaHeaderSize - wire.TagSize)
+		}
 		r.slice(b.sliceOf(at)).count(h.Layer, outcome == netem.Overflowed)
 	case linkaudit.SingleParity:
 		bytes.Copies = size
@@ -122,22 +127,14 @@ func (j *judge) hasBox(office *cast.Office, w window) bool {
 	})
 }
 
-// boxLineFull reports whether an office's line, taken as a trunk, had no room for one more base layer beside those that played.
+// boxLineFull reports whether an office's line, taken as a trunk, had no room for one more base layer beside those that crossed.
 func (j *judge) boxLineFull(w window) bool {
 	office := w.attendee.Office
 	if office == nil || office.Relays == 0 {
 		return false
 	}
-	base := func(meeting int) units.Rate { return j.cast.Meetings[meeting].Media.Layers[0] }
-	needed, stopped := office.BaseOnce+base(w.attendee.Meeting), map[int]bool{cast.Nobody: true}
-	for i := range j.records.Standstills {
-		still := &j.records.Standstills[i]
-		if a := &j.cast.Attendees[still.Attendee]; a.Office == office && still.Of != Sound && still.From <= w.From && w.To <= still.To {
-			if sender := j.window(still, w.From).states[0].Sender; !stopped[sender] {
-				needed, stopped[sender] = needed-base(a.Meeting), true
-			}
-		}
-	}
+	crossed := j.records.Offices[office.Number].Boxes.sum(j.sliceOf(w.From), j.sliceOf(w.To)).Base
+	needed := units.Rate(8*float64(crossed)/w.To.Sub(w.From).Seconds()) + j.cast.Meetings[w.attendee.Meeting].Media.Layers[0]
 	return slices.ContainsFunc(j.changes(w.From, w.To), func(at mono.Time) bool {
 		capacity := j.Line(office, at).Capacity
 		return capacity != 0 && capacity < needed.Times(trunkRoom)

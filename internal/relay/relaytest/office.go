@@ -50,7 +50,9 @@ func (c *Cluster) StartBox(described driver.BoxConfig) *Box {
 	}()
 	c.t.Cleanup(func() {
 		started.Close()
-		<-ended
+		if err := <-ended; err != nil {
+			c.t.Error(err)
+		}
 	})
 	return &Box{started, drain, ended, c}
 }
