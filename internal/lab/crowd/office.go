@@ -2,8 +2,10 @@ package crowd
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"trunkline/internal/lab/audit"
@@ -16,21 +18,34 @@ import (
 // collectEvery is how stale an office's view of its sockets may be, if its line's delay hides that much.
 const collectEvery = 2 * time.Millisecond
 
-// office is the line towards an office, whose attendees are all on one loop. They are played in turn, each
+// office is the line towards an office, as the attendees of one loop have it. They are played in turn, each
 // a while behind. But one queue needs everybody's datagrams in the order of their instants, so
 // the office reads all their sockets together, and leaves each datagram with its fate for its member.
 type office struct {
 	*cast.Office
-	loop    *loop
-	link    *netem.Link
-	entered mono.Time   // by its latest datagram
-	uplink  *netem.Link // for its relays
-	left    mono.Time   // by their latest packet
+	loop *loop
+	*queue
+	uplink *netem.Link // for its relays
+	left   mono.Time   // by their latest packet
 
 	waiter    *udp.Waiter  // nil until the first socket
 	lines     map[int]line // by descriptor
 	collected mono.Time
 	batch     []arrival
+}
+
+// queue is that of the line. A large office with relays is spread over loops, which share it.
+type queue struct {
+	mutex   sync.Mutex
+	link    *netem.Link
+	entered mono.Time // by its latest datagram
+}
+
+func (v *venue) queueOf(script *cast.Office, seed uint64) *queue {
+	if v.queues[script] == nil {
+		v.queues[script] = &queue{link: netem.NewLink(script.Line, seed, 0)}
+	}
+	return v.queues[script]
 }
 
 // arrival is a datagram that a relay sent at an instant, and what became of it on a shared line.
@@ -47,7 +62,7 @@ func (l *loop) officeOf(script *cast.Office) *office {
 	}
 	if l.offices[script] == nil {
 		seed := l.cast.Random(cast.ForOffice, script.Number).Uint64()
-		l.offices[script] = &office{Office: script, loop: l, link: netem.NewLink(script.Line, seed, 0), uplink: netem.NewLink(script.Line, seed, 1), lines: map[int]line{}}
+		l.offices[script] = &office{Office: script, loop: l, queue: l.queueOf(script, seed), uplink: netem.NewLink(script.Line, seed, 1), lines: map[int]line{}}
 	}
 	return l.offices[script]
 }
@@ -73,6 +88,8 @@ func (o *office) shape(at mono.Time) netem.Shape { return o.loop.book.Line(o.Off
 
 // send decides the fate of a datagram towards the office.
 func (o *office) send(at mono.Time, packet []byte) netem.Fate {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	o.entered = max(o.entered, at)
 	o.link.SetShape(o.shape(o.entered))
 	fate := o.link.Send(o.entered, len(packet))
@@ -88,6 +105,22 @@ func (m *member) crossLine(c *call, at mono.Time, packet []byte) netem.Fate {
 	return m.office.send(at, packet)
 }
 
+// watchMedia leaves a member to read a local socket by itself, unless that must be merged with its former one.
+func (m *member) watchMedia(c *call) error {
+	if m.office == nil || c.local && m.former == nil {
+		return nil
+	}
+	if f := m.former; f != nil && f.socket != nil && !f.watched {
+		return errors.Join(m.office.watch(m, f), m.office.watch(m, c))
+	}
+	return m.office.watch(m, c)
+}
+
+// onLine reports whether a member's office reads its sockets.
+func (m *member) onLine() bool {
+	return m.office != nil && (m.home == nil || !m.home.local || m.home.watched || len(m.arrivals) > 0) && (m.former == nil || m.former.watched)
+}
+
 // watch has the office read a call's socket, until it is closed.
 func (o *office) watch(m *member, c *call) (err error) {
 	if o.waiter == nil {
@@ -96,7 +129,7 @@ func (o *office) watch(m *member, c *call) (err error) {
 			return err
 		}
 	}
-	o.lines[c.socket.Descriptor()] = line{m, c}
+	o.lines[c.socket.Descriptor()], c.watched = line{m, c}, true
 	return o.waiter.Add(c.socket, c.socket.Descriptor())
 }
 

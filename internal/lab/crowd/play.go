@@ -63,11 +63,11 @@ func (m *member) answer(now mono.Time) {
 func (m *member) play(now mono.Time) {
 	m.warm()
 	m.swept = now
-	warm := m.office != nil || m.down.next() != mono.Never
+	warm := m.onLine() || m.down.next() != mono.Never
 	if warm {
 		m.warmMedia()
 	}
-	if m.office != nil {
+	if m.onLine() {
 		m.readOffice(now)
 	} else if m.former != nil {
 		m.readBoth(now)

@@ -83,7 +83,7 @@ func (m *member) watchInterval() time.Duration {
 	switch shape := &m.down.shape; {
 	case m.sends:
 		return min(watchfulSweep, max(eagerSweep, shape.Delay))
-	case m.thin || m.swept < m.alertUntil || m.office != nil && m.office.shape(m.swept).Loss > 0 || shape.Loss > 0 && m.down.untilLoss < m.lossHorizon():
+	case m.thin || m.swept < m.alertUntil || m.onLine() && m.office.shape(m.swept).Loss > 0 || shape.Loss > 0 && m.down.untilLoss < m.lossHorizon():
 		return min(watchfulSweep, max(eagerSweep, 2*m.down.delay(m.swept)))
 	}
 	return 0

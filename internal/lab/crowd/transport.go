@@ -32,6 +32,7 @@ type call struct {
 	mediaDetour time.Duration
 	// local says that its media is on an office relay, and walledOff that this is in another office.
 	local, walledOff bool
+	watched          bool // its office reads its socket
 
 	hungUp, connected bool
 	overflowed        bool      // its simulated socket has
@@ -110,10 +111,8 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 		return
 	}
 	c.socket, c.path = socket, udp.Path{Remote: remote}
-	if t.office != nil {
-		if err := t.office.watch(t.member, c); err != nil {
-			t.loop.fail(t.person.Name, err)
-		}
+	if err := t.watchMedia(c); err != nil {
+		t.loop.fail(t.person.Name, err)
 	}
 }
 

@@ -19,12 +19,13 @@ type venue struct {
 	cast    *cast.Cast
 	relays  map[string]int // by URL
 	senders map[string]int // by name
+	queues  map[*cast.Office]*queue
 	// opened dates its tokens. In the simulator a later reading of the real clock could be ahead of the relays'.
 	opened time.Time
 }
 
 func newVenue(config Config, c *cast.Cast) *venue {
-	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}, opened: time.Now()}
+	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}, queues: map[*cast.Office]*queue{}, opened: time.Now()}
 	for relay, url := range config.URLs {
 		v.relays[url] = relay
 	}

@@ -115,7 +115,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 		l.grid, l.phase = sweepGrain, mono.Time(share.Index+first)*attendeeGrain
 		for lot, a := range attendees {
-			if a.Office != nil { // whose attendees share a queue
+			if a.Office != nil && (a.Office.Relays == 0 || share.Scenario.Staff(a.Office.Number) <= loopAttendees) { // whose attendees share a queue
 				lot = a.Office.Number / max(1, share.Count-1)
 			}
 			if lot%loops == first {

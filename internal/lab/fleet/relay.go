@@ -31,12 +31,13 @@ const (
 // Relay is one relay over all of its lives. Its methods may be called from any goroutine, and
 // those that signal it do nothing while it is down.
 type Relay struct {
-	Name      string
-	fleet     *Fleet
-	ports     *ports.Pair    // nil for another host's
-	outside   netip.AddrPort // see Options.Outside
-	arguments []string       // of a box
-	joinAs    []string       // the options of one that the file does not list
+	Name        string
+	fleet       *Fleet
+	ports       *ports.Pair    // nil for another host's
+	outside     netip.AddrPort // see Options.Outside
+	arguments   []string       // of a box
+	moreThreads int
+	joinAs      []string // the options of one that the file does not list
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down
@@ -93,7 +94,7 @@ func (r *Relay) Start() error {
 	if r.arguments != nil {
 		command.Args = append(command.Args[:1], r.arguments...)
 	}
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads))
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads+r.moreThreads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.fleet.guard.group()}
 	if err := r.fleet.cores.Start(command); err != nil {

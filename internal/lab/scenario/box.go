@@ -17,6 +17,14 @@ func (s *Scenario) BoxNamed(name string) int {
 	return slices.IndexFunc(s.Boxes, func(box Box) bool { return box.Name == name })
 }
 
+// Staff is how many attend from an office, in all meetings.
+func (s *Scenario) Staff(office int) (count int) {
+	for _, meeting := range s.Meetings {
+		count += meeting.InOffices[office]
+	}
+	return count
+}
+
 // checkBoxEvents refuses the faults that the lab cannot cause to a box.
 func (b *builder) checkBoxEvents(at strictyaml.Place) {
 	for _, e := range b.Events {

@@ -26,12 +26,12 @@ type BoxRecords struct {
 }
 
 // BoxBytes are of one slice. Base is only the payload, of sound and base layers.
-type BoxBytes struct{ All, Media, Parity, Dropped, Distinct, Copies, Base, Packets int64 }
+type BoxBytes struct{ All, Media, Parity, Dropped, Distinct, Copies, Base, Packets, HigherPackets int64 }
 
 func (b *BoxBytes) add(other BoxBytes) {
 	*b = BoxBytes{
 		b.All + other.All, b.Media + other.Media, b.Parity + other.Parity, b.Dropped + other.Dropped,
-		b.Distinct + other.Distinct, b.Copies + other.Copies, b.Base + other.Base, b.Packets + other.Packets,
+		b.Distinct + other.Distinct, b.Copies + other.Copies, b.Base + other.Base, b.Packets + other.Packets, b.HigherPackets + other.HigherPackets,
 	}
 }
 
@@ -96,6 +96,7 @@ func (b *Book) EnteredForBox(office *cast.Office, at mono.Time, packet []byte, o
 		if !passed && outcome == netem.Delivered && h.Layer == protocol.Low {
 			bytes.Base = int64(len(packet) - wire.MediaStart - wire.MediaHeaderSize - wire.TagSize)
 		}
+		bytes.HigherPackets = int64(min(h.Layer, 1))
 		r.slice(b.sliceOf(at)).count(h.Layer, outcome == netem.Overflowed)
 	case linkaudit.SingleParity:
 		bytes.Copies = size

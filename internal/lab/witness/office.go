@@ -136,10 +136,10 @@ func (j *judge) overflowedLines() {
 	}
 }
 
-// starvedInOffice reports whether anybody behind a line was offered higher layers in the middle of a starved second.
+// starvedInOffice reports whether any viewer behind a line was offered higher layers in the middle of a starved second.
 func (j *judge) starvedInOffice(office *cast.Office, s Starved) bool {
-	middle := j.records.Offices[office.Number].slice(j.sliceOf(s.From.Add(time.Second / 2)))
-	return (s.OwnHigher || middle.Higher > 0) && !j.lineSettles(office, s.From)
+	r, middle := &j.records.Offices[office.Number], j.sliceOf(s.From.Add(time.Second/2))
+	return (s.OwnHigher || int64(r.slice(middle).Higher) > r.Boxes.sum(middle, middle+1).HigherPackets) && !j.lineSettles(office, s.From)
 }
 
 // lineFull reports whether a shared line had no room for one more base layer beside all that played behind it.
