@@ -40,6 +40,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Thin links](thin-links.md) | A faint sign paces the link and orders a probe. Only strong evidence sheds a layer. **Overturned in part:** three controllers replaced its detectors. |
 | [Policers and downloads](policers.md) | Loss alone lowers nobody. A probe tells a rate limit from random loss. **Overturned in part:** three controllers replaced its detectors. |
 | [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
+| [Office relays](office-relays.md) | Only media moves into an office. Its relay links to every near one, and gets a meeting only against their passes. |
 | [Shared lines](shared-lines.md) | One relay rations all of a region's viewers at an address, from their pooled reports. The estimator has one state. |
 
 ## Media to clients
@@ -385,6 +386,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
 - [Behind a slow webhook receiver, short meetings were never reported](bug-slow-receiver-hides-meetings.md)
 - [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
+- [Base layers suffer for a second when an office's viewers move](bug-a-second-after-a-move-in-an-office.md) **Open**
 - [A shared line overflows before it is known, and its tiles return slowly](bug-a-shared-line-is-found-late.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)

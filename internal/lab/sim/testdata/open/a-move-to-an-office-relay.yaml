@@ -1,0 +1,16 @@
+# Viewers move to an office relay that returns just as the speaker changes.
+name: a-move-to-an-office-relay
+seed: 5
+duration: 9s
+regions: {east: 3, west: 1}
+trunks: [{between: [east, west], delay: 45ms}]
+offices: [{name: lab, region: east, relays: 1, line: {capacity: 30Mbps, delay: 6ms, queue: 20ms}}]
+meetings:
+  - name: talk
+    attendees: {east: 3, lab: 15}
+    join_over: 1s
+    senders: {east: 3, west: 3}
+    speaker: {every: 3s}
+    views: [{share: 50%, mode: follow, stage: high, tiles: 3}, {share: 50%, mode: explicit, stage: medium, tiles: 4}]
+events:
+  - {at: 0s, crash: lab-box-1, restart_after: 6s}
