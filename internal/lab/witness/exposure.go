@@ -88,7 +88,9 @@ func (v *Viewer) hasStage() bool { return !v.attendee.View.Gallery && v.meeting.
 func (v *Viewer) playStage(sender int, at, captured mono.Time) {
 	w := &v.switches
 	if sender == w.speaker || sender == w.previous && at.Sub(w.at) < stageGrace || v.meeting.Seats == 1 {
-		v.taped.play(sender, captured)
+		if sender == w.speaker || v.taped.sender != w.speaker || v.meeting.Seats == 1 { // once the new speaker plays, the last is only a tile
+			v.taped.play(sender, captured)
+		}
 		v.endStageGap(at)
 	}
 }

@@ -84,8 +84,8 @@ func (r *Records) played(meeting int) *Played {
 
 // playhead counts what one attendee plays, once for each tick. The zero value counts nothing.
 type playhead struct {
-	ticks map[int]*Playing
-	last  int
+	ticks        map[int]*Playing
+	last, sender int
 }
 
 func (p *Played) stage() (head playhead) {
@@ -113,6 +113,7 @@ func (h *playhead) play(sender int, captured mono.Time) {
 		return
 	}
 	tick := tapeTickOf(captured)
+	h.sender = sender
 	playing := playingAt(h.ticks, tick, sender)
 	if tick > h.last {
 		h.last = tick

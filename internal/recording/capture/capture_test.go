@@ -151,8 +151,7 @@ func TestTheStageFollowsTheFloorAScreenAndTheLayersThatCome(t *testing.T) {
 	camera := func(id protocol.SourceID) feed.Source { return feed.Source{ID: id, Rates: [3]units.Rate{1, 1, 1}} }
 	tap.list(camera(1), 0)
 	tap.list(camera(2), 0)
-	tap.floor(1)
-	play([2]int{1, 0}, [2]int{1, 2}, [2]int{2, 0})
+	play([2]int{1, 0}, [2]int{1, 2}, [2]int{2, 0}) // nobody has the floor
 	tap.floor(2)
 	play([2]int{2, 0}, [2]int{2, 2})
 	tap.list(camera(2), media.Only(protocol.High))

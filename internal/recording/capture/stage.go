@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,18 +40,23 @@ type stage struct {
 	sinceKey       int
 }
 
-// onStage is the newest screen, or else the floor, as on the meeting page.
+// onStage is the newest screen, or else the floor, or else the last camera or the oldest, as on the meeting page.
 func (c *Capture) onStage() *source {
-	var screen *source
+	var screen, camera *source
 	for _, src := range c.sources.All() {
 		if src.Kind == media.Screen && (screen == nil || src.Since > screen.Since) {
 			screen = src
 		}
+		if src.Kind == media.Camera && (camera == nil || cmp.Or(cmp.Compare(src.Since, camera.Since), cmp.Compare(src.ID, camera.ID)) < 0) {
+			camera = src
+		}
 	}
-	if floor := c.sources.Get(c.floor.Source); screen == nil && floor != nil && floor.Kind != media.Microphone {
-		return floor
+	if floor := c.sources.Get(cmp.Or(c.floor.Source, c.chapter)); floor != nil && floor.Kind != media.Microphone {
+		camera = floor
+	} else if last := c.stage.target; last != nil && c.sources.Get(last.ID) == last {
+		camera = last
 	}
-	return screen
+	return cmp.Or(screen, camera)
 }
 
 // direct moves the stage to the best layer of what should be on it.

@@ -227,6 +227,9 @@ func (v *view) knows(id cluster.RelayID) bool {
 
 func (s *Service) refreshFrom(ctx context.Context, v *view, holders []source) error {
 	best := holders[0]
+	if i := slices.IndexFunc(holders, func(h source) bool { return h.ID == v.from }); i >= 0 && holders[i].Meta.State == recording.Ready {
+		best = holders[i] // another copy has other names for its pieces
+	}
 	if best.ID != v.from || best.Meta.Digest != v.digest {
 		changes, err := s.fetchChanges(ctx, best.ID, best.Meta.ID, v.cursor)
 		if err != nil {

@@ -106,7 +106,14 @@ func (s *Service) fetch(ctx context.Context, from cluster.RelayID, r request) ([
 	defer cancel()
 	go func() {
 		defer cancel()
-		for sleep(ctx, patience) {
+		for asked := time.Now(); sleep(ctx, briskly); {
+			s.look()
+			if !s.reach.Load().has(from) {
+				return
+			} else if time.Since(asked) < patience {
+				continue
+			}
+			asked = time.Now()
 			if _, err := s.ask(ctx, from, question{}); err != nil { // a piece may wait long behind media, but not for a relay that has gone
 				return
 			}

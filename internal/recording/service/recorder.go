@@ -219,7 +219,7 @@ func (r *recorder) flush(before time.Duration) {
 }
 
 func (r *recorder) write(ctx context.Context, held *replica.Replica) {
-	defer wake(r.job.woken)
+	defer wake(r.woken)
 	defer r.done.Store(true)
 	for p := range r.pieces {
 		for tries := 0; ; tries++ {

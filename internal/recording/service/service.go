@@ -190,12 +190,16 @@ func (s *Service) allJobs() []*job {
 
 // run passes news of the ledger and the cluster on to the jobs.
 func (s *Service) run() {
+	var before []cluster.Relay
 	for {
 		s.mu.Lock()
 		news := s.news
 		s.news = map[string][]func(){}
 		s.mu.Unlock()
-		changed := s.look()
+		s.look()
+		reached := s.reach.Load().relays
+		changed := !slices.Equal(reached, before)
+		before = reached
 		for meeting, waiters := range news {
 			s.begin(meeting, waiters)
 		}
@@ -229,18 +233,17 @@ func (s *Service) begin(meeting string, waiters []func()) {
 	}
 }
 
-// look brings reach up to date, and reports whether its relays have changed.
-func (s *Service) look() bool {
+// look brings reach up to date.
+func (s *Service) look() {
 	fresh := &reach{sends: map[string]bool{}}
 	fresh.layout, fresh.relays, _ = s.Backbone.InReach()
 	if fresh.layout == nil { // the backbone has closed
-		return false
+		return
 	}
 	if slices.ContainsFunc(s.allJobs(), func(j *job) bool { return j.live.Load() }) {
 		for _, presence := range s.Backbone.Presences() {
 			fresh.sends[presence.Meeting] = len(presence.Sources) > 0
 		}
 	}
-	old := s.reach.Swap(fresh)
-	return old == nil || !slices.Equal(old.relays, fresh.relays)
+	s.reach.Store(fresh)
 }
