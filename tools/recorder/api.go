@@ -156,9 +156,11 @@ func (r *run) readByJoin(relay int, register, token string) {
 	r.noteCall(register, c)
 }
 
-func (r *run) anyRelay() int { return r.pick(r.cluster.size()) }
+func (r *run) anyRelay() int { return r.cluster.near(r.pick(r.cluster.size())) }
 
-func (r *run) anyOrNewest() int { return []int{r.anyRelay(), int(r.cluster.newest.Load())}[r.pick(2)] }
+func (r *run) anyOrNewest() int {
+	return []int{r.anyRelay(), r.cluster.near(int(r.cluster.newest.Load()))}[r.pick(2)]
+}
 
 // again has something read now on any relay, once more at some later time, and on every relay when the faults are over.
 func (r *run) again(read func(relay int)) {

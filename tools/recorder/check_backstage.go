@@ -62,6 +62,9 @@ func (c *checker) checkBackstage() {
 		}
 	}
 	judge("a WHEP player", c.Played)
+	for _, p := range c.watchers() {
+		judge(p.Name, p.Got)
+	}
 	if len(rehearsals) > 0 {
 		c.counts["packets to WHEP players"] = len(c.Played)
 	}

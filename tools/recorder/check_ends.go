@@ -85,6 +85,9 @@ func (c *checker) shutOut(p *Person, at T) bool {
 func (c *checker) checkRulings() {
 	const inFlight = 250 * ms
 	for _, r := range c.Rulings {
+		if r.Reply == undecided {
+			continue
+		}
 		p := c.People[r.Person]
 		c.Checked["rulings"]++
 		if r.Reply != "ack" && r.Reply != "no_quorum" && r.Reply != "meeting_ended" {
@@ -111,7 +114,7 @@ func (c *checker) checkRulings() {
 			}
 			continue
 		}
-		for _, viewer := range c.People {
+		for _, viewer := range slices.Concat(c.People, c.watchers()) {
 			had, leak := false, -1
 			for i, g := range viewer.Got {
 				if int(g.Sender) == r.Person && !g.Damaged {

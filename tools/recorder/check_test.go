@@ -47,15 +47,17 @@ var controlPlants = []plant{
 }
 
 func TestASoundRecordBreaksNothing(t *testing.T) {
-	report, result := check(showRecord())
-	if len(result.Broken) > 0 {
-		t.Error(report)
+	for _, rec := range []*Record{showRecord(), tapedRecord()} {
+		if report, result := check(rec); len(result.Broken) > 0 {
+			t.Error(report)
+		}
 	}
 }
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	catches(t, soundRecord, slices.Concat(plants, controlPlants))
 	catches(t, showRecord, showPlants)
+	catches(t, tapedRecord, tapedPlants)
 }
 
 func catches(t *testing.T, sound func() *Record, plants []plant) {

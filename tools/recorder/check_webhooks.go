@@ -31,12 +31,17 @@ func (c *checker) lives() map[subject]life {
 		lives[s] = l
 	}
 	for number, p := range c.People {
-		if len(p.Conns) == 0 {
+		if len(p.Conns) == 0 || p.Room == show {
 			continue
 		}
 		span := Span{p.Conns[0].From, never}
 		if i := slices.IndexFunc(p.Log, func(l Logged) bool { return l.M.Type == "leave" }); i >= 0 {
 			span.To = p.Log[i].At
+		}
+		for _, r := range c.Rulings { // a mute ends a source too
+			if r.Person == number {
+				span.To = min(span.To, r.From)
+			}
 		}
 		add(subject{meeting: p.Room}, life{Span: span})
 		for source, sender := range c.senderOf {
@@ -89,6 +94,9 @@ func (c *checker) checkEvents() {
 		l, known := lives[s]
 		if strings.HasPrefix(e.Meeting, "idle-") {
 			continue // only joins that read a ruling, which have no record of their own
+		}
+		if e.Meeting == show || e.Type == "recording.ready" {
+			continue // the show's sources end at each rehearsal, and recordings have their own check
 		}
 		if wrong := c.judgeEvent(e, l, known, running, started[s]); wrong != "" {
 			c.violate("webhooks", e.At, "%s of %s, source %d, %s: %s", e.Type, e.Meeting, e.Source.ID, wrong, story(events, e.Meeting))

@@ -101,6 +101,7 @@ func (c *client) over() bool {
 }
 
 func (c *client) live(first int) {
+	first = c.run.cluster.near(first)
 	c.invited = first
 	d := c.dial(c.run.ctx, first)
 	for last := first; !c.over(); {
@@ -142,6 +143,7 @@ func (c *client) join(d *door) *call {
 		c.stateGone(&join)
 	}
 	join.Backstage, join.Seated, join.Heartbeats = c.backstage, c.Room == show, c.number%2 == 0
+	join.Office = c.run.scenario.office && (k.number == 0 || !c.Conns[k.number-1].Office || c.Conns[k.number-1].MediaUp != 0)
 	c.role.fill(&join)
 	c.send(join)
 	go c.listen(k)
@@ -260,7 +262,7 @@ func (c *client) review(k *call, passed, wanderAt T) string {
 	}
 	switch k.silent = k.quiet > patience; {
 	case c.Stubborn:
-	case !up && c.run.now()-k.rec.From > connectLimit:
+	case !up && c.run.now()-k.rec.From > connectLimit, !up && k.rec.Office && c.run.now()-k.rec.From > second:
 		return "no transport"
 	case k.silent:
 		return "silent"
@@ -352,6 +354,13 @@ func (c *client) hear(k *call, m *Message) {
 		}
 	case "standing":
 		c.backstage = m.Backstage
+	case "prefer":
+		if m.Office {
+			select {
+			case c.orders <- order{relay: k.relay}:
+			default:
+			}
+		}
 	case "fallback":
 		c.shares = m.Shares
 	case "sources":
@@ -362,7 +371,7 @@ func (c *client) hear(k *call, m *Message) {
 			c.gone[id] = sourceEnd{c.run.now(), m.GoneIn[id]}
 		}
 	case "answer":
-		k.answered = true
+		k.answered, k.rec.Office = true, m.Office
 		if c.leaving {
 			c.sendLeave()
 		}

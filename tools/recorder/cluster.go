@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -22,16 +23,18 @@ import (
 
 // cluster is the real relay processes. Relay i has five ports from port+10i.
 type cluster struct {
-	binary, dir        string
-	port, regions      int
-	webhook, tls       bool
-	signIn             string
-	key, webhookSecret [32]byte
-	newest             atomic.Int32 // the relay that started last
-	binaries           []string     // what each relay starts as
-	mu                 sync.Mutex
-	procs              []*process
-	died               []string
+	binary, dir           string
+	port, regions         int
+	webhook, tls          bool
+	joins, founded, zones bool
+	absent                [portsPerJob / 10]atomic.Bool // it has not joined, or has gone for good
+	signIn                string
+	key, webhookSecret    [32]byte
+	newest                atomic.Int32 // the relay that started last
+	binaries              []string     // what each relay starts as
+	mu                    sync.Mutex
+	procs                 []*process
+	died                  []string
 }
 
 type process struct {
@@ -70,6 +73,8 @@ func (c *cluster) relayAt(url string) int {
 
 func (c *cluster) webhookAddr() string { return fmt.Sprint("127.0.0.1:", c.port+portsPerJob-1) }
 
+func (c *cluster) file() string { return filepath.Join(c.dir, "cluster.yaml") }
+
 func (c *cluster) data(relay int) string { return filepath.Join(c.dir, "data", relayName(relay)) }
 
 // trunkDelay is one way, on the trunk from a region to the next in the ring.
@@ -87,10 +92,13 @@ func (c *cluster) begin() error {
 	fmt.Fprintf(&y, "key: \"%x\"\nregions:\n", c.key)
 	for i := range c.size() {
 		if i%perRegion == 0 {
-			fmt.Fprintf(&y, "  - name: %s\n    relays:\n", regionName(regionOf(i)))
+			fmt.Fprintf(&y, "  - name: %s\n    relays:%s\n", regionName(regionOf(i)), map[bool]string{true: " []"}[c.founded])
 		}
-		fmt.Fprintf(&y, "      - {name: %s, data_dir: %q, link: {listen: %q, advertise: %q}, media: {listen: %q}, http: {listen: %q%s}}\n",
-			relayName(i), c.data(i), c.addr(i, linkPort), c.addr(i, proxyPort), c.addr(i, mediaPort), c.addr(i, httpPort), tls)
+		if !c.listed(i) {
+			continue
+		}
+		fmt.Fprintf(&y, "      - {name: %s%s, data_dir: %q, link: {listen: %q, advertise: %q}, media: {listen: %q}, http: {listen: %q%s}}\n",
+			relayName(i), map[bool]string{true: ", zone: " + zoneOf(i)}[c.zones], c.data(i), c.addr(i, linkPort), c.addr(i, proxyPort), c.addr(i, mediaPort), c.addr(i, httpPort), tls)
 	}
 	if c.regions > 1 {
 		y.WriteString("trunks:\n")
@@ -109,14 +117,17 @@ func (c *cluster) begin() error {
 		}
 		fmt.Fprintf(&y, "webhook: {url: %q, secret_file: %q}\n", "http://"+c.webhookAddr()+"/", secret)
 	}
-	if err := os.WriteFile(filepath.Join(c.dir, "cluster.yaml"), []byte(y.String()), 0o600); err != nil {
+	if err := errors.Join(os.WriteFile(c.file(), []byte(y.String()), 0o600), os.WriteFile(filepath.Join(c.dir, "cluster.key"), fmt.Appendf(nil, "%x\n", c.key), 0o600)); err != nil {
 		return err
 	}
-	c.procs = make([]*process, c.size())
+	c.procs = make([]*process, c.size()+boxes)
 	for i := range c.size() {
+		c.absent[i].Store(c.joins && i%perRegion >= firstRelays)
+	}
+	for _, i := range c.members() {
 		c.start(i)
 	}
-	for i := range c.size() {
+	for _, i := range c.members() {
 		if err := c.awaitReady(i); err != nil {
 			return err
 		}
@@ -141,23 +152,28 @@ func (c *cluster) awaitReady(relay int) error {
 func (c *cluster) upgrade(relay int) { c.binaries[relay] = c.binary }
 
 func (c *cluster) start(relay int) {
-	log, err := os.OpenFile(filepath.Join(c.dir, relayName(relay)+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	c.launch(relay, relayName(relay), c.binaries[relay], c.arguments(relay)...)
+	c.newest.Store(int32(relay))
+}
+
+// launch starts a relay, or beyond those an office relay, which may end when it is revoked.
+func (c *cluster) launch(relay int, name, binary string, args ...string) {
+	log, err := os.OpenFile(filepath.Join(c.dir, name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	must(err)
 	defer log.Close()
 	p := &process{exited: make(chan struct{})}
-	p.cmd = exec.Command(c.binaries[relay], "relay", "--config", filepath.Join(c.dir, "cluster.yaml"), "--name", relayName(relay))
+	p.cmd = exec.Command(binary, args...)
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(p.cmd.Start())
-	c.newest.Store(int32(relay))
 	c.mu.Lock()
 	c.procs[relay] = p
 	c.mu.Unlock()
 	go func() {
 		p.err = p.cmd.Wait()
-		if !p.told.Load() {
+		if !p.told.Load() && relay < c.size() {
 			c.mu.Lock()
-			c.died = append(c.died, fmt.Sprintf("%s: %v", relayName(relay), p.err))
+			c.died = append(c.died, fmt.Sprintf("%s: %v", name, p.err))
 			c.mu.Unlock()
 		}
 		close(p.exited)
@@ -189,13 +205,15 @@ func (c *cluster) signal(relay int, sig syscall.Signal) <-chan struct{} {
 
 func (c *cluster) stop() {
 	for i := range c.procs {
-		<-c.signal(i, syscall.SIGKILL)
+		if c.process(i) != nil {
+			<-c.signal(i, syscall.SIGKILL)
+		}
 	}
 }
 
 // snapshot copies every running relay's disk, for a later restart with an old one.
 func (c *cluster) snapshot() {
-	for i := range c.size() {
+	for _, i := range c.members() {
 		must(os.CopyFS(c.data(i)+".old", os.DirFS(c.data(i))))
 	}
 }

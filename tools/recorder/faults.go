@@ -33,12 +33,7 @@ func (r *run) busiest() int {
 	return largest(counts)
 }
 
-func (r *run) all() (relays []int) {
-	for region := range r.cluster.regions {
-		relays = append(relays, relaysOf(region)...)
-	}
-	return relays
-}
+func (r *run) all() []int { return r.cluster.members() }
 
 // fault records what during does.
 func (r *run) fault(f Fault, during func()) {

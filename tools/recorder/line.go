@@ -133,7 +133,7 @@ func (s *socket) next(buf []byte) (datagram, error) {
 		if err != nil {
 			return datagram{}, err
 		}
-		if addr.(*net.UDPAddr).Port != s.run.cluster.port+10*s.relay+mediaPort {
+		if port := addr.(*net.UDPAddr).Port - s.run.cluster.port - mediaPort; port != 10*s.relay && (port < 10*s.run.cluster.size() || port >= 10*(s.run.cluster.size()+boxes)) {
 			continue
 		}
 		s.mile.Lock()

@@ -188,10 +188,15 @@ func longCut(r *run) {
 func upgrade(r *run) {
 	r.webhookDown.Store(true)
 	r.expect("versions", "a pin on the earlier release", "204", fmt.Sprint(r.pinSender(1).Status))
+	rehearses := r.read(1, backstage).Status == http.StatusOK
 	r.beside(func() {
 		time.Sleep(8 * second)
 		for _, relay := range append(r.all()[1:], 0) {
 			if relay != 1 {
+				refusal, _ := r.callAPI(1, http.MethodPut, "/meetings/"+meeting+"/recording", change{})
+				r.expect("recordings", "recording beside the earlier release", "400", fmt.Sprint(refusal.Status))
+			}
+			if relay != 1 && !rehearses {
 				refusal, _ := r.callAPI(1, http.MethodPut, backstage.path(), change{})
 				r.expect("backstage", "going backstage beside the earlier release", "400", fmt.Sprint(refusal.Status))
 			}

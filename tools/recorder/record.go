@@ -27,6 +27,7 @@ type Record struct {
 	Regions, PerRegion int
 	Webhook            bool // the cluster had a receiver
 	Steady             bool // nobody came or went, and nobody was cut off
+	Joins              bool // only the first three relays of each region ran at the start
 	Start, End         T    // everybody had joined; the run was stopped
 	Faults             []Fault
 	Stops              []Stop
@@ -37,6 +38,10 @@ type Record struct {
 	Calls              []Call
 	Exports            []Export
 	Played             []Got // by WHEP players
+	Rosters            []Roster
+	Rolls              []Roll
+	Takes              []*Take
+	Playbacks          []Playback
 	Events             []Event
 	Stalls             []Span // of the recorder itself, 50 ms or more
 	ProxyDrops         int    // datagrams that overflowed the proxy's own sockets
@@ -51,6 +56,7 @@ type Fault struct {
 	Span
 	Kind, Detail string
 	Relays       []int
+	ForGood      bool     // those are no members afterwards
 	Disks        []string // with which the first of those start again
 	Cut          [][2]int // from relay, to relay
 	Trunks       [][2]int // by regions, the lower first
@@ -124,6 +130,7 @@ type Line struct {
 type Conn struct {
 	Span
 	Relay    int
+	Office   bool // its media comes from an office relay
 	MediaUp  T
 	Why      string // it ended
 	Offers   []Offer
@@ -183,6 +190,9 @@ type Probe struct {
 	At                       T
 	Promise, What, Want, Got string
 }
+
+// undecided stands for the reply to a ruling whose relay may have crashed meanwhile.
+const undecided = "undecided"
 
 // Ruling is a host's request, from when it was sent to its reply.
 type Ruling struct {

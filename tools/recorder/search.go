@@ -64,7 +64,7 @@ func (c *client) order(left int) []int {
 	}
 	order := slices.DeleteFunc(c.random.Perm(c.run.cluster.size()), func(relay int) bool {
 		further := c.hunt.wide && slices.Contains(c.more, relay)
-		return relay != left && relay != c.invited && !further && !slices.Contains(c.list, relay)
+		return relay != left && relay != c.run.cluster.near(c.invited) && !further && !slices.Contains(c.list, relay)
 	})
 	slices.SortStableFunc(order, func(a, b int) int { return rank(a) - rank(b) })
 	return order

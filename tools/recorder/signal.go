@@ -68,7 +68,13 @@ type Message struct {
 	State            string             `json:"state,omitempty"`
 	Activity         *Activity          `json:"activity,omitempty"`
 	Heartbeats       bool               `json:"heartbeats,omitempty"`
+	Office           bool               `json:"office,omitempty"`
+	Recording        Recording          `json:"recording,omitzero"`
 	Count            int                `json:"count,omitempty"`
+}
+
+type Recording struct {
+	ID string `json:"id"`
 }
 
 type Seat struct {

@@ -17,6 +17,7 @@ type Event struct {
 	ID, Type, Meeting string
 	Timestamp         string
 	Source            Source
+	Recording         Recording
 	Signed, Taken     bool
 }
 
@@ -65,7 +66,7 @@ func (r *run) awaitEvents() {
 		open := map[string]bool{}
 		r.mu.Lock()
 		for _, p := range r.rec.People {
-			if p.Room != meeting {
+			if strings.HasPrefix(p.Room, "brief-") {
 				open[p.Room] = true
 			}
 		}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+)
+
+// longestGap is the most that a recording may lack of what was heard or seen beyond the sender's region.
+const longestGap = 500 * ms
+
+type sampleID struct {
+	sender, layer uint8
+	seq           uint32
+}
+
+func (t Tag) id() sampleID { return sampleID{t.Sender, t.Layer, t.Seq} }
+
+// watchers are the playbacks as people, to whom the rules for the audience apply.
+func (c *checker) watchers() (all []*Person) {
+	for _, p := range c.Playbacks {
+		all = append(all, &Person{Name: p.String(), Sender: true, Got: p.Samples})
+	}
+	return all
+}
+
+func (p Playback) String() string { return fmt.Sprint("recording ", p.ID, " on ", relayName(p.Relay)) }
+
+func (c *checker) checkRecordings() {
+	for _, take := range c.Takes {
+		c.judgeTold(take)
+		earlier := map[sampleID]bool{}
+		for _, p := range c.Playbacks {
+			if p.ID != take.ID {
+				continue
+			}
+			has := c.judgeSamples(take, p)
+			maps.DeleteFunc(earlier, func(id sampleID, _ bool) bool { return has[id] || id.layer != voice })
+			if len(earlier) > 0 {
+				c.violate("recordings", p.From, "%s has lost %d sounds that it had", p, len(earlier))
+			}
+			if p.Final {
+				c.judgeVoices(take, p, has)
+				c.judgeStage(take, p)
+			}
+			earlier = has
+		}
+		if c.Webhook && !take.Deleted && !slices.ContainsFunc(c.Events, func(e Event) bool { return e.Taken && e.Recording.ID == take.ID }) {
+			c.violate("recordings", take.To, "no webhook says that %s is ready", take.ID)
+		}
+	}
+}
+
+// judgeSamples wants each to be intact, of this meeting and this time, once, and in its sender's order.
+func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
+	has, last := map[sampleID]bool{}, map[[2]uint8]uint32{}
+	stopped := never
+	for _, call := range c.Calls {
+		if call.Register == "/meetings/"+take.Room+"/recording" && call.From >= take.To && call.confirmed() {
+			stopped = min(stopped, call.To)
+		}
+	}
+	for _, g := range p.Samples {
+		c.Checked["recordings"]++
+		stream, wrong := [2]uint8{g.Sender, g.Layer}, ""
+		switch {
+		case g.Damaged || c.senderOf[g.CSRC] != int(g.Sender):
+			wrong = "damaged or mislabelled"
+		case c.People[g.Sender].Room != take.Room:
+			wrong = "of another meeting"
+		case g.Seq <= last[stream]:
+			wrong = fmt.Sprint("repeated or out of order, after #", last[stream])
+		case g.Captured-second > stopped:
+			wrong = "from after the stop"
+		}
+		if wrong != "" {
+			c.violate("recordings", g.Captured, "%s at %s: %s %s #%d is %s", p, stamp(g.At), c.People[g.Sender], layerNames[g.Layer], g.Seq, wrong)
+		}
+		has[g.id()], last[stream] = true, g.Seq
+	}
+	return has
+}
+
+// owed reports whether a recording must have what was sent at an instant. A power cut takes the last 2.5 s.
+func (c *checker) owed(take *Take, at T) bool {
+	return at > take.From+second && at < take.To-second && !c.dark(at, at+2500*ms)
+}
+
+// judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.
+func (c *checker) judgeVoices(take *Take, p Playback, has map[sampleID]bool) {
+	heard := map[Tag]uint{} // a bit for each region
+	for _, listener := range c.People {
+		for _, g := range listener.Got {
+			if listener.Room == take.Room && g.Layer == voice && (take.Room != show || listener.Kind == "audience") && !has[g.id()] && c.owed(take, g.Captured) {
+				heard[g.Tag] |= 1<<regionOf(listener.Conns[g.Conn].Relay) | 1<<regionOf(c.People[g.Sender].lastRelay(g.Captured))
+			}
+		}
+	}
+	missing := slices.SortedFunc(maps.Keys(heard), func(a, b Tag) int { return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.Seq, b.Seq)) })
+	var all, wide T
+	for i, t := range missing {
+		all, wide = all+20*ms, wide+20*ms*T(bit(bits.OnesCount(heard[t]) > 1, 0))
+		if i+1 < len(missing) && missing[i+1].Sender == t.Sender && missing[i+1].Seq < t.Seq+10 {
+			continue
+		}
+		if wide > longestGap || all > limit {
+			c.violate("recording_whole", t.Captured-all, "%s lacks %v of %s that was heard, %v of it in another region", p, all, c.People[t.Sender], wide)
+		} else if all > longestGap {
+			c.remark("gaps in a recorded voice that only its own region heard", t.Captured-all, "%v of %s", all, c.People[t.Sender])
+		}
+		all, wide = 0, 0
+	}
+	c.Checked["recording_whole"] += len(has)
+}
+
+// judgeStage wants no gap between pictures in which a viewer who follows the floor got 1.5 s of it from another region.
+// A new speaker's keyframe can take a second.
+func (c *checker) judgeStage(take *Take, p Playback) {
+	times := []T{take.From, take.To}
+	for _, g := range p.Samples {
+		if g.Layer != voice {
+			times = append(times, g.Captured)
+		}
+	}
+	slices.Sort(times)
+	for i, to := range times[1:] {
+		if to-times[i] <= second+longestGap {
+			continue
+		}
+		for _, v := range c.People {
+			tenths := map[T]bool{}
+			for _, g := range v.Got {
+				if v.Kind == "follow" && v.Room == take.Room && g.Layer == 2 && g.Captured > times[i] && g.Captured < to && c.owed(take, g.Captured) &&
+					regionOf(v.Conns[g.Conn].Relay) != regionOf(c.People[g.Sender].lastRelay(g.Captured)) {
+					tenths[g.Captured/(100*ms)] = true
+				}
+			}
+			if seen := T(len(tenths)) * 100 * ms; seen > second+longestGap {
+				c.violate("recording_whole", times[i], "%s has no picture for %v, of which %s got %v", p, (to - times[i]).Round(ms), v, seen)
+				break
+			}
+		}
+	}
+}
+
+// judgeTold wants every connection that had 3 s of a recording without a fault to have been told of it.
+func (c *checker) judgeTold(take *Take) {
+	for _, p := range c.People {
+		for n, k := range p.Conns {
+			by := c.calm(max(k.MediaUp, take.From), limit)
+			if p.Room != take.Room || k.MediaUp == 0 || by > min(k.To, take.To) {
+				continue
+			}
+			c.Checked["recordings"]++
+			if !slices.ContainsFunc(p.Log, func(l Logged) bool { return l.Conn == n && l.At <= by && l.M.Recording.ID == take.ID }) {
+				c.violate("recordings", by, "%s on %s is not told of recording %s", p, relayName(k.Relay), take.ID)
+			}
+		}
+	}
+}

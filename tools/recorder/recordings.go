@@ -1,0 +1,285 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Take is a recording, from its confirmed start to the request that stopped it.
+type Take struct {
+	Span
+	Room, ID string
+	Deleted  bool // somebody has asked for that
+}
+
+// Playback is all pieces of a ready recording, as one relay gave them. A sample's At is its place in the recording.
+type Playback struct {
+	Span
+	Relay   int
+	ID      string
+	Samples []Got
+	Final   bool
+}
+
+type contents struct {
+	State   string
+	Holders []string
+	Pieces  []struct {
+		Name  string
+		Start float64 `json:"start_s"`
+	}
+}
+
+func (t Take) path() string { return "/meetings/" + t.Room + "/recordings/" + t.ID }
+
+// readPiece is written from docs/recording.md#the-stored-format. It returns the pictures and sounds.
+func readPiece(piece []byte, start T) (samples []Got) {
+	const headerLen, voiceTrack = 17, 2
+	end := headerLen + binary.BigEndian.Uint32(piece[5:])
+	table, data := bytes.NewBuffer(piece[headerLen+8:end]), bytes.NewBuffer(piece[end:])
+	number := func() int {
+		n, err := binary.ReadUvarint(table)
+		must(err)
+		return int(n)
+	}
+	streams := make([]struct{ track, source int }, number())
+	for i := range streams {
+		streams[i].track = int(table.Next(3)[0])
+		streams[i].source = number()
+		number()             // incarnation
+		table.Next(number()) // text
+		table.Next(number()) // language
+	}
+	for range number() {
+		stream := streams[number()]
+		g := Got{At: start + T(number())*time.Microsecond, CSRC: uint32(stream.source)}
+		number()      // sequence number
+		number()      // and the one before
+		table.Next(2) // flags, level
+		if body := data.Next(number()); stream.track <= voiceTrack {
+			tag, whole := readSample(body, stream.track == voiceTrack)
+			g.Tag, g.Damaged = tag, !whole
+			samples = append(samples, g)
+		}
+	}
+	return samples
+}
+
+// readSample takes a frame apart into its packets, which are of one size and have lost their descriptors.
+func readSample(body []byte, sound bool) (tag Tag, whole bool) {
+	if sound || len(body) < frameHeaderLen+tagLen {
+		return readTag(body, sound)
+	}
+	count := max(1, int(body[frameHeaderLen+3]))
+	for i := range count {
+		next, ok := readTag(append(make([]byte, 4), body[i*len(body)/count:(i+1)*len(body)/count]...), false)
+		if !ok || int(next.Index) != i || i > 0 && next.Seq != tag.Seq+1 {
+			return tag, false
+		}
+		tag = next
+	}
+	return tag, true
+}
+
+// insist repeats a change on any relay until it is confirmed, for up to 30 s.
+func (r *run) insist(relay int, method, path string, w change) Call {
+	for until := r.now() + 30*second; ; relay = r.anyRelay() {
+		c, _ := r.callAPI(relay, method, path, w)
+		if r.noteCall(path, c).confirmed() || r.now() > until {
+			r.expect("recordings", fmt.Sprint(method, " ", path, " is confirmed, with ", c.Status), "true", fmt.Sprint(c.confirmed()))
+			return c
+		}
+		time.Sleep(300 * ms)
+	}
+}
+
+// tape records a meeting while something runs. number counts that meeting's recordings from 1.
+func (r *run) tape(relay int, room string, number int, during func(Take)) *Take {
+	path := "/meetings/" + room + "/recording"
+	started := r.insist(relay, http.MethodPut, path, change{value: "yes", rank: 2*number - 1, sequence: fmt.Sprint("taper:", 2*number-1)})
+	var live struct{ ID string }
+	for relay, until := started.Relay, r.now()+30*second; live.ID == "" && r.now() < until; relay = r.anyRelay() {
+		r.get(relay, path, &live)
+	}
+	take := &Take{Span: Span{From: started.To}, Room: room, ID: live.ID}
+	during(*take)
+	take.To = r.now()
+	r.insist(r.anyRelay(), http.MethodDelete, path, change{rank: 2 * number, sequence: fmt.Sprint("taper:", 2*number)})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rec.Takes = append(r.rec.Takes, take)
+	return take
+}
+
+// playBack reads a recording whole, once it is ready. It tries for 40 s.
+func (r *run) playBack(take Take, final bool) {
+	got := ""
+	for until := r.now() + 40*second; got != "200 ready" && r.now() < until; sleep(r.ctx, 500*ms) {
+		var index contents
+		p := Playback{Span: Span{From: r.now()}, Relay: r.anyRelay(), ID: take.ID, Final: final}
+		got = fmt.Sprint(r.get(p.Relay, take.path(), &index), " ", index.State)
+		for i := 0; i < len(index.Pieces) && got == "200 ready"; i++ {
+			status, piece := r.request(p.Relay, http.MethodGet, "/api/v1"+take.path()+"/pieces/"+index.Pieces[i].Name, r.cluster.adminToken(), "", "")
+			if status != http.StatusOK {
+				got = fmt.Sprint(status, " for piece ", i)
+				break
+			}
+			p.Samples = append(p.Samples, readPiece(piece, T(index.Pieces[i].Start*float64(second)))...)
+		}
+		if p.To = r.now(); got == "200 ready" {
+			r.mu.Lock()
+			r.rec.Playbacks = append(r.rec.Playbacks, p)
+			r.mu.Unlock()
+		}
+	}
+	r.expect("recordings", "reading "+take.path(), "200 ready", got)
+}
+
+// lookFor reads whether a recording is deleted, as the API's caller or as a viewer.
+func (r *run) lookFor(relay int, take Take) {
+	c := Call{Span: Span{From: r.now()}, Relay: relay}
+	if r.pick(2) == 0 {
+		c.Status = r.get(relay, take.path(), new(contents))
+	} else {
+		c.Status, _ = r.request(relay, http.MethodGet, "/v1/recordings/"+take.ID, r.cluster.token(take.Room, "watcher", "audience"), "", "")
+		c.How = "a viewer"
+	}
+	if c.To = r.now(); c.Status == http.StatusNotFound || c.Status == http.StatusGone {
+		c.Status, c.Value = http.StatusOK, "gone"
+	}
+	r.noteCall(take.path(), c)
+}
+
+// briefTakes records the show again and again, and deletes every second recording.
+func (r *run) briefTakes() func() {
+	number := 0
+	return func() {
+		number++
+		take := r.tape(r.anyRelay(), show, number, func(Take) { time.Sleep(r.between(6*second, 10*second)) })
+		r.playBack(*take, false)
+		for range 10 { // so that it is often drawn
+			r.again(func(relay int) { r.lookFor(relay, Take{Room: take.Room, ID: take.ID}) })
+		}
+		if take.Deleted = number%2 == 0; take.Deleted {
+			r.insist(r.anyRelay(), http.MethodDelete, take.path(), change{value: "gone", rank: 1})
+		}
+	}
+}
+
+// hushed is somebody who talks, is muted, and talks on, also on another relay.
+func (r *run) hushed() {
+	s := r.guestSender(r.anyRelay(), false, false)
+	time.Sleep(2 * second)
+	if host, got := r.enter(r.anyRelay(), Message{Token: r.cluster.token(meeting, "host", "host")}); got == "ack" {
+		ruling := Ruling{Span: Span{From: r.now()}, Type: "mute", Kind: "microphone", Person: s.number}
+		ruling.Reply = host.ask(Message{Type: "mute", Kind: "microphone", Participant: s.Name})
+		if ruling.To = r.now(); ruling.Reply == "ack" {
+			ruling.Unreached = host.heard[len(host.heard)-1].Unreached
+		} else {
+			ruling.Reply = undecided
+		}
+		r.mu.Lock()
+		r.rec.Rulings = append(r.rec.Rulings, ruling)
+		r.mu.Unlock()
+		host.close()
+	}
+	time.Sleep(second)
+	s.orders <- order{relay: r.anyRelay()}
+	time.Sleep(2 * second)
+	s.leave()
+	time.Sleep(4 * second)
+}
+
+// withRecordings records the main meeting from end to end, and the show in brief takes.
+func withRecordings(script func(*run)) func(*run) {
+	return func(r *run) {
+		r.tape(0, meeting, 1, func(take Take) {
+			r.take = take
+			r.beside(func() { script(r) }, r.briefTakes(), r.hushed, r.reread)
+		})
+		var steps []func()
+		for _, take := range r.rec.Takes {
+			if !take.Deleted {
+				steps = append(steps, func() { r.playBack(*take, true) })
+			}
+			steps = append(steps, func() { r.together(r.all(), func(relay int) { r.lookFor(relay, *take) }) })
+		}
+		r.heels(100*ms, steps...)
+		time.Sleep(limit) // for the last webhook
+	}
+}
+
+// recorder is one of the relays that hold the main meeting's recording.
+func (r *run) recorder(place int) int {
+	var index contents
+	for until := r.now() + 10*second; len(index.Holders) == 0 && r.now() < until; {
+		r.get(r.anyRelay(), r.take.path(), &index)
+	}
+	r.expect("recordings", fmt.Sprint("two or more copies, on ", index.Holders), "true", fmt.Sprint(len(index.Holders) >= 2))
+	return relayNumber(append(index.Holders, "a-1")[place%max(1, len(index.Holders))])
+}
+
+func recorderFaults(r *run) {
+	r.each(func() { r.crash(r.recorder(0), 3*second, "kept") }, func() { r.pause(r.recorder(1), 6*second) },
+		func() { r.isolate(r.recorder(0), "both") }, func() { r.crash(r.recorder(2), 50*ms, "empty") },
+		func() { r.drain(r.recorder(0)) }, func() { r.crashed(0, []int{r.recorder(0), r.recorder(1)}, 2*second, "empty", "old") },
+		func() { r.isolate(r.recorder(1), "in") })
+}
+
+func recorderRegions(r *run) {
+	r.each(r.split(12*second, relaysOf(0)...), r.split(12*second, relaysOf(2)...),
+		func() { r.crashed(0, relaysOf(0), 8*second, "empty", "empty", "empty") }, r.rest, r.split(10*second, relaysOf(0, 1)...),
+		func() { r.crashed(0, r.all(), second) }, r.rest)
+}
+
+// whoMayWatch records two generations of one meeting, and asks every relay with each token, also after lost disks.
+func whoMayWatch(r *run) {
+	const room = "idle-taped"
+	token := func(who string) string { return r.cluster.token(room, who, "audience") }
+	tape := func(number int, removed string) *Take {
+		s := r.guestSenderIn(room, r.anyRelay(), true, false)
+		defer s.leave()
+		take := r.tape(r.anyRelay(), room, number, func(Take) { time.Sleep(5 * second) })
+		r.playBack(*take, true)
+		r.insist(r.anyRelay(), http.MethodDelete, "/meetings/"+room+"/attendees/"+removed, change{rank: 1})
+		return take
+	}
+	early, earlyRemoved := token("early"), token("rex")
+	first := tape(1, "rex")
+	r.insist(r.anyRelay(), http.MethodDelete, "/meetings/"+room, change{rank: 1})
+	time.Sleep(2 * second)
+	next := tape(2, "rita")
+	tokens := []struct{ who, token, opens string }{
+		{"a token that the ending voided", early, "true false"}, {"somebody removed from the first", earlyRemoved, "false false"},
+		{"the same with a new token", token("rex"), "false true"}, {"somebody removed from the second", token("rita"), "true false"},
+		{"a later token", token("late"), "true true"}, {"another meeting's host", r.cluster.token(meeting, "late", "host"), "false false"},
+		{"no token", "", "false false"},
+	}
+	ask := func() {
+		r.together(r.all(), func(relay int) {
+			for _, t := range tokens {
+				opens := func(path string) bool {
+					status, _ := r.request(relay, http.MethodGet, path, t.token, "", "")
+					return status == http.StatusOK || status == http.StatusConflict
+				}
+				_, list := r.request(relay, http.MethodGet, "/v1/recordings", t.token, "", "")
+				for what, try := range map[string]func(*Take) bool{
+					"list":  func(take *Take) bool { return bytes.Contains(list, []byte(take.ID)) },
+					"index": func(take *Take) bool { return opens("/v1/recordings/" + take.ID) },
+					"piece": func(take *Take) bool { return opens("/v1/recordings/" + take.ID + "/0?tag=1") },
+				} {
+					r.expect("watching", fmt.Sprintf("the %s on %s, for %s", what, relayName(relay), t.who), t.opens, fmt.Sprint(try(first), try(next)))
+				}
+				r.expect("watching", "an export for "+t.who, "false", fmt.Sprint(opens("/api/v1"+first.path()+"/export?format=webm")))
+			}
+			r.expect("watching", "a recording under another meeting's name", "404", fmt.Sprint(r.get(relay, Take{Room: meeting, ID: first.ID}.path(), new(contents))))
+		})
+	}
+	r.each(ask, func() { r.crashed(0, slices.Concat([]int{1, 5}, r.except([]int{1, 5})), second, "empty") }, r.rest, ask)
+	r.insist(r.anyRelay(), http.MethodDelete, "/meetings/"+room, change{rank: 2})
+	ask()
+}
