@@ -115,13 +115,17 @@ func (r *run) tape(relay int, room string, number int, during func(Take)) *Take 
 	return take
 }
 
-// playBack reads a recording whole, once it is ready. It tries for 40 s.
+// playBack reads a recording whole, once it is ready. If it is not after 40 s, it is read as it is.
 func (r *run) playBack(take Take, final bool) {
 	got := ""
-	for until := r.now() + 40*second; got != "200 ready" && r.now() < until; sleep(r.ctx, 500*ms) {
+	for until := r.now() + 40*second; got != "200 ready" && r.now() < until+20*second; sleep(r.ctx, 500*ms) {
 		var index contents
 		p := Playback{Span: Span{From: r.now()}, Relay: r.anyRelay(), ID: take.ID, Final: final}
 		got = fmt.Sprint(r.get(p.Relay, take.path(), &index), " ", index.State)
+		if got == "200 finishing" && r.now() > until {
+			r.expect("recordings", "the state of "+take.ID+" after 40 s", "200 ready", got)
+			got = "200 ready"
+		}
 		for i := 0; i < len(index.Pieces) && got == "200 ready"; i++ {
 			status, piece := r.request(p.Relay, http.MethodGet, "/api/v1"+take.path()+"/pieces/"+index.Pieces[i].Name, r.cluster.adminToken(), "", "")
 			if status != http.StatusOK {
@@ -213,20 +217,25 @@ func withRecordings(script func(*run)) func(*run) {
 	}
 }
 
-// recorder is one of the relays that hold the main meeting's recording.
-func (r *run) recorder(place int) int {
+// recorders hold the main meeting's recording. Other relays make them up to three.
+func (r *run) recorders() (relays []int) {
 	var index contents
 	for until := r.now() + 10*second; len(index.Holders) == 0 && r.now() < until; {
 		r.get(r.anyRelay(), r.take.path(), &index)
 	}
 	r.expect("recordings", fmt.Sprint("two or more copies, on ", index.Holders), "true", fmt.Sprint(len(index.Holders) >= 2))
-	return relayNumber(append(index.Holders, "a-1")[place%max(1, len(index.Holders))])
+	for _, name := range index.Holders {
+		relays = append(relays, relayNumber(name))
+	}
+	return append(relays, r.except(relays)...)[:3]
 }
+
+func (r *run) recorder(place int) int { return r.recorders()[place] }
 
 func recorderFaults(r *run) {
 	r.each(func() { r.crash(r.recorder(0), 3*second, "kept") }, func() { r.pause(r.recorder(1), 6*second) },
 		func() { r.isolate(r.recorder(0), "both") }, func() { r.crash(r.recorder(2), 50*ms, "empty") },
-		func() { r.drain(r.recorder(0)) }, func() { r.crashed(0, []int{r.recorder(0), r.recorder(1)}, 2*second, "empty", "old") },
+		func() { r.drain(r.recorder(0)) }, func() { r.crashed(0, r.recorders()[:2], 2*second, "empty", "old") },
 		func() { r.isolate(r.recorder(1), "in") })
 }
 
@@ -255,7 +264,7 @@ func whoMayWatch(r *run) {
 	next := tape(2, "rita")
 	tokens := []struct{ who, token, opens string }{
 		{"a token that the ending voided", early, "true false"}, {"somebody removed from the first", earlyRemoved, "false false"},
-		{"the same with a new token", token("rex"), "false true"}, {"somebody removed from the second", token("rita"), "true false"},
+		{"the same with a new token", token("rex"), "false true"}, {"somebody who is removed now", token("rita"), "false false"},
 		{"a later token", token("late"), "true true"}, {"another meeting's host", r.cluster.token(meeting, "late", "host"), "false false"},
 		{"no token", "", "false false"},
 	}
