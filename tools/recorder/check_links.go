@@ -319,7 +319,8 @@ func (c *checker) checkGateways() {
 // wanted reports whether one viewer in a region wanted a sender for all of a time. Unless gateway is -1, its relay must have had a path to that one.
 func (c *checker) wanted(sender, region int, from, to T, gateway int) bool {
 	return slices.ContainsFunc(c.subscriptions, func(s subscription) bool {
-		if s.sender != sender || s.From > from || s.To < to {
+		inOffice := func(k *Conn) bool { return k.Office && k.overlaps(from, to) } // its media does not come by its relay
+		if s.sender != sender || s.From > from || s.To < to || slices.ContainsFunc(s.person.Conns, inOffice) {
 			return false
 		}
 		relay := s.person.relayAt(from)

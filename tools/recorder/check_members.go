@@ -21,6 +21,14 @@ func (c *checker) membersAt(at T) (members []int) {
 	return members
 }
 
+func (c *checker) absentAt(at T) []bool {
+	absent := slices.Repeat([]bool{true}, c.Regions*perRegion)
+	for _, relay := range c.membersAt(at) {
+		absent[relay] = false
+	}
+	return absent
+}
+
 // fault says what is wrong with a roster, beside the first of the same round.
 func (r Roster) fault(first Roster, members []int) string {
 	var active []int

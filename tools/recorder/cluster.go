@@ -128,16 +128,16 @@ func (c *cluster) begin() error {
 		c.start(i)
 	}
 	for _, i := range c.members() {
-		if err := c.awaitReady(i); err != nil {
+		if err := c.awaitReady(i, 15*second); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *cluster) awaitReady(relay int) error {
+func (c *cluster) awaitReady(relay int, patience T) error {
 	client := http.Client{Timeout: second}
-	for until := time.Now().Add(15 * second); time.Now().Before(until); time.Sleep(50 * ms) {
+	for until := time.Now().Add(patience); time.Now().Before(until); time.Sleep(50 * ms) {
 		if resp, err := client.Get(c.url(relay) + "/readyz"); err == nil {
 			resp.Body.Close()
 			if resp.StatusCode == http.StatusOK {

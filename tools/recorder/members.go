@@ -93,7 +93,7 @@ func (r *run) join(disk string, relays ...int) {
 			r.cluster.setDisk(relay, disk)
 			r.proxy.setClosed(relay, relaysOf(regionOf(relay)), false)
 			r.cluster.start(relay)
-			ready := r.cluster.awaitReady(relay) == nil || r.cluster.awaitReady(relay) == nil
+			ready := r.cluster.awaitReady(relay, 30*second) == nil
 			r.expect("members", "the readiness of "+relayName(relay)+" within 30 s", "true", fmt.Sprint(ready))
 			r.cluster.absent[relay].Store(false)
 		})

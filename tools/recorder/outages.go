@@ -202,7 +202,7 @@ func upgrade(r *run) {
 			}
 			r.cluster.upgrade(relay)
 			r.drain(relay)
-			r.expect("keeps_running", relayName(relay)+" after its upgrade", "ready: true", fmt.Sprint("ready: ", r.cluster.awaitReady(relay) == nil))
+			r.expect("keeps_running", relayName(relay)+" after its upgrade", "ready: true", fmt.Sprint("ready: ", r.cluster.awaitReady(relay, 15*second) == nil))
 			time.Sleep(3 * second)
 		}
 		r.webhookDown.Store(false)
