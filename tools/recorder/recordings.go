@@ -134,7 +134,8 @@ func (r *run) playBack(take Take, final bool) {
 			}
 			p.Samples = append(p.Samples, readPiece(piece, T(index.Pieces[i].Start*float64(second)))...)
 		}
-		if p.To = r.now(); got == "200 ready" {
+		p.To = r.now()
+		if got == "200 ready" {
 			r.mu.Lock()
 			r.rec.Playbacks = append(r.rec.Playbacks, p)
 			r.mu.Unlock()
@@ -152,7 +153,8 @@ func (r *run) lookFor(relay int, take Take) {
 		c.Status, _ = r.request(relay, http.MethodGet, "/v1/recordings/"+take.ID, r.cluster.token(take.Room, "watcher", "audience"), "", "")
 		c.How = "a viewer"
 	}
-	if c.To = r.now(); c.Status == http.StatusNotFound || c.Status == http.StatusGone {
+	c.To = r.now()
+	if c.Status == http.StatusNotFound || c.Status == http.StatusGone {
 		c.Status, c.Value = http.StatusOK, "gone"
 	}
 	r.noteCall(take.path(), c)
@@ -168,7 +170,8 @@ func (r *run) briefTakes() func() {
 		for range 10 { // so that it is often drawn
 			r.again(func(relay int) { r.lookFor(relay, Take{Room: take.Room, ID: take.ID}) })
 		}
-		if take.Deleted = number%2 == 0; take.Deleted {
+		take.Deleted = number%2 == 0
+		if take.Deleted {
 			r.insist(r.anyRelay(), http.MethodDelete, take.path(), change{value: "gone", rank: 1})
 		}
 	}
@@ -181,7 +184,8 @@ func (r *run) hushed() {
 	if host, got := r.enter(r.anyRelay(), Message{Token: r.cluster.token(meeting, "host", "host")}); got == "ack" {
 		ruling := Ruling{Span: Span{From: r.now()}, Type: "mute", Kind: "microphone", Person: s.number}
 		ruling.Reply = host.ask(Message{Type: "mute", Kind: "microphone", Participant: s.Name})
-		if ruling.To = r.now(); ruling.Reply == "ack" {
+		ruling.To = r.now()
+		if ruling.Reply == "ack" {
 			ruling.Unreached = host.heard[len(host.heard)-1].Unreached
 		} else {
 			ruling.Reply = undecided
