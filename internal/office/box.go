@@ -59,6 +59,7 @@ type Box struct {
 func NewBox(config BoxConfig) *Box {
 	b := &Box{port: port{random: config.Random}, config: config, id: cluster.RelayID(config.Random.Uint64())}
 	b.intake.fanout = newFanout(b.intake.request)
+	b.intake.fanout.linger = feed.FrameSpan // by when no parent could send the same again
 	return b
 }
 

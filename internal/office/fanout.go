@@ -1,6 +1,8 @@
 package office
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/edge/feed"
@@ -10,7 +12,9 @@ import (
 
 // fanout shares one feed among taps that come and go. It asks for the union of what they want, and tells a newcomer what is known.
 type fanout struct {
-	request  func(feed.Request)
+	request func(feed.Request)
+	// linger is how long a meeting outlasts its taps, so that the next finds what has come already.
+	linger   time.Duration
 	meetings ordered.Map[string, *meeting]
 	sources  map[media.SourceKey]*source
 }
@@ -21,13 +25,14 @@ type tap interface {
 }
 
 type meeting struct {
-	watch    feed.Watch // as last asked
-	wants    ordered.Map[protocol.SourceID, media.LayerSet]
-	taps     ordered.Map[tap, *interest]
-	sources  ordered.Map[protocol.SourceID, *source]
-	floor    feed.FloorChanged
-	count    feed.CountChanged
-	farthest feed.Farthest
+	watch     feed.Watch // as last asked
+	wants     ordered.Map[protocol.SourceID, media.LayerSet]
+	taps      ordered.Map[tap, *interest]
+	sources   ordered.Map[protocol.SourceID, *source]
+	floor     feed.FloorChanged
+	count     feed.CountChanged
+	farthest  feed.Farthest
+	keptUntil mono.Time
 }
 
 type interest struct {
@@ -81,11 +86,12 @@ func (f *fanout) watch(now mono.Time, from tap, watch feed.Watch) {
 		had.floor = watch.FloorLayers
 	case had != nil:
 		m.taps.Delete(from)
+		m.keptUntil = now.Add(f.linger)
 		for id := range had.wants.All() {
 			f.mergeWants(m, id)
 		}
 	}
-	merged := feed.Watch{Meeting: watch.Meeting, Relayed: m.taps.Len() > 0}
+	merged := feed.Watch{Meeting: watch.Meeting, Relayed: m.taps.Len() > 0 || now < m.keptUntil}
 	for _, each := range m.taps.All() {
 		merged.FloorLayers |= each.floor
 	}
@@ -189,8 +195,13 @@ func (f *fanout) meetingOf(event feed.Event) string {
 	return listed.Meeting
 }
 
-// expire lets go of the streams that have stopped.
+// expire lets go of the meetings that have lingered, and of the streams that have stopped.
 func (f *fanout) expire(now mono.Time) {
+	for name, m := range f.meetings.All() {
+		if m.taps.Len() == 0 {
+			f.watch(now, nil, feed.Watch{Meeting: name})
+		}
+	}
 	for _, s := range f.sources {
 		for layer, frames := range s.frames {
 			if frames != nil && now.Sub(frames.Recent[len(frames.Recent)-1].Ready) > feed.CacheSpan {

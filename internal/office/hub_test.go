@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
@@ -32,6 +33,7 @@ type pair struct {
 	box      *Box
 	tap      *Tap
 	underWay []func()
+	media    int            // packets so far
 	claims   netip.Addr     // as the source of the box's packets
 	requests []feed.Request // of the hub's feed
 	events   []feed.Event   // of the box's tap
@@ -47,6 +49,9 @@ func (r wireRoute) Remote() netip.Addr { return cmp.Or(r.forged, officeAddress) 
 func (wireRoute) Stream() bool         { return false }
 
 func (r wireRoute) Send(packet []byte) {
+	if wire.TypeOf(packet) == wire.Media {
+		r.media++
+	}
 	receive, back, packet := r.box.Receive, wireRoute{pair: r.pair, up: !r.up}, bytes.Clone(packet)
 	if r.up {
 		receive, back.forged = r.hub.Receive, r.claims
@@ -100,7 +105,7 @@ func (p *pair) attach(a shard.Attachment) signalling.Media {
 // gets asks afresh for all of a meeting, and returns how many of its source, frame, floor and count come.
 func (p *pair) gets(meeting string) int {
 	p.tap.Request(p.now, feed.Watch{Meeting: meeting})
-	p.run(time.Second)
+	p.run(feed.FrameSpan + 2*tick)
 	p.events = nil
 	p.tap.Request(p.now, feed.Watch{Meeting: meeting, Clients: 1})
 	p.tap.Request(p.now, feed.Want{Meeting: meeting, Source: 1, Layers: media.AllLayers})
@@ -166,6 +171,22 @@ func TestViewersAreMatchedByAProvenAddressOrAListedNetwork(t *testing.T) {
 	for address, want := range map[string]bool{"192.0.2.9": true, "::ffff:192.0.2.9": true, "2001:db8:0:7::1": true, "192.0.2.10": false, "2001:db8:1::1": false} {
 		if got := p.hub.Near(netip.MustParseAddr(address)) != nil; got != want {
 			t.Errorf("%s is sent to the box: %t", address, got)
+		}
+	}
+}
+
+func TestAViewerWhoFollowsTheLastDrawsNoSecondCopy(t *testing.T) {
+	p := newPair()
+	p.attach(shard.Attachment{Meeting: "town hall"})
+	for range 2 {
+		p.events = nil
+		p.tap.Request(p.now, feed.Watch{Meeting: "town hall", Clients: 1})
+		p.tap.Request(p.now, feed.Want{Meeting: "town hall", Source: 1, Layers: media.AllLayers})
+		p.run(300 * time.Millisecond)
+		p.tap.Request(p.now, feed.Watch{Meeting: "town hall"})
+		p.run(300 * time.Millisecond)
+		if !slices.ContainsFunc(p.events, func(event feed.Event) bool { _, is := event.(*feed.Frames); return is }) || p.media != 1 {
+			t.Fatalf("the shard gets %v, and %d packets have crossed", p.events, p.media)
 		}
 	}
 }
