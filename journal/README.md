@@ -144,6 +144,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The burst at a switch](the-burst-at-a-switch.md) | No part is large, so cut several and order the rest: news first, by a bell, then stages, then tiles. |
 | [A switch on a full machine](a-switch-on-a-full-machine.md) | Who has waited longest goes first, and bells end a crowded relay's tick. More threads and wakes lost. |
 | [The cost of a visit](the-cost-of-a-visit.md) | The stage's frames call for one sweep, runs are chosen by cost, and histories are paged. It reached 0.86 of the CPU, not 0.6. |
+| [The whole cost of a relay](the-whole-cost-of-a-relay.md) | A profile with the kernel's share. Frames are laid out once for all viewers, and a turn makes no empty system calls. It reached 0.83, not 0.6. |
 | [Shedding for CPU](shedding-for-cpu.md) | CPU is one more link. Pictures are lowered a few viewers at a time, and stopped only under a quota. |
 | [Saving a switch](saving-a-switch.md) | Write to a bare majority first, from the relay's loop. |
 | [The baseline](baseline.md) | The build against which later ones are timed, with its runs. |

@@ -48,7 +48,7 @@ Two builds ran as two regions of one run, on one core of a busy host, with shedd
 | A send is worth 3,000 bytes of padding, or 900, and not 1,800 | −1.6%; +2.6% | No. Overhead was 1.24 and 1.20, against 1.215. |
 | Flush at 100 kB, not 16 | +0.6% | No |
 
-One shared plan of each frame, sealed with no copy, was not built. What it would share is about 3% of the profile.
+One shared plan of each frame, sealed with no copy, [was built later](the-whole-cost-of-a-relay.md), and gained about 1%.
 
 **Memory.** A survey grew each history's ring to 40 or 80 kB for good, and each review then read all of it. Pages take 17 kB. A relay with 400 attendees peaks at 99 MB.
 In about one start of twenty, the block that asks for huge pages was cleared, and so became resident.

@@ -136,6 +136,8 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	}
 	if viewers > 1 {
 		src.share(st, frame)
+	} else {
+		st.shared = sharedFrames{} // or they would pin their packets
 	}
 }
 
