@@ -56,15 +56,16 @@ func playTwoCameras(extensions transport.Extensions, share bool) *tape {
 	sub.scheduler.SetPacked(true)
 	for id := range protocol.SourceID(2) {
 		sub.meeting.ChangeSource(now, feed.SourceChanged{Source: feed.Source{ID: id + 1, Rates: [protocol.LayerCount]units.Rate{50 * units.Kbps}}})
+		if src := sub.meeting.Source(id + 1); share { // as if it had a second viewer
+			src.subscriptions = append(src.subscriptions, subscription{slot: src.subscriptions[0].slot, place: sub.place, held: media.Only(protocol.Low)})
+		}
 	}
 	for at := now; at < now.Add(20000*ms); at = at.Add(33 * ms) {
 		for _, s := range sub.showing {
 			src := s.source
 			frame := nextFrame(random, src, recent[src])
 			frame.Ready, recent[src] = at, append(recent[src], frame)
-			if src.TakeFrames(at, &feed.Frames{Recent: recent[src]}); share {
-				src.share(&src.streams[protocol.Low], frame)
-			}
+			src.TakeFrames(at, &feed.Frames{Recent: recent[src]})
 		}
 		if random.IntN(2) == 0 {
 			sub.scheduler.Poll(at)
