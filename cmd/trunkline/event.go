@@ -188,6 +188,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 type meetingAPI struct {
 	urls                    []string // the first has not failed yet
 	bearer, meeting, caller string
+	query                   string // more of it, after an &
 	patience                time.Duration
 	sequence                int
 	spreading               admin.Spreading
@@ -213,7 +214,7 @@ func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, valu
 	if method == http.MethodPut {
 		body, _ = json.Marshal(value) // of plain data
 	}
-	request, err := http.NewRequestWithContext(ctx, method, a.urls[0]+admin.Prefix+"/meetings/-/"+part+"?meeting="+url.QueryEscape(a.meeting), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, a.urls[0]+admin.Prefix+"/meetings/-/"+part+"?meeting="+url.QueryEscape(a.meeting)+a.query, bytes.NewReader(body))
 	if err != nil {
 		return "", false, err
 	}

@@ -30,6 +30,7 @@ type commands struct {
 	Caption   captionCommand   `cmd:"" help:"Feed a meeting's sound to a speech recogniser, and post its lines as captions."`
 	Ingest    ingestCommand    `cmd:"" help:"Send a studio's feed into a meeting, from RTMP, SRT or a file. Needs ffmpeg."`
 	Status    statusCommand    `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
+	Report    reportCommand    `cmd:"" help:"Write who attended a meeting and how good it was, as a page with plots or as CSV."`
 	Key       keyCommand       `cmd:"" help:"Print a new random cluster key."`
 	Check     checkCommand     `cmd:"" help:"Check a cluster file."`
 	Load      loadCommand      `cmd:"" help:"Aim a synthetic crowd at a running cluster of yours, and audit what it sees. Exits as lab run does."`

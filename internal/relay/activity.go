@@ -13,21 +13,24 @@ import (
 
 // openActivity needs the backbone. Start the service once signalling runs.
 func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
-	b := r.backbone.Load()
 	opened, err := service.Open(activity.Config{
 		Self: cluster.IDOf(self.Name), Send: r.bulkSender(activityChannel),
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
-		Reach: func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay) {
-			if !isClosed(b.Ready()) || !isClosed(r.moderation.Current()) {
-				return nil, nil, nil
-			}
-			return b.InReach()
-		},
+		Reach:   r.reachOnceCurrent,
 	}, self.DataDir, r.log)
 	if err != nil {
 		return nil, fmt.Errorf("open the meetings' activity: %w", err)
 	}
 	r.activity.Store(opened)
 	return opened, nil
+}
+
+// reachOnceCurrent gives nothing until the relay has its links, and the cluster's rulings and date.
+func (r *Relay) reachOnceCurrent() (layout *cluster.Layout, reachable, neighbours []cluster.Relay) {
+	b := r.backbone.Load()
+	if !isClosed(b.Ready()) || !isClosed(r.moderation.Current()) {
+		return nil, nil, nil
+	}
+	return b.InReach()
 }

@@ -15,7 +15,7 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	service := admin.New(admin.Config{
 		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
 		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members,
-		Visits: r.visits, Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
+		Visits: r.visits, VisitLog: r.visitLog.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	r.admin.Store(service)
 	if c.Webhook != nil {
@@ -33,7 +33,7 @@ func (r *Relay) startVisits(c *config.Cluster) {
 	self, _ := c.Relay(r.name)
 	described := visits.Config{
 		Name: r.name, Dir: self.DataDir, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, ResumeSpan: quorum.Lease,
-		Send: r.sender(visitChannel), Log: r.log,
+		Send: r.sender(visitChannel), Log: r.log, Swept: true,
 	}
 	if c.Webhook != nil && c.Webhook.Visits {
 		r.batcher = webhook.StartBatcher(*c.Webhook, r.log)

@@ -16,6 +16,7 @@ const (
 	streamChannel
 	activityChannel
 	lineChannel
+	visitLogChannel
 )
 
 const (
@@ -76,6 +77,10 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.lines.receive(from, payload)
 	case visitChannel:
 		r.visits.HandleDatagram(from, payload)
+	case visitLogChannel:
+		if log := r.visitLog.Load(); log != nil {
+			log.HandleDatagram(from, payload)
+		}
 	case activityChannel:
 		if service := r.activity.Load(); service != nil {
 			service.HandleDatagram(from, payload)

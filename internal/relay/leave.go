@@ -26,6 +26,7 @@ func (r *Relay) holdLeave(name string, handedOver func() bool) {
 func (r *Relay) holdLeaveForStores() {
 	r.holdLeave("rulings", r.moderation.HandedOver)
 	r.holdLeave("recordings", r.recordings.Load().HandOn)
+	r.holdLeave("visits", r.visitLog.Load().HandedOver)
 	var posts atomic.Bool
 	r.holdLeave("posts", func() bool {
 		r.activity.Load().Do(func(now mono.Time, n *activity.Node) { posts.Store(n.HandedOver(now)) })

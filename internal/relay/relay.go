@@ -27,6 +27,7 @@ import (
 	"trunkline/internal/office/driver"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/logs"
+	"trunkline/internal/ops/visitlog"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
 	"trunkline/internal/recording/replay"
@@ -64,6 +65,7 @@ type Relay struct {
 	recordings  atomic.Pointer[recordings.Service]
 	replay      atomic.Pointer[replay.Region]
 	visits      *visits.Book
+	visitLog    atomic.Pointer[visitlog.Log]
 	batcher     *webhook.Batcher // nil unless configured
 	issuers     *issuers.Set
 	admin       atomic.Pointer[admin.Service]
@@ -238,6 +240,9 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	if err != nil {
 		return err
 	}
+	if err := r.openVisitLog(self); err != nil {
+		return err
+	}
 	if err := r.startRecordings(c, self); err != nil {
 		return err
 	}
@@ -393,9 +398,7 @@ func (r *Relay) stopParts() (err error) {
 	if talk := r.activity.Load(); talk != nil {
 		err = errors.Join(err, talk.Close())
 	}
-	if r.visits != nil {
-		r.visits.Close()
-	}
+	err = errors.Join(err, r.closeVisits())
 	if r.batcher != nil {
 		r.batcher.Close()
 	}

@@ -30,6 +30,7 @@
 const tokenKey = "trunkline-admin-token";
 /** Beyond the time that a relay waits for the others. */
 const patienceMs = 4000;
+const reportPatienceMs = 60_000;
 
 /** The relay does not accept the token. */
 export class Unauthorized extends Error {}
@@ -43,16 +44,19 @@ const relaysPerSecond = 100;
 let maxAge = 0;
 export const refreshSeconds = () => Math.max(1, maxAge);
 
+/** @type {(path: string, withinMs: number) => Promise<Response>} */
+const ask = (path, withinMs) => fetch(`../api/v1/${path}`, {
+  headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey) ?? "")}`, "Cache-Control": `max-age=${maxAge}` },
+  signal: AbortSignal.timeout(withinMs),
+});
+
 /**
  * @template T
  * @param {string} path
  * @returns {Promise<T | undefined>} Nothing for what was not found.
  */
 async function get(path) {
-  const response = await fetch(`../api/v1/${path}`, {
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey) ?? "")}`, "Cache-Control": `max-age=${maxAge}` },
-    signal: AbortSignal.timeout(patienceMs),
-  });
+  const response = await ask(path, patienceMs);
   if (response.status === 401) throw new Unauthorized((await response.json()).error);
   if (response.status === 404 || response.status === 400) return undefined;
   if (!response.ok) throw new Error(response.statusText);
@@ -77,3 +81,10 @@ export const getRanking = (meeting, find, limit) => get(`meetings/-/trouble?${qu
 
 /** @type {(meeting: string, participant: string) => Promise<{connections: Connection[], visits?: Visit[]} | undefined>} */
 export const getParticipant = (meeting, participant) => get(`meetings/-/attendees/-?${query({ meeting, participant })}`);
+
+/** @type {(meeting: string, extension: string) => Promise<Response>} */
+export async function getReport(meeting, extension) {
+  const response = await ask(`meetings/-/report${extension}?${query({ meeting })}`, reportPatienceMs);
+  if (!response.ok) throw new Error((await response.json().catch(() => ({ error: response.statusText }))).error);
+  return response;
+}

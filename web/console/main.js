@@ -8,6 +8,7 @@ import { byId, field, show, showOptions } from "./dom.js";
 import { count, sourceName } from "./format.js";
 import { drawMap } from "./map.js";
 import { drawAttendee, drawHistory, drawSources } from "./meeting.js";
+import { suggestReport } from "./report.js";
 import { drawRanking } from "./trouble.js";
 
 const typingMs = 150;
@@ -58,6 +59,7 @@ async function update(current) {
   drawCluster(status);
   drawTree(status, meeting, connections);
   showOptions("meeting", meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
+  suggestReport(chosen.meeting);
   drawSources(meeting.sources, chosen.source);
   show("places-title", chosen.meeting ? `Trouble in ${chosen.meeting}` : "Trouble");
   drawRanking(ranking, chosen.participant, listed < mostListed);

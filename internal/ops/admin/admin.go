@@ -22,6 +22,7 @@ import (
 	"trunkline/internal/ops/inquiry"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/version"
+	"trunkline/internal/ops/visitlog"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/store/moderation"
@@ -44,6 +45,7 @@ type Config struct {
 	Offices    func(context.Context) []inspect.Office
 	Recordings Archive
 	Visits     *visits.Book
+	VisitLog   *visitlog.Log
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
 	// Drain returns when the relay has drained, and has it exit. With forGood, a relay of the file leaves the cluster too.
@@ -101,6 +103,8 @@ type question struct {
 	Find string `json:"find,omitempty"`
 	// Rank is answered with Ranked, of Meeting.
 	Rank *rankQuestion `json:"rank,omitempty"`
+	// Flush has the relay write the visits of Meeting. It is answered with Mark.
+	Flush bool `json:"flush,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
 	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned. Only an upgrade needs it.
@@ -131,6 +135,7 @@ type answer struct {
 	Generation    uint64               `json:"generation,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
 	Ranked        *ranked              `json:"ranked,omitempty"`
+	Mark          *visitlog.Mark       `json:"mark,omitempty"`
 	Visits        []visits.Record      `json:"visits,omitempty"`
 
 	relay cluster.Relay
@@ -230,6 +235,9 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	}
 	if q.Pin != nil {
 		a.Pinned = s.pinForOlderRelay(q.Meeting, *q.Pin)
+	}
+	if q.Flush {
+		a.Mark = new(s.VisitLog.Flush(q.Meeting))
 	}
 	if q.Rank != nil {
 		a.Ranked = s.rankHere(q.Meeting, *q.Rank)

@@ -91,6 +91,39 @@ paths:
       responses:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/report:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getReport
+      summary: Attendance and quality of one occurrence of a meeting, for 30 days
+      parameters: [{$ref: "#/components/parameters/at"}]
+      responses:
+        "200": {description: The report, content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: eraseReport
+      summary: Delete the records of all the meeting's visits
+      responses:
+        "204": {description: The deletion is saved. Relays out of reach follow when they are back.}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/report.html:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getReportPage
+      summary: The report as one page with plots
+      parameters: [{$ref: "#/components/parameters/at"}]
+      responses:
+        "200": {description: The report, content: {text/html: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/report.csv:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getReportRows
+      summary: The report for a spreadsheet, with a row for each person
+      parameters: [{$ref: "#/components/parameters/at"}]
+      responses:
+        "200": {description: The report, content: {text/csv: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/trouble:
     parameters: [{$ref: "#/components/parameters/meeting"}]
     get:
@@ -452,6 +485,7 @@ components:
   parameters:
     meeting: {name: meeting, in: path, required: true, schema: {type: string, maxLength: 128}}
     participant: {name: participant, in: path, required: true, description: A token's subject, schema: {type: string, maxLength: 128}}
+    at: {name: at, in: query, description: The occurrence nearest to this time. By default the latest., schema: {type: string, format: date-time}}
     generation: {name: generation, in: query, description: By default the last that has activity, schema: {type: integer, format: int64}}
     ifMatch: {name: If-Match, in: header, description: The ETag that the caller last saw of what it changes, schema: {type: string}}
     recording: {name: recording, in: path, required: true, schema: {type: string}}
@@ -849,6 +883,38 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         relay: {type: string}
         office: {type: string, description: The office whose relay serves its media}
+    Report:
+      type: object
+      required: [meeting, from, to, occurrences, lacks, outages, visits, peak, present, all, regions, offices, worst, timeline]
+      properties:
+        meeting: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        occurrences:
+          type: array
+          description: All that are kept. Half an hour with nobody there parts two.
+          items: {type: object, properties: {from: {type: string, format: date-time}, to: {type: string, format: date-time}}}
+        lacks: {type: array, items: {type: string}, description: Sentences that say what is known to be missing}
+        outages:
+          type: array
+          description: Relays whose records end with connections open
+          items: {type: object, properties: {relay: {type: string}, at: {type: string, format: date-time}, connections: {type: integer}}}
+        visits: {type: integer}
+        peak: {type: integer, description: The most people at one time}
+        present: {type: integer, description: The people who are still there}
+        all: {$ref: "#/components/schemas/Group"}
+        regions: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        offices: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        worst: {type: array, maxItems: 50, items: {$ref: "#/components/schemas/RankedPerson"}}
+        timeline:
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+              people: {type: integer, description: The most at one time}
+              causes: {type: array, items: {$ref: "#/components/schemas/TroubleCause"}, description: Summed over all connections}
     Ranking:
       type: object
       required: [answered_by, unreached, all, regions, offices, people, more]

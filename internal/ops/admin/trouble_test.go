@@ -3,12 +3,14 @@ package admin_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"trunkline/internal/config"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/trouble"
+	"trunkline/internal/ops/visitreport"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
@@ -52,5 +54,21 @@ func TestARankingIsExactThoughOneRelayHasAllOfTheFirst(t *testing.T) {
 		if r := get[admin.Ranking](w, "east-1", meetingPath+"/trouble?limit=8"); len(r.People) != 8 || r.People[7].Participant != "a7" || !r.More || r.All.People != 16 {
 			t.Errorf("got %+v", r)
 		}
+	})
+}
+
+func TestAReportHasAllUpToItsRequest(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Crash("east-1")
+		time.Sleep(3 * time.Second)
+		live := get[admin.Ranking](w, "west-1", meetingPath+"/trouble?find=bob").People[0]
+		r := get[visitreport.Report](w, "west-1", meetingPath+"/report")
+		if bob := slices.IndexFunc(r.Worst, func(p trouble.Person) bool { return p.Participant == "bob" }); r.Present != 2 || bob < 0 || r.Worst[bob].Frozen != live.Frozen {
+			t.Errorf("the ranking has %+v, and the report is %+v", live, r)
+		}
+		w.call("hub-1", "GET", meetingPath+"/report?at=noon", http.StatusBadRequest)
+		w.call("hub-1", "GET", "/meetings/other/report", http.StatusNotFound)
 	})
 }

@@ -1,0 +1,164 @@
+package visitlog
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"time"
+
+	"trunkline/internal/ops/trouble"
+	"trunkline/internal/ops/visits"
+	"trunkline/internal/store/stream"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// A meeting's two topics are its name after these.
+	visitsOf, erasuresOf = "v", "e"
+	// heartbeat is the longest that a relay with open connections writes nothing.
+	heartbeat = 30 * time.Second
+	// batchSize entries fit a record, with the longest names and every cause.
+	batchSize = 32
+)
+
+// writer is this boot's stream of one meeting.
+type writer struct {
+	open      map[uint64]*connection
+	first     stream.Cursor
+	writtenAt mono.Time
+	refused   int
+	stuck     bool // its last batch was refused
+	// These gather during a sweep.
+	entries []Entry
+	trouble trouble.Sum
+}
+
+type connection struct {
+	// arrivalEnd is the cursor after the batch that has its Arrival.
+	arrivalEnd stream.Cursor
+	// counted is in the batches' sums, and written is the Score of its last entry.
+	counted trouble.Sum
+	written float64
+}
+
+// Mark is how far a running relay has written of a meeting.
+type Mark struct {
+	Boot     uint64        `json:"boot"`
+	Visits   stream.Cursor `json:"visits,omitempty"`
+	Erasures stream.Cursor `json:"erasures,omitempty"`
+	// Stuck says that it has no room to write.
+	Stuck bool `json:"stuck,omitempty"`
+}
+
+// Flush writes what the relay knows of a meeting now.
+func (l *Log) Flush(meeting string) (mark Mark) {
+	l.do(func() {
+		l.sweep(mono.Now(), meeting)
+		w := l.writers[meeting]
+		mark = Mark{l.self.Boot, l.unread(visitsOf + meeting), l.unread(erasuresOf + meeting), w != nil && w.stuck}
+	})
+	return mark
+}
+
+// unread is the end of this boot's stream, or zero if there is nothing in it.
+func (l *Log) unread(topic string) stream.Cursor {
+	if head := l.ownHead(topic); head.End > head.First {
+		return head.End
+	}
+	return 0
+}
+
+// ownHead gives a stream that is unknown as wholly trimmed.
+func (l *Log) ownHead(topic string) stream.Head {
+	for _, head := range l.streams.Heads(topic) {
+		if head.Relay == l.self.Relay && head.Boot == l.self.Boot {
+			return head
+		}
+	}
+	return stream.Head{First: math.MaxUint64}
+}
+
+// sweep writes a batch for each meeting that has news or is due, and for the flushed one.
+func (l *Log) sweep(now mono.Time, flushed string) {
+	date := l.config.Date()
+	for meeting, w := range l.writers {
+		w.first = l.ownHead(visitsOf + meeting).First
+	}
+	l.config.Sweep(func(s visits.Sample) {
+		if l.writers[s.Meeting] == nil {
+			l.writers[s.Meeting] = &writer{open: map[uint64]*connection{}}
+		}
+		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed)
+	})
+	for meeting, w := range l.writers {
+		due := len(w.open) > 0 && (l.last || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
+		if due || len(w.entries)+len(w.trouble.Causes) > 0 || w.stuck {
+			w.writtenAt = now
+			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Span: now.Sub(l.sweptAt), Trouble: w.trouble, Last: l.last})
+		}
+		if len(w.open) == 0 && !w.stuck {
+			delete(l.writers, meeting)
+		}
+	}
+	l.sweptAt = now
+}
+
+// note moves a sample's times to the cluster's clock. With exact, any change of its trouble is written.
+func (w *writer) note(s *visits.Sample, date time.Time, exact bool) {
+	c, e := w.open[s.Serial], Entry{Serial: s.Serial, Void: len(s.Stays) == 0}
+	if c == nil && e.Void {
+		return
+	}
+	if c == nil {
+		c = new(connection)
+		w.open[s.Serial] = c
+	}
+	if !e.Void {
+		stay, skew := s.Stays[len(s.Stays)-1], date.Sub(s.At)
+		e.Trouble = s.OwnTrouble()
+		if s.Closed {
+			e.To = stay.To.Add(skew)
+		}
+		if c.arrivalEnd <= w.first {
+			session := fnv.New64a()
+			_, _ = session.Write(s.Session[:]) // it cannot fail
+			e.Arrival = &Arrival{session.Sum64(), s.Incarnation, s.Participant, s.Name, stay.Office, s.Role, stay.From.Add(skew), s.Joined.Add(skew)}
+		}
+	}
+	w.trouble.Add(e.Trouble)
+	w.trouble.Subtract(c.counted)
+	c.counted = e.Trouble
+	over, score := s.Closed || e.Void, e.Trouble.Score()
+	if over || e.Arrival != nil || score > max(2*c.written, 0.5) || score < c.written/2 || exact && score != c.written {
+		w.entries, c.written = append(w.entries, e), score
+	}
+	if over {
+		delete(w.open, s.Serial)
+	}
+}
+
+func (l *Log) write(meeting string, w *writer, batch Batch) {
+	wasStuck := w.stuck
+	parts := slices.Collect(slices.Chunk(w.entries, batchSize))
+	if len(parts) == 0 {
+		parts = append(parts, nil)
+	}
+	for _, batch.Entries = range parts {
+		batch.Refused = w.refused
+		end, err := l.streams.Commit(visitsOf+meeting, batch.Encode())
+		batch.Trouble, w.stuck = trouble.Sum{}, err != nil
+		if w.stuck {
+			w.refused++
+			continue
+		}
+		for _, e := range batch.Entries {
+			if c := w.open[e.Serial]; c != nil && e.Arrival != nil {
+				c.arrivalEnd = end
+			}
+		}
+	}
+	if w.stuck && !wasStuck {
+		l.config.Log.Warn("there is no room for the records of a meeting's report: delete some reports", "meeting", meeting)
+	}
+	w.entries, w.trouble = nil, trouble.Sum{}
+}

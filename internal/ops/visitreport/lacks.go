@@ -1,0 +1,53 @@
+package visitreport
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// mostNamed bounds the relays that a report names for one reason.
+const mostNamed = 8
+
+func some(names []string) string {
+	if len(names) > mostNamed {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNamed], ", "), len(names)-mostNamed)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (r *Report) within(periods []Period) (count int) {
+	for _, p := range periods {
+		if r.meets(p) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Report) addLacks(in Input, h *history) {
+	r.Lacks = []string{}
+	lack := func(is bool, format string, values ...any) {
+		if is {
+			r.Lacks = append(r.Lacks, fmt.Sprintf(format, values...))
+		}
+	}
+	var outages []string
+	for _, o := range r.Outages {
+		outages = append(outages, fmt.Sprintf("%s after %s UTC (%s connected)", o.Relay, o.At.Format(time.TimeOnly), count(o.Connections)))
+	}
+	headless := 0
+	for _, v := range h.visits {
+		if v.headless {
+			headless++
+		}
+	}
+	lack(len(outages) > 0, "There are no records from %s. Those who did not come back count as leaving then. The freeze of that failure is not timed, and their own earlier troubles may be understated.", some(outages))
+	lack(len(in.Unreached) > 0, "No answer came from %s. Visits there are missing unless they had been copied to other relays.", some(in.Unreached))
+	lack(len(in.Older) > 0, "An older release, which keeps no records for reports, runs on %s. Visits there are missing.", some(in.Older))
+	lack(headless > 0, "Visits that began on a relay which left no record of them: %s. Their time counts, but not their troubles there.", count(headless))
+	lack(r.within(h.trimmed) > 0, "Visits that are left out because their first records have expired or been deleted: at least %s.", count(r.within(h.trimmed)))
+	lack(in.Full || r.within(h.refused) > 0, "The relays had no room for some records, so visits may be missing or too long. Delete reports to make room.")
+	lack(in.Short, "Some records had not reached the relay that made this report. Ask again.")
+	lack(h.unreadable > 0, "Records that this release cannot read: %s.", count(h.unreadable))
+}

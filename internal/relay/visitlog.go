@@ -1,0 +1,35 @@
+package relay
+
+import (
+	"fmt"
+	"sync"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/visitlog"
+)
+
+// openVisitLog needs the backbone.
+func (r *Relay) openVisitLog(self config.Relay) error {
+	opened, err := visitlog.Open(visitlog.Config{
+		Name: r.name, Region: r.member.Region, Dir: self.DataDir, Sweep: r.visits.Sweep, Date: r.moderation.EarlierDate,
+		Reach: r.reachOnceCurrent, Send: r.bulkSender(visitLogChannel), Log: r.log,
+	})
+	if err != nil {
+		return fmt.Errorf("open the log of visits: %w", err)
+	}
+	r.visitLog.Store(opened)
+	return nil
+}
+
+// closeVisits lets the two wait for other relays side by side.
+func (r *Relay) closeVisits() (err error) {
+	var closing sync.WaitGroup
+	if r.visits != nil {
+		closing.Go(r.visits.Close)
+	}
+	if log := r.visitLog.Load(); log != nil {
+		err = log.Close()
+	}
+	closing.Wait()
+	return err
+}
