@@ -20,7 +20,7 @@ var drivers = strings.Fields(`
 	edge/shard
 	office/driver
 	membership/service
-	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
+	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visitlog ops/visitreport ops/visits ops/webhook
 	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip

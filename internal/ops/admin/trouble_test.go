@@ -13,18 +13,26 @@ import (
 	"trunkline/internal/ops/visitreport"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
+
+// freeze stalls the speaker's camera for some seconds.
+func (w *world) freeze() {
+	w.speaker.Stalled.Store(true)
+	time.Sleep(8 * time.Second)
+	w.speaker.Stalled.Store(false)
+	w.viewer.Sees(w.t, w.speaker, protocol.High)
+	time.Sleep(3 * time.Second)
+}
 
 func TestTheWorstOffComeFirstAndAnybodyIsFound(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newWorld(t)
+		w.freeze()
 		w.talk("hub-1", "Zoë", token.Audience)
 		w.talk("west-1", "Zoë", token.Audience)
-		w.Crash("east-1")
-		time.Sleep(3 * time.Second)
-		w.speaker.Close()
-		time.Sleep(3 * time.Second)
+		time.Sleep(time.Second)
 		r := get[admin.Ranking](w, "hub-1", meetingPath+"/trouble?find=WEST")
 		if len(r.People) != 2 || r.People[0].Participant != "bob" || r.People[0].Causes[0].Kind != trouble.Freeze || r.Regions[0].Name != "west" || r.Regions[0].Troubled != 1 || r.More {
 			t.Errorf("got %+v", r)
@@ -32,7 +40,7 @@ func TestTheWorstOffComeFirstAndAnybodyIsFound(t *testing.T) {
 		if bob := get[admin.Participant](w, "hub-1", meetingPath+"/attendees/bob"); len(bob.Visits) != 1 || len(bob.Visits[0].Spells) == 0 {
 			t.Errorf("the freeze has left no trace: %+v", bob)
 		}
-		for find, want := range map[string]int{"ZOE+": 1, "zoe+HUB": 1, "bob+hub": 0, "": 2} {
+		for find, want := range map[string]int{"ZOE+": 1, "zoe+HUB": 1, "bob+hub": 0, "": 3} {
 			if r := get[admin.Ranking](w, "west-1", meetingPath+"/trouble?find="+find); len(r.People) != want {
 				t.Errorf("%q finds %+v", find, r.People)
 			}
@@ -61,8 +69,7 @@ func TestAReportHasAllUpToItsRequest(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newWorld(t)
-		w.Crash("east-1")
-		time.Sleep(3 * time.Second)
+		w.freeze()
 		live := get[admin.Ranking](w, "west-1", meetingPath+"/trouble?find=bob").People[0]
 		r := get[visitreport.Report](w, "west-1", meetingPath+"/report")
 		if bob := slices.IndexFunc(r.Worst, func(p trouble.Person) bool { return p.Participant == "bob" }); r.Present != 2 || bob < 0 || r.Worst[bob].Frozen != live.Frozen {

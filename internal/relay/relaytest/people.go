@@ -34,6 +34,7 @@ type Speaker struct {
 	*client.Client
 	ID        protocol.SourceID
 	Keyframes atomic.Int32 // that it was asked for, on all layers
+	Stalled   atomic.Bool  // it makes no frames meanwhile
 
 	number  atomic.Uint32 // of the latest frame
 	wantKey [protocol.LayerCount]atomic.Bool
@@ -54,6 +55,9 @@ func Speak(ctx context.Context, config client.Config) (s *Speaker, err error) {
 	s.ID = s.Source(protocol.Camera)
 	go func() {
 		for ; s.Err() == nil; time.Sleep(frameInterval) {
+			if s.Stalled.Load() {
+				continue
+			}
 			number := s.number.Add(1)
 			for layer := range protocol.Layer(protocol.LayerCount) {
 				frame := picture(layer, number, s.wantKey[layer].Swap(false))

@@ -1,0 +1,51 @@
+package pagetest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"trunkline/client"
+	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+func TestTheConsoleSaysWhoHadABadTime(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
+	speaker := rig.Must(relaytest.Speak(t.Context(), client.Config{Relays: []string{c.URL("east-1")}, Token: c.Token("Ada", token.Speaker), Slots: 1}))(t)
+	defer speaker.Close()
+	viewer := rig.Must(relaytest.Watch(t.Context(), client.Config{
+		Relays: []string{c.URL("east-2")}, Token: c.Token("Zoë", token.Audience), Slots: 1, View: &protocol.View{Stage: &protocol.Tile{Source: speaker.ID}},
+	}))(t)
+	defer viewer.Close()
+	for i := range 6 {
+		c.seat(rig.MeetingName, fmt.Sprint("guest-", i), "east-3")
+	}
+	viewer.Sees(t, speaker, protocol.Low)
+
+	const listed = "visible('#attendees button')"
+	p := c.console(open, "east-1")
+	p.Await(listed + ".length === 6 && button('Show more') && visible('#relays td:nth-child(6)').some((cell) => cell.textContent === '1')")
+	p.press("Show more")
+	p.Await(listed + ".length === 8 && !button('Show more')")
+	speaker.Stalled.Store(true)
+	p.Await(listed + "[0].textContent === 'Zoë' && says('Frozen now. No media is arriving from the sender')")
+	speaker.Stalled.Store(false)
+	p.fill("#search", "ZOE ")
+	p.Await(listed + ".length === 1 && !says('Frozen now.')")
+	p.press("Zoë")
+	p.Await("says('The stage froze')")
+
+	p.Do("void (URL.createObjectURL = (blob) => (blob.text().then((text) => window.saved = text), ''), HTMLAnchorElement.prototype.click = () => {})")
+	p.press("Save the page")
+	p.Await("window.saved?.includes('Zoë') && window.saved.includes('No media came from the sender')")
+
+	p.Act(chromedp.EmulateViewport(360, 700, chromedp.EmulateMobile))
+	p.Await("visible('#map')[0].getBoundingClientRect().right <= 360")
+	c.Process("east-1").Kill()
+	p.Await("visible('#others a').some((link) => link.href === %s)", c.URL("east-2")+"/console/")
+}
