@@ -6,7 +6,7 @@ const (
 	StopRecording  Type = "stop_recording"
 )
 
-// Recording, in a Standing, says that the meeting is being recorded. What happens backstage never is.
+// Recording is in the Standing of a meeting that is being recorded. What happens backstage never is.
 type Recording struct {
 	ID string `json:"id"`
 	// Copies tells a host on how many disks it is being written: 0, 1, or 2 for two or more. It is absent until that is known.

@@ -158,7 +158,7 @@ func (w *world) handle(request feed.Request) {
 		w.wanted[r.Source] = r.Layers
 	case feed.WantKeyframe:
 		w.keyAsks++
-		w.shard.Handle(w.now, feed.KeyframeWanted{Source: r.Source, Incarnation: r.Incarnation, Layer: r.Layer, After: r.After})
+		w.shard.Handle(w.now, feed.KeyframeWanted(r))
 	case feed.AskHome:
 		if w.questions = append(w.questions, r.Source); !w.homesSilent {
 			w.answerQuestions()

@@ -13,7 +13,10 @@ const (
 )
 
 // These bound an office's line too.
-const ParitySpan, MaxCopyShare = paritySpan, maxCopyShare
+const (
+	ParitySpan   = paritySpan
+	MaxCopyShare = maxCopyShare
+)
 
 // MostParity is how many bytes of it may go with so many of media, and so many that were dropped.
 func MostParity(media, dropped int64) int64 { return media/2 + 2*dropped + parityAllowance }
