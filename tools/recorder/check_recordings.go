@@ -53,15 +53,29 @@ func (c *checker) checkRecordings() {
 	}
 }
 
+// stopped is when the last stop of a recording holds on every relay.
+func (c *checker) stopped(take *Take) T {
+	for _, other := range c.Takes {
+		if other.ID == take.ID && other.To > take.To {
+			take = other
+		}
+	}
+	for _, call := range c.Calls {
+		switch {
+		case call.Register != "/meetings/"+take.Room+"/recording" || call.From < take.To || !call.confirmed():
+		case len(call.Unreached) > 0:
+			return c.calm(call.To, rulingSpreads)
+		default:
+			return call.To
+		}
+	}
+	return never
+}
+
 // judgeSamples wants each to be intact, of this meeting and this time, once, and in its sender's order.
 func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 	has, last := map[sampleID]bool{}, map[[2]uint8]uint32{}
-	stopped := never
-	for _, call := range c.Calls {
-		if call.Register == "/meetings/"+take.Room+"/recording" && call.From >= take.To && call.confirmed() {
-			stopped = min(stopped, call.To)
-		}
-	}
+	stopped := c.stopped(take)
 	for _, g := range p.Samples {
 		c.Checked["recordings"]++
 		stream, wrong := [2]uint8{g.Sender, g.Layer}, ""
@@ -83,9 +97,13 @@ func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 	return has
 }
 
-// owed reports whether a recording must have what was sent at an instant. A power cut takes the last 2.5 s.
-func (c *checker) owed(take *Take, at T) bool {
-	return at > take.From+second && at < take.To-second && !c.dark(at, at+2500*ms)
+// owed reports whether a recording must have a packet. A power cut takes the last 2.5 s.
+func (c *checker) owed(take *Take, t Tag) bool {
+	at, from := t.Captured, take.From
+	if slices.Contains(take.Unreached, relayName(c.People[t.Sender].lastRelay(at))) {
+		from = c.healed(from)
+	}
+	return at > from+second && at < take.To-second && !c.dark(at, at+2500*ms)
 }
 
 // judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.
@@ -93,7 +111,7 @@ func (c *checker) judgeVoices(take *Take, p Playback, has map[sampleID]bool) {
 	heard := map[Tag]uint{} // a bit for each region
 	for _, listener := range c.People {
 		for _, g := range listener.Got {
-			if listener.Room == take.Room && g.Layer == voice && (take.Room != show || listener.Kind == "audience") && !has[g.id()] && c.owed(take, g.Captured) {
+			if listener.Room == take.Room && g.Layer == voice && (take.Room != show || listener.Kind == "audience") && !has[g.id()] && c.owed(take, g.Tag) {
 				heard[g.Tag] |= 1<<regionOf(listener.Conns[g.Conn].Relay) | 1<<regionOf(c.People[g.Sender].lastRelay(g.Captured))
 			}
 		}
@@ -132,7 +150,7 @@ func (c *checker) judgeStage(take *Take, p Playback) {
 		for _, v := range c.People {
 			tenths := map[T]bool{}
 			for _, g := range v.Got {
-				if v.Kind == "follow" && v.Room == take.Room && g.Layer == 2 && g.Captured > times[i] && g.Captured < to && c.owed(take, g.Captured) &&
+				if v.Kind == "follow" && v.Room == take.Room && g.Layer == 2 && g.Captured > times[i] && g.Captured < to && c.owed(take, g.Tag) &&
 					regionOf(v.Conns[g.Conn].Relay) != regionOf(c.People[g.Sender].lastRelay(g.Captured)) {
 					tenths[g.Captured/(100*ms)] = true
 				}

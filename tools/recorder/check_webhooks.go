@@ -38,11 +38,6 @@ func (c *checker) lives() map[subject]life {
 		if i := slices.IndexFunc(p.Log, func(l Logged) bool { return l.M.Type == "leave" }); i >= 0 {
 			span.To = p.Log[i].At
 		}
-		for _, r := range c.Rulings { // a mute ends a source too
-			if r.Person == number {
-				span.To = min(span.To, r.From)
-			}
-		}
 		add(subject{meeting: p.Room}, life{Span: span})
 		for source, sender := range c.senderOf {
 			if sender != number {
@@ -51,11 +46,22 @@ func (c *checker) lives() map[subject]life {
 			listed := slices.ContainsFunc(p.Log, func(l Logged) bool {
 				return slices.ContainsFunc(l.M.Sources, func(s Source) bool { return s.ID == source })
 			})
-			add(subject{p.Room, source}, life{span, listed})
+			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed})
 			add(subject{meeting: p.Room}, life{span, listed})
 		}
 	}
 	return lives
+}
+
+// mutedAt is when a host first asked to mute a source, which ends it too.
+func (c *checker) mutedAt(source uint32) T {
+	for _, r := range c.Rulings {
+		named := func(p Publication) bool { return p.Source == source && p.Kind == r.Kind }
+		if r.Type == "mute" && slices.ContainsFunc(c.People[r.Person].Log, func(l Logged) bool { return slices.ContainsFunc(l.M.Publish, named) }) {
+			return r.From
+		}
+	}
+	return never
 }
 
 // distinctEvents returns the first POST of each id. All must be signed, say the same, and be taken in the end.

@@ -92,6 +92,7 @@ func (r *run) join(disk string, relays ...int) {
 		r.together(relays, func(relay int) {
 			r.cluster.setDisk(relay, disk)
 			r.proxy.setClosed(relay, relaysOf(regionOf(relay)), false)
+			r.cluster.upgrade(relay)
 			r.cluster.start(relay)
 			ready := r.cluster.awaitReady(relay, 30*second) == nil
 			r.expect("members", "the readiness of "+relayName(relay)+" within 30 s", "true", fmt.Sprint(ready))
@@ -284,11 +285,14 @@ func takenOut(r *run) {
 	}, func() { r.join("kept", 3) }, func() { r.leave(0, 6); r.muster() })
 }
 
+func (r *run) takeOutTheDead() {
+	_, err := r.command("recover", "--url", r.cluster.url(1))
+	r.expect("members", "trunkline recover", "<nil>", fmt.Sprint(err))
+	r.muster()
+}
+
 // recovered loses a region for good, has the operator say so, and builds it anew.
 func recovered(r *run) {
-	r.each(r.rest, r.rest, func() { r.lose(12, 13, 14) }, func() {
-		_, err := r.command("recover", "--url", r.cluster.url(1))
-		r.expect("members", "trunkline recover", "<nil>", fmt.Sprint(err))
-		r.muster()
-	}, func() { r.join("empty", 15, 16) }, func() { r.join("kept", 12, 13, 14) }, r.muster)
+	r.each(r.rest, r.rest, func() { r.lose(12, 13, 14) }, r.takeOutTheDead,
+		func() { r.join("empty", 15, 16) }, func() { r.join("kept", 12, 13, 14) }, r.muster)
 }

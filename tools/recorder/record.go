@@ -191,7 +191,7 @@ type Probe struct {
 	Promise, What, Want, Got string
 }
 
-// undecided stands for the reply to a ruling whose relay may have crashed meanwhile.
+// undecided stands for the reply to a ruling whose connection has ended or is silent.
 const undecided = "undecided"
 
 // Ruling is a host's request, from when it was sent to its reply.

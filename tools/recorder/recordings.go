@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
 // Take is a recording, from its confirmed start to the request that stopped it.
+// A start beyond a cut that the stop has not crossed goes on under the same ID.
 type Take struct {
 	Span
-	Room, ID string
-	Deleted  bool // somebody has asked for that
+	Room, ID  string
+	Unreached []string // by its start
+	Deleted   bool     // somebody has asked for that
 }
 
 // Playback is all pieces of a ready recording, as one relay gave them. A sample's At is its place in the recording.
@@ -105,7 +108,7 @@ func (r *run) tape(relay int, room string, number int, during func(Take)) *Take 
 	for relay, until := started.Relay, r.now()+30*second; live.ID == "" && r.now() < until; relay = r.anyRelay() {
 		r.get(relay, path, &live)
 	}
-	take := &Take{Span: Span{From: started.To}, Room: room, ID: live.ID}
+	take := &Take{Span: Span{From: started.To}, Room: room, ID: live.ID, Unreached: started.Unreached}
 	during(*take)
 	take.To = r.now()
 	r.insist(r.anyRelay(), http.MethodDelete, path, change{rank: 2 * number, sequence: fmt.Sprint("taper:", 2*number)})
@@ -170,8 +173,12 @@ func (r *run) briefTakes() func() {
 		for range 10 { // so that it is often drawn
 			r.again(func(relay int) { r.lookFor(relay, Take{Room: take.Room, ID: take.ID}) })
 		}
-		take.Deleted = number%2 == 0
-		if take.Deleted {
+		if number%2 == 0 {
+			r.mu.Lock()
+			for _, other := range r.rec.Takes {
+				other.Deleted = other.Deleted || other.ID == take.ID
+			}
+			r.mu.Unlock()
 			r.insist(r.anyRelay(), http.MethodDelete, take.path(), change{value: "gone", rank: 1})
 		}
 	}
@@ -187,7 +194,7 @@ func (r *run) hushed() {
 		ruling.To = r.now()
 		if ruling.Reply == "ack" {
 			ruling.Unreached = host.heard[len(host.heard)-1].Unreached
-		} else {
+		} else if strings.HasPrefix(ruling.Reply, "nothing") || host.heard[len(host.heard)-1].Type == "closed" {
 			ruling.Reply = undecided
 		}
 		r.mu.Lock()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -168,4 +169,35 @@ func erasure(r *run) {
 		r.expect("activity", "erased and later lines on "+relayName(relay), fmt.Sprint(0, r.cluster.size()), fmt.Sprint(strings.Count(string(body), "erase-me"), strings.Count(string(body), "keep-me")))
 		r.expectUnsaved(relay, "erase-me")
 	}
+}
+
+// orphans has an author's post follow one that nobody can be shown: one that was lost before its ack, or deleted.
+// It must be shown all the same, beside dead relays at the latest once they have been taken out.
+func orphans(r *run) {
+	author, readers := r.newTalker(0, "hana", "host", false), []*talker{r.newTalker(0, "ann", "audience", false), r.newTalker(2, "bob", "audience", false)}
+	ask := func(text string, after *Place) {
+		author.do(Message{Type: "post", Key: rand.Text(), After: after, Item: &Item{Kind: "question", Text: text}})
+	}
+	round := func(when string, meanwhile func()) {
+		ask("first "+when, nil)
+		first := *author.last
+		author.do(Message{Type: "set_state", Target: first.ID, State: "deleted"})
+		ask("after a deleted post "+when, &first)
+		ask("after a lost post "+when, &Place{fmt.Sprintf("%016x", first.At), author.last.At + 1})
+		readers = append(readers, r.newTalker(1, guestName(), "audience", false))
+		meanwhile()
+		time.Sleep(20 * second)
+		for _, reader := range readers {
+			for _, text := range []string{"after a deleted post " + when, "after a lost post " + when} {
+				reader.mu.Lock()
+				shown := slices.ContainsFunc(reader.known, func(item Item) bool { return item.Text == text })
+				reader.mu.Unlock()
+				r.expect("activity", fmt.Sprintf("%s is shown the question %q", reader.Name, text), "true", fmt.Sprint(shown))
+			}
+		}
+	}
+	time.Sleep(2 * second)
+	round("in a calm", func() {})
+	r.lose(4, 5)
+	round("beside two dead relays", r.takeOutTheDead)
 }
