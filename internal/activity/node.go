@@ -171,7 +171,7 @@ func (n *Node) look() {
 		return
 	}
 	n.streams.SetNeighbours(n.now, layout, neighbours)
-	n.advanceOverdue(len(layout.Regions), len(layout.Relays())-len(reachable))
+	n.advanceOverdue(len(layout.Regions), cluster.CountMembers(layout.Relays())-cluster.CountMembers(reachable))
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
 	if n.now >= n.expireAt {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 
@@ -69,6 +70,18 @@ func TestOneDeadRelaySilencesNoAuthorForGood(t *testing.T) {
 	w.run(settle)
 	bo.expect("", chatAfter("second", protocol.Place{ID: 1, At: bo.version}))
 	w.run(5 * time.Minute)
+	bo.expectOrder("second")
+}
+
+func TestRelaysThatHaveLeftSilenceNoAuthor(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	for i, h := range w.hosts[2:] {
+		h.node, w.layout.Regions[1].Relays[i].Stage = nil, cluster.Left
+	}
+	bo := w.hosts[0].open("bo", protocol.Audience)
+	w.run(settle)
+	bo.expect("", chatAfter("second", protocol.Place{ID: 1, At: bo.version}))
+	w.run(holdOverTrunks)
 	bo.expectOrder("second")
 }
 

@@ -40,6 +40,16 @@ func ActiveOf(relays []Relay, too ...RelayID) []Relay {
 	return slices.DeleteFunc(slices.Clone(relays), func(relay Relay) bool { return relay.Stage != Active && !slices.Contains(too, relay.ID) })
 }
 
+// CountMembers leaves out the relays that have left. Links go by a layout that keeps those of the file.
+func CountMembers(relays []Relay) (count int) {
+	for _, relay := range relays {
+		if relay.Stage < Left {
+			count++
+		}
+	}
+	return count
+}
+
 // Only returns the layout of the relays that pass a test. A region with none goes with its trunks, so indexes may change.
 func (l *Layout) Only(passes func(Relay) bool) *Layout {
 	part, index := *l, map[int]int{}

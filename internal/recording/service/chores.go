@@ -92,7 +92,7 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	p.standsIn = j.live.Load() && !own.Meta.FromStart && len(whole) >= 2 && time.Since(j.chosenAt) < standIn
 	p.mayEnd = own.Meta.State == recording.Finishing && j.heardAll(reach) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit }) &&
-		(own.Meta.FromStart || len(reach.relays) == len(reach.layout.Relays()) || p.readyFor > longestWait)
+		(own.Meta.FromStart || reach.missing() == 0 || p.readyFor > longestWait)
 	ctx, c.cancel = context.WithTimeout(ctx, shift)
 	c.busy, c.beganAt = true, time.Now()
 	j.running.Go(func() {

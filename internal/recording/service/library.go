@@ -211,7 +211,7 @@ func (s *Service) refresh(ctx context.Context, v *view, info recording.Info) err
 	switch {
 	case err != nil && len(holders) > 0:
 		return s.refreshFrom(ctx, v, holders)
-	case errors.Is(err, recording.ErrNotFound) && len(reach.relays)-silent < len(reach.layout.Relays()):
+	case errors.Is(err, recording.ErrNotFound) && reach.missing()+silent > 0:
 		return errUnreached
 	}
 	return err

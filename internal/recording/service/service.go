@@ -89,7 +89,12 @@ func (r *reach) has(id cluster.RelayID) bool {
 }
 
 // most reports whether at least half of the cluster is in reach.
-func (r *reach) most() bool { return 2*len(r.relays) >= len(r.layout.Relays()) }
+func (r *reach) most() bool { return r.missing() <= cluster.CountMembers(r.relays) }
+
+// missing counts the members that are out of reach.
+func (r *reach) missing() int {
+	return cluster.CountMembers(r.layout.Relays()) - cluster.CountMembers(r.relays)
+}
 
 // Start takes up the copies on the relay's disk.
 func Start(config Config) *Service {
