@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -37,9 +38,6 @@ func Timing(limit float64, packed bool) schedule.Timing {
 	}
 	return timing
 }
-
-// crowdedTiming saves wakes too. But bells and requests still end a tick, or a new speaker would wait for one at every hop.
-var crowdedTiming = schedule.Timing{Tick: shortTick, Slice: 2 * mostVisits, Patience: shortPatience}
 
 // From packedClients, and until it is down to unpackedClients, a relay trades a little delay for fewer sends and wakes.
 const (
@@ -78,6 +76,7 @@ type loadMeter struct {
 type economy struct {
 	share      shedding.Share
 	limit      float64 // the Governor's
+	need       float64 // the Governor's CrowdedNeed, in whole shards
 	packed     bool
 	loops      int
 	overloaded bool
@@ -92,10 +91,8 @@ type economy struct {
 func (e economy) timing() schedule.Timing {
 	timing := Timing(e.limit, e.packed)
 	switch {
-	case e.crowded && e.nearLimit:
-		return Timing(e.cores(), e.packed)
 	case e.crowded:
-		return crowdedTiming
+		return Timing(e.need, e.packed)
 	case e.stutters && e.limit == 0:
 		timing.Slice = 2 * mostVisits
 	}
@@ -110,13 +107,8 @@ func (e economy) quota() float64 {
 	return e.cores()
 }
 
-// cores is what a relay that is short can use, or zero. A crowded machine shares its cores by thread, so there each loop keeps its own.
-func (e economy) cores() float64 {
-	if e.crowded {
-		return fullLoad * float64(e.loops)
-	}
-	return e.limit
-}
+// cores is what a relay that is short can use, or zero.
+func (e economy) cores() float64 { return cmp.Or(e.limit, e.need) }
 
 // oneThread reports whether there is no use for more, so that all shards share the first one's wakes.
 func (e economy) oneThread() bool { return e.cores() > 0 && e.cores() <= fullLoad }
@@ -223,7 +215,7 @@ func (p *Pool) economise() {
 	g := &p.governor
 	p.economy = economy{
 		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: Packed(was.packed, clients),
-		overloaded: g.Overloaded(), crowded: g.Crowded(), stutters: g.Stutters(), halts: g.Halts(),
+		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
 		nearLimit: g.NearItsLimit(), capped: g.Capped(),
 	}
 	if p.economy == was {

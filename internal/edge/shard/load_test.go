@@ -4,30 +4,18 @@ import (
 	"testing"
 
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )
 
 func TestALoopThatIsShortOfCPUWakesLessAndSavesNoLater(t *testing.T) {
-	for name, e := range map[string]economy{"under a quota": {limit: 0.1}, "crowded": {crowded: true, loops: 1}} {
+	for name, e := range map[string]economy{"under a quota": {limit: 0.1}, "crowded": {crowded: true, need: fullLoad}} {
 		timing, usual := e.timing(), schedule.Usual
 		if timing.Tick < shortTick || timing.Slice <= usual.Slice || timing.Patience > usual.Patience || !e.oneThread() || e.quota() == 0 {
 			t.Errorf("%s it has %+v, one thread: %t, and tells of %v cores", name, timing, e.oneThread(), e.quota())
 		}
 	}
-	if large := (economy{crowded: true, loops: 6}); large.oneThread() || large.quota() != 3 {
-		t.Error("a crowded relay with six shards gives up its threads")
-	}
-}
-
-func TestABellEndsACrowdedRelaysTickUnlessItHasGivenLayersUp(t *testing.T) {
-	for _, nearLimit := range []bool{false, true} {
-		var ticks schedule.Ticks
-		ticks.SetTiming(economy{crowded: true, nearLimit: nearLimit, loops: 1}.timing())
-		ticks.Turned(1, true)
-		if _, attention := ticks.Sleep(1, mono.Never, mono.Never); (attention >= schedule.ToBell) == nearLimit {
-			t.Errorf("near its limit: %t, it has an attention of %d", nearLimit, attention)
-		}
+	if large := (economy{crowded: true, need: 3}); large.oneThread() || large.quota() != 3 {
+		t.Error("a crowded relay that needs three cores gives up its threads")
 	}
 }
 

@@ -27,8 +27,8 @@ import (
 const (
 	fullClients = 230
 	fullLoad    = 0.5
-	// Links, the port and saves cost the first loop as much as upkeepClients.
-	upkeepClients = 60
+	// A crowded machine shares its cores by thread. So a relay that has taken a neighbour's clients starts shards though no core is free.
+	overfullClients = fullClients * 3 / 2
 )
 
 const (
@@ -123,15 +123,10 @@ func (p *Pool) place() *loop {
 		if l.control {
 			return math.Inf(1)
 		}
-		clients := l.clients.Load()
-		if l == p.loops[0] {
-			clients += upkeepClients
-		}
-		return max(float64(clients)/fullClients, l.meter.working.get()/fullLoad)
+		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
-	// A crowded machine shares its cores by thread, so only a quota makes a further one useless.
-	hasCore := p.economy.limit == 0 || p.economy.limit > fullLoad*float64(len(p.loops))
+	hasCore := p.economy.limit == 0 && (p.governor.HasCore() || best.clients.Load() >= overfullClients) || p.economy.limit > fullLoad*float64(len(p.loops))
 	if fullness(best) >= 1 && hasCore && len(p.loops) < p.config.Shards && !p.closed {
 		if p.wantsControl() {
 			p.controlled = true

@@ -23,19 +23,23 @@ const (
 type crowding struct {
 	waiting                 float64 // a mean over about waitingSpan
 	crowdedUntil, shutUntil mono.Time
-	hasCut                  bool // it has given layers up since it became crowded
-	full                    bool // it has given medium layers up since it last sent all
+	need                    float64 // the most cores that it has needed while crowded
+	hasCut                  bool    // it has given layers up since it became crowded
+	full                    bool    // it has given medium layers up since it last sent all
 }
 
 // follow is told the share. While layers are given up, short waits do not show that the machine has room for them.
-func (c *crowding) follow(s span, waiting float64, share Share) {
+func (c *crowding) follow(s span, waiting, need float64, share Share) {
 	now, cut := s.to.at, share.Step() > Delay
 	c.full = c.full && cut || share.Step() > HighLayer
 	c.waiting += min(1, s.length().Seconds()/waitingSpan.Seconds()) * (waiting - c.waiting)
 	if c.waiting > crowdedWaiting || (c.waiting > roomyWaiting || cut) && s.from.at < c.crowdedUntil {
 		c.crowdedUntil = now.Add(roomyFor)
 	}
-	c.hasCut = (c.hasCut || cut) && now < c.crowdedUntil
+	c.need, c.hasCut = max(c.need, need), c.hasCut || cut
+	if now >= c.crowdedUntil {
+		c.need, c.hasCut = 0, false
+	}
 	if c.waiting > shutWaiting {
 		c.shutUntil = now.Add(shutFor)
 	}
@@ -53,3 +57,9 @@ func (g *Governor) Crowded() bool { return g.span.to.at < g.crowding.crowdedUnti
 
 // NearItsLimit reports whether a crowded relay has had to give layers up, though it may have taken them back.
 func (g *Governor) NearItsLimit() bool { return g.crowding.hasCut }
+
+// CrowdedNeed is how many cores a crowded relay has a use for, or zero if it is not crowded.
+func (g *Governor) CrowdedNeed() float64 { return g.crowding.need }
+
+// HasCore reports whether the machine would run one more loop at once.
+func (g *Governor) HasCore() bool { return g.crowding.waiting < spareWaiting && !g.Crowded() }

@@ -32,14 +32,14 @@ func TestARelayThatWaitsForACoreSavesCPUAndThenShuts(t *testing.T) {
 		r := newRelay(0.1)
 		r.crowd(test.waits, always)
 		r.run(10 * time.Second)
-		if r.Crowded() != test.crowded || r.Halts() != test.crowded || (r.Share() < All) != test.crowded {
+		if r.Crowded() != test.crowded || r.Halts() != test.crowded || r.HasCore() == test.crowded || (r.Share() < All) != test.crowded {
 			t.Errorf("waiting for %.2f of the time, it is crowded: %t, and has a share of %.2f", test.waits, r.Crowded(), r.Share())
 		}
 		if r.Overloaded() != test.shut || r.least.Step() > Delay || r.Limit() != 0 {
 			t.Errorf("waiting for %.2f of the time, it is overloaded: %t, and gives up %v", test.waits, r.Overloaded(), r.least.Step())
 		}
 		r.stopped = nil
-		if r.run(6 * time.Second); r.Share() != All || r.Overloaded() || r.Crowded() {
+		if r.run(6 * time.Second); r.Share() != All || r.Overloaded() || r.Crowded() || !r.HasCore() {
 			t.Errorf("6 s after waiting for %.2f of the time, it has not recovered", test.waits)
 		}
 	}

@@ -181,7 +181,7 @@ func (g *Governor) Measure(sample Sample) {
 	if limited { // a kernel may count a quota's stops as waits
 		g.crowding = crowding{}
 	} else {
-		g.crowding.follow(g.span, waitingIn(g.span, sample), g.dealt())
+		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt())
 	}
 	if !probed {
 		g.noteWork(sample)

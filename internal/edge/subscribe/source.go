@@ -116,7 +116,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	}
 	due, calls := st.sendBy(now, scheduler.cadence.hold), st.calls(frame, scheduler.cadence.stage)
 	tileDue := due
-	if scheduler.shed > shedding.Delay {
+	if scheduler.shed != shedding.Nothing {
 		tileDue = mono.Never
 	}
 	viewers := 0
