@@ -204,3 +204,34 @@ func TestASessionThatIsAwayOutlastsRelaysThatComeBackUnderTheirNames(t *testing.
 		})
 	}
 }
+
+// A scale-in, a scale-out and a rolling restart, as a StatefulSet has them.
+func TestASessionThatIsAwayOutlastsNamesThatLeaveAgain(t *testing.T) {
+	for _, disks := range []string{"empty", "kept"} {
+		relaytest.Run(t, disks, func(t *testing.T) {
+			f, added := start(t, 1, 0), append(names("west", 1, 3), "east-2", "east-3")
+			restart := func(names ...string) {
+				f.terminate(names...)
+				for _, name := range names {
+					if disks == "empty" {
+						f.must(os.RemoveAll(f.joiner(name).Entry.DataDir))
+					}
+				}
+				f.join(names...)
+			}
+			f.join(added...)
+			time.Sleep(time.Second)
+			away := []protocol.Message{f.goAway("west-1", "cy", 3), f.goAway("east-2", "di", 3), f.goAway("west-2", "ed", 3), f.goAway("east-3", "flo", 3)}
+			restart(added...)
+			for _, name := range added {
+				restart(name)
+			}
+			for i, join := range away {
+				if i == len(away)/2 {
+					f.terminate(added...)
+				}
+				f.comeBack("east-1", join, 3).Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 4}})
+			}
+		})
+	}
+}

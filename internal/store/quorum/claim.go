@@ -130,11 +130,15 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 
 // endClaim makes the holder's value, and the outcomes of its operations, agree with what it goes on from, unless it is gone.
 func (n *Node) endClaim(now mono.Time, h *Holder, found Value, gone error) {
+	c := h.claim
 	if gone == nil && h.born == 0 && !h.established && h.events.Confirmed != nil {
 		h.events.Confirmed(found)
 	}
 	if !h.entry.ended && (!h.wrote || h.entry.value.Rank < found.Rank) {
 		h.entry.value = found
+	}
+	if gone == nil && c.best.epoch.counter < h.entry.epoch.counter && h.cell.count(n.departed) > 0 {
+		h.outdates = c.best.epoch.counter
 	}
 	h.saved = found
 	h.entry.version++

@@ -31,6 +31,7 @@ const (
 type handOff struct {
 	stopsAt mono.Time
 	stopped bool
+	earlier retrieval
 	copies  []message
 	heirs   map[cluster.RelayID]*heir
 }
@@ -47,9 +48,11 @@ type lastCopy struct {
 	boot uint32
 }
 
+// copyOwner has the boot, so that the copies of two leaves never replace each other: an heir cannot tell which is later.
 type copyOwner struct {
 	key    Key
 	member cluster.RelayID
+	boot   uint32
 }
 
 // inheritance is what a claim has found of such copies.
@@ -72,16 +75,17 @@ func (i *inheritance) notePromise(member int, promise *message) {
 func (c *lastCopy) message(kind kind, member cluster.RelayID) message {
 	m := copyOf(&replica{record: c.record})
 	m.kind, m.sources, m.digest = kind, []cluster.RelayID{member}, uint64(c.boot)
+	m.entry.value.Data = slices.Clone(m.entry.value.Data) // a tombstone may yet replace it
 	return m
 }
 
 // HandOff has a relay that is leaving hand its records off. It returns the relay's boot once others have saved them, or else zero.
 func (n *Node) HandOff(now mono.Time) uint32 {
 	if n.handOff == nil {
-		n.handOff = &handOff{stopsAt: now.Add(moveSpan), heirs: map[cluster.RelayID]*heir{}}
+		n.handOff = &handOff{stopsAt: now.Add(moveSpan), heirs: map[cluster.RelayID]*heir{}, earlier: retrieval{pulls: map[cluster.RelayID]*merge{}}}
 	}
 	h := n.handOff
-	if !h.stopped && now < h.stopsAt && n.storesLive(now) {
+	if !h.stopped && (!n.retrieve(now) || now < h.stopsAt && n.storesLive(now)) {
 		return 0
 	}
 	if !h.stopped {
@@ -115,12 +119,8 @@ func (n *Node) storesLive(now mono.Time) bool {
 
 // lastWords has this member's copies, and those that it has had from others.
 func (n *Node) lastWords() (copies []message) {
-	for rep := range n.replica.all() {
-		if n.counts(rep) {
-			last := lastCopy{record{rep.key, rep.cell, rep.promised, rep.keep, entry{}}, n.boot}
-			last.entry.absorb(&rep.entry)
-			copies = append(copies, last.message(kindHandOff, n.config.Self))
-		}
+	for own := range n.ownCopies().all() {
+		copies = append(copies, (&lastCopy{*own, n.boot}).message(kindHandOff, n.config.Self))
 	}
 	for owner, last := range n.lastCopies.All() {
 		copies = append(copies, last.message(kindHandOff, owner.member))
@@ -177,7 +177,7 @@ func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
 		}
 	case kindSeek:
 		for _, member := range m.cell.Members() {
-			if last := n.lastCopies.Get(copyOwner{m.key, member}); last != nil && n.config.Layout.Departed[member] == last.boot {
+			if last := n.lastCopies.Get(n.currentOwner(m.key, member)); last != nil {
 				answer := last.message(kindLastCopy, member)
 				answer.ticket = m.ticket
 				p.outbox.add(&answer)
@@ -185,6 +185,14 @@ func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
 		}
 	case kindLastCopy:
 		n.onLastCopy(now, h, m)
+	case kindRetrieve:
+		n.onRetrieve(p, m)
+	case kindRetrieved:
+		n.onRetrieved(now, p, h, m)
+	case kindRetire:
+		n.onRetire(now, p, m)
+	case kindRetired:
+		n.onRetired(now, p, m)
 	default:
 	}
 }
@@ -192,17 +200,25 @@ func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
 // rebase gives an age of another relay's count by one's own.
 func rebase(theirs age, from *header, own age) age { return max(own+theirs, from.age) - from.age }
 
+// rebased copies a message's record, with this relay's ages.
+func (n *Node) rebased(now mono.Time, from *header, m *message) record {
+	rec := *m.record()
+	rec.keep, rec.entry.expires = rebase(m.keep, from, n.age(now)), rebase(m.entry.expires, from, n.age(now))
+	rec.entry.value.Data = slices.Clone(m.entry.value.Data)
+	return rec
+}
+
 // onHandOff takes nothing once this relay has said its own last words.
 func (n *Node) onHandOff(now mono.Time, p *peer, h *header, m *message) {
 	if len(m.sources) != 1 || m.cell.size == 0 || !n.answers() {
 		return
 	}
-	last := &lastCopy{record{m.key, m.cell, m.promised, rebase(m.keep, h, n.age(now)), entry{}}, uint32(m.digest)}
-	m.entry.expires = rebase(m.entry.expires, h, n.age(now))
-	last.entry.absorb(&m.entry)
-	owner := copyOwner{m.key, m.sources[0]}
-	n.lastCopies.Set(owner, last)
-	n.disk.lastCopies = append(n.disk.lastCopies, owner)
+	last := &lastCopy{n.rebased(now, h, m), uint32(m.digest)}
+	owner := copyOwner{m.key, m.sources[0], last.boot}
+	if held := n.lastCopies.Get(owner); held == nil || last.entry.newerThan(&held.entry) {
+		n.lastCopies.Set(owner, last)
+		n.disk.lastCopies = append(n.disk.lastCopies, owner)
+	}
 	n.disk.whenSaved(p, &message{kind: kindHandedOff, ticket: m.ticket})
 }
 
@@ -248,7 +264,6 @@ func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
 		}
 		if h.inUse && !h.entry.ended && c.best.liveAt(c.age) && c.best.value.Rank >= h.floor {
 			h.inherits = true
-			n.setBit(retiredKey(h.key))
 			n.goOnFrom(now, h, c.value(), false)
 			return mono.Never
 		}
@@ -260,6 +275,10 @@ func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
 		}
 	}
 	return c.inherited.askAt
+}
+
+func (n *Node) currentOwner(key Key, member cluster.RelayID) copyOwner {
+	return copyOwner{key, member, n.config.Layout.Departed[member]}
 }
 
 func (n *Node) departed(member cluster.RelayID) bool { return n.config.Layout.Departed[member] != 0 }
@@ -287,7 +306,8 @@ func (n *Node) mayInherit(h *Holder) bool {
 	}
 	recovers := bits.OnesCount8(witnesses|c.inherited.kept) > h.cell.mergeSources() // as many copies as a restarted member would merge
 	enough := c.inherited.members != 0 && (bits.OnesCount8(witnesses) >= h.cell.majority() || recovers)
-	return enough && c.rival == (epoch{}) && !n.retired(h) && 2*len(n.absent) < len(n.config.Layout.Relays())
+	outdated := n.retired(h) || n.ended.has(outdatedKey(h.key, c.inherited.best.epoch.counter))
+	return enough && c.rival == (epoch{}) && !outdated && 2*len(n.absent) < len(n.config.Layout.Relays())
 }
 
 // lastCopyNotes has two for each: one with all but the value, and then one with that, unless it is empty.
@@ -315,10 +335,10 @@ func (n *Node) lastCopyNotes(snapshot bool) (notes []record) {
 }
 
 func (n *Node) loadLastCopy(note *record, r *pack.Reader) {
-	owner := copyOwner{note.key, cluster.RelayID(note.cell.Membership)}
 	if note.entry.value.Rank == noteLastCopy {
-		n.lastCopies.Set(owner, &lastCopy{boot: r.Uint32(), record: readRecord(r)})
-	} else if last := n.lastCopies.Get(owner); last != nil {
+		n.lastLoaded = copyOwner{note.key, cluster.RelayID(note.cell.Membership), r.Uint32()}
+		n.lastCopies.Set(n.lastLoaded, &lastCopy{readRecord(r), n.lastLoaded.boot})
+	} else if last := n.lastCopies.Get(n.lastLoaded); last != nil {
 		last.entry.value.Data = slices.Clone(r.Rest())
 	}
 }

@@ -72,10 +72,13 @@ type Holder struct {
 	harmless          uint8  // a bit for each member that has the tombstone, or whose word does not count
 	endedAt           ticket // requests from then on carry the tombstone
 
+	retirement *retirement // see retire
+	outdates   uint32      // the counter that its claim found, if last copies may have that: see retire.go
+
 	decided      bool // see decide
 	mayHaveEnded bool // it is lost, and may have missed a tombstone
 	abandoned    bool // it is lost, but its cell may yet answer a resume
-	inherits     bool // it is lost, and has retired its record: see inherit
+	inherits     bool // it is lost, and goes on from last copies
 	refused      bool // an operation has run out of time while it claimed
 	wrote        bool // entry has a value of its own, not one that it found
 

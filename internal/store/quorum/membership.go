@@ -137,7 +137,7 @@ func (n *Node) Forward(now mono.Time, h, successor *Holder, moved func(), done D
 // handOverIfSafe does not wait for the tombstone of a record that is not exposed. Its waiting operations succeed by the copy.
 func (n *Node) handOverIfSafe(now mono.Time, h *Holder) {
 	awaited := func(member cluster.RelayID) bool { return !n.gone(now, member) && (n.present(member) || !h.unsaved()) }
-	if h.successor == nil || n.exposed(h, awaited) {
+	if h.successor == nil || n.exposed(h, awaited) || n.leavesLastCopies(h) && !n.retire(now, h) {
 		return
 	}
 	if n.exposed(h, n.stays) {

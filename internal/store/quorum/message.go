@@ -39,7 +39,11 @@ const (
 	kindHandedOff                 // ticket
 	kindSeek                      // key, ticket, cell: which last copies of this do you have?
 	kindLastCopy                  // like kindHandOff: one of them
-	lastKind      = kindLastCopy
+	kindRetrieve                  // key, ticket, digest: like kindPull, for the last copies that this boot of mine has made
+	kindRetrieved                 // key, ticket, last, copies: like kindPage
+	kindRetire                    // key, ticket, cell, entry: save the retired bit, and this tombstone in any last copies
+	kindRetired                   // key, ticket
+	lastKind      = kindRetired
 )
 
 // message is the union of all kinds. A parsed one points into its packet.

@@ -104,6 +104,7 @@ type Node struct {
 
 	handOff    *handOff // nil unless it is leaving
 	lastCopies ordered.Map[copyOwner, *lastCopy]
+	lastLoaded copyOwner // whose value is the log's next note
 
 	lastDrive, nextDrive, nextSweep, doubtsAt, pledgesAt, pingAt mono.Time
 

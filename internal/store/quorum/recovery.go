@@ -55,12 +55,16 @@ func (n *Node) join(now mono.Time, cell *Cell) {
 }
 
 func (n *Node) startMerge(now mono.Time, p *peer) {
-	p.merge = &merge{lanes: make([]lane, lanes)}
-	since := n.newTicket(now)
-	for i := range p.merge.lanes {
-		p.merge.lanes[i] = lane{next: Key{byte(i * laneWidth)}, since: since}
-	}
+	p.merge = n.newMerge(now)
 	n.driveBy(now)
+}
+
+func (n *Node) newMerge(now mono.Time) *merge {
+	m, since := &merge{lanes: make([]lane, lanes)}, n.newTicket(now)
+	for i := range m.lanes {
+		m.lanes[i] = lane{next: Key{byte(i * laneWidth)}, since: since}
+	}
+	return m
 }
 
 // hurryMerge asks a peer that has just started at once, however long it has been silent.
@@ -128,17 +132,23 @@ func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
 		n.reviewPledges(now)
 		p.outbox.add(&message{kind: kindPing, ticket: p.pulledAt})
 	}
-	page := message{kind: kindPage, key: m.key, ticket: m.ticket, last: true, lag: n.lag(now), sources: n.sourcesFor(p)}
-	var encoded []byte
-	for _, copied := range n.copiesFor(p, m.key, m.digest) {
-		encoded = copied.append(encoded)
-		if len(encoded)+4*len(page.copies)+4*len(page.sources) > pageRoom && len(page.copies) > 0 {
-			page.key, page.last = copied.key, false
-			break
-		}
-		page.copies = append(page.copies, copied)
-	}
+	page := message{kind: kindPage, key: m.key, ticket: m.ticket, lag: n.lag(now), sources: n.sourcesFor(p)}
+	page.fill(n.copiesFor(p, m.key, m.digest))
 	p.outbox.add(&page)
+}
+
+// fill gives a page the first of some copies, and says where to go on.
+func (m *message) fill(copies []message) {
+	var encoded []byte
+	for _, copied := range copies {
+		encoded = copied.append(encoded)
+		if len(encoded)+4*len(m.copies)+4*len(m.sources) > pageRoom && len(m.copies) > 0 {
+			m.key = copied.key
+			return
+		}
+		m.copies = append(m.copies, copied)
+	}
+	m.last = true
 }
 
 // copiesFor lists the records that p shares, in order from start: the rest of its lane, or more than fill a page.
@@ -160,39 +170,46 @@ func (n *Node) copiesFor(p *peer, start Key, digest uint64) (copies []message) {
 		}
 		copies = append(copies, n.copyOfBlock(b))
 	}
-	slices.SortFunc(copies, func(a, b message) int { return bytes.Compare(a.key[:], b.key[:]) })
+	sortByKey(copies)
 	return copies
+}
+
+func sortByKey(copies []message) {
+	slices.SortFunc(copies, func(a, b message) int { return bytes.Compare(a.key[:], b.key[:]) })
+}
+
+// laneFor returns the index of the lane that awaits a page, or -1.
+func (n *Node) laneFor(m *merge, page *message) int {
+	return slices.IndexFunc(m.lanes, func(l lane) bool { return laneOf(l.next) == laneOf(page.key) && n.issued(page.ticket, l.since) })
 }
 
 func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 	if p.merge == nil {
 		return
 	}
-	for i := range p.merge.lanes {
-		current := &p.merge.lanes[i]
-		if laneOf(current.next) != laneOf(m.key) || !n.issued(m.ticket, current.since) {
-			continue
-		}
-		p.measure(now.Sub(n.timeOf(m.ticket)))
-		n.horizon = max(n.horizon, horizonOf(h, m)) // what it has forgotten, this relay may have lost
-		for j := range m.copies {
-			if rep := n.takeCopy(now, p, &m.copies[j]); rep != nil && m.copies[j].pledged {
-				rep.restore(p)
-			}
-		}
-		p.merge.noteSources(m.sources)
-		p.merge.partial, p.merge.begun = p.merge.partial || h.partial, true
-		if m.last {
-			p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
-		} else {
-			*current = lane{next: m.key, since: n.newTicket(now)}
-			n.driveBy(n.pull(now, p, current))
-		}
-		if len(p.merge.lanes) == 0 {
-			n.resolveAll(now)
-			n.reviewPledges(now)
-		}
-		p.merge.commit = n.disk.covering()
+	i := n.laneFor(p.merge, m)
+	if i < 0 {
 		return
 	}
+	current := &p.merge.lanes[i]
+	p.measure(now.Sub(n.timeOf(m.ticket)))
+	n.horizon = max(n.horizon, horizonOf(h, m)) // what it has forgotten, this relay may have lost
+	for j := range m.copies {
+		if rep := n.takeCopy(now, p, &m.copies[j]); rep != nil && m.copies[j].pledged {
+			rep.restore(p)
+		}
+	}
+	p.merge.noteSources(m.sources)
+	p.merge.partial, p.merge.begun = p.merge.partial || h.partial, true
+	if m.last {
+		p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
+	} else {
+		*current = lane{next: m.key, since: n.newTicket(now)}
+		n.driveBy(n.pull(now, p, current))
+	}
+	if len(p.merge.lanes) == 0 {
+		n.resolveAll(now)
+		n.reviewPledges(now)
+	}
+	p.merge.commit = n.disk.covering()
 }

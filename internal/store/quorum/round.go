@@ -280,6 +280,10 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 func (n *Node) noteSaved(h *Holder, value Value) {
 	h.saved, h.established = value, true
 	h.AtLeast(value.Rank)
+	if h.outdates != 0 {
+		n.setBit(outdatedKey(h.key, h.outdates))
+		h.outdates = 0
+	}
 	if h.cell.size == 2 {
 		n.replica.get(h.key).share(value)
 	}

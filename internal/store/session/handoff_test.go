@@ -41,8 +41,11 @@ func (r *virtualRig) leave(leavers ...*virtualRelay) {
 	for _, relay := range leavers {
 		relay.store.Drain()
 	}
-	for range 80 {
-		r.run(50 * time.Millisecond)
+	unfinished := func(relay *virtualRelay) bool { return departed[relay.ID] == 0 }
+	for step := 0; step < 80 || slices.ContainsFunc(leavers, unfinished); step++ {
+		if r.run(50 * time.Millisecond); step == 600 {
+			r.t.Fatal("a hand-off takes 30 s")
+		}
 		for _, relay := range leavers {
 			departed[relay.ID] = relay.store.HandOff()
 		}
@@ -111,5 +114,136 @@ func TestALogWithLastCopiesOpens(t *testing.T) {
 	r.run(time.Second)
 	if _, version, err := r.resume(r.relays[3], strings.TrimSpace(string(token)), Events{}); err != nil || version != 5 {
 		t.Errorf("view %d: %v", version, err)
+	}
+}
+
+// comeBack starts relays that have left, with their disks or without.
+func (r *virtualRig) comeBack(empty bool, relays ...*virtualRelay) {
+	departed := r.layout.Departed
+	for _, relay := range relays {
+		if relay.removed = false; empty {
+			relay.disk = nil
+		}
+	}
+	r.reload()
+	r.start(relays...)
+	r.amend(func(layout *cluster.Layout) { layout.Departed = departed })
+	r.run(time.Second)
+}
+
+// away returns the token of a session that has saved view 1 on the first relay.
+func (r *virtualRig) away() string {
+	s := r.relays[0].store.Create(meeting, Events{})
+	must(r.t, r.write(s, 1))
+	return r.drop(s)
+}
+
+func TestManySessionsOutlastASecondLeaveThroughLossAndACut(t *testing.T) {
+	t.Parallel()
+	r, random := startVirtual(t, 3, 3), rand.New(rand.NewPCG(1, 0))
+	sessions := make([]*Session, 1000) // several pages to a lane
+	for i := range sessions {
+		sessions[i] = r.relays[0].store.Create(meeting, Events{})
+		sessions[i].Write(stateWith(1, 1), func(err error) { must(t, err) })
+	}
+	r.run(3 * time.Second)
+	for _, s := range sessions {
+		s.Detach()
+	}
+	cell := r.relays[:3]
+	r.leave(cell...)
+	r.comeBack(true, cell...)
+	for _, relay := range cell {
+		relay.cut = true
+	}
+	cell[0].store.Drain()
+	for range 200 {
+		if r.run(50 * time.Millisecond); cell[0].store.HandOff() != 0 {
+			t.Fatal("a relay leaves while its earlier copies are beyond a cut")
+		}
+	}
+	for _, relay := range cell {
+		relay.cut = false
+	}
+	lossless := r.carry
+	r.carry = func(_, _ *virtualRelay, deliver func()) {
+		if random.IntN(20) > 0 {
+			deliver()
+		}
+	}
+	r.leave(cell...)
+	r.carry = lossless
+	found := 0
+	for _, s := range sessions {
+		resumed, err := r.relays[3].store.Resume(s.Token(), meeting, Events{}, func(got State, err error) {
+			if err == nil && got.View.Version == 1 {
+				found++
+			}
+		})
+		must(t, err)
+		resumed.InUse()
+	}
+	if r.run(3 * time.Second); found != len(sessions) {
+		t.Errorf("%d of %d sessions resume", found, len(sessions))
+	}
+}
+
+func TestAnEarlierTokenGivesNoOlderViewRightAfterAHandOff(t *testing.T) {
+	t.Parallel()
+	for run := range 12 {
+		r, second, restates := startVirtual(t, 3, 3, 3), 3+run/2, run%2 == 0
+		token, acknowledged := r.away(), false
+		r.leave(r.relays[:3]...)
+		resumed := false
+		s, err := r.relays[8].store.Resume(token, meeting, Events{}, func(State, error) { resumed = true })
+		must(t, err)
+		for s.InUse(); !restates && !resumed; {
+			r.run(time.Millisecond)
+		}
+		s.Write(stateWith(2, 1), func(err error) { must(t, err); acknowledged = true })
+		lostUntil := r.now.Add(300 * time.Millisecond)
+		r.carry = func(_, to *virtualRelay, deliver func()) {
+			if acknowledged || r.now >= lostUntil || to.ID != 4 && to.ID != 7 { // the hubs
+				deliver()
+			}
+		}
+		for !acknowledged {
+			r.run(time.Millisecond)
+		}
+		if _, version, err := r.resume(r.relays[second], token, Events{}); err == nil && version != 2 {
+			t.Errorf("run %d: the earlier token gets view %d", run, version)
+		}
+	}
+}
+
+func TestAClientThatMissesItsTokenAfterAHandOffIsLedOn(t *testing.T) {
+	t.Parallel()
+	r := startVirtual(t, 3, 3)
+	token := r.away()
+	r.leave(r.relays[:3]...)
+	s, err := r.relays[3].store.Resume(token, meeting, Events{}, func(State, error) {})
+	must(t, err)
+	s.InUse()
+	token = s.Token() // its answer's, which still names the former cell
+	r.run(time.Second)
+	must(t, r.write(s, 2))
+	r.start(r.relays[3])
+	if _, version, err := r.resume(r.relays[4], token, Events{}); err != nil || version != 2 {
+		t.Errorf("view %d: %v", version, err)
+	}
+}
+
+func TestLastCopiesGiveNoOlderViewOnceTheirCellHasSavedAgain(t *testing.T) {
+	t.Parallel()
+	r := startVirtual(t, 3, 3)
+	token, cell := r.away(), r.relays[:3]
+	r.leave(cell...)
+	r.comeBack(false, cell...)
+	s, _, err := r.resume(cell[0], token, Events{})
+	must(t, errors.Join(err, r.write(s, 2)))
+	token = r.drop(s)
+	r.comeBack(true, cell...)
+	if _, version, err := r.resume(r.relays[3], token, Events{}); err == nil && version != 2 {
+		t.Errorf("a resume gives view %d", version)
 	}
 }

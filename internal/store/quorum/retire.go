@@ -1,0 +1,73 @@
+package quorum
+
+import (
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// Last copies take no promises, so two things keep a resume from going on from ones that are out of date.
+//
+//   - A holder that moves its record and leaves such copies behind acknowledges nothing until all relays in reach have the retired bit.
+//     Each also writes the way to the new key into its copies, for a client that misses its new token.
+//   - A holder that writes under the old key, since enough members stay or are back, sets a bit for the epoch that it found.
+
+// retirement is the progress of the first.
+type retirement struct {
+	began   mono.Time
+	retries map[cluster.RelayID]retry
+	told    map[cluster.RelayID]bool
+}
+
+// leavesLastCopies reports whether a resume could take the record from those, without meeting its tombstone.
+func (n *Node) leavesLastCopies(h *Holder) bool {
+	heard := func(member cluster.RelayID) bool { return n.stays(member) || n.departed(member) }
+	return h.cell.count(n.departed) > 0 && (h.lost || n.exposed(h, heard))
+}
+
+// retire reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.
+func (n *Node) retire(now mono.Time, h *Holder) bool {
+	if h.retirement == nil {
+		h.retirement = &retirement{now, map[cluster.RelayID]retry{}, map[cluster.RelayID]bool{}}
+		n.setBit(retiredKey(h.key))
+	}
+	all := true
+	for _, relay := range n.config.Layout.Relays() {
+		if h.retirement.told[relay.ID] || !n.present(relay.ID) {
+			continue
+		}
+		p, again := n.peer(now, relay.ID), h.retirement.retries[relay.ID]
+		if again.ready(now, p) {
+			p.outbox.add(&message{kind: kindRetire, key: h.key, cell: h.cell, entry: h.entry, ticket: n.newTicket(now)})
+		}
+		all, h.retirement.retries[relay.ID] = false, again
+		n.driveBy(again.next(p))
+	}
+	return all || now.Sub(h.retirement.began) >= giveUpAfter
+}
+
+func (n *Node) onRetire(now mono.Time, p *peer, m *message) {
+	n.setBit(retiredKey(m.key))
+	m.entry.expires = 0
+	for _, member := range m.cell.Members() {
+		owner := n.currentOwner(m.key, member)
+		if last := n.lastCopies.Get(owner); last != nil && m.entry.newerThan(&last.entry) {
+			last.entry.absorb(&m.entry)
+			n.disk.lastCopies = append(n.disk.lastCopies, owner)
+		}
+	}
+	if answer := (&message{kind: kindRetired, key: m.key, ticket: m.ticket}); n.disk.failing(now) {
+		p.outbox.add(answer)
+	} else {
+		n.disk.whenSaved(p, answer)
+	}
+}
+
+func (n *Node) onRetired(now mono.Time, p *peer, m *message) {
+	if h := n.holders.get(m.key); h != nil && h.retirement != nil && n.issued(m.ticket, h.endedAt) {
+		h.retirement.told[p.id] = true
+		n.driveBy(now)
+	}
+}
+
+// outdatedKey is the one whose ended bit says that a majority has saved a record under a later counter.
+func outdatedKey(key Key, counter uint32) Key { return supersededKey(retiredKey(key), counter) }
