@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
+	"trunkline/internal/store/moderation"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	relayoutEvery = 100 * time.Millisecond
 	// A relay that has joined, and misses others, asks one of them every rejoinEvery whether it is still a member.
 	rejoinEvery = 2 * time.Second
+	// While no relay of the file is in reach, the first tellers of each region try one of them every tellEvery.
+	tellers, tellEvery = 2, moderation.FirstStartWait / 5
 	// settingsEvery is how often a relay with no file asks for the cluster's settings.
 	settingsEvery = 10 * time.Second
 )
@@ -44,6 +47,7 @@ func (r *Relay) startMembers(ctx context.Context) {
 	r.chores.Go(func() { r.followMembers(ctx) })
 	if r.joiner != nil {
 		r.chores.Go(func() { r.stayAMember(ctx) })
+		r.chores.Go(func() { r.tellListed(ctx) })
 	}
 	if r.joiner != nil && r.joiner.File == nil {
 		r.chores.Go(func() { r.followSettings(ctx) })
@@ -142,6 +146,30 @@ func (r *Relay) stayAMember(ctx context.Context) {
 		known := r.cluster.Load().URLs()
 		if err := r.members.Apply(ctx, r.clusterAt([]string{known[rand.IntN(len(known))]})); !r.members.View().Admitted {
 			r.log.Warn("this relay has been taken out of the cluster, and is joining again", "cause", err)
+		}
+	}
+}
+
+// tellListed keeps the file's relays from beginning a cluster of their own, if they all come back with empty disks.
+// Nothing in the file leads them to this relay.
+func (r *Relay) tellListed(ctx context.Context) {
+	for turn := int(rand.Int32()); wait(ctx, tellEvery) && !r.stopping.Load(); turn++ {
+		c, b := r.cluster.Load(), r.backbone.Load()
+		file := c.Declared()
+		listed := func(relay cluster.Relay) bool {
+			_, found := file.Find(relay.ID)
+			return found
+		}
+		if len(file.Relays()) == 0 {
+			continue
+		}
+		layout, reachable, _ := b.InReach()
+		self, _ := layout.Find(r.member.ID())
+		before := slices.DeleteFunc(cluster.ActiveOf(reachable), func(relay cluster.Relay) bool { return relay.Region != self.Region || relay.ID >= self.ID })
+		if len(before) < tellers && !slices.ContainsFunc(reachable, listed) {
+			urls := c.Listed().URLs()
+			to := members.Client{Key: c.Key, URLs: []string{urls[turn%len(urls)]}}
+			r.chores.Go(func() { r.members.Tell(ctx, to) })
 		}
 	}
 }

@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/membership"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
@@ -130,4 +132,68 @@ func TestARelayThatCannotJoinIsToldWhy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// rebuiltFile has all the file's relays stop, and lose their disks, while two that have joined run on.
+func rebuiltFile(t *testing.T, listed int, leave bool) *fleet {
+	t.Helper()
+	f := start(t, listed, 0)
+	f.join("east-4", "east-5")
+	time.Sleep(5 * time.Second)
+	f.write("east-4", "heckler", 4)
+	time.Sleep(2 * time.Second)
+	for _, name := range names("east", 1, listed) {
+		if leave {
+			f.call(name, "POST", admin.Prefix+"/relays/"+name+"/leave", "")
+		}
+		f.Crash(name)
+		f.must(os.RemoveAll(f.joiner(name).Entry.DataDir))
+	}
+	time.Sleep(10 * time.Second)
+	return f
+}
+
+func TestTheFilesRelaysComeBackEmptyToThoseThatHaveJoined(t *testing.T) {
+	for run := range 4 {
+		listed, leave := 1+run/2*2, run%2 == 0
+		relaytest.Run(t, fmt.Sprint(listed, " leave=", leave), func(t *testing.T) {
+			f := rebuiltFile(t, listed, leave)
+			for _, name := range names("east", 1, listed) {
+				f.Restart(name)
+			}
+			relaytest.Await(t, "east-1 to be ready", f.Relays["east-1"].Ready)
+			f.read("east-1", "heckler", 4)
+			f.awaitWhole("east-1", listed+2)
+		})
+	}
+}
+
+func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
+	known.Bug(t, "bug-the-files-relays-begin-again", "is ready without", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			f := rebuiltFile(t, 1, false)
+			f.Crash("east-4")
+			f.Crash("east-5")
+			f.Restart("east-1")
+			if time.Sleep(5 * time.Second); f.Relays["east-1"].Ready() {
+				t.Error("east-1 is ready without the rulings")
+			}
+		})
+	})
+}
+
+func TestAClusterThatBeganAgainMergesWithThoseThatHadJoined(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := rebuiltFile(t, 1, true)
+		f.Crash("east-4")
+		f.Crash("east-5")
+		f.Restart("east-1")
+		time.Sleep(5 * time.Second)
+		f.write("east-1", "meanwhile", 4)
+		f.join("east-4", "east-5")
+		f.awaitWhole("east-1", 3)
+		time.Sleep(5 * time.Second)
+		f.read("east-1", "heckler", 4)
+		f.read("east-5", "meanwhile", 4)
+	})
 }

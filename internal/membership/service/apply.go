@@ -228,6 +228,12 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 	})
 }
 
+// Tell gives the list of members to a relay that may have none, in one round trip.
+func (s *Service) Tell(ctx context.Context, c Client) {
+	view := s.View()
+	_, _ = c.ask(ctx, application{Member: &s.self, Has: view.Version, Snapshot: view.Marshal()}, func(*answer) error { return nil }) // it may be down
+}
+
 // Join returns once this relay has been admitted. One that was a member when it stopped does not wait.
 func (s *Service) Join(ctx context.Context, c Client) error {
 	return persist(ctx, s.log, func() (bool, error) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
@@ -24,6 +25,9 @@ import (
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
+
+// FirstStartWait is how long relays that no file lists get to make themselves known to one with an empty disk.
+const FirstStartWait = 500 * time.Millisecond
 
 var errUnfetched = errors.New("no relay that keeps this meeting's rulings is in reach, so nothing was done")
 
@@ -64,6 +68,8 @@ type Driver struct {
 	Save func(quorum.Commit)
 	// Wake asks for a Turn. It must not block.
 	Wake func()
+	// FirstStartAt is ledger.Config's.
+	FirstStartAt mono.Time
 }
 
 // Watcher is told of changes.
@@ -120,7 +126,7 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 	})
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: driver.Random, Date: driver.Date, Send: config.SendRulings, Save: driver.Save,
-		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed,
+		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed, FirstStartAt: driver.FirstStartAt,
 	}, saved.Frames)
 	return s, err
 }

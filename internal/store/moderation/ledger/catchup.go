@@ -87,6 +87,9 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 
 // weigh makes the shelves current of which enough has been heard.
 func (n *Node) weigh(now mono.Time) {
+	if now < n.config.FirstStartAt && n.allBlank() {
+		return
+	}
 	s, first := &n.start, n.firstStart()
 	s.news, n.current = false, n.current|n.held&s.vouched
 	for shelf := range (n.held &^ n.current).all() {
@@ -110,13 +113,15 @@ func (n *Node) weigh(now mono.Time) {
 	}
 }
 
-func (n *Node) firstStart() bool {
+func (n *Node) firstStart() bool { return n.allBlank() && len(n.start.heard) > (len(n.others)+1)/2 }
+
+func (n *Node) allBlank() bool {
 	for _, says := range n.start.heard {
 		if says.past != Blank {
 			return false
 		}
 	}
-	return len(n.start.heard) > (len(n.others)+1)/2
+	return true
 }
 
 // askAround returns when it must next be called.

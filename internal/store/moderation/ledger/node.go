@@ -38,6 +38,8 @@ type Config struct {
 	Fetched func()
 	// Past is Lost, Blank or Kept, by what was found on the disk.
 	Past Past
+	// FirstStartAt is the earliest that blank books count as a new cluster's. Till then the layout may lack the relays that have joined.
+	FirstStartAt mono.Time
 }
 
 // Node is one relay's part. After any call but Lookup, call Poll.
@@ -130,6 +132,9 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	}
 	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
+	if n.start.past == Blank && layout.Roster > 1 { // members have changed since the founding
+		n.start.past = Lost
+	}
 	n.hear(self.ID, n.word())
 	if n.start.news {
 		n.weigh(n.book.now)
