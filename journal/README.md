@@ -369,6 +369,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a removal was taken back, one crash gave `no_quorum`](bug-a-pledge-outlives-the-removal.md)
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
 - [After a removal, a session resumed though it had been told `ended`](bug-an-end-on-one-disk.md)
+- [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md) **Open**
 - [Beyond a cut, an earlier resume token can find an older view](bug-an-earlier-token-beyond-a-cut.md) **Open**
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md)

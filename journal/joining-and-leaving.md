@@ -27,7 +27,28 @@ A connected session moves by itself. One that is away has a token that names fiv
 | The leaver stops answering, and gives its last copies to two others | **Chosen.** Those are as good as promises, since their member will never accept again. A resume asks all relays for them, and goes on under a new key. |
 
 This also mends [a removal beside a restart](bug-a-move-waits-for-good.md), where the relay still runs. The members that stay then cannot recover, but together with the last copies they show as much as a recovery would read.
-An earlier token is shut out by the retired bit, which takes up to about a second to spread. Our clients state `saved`, and are safe before that.
+
+### Copies that are out of date
+
+Last copies take no promises, and at first three resumes could get an older view from them. Each has a test in `session/handoff_test.go`.
+
+| Who got it | Why | Fix |
+|---|---|---|
+| An earlier token, for about a second | The retired bit spread by gossip. | The new record acknowledges nothing until every relay in reach has saved the bit. That adds a round trip to the farthest. |
+| An earlier token, until the copies ran out | A client that restated its view went on alone, and set no bit, since no member stayed. | The same, for any move that leaves copies behind. |
+| The latest token, with no `saved` | The cell came back with its disks, saved a change, and then lost them. | That write sets a bit for the epoch that it replaced. The resume is then refused. |
+
+Telling only the heirs would be cheaper, but nobody knows them all: they leave too. The message also has the way to the new key, so a client that misses its new token is led on.
+
+### A name that leaves twice
+
+The roster has one boot for each name, so a second leave voided the first copies. A rolling restart after a scale-in does that.
+
+| Option | Verdict |
+|---|---|
+| Keep a list of boots | Not built. The member may have taken writes in between, and a resume cannot tell that a later copy is missing. |
+| The heirs stamp their copies with the new boot | Not built. One that leaves at that moment has passed on the old stamp. |
+| The leaver pulls its earlier copies back, and hands them off with its own | **Chosen.** It waits while two relays are out of reach, for up to 2 minutes. If it is killed meanwhile, the first copies still count. |
 
 ## The other stores
 
@@ -43,7 +64,7 @@ An earlier token is shut out by the retired bit, which takes up to about a secon
 | A whole region that left: 13.4 s | Only its first keeper knew a keeper in the next region, so they went one by one. | All ask those. It takes 4.8 s. |
 | A cut of 3 s in the simulator | Half of the leavers saw no voters, gave up at once, and exited with their data. | They wait 20 s. |
 | A restart of all six after the fourteen had left | Sessions with three members that stayed had no majority that counted. | The rule above. |
-| The outside check: relays left, and came back under their names with empty disks | Their return voided their last copies, so sessions that were away were lost. | The copies count for 6 minutes more, if every member is heard too. A second leave within a session's 2 minutes still voids the first. |
+| The outside check: relays left, and came back under their names with empty disks | Their return voided their last copies, so sessions that were away were lost. | The copies count for 6 minutes more, if every member is heard too. |
 | Ten rounds in the lab | It opened a socket for each pair of 146 relays. | A relay that has left gets no closed port. |
 
 ## Figures
