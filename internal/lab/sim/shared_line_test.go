@@ -74,7 +74,7 @@ func TestAnOfficesLineIsUsedAgainAsSoonAsItWidens(t *testing.T) {
 meetings: [{name: m, attendees: {branch: 36}, senders: {east: 9}, join_over: 8s, audio: {}, speaker: {every: 4s}}]
 events: [{at: 0s, line: branch, set: {capacity: 14Mbps}, for: 9s}]`)
 	const meanMbps = (14*9 + 24*6) / 15
-	if carried := result.Clients.Offices[0].CarriedMbps; carried < 0.75*meanMbps {
+	if carried := result.Clients.Offices[0].CarriedMbps; carried < 0.85*meanMbps {
 		t.Errorf("the line carried %.1f of %d Mbps", carried, meanMbps)
 	}
 }

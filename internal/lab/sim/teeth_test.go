@@ -97,7 +97,7 @@ var mutants = []struct {
 		{"edge/subscribe/arrivals.go", "r := sub.history.get(number)", "r := sub.history.get(number); if r != nil && r.flags == 0 && number%500 == 499 { sub.resend(now, &sub.slots[r.slot], r.seq) }"},
 	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
-		{"edge/publish/gate.go", " || now < max(g.opensAt, g.from)", ""},
+		{"edge/publish/gate.go", " || now < g.opensAt", ""},
 	}},
 	{"a pacer ends the loop's tick", "packed-gateway", audit.Resume3s, []edit{
 		{"sys/schedule/ticks.go", "min(until, sendBy)", "until"},
