@@ -82,3 +82,15 @@ func TestAFullLineIsNoExcuseWhileABoxRunsAndOneCopyFits(t *testing.T) {
 		r.expect(audit.Resume3s, test.words...)
 	}
 }
+
+func TestTheCrashOfABoxExcusesNoLostMessage(t *testing.T) {
+	r := newRig(t, func(s *scenario.Scenario) {
+		withBox(0)(s)
+		s.Events = append(s.Events, scenario.Event{Kind: scenario.Crash, Victim: "east-1"})
+	})
+	r.strike(0)
+	r.strike(1)
+	if r.book.unpromised() != 0 {
+		t.Error("it counts as a second lost disk")
+	}
+}

@@ -164,7 +164,7 @@ func (b *Book) unpromised() (until mono.Time) {
 		if event.Kind != scenario.Crash && event.Kind != scenario.Drain || stated.Disk == scenario.KeptDisk && stated.Lasts != 0 {
 			continue
 		}
-		if b.leaves(event) {
+		if b.leaves(event) || b.cast.Scenario.BoxNamed(event.Relay) >= 0 { // an office relay saves nothing
 			continue
 		}
 		together := func(other audit.Event) bool {

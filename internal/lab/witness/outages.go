@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
 )
 
@@ -175,7 +176,7 @@ func (s *Session) HandAnswered(at mono.Time, acknowledged bool) {
 func (b *Book) due(c change) mono.Time {
 	from := c.asked
 	for _, event := range b.timeline.Events {
-		if event.Start.Sub(c.asked) <= changePatience {
+		if event.Kind != scenario.Add && event.Start.Sub(c.asked) <= changePatience {
 			from = max(from, event.Start)
 		}
 	}

@@ -151,7 +151,7 @@ type tapeJudge struct {
 	*Tape
 	*Played
 	tally    *audit.Tally
-	name     string
+	meeting  *cast.Meeting
 	timeline audit.Timeline
 	lacking  time.Duration
 }
@@ -168,14 +168,15 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 	var figures RecordingFigures
 	var skew audit.Distribution
 	for _, tape := range tapes {
-		j := tapeJudge{Tape: tape, Played: all.played(tape.Meeting), tally: tally, name: c.Meetings[tape.Meeting].Name, timeline: timeline}
+		j := tapeJudge{Tape: tape, Played: all.played(tape.Meeting), tally: tally, meeting: &c.Meetings[tape.Meeting], timeline: timeline}
 		if tape.Failure != "" {
 			tally.Checked++
-			tally.Violate("the recording of %s: %s", j.name, tape.Failure)
+			tally.Violate("the recording of %s: %s", j.meeting.Name, tape.Failure)
 			continue
 		}
 		j.checkWhole("the stage", j.Stage, j.checkPictures(), stageGrace)
 		j.checkWhole("speech", j.Speech, j.checkSounds(), 0)
+		j.checkOrder()
 		tape.measureSkew(&skew)
 		figures.Ready, figures.Lacking = max(figures.Ready, audit.Millis(tape.Ready.Sub(tape.Stop))), max(figures.Lacking, audit.Millis(j.lacking))
 	}
@@ -184,7 +185,7 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 }
 
 func (j *tapeJudge) violate(at mono.Time, format string, args ...any) {
-	j.tally.Violate("%s: the recording of %s "+format, append([]any{j.timeline.Stamp(at), j.name}, args...)...)
+	j.tally.Violate("%s: the recording of %s "+format, append([]any{j.timeline.Stamp(at), j.meeting.Name}, args...)...)
 }
 
 // checkPictures gives the senders of the decodable ones, by tick.
@@ -210,10 +211,43 @@ func (j *tapeJudge) checkPictures() map[int]*Playing {
 		playing, frames[own] = own, tag.Frame
 		if decodable>>1&tag.Needs == tag.Needs {
 			decodable |= 1
-			playingAt(has, tapeTickOf(tag.Captured), tag.Sender)
+			if j.mayHaveStage(tag.Sender, tag.Captured) {
+				playingAt(has, tapeTickOf(tag.Captured), tag.Sender)
+			}
 		}
 	}
 	return has
+}
+
+// mayHaveStage reports whether a sender has the floor within stageGrace of an instant.
+func (j *tapeJudge) mayHaveStage(sender int, at mono.Time) bool {
+	may := sender == j.meeting.Opening
+	for _, change := range j.meeting.Switches {
+		since := at.Sub(j.timeline.Start.Add(change.At))
+		if since > -stageGrace {
+			may = change.Sender == sender || may && since < stageGrace
+		}
+	}
+	return may || j.meeting.Seats == 1
+}
+
+// checkOrder wants the stage not to go back in time, as it could in another layer or from another sender.
+func (j *tapeJudge) checkOrder() {
+	var last mono.Time
+	for i, picture := range j.Pictures {
+		if j.leadsUp(i) {
+			continue
+		}
+		if back := last.Sub(picture.Sample.Captured); back >= mostLacking {
+			j.violate(last, "goes back by %v", back)
+		}
+		last = picture.Sample.Captured
+	}
+}
+
+// leadsUp reports whether a picture is only there so that the next can be decoded.
+func (t *Tape) leadsUp(i int) bool {
+	return i+1 < len(t.Pictures) && t.Pictures[i+1].At-t.Pictures[i].At <= 2*time.Millisecond
 }
 
 func (j *tapeJudge) checkSounds() map[int]*Playing {
@@ -287,7 +321,7 @@ func matches(has *Playing, played map[int]*Playing, first, last int) bool {
 func (t *Tape) measureSkew(skew *audit.Distribution) {
 	sounds, last := t.Sounds, map[int]Taped[synth.Sound]{}
 	for i, picture := range t.Pictures {
-		if i+1 < len(t.Pictures) && t.Pictures[i+1].At-picture.At <= 2*time.Millisecond { // it only leads up to another
+		if t.leadsUp(i) {
 			continue
 		}
 		for ; len(sounds) > 0 && sounds[0].At <= picture.At; sounds = sounds[1:] {

@@ -34,6 +34,16 @@ func TestRecordingWholeCanFail(t *testing.T) {
 		"a picture twice":         {func(tape *Tape) { tape.Pictures = slices.Insert(tape.Pictures, 9, tape.Pictures[9]) }, "has frame 10"},
 		"sound out of order":      {func(tape *Tape) { slices.Reverse(tape.Sounds[8:10]) }, "after packet 10"},
 		"not ready":               {func(tape *Tape) { tape.Failure = "it is not ready" }, "not ready"},
+		"a second again in another layer": {func(tape *Tape) {
+			again := slices.Clone(tape.Pictures[100:125])
+			for i := range again {
+				again[i].Sample.Layer++
+			}
+			tape.Pictures = slices.Insert(tape.Pictures, 125, again...)
+			for i := 125; i < len(tape.Pictures); i++ {
+				tape.Pictures[i].At += time.Second
+			}
+		}, "goes back by 960ms"},
 		"another on stage": {func(tape *Tape) {
 			for i := 100; i < 125; i++ {
 				tape.Pictures[i].Sample.Sender = 2
@@ -58,9 +68,42 @@ func TestRecordingWholeCanFail(t *testing.T) {
 		}
 		test.spoil(tape)
 		var tally audit.Tally
-		JudgeTapes(&cast.Cast{Meetings: []cast.Meeting{{Meeting: new(scenario.Meeting)}}}, audit.Timeline{}, []*Tape{tape}, &tally, hosts...)
+		JudgeTapes(&cast.Cast{Meetings: []cast.Meeting{{Meeting: new(scenario.Meeting), Opening: 1}}}, audit.Timeline{}, []*Tape{tape}, &tally, hosts...)
 		if got := strings.Join(tally.Examples, "; "); tally.Checked == 0 || (got == "") != (test.want == "") || !strings.Contains(got, test.want) {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
+// The floor goes from sender 0 to sender 1 at 2 s. The attendee has both as tiles, and the second from 2.5 s.
+func TestARecordingMayKeepTheLastSpeakerForASecond(t *testing.T) {
+	for name, test := range map[string]struct {
+		changes, freezes time.Duration // the recording's stage, and the new speaker for everybody
+		want             int64
+	}{
+		"within the second":         {2900 * ms, time.Hour, 0},
+		"after it":                  {3400 * ms, time.Hour, 1},
+		"a tile outlasts the stage": {2500 * ms, 2600 * ms, 0},
+	} {
+		r := newRig(t, func(s *scenario.Scenario) { s.Meetings[0].Record, s.Meetings[0].Attendees = true, []int{1, 0} })
+		r.cast.Meetings[0].Opening, r.cast.Meetings[0].Switches = 0, []cast.Switch{{At: 2 * time.Second, Sender: 1}}
+		v, tape := r.watch(stage, tile), &Tape{Start: at(0), Stop: at(5 * time.Second)}
+		for now := time.Duration(0); now < 5*time.Second; now += tapeTick {
+			for sender, plays := range []bool{true, now >= 2500*ms && now < test.freezes} {
+				if plays {
+					handUp(v, now, r.frame(Want{Sender: sender}, now, true)...)
+				}
+				if plays && (sender == 1) == (now >= test.changes) {
+					tag := synth.Tag{Sender: sender, Frame: uint32(now / tapeTick), Captured: at(now)}
+					tape.Pictures = append(tape.Pictures, Taped[synth.Tag]{now, tag})
+				}
+			}
+		}
+		v.Close(tape.Stop)
+		var tally audit.Tally
+		JudgeTapes(r.cast, r.timeline, []*Tape{tape}, &tally, r.book.Close())
+		if tally.Violations != test.want {
+			t.Errorf("%s: got %+v", name, tally)
 		}
 	}
 }
