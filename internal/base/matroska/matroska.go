@@ -32,7 +32,7 @@ type Track struct {
 type Block struct {
 	Track int
 	At    time.Duration
-	// Duration is only for a cue.
+	// Duration is only for a cue, or a picture that none may follow.
 	Duration time.Duration
 	Key      bool
 	Data     []byte

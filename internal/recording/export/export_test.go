@@ -37,8 +37,8 @@ func TestAnExportHasEveryPictureVoiceCaptionAndChapter(t *testing.T) {
 				}
 				return seen
 			}
-			// An MP4 has 30 pictures a second in a stretch that rests. Its last has no duration, so a decoder may skip it.
-			want := map[Format]string{WebM: "^r{60}g{60}br{90}g{60}br{30}$", MP4: "^-{30}r{60}g{60}b{149,151}r{209,211}g{60}b{149,151}r{29,30}$"}[format]
+			// An MP4 has 30 pictures a second in a stretch that rests.
+			want := map[Format]string{WebM: "^r{60}g{60}br{90}g{60}br{30}$", MP4: "^-{30}r{60}g{60}b{149,151}r{209,211}g{60}b{149,151}r{30}$"}[format]
 			if got := colours("-i " + path); !regexp.MustCompile(want).MatchString(got) {
 				t.Errorf("the pictures are %s, want %s", got, want)
 			}

@@ -143,6 +143,8 @@ func (s stretch) convert(ctx context.Context, how converter) (stretch, error) {
 	if format == matroska.H264 && len(s.pictures) > 0 {
 		picture, _ := codec.Describe(media.H264, s.pictures[0].Data)
 		s.track.Width, s.track.Height = picture.Width, picture.Height
+		last := &s.pictures[len(s.pictures)-1]
+		last.Duration = max(s.end-last.At, time.Millisecond) // or an MP4 would end just before it
 	}
 	return s, nil
 }
