@@ -33,6 +33,9 @@ func (c *clock) dateOf(timestamp uint32) mono.Time {
 	return c.at.Add(time.Duration(int64(int32(timestamp-c.timestamp)) * int64(time.Second) / c.rate))
 }
 
+// offset is how long after their dates the quickest samples have lately arrived.
+func (c *clock) offset() time.Duration { return min(c.drift, c.least) }
+
 func (c *clock) set(timestamp uint32, at mono.Time) {
 	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at}
 }

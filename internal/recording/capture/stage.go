@@ -196,7 +196,8 @@ func (c *Capture) take(now mono.Time, frames []*media.Frame) {
 // dateOf gives a picture of the stage the date of the sound that was captured with it, if there was any.
 func (c *Capture) dateOf(timestamp uint32) mono.Time {
 	s := &c.stage
-	own := s.source.layers[s.layer].clock.dateOf(timestamp)
+	picture := &s.source.layers[s.layer].clock
+	own := picture.dateOf(timestamp)
 	for _, src := range c.sources.All() {
 		voice, sound := &src.Voice, &src.layers[protocol.Low].clock
 		if voice.Camera != s.source.ID || sound.at == 0 {
@@ -206,7 +207,7 @@ func (c *Capture) dateOf(timestamp uint32) mono.Time {
 		if voice.Timed.Has(s.layer) && tied.Sub(own).Abs() <= mostSkew {
 			return tied
 		}
-		return own.Add(-sound.drift) // what arrives together is taken to belong together
+		return own.Add(picture.offset() - sound.offset()) // what arrives together is taken to belong together
 	}
 	return own
 }
