@@ -52,7 +52,6 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	ada.press("Turn camera on")
 	ada.press("Unmute")
 	hana.press("Unmute")
-	hana.press("Spotlight: Ada")
 	hana.press("Record")
 	stages("Ada")
 	studio := command("ingest", "--url", c.URL("east-3"), "--token", c.Token("Studio", token.Speaker), "--file", feed, "--loop")

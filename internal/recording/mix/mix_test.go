@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/opus"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/mix"
 	"trunkline/internal/recording/recordingtest"
@@ -26,7 +27,18 @@ func pieces(t testing.TB) (all [][]recording.Sample) {
 	return all
 }
 
-func TestEveryVoiceIsHeardAtItsTimeAndOnlyOverlapsAreEncoded(t *testing.T) {
+// Errors of amplitude.
+const halfADecibel, twoDecibels = 0.02, 0.08
+
+func TestEveryVoiceIsHeardAtItsTimeAndOnlyOverlapsAreEncoded(t *testing.T) { listen(t, twoDecibels) }
+
+func TestAVoiceKeepsItsLevelWhereMixingBeginsAndEnds(t *testing.T) {
+	pieces(t) // skips without ffmpeg
+	known.Bug(t, "bug-a-seam-in-a-recordings-sound", "at 8.00 s", func(t *testing.T) { listen(t, halfADecibel) })
+}
+
+// listen allows an error of its own in the first two packets after mixing begins or ends.
+func listen(t *testing.T, atSeams float64) {
 	const splice = 120 // samples by which the encoder delays a mixed piece, and over which a copied one fades in
 	decoder, sound := opus.NewDecoder(), make([]float32, 960)
 	var before []recording.Sample
@@ -43,12 +55,16 @@ func TestEveryVoiceIsHeardAtItsTimeAndOnlyOverlapsAreEncoded(t *testing.T) {
 				t.Fatal(count, err)
 			}
 			at := 2*float64(place) + 0.02*float64(i)
+			most := halfADecibel
+			if (place == 2 || place == 4) && i < 2 {
+				most = atSeams
+			}
 			for hertz, span := range map[float64][2]float64{440: {0.5, 7}, 1000: {5, 11}} {
 				want, edge := 0.0, min(math.Abs(at-span[0]), math.Abs(at-span[1])) < 0.05
 				if at > span[0] && at < span[1] {
 					want = 0.375
 				}
-				if got := recordingtest.Amplitude(sound[splice:], hertz); !edge && math.Abs(got-want) > 0.08 { // 2 dB
+				if got := recordingtest.Amplitude(sound[splice:], hertz); !edge && math.Abs(got-want) > most {
 					t.Errorf("at %.2f s, %v Hz has %.3f, want %v", at, hertz, got, want)
 				}
 			}

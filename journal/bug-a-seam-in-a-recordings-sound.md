@@ -1,0 +1,9 @@
+# A recording's sound has a seam where mixing begins or ends
+
+**Open.** On a steady tone, the two packets after such a change are up to 1.5 dB off. All others are within 0.5 dB.
+
+**Cause.** [Pieces with one voice are copied, and the others encoded anew](playing-a-recording.md#voices). A decoder carries its state across that change, from one encoder's packets to another's. The stored voices are whole.
+
+**What to build.** An export could encode all of its sound in one run, for about 110 s of CPU in 90 minutes. Playback would keep the seam.
+
+`TestAVoiceKeepsItsLevelWhereMixingBeginsAndEnds` shows it.
