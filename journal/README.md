@@ -378,7 +378,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [A speaker who joins beyond a cut is live](bug-a-speaker-joins-beyond-a-cut.md) **Open**
-- [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md)
+- [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
+- [An acknowledged post waits for dead relays](bug-a-post-waits-for-dead-relays.md) **Open**
+- [A voice that was muted beyond a cut is in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
+- [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)

@@ -1,6 +1,6 @@
 # Beyond a cut, an earlier resume token can find an older view
 
-**Open.** It is the price of [saving sessions through an outage](zones-and-stand-ins.md). `TestAnEarlierTokenGivesNoOlderViewBeyondACut` shows it.
+**Open, and it cannot be known.** It is the price of [saving sessions through an outage](zones-and-stand-ins.md). `TestAnEarlierTokenGivesNoOlderViewBeyondACut` shows it.
 
 **Shows.** A client's cell is cut off for over 5 s. Its session is saved again on the client's side, and it gets a new token and then an `ack` for a new view.
 While the cut lasts, it resumes on the cell's side with the token from before, and states no `saved`. It gets the view from before the cut.
@@ -32,6 +32,9 @@ So a relay can be right for a client that breaks *order* only by refusing one th
 |---|---|
 | Never save again while the cell is out of reach, as a210a47d did | After a region's death its sessions save nothing. Only this keeps a leave final. |
 | Let only a majority of the cluster save again, and have the minority refuse | The loss of the largest region, or of one of two, stops all saving and all resumes. |
+| Give each region one vote, or let the agreed log decide, so that the largest may die | It needs three regions. One that is left alone must then refuse tokens and leaves with its cell whole, since the others' death looks like its own cut. |
+| Ask a witness outside the cluster, such as a bucket | The same, whenever the witness is lost with the others. |
+| Acknowledge a leave only once every region has it | While any region is dead, no leave is saved. |
 | Refuse a resume with no `saved` while two relays have been absent for 5 s | While any region is silent, every such client anywhere is refused, though its cell is whole. An open connection proves nothing, since a client may hold two. |
 | Let tokens run out after a few seconds of an outage, and have the far side wait that long | The first run's client is still refused. It also orders by clocks, and needs a new token for each client every few seconds. |
 | Save again only for clients that state `saved` | Every client written to the first protocol goes unsaved in an outage, to protect those that break it. |
