@@ -16,7 +16,7 @@ var promises = [][2]string{
 	{"no_backlog", "P11"}, {"ended_stays", "P12"}, {"acks_survive", "P21-24 P27 P80"}, {"rulings", "P39-43"}, {"keeps_running", "P56 P57"},
 	{"versions", "P44 P75-78"}, {"webhooks", "P62"}, {"survivors", "P79"}, {"one_session", "P81 P82"},
 	{"backstage", "P84 P85 P93"}, {"sign_in", "P87"}, {"activity", "P89-92"}, {"totals", "P94"}, {"sockets", "P97"}, {"head_count", "P98"},
-	{"members", "P100-105"}, {"recordings", "P106-111"}, {"recording_whole", "P108"}, {"watching", "P112"}, {"offices", "P115-118"}, {"attendees", "P121"},
+	{"members", "P100-105"}, {"recordings", "P106-111"}, {"recording_whole", "P108"}, {"watching", "P112"}, {"offices", "P115-118"}, {"attendees", "P121 P122"},
 }
 
 var maxExamples = 6
@@ -71,6 +71,7 @@ func check(rec *Record) (string, Result) {
 	c.checkRecordings()
 	c.checkOffices()
 	c.checkRolls()
+	c.checkAttendance()
 	for _, p := range rec.Probes {
 		c.Checked[p.Promise]++
 		if p.Got != p.Want {

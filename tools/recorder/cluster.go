@@ -214,6 +214,7 @@ func (c *cluster) stop() {
 // snapshot copies every running relay's disk, for a later restart with an old one.
 func (c *cluster) snapshot() {
 	for _, i := range c.members() {
+		must(os.RemoveAll(c.data(i) + ".old"))
 		must(os.CopyFS(c.data(i)+".old", os.DirFS(c.data(i))))
 	}
 }

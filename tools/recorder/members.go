@@ -194,7 +194,7 @@ func (r *run) sleeper(faults context.Context) {
 func withEverything(faults func(*run)) func(*run) {
 	return withRecordings(withShow(func(r *run) {
 		ctx, cancel := context.WithCancel(r.ctx)
-		workloads := append(slices.Repeat([]func(){func() { r.sleeper(ctx) }}, 30), r.briefMeeting, r.callRoll, r.reread, func() {
+		workloads := append(slices.Repeat([]func(){func() { r.sleeper(ctx) }}, 30), r.briefMeeting, r.callRoll, r.visitor, r.reread, func() {
 			r.inTurn(true)
 			r.heldUp()
 			time.Sleep(500 * ms)
@@ -202,6 +202,7 @@ func withEverything(faults func(*run)) func(*run) {
 		r.beside(func() { faults(r); cancel() }, workloads...)
 		r.awaitEvents()
 		r.readAll()
+		r.takeAttendance()
 	}))
 }
 

@@ -42,8 +42,8 @@ func (r *run) parent() int {
 	var parents []int
 	for _, office := range reply.Offices {
 		for _, box := range office.Relays {
-			if i := slices.IndexFunc(r.all(), func(relay int) bool { return relayName(relay) == box.Parent }); i >= 0 {
-				parents = append(parents, i)
+			if slices.ContainsFunc(r.all(), func(relay int) bool { return relayName(relay) == box.Parent }) {
+				parents = append(parents, relayNumber(box.Parent))
 			}
 		}
 	}
@@ -97,4 +97,13 @@ func (c *checker) checkOffices() {
 			c.violate("offices", revoked, "no viewer has played from the office relay")
 		}
 	}
+}
+
+// officeOutlives replaces every relay that an office's credential names.
+func officeOutlives(r *run) {
+	r.startBox(0, r.enrol())
+	r.each(r.rest, func() { r.join("empty", r.inEach(3, 4, 5)...) }, func() { r.leave(r.inEach(0, 1, 2)...) }, r.muster,
+		func() { r.crash(r.parent(), 2*second, "kept") }, func() { r.parent() }, func() {
+			r.fault(Fault{Kind: "revocation"}, func() { r.enrol(); time.Sleep(10 * second) }) // relays with no file follow within that
+		})
 }

@@ -39,6 +39,7 @@ type Record struct {
 	Exports            []Export
 	Played             []Got // by WHEP players
 	Rosters            []Roster
+	Attendance         []Attendance
 	Rolls              []Roll
 	Takes              []*Take
 	Playbacks          []Playback

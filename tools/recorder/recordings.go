@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -302,4 +303,32 @@ func whoMayWatch(r *run) {
 	r.each(ask, func() { r.crashed(0, slices.Concat([]int{1, 5}, r.except([]int{1, 5})), second, "empty") }, r.rest, ask)
 	r.insist(r.anyRelay(), http.MethodDelete, "/meetings/"+room, change{rank: 2})
 	ask()
+}
+
+// keptAndDeleted deletes one recording while its holders are down, and brings them back with disks from before.
+// The first holders of another lose their disks in turn, with time between for a new copy.
+func keptAndDeleted(r *run) {
+	tape := func(number int) (Take, []int) {
+		r.take = *r.tape(0, meeting, number, func(Take) { hold() })
+		r.playBack(r.take, false)
+		r.rest()
+		take := r.take
+		r.again(func(relay int) { r.lookFor(relay, take) })
+		return take, r.recorders()[:2]
+	}
+	deleted, holders := tape(1)
+	kept, keepers := tape(2)
+	r.cluster.snapshot()
+	r.beside(func() {
+		r.each(func() {
+			r.heels(second, func() { r.crashed(0, holders, 5*second) }, func() {
+				r.insist(r.anyRelay(), http.MethodDelete, deleted.path(), change{value: "gone", rank: 1})
+			})
+		}, func() { r.crashed(0, append(holders, r.except(holders)...), second, "old", "old") })
+		r.crash(keepers[0], 75*second, "empty")
+		r.each(func() { r.crash(keepers[1], second, "empty") })
+	}, r.reread)
+	r.playBack(kept, true)
+	copies, _ := filepath.Glob(filepath.Join(r.cluster.dir, "data", "?-?", "recordings", deleted.ID))
+	r.expect("recordings", "the deleted recording's copies", "[]", fmt.Sprint(copies))
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -58,4 +59,53 @@ func (c *checker) checkRolls() {
 			}
 		}
 	}
+}
+
+// Attendance is the people in one relay's report of the main meeting.
+type Attendance struct {
+	At     T
+	Relay  int
+	People []string
+	Lacks  []string
+}
+
+func (r *run) takeAttendance() {
+	a := Attendance{At: r.now(), Relay: r.anyRelay()}
+	status, body := r.request(a.Relay, http.MethodGet, "/api/v1/meetings/"+meeting+"/report.csv", r.cluster.adminToken(), "", "")
+	var report struct{ Lacks []string }
+	r.expect("attendees", "the report and its CSV", "200 200", fmt.Sprint(r.get(a.Relay, "/meetings/"+meeting+"/report", &report), status))
+	for line := range strings.Lines(string(body)) {
+		name, _, _ := strings.Cut(line, ",")
+		a.People = append(a.People, strings.Trim(name, `"`))
+	}
+	a.Lacks = report.Lacks
+	r.rec.Attendance = append(r.rec.Attendance, a)
+}
+
+// checkAttendance wants everybody once who had a connection for over 5 s. Only a report that says what it lacks may leave somebody out.
+func (c *checker) checkAttendance() {
+	for _, a := range c.Attendance {
+		rows := map[string]int{}
+		for _, name := range a.People {
+			rows[name]++
+		}
+		for _, p := range c.People {
+			if p.Room != meeting || !slices.ContainsFunc(p.Conns, func(k *Conn) bool { return k.MediaUp != 0 && min(k.To, a.At)-k.MediaUp > 5*second }) {
+				continue
+			}
+			c.Checked["attendees"]++
+			if rows[p.Name] > 1 || rows[p.Name] == 0 && len(a.Lacks) == 0 {
+				c.violate("attendees", a.At, "the report on %s has %d rows for %s", relayName(a.Relay), rows[p.Name], p)
+			} else if rows[p.Name] == 0 {
+				c.remark("people whom a report lacks, with a reason", a.At, "%s: %s", p, a.Lacks)
+			}
+		}
+	}
+}
+
+// visitor watches for a few seconds.
+func (r *run) visitor() {
+	v := r.guestViewer(r.anyRelay(), meeting, false)
+	time.Sleep(7 * second)
+	v.leave()
 }

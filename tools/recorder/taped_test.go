@@ -35,6 +35,7 @@ func tapedRecord() *Record {
 		r.Rosters = append(r.Rosters, roster)
 	}
 	r.Rolls = []Roll{{Span: Span{5 * second, 6 * second}, Pages: [][]string{{"sender-0", "sender-1", "sender-2", "sender-3"}, {"viewer-4", "viewer-5", "viewer-6"}}}}
+	r.Attendance = []Attendance{{At: r.End, People: slices.Concat(r.Rolls[0].Pages...)}}
 	return r
 }
 
@@ -79,6 +80,8 @@ var tapedPlants = []plant{
 	{"offices", "a revoked office plays on", always(func(r *Record) { r.follower().Conns[1].Office = true })},
 	{"offices", "it mixes meetings up", always(func(r *Record) { r.follower().Got[0].Sender = r.Played[0].Sender })},
 	{"offices", "it serves nobody", always(func(r *Record) { r.follower().Conns[0].Office = false })},
+	{"attendees", "the report lacks somebody", always(func(r *Record) { r.Attendance[0].People[0] = "" })},
+	{"attendees", "it has somebody twice", always(func(r *Record) { r.Attendance[0].People = append(r.Attendance[0].People, "viewer-4") })},
 	{"attendees", "a page skips somebody", always(func(r *Record) { r.Rolls[0].Pages[1] = r.Rolls[0].Pages[1][1:] })},
 	{"attendees", "somebody is on two pages", always(func(r *Record) { r.Rolls[0].Pages[0] = append(r.Rolls[0].Pages[0], "viewer-4") })},
 }
