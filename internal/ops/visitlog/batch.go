@@ -20,6 +20,8 @@ type Batch struct {
 	// Trouble is what all its connections have had in the Span before At. It can take back some of an earlier one.
 	Span    time.Duration
 	Trouble trouble.Sum
+	// Stood is the least time for which the relay stood still in that Span, if that was a second or more.
+	Stood time.Duration
 	// Last says that the relay is stopping, so connections that are still open end here.
 	Last bool
 	// Refused counts the earlier batches of this stream for which there was no room.
@@ -58,7 +60,7 @@ func dateOf(record []byte) time.Time {
 
 // Encode keeps milliseconds.
 func (b *Batch) Encode() []byte {
-	w := dated(b.At).Text(b.Relay).Text(b.Region).Int(b.Span.Milliseconds()).Bool(b.Last).Int(int64(b.Refused))
+	w := dated(b.At).Text(b.Relay).Text(b.Region).Int(b.Span.Milliseconds()).Int(b.Stood.Milliseconds()).Bool(b.Last).Int(int64(b.Refused))
 	w = appendSum(w, b.Trouble)
 	for _, e := range b.Entries {
 		w = appendSum(w.Uint(e.Serial).Bool(e.Void), e.Trouble).Bool(!e.To.IsZero())
@@ -81,7 +83,7 @@ func Decode(record []byte) (Batch, error) {
 		return Batch{}, errors.New("a later release has written this record")
 	}
 	span := func() time.Duration { return time.Duration(r.Int()) * time.Millisecond }
-	b := Batch{At: time.UnixMilli(r.Int()).UTC(), Relay: r.Text(), Region: r.Text(), Span: span(), Last: r.Bool(), Refused: int(r.Int()), Trouble: readSum(&r)}
+	b := Batch{At: time.UnixMilli(r.Int()).UTC(), Relay: r.Text(), Region: r.Text(), Span: span(), Stood: span(), Last: r.Bool(), Refused: int(r.Int()), Trouble: readSum(&r)}
 	for r.More() && r.OK() {
 		e := Entry{Serial: r.Uint(), Void: r.Bool(), Trouble: readSum(&r)}
 		if r.Bool() {

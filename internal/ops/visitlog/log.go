@@ -68,6 +68,7 @@ type Log struct {
 	mu                        sync.Mutex
 	streams                   *stream.Node
 	writers                   map[string]*writer // by meeting
+	stood                     time.Duration      // since the last sweep
 	last                      bool
 	sweptAt, lookAt, expireAt mono.Time
 }
@@ -128,6 +129,7 @@ func (l *Log) turn() mono.Time {
 		l.streams.Receive(now, d.from, d.payload)
 	}
 	if now >= l.lookAt {
+		l.noteDelay(now)
 		l.lookAt = now.Add(lookEvery)
 		if layout, _, neighbours := l.config.Reach(); layout != nil {
 			l.streams.SetNeighbours(now, layout, neighbours)
@@ -145,6 +147,13 @@ func (l *Log) turn() mono.Time {
 		next = now.Add(pollEvery)
 	}
 	return min(next, l.streams.Advance(now))
+}
+
+// noteDelay sees from a late turn that the process has stood still.
+func (l *Log) noteDelay(now mono.Time) {
+	if late := now.Sub(l.lookAt); l.lookAt > l.sweptAt && late >= lookEvery {
+		l.stood += late
+	}
 }
 
 // HandedOver reports whether active relays have all that this one holds. Call it after the drain, until then. It does not block.

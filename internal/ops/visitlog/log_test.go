@@ -22,7 +22,7 @@ func example() Batch {
 	sum := trouble.Sum{Frozen: 1.5, Downgraded: 2, Causes: []trouble.Cause{
 		{Kind: trouble.Freeze, Reason: inspect.Reconnecting, Seconds: 1.5}, {Kind: trouble.Downgrade, Reason: protocol.Overloaded, Seconds: 2},
 	}}
-	return Batch{At: at, Relay: "west-1", Region: "west", Span: WriteEvery, Trouble: sum, Last: true, Refused: 2, Entries: []Entry{
+	return Batch{At: at, Relay: "west-1", Region: "west", Span: WriteEvery, Stood: time.Second, Trouble: sum, Last: true, Refused: 2, Entries: []Entry{
 		{Serial: 1, Arrival: &Arrival{7, 2, "u1", "Zoë", "oslo", protocol.Audience, at.Add(-time.Minute), at.Add(-time.Hour)}, To: at.Add(-time.Second), Trouble: sum},
 		{Serial: 2, Void: true},
 	}}
@@ -122,7 +122,7 @@ func TestRecordsExpire(t *testing.T) {
 	runLone(t, func(l *lone) {
 		l.arrive(1, 0).Closed("", false)
 		time.Sleep(2 * WriteEvery)
-		for left, ahead := range []time.Duration{Retention - time.Hour, Retention} {
+		for left, ahead := range []time.Duration{Retention - time.Hour, Retention + 25*time.Hour} {
 			l.ahead.Store(int64(ahead))
 			time.Sleep(2 * expireEvery)
 			if entries, _, _ := l.read(); entries != 1-left {

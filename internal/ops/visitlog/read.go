@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Retention is how long a record is kept.
+	// Retention is how long a record is kept, and then until midnight in UTC.
 	Retention   = 30 * 24 * time.Hour
 	expireEvery = time.Minute
 	// A reader gives up after stallPatience without a byte, or fetchPatience in all.
@@ -140,9 +140,12 @@ func (l *Log) latest(id stream.ID, date time.Time) time.Time {
 	return date
 }
 
+// expired moves once a day, since each trim has the disk's log rewritten.
+func (l *Log) expired() time.Time { return l.config.Date().Add(-Retention).Truncate(24 * time.Hour) }
+
 // cutoff is the date up to which a meeting's records must go.
 func (l *Log) cutoff(meeting string) time.Time {
-	date := l.config.Date().Add(-Retention)
+	date := l.expired()
 	for _, head := range l.streams.Heads(erasuresOf + meeting) {
 		date = l.latest(head.ID, date)
 	}
@@ -156,7 +159,7 @@ func (l *Log) expire(now mono.Time) {
 	}
 	l.expireAt = now.Add(expireEvery)
 	for _, topic := range l.streams.Topics() {
-		cutoff := l.config.Date().Add(-Retention)
+		cutoff := l.expired()
 		if meeting, is := strings.CutPrefix(topic, visitsOf); is {
 			cutoff = l.cutoff(meeting)
 		}

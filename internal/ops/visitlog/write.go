@@ -81,6 +81,7 @@ func (l *Log) ownHead(topic string) stream.Head {
 // sweep writes a batch for each meeting that has news or is due, and for the flushed one.
 func (l *Log) sweep(now mono.Time, flushed string) {
 	date := l.config.Date()
+	l.noteDelay(now)
 	for meeting, w := range l.writers {
 		w.first = l.ownHead(visitsOf + meeting).First
 	}
@@ -91,16 +92,16 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed)
 	})
 	for meeting, w := range l.writers {
-		due := len(w.open) > 0 && (l.last || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
+		due := len(w.open) > 0 && (l.last || l.stood > 0 || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
 		if due || len(w.entries)+len(w.trouble.Causes) > 0 || w.stuck {
 			w.writtenAt = now
-			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Span: now.Sub(l.sweptAt), Trouble: w.trouble, Last: l.last})
+			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Span: now.Sub(l.sweptAt), Stood: l.stood, Trouble: w.trouble, Last: l.last})
 		}
 		if len(w.open) == 0 && !w.stuck {
 			delete(l.writers, meeting)
 		}
 	}
-	l.sweptAt = now
+	l.sweptAt, l.stood = now, 0
 }
 
 // note moves a sample's times to the cluster's clock. With exact, any change of its trouble is written.

@@ -34,7 +34,13 @@ func (r *Report) addLacks(in Input, h *history) {
 	}
 	var outages []string
 	for _, o := range r.Outages {
-		outages = append(outages, fmt.Sprintf("%s after %s UTC (%s connected)", o.Relay, o.At.Format(time.TimeOnly), count(o.Connections)))
+		outages = append(outages, fmt.Sprintf("%s at %s UTC (%s connected)", o.Relay, o.At.Format(time.TimeOnly), count(o.Connections)))
+	}
+	var stalls []string
+	for _, b := range h.batches {
+		if b.Stood > 0 && r.meets(Period{b.At.Add(-b.Span), b.At}) {
+			stalls = append(stalls, fmt.Sprintf("%s (%s or more, before %s UTC)", b.Relay, span(b.Stood.Seconds()), b.At.Format(time.TimeOnly)))
+		}
 	}
 	headless := 0
 	for _, v := range h.visits {
@@ -42,7 +48,8 @@ func (r *Report) addLacks(in Input, h *history) {
 			headless++
 		}
 	}
-	lack(len(outages) > 0, "There are no records from %s. Those who did not come back count as leaving then. The freeze of that failure is not timed, and their own earlier troubles may be understated.", some(outages))
+	lack(len(outages) > 0, "Records break off on %s. Those who did not come back count as leaving then. The freeze of that failure is not timed, and their own earlier troubles may be understated.", some(outages))
+	lack(len(stalls) > 0, "A relay that stands still cannot time the freeze which that causes. It happened on %s.", some(stalls))
 	lack(len(in.Unreached) > 0, "No answer came from %s. Visits there are missing unless they had been copied to other relays.", some(in.Unreached))
 	lack(len(in.Older) > 0, "An older release, which keeps no records for reports, runs on %s. Visits there are missing.", some(in.Older))
 	lack(headless > 0, "Visits that began on a relay which left no record of them: %s. Their time counts, but not their troubles there.", count(headless))

@@ -60,7 +60,7 @@ func TestAVisitGoesOnThroughAFailure(t *testing.T) {
 	ada, cy := stay(1, "ada", 61, 100), stay(3, "cy", 61, 100)
 	ada.Arrival.Incarnation, cy.Arrival.Incarnation, cy.Arrival.Joined = 2, 2, at(57)
 	r := Make(of(written("east", 55, stay(1, "ada", 0, 0), stay(2, "bo", 0, 0)), written("west", 100, ada, cy)))
-	if r.Visits != 3 || r.All.Seconds != 100+55+43 || r.All.RelaysLost != 1 || len(r.Lacks) != 2 || !strings.Contains(r.Lacks[0], "east-1 after 10:00:55 UTC (2 connected)") {
+	if r.Visits != 3 || r.All.Seconds != 100+55+43 || r.All.RelaysLost != 1 || len(r.Lacks) != 2 || !strings.Contains(r.Lacks[0], "east-1 at 10:00:55 UTC (2 connected)") {
 		t.Errorf("got %+v", r)
 	}
 	if rows := string(r.CSV()); strings.Count(rows, ",false\n") != 3 {
@@ -113,5 +113,17 @@ func BenchmarkReport(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestEveryKnownLackIsStated(t *testing.T) {
+	batch := visitlog.Batch{At: at(10), Relay: "east-1", Span: 10 * time.Second, Stood: 6 * time.Second, Refused: 1, Entries: []visitlog.Entry{stay(1, "ada", 0, 10), {Serial: 2, To: at(5)}}}
+	in := of(visitlog.Stream{Records: [][]byte{batch.Encode(), {99}}})
+	in.Short, in.Older, in.Unreached = true, []string{"old-1"}, []string{"far-1"}
+	lacks := strings.Join(Make(in).Lacks, "\n")
+	for _, want := range []string{"east-1 (6.0 s", "no room", "been deleted: at least 1", "cannot read: 1", "Ask again", "old-1", "far-1"} {
+		if !strings.Contains(lacks, want) {
+			t.Errorf("%q is not in:\n%s", want, lacks)
+		}
 	}
 }

@@ -71,6 +71,7 @@ func (b *Book) Sweep(take func(Sample)) {
 			open = append(open, v)
 		}
 	})
+	clear(all[len(open):]) // a visit keeps its session in memory
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	open = append(open, b.unswept...)
