@@ -121,6 +121,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Streams](streams.md) | Append-only, with one writer, fetched by cursor behind media. |
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
 | [Waiting for every relay](waiting-for-every-relay.md) | A short cut delays webhook events, and changes none. |
+| [Who had a bad time](reports.md) | The ranking reads open records. The report folds streams of each relay's sums and connections. |
 | [A record for each visit](a-record-for-each-visit.md) | It lives in the relay's memory, and the client's next relay claims it. |
 | [Missed switches in a restart](missed-switches-in-a-restart.md) | They were two false notices of the relays. Both now wait half a second. |
 | [One socket for everybody](one-socket-for-everybody.md) | A fresh socket takes over from one that dead peers have filled. |

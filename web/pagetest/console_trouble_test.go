@@ -28,7 +28,7 @@ func TestTheConsoleSaysWhoHadABadTime(t *testing.T) {
 	viewer.Sees(t, speaker, protocol.Low)
 
 	const listed = "visible('#attendees button')"
-	p := c.console(open, "east-1")
+	p := c.console(open, "east-3")
 	p.Await(listed + ".length === 6 && button('Show more') && visible('#relays td:nth-child(6)').some((cell) => cell.textContent === '1')")
 	p.press("Show more")
 	p.Await(listed + ".length === 8 && !button('Show more')")
@@ -46,6 +46,6 @@ func TestTheConsoleSaysWhoHadABadTime(t *testing.T) {
 
 	p.Act(chromedp.EmulateViewport(360, 700, chromedp.EmulateMobile))
 	p.Await("visible('#map')[0].getBoundingClientRect().right <= 360")
-	c.Process("east-1").Kill()
+	c.Process("east-3").Kill()
 	p.Await("visible('#others a').some((link) => link.href === %s)", c.URL("east-2")+"/console/")
 }

@@ -113,8 +113,8 @@ func (r *Report) plot(title string, bars func(Step) []bar) plot {
 	for _, o := range r.Outages {
 		p.Marks = append(p.Marks, bar{look: look{Text: "The last record of " + o.Relay}, X: x(o.At)})
 	}
-	for i := range time.Duration(4) {
-		p.Times = append(p.Times, r.From.Add(r.To.Sub(r.From)/3*i).Format(layout))
+	for i := range 4 {
+		p.Times = append(p.Times, r.From.Add(r.To.Sub(r.From)/3*time.Duration(i)).Format(layout))
 	}
 	return p
 }

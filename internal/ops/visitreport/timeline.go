@@ -22,7 +22,7 @@ type Step struct {
 
 func (r *Report) addTimeline(batches []visitlog.Batch) {
 	length := r.To.Sub(r.From)
-	step := (length/mostSteps/visitlog.WriteEvery + 1) * visitlog.WriteEvery
+	step := (length / mostSteps).Truncate(visitlog.WriteEvery) + visitlog.WriteEvery
 	for at := time.Duration(0); at == 0 || at < length; at += step {
 		r.Timeline = append(r.Timeline, Step{Period: Period{r.From.Add(at), r.From.Add(min(length, at+step))}})
 	}
@@ -30,8 +30,8 @@ func (r *Report) addTimeline(batches []visitlog.Batch) {
 	sums := make([]trouble.Sum, len(r.Timeline))
 	for _, b := range batches {
 		from, to := max(0, b.At.Sub(r.From)-b.Span), min(length, b.At.Sub(r.From))
-		for at := from; at < to && len(b.Trouble.Causes) > 0; at = (at/step + 1) * step {
-			share, part := float64(min(to, (at/step+1)*step)-at)/float64(to-from), slices.Clone(b.Trouble.Causes)
+		for at := from; at < to && len(b.Trouble.Causes) > 0; at = at.Truncate(step) + step {
+			share, part := float64(min(to, at.Truncate(step)+step)-at)/float64(to-from), slices.Clone(b.Trouble.Causes)
 			for i := range part {
 				part[i].Seconds *= share
 			}
