@@ -32,7 +32,14 @@ func (n *Node) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced
 	if ageMs == 0 || m.claim != (choice{fresh.floorAt, fresh.ID}) {
 		return
 	}
-	m.claimedBy = min(m.claimedBy, now.Add(-time.Duration(ageMs)*time.Millisecond))
+	if made := now.Add(-time.Duration(ageMs) * time.Millisecond); made < m.claimedBy {
+		m.claimedBy = made
+		for _, w := range m.watches {
+			if w.Records { // it dates pictures by the claim
+				n.emit(w.tap, m.floorEvent())
+			}
+		}
+	}
 	if own, rival := m.ownClaim, m.claim; displaced == own.choice && displaced != rival && m.claimedBy < own.asked {
 		n.claimFloor(now, own.asked, media.KeyOf(m.name, own.source))
 		if m.claim != rival {

@@ -53,3 +53,14 @@ func TestARestatedClaimBeatsAnEarlierOneThoughAClockIsWrong(t *testing.T) {
 		w.expectFloor(2, time.Second, "a1", "b0")
 	})
 }
+
+func TestARecorderThatComesLateLearnsWhenTheFloorWasTaken(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	w.relays["a0"].send(oneClient, adasCamera(1), feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	taken, late := w.now, w.relays["b0"]
+	w.run(5 * time.Second)
+	late.send(feed.Watch{Meeting: meeting, Records: true})
+	if w.run(time.Second); late.floorSince.Sub(taken).Abs() > 50*time.Millisecond {
+		t.Errorf("it dates the claim %v late", late.floorSince.Sub(taken))
+	}
+}

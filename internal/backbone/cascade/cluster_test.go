@@ -74,6 +74,7 @@ type relay struct {
 	sources      map[protocol.SourceID]feed.SourceChanged
 	floor        protocol.SourceID
 	claim        uint64
+	floorSince   mono.Time
 	pinned       bool
 	oldPin       [2]uint64 // the last version and source that OnOldPin was given
 	sound        []*media.Frame
@@ -260,7 +261,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 	case feed.SourceGone:
 		delete(r.sources, e.ID)
 	case feed.FloorChanged:
-		r.floor, r.pinned, r.claim = e.Source, e.Pinned, e.Claim
+		r.floor, r.pinned, r.claim, r.floorSince = e.Source, e.Pinned, e.Claim, e.Since
 	case feed.CountChanged:
 		r.count = e.Count
 	case feed.Farthest:

@@ -148,6 +148,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
 		if st := &s.streams[layer]; started.Has(layer) {
 			st.resume(now, s.bridged(now, st))
+			st.need.opening = s.isMicrophone() && s.entry.meeting.recorded()
 		}
 		n.serveNeeds(now, s, layer)
 	}

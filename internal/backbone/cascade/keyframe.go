@@ -32,6 +32,7 @@ type need struct {
 	askedAt       mono.Time
 	rest          position
 	bridged       bool // as in mark
+	opening       bool // of a voice, for a recorder
 }
 
 // mark is where a branch stands in one stream.
@@ -123,7 +124,10 @@ func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 
 // serveNeeds answers the branches from the cache, and passes on what is left.
 func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
-	if s.isMicrophone() { // sound is never replayed
+	if s.isMicrophone() {
+		if layer == protocol.Low {
+			n.serveOpening(now, s)
+		}
 		return
 	}
 	for _, b := range s.branches {

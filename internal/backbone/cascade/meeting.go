@@ -77,6 +77,10 @@ func (m *meeting) attended() bool {
 	return slices.ContainsFunc(m.watches, func(w watch) bool { return !w.Records })
 }
 
+func (m *meeting) recorded() bool {
+	return slices.ContainsFunc(m.watches, func(w watch) bool { return w.Records })
+}
+
 func (n *Node) tell(m *meeting, event feed.Event) {
 	for _, w := range m.watches {
 		n.emit(w.tap, event)

@@ -42,6 +42,29 @@ func (n *Node) assembleSound(now mono.Time, s *source) {
 	}
 }
 
+// serveOpening replays a voice that has only just begun, whose first packets its home's listeners got before a recorder
+// could ask for it. No other sound is replayed, since listeners behind the same link would hear it late.
+func (n *Node) serveOpening(now mono.Time, s *source) {
+	st := &s.streams[protocol.Low]
+	passes := st.need.opening
+	for _, b := range s.branches {
+		m := &b.marks[protocol.Low]
+		if !m.needsRest || !b.passes().Has(protocol.Low) {
+			continue
+		}
+		m.needsRest = false
+		if first := st.firstFrom(0); first == nil || now.Sub(first.at) <= soundStale {
+			m.from, passes = m.had.after+1, passes || b.peer != s.parent
+			n.replay(now, s, protocol.Low, b, m.from)
+		}
+	}
+	st.need = need{}
+	if passes {
+		st.askRest(position{after: 1}, false) // before any Seq
+		n.passNeeds(now, s, protocol.Low)
+	}
+}
+
 func writeVoice(voice *feed.Voice) []byte {
 	w := tagged.Writer(nil).Uint(voiceLoudness, uint64(voice.Loudness)).Uint32(voiceCamera, uint32(voice.Camera)).
 		Uint(voiceTimed, uint64(voice.Timed)).Uint32(voiceTimestamp, voice.Timestamp)

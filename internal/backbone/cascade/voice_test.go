@@ -46,6 +46,36 @@ func TestAVoiceWaitsOnlyBrieflyForALostPacket(t *testing.T) {
 	}
 }
 
+func TestOnlyARecorderIsReplayedSoundAndOnlyTheStartOfAVoice(t *testing.T) {
+	const microphone = 9
+	w := newWorld(t, []int{4, 2, 2}, "ab", "bc")
+	w.shape("ab", 0, 0)
+	w.shape("bc", 0, 0)
+	wantsAt, home := map[media.Seq][]string{5: {"a1", "a2", "c0"}, 25: {"a3"}}, w.relays["a0"]
+	for _, name := range []string{"a1", "a3", "c0"} {
+		w.relays[name].send(feed.Watch{Meeting: meeting, Records: true})
+	}
+	w.relays["a2"].send(oneClient)
+	home.send(oneClient, feed.Publish{Source: feed.Source{Meeting: meeting, ID: microphone, Incarnation: 1, Kind: media.Microphone, Codec: media.Opus}})
+	w.run(2 * time.Second)
+	for seq := range media.Seq(50) {
+		for _, name := range wantsAt[seq] {
+			w.relays[name].send(feed.Want{Meeting: meeting, Source: microphone, Layers: 1})
+		}
+		home.send(&media.Packet{Payload: []byte{30, 0xf8}, Header: media.Header{
+			Source: media.KeyOf(meeting, microphone), Incarnation: 1, Kind: media.Microphone, Codec: media.Opus,
+			Seq: media.FirstCycle + seq, First: true, Last: true, Key: seq == 0,
+		}})
+		w.run(20 * time.Millisecond)
+	}
+	w.run(time.Second)
+	for name, want := range map[string]int{"a1": 50, "c0": 50, "a2": 44, "a3": 24} {
+		if got := len(w.relays[name].sound); got != want {
+			t.Errorf("%s got %d packets, not %d", name, got, want)
+		}
+	}
+}
+
 func TestAPinHoldsEverywhereAndOutlivesTheHostsRelay(t *testing.T) {
 	w := newWorld(t, []int{2, 3, 2}, "ab", "bc")
 	expect := func(when string, floor protocol.SourceID, pinned bool) {

@@ -36,9 +36,6 @@ type taping struct {
 	ready  []webhook.Event
 }
 
-// mostUnheard is under 200 ms of sound. No relay caches that, so a speaker who moves can reach the witness a packet before the recorders.
-const mostUnheard = 4
-
 func numberOf(data []byte) uint32 { return binary.BigEndian.Uint32(data[40:]) }
 
 func inTaping(t *testing.T, test func(*testing.T, *taping)) {
@@ -168,7 +165,7 @@ func (w *taping) whole(relay string) (samples []recording.Sample) {
 			numbers, last = append(numbers, numberOf(s.Data)), s
 		}
 		lacks := slices.DeleteFunc(slices.Clone(w.played[track]), func(n uint32) bool { return slices.Contains(numbers, n) })
-		if track == recording.Camera && len(lacks) > 0 || len(lacks) > mostUnheard || len(w.played[track]) < 25 {
+		if len(lacks) > 0 || len(w.played[track]) < 25 {
 			w.t.Fatalf("of %d samples that were played, track %d lacks %v", len(w.played[track]), track, lacks)
 		}
 	}
