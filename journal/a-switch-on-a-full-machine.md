@@ -55,28 +55,46 @@ At full size with no crowded mode, one line was then misjudged and no switch mis
 
 ## What was kept
 
-These ran after that fix, again with no cuts. The first and fifth were narrowly void.
+These ran after that fix, again with no cuts. Bold ones were kept. The first and fifth were narrowly void, and the fourth broke `resume_3s` once.
 
 | Variant | Relays' cores | Switch p50 / p99 | Notice | Gaps over 200 ms in 10,000: arriving; leaving | Frozen seconds |
 |---|---|---|---|---|---|
 | The crowded mode | 12.1 | 160 / 570 | 70 | 27; 122 | 5.8 |
 | **A: two frames a visit, not three; the longest wait first; tiles go along** | 12.1 | 155 / 516 | 71 | 23; 62 | 3.0 |
 | B: A, and saves wait 200 ms, not 40 | 12.2 | 149 / 690 | 75 | 31; 76 | 3.6 |
-| B, and **bells and requests end a tick** | 12.5 | 144 / 646 | 54 | 10; 61 | 2.9 |
+| B, and bells and requests end a tick | 12.5 | 144 / 646 | 54 | 10; 61 | 2.9 |
 | B, bells, and `SCHED_BATCH` with slices of 10 ms | 12.0 | 166 / 620 | 69 | 34; 78 | 3.8 |
 | B, and **tiles' keyframes are not put off** | 12.3 | 147 / 544 | 78 | 36; 62 | 3.0 |
 
 The parts of A were not measured apart. Later saves only made acknowledgements 55 ms later.
 At half size, tiles' keyframes at once cost a little: a p99 of 158 ms against 150, and an asked-layer share of 0.9985 against 0.9991. But a new tile is no longer blank for up to 0.55 s, which no figure had counted.
 
-Three more changes rest on weaker evidence, from six runs on a host that grew quieter.
+**Lateness under 200 ms counts half towards a cut.** In six runs relays had cut for 7 to 30% of the time, and missed 3,600 to 14,000 switches. They froze no less than relays that might not cut. Its gain alone was not measured.
 
-- **Mild lateness counts half towards a cut.** Relays had cut for 7 to 30% of the time, and 3,600 to 14,000 switches were lowered. They froze no less than relays that might not cut.
-- **The first loop counts as having 60 more viewers, and a crowded relay keeps a thread for each shard.** With a lighter first loop, a fifth to a quarter fewer visits were over 200 ms apart.
-- **A crowded relay sends a late tile before it freezes.** Between bursts about half as many streams stood.
+## Bells and threads, a second time
 
-A relay that has had to give layers up keeps the old deaf tick. On the crowded machine, in turn on one seed, the stage's share was 0.982 before A, the bells and the threads, and 0.981 after.
-On another it was 0.956 for a210a47d and 0.960 for d72f4f24, which admitted as many. So its earlier fall from 0.96 to 0.92 probably came from admitting a quarter more.
+`80901b3c` also let bells, requests and the hurry end a crowded tick, and sent a late tile early. Each shard kept a thread, and the first was full at 170 viewers. Each had looked a little better in single runs.
+Together they gained nothing over d72f4f24: asked-layer shares of 0.790 and 0.958, against 0.837 and 0.960. Its whole run on seed 73 broke no promise, missed 33,625 switches, and had a share of 0.933, 52 frozen seconds and a worst resume of 1.82 s.
+A short `harborline-large`, of which the host withheld 83 core-seconds, had 1,140 violations. **So those were taken out.**
+Two short runs of `big-relay` with that build had a switch p99 of 112 ms, and acknowledgements of 91 and 128 ms. One refused 178 joins.
+
+## Result
+
+Short runs, in turn, of seeds 73, 74 and 75. `bcf791ec` also has a cheaper send path and a cheaper crowd, so the gain is not all from this page. No promise broke. Its first run was narrowly void, and it has had no whole run.
+
+| | d72f4f24 | `bcf791ec` |
+|---|---|---|
+| Core-seconds withheld | 35, 30, 2 | 36, 17, 7 |
+| Asked-layer share | 0.840, 0.897, 0.939 | 0.920, 0.961, 0.963 |
+| Frozen seconds | 12.8, 7.8, 5.7 | 7.9, 4.3, 3.9 |
+| Missed switches, of 69,800 | 20,665; 6,950; 5,973 | 7,197; 2,541; 1,832 |
+| Switch p50; every p99 is a miss | 272, 186, 150 | 202, 148, 176 |
+| Switch p99 at any layer | 602, 509, 451 | 556, 444, 469 |
+| Acknowledgement p99 | 503, 360, 361 | 430, 406, 433 |
+| Relays' cores | 12.4, 12.2, 11.8 | 12.7, 12.5, 12.2 |
+
+**The crowded machine.** On one seed the stage's share was 0.956 for a210a47d and 0.960 for d72f4f24, which admitted about as many. So its earlier fall from 0.96 to 0.92 probably came from admitting a quarter more.
+On another it was 0.982 for d72f4f24, and 0.981 with A, the bells and the threads.
 
 ## Not built
 
