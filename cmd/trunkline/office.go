@@ -55,9 +55,9 @@ func (c *officeAddCommand) write() (credential driver.Credential, err error) {
 	if err != nil {
 		return credential, err
 	}
-	near := office.RosterOf(loaded.Layout, nil, cluster.Office{Region: c.Region}).Relays
+	near := office.RosterOf(loaded.Declared(), nil, cluster.Office{Region: c.Region}).Relays
 	switch {
-	case !slices.ContainsFunc(loaded.Layout.Regions, func(region cluster.Region) bool { return region.Name == c.Region }):
+	case !slices.ContainsFunc(loaded.Declared().Regions, func(region cluster.Region) bool { return region.Name == c.Region }):
 		return credential, fmt.Errorf("the cluster has no region %q", c.Region)
 	case len(near)+len(c.URL) == 0:
 		return credential, errors.New("the cluster file lists no relay, so give --url")

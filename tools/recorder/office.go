@@ -16,7 +16,11 @@ const boxes = 2
 // enrol gives the office a new credential, which revokes the last, and reloads every relay.
 func (r *run) enrol() (credential string) {
 	credential = filepath.Join(r.cluster.dir, guestName()+".credential")
-	entry, err := r.command("office", "add", "--name", "berlin", "--region", "b", "--out", credential)
+	args := []string{"office", "add", "--name", "berlin", "--region", "b", "--out", credential}
+	if r.cluster.founded {
+		args = append(args, "--url", r.cluster.url(r.anyRelay()))
+	}
+	entry, err := r.command(args...)
 	must(err)
 	file, err := os.ReadFile(r.cluster.file())
 	must(err)
