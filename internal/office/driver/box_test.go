@@ -248,3 +248,19 @@ func TestACredentialIsReadAsEditorsSaveIt(t *testing.T) {
 		}
 	}
 }
+
+// lying says that it forwards for another network.
+type lying struct{ noUDP }
+
+func (l lying) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set("X-Forwarded-For", "203.0.113.9")
+	return l.noUDP.RoundTrip(r)
+}
+
+func TestABoxCannotNameItsOwnAddress(t *testing.T) {
+	onSite(t, func(_ *testing.T, s *site) {
+		b := s.start(driver.BoxConfig{Client: &http.Client{Transport: lying{}}})
+		s.fill()
+		b.Serves(3)
+	})
+}

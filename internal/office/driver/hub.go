@@ -20,7 +20,6 @@ import (
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/office"
 	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/server"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
@@ -147,6 +146,7 @@ func serveRoster(w http.ResponseWriter, _ *http.Request, c *config.Cluster, aske
 
 func (h *Hub) serveLink(w http.ResponseWriter, r *http.Request, _ *config.Cluster, _ cluster.Office) {
 	if socket, err := websocket.Accept(w, r, nil); err == nil {
-		newStreamRoute(server.ClientAddress(r)).serve(h.running, socket, &h.task)
+		peer, _ := netip.ParseAddrPort(r.RemoteAddr) // a box gets the viewers at its address, so no header may name that
+		newStreamRoute(peer.Addr().Unmap()).serve(h.running, socket, &h.task)
 	}
 }
