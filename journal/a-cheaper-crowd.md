@@ -37,6 +37,8 @@ Every attendee has its own socket and keys, every packet is checked, and feedbac
 
 Attendees with no client and no judge would give 0.54. So 0.6 needs all their logic at a seventh of its cost, or AES-GCM for VAES, which Go lacks. The lab is at 1.7 times that floor, and no function of the logic takes over 2%, but for the prefetch.
 
+Those 7.8 cores are what these parts cost today, and no limit. Go's own benchmark opens 3.0 to 3.8 GB/s on a core with warm keys and data, which would be 1.0 to 1.3 cores. With the cheaper shaper below, the floor would be about 6.
+
 ## The crowd's queue is not in the switch's wait
 
 We suspected it again. A packet arrives at the kernel's stamp plus its last mile, whenever it is read. Only the view's answer to the notice can be late.

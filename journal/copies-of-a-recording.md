@@ -46,7 +46,7 @@ Players count samples of sound, so a voice keeps its own pace, and its clock ste
 |---|---|
 | Speaks without a pause, with the picture 200 ms behind | 29 ms |
 | Pauses | 9 ms |
-| Sends no reports | 41 ms |
+| Sends no reports | 30 ms |
 
 ## Cost
 
