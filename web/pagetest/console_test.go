@@ -95,7 +95,7 @@ func TestTheDemosButtonsShowTreesHealAndLayersShed(t *testing.T) {
 		p.Do("visible('#squeezed')[0].value = %s", trunk)
 		p.press("Squeeze trunk")
 	}
-	p.Do("visible('#attendees button')[0].click()")
+	p.Do("visible('#attendees button').find((person) => person.title.startsWith('attendee')).click()")
 	p.Await("visible('#map .tag.warning').length && visible('#map .hop.shed').length && /The trunk from .* has no room/.test(visible('#attendee')[0].innerText)")
 	p.Screenshot("console")
 }

@@ -79,3 +79,21 @@ func TestAReportHasAllUpToItsRequest(t *testing.T) {
 		w.call("hub-1", "GET", "/meetings/other/report", http.StatusNotFound)
 	})
 }
+
+func TestAnOfficeIsRankedAndReported(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.openOffice("west")
+		w.freeze()
+		live, report := get[admin.Ranking](w, "east-1", meetingPath+"/trouble?find=Branch"), get[visitreport.Report](w, "east-1", meetingPath+"/report")
+		for _, offices := range [][]trouble.Group{live.Offices, report.Offices} {
+			if len(offices) != 1 || offices[0].Name != "branch" || offices[0].Troubled != 1 || offices[0].Causes[0].Reason != protocol.SourceStalled {
+				t.Errorf("got %+v", offices)
+			}
+		}
+		if len(live.People) != 1 || report.Visits != 2 || len(report.Lacks) > 0 {
+			t.Errorf("found %+v, in %d visits that lack %q", live.People, report.Visits, report.Lacks)
+		}
+	})
+}
