@@ -41,7 +41,11 @@ func TestAZoneFailsAsOneEventWhilePeopleJoin(t *testing.T) {
 func TestASilentCrashTakesLongerToNotice(t *testing.T) {
 	t.Parallel()
 	loud, silent := withKeys(t, "", "{at: 3s, crash: east/zone-a}"), withKeys(t, "", "{at: 3s, crash: east/zone-a, silent: true, restart_after: 5s}")
-	if quick, slow := *loud.Clients.ResumeDisplaced.P50, *silent.Clients.ResumeDisplaced.P50; slow < quick+100 {
+	quick := 200.0 // a gap that is shorter is no freeze, and gives no sample
+	if resumed := loud.Clients.ResumeDisplaced.P50; resumed != nil {
+		quick = *resumed
+	}
+	if slow := *silent.Clients.ResumeDisplaced.P50; slow < quick+100 {
 		t.Errorf("displaced streams resume in %.0f ms, and in %.0f ms after a silent crash", quick, slow)
 	}
 	if failure := silent.Failure(); failure != "" {
