@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -169,6 +170,41 @@ func TestLostAndDamagedCopiesAreMadeAgain(t *testing.T) {
 		w.Crash(copies[1])
 		time.Sleep(3 * time.Second)
 		w.whole(copies[0])
+	})
+}
+
+func TestARecordingIsReadEverywhereRightAfterItsHolderAndAnotherRelayFallSilent(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(5 * time.Second)
+		w.stop()
+		time.Sleep(20 * time.Second)
+		var holders, others []string
+		for name := range w.Relays {
+			if holders = w.contents(name).Holders; !slices.Contains(holders, name) {
+				others = append(others, name)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		w.cut(holders[0], others[0])
+		read := func(library recording.Library) error {
+			index, err := library.Index(t.Context(), relaytest.Meeting, w.id)
+			if err == nil {
+				_, err = library.Piece(t.Context(), relaytest.Meeting, w.id, index.Pieces[0].Name)
+			}
+			return err
+		}
+		var all sync.WaitGroup
+		for i, reader := range append(others[1:], holders[1]) {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * 220 * time.Millisecond) // before, while and after trunks change hands
+				began := time.Now()
+				if err := read(w.Relays[reader].Recordings()); err != nil || time.Since(began) > 1400*time.Millisecond {
+					t.Errorf("with %s and %s cut off, %s took %v: %v", holders[0], others[0], reader, time.Since(began), err)
+				}
+			})
+		}
+		all.Wait()
 	})
 }
 

@@ -41,7 +41,9 @@ func (s *Service) survey(ctx context.Context, reach *reach, relays []cluster.Rel
 	var all sync.WaitGroup
 	for _, relay := range relays {
 		all.Go(func() {
-			statuses, err := s.ask(ctx, relay.ID, question{Info: info})
+			asking, cancel := s.whileInReach(ctx, relay.ID)
+			defer cancel()
+			statuses, err := s.ask(asking, relay.ID, question{Info: info})
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -153,8 +155,18 @@ func (s *Service) Piece(ctx context.Context, meeting, id, name string) (piece []
 	return piece, err
 }
 
-// viewOf gives a copy of a view that is younger than an age.
+// viewOf gives a copy of a view that is younger than an age. It waits out the moment in which a trunk changes hands.
 func (s *Service) viewOf(ctx context.Context, meeting, id string, age time.Duration) (view, error) {
+	for began := time.Now(); ; {
+		v, err := s.tryView(ctx, meeting, id, age)
+		unreached := errors.Is(err, errUnreached) || errors.Is(err, context.Canceled)
+		if !unreached || time.Since(began) > patience || !sleep(ctx, briskly) {
+			return v, err
+		}
+	}
+}
+
+func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Duration) (view, error) {
 	if err := s.Moderation.Await(ctx, meeting); err != nil {
 		return view{}, err
 	}

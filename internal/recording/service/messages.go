@@ -102,24 +102,31 @@ func (s *Service) fetch(ctx context.Context, from cluster.RelayID, r request) ([
 	if from == s.Self {
 		return s.serve(ctx, from, text)
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := s.whileInReach(ctx, from)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for asked := time.Now(); sleep(ctx, briskly); {
-			s.look()
-			if !s.reach.Load().has(from) {
-				return
-			} else if time.Since(asked) < patience {
-				continue
-			}
-			asked = time.Now()
+		for sleep(ctx, patience) {
 			if _, err := s.ask(ctx, from, question{}); err != nil { // a piece may wait long behind media, but not for a relay that has gone
 				return
 			}
 		}
 	}()
 	return s.transfer.Get(ctx, from, text)
+}
+
+// whileInReach ends a wait for a relay once there is no path to it.
+func (s *Service) whileInReach(ctx context.Context, id cluster.RelayID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for sleep(ctx, briskly) {
+			s.look()
+			if !s.reach.Load().has(id) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // sleep reports false if ctx has ended.
