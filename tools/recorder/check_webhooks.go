@@ -18,7 +18,8 @@ type subject struct {
 // life is what the clients of a subject did.
 type life struct {
 	Span
-	seen bool // a relay listed it, so it must be reported
+	seen    bool // a relay listed it, so it must be reported
+	emptied bool // one had left before the next came
 }
 
 // lives runs from the first join to the last leave, or to never.
@@ -26,7 +27,7 @@ func (c *checker) lives() map[subject]life {
 	lives := map[subject]life{}
 	add := func(s subject, l life) {
 		if old, had := lives[s]; had {
-			l = life{Span{min(l.From, old.From), max(l.To, old.To)}, l.seen || old.seen}
+			l = life{Span{min(l.From, old.From), max(l.To, old.To)}, l.seen || old.seen, old.emptied || !old.overlaps(l.From, l.To)}
 		}
 		lives[s] = l
 	}
@@ -46,8 +47,8 @@ func (c *checker) lives() map[subject]life {
 			listed := slices.ContainsFunc(p.Log, func(l Logged) bool {
 				return slices.ContainsFunc(l.M.Sources, func(s Source) bool { return s.ID == source })
 			})
-			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed})
-			add(subject{meeting: p.Room}, life{span, listed})
+			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, false})
+			add(subject{meeting: p.Room}, life{span, listed, false})
 		}
 	}
 	return lives
@@ -127,7 +128,7 @@ func (c *checker) judgeEvent(e Event, l life, known bool, running map[subject]bo
 		return "out of order or under a second id"
 	case e.Source.ID != 0 && !running[subject{meeting: e.Meeting}]:
 		return "outside its meeting"
-	case starts && started && !long:
+	case starts && started && !long && !l.emptied:
 		return "for a second time"
 	case !starts && e.At < l.To && !long:
 		return "before its clients had left"
