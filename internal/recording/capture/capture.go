@@ -49,6 +49,7 @@ type source struct {
 type stream struct {
 	clock  clock
 	recent []*media.Frame
+	fedAt  mono.Time // when those came
 	last   media.Seq // that has been emitted
 	lastAt mono.Time
 }
@@ -100,7 +101,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event) {
 		case src.Kind == media.Microphone:
 			c.hear(now, src, e.Recent[0])
 		default:
-			src.layers[e.Layer].recent = e.Recent
+			src.layers[e.Layer].recent, src.layers[e.Layer].fedAt = e.Recent, now
 			if src == c.stage.source && e.Layer == c.stage.layer {
 				c.show(now)
 			}

@@ -72,6 +72,11 @@ func (c *Capture) direct(now mono.Time) {
 	if target == nil {
 		return
 	}
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if st := &target.layers[layer]; target.Kind == media.Camera && !s.wanted.Has(layer) && now.Sub(st.fedAt) > patience {
+			st.recent = nil // left over from when it was wanted
+		}
+	}
 	live := feed.LiveLayers(target.Rates) | media.Only(protocol.Low)
 	best := media.Highest(live&^target.Withheld | media.Only(protocol.Low))
 	if wanted := media.Only(media.Highest(live)) | media.Only(best); wanted != s.wanted {
