@@ -14,6 +14,8 @@ The crowd's runs of datagrams and its header parser were only read.
 | An office relay's crash counted as a lost disk, so one more excused lost messages | It does not. |
 | An `add` put off the deadline of `changes_refused` | It does not. |
 
+The check of order at once found a picture that was 11.7 s old, on seed 7 of `recorders.yaml`. A recorder kept a keyframe that came just after a speaker's turn, and opened their next turn with it. It now forgets such frames.
+
 An office's line is a last mile only for what its viewers are sent, so `starvedInOffice` rightly leaves out its relays' packets. `boxLineFull` is a trunk's own excuse, with the same margin, and `lineFull` became stricter.
 
 ## Tests that had been loosened
@@ -24,6 +26,7 @@ An office's line is a last mile only for what its viewers are sent, so `starvedI
 | A recording may lack four packets of sound | A bug: a voice that moved lost its first. Fixed, and none may be lacking. |
 | A mix may be 2 dB off anywhere | [A seam](bug-a-seam-in-a-recordings-sound.md) of two packets. The rest is held to 0.5 dB. |
 | A widened line carries 0.75 | Steady ones carry 0.9. The limit is 0.85 again, and seeds 1 to 12 give 0.850 to 0.898. |
+| Any hand-off of sessions may take 30 s | Only the test with loss and a cut needs that. The others have 4 s again. |
 | The recorded meeting spotlights its first speaker | It passes without. |
 
 The tests of the head count and of an author's order are as strict as before. Two tests went with the wait for tiles' keyframes, and one with the reporter's limit on deputies.

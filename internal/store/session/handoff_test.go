@@ -26,7 +26,9 @@ func (r *virtualRig) amend(change func(*cluster.Layout)) {
 }
 
 // leave has some relays hand their records off, and go.
-func (r *virtualRig) leave(leavers ...*virtualRelay) {
+func (r *virtualRig) leave(leavers ...*virtualRelay) { r.leaveWithin(4*time.Second, leavers) }
+
+func (r *virtualRig) leaveWithin(limit time.Duration, leavers []*virtualRelay) {
 	departed := map[cluster.RelayID]uint32{}
 	maps.Copy(departed, r.layout.Departed)
 	r.amend(func(layout *cluster.Layout) {
@@ -43,8 +45,8 @@ func (r *virtualRig) leave(leavers ...*virtualRelay) {
 	}
 	unfinished := func(relay *virtualRelay) bool { return departed[relay.ID] == 0 }
 	for step := 0; step < 80 || slices.ContainsFunc(leavers, unfinished); step++ {
-		if r.run(50 * time.Millisecond); step == 600 {
-			r.t.Fatal("a hand-off takes 30 s")
+		if r.run(50 * time.Millisecond); step == int(limit/(50*time.Millisecond)) {
+			r.t.Fatal("a hand-off takes over", limit)
 		}
 		for _, relay := range leavers {
 			departed[relay.ID] = relay.store.HandOff()
@@ -151,7 +153,7 @@ func TestManySessionsOutlastASecondLeaveThroughLossAndACut(t *testing.T) {
 		s.Detach()
 	}
 	cell := r.relays[:3]
-	r.leave(cell...)
+	r.leaveWithin(30*time.Second, cell)
 	r.comeBack(true, cell...)
 	for _, relay := range cell {
 		relay.cut = true
@@ -171,7 +173,7 @@ func TestManySessionsOutlastASecondLeaveThroughLossAndACut(t *testing.T) {
 			deliver()
 		}
 	}
-	r.leave(cell...)
+	r.leaveWithin(30*time.Second, cell)
 	r.carry = lossless
 	found := 0
 	for _, s := range sessions {
