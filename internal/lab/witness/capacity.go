@@ -24,7 +24,11 @@ type demand struct {
 
 // played returns, for each hop, the base layers of the other senders that played beyond it in a window.
 // A meeting with sound adds one voice, which goes ahead of them.
+// It returns none if no trunk could be full, since finding them takes long.
 func (j *judge) played(n *network, but int, w window) map[hop]units.Rate {
+	if n.holdsEveryBase() {
+		return nil
+	}
 	loads, counted := n.voices(), map[[2]int]bool{}
 	crossed := map[int][]hop{} // by sender
 	for _, track := range j.records.Tracks {
@@ -45,6 +49,21 @@ func (j *judge) played(n *network, but int, w window) map[hop]units.Rate {
 		}
 	}
 	return loads
+}
+
+// holdsEveryBase reports whether each trunk has room for all senders' base layers and voices together.
+func (n *network) holdsEveryBase() bool {
+	var all units.Rate
+	for i := range n.cast.Senders {
+		meeting := &n.cast.Meetings[n.cast.Senders[i].Meeting]
+		all += meeting.Media.Layers[0] + meeting.Audio.Rate
+	}
+	for _, trunk := range n.trunks {
+		if trunk.Capacity != 0 && trunk.Capacity < all.Times(trunkRoom) {
+			return false
+		}
+	}
+	return true
 }
 
 // voices returns the rate of one voice for each meeting whose sound may cross a hop.
