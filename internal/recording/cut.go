@@ -43,6 +43,11 @@ func (g *gop) vantageAt(at time.Duration) Vantage {
 	return g.parts[max(i-1, 0)].vantage
 }
 
+// over reports whether a camera has long given the stage up. A picture that follows it then must not hide what came between.
+func (g *gop) over(at time.Duration, newest *gop) bool {
+	return g.Track == Camera && at-g.to > PieceSpan && newest.Source != g.Source && newest.to > g.to+changeSpread
+}
+
 // gops lists what can be decoded, in order of time.
 func (m Manifest) gops() (gops []*gop) {
 	open := map[Stream]*gop{}
@@ -53,7 +58,7 @@ func (m Manifest) gops() (gops []*gop) {
 			if r.Key && r.Track.OnStage() {
 				g = &gop{Stream: r.Stream, from: start + r.From, until: Forever}
 				open[r.Stream], gops = g, append(gops, g)
-			} else if g == nil || g.last != r.Previous {
+			} else if g == nil || g.last != r.Previous || g.over(start+r.From, gops[len(gops)-1]) {
 				continue
 			}
 			g.to, g.last, g.parts = start+r.To, r.Last, append(g.parts, gopPart{i, j, start + r.From, r.Vantage})
