@@ -16,6 +16,6 @@ We guessed that the move had shut the new speaker's keyframe gate. It had not: h
 
 **Seed 23.** All four pictures of one viewer stand during its move. Not traced.
 
-**Tests.** Seed 1 is `TestADrainBesideAChangeOfSpeakerLeavesNoGap`, which is expected to fail. Seeds 2 to 5 hold the same limit.
+**Tests.** Seeds 2 to 5 hold the limit. `TestADrainBesideAChangeOfSpeakerLeavesNoGap` is expected to fail, and tries seeds until one does.
 
-With the speaker's frames off the slow tick, among other changes, it shows in one of seeds 1 to 36. The test now has that seed.
+With the speaker's frames off the slow tick it showed in one of 36 seeds, and later in 5 of 330.

@@ -23,7 +23,11 @@ func TestThoseWhoLeaveADrainingRelayKeepTheirPictures(t *testing.T) {
 }
 
 func TestADrainBesideAChangeOfSpeakerLeavesNoGap(t *testing.T) {
-	known.Bug(t, "bug-a-gap-at-a-drain", "just over the target", func(t *testing.T) { restartInTurn(t, 36) })
+	known.Bug(t, "bug-a-gap-at-a-drain", "just over the target", func(t *testing.T) {
+		for seed := uint64(226); seed <= 330 && !t.Failed(); seed++ { // any change reshuffles which of them show it
+			restartInTurn(t, seed)
+		}
+	})
 }
 
 func restartInTurn(t *testing.T, seed uint64) {

@@ -1,6 +1,6 @@
 # A trunk comes back at one end of a chain of six regions. A base layer waits for a keyframe from the other end.
 name: invented-602341
-seed: 21
+seed: 166
 regions: {ra: 3, rb: 5, rc: 2, rd: 4, re: 4, rf: 3}
 meetings:
   - name: main

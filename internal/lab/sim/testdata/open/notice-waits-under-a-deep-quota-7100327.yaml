@@ -1,6 +1,6 @@
 # Every relay gets 15% of its usual CPU, which is 0.6 ms in each 100.
 name: notice-waits-under-a-deep-quota
-seed: 7100327
+seed: 41
 regions: {ra: 2}
 meetings:
   - name: main
