@@ -45,7 +45,7 @@ func (g *gop) vantageAt(at time.Duration) Vantage {
 
 // over reports whether a camera has long given the stage up. A picture that follows it then must not hide what came between.
 func (g *gop) over(at time.Duration, newest *gop) bool {
-	return g.Track == Camera && at-g.to > PieceSpan && newest.Source != g.Source && newest.to > g.to+changeSpread
+	return g.Track == Camera && at-g.to > changeSpread && newest.Source != g.Source && newest.to > g.to+changeSpread
 }
 
 // gops lists what can be decoded, in order of time.
