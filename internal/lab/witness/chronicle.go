@@ -42,7 +42,10 @@ func (b *Book) SetTimeline(timeline audit.Timeline) {
 	b.edges, b.unquiet = slices.Compact(b.edges), b.unquiet.Union()
 	b.noteLineChanges()
 	b.eras = make([]*network, len(b.edges)+1)
-	if len(timeline.Events) < len(slices.DeleteFunc(slices.Clone(b.cast.Relays), func(r scenario.Relay) bool { return r.Added })) {
+	alwaysRuns := func(r scenario.Relay) bool {
+		return !r.Added && !slices.ContainsFunc(timeline.Events, func(event audit.Event) bool { return event.Relay == r.Name })
+	}
+	if slices.ContainsFunc(b.cast.Relays, alwaysRuns) { // the rest would stall the crowd, after a few hundred events
 		return
 	}
 	for i, until := range slices.Concat(b.edges[1:], []mono.Time{mono.Never}) {

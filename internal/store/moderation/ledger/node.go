@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
 		config: config, book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
 		start:  catchUp{past: config.Past, kept: allShelves},
-		clocks: clocks{of: map[cluster.RelayID]bounds{}}, topicsOf: map[cluster.RelayID]Topic{},
+		clocks: clocks{of: map[cluster.RelayID]bounds{}}, topicsOf: map[cluster.RelayID]Topic{}, taken: map[cluster.RelayID]shelves{},
 	}
 	n.book.spares = n.spares
 	if _, found := config.Layout.Find(config.Self); !found {
@@ -120,7 +121,10 @@ func (n *Node) Reload(layout *cluster.Layout) {
 		}
 	}
 	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
-	n.assign(layout, self.Region)
+	before := n.assigned
+	if n.assign(layout, self.Region); !maps.Equal(before, n.assigned) {
+		clear(n.taken)
+	}
 	n.held |= n.assigned[self.ID]
 	for relay := range n.clocks.of {
 		if !slices.Contains(n.others, relay) {
@@ -130,7 +134,7 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	if n.sweep.began {
 		n.planSweep()
 	}
-	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
+	n.pulls = nil
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
 	if n.start.past == Blank && layout.Roster > 1 { // members have changed since the founding
 		n.start.past = Lost

@@ -203,3 +203,28 @@ func TestMutesAreForgottenAfterTheirDay(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverKeepsItsProofsWhileTheKeepersStayTheSame(t *testing.T) {
+	w := withFullLogs(t, 1, 1, 6, 64)
+	w.relays[5].full = true // so the leavers keep their shelves, and only most keepers confirm
+	reload := func(gone ...cluster.RelayID) {
+		w.layout = w.layout.Only(func(relay cluster.Relay) bool { return !slices.Contains(gone, relay.ID) })
+		for i, relay := range w.layout.Regions[0].Relays {
+			if relay.ID <= 3 {
+				w.layout.Regions[0].Relays[i].Stage = cluster.Leaving
+			}
+		}
+		for _, relay := range w.layout.Relays() {
+			w.relays[relay.ID-1].node.Reload(w.layout)
+		}
+	}
+	reload()
+	leaver := w.relays[0].node
+	w.within(10*time.Second, "handing over", leaver.HandedOver)
+	if reload(2); !leaver.HandedOver() {
+		t.Error("it begins again when another leaver has gone")
+	}
+	if reload(4); leaver.HandedOver() {
+		t.Error("it counts a keeper that has gone")
+	}
+}
