@@ -66,6 +66,8 @@ The roster has one boot for each name, so a second leave voided the first copies
 | A restart of all six after the fourteen had left | Sessions with three members that stayed had no majority that counted. | The rule above. |
 | The outside check: relays left, and came back under their names with empty disks | Their return voided their last copies, so sessions that were away were lost. | The copies count for 6 minutes more, if every member is heard too. |
 | Ten rounds in the lab | It opened a socket for each pair of 146 relays. | A relay that has left gets no closed port. |
+| The same: three void runs, with freezes from the seventh round on | We blamed the relays' CPU. But at each event the crowd worked out every earlier era again, and stood still for 0.4 s. | It skips that while some relay has had no event. Frozen time fell from 9.1 to 2.1 s. |
+| The outside check: 3 of a region's 6 took 11 to 16 s to leave | They held a live recording, which waits for 3 s of overlap and a copy. And each that left made the others prove their rulings again, which takes 1 to 2 s. | Proofs last while the keepers are the same. The wait for a recording stays. |
 
 ## Figures
 
@@ -73,10 +75,10 @@ Each is one run on three cores, unless it says more. None refused a join or a ch
 
 | Run | Promises | Longest gap at a drain |
 |---|---|---|
-| `outages/in-and-out.yaml` at `--audience 0.7`, real processes: 6 relays to 20 and back, ten times | Held, but the run was void: the lab's senders were once 611 ms late | 1,267 ms, where the aim is 500 |
+| `outages/in-and-out.yaml` at `--audience 0.7`, real processes: 6 relays to 20 and back, ten times | Held | 1,104 ms, where the aim is 500. The p99 is 228 ms, and 333 for those who moved. |
 | The same at 0.5, in the simulator. No client was on a relay that left. | Held | 261 ms |
 | Its first two rounds at full size, in the simulator, three seeds | Held | 306 ms |
 | The all-hands with outages and a change of size, at 0.005, in the simulator | Held | 464 ms |
 
-In the real run, relays shed layers for lack of CPU. It has not been repeated on more cores.
+The longest real gap is not traced. It is as long as one wait at the keyframe gate, and no round has more freezes than the time between rounds.
 `TestAClusterGrowsAndShrinksBesideAFault -scaling 30` loses no ruling, post or event. In seed 2 a relay is paused within 3 s of the drains, and tiles are back 3.4 s after those.

@@ -22,6 +22,29 @@ The simulator, seed 1, with times for displaced viewers:
 
 The second is [still open](bug-a-silent-region-fills-the-next.md).
 
+### Where the time goes
+
+The aim is 2 s. These are seconds after the silence begins, from `TestScenario -story` on two files of `scenarios/outages`, seed 1, at full size.
+
+| Step | `zone-silent` | `large-region-silent` |
+|---|---|---|
+| Resumes reach a running relay: first, median, last | 0.47, 0.53, 0.71 | 0.83, 0.84, 1.13 |
+| Senders are refused, since their cell is out of reach, and go on | Not awaited | 1.13 to 1.16 |
+| Each source's first keyframe | 0.53 to 0.83 | 1.13 to 1.25 |
+| Trunks have new gateways | 0.86 to 1.25 | None is left |
+| The first keyframe after the gate opens again | 1.66 to 2.04 | Not seen on a link |
+| Most stalled pictures are reported as playing | 1.9 to 2.3 | 2.3 to 2.5 |
+
+Failover itself is over in 1.25 s. The other second is the keyframe gate: whoever is back first spends a source's request.
+In a zone's silence that is the sender's own region, while the trunks are still down. In a region's it seems to be the quickest viewers, 0.3 s ahead of the slowest.
+
+So quicker dials alone would not meet the aim. Two things might, and neither was built:
+
+- Send a trunk that has just been taken the cached frames since a recent keyframe. That is a burst on a new link: see [the replay](takeover-replay.md).
+- Hold a source's first request while a trunk that carried it has no gateway. Near viewers would wait up to 0.7 s longer.
+
+The 3.3 s on a congested last mile in [the full-size run](eleventh-runs.md) is about one gate more. That is a guess, since neither file has such a line.
+
 ## Going home
 
 | Design | For | Against |
