@@ -45,7 +45,7 @@ func (n *Node) patience(now mono.Time, h *Holder) time.Duration {
 		}
 	}
 	switch {
-	case cutOff == int(h.cell.size):
+	case cutOff == int(h.cell.size) && h.cell.count(n.hasLeft) == 0: // or else last copies may come
 		return guessAfter
 	case cutOff == 0 || able >= h.cell.majority():
 		return Timeout // only disks or merges are awaited

@@ -283,6 +283,8 @@ func (n *Node) currentOwner(key Key, member cluster.RelayID) copyOwner {
 
 func (n *Node) departed(member cluster.RelayID) bool { return n.config.Layout.Departed[member] != 0 }
 
+func (n *Node) hasLeft(member cluster.RelayID) bool { return n.departed(member) && !n.stays(member) }
+
 // awaitsLastCopies reports whether a majority that has shown nothing may be relays that have left, and are back with empty disks.
 func (n *Node) awaitsLastCopies(now mono.Time, h *Holder) bool {
 	c := h.claim

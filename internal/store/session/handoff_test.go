@@ -249,3 +249,29 @@ func TestLastCopiesGiveNoOlderViewOnceTheirCellHasSavedAgain(t *testing.T) {
 		t.Errorf("a resume gives view %d", version)
 	}
 }
+
+func TestAResumeWaitsForLastCopiesThoughItsWholeCellIsGone(t *testing.T) {
+	t.Parallel()
+	r := startVirtual(t, 3, 3, 1)
+	token, far := r.away(), r.relays[6]
+	r.leave(r.relays[:3]...)
+	heardFrom := r.now.Add(300 * time.Millisecond)
+	var lost []cluster.RelayID
+	r.carry = func(from, to *virtualRelay, deliver func()) {
+		if from == far && to.removed {
+			lost = append(lost, to.ID)
+		} else if r.now >= heardFrom {
+			deliver()
+		}
+	}
+	outcome := errors.New("no answer")
+	s, err := far.store.Resume(token, meeting, Events{}, func(_ State, err error) { outcome = err })
+	must(t, err)
+	s.InUse()
+	r.run(50 * time.Millisecond)
+	for _, id := range lost {
+		far.store.HandleUndeliverable(id)
+	}
+	r.run(2 * time.Second)
+	must(t, outcome)
+}

@@ -122,7 +122,8 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	}
 	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
 	before := n.assigned
-	if n.assign(layout, self.Region); !maps.Equal(before, n.assigned) {
+	n.assign(layout, self.Region)
+	if !maps.Equal(before, n.assigned) {
 		clear(n.taken)
 	}
 	n.held |= n.assigned[self.ID]
