@@ -87,6 +87,9 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 
 // weigh makes the shelves current of which enough has been heard.
 func (n *Node) weigh(now mono.Time) {
+	if n.config.Layout.Unadmitted { // nobody pushes to it yet
+		return
+	}
 	if now < n.config.FirstStartAt && n.allBlank() {
 		return
 	}

@@ -228,3 +228,24 @@ func TestALeaverKeepsItsProofsWhileTheKeepersStayTheSame(t *testing.T) {
 		t.Error("it counts a keeper that has gone")
 	}
 }
+
+func TestARelayThatHasLeftCatchesUpOnlyOnceItIsCountedAgain(t *testing.T) {
+	w := withFullLogs(t, 1, 1, 4, 1)
+	back, all := w.relays[3], w.layout
+	for _, r := range w.relays[:3] {
+		r.node.Reload(all.Only(func(relay cluster.Relay) bool { return relay.ID != back.ID }))
+	}
+	w.layout = new(*all)
+	w.layout.Unadmitted = true
+	w.start(back)
+	w.wait(1500 * time.Millisecond)
+	if err := w.rule(w.relays[0], removal("heckler"), true); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range w.relays {
+		r.node.Reload(all)
+	}
+	if !w.check(back, removal("heckler"), 3*time.Second) {
+		t.Error("it does not catch up")
+	}
+}
