@@ -14,7 +14,7 @@ The crowd's runs of datagrams and its header parser were only read.
 | An office relay's crash counted as a lost disk, so one more excused lost messages | It does not. |
 | An `add` put off the deadline of `changes_refused` | It does not. |
 
-The check of order at once found a picture that was 11.7 s old, on seed 7 of `recorders.yaml`. A recorder kept a keyframe that came just after a speaker's turn, and opened their next turn with it. It now forgets such frames.
+The check of order at once found a picture that was 11.7 s old, on seed 7 of `recorders.yaml`. A recorder kept a keyframe that came just after a speaker's turn, and opened their next turn with it. It now forgets such frames. [A shorter step back](bug-a-recorded-picture-is-dated-late.md) is open.
 
 An office's line is a last mile only for what its viewers are sent, so `starvedInOffice` rightly leaves out its relays' packets. `boxLineFull` is a trunk's own excuse, with the same margin, and `lineFull` became stricter.
 
