@@ -66,7 +66,7 @@ The roster has one boot for each name, so a second leave voided the first copies
 | A restart of all six after the fourteen had left | Sessions with three members that stayed had no majority that counted. | The rule above. |
 | The outside check: relays left, and came back under their names with empty disks | Their return voided their last copies, so sessions that were away were lost. | The copies count for 6 minutes more, if every member is heard too. |
 | A resume just after its whole cell had left, in 2 runs of 60 | With no path to any member it was refused after 200 ms, before it could use the last copies. | It waits 1 s if a member has left. |
-| The outside check: a listed relay that had left started again | It caught up on rulings before the others pushed to it, and missed a mute for 1.5 s. | It catches up once it is a member again. A relay that hears of that late can still leave it out. |
+| The outside check: a listed relay that had left started again | It caught up on rulings before the others pushed to it, and missed a mute for 1.5 s. | It catches up once it is a member again. A relay that hears of that late [can still leave it out](bug-a-push-leaves-out-a-relay-that-is-back.md). |
 | Ten rounds in the lab | It opened a socket for each pair of 146 relays. | A relay that has left gets no closed port. |
 | The same: three void runs, with freezes from the seventh round on | We blamed the relays' CPU. But at each event the crowd worked out every earlier era again, and stood still for 0.4 s. | It skips that while some relay has had no event. Frozen time fell from 9.1 to 2.1 s. |
 | The outside check: 3 of a region's 6 took 11 to 16 s to leave | They held a live recording, which waits for 3 s of overlap and a copy. And each that left made the others prove their rulings again, which takes 1 to 2 s. | Proofs last while the keepers are the same. The wait for a recording stays. |
