@@ -10,6 +10,9 @@ From the code, a relay that joins for the first time has the same gap. No test s
 In `TestAMuteReachesARelayWhoseReturnItsIssuerHasMissed`, four relays run on virtual time and the issuer's roster is 2 s late. The mute arrives 0.97 s after its acknowledgement.
 With the roster on time, it arrives before.
 
+Meanwhile the returned relay takes a write on condition of the version before the mute: `TestARelayWhoseReturnWasMissedRefusesAnOutdatedVersion`.
+[The outside check](eleventh-check.md) saw one such `If-Match` on real processes, which was not traced.
+
 None of these is built:
 
 | Option | Drawback |

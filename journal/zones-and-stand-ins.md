@@ -52,6 +52,27 @@ A copy moves again when its client goes home to another region. Else each of its
 
 Two tests' clients had to be changed. One counted acknowledgements from a connection whose new token it had ignored. The other tried earlier tokens during a cut of over 5 s.
 
+### Leaves outlast `nothing_left`
+
+At full size, the simulator fails `zone-silent` on `nothing_left`, in each of seeds 1 to 3. The cause is a timer, and no leak. At 5% of the audience, as in CI, the scenario passes.
+
+```sh
+go test ./internal/lab/sim -run TestFigures -scenario $PWD/scenarios/outages/zone-silent.yaml -seeds 1-3 -reports /tmp
+```
+
+The failure names only the first relay. A throwaway build listed every holder, and ran on:
+
+| Seed | Held 35 s after everybody left | On relays | All gone after |
+|---|---|---|---|
+| 1 | 11 | 6 | 102 s |
+| 2 | 11 | 8 | 102 s |
+| 3 | 11 | 6 | 102 s |
+
+We had guessed at former records' tombstones, but no holder was forwarding. Each was the tombstone of a leave, detached, in a cell with two of its four relays silent.
+`expire` in `quorum/round.go` tries such a write until a `Lease` of two minutes has passed since its last majority. That was 53 to 66 s old at the check.
+
+The promise allows 35 s, which covers a directory entry and not a lease. Neither limit was changed, so the full-size run still fails.
+
 ## Rulings
 
 A ruling already went to every relay, and only the count of disks was regional. After 0.7 s, other regions' keepers now count too. If those are too few, the issuer lodges the ruling with relays in reach,

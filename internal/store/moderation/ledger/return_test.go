@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +12,8 @@ import (
 
 // muteAfterAReturn takes back a relay that had left, and has a mute acknowledged once that serves the meeting.
 // The mute's issuer hears of the return late.
-func muteAfterAReturn(t *testing.T, late time.Duration) {
-	w := withFullLogs(t, 1, 1, 4, 1)
+func muteAfterAReturn(t *testing.T, late time.Duration) (w *world, issuer, back *relay) {
+	w = withFullLogs(t, 1, 1, 4, 1)
 	issuer, back, all := w.relays[0], w.relays[3], w.layout
 	for _, r := range w.relays[:3] {
 		r.node.Reload(all.Only(func(relay cluster.Relay) bool { return relay.ID != back.ID }))
@@ -28,14 +29,34 @@ func muteAfterAReturn(t *testing.T, late time.Duration) {
 	back.node.Use(w.now, mute.Meeting, +1)
 
 	w.mustWrite(issuer, Write{Question: mute, Yes: true})
+	return w, issuer, back
+}
+
+func wantMuteOrUnreached(t *testing.T, late time.Duration) {
+	w, issuer, back := muteAfterAReturn(t, late)
 	if !back.node.Lookup(mute).Yes && !slices.Contains(issuer.node.Unreached(mute), back.Name) {
 		t.Errorf("%s lacks the mute, and is not named as unreached", back.Name)
 	}
 	w.within(10*time.Second, "the mute's spread", w.allSay(mute, true))
 }
 
-func TestAMuteReachesARelayThatIsBack(t *testing.T) { muteAfterAReturn(t, 0) }
+func wantOutdatedWriteRefused(t *testing.T, late time.Duration) {
+	w, issuer, back := muteAfterAReturn(t, late)
+	named := slices.Contains(issuer.node.Unreached(mute), back.Name)
+	if err := w.write(back, Write{Question: mute, IfSeen: true}); !named && !errors.Is(err, ErrChanged) {
+		t.Errorf("an unmute on an outdated version got %v", err)
+	}
+}
+
+func TestAMuteReachesARelayThatIsBack(t *testing.T) {
+	wantMuteOrUnreached(t, 0)
+	wantOutdatedWriteRefused(t, 0)
+}
 
 func TestAMuteReachesARelayWhoseReturnItsIssuerHasMissed(t *testing.T) {
-	known.Bug(t, "bug-a-push-leaves-out-a-relay-that-is-back", "is not named as unreached", func(t *testing.T) { muteAfterAReturn(t, 2*time.Second) })
+	known.Bug(t, "bug-a-push-leaves-out-a-relay-that-is-back", "is not named as unreached", func(t *testing.T) { wantMuteOrUnreached(t, 2*time.Second) })
+}
+
+func TestARelayWhoseReturnWasMissedRefusesAnOutdatedVersion(t *testing.T) {
+	known.Bug(t, "bug-a-push-leaves-out-a-relay-that-is-back", "outdated version got <nil>", func(t *testing.T) { wantOutdatedWriteRefused(t, 2*time.Second) })
 }
