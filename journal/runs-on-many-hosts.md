@@ -114,3 +114,54 @@ These are of `04590ba`, on the only machines that could be had. The full size ne
 The smallest cluster for the first is 27 hosts with three relays and about 1,000 attendees each, and one that audits. The other two runs fit on those side by side.
 
 The first run left a fourth: its relays took twice the CPU that was expected. Is that the build, the scenario or those hosts? Three of them can tell.
+
+### The runs
+
+All have `lan: {real: true}`. "Global" is `global-sound.yaml --audience 0.25` with 81 relays, so 25,000 in one meeting and 1,500 in small ones. "Withheld" is in core-seconds, from the worst host. Each build had its own machines.
+
+| # | Run | Build | Hosts | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99 | Asked layer | Worst resume | Attendees a core | Control, Mbps |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Global, seed 1 | `8c3e9e5c` | 27 | 62 | void | 6.6 / 120 | 478 `ordered_once`, 13 `resume_3s`, 38 `base_last` | miss | 0.730 | 1,862 | 344 | 2.3 |
+| 2 | Global, seed 1 | `cacfefbb` | 27 | 178 | valid | 3.3 / 93 | 0 | 81 / 231 | 0.997 | 1,680 | 892 | 2.2 |
+| 3 | Outages, two relays outside | `cacfefbb` | 14 + 2 | 957 | void | 12.7 / 2,112 | 63,809 `ordered_once`, 928 `acks_survive`, 133,670 `resume_3s`, 350 `base_last`, 7,038 `explicit_refusal` | 171 / miss | 0.779 | never | 718 | 15.4 |
+| 4 | All-hands with sound | `cacfefbb` | 14 | 600 | void | 6.9 / 295 | 7,792 `ordered_once`, 2,788 `resume_3s` | 94 / miss | 0.915 | never | 798 | 1.7 |
+| 5 | Global, seed 2 | `4b5e856b` | 27 | 206 | void | 5.3 / 294 | 28 `resume_3s`, 4 `base_last` | 99 / miss | 0.973 | 2,077 | 746 | 5.3 |
+| 6 | All-hands with sound | `4b5e856b` | 14 | 226 | void | 4.0 / 337 | 544 `one_copy`, 299 `ordered_once`, 24 `acks_survive`, 3,292 `resume_3s`, 57 `base_last`, 1,011 `explicit_refusal` | 82 / miss | 0.958 | 18,333 | 699 | 3.8 |
+| 7 | Outages, without the lost region | `4b5e856b` | 14 | 548 | void | 5.1 / 1,718 | 18,038 `ordered_once`, 12,526 `resume_3s`, 1,929 `base_last`, 617 `explicit_refusal` | 110 / miss | 0.961 | never | 621 | 6.9 |
+| 8 | As 6, without its worst host | `4b5e856b` | 13 | 112 | void: the crowd was once 444 ms late | 2.7 / 37 | 0 | 97 / miss | 0.981 | 2,275 | 700 | 3.5 |
+| 9 | As 5, without that host | `4b5e856b` | 27 | 137 | valid | 4.4 / 90 | 1 `base_last` | 102 / miss | 0.989 | 1,811 | 748 | 4.6 |
+
+### Run 1: no offload
+
+**Wrong guesses.** A regression in the build, or slow hosts. So each of three hosts ran one region of 1,000 attendees by itself, for 12 s.
+
+| Relays' cores | |
+|---|---|
+| On loopback, each host | 0.79, 0.77, 0.89 |
+| The same with the last release | 0.91 |
+| With six relays, and with two | 0.84, 0.74 |
+| With eight tiles for all: this build, and the last release | 0.97, 1.01 |
+| **On the host's own address** | **2.91** |
+
+The hosts are joined by tunnels, and [the rule for those](addresses-and-tunnels.md) sent every packet singly to that address too. The last release has that rule. It is fixed from run 2 on.
+
+### What was traced
+
+- **Withheld CPU.** No host used more than 53% of its cores after run 1, but in every run one lost 4 to 6 of its 8 for a moment. In runs 4, 5, 6 and 8, nearly all of the slowest switches are on that host's relays, which lowered their viewers. Five seconds of load beforehand did not show which host it would be.
+- **The switch in run 2.** Its mean is 13 ms for the request, 16 for the capture, 54 in transit and 5 to assemble. The median region has about 80 ms, and the slowest 90 to 175. Three quarters of the slowest 1% are the last three switches, when a host of `us-east` stalled and two relays of `eu-west` fell to base layers. So even with no stall, 150 ms would be narrow.
+- **The violation in run 9.** The gateway `us-west-2` read its links late, so 100 Mbps of small meetings went round by `ap-east` and `au-east`. In that second 21 base packets overflowed a trunk of 400 Mbps. We think that the streams all began from their caches at once. **This is the product's, and is not fixed.**
+- **`ordered_once`.** Of 419 kept examples, 411 are of clients whose media crossed between hosts. The audit cannot see a tunnel's drop, so we think that it blames the repair. That was not reproduced.
+- **`one_copy` in run 6.** The examples are packets that were over 6 s old, which the audit no longer knew. The hosts' network held packets for up to 5.2 s then.
+- **`acks_survive`.** The examples are all refusals with `no_quorum`, and none is a wrong view.
+- **The outages do not fit these hosts.** A lost region's 2,700 clients ask for 7 Gbps from other hosts, and the tunnels gave 2.6. They also delayed the links by up to 5.7 s.
+
+### What was not
+
+- The other 8 of `ordered_once`, in run 7: two viewers, 1 to 2 s after their own host's relay came back from a silent crash. Their sockets dropped nothing.
+- Whether the resumes of 3 to 5 s after the zone's loss, in runs 3 and 7, are the hosts' or the product's.
+- Control's rise in `4b5e856b`. Its peaks fall 5 s apart on nearly every trunk, which fits the new log of visits. In run 2 the peak was a gateway's crash.
+
+### The loss of power
+
+Only `sa-east`'s zone was [outside](../docs/hosts.md#a-real-loss-of-power), since the whole zone's media would be 11 Gbps between hosts. Its two machines were cut off and lost their unsynced writes as the lab stopped the rest of the zone.
+Both relays started from those disks 36 s later, logged no error, and followed the later changes of members. The run is too broken to say more.
