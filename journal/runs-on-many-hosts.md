@@ -147,7 +147,7 @@ The hosts are joined by tunnels, and [the rule for those](addresses-and-tunnels.
 
 ### What was traced
 
-- **Withheld CPU.** No host used more than 53% of its cores after run 1, but in every run one lost 4 to 6 of its 8 for a moment. In runs 4, 5, 6 and 8, nearly all of the slowest switches are on that host's relays, which lowered their viewers. Five seconds of load beforehand did not show which host it would be.
+- **Withheld CPU.** No host used more than 53% of its cores after run 1, but in each of those runs one lost 3.7 to 6.1 of its 8 for a moment. In runs 4, 5, 6 and 8, nearly all of the slowest switches are on that host's relays, which lowered their viewers. Five seconds of load beforehand did not show which host it would be.
 - **The switch in run 2.** Its mean is 13 ms for the request, 16 for the capture, 54 in transit and 5 to assemble. The median region has about 80 ms, and the slowest 90 to 175. Three quarters of the slowest 1% are the last three switches, when a host of `us-east` stalled and two relays of `eu-west` fell to base layers. So even with no stall, 150 ms would be narrow.
 - **The violation in run 9.** The gateway `us-west-2` read its links late, so 100 Mbps of small meetings went round by `ap-east` and `au-east`. In that second 21 base packets overflowed a trunk of 400 Mbps. We think that the streams all began from their caches at once. **This is the product's, and is not fixed.**
 - **`ordered_once`.** Of 419 kept examples, 411 are of clients whose media crossed between hosts. The audit cannot see a tunnel's drop, so we think that it blames the repair. That was not reproduced.
