@@ -17,6 +17,7 @@ import (
 // A resume that cannot get a majority asks every relay for those. Together with the promises of the members that
 // stay, they include one of every majority, and the cell can take no later write. The holder goes on alone from the newest.
 // A copy counts only while the layout names the process that made it. If its relay is back, every member must be heard too.
+// A relay that is back answers like any member for a record that it has. For one that it lacks, only its last copy counts.
 
 const (
 	// moveSpan is how long holders get to move, before the member stops answering.
@@ -59,6 +60,7 @@ type copyOwner struct {
 type inheritance struct {
 	members uint8 // a bit for each
 	kept    uint8 // and for each that stays, and cannot recover without them, but has its log
+	blank   uint8 // and for each of those that has shown no write
 	best    entry // of the copies, and of the answers that are not void
 	askAt   mono.Time
 }
@@ -69,8 +71,14 @@ func (i *inheritance) notePromise(member int, promise *message) {
 	}
 	if promise.fresh {
 		i.kept |= 1 << member
+		if promise.entry.blank() {
+			i.blank |= 1 << member
+		}
 	}
 }
+
+// blank reports whether e shows no write, as after a return with an empty disk.
+func (e *entry) blank() bool { return e.version == 0 || e.void() }
 
 func (c *lastCopy) message(kind kind, member cluster.RelayID) message {
 	m := copyOf(&replica{record: c.record})
@@ -288,7 +296,7 @@ func (n *Node) hasLeft(member cluster.RelayID) bool { return n.departed(member) 
 // awaitsLastCopies reports whether a majority that has shown nothing may be relays that have left, and are back with empty disks.
 func (n *Node) awaitsLastCopies(now mono.Time, h *Holder) bool {
 	c := h.claim
-	return (c.best.version == 0 || c.best.void()) && c.held == (epoch{}) && h.cell.count(n.departed) > 0 && now.Sub(c.began) < Timeout
+	return c.best.blank() && c.held == (epoch{}) && h.cell.count(n.departed) > 0 && now.Sub(c.began) < Timeout
 }
 
 // mayInherit wants most relays in reach, since the layout may otherwise be old.
@@ -299,10 +307,12 @@ func (n *Node) mayInherit(h *Holder) bool {
 		if n.stays(member) && (anyBack || n.present(member)) && c.heard&(1<<i) == 0 {
 			return false
 		}
+		lost := c.promises[i].void()
 		if n.departed(member) {
-			c.inherited.kept &^= 1 << i // only its last copy speaks for it
+			lost = c.promises[i].blank()
+			c.inherited.kept &^= c.inherited.blank & (1 << i)
 		}
-		if answered := h.round.votes[i].answered; answered != 0 && answered >= h.round.floor && !n.departed(member) && !c.promises[i].void() {
+		if answered := h.round.votes[i].answered; answered != 0 && answered >= h.round.floor && !lost {
 			witnesses |= 1 << i
 		}
 	}
