@@ -383,6 +383,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
 - [An acknowledged post waits for dead relays](bug-a-post-waits-for-dead-relays.md) **Open**
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md) **Open**
+- [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md) **Open**
 - [A voice that was muted beyond a cut is in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
 - [A recorded picture is dated late](bug-a-recorded-picture-is-dated-late.md) **Open**
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**

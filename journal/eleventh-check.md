@@ -15,7 +15,7 @@ Runs had three or four cores, five senders, and 4 to 40 viewers. So they prove a
 | A recording played no picture for 14 s, and three times none for one speaker's turn of 2 s. The pictures were on disk. | When a speaker got the floor again, a recorder took leftover frames of the last turn. They continued the old GOP, which the cut took to cover the time between. | Fixed in the cut. Dropping the recorder's own leftovers was not enough, so a few old frames may still be stored. |
 | `trunkline office add` refused every region that lists no relay, as under the Helm chart. | It read the layout that leaves such regions out. | Fixed. |
 | A muted voice was forwarded and recorded for 0.4 s, a second after an ack that named no relay as unreached. | It seems that a relay of the file that had left caught up before the others counted it again, and so missed a mute of that moment. | Such a relay now catches up only once it is readmitted. **Not closed:** `members-replaced` with seed 4222 then had it take one outdated `If-Match`, just after a far relay had confirmed a change. |
-| A session was acknowledged on a relay whose name had just come back, and its client went away. The other three relays left, and the power was cut. Its token then got `no_quorum` for the 64 s that it tried. | Not traced. | **Open.** Seen once, in `members-founded` with seed 4223. |
+| A session was acknowledged on a relay whose name had just come back, and its client went away. The other three relays left, and the power was cut. Its token then got `no_quorum` for the 64 s that it tried. | A resume ignored the logs of relays whose names had left, also for sessions that began after their return. | [Fixed](bug-too-few-last-copies-after-a-restart.md). Two related cases are open. |
 
 Only listed:
 
