@@ -1,9 +1,6 @@
 package crowd
 
 import (
-	"cmp"
-	"slices"
-
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/sys/mono"
 )
@@ -11,16 +8,12 @@ import (
 // readBoth offers the datagrams of a member's former and present connections, in the order in which
 // they reached its one last mile.
 func (m *member) readBoth(now mono.Time) {
-	var waiting []parcel
-	for _, c := range []*call{m.former, m.home} {
-		m.loop.read(c, func(at mono.Time, packet []byte) {
-			waiting = append(waiting, parcel{at: at, call: c, data: slices.Clone(packet)})
-		})
-	}
-	slices.SortStableFunc(waiting, func(a, b parcel) int { return cmp.Compare(a.at, b.at) })
-	for _, p := range waiting {
+	waiting := m.loop.read(m.loop.read(nil, line{m, m.former}), line{m, m.home})
+	interleave(waiting)
+	for _, a := range waiting {
 		m.heard = m.swept
-		m.offer(p.call, p.at, p.data, now)
+		m.offer(a.call, a.at, a.data, now)
+		m.loop.spare = append(m.loop.spare, a.data)
 	}
 }
 

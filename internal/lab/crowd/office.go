@@ -51,9 +51,10 @@ func (v *venue) queueOf(script *cast.Office, seed uint64) *queue {
 // arrival is a datagram that a relay sent at an instant, and what became of it on a shared line.
 type arrival struct {
 	line
-	at   mono.Time
-	data []byte
-	fate netem.Fate
+	at     mono.Time
+	latest mono.Time // of its date and those before it in its socket
+	data   []byte
+	fate   netem.Fate
 }
 
 func (l *loop) officeOf(script *cast.Office) *office {
@@ -140,12 +141,9 @@ func (o *office) collect(now mono.Time) {
 	}
 	o.collected, o.batch = now, o.batch[:0]
 	for _, descriptor := range o.waiter.Wait(0) {
-		from := o.lines[descriptor]
-		o.loop.read(from.call, func(at mono.Time, packet []byte) {
-			o.batch = append(o.batch, arrival{line: from, at: at, data: o.loop.hold(packet)})
-		})
+		o.batch = o.loop.read(o.batch, o.lines[descriptor])
 	}
-	slices.SortStableFunc(o.batch, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	interleave(o.batch)
 	for _, a := range o.batch {
 		a.fate = a.member.crossLine(a.call, a.at, a.data)
 		a.member.arrivals = append(a.member.arrivals, a)
@@ -163,13 +161,24 @@ func (m *member) readOffice(now mono.Time) {
 	m.arrivals = m.arrivals[:0]
 }
 
-// read passes on each datagram that waits in a call's socket, with the kernel's date. It must not be kept.
-func (l *loop) read(c *call, take func(at mono.Time, packet []byte)) {
+// read appends copies of the datagrams that wait in a call's socket.
+func (l *loop) read(batch []arrival, from line) []arrival {
+	var latest mono.Time
+	c := from.call
 	for more := c != nil && c.socket != nil; more; more = l.reader.More() {
 		for _, packet := range l.reader.Read(c.socket) {
 			if !l.foreign(c, packet.Remote) {
-				take(audit.FromMono(packet.At), packet.Data)
+				at := audit.FromMono(packet.At)
+				latest = max(latest, at)
+				batch = append(batch, arrival{line: from, at: at, latest: latest, data: l.hold(packet.Data)})
 			}
 		}
 	}
+	return batch
+}
+
+// interleave orders the datagrams of several sockets by date, and keeps each socket's own order.
+// A socket's dates can go back, since the lab's clock is corrected while it reads.
+func interleave(batch []arrival) {
+	slices.SortStableFunc(batch, func(a, b arrival) int { return cmp.Compare(a.latest, b.latest) })
 }
