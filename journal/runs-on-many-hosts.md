@@ -149,15 +149,15 @@ The hosts are joined by tunnels, and [the rule for those](addresses-and-tunnels.
 
 - **Withheld CPU.** No host used more than 53% of its cores after run 1, but in each of those runs one lost 3.7 to 6.1 of its 8 for a moment. In runs 4, 5, 6 and 8, nearly all of the slowest switches are on that host's relays, which lowered their viewers. Five seconds of load beforehand did not show which host it would be.
 - **The switch in run 2.** Its mean is 13 ms for the request, 16 for the capture, 54 in transit and 5 to assemble. The median region has about 80 ms, and the slowest 90 to 175. Three quarters of the slowest 1% are the last three switches, when a host of `us-east` stalled and two relays of `eu-west` fell to base layers. So even with no stall, 150 ms would be narrow.
-- **The violation in run 9.** The gateway `us-west-2` read its links late, so 100 Mbps of small meetings went round by `ap-east` and `au-east`. In that second 21 base packets overflowed a trunk of 400 Mbps. We think that the streams all began from their caches at once. **This is the product's, and is not fixed.**
-- **`ordered_once`.** Of 419 kept examples, 411 are of clients whose media crossed between hosts. The audit cannot see a tunnel's drop, so we think that it blames the repair. That was not reproduced.
+- **The violation in run 9.** The gateway `us-west-2` read its links late, so 100 Mbps of small meetings went round by `ap-east` and `au-east`. In that second 21 base packets overflowed a trunk of 400 Mbps. We think that the streams all began from their caches at once. **This is the product's, and [is not fixed](bug-a-detour-overflows-an-idle-trunk.md).**
+- **`ordered_once`.** Of 419 kept examples, 411 are of clients whose media crossed between hosts. The audit cannot see a tunnel's drop, so we think that it blames the repair. [A test shows that it would](bug-false-alarms-of-order-on-many-hosts.md).
 - **`one_copy` in run 6.** The examples are packets that were over 6 s old, which the audit no longer knew. The hosts' network held packets for up to 5.2 s then.
 - **`acks_survive`.** The examples are all refusals with `no_quorum`, and none is a wrong view.
 - **The outages do not fit these hosts.** A lost region's 2,700 clients ask for 7 Gbps from other hosts, and the tunnels gave 2.6. They also delayed the links by up to 5.7 s.
 
 ### What was not
 
-- The other 8 of `ordered_once`, in run 7: two viewers, 1 to 2 s after their own host's relay came back from a silent crash. Their sockets dropped nothing.
+- The other 8 of `ordered_once`, in run 7: two viewers, 1 to 2 s after their own host's relay came back from a silent crash. Their sockets dropped nothing. [Most likely the lab reordered them](bug-false-alarms-of-order-on-many-hosts.md).
 - Whether the resumes of 3 to 5 s after the zone's loss, in runs 3 and 7, are the hosts' or the product's.
 - Control's rise in `4b5e856b`. Its peaks fall 5 s apart on nearly every trunk, which fits the new log of visits. In run 2 the peak was a gateway's crash.
 
