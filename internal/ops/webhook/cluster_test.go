@@ -71,12 +71,19 @@ func (r *receiver) await(what string, done func() bool) {
 }
 
 func TestEventsKeepTheirIDsAsReportersGoAndComeBack(t *testing.T) {
+	t.Run("a join between two of the reporter's ticks", func(t *testing.T) { reportersGoAndComeBack(t, 250*time.Millisecond, 0) })
+	// A new cluster is ready at a tick. If that parts the two starts, the second is not made yet, and waits for the missing relays.
+	t.Run("a join at a tick", func(t *testing.T) { reportersGoAndComeBack(t, 0, 2*time.Second) })
+}
+
+func reportersGoAndComeBack(t *testing.T, joinAfter, morePatience time.Duration) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		app := &receiver{t: t, refusing: true}
 		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 3})
 		c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets}
 		c.StartAll()
+		time.Sleep(joinAfter)
 		speaker, err := relaytest.Speak(t.Context(), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("ada", token.Speaker)})
 		if err != nil {
 			t.Fatal(err)
@@ -90,7 +97,13 @@ func TestEventsKeepTheirIDsAsReportersGoAndComeBack(t *testing.T) {
 			}
 		}
 		app.await("the receiver to recover", func() bool { app.refusing = false; return true })
+		recovered := time.Now()
+		app.await("the event that was tried", func() bool { return len(app.taken) > 0 })
+		time.Sleep(morePatience)
 		app.await("both starts", func() bool { return len(app.taken) >= 2 })
+		if took := time.Since(recovered); took > relaytest.Patience+morePatience {
+			t.Errorf("both starts took %v", took)
+		}
 		c.Restart("east-1")
 		c.Restart("west-1")
 		relaytest.Await(t, "the first relay", c.Relays["east-1"].Ready)
