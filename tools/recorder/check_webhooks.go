@@ -18,8 +18,8 @@ type subject struct {
 // life is what the clients of a subject did.
 type life struct {
 	Span
-	seen    bool // a relay listed it, so it must be reported
-	emptied bool // one had left before the next came
+	seen bool // a relay listed it, so it must be reported
+	gaps int  // times that all had left before the next came
 }
 
 // lives runs from the first join to the last leave, or to never.
@@ -27,7 +27,10 @@ func (c *checker) lives() map[subject]life {
 	lives := map[subject]life{}
 	add := func(s subject, l life) {
 		if old, had := lives[s]; had {
-			l = life{Span{min(l.From, old.From), max(l.To, old.To)}, l.seen || old.seen, old.emptied || !old.overlaps(l.From, l.To)}
+			if !old.overlaps(l.From, l.To) {
+				old.gaps++
+			}
+			l = life{Span{min(l.From, old.From), max(l.To, old.To)}, l.seen || old.seen, old.gaps}
 		}
 		lives[s] = l
 	}
@@ -47,8 +50,8 @@ func (c *checker) lives() map[subject]life {
 			listed := slices.ContainsFunc(p.Log, func(l Logged) bool {
 				return slices.ContainsFunc(l.M.Sources, func(s Source) bool { return s.ID == source })
 			})
-			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, false})
-			add(subject{meeting: p.Room}, life{span, listed, false})
+			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, 0})
+			add(subject{meeting: p.Room}, life{span, listed, 0})
 		}
 	}
 	return lives
@@ -95,7 +98,7 @@ func (c *checker) checkEvents() {
 		return
 	}
 	lives, events := c.lives(), c.distinctEvents()
-	running, started := map[subject]bool{}, map[subject]bool{}
+	running, started := map[subject]bool{}, map[subject]int{}
 	for _, e := range events {
 		s := subject{e.Meeting, e.Source.ID}
 		l, known := lives[s]
@@ -108,17 +111,20 @@ func (c *checker) checkEvents() {
 		if wrong := c.judgeEvent(e, l, known, running, started[s]); wrong != "" {
 			c.violate("webhooks", e.At, "%s of %s, source %d, %s: %s", e.Type, e.Meeting, e.Source.ID, wrong, story(events, e.Meeting))
 		}
-		running[s], started[s] = strings.HasSuffix(e.Type, ".started"), true
+		running[s] = strings.HasSuffix(e.Type, ".started")
+		if running[s] {
+			started[s]++
+		}
 	}
 	for s, l := range lives {
 		c.Checked["webhooks"]++
-		if l.seen && !started[s] || started[s] && running[s] != (l.To == never) {
-			c.violate("webhooks", l.From, "%s, source %d, ran until %s, and is left as started=%t running=%t: %s", s.meeting, s.source, stamp(l.To), started[s], running[s], story(events, s.meeting))
+		if l.seen && started[s] == 0 || started[s] > 0 && running[s] != (l.To == never) {
+			c.violate("webhooks", l.From, "%s, source %d, ran until %s, and is left as started=%d running=%t: %s", s.meeting, s.source, stamp(l.To), started[s], running[s], story(events, s.meeting))
 		}
 	}
 }
 
-func (c *checker) judgeEvent(e Event, l life, known bool, running map[subject]bool, started bool) (wrong string) {
+func (c *checker) judgeEvent(e Event, l life, known bool, running map[subject]bool, started int) (wrong string) {
 	starts := strings.HasSuffix(e.Type, ".started")
 	long := c.during(l.From, min(l.To, e.At), func(f Fault) bool { return f.To-f.From > absence })
 	switch {
@@ -128,7 +134,7 @@ func (c *checker) judgeEvent(e Event, l life, known bool, running map[subject]bo
 		return "out of order or under a second id"
 	case e.Source.ID != 0 && !running[subject{meeting: e.Meeting}]:
 		return "outside its meeting"
-	case starts && started && !long && !l.emptied:
+	case starts && started > l.gaps && !long:
 		return "for a second time"
 	case !starts && e.At < l.To && !long:
 		return "before its clients had left"
