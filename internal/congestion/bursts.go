@@ -54,7 +54,7 @@ func (e *Estimator) readBurst(now mono.Time) {
 		if last < b.last && t.span < deepQueue {
 			return
 		}
-		switch cutOff := last-b.first >= lossRuns && h.passage(last-lossRuns+1, last).loss == 1; {
+		switch cutOff := last-b.first >= lossRuns && h.delivery(last-lossRuns+1, last).loss == 1; {
 		case t.outcome == spread || t.took >= ProofBytes && !cutOff:
 			b.prove(&t)
 			e.holds, b.fast = max(e.holds, t.waited), t.took >= 2*ProofBytes && t.span <= fastSpan

@@ -76,7 +76,7 @@ func (e *Estimator) heedDelay(now mono.Time) {
 	if d.excess < sureExcess*e.jitter.noise() || d.last-d.since < slowFor || !e.mayDoubt(now) {
 		return
 	}
-	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.Crowded() {
+	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.HasCrossTraffic() {
 		guess = max(guess, e.history.window().delivered.rate())
 		e.doubt(now, search{cause: slowPackets, guess: guess, pace: guess})
 	}

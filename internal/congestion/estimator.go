@@ -5,7 +5,7 @@
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go, tide.go, refute.go).
+//     On a last mile whose queue others fill, it leaves room for base layers only (crosstraffic.go, overflow.go, correlation.go, falsealarm.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 //
@@ -58,21 +58,21 @@ type Estimator struct {
 	// allowedAt is when they are within a viewer's allowance.
 	allowedAt mono.Time
 
-	jitter     jitter
-	spacing    spacing
-	delay      delay
-	queue      queue
-	crowd      crowd
-	spill      spill
-	others     others
-	tide       tide
-	refutation refutation
-	loss       loss
-	bursts     bursts
-	prober     prober
-	search     search
-	bucket     bucket
-	trunk      trunkCare
+	jitter       jitter
+	spacing      spacing
+	delay        delay
+	queue        queue
+	crossTraffic crossTraffic
+	overflow     overflow
+	others       others
+	correlation  correlation
+	falseAlarm   falseAlarm
+	loss         loss
+	bursts       bursts
+	prober       prober
+	search       search
+	bucket       bucket
+	trunk        trunkCare
 }
 
 // report sums up the feedback since the last Update.
@@ -169,7 +169,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		e.updated = now
 		return false
 	}
-	e.queue.brims = !e.trunk.surveyed && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
+	e.queue.nearlyFull = !e.trunk.surveyed && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
 	e.updated = now
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
@@ -180,12 +180,12 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.readProbe(now)
 	e.readBurst(now)
 	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
-		if e.crowd.add(now, report.fastest.delay, e.sway(), e.skew) {
+		if e.crossTraffic.add(now, report.fastest.delay, e.delayNoise(), e.skew) {
 			e.heedClimb(now)
 		}
-		e.heedSpill(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
-		e.heedTide(now, report)
-		e.refuteCrowd(now, report)
+		e.heedOverflow(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
+		e.heedCorrelation(now, report)
+		e.heedFalseAlarm(now, report)
 		e.keepBases(report.fastestIndex)
 	}
 	e.heedQueue(now, queued)
@@ -242,7 +242,7 @@ func (e *Estimator) PacingRate() units.Rate {
 	pace := e.widePace()
 	if e.capacity != 0 {
 		pace = min(e.usable(), e.capacity.Times(1-min(e.queue.drain, maxPacingDrain)))
-		if e.queue.brims {
+		if e.queue.nearlyFull {
 			pace = e.usable().Times(1 - maxPacingDrain)
 		}
 		pace = e.ownShare(pace)
@@ -263,7 +263,7 @@ func (e *Estimator) Queue() time.Duration {
 
 // Calm reports whether the link has shown no limit, and lately neither loss nor a queue.
 func (e *Estimator) Calm(now mono.Time) bool {
-	return e.capacity == 0 && now.Sub(e.uneasyAt) > windowSpan.duration() && !e.Crowded() && !e.Shared()
+	return e.capacity == 0 && now.Sub(e.uneasyAt) > windowSpan.duration() && !e.HasCrossTraffic() && !e.Shared()
 }
 
 // Heard reports whether the far end has reported any arrival.

@@ -38,7 +38,7 @@ func TestJitterWithRandomLossIsNoDownload(t *testing.T) {
 
 func TestHeavyJitterNeverPassesForADownload(t *testing.T) {
 	for seed := range uint64(10 * jitteryRuns) {
-		if simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).estimator.had[crowded] {
+		if simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).estimator.had[competing] {
 			t.Fatalf("seed %d is taken for a download", seed)
 		}
 	}

@@ -48,12 +48,12 @@ func TestADownloadUnderJitterShedsNoBaseLayerForLong(t *testing.T) {
 	}
 }
 
-func TestALineProvesItsRoomAfterACrowd(t *testing.T) {
+func TestALineProvesItsRoomAfterCrossTraffic(t *testing.T) {
 	provesItsRoom(t, func(s *script) { s.yield(s.now) })
 }
 
 func TestALineProvesItsRoomAfterAProbation(t *testing.T) {
-	provesItsRoom(t, func(s *script) { s.Estimator.suspect(s.now, crowdMemory) })
+	provesItsRoom(t, func(s *script) { s.Estimator.suspect(s.now, crossTrafficMemory) })
 }
 
 func provesItsRoom(t *testing.T, hold func(*script)) {
@@ -61,7 +61,7 @@ func provesItsRoom(t *testing.T, hold func(*script)) {
 	for capacity, roomy := range map[units.Rate]bool{1200 * units.Kbps: false, 20 * units.Mbps: true} {
 		s, link := quietLink(0), netem.NewLink(netem.Shape{Capacity: capacity, Policer: 50_000}, 1, 1)
 		hold(s)
-		s.flow(crowdMemory+20*ms, 20*ms, 1, 100, steady(0))
+		s.flow(crossTrafficMemory+20*ms, 20*ms, 1, 100, steady(0))
 		if raise := s.Budget().Higher().Raise; raise >= 2*units.Mbps {
 			t.Fatalf("higher layers have %v before any train", raise)
 		}

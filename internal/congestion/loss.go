@@ -152,7 +152,7 @@ func (e *Estimator) dropsAbruptly(r report) bool {
 		max(e.loss.usual, e.trunk.random.share) < cleanLoss && r.fastest.delay-e.baseline.delay < shallowQueue
 }
 
-// heedLoss doubts a link that loses more than is excused. One that stands by, or is crowded, would measure what others leave over.
+// heedLoss doubts a link that loses more than is excused. One that stands by, or has cross traffic, would measure what others leave over.
 func (e *Estimator) heedLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
@@ -165,29 +165,29 @@ func (e *Estimator) heedLoss(now mono.Time, report report) {
 	}
 	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
 	l.cut = false
-	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
+	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.HasCrossTraffic() {
 		return
 	}
 	first := max(l.first, h.oldest)
 	for h.at(first).fate != lost && first < l.last || h.at(l.last).sent-h.at(first).sent > windowSpan {
 		first++
 	}
-	passage := h.passage(first, l.last)
+	delivery := h.delivery(first, l.last)
 	switch {
-	case l.runs < enough || passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1:
+	case l.runs < enough || delivery.span < lossSpan || delivery.loss < heavyLoss/2 && l.runs < 2*enough-1:
 		if !cut {
 			return
 		}
-		passage.rate = units.Unlimited // too little was lost to give one
-	case passage.holes < lossRuns:
-		passage.rate = units.Unlimited // a few long runs pass next to nothing, also on a wide link
+		delivery.rate = units.Unlimited // too little was lost to give one
+	case delivery.holes < lossRuns:
+		delivery.rate = units.Unlimited // a few long runs pass next to nothing, also on a wide link
 	default:
-		passage.rate = h.fullRate(first, l.last)
+		delivery.rate = h.fullRate(first, l.last)
 	}
-	if passage.rate == units.Unlimited && e.InDoubt() { // the search that slow packets have begun has a better guess
+	if delivery.rate == units.Unlimited && e.InDoubt() { // the search that slow packets have begun has a better guess
 		return
 	}
 	// A bucket that is smaller than a frame passes less of bursts than its rate.
-	rate := min(max(passage.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))
+	rate := min(max(delivery.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))
 	e.doubtLosses(now, min(max(rate, e.demand.Used.Times(0.75)), 2*rate), rate.Times(shallowShare))
 }

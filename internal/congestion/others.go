@@ -38,7 +38,7 @@ func (e *Estimator) noteOthers(now mono.Time, index int64) {
 // othersQueued reports whether a whole report has lately waited for others, and pairs have since shown that the line is no thinner.
 func (e *Estimator) othersQueued() bool {
 	o := &e.others
-	return e.state != refuted && e.updated.Sub(o.at) <= othersMemory && e.spacing.confirmed >= o.packet && o.delay-e.baseline.delay >= leastWait+2*e.sway()+e.skew
+	return e.state != ruledOut && e.updated.Sub(o.at) <= othersMemory && e.spacing.confirmed >= o.packet && o.delay-e.baseline.delay >= leastWait+2*e.delayNoise()+e.skew
 }
 
 // ownWait is how long a line of a rate takes over a packet and those of ours ahead of it.

@@ -157,7 +157,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	t := e.readTrain(p.first, p.end, last)
-	if s := &e.trunk.survey; s.basesUntil == mono.Never && e.history.passage(p.first, last).loss >= heavyLoss {
+	if s := &e.trunk.survey; s.basesUntil == mono.Never && e.history.delivery(p.first, last).loss >= heavyLoss {
 		s.dropped = true
 	}
 	switch {

@@ -9,7 +9,7 @@ import (
 
 // When every packet of a window has waited, there is a queue or a longer route. Jitter and pauses delay many
 // packets, but not all. The queue is ours if the link was busy with our packets: it then delivers at its capacity.
-// If it had time to spare, the wait is a crowd's when it has climbed or overflows, and else a longer route's.
+// If it had time to spare, the wait is cross traffic's when it has climbed or overflows, and else a longer route's.
 const (
 	standingQueue = 20 * millisecond
 	// A queue of ours is emptied within about drainTime, by leaving a share of the link free.
@@ -25,8 +25,8 @@ type queue struct {
 	drain float64    // share of the capacity that is left free; zero when there is no such queue
 	wait  micros     // the latest that was seen
 	found units.Rate // the capacity when it first stood
-	// brims says that a last mile's shallow queue is filling. It would overflow before it had stood for a window.
-	brims bool
+	// nearlyFull says that a last mile's shallow queue is filling. It would overflow before it had stood for a window.
+	nearlyFull bool
 }
 
 // heedQueue takes whether all packets of a report have waited.
@@ -45,7 +45,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 	}
 	rate := w.busyRate(e.loss.usual + leastExcuse)
 	switch {
-	case q.drain > 0 && e.crowd.climbed() && rate < q.found.Times(apart*apart):
+	case q.drain > 0 && e.crossTraffic.climbed() && rate < q.found.Times(apart*apart):
 		// The less we send the less we get, so another takes what we leave.
 		e.capacity = q.found
 		e.yield(now)
@@ -53,9 +53,9 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
-	case e.crowd.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
+	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
 		e.yield(now)
-	case q.drain == 0 && !e.Crowded():
+	case q.drain == 0 && !e.HasCrossTraffic():
 		e.baseline.reset(now, w.least)
 	}
 }
@@ -66,7 +66,7 @@ func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
 	case e.queue.drain > 0 && rate > e.queue.found.Times(apart): // it is as busy as when the queue was found
 		return true
-	case e.hasSpare(w, rate), e.Crowded() && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
+	case e.hasSpare(w, rate), e.HasCrossTraffic() && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
 		return false
 	case e.capacity != 0 && rate > e.capacity.Times(apart):
 		return true

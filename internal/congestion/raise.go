@@ -30,9 +30,9 @@ func (e *Estimator) trainGap() time.Duration {
 	b, p := &e.bucket, &e.prober
 	policer, gap, longest := b.known && !b.small, e.paidAt.Sub(p.startAt), maxProbeGap
 	switch {
-	case e.delay.outran && !policer && !e.Crowded():
+	case e.delay.outran && !policer && !e.HasCrossTraffic():
 		return leastProbeGap
-	case e.demand.ShedBase && e.Crowded() && e.spacing.lineRate().Times(apart*apart*apart) > e.capacity: // its pairs will bring base layers back
+	case e.demand.ShedBase && e.HasCrossTraffic() && e.spacing.lineRate().Times(apart*apart*apart) > e.capacity: // its pairs will bring base layers back
 		return leastProbeGap
 	case e.demand.ShedBase:
 		gap = e.capacity.Times(probeShare).Time(p.size)
@@ -41,7 +41,7 @@ func (e *Estimator) trainGap() time.Duration {
 		} else if p.gap != 0 {
 			longest = 4 * leastProbeGap
 		}
-	case e.demand.Next == 0 || e.Crowded():
+	case e.demand.Next == 0 || e.HasCrossTraffic():
 		gap, longest = max(e.demand.Used.Times(idleProbeShare), 1).Time(p.size), maxIdleProbeGap
 		if b.known {
 			return maxBucketGap
@@ -60,7 +60,7 @@ func (e *Estimator) trainGap() time.Duration {
 func (e *Estimator) shapeTrain(now mono.Time) (head int, speed units.Rate) {
 	length := trainTime
 	switch {
-	case e.Crowded(): // only the rate of the line matters, and a tail would show our share of it
+	case e.HasCrossTraffic(): // only the rate of the line matters, and a tail would show our share of it
 		return max(e.demand.Used, minCapacity).Bytes(4 * trainTime), 0
 	case e.search.cause != noDoubt:
 		return e.search.shape()
@@ -82,11 +82,11 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	case unheard:
 		p.dueAt = p.startAt.Add(min(e.trainGap(), maxProbeGap) / 2)
 	case spread, overflowed:
-		if rate := max(t.most, minCapacity); rate < before.Times(apart) && !e.Crowded() {
+		if rate := max(t.most, minCapacity); rate < before.Times(apart) && !e.HasCrossTraffic() {
 			e.doubt(now, search{cause: slowPackets, guess: rate, pace: rate})
 			return
 		}
-		if t.outcome == spread && !e.Crowded() { // jitter that has just begun may have squeezed it together
+		if t.outcome == spread && !e.HasCrossTraffic() { // jitter that has just begun may have squeezed it together
 			t.least = min(t.least, t.proved.Times(1/apart))
 		}
 		e.capacity = max(before, t.least)
@@ -94,7 +94,7 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 		e.learnQueue(now, t)
 	case thinned, starved:
 		b.passed = 0
-		if !b.known && !e.Crowded() { // the next one needs a tail
+		if !b.known && !e.HasCrossTraffic() { // the next one needs a tail
 			*b, p.dueAt = bucket{known: true, small: true, depth: t.took}, now.Add(leastProbeGap)
 		}
 	case passed:
@@ -119,7 +119,7 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 func (e *Estimator) trim(t *train, before units.Rate) {
 	switch pairs := e.spacing.usual.rate(); {
 	case e.trunk.surveyed:
-	case t.outcome == overflowed && !e.Crowded() && t.least < before.Times(1/apart): // one reading may be a tenth too high
+	case t.outcome == overflowed && !e.HasCrossTraffic() && t.least < before.Times(1/apart): // one reading may be a tenth too high
 		e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
 	case t.outcome == spread && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart):
 		e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show

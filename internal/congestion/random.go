@@ -34,9 +34,9 @@ func (r *randomLoss) follow(smoothed, pace float64) {
 // noteRandomLoss takes the head of a train that was not cut off.
 func (e *Estimator) noteRandomLoss(first, end int64) {
 	middle := (first + end) / 2
-	if start := e.history.passage(first, middle); e.trunk.surveyed && start.holes >= tailHoles && start.loss >= leastRandom {
+	if start := e.history.delivery(first, middle); e.trunk.surveyed && start.holes >= tailHoles && start.loss >= leastRandom {
 		lost := start.loss * float64(middle-first+1)
-		e.trunk.random = randomLoss{min(start.loss, e.history.passage(first, end).loss), float64(start.holes) / lost}
+		e.trunk.random = randomLoss{min(start.loss, e.history.delivery(first, end).loss), float64(start.holes) / lost}
 	}
 }
 

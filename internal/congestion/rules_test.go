@@ -140,12 +140,12 @@ func TestALongerRouteSoonHidesNoCapacity(t *testing.T) {
 	}
 }
 
-func TestJitterMakesNoCrowdOfAQueueThatIsOurs(t *testing.T) {
+func TestJitterMakesNoCrossTrafficOfAQueueThatIsOurs(t *testing.T) {
 	s := quietLink(units.Mbps)
 	s.queue = queue{drain: 0.2, found: units.Mbps}
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 200*ms + elapsed/25 })
-	if s.Crowded() || s.capacity > units.Mbps.Times(1.05) {
-		t.Errorf("crowded: %v; the estimate is %v", s.Crowded(), s.capacity)
+	if s.HasCrossTraffic() || s.capacity > units.Mbps.Times(1.05) {
+		t.Errorf("cross traffic: %v; the estimate is %v", s.HasCrossTraffic(), s.capacity)
 	}
 }
 
@@ -155,12 +155,12 @@ func TestAWaitOnALinkWithTimeToSpareIsNotOurs(t *testing.T) {
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, place int) time.Duration {
 		return 30*ms + elapsed/25 + time.Duration(place)*ms
 	})
-	if !s.Crowded() || s.capacity < 2*units.Mbps {
-		t.Errorf("crowded: %v; the estimate is %v", s.Crowded(), s.capacity)
+	if !s.HasCrossTraffic() || s.capacity < 2*units.Mbps {
+		t.Errorf("cross traffic: %v; the estimate is %v", s.HasCrossTraffic(), s.capacity)
 	}
 }
 
-func TestADelayThatClimbsCrowdsNoTrunk(t *testing.T) {
+func TestADelayThatClimbsIsNoCrossTrafficOnATrunk(t *testing.T) {
 	s := quietLink(0)
 	s.Inherit(s.now)
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 30*ms + elapsed/25 })
@@ -177,21 +177,21 @@ func TestAQueueThatEmptiesLowersNothingAndShedsNoBaseLayer(t *testing.T) {
 	}
 }
 
-func TestACrowdLastsWhileTheDelayKeepsClimbing(t *testing.T) {
+func TestCrossTrafficLastsWhileTheDelayKeepsClimbing(t *testing.T) {
 	s := quietLink(0)
 	s.yield(s.now)
 	for range 10 {
 		s.flow(2*time.Second, 20*ms, 1, 100, func(elapsed time.Duration, _ int) time.Duration { return elapsed / 90 })
-		if !s.Crowded() {
+		if !s.HasCrossTraffic() {
 			t.Fatal("it has ended")
 		}
 	}
-	if s.flow(crowdMemory, 20*ms, 1, 100, steady(0)); s.Crowded() || s.Climbing() {
+	if s.flow(crossTrafficMemory, 20*ms, 1, 100, steady(0)); s.HasCrossTraffic() || s.Climbing() {
 		t.Error("it outlasts the download")
 	}
 }
 
-func TestBehindACrowdATrainShowsTheRateOfTheLine(t *testing.T) {
+func TestBehindCrossTrafficATrainShowsTheRateOfTheLine(t *testing.T) {
 	const line = 12 * units.Mbps
 	s := quietLink(100 * units.Kbps)
 	s.SetDemand(Demand{Used: 400 * units.Kbps, Full: 2 * units.Mbps, ShedBase: true})
@@ -201,7 +201,7 @@ func TestBehindACrowdATrainShowsTheRateOfTheLine(t *testing.T) {
 	}
 }
 
-func TestBehindACrowdAWaitAloneShedsNoBaseLayer(t *testing.T) {
+func TestBehindCrossTrafficAWaitAloneShedsNoBaseLayer(t *testing.T) {
 	s := quietLink(units.Mbps)
 	s.yield(s.now)
 	if s.flow(time.Second, 20*ms, 1, 1000, func(elapsed time.Duration, _ int) time.Duration { return elapsed / 2 }); s.Budget().Keep < 900*units.Kbps {

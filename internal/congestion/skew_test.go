@@ -25,7 +25,7 @@ func climb(e *Estimator, most time.Duration) {
 func TestASenderThatLosesItsCoreFindsNoDownload(t *testing.T) {
 	var e Estimator
 	e.SetSkew(30 * ms)
-	if climb(&e, 30*ms); e.Climbing() || e.Crowded() {
+	if climb(&e, 30*ms); e.Climbing() || e.HasCrossTraffic() {
 		t.Error("the sender's own delay is taken for a queue")
 	}
 }
@@ -33,7 +33,7 @@ func TestASenderThatLosesItsCoreFindsNoDownload(t *testing.T) {
 func TestADelayThatClimbsBeyondTheSkewIsAQueue(t *testing.T) {
 	var e Estimator
 	e.SetSkew(10 * ms)
-	if climb(&e, 60*ms); !e.Crowded() {
+	if climb(&e, 60*ms); !e.HasCrossTraffic() {
 		t.Error("the queue is not seen")
 	}
 }

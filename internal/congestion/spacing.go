@@ -7,7 +7,7 @@ import "trunkline/internal/base/units"
 const (
 	// The usual spacing is a mean over about manyPairs. A line that has become slower shows in the latest fewPairs.
 	manyPairs = 64
-	// Fewer than surePairs must be all the more even to refute jitter.
+	// Fewer than surePairs must be all the more even to rule out jitter.
 	surePairs = 16
 	// Pairs that are faster than spacedRate may have been held up as one, which would hide jitter.
 	spacedRate = 50 * units.Mbps
@@ -57,8 +57,8 @@ func (s *spacing) lineRate() units.Rate {
 	return min(s.usual.rate(), s.latest.rate())
 }
 
-// sway is the mean of the jitter that others' traffic cannot have caused.
-func (e *Estimator) sway() micros {
+// delayNoise is the mean of the jitter that others' traffic cannot have caused.
+func (e *Estimator) delayNoise() micros {
 	s := &e.spacing
 	if s.lineRate() != 0 && s.widest < leastWait*micros(min(s.pairs, surePairs))/surePairs {
 		return s.widest

@@ -28,7 +28,7 @@ type survey struct {
 func (e *Estimator) Survey() {
 	if !e.trunk.surveyed {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
-		e.trunk.surveyed, e.capacity, e.queue, e.crowd, e.bucket = true, 0, queue{}, crowd{}, bucket{}
+		e.trunk.surveyed, e.capacity, e.queue, e.crossTraffic, e.bucket = true, 0, queue{}, crossTraffic{}, bucket{}
 		e.verdict = verdict{}
 		e.doubt(e.updated, search{cause: unmeasured, guess: wideRate, pace: holdRate})
 		e.search.at, e.prober.dueAt, e.trunk.survey = 0, 1, survey{basesUntil: mono.Never}

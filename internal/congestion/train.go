@@ -42,14 +42,14 @@ type train struct {
 // readTrain reads the packets from first to last. Those up to end are its head.
 func (e *Estimator) readTrain(first, end, last int64) train {
 	h := &e.history
-	head, cut := e.timeArrivals(first, end), h.passage(end-(end-first)/4, end).loss >= nearlyAll
+	head, cut := e.timeArrivals(first, end), h.delivery(end-(end-first)/4, end).loss >= nearlyAll
 	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
 	if !cut {
 		e.noteRandomLoss(first, end)
 	}
 	e.mostTaken = max(e.mostTaken, t.took)
-	// Behind a crowd a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
-	if head.stretched || head.steps >= leastSteps && (e.Crowded() || cut && end == last && head.even) {
+	// Behind cross traffic a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
+	if head.stretched || head.steps >= leastSteps && (e.HasCrossTraffic() || cut && end == last && head.even) {
 		t.takeSpacing(&head)
 	}
 	switch {
@@ -60,7 +60,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.surveyed && e.othersQueued()
 		}
 	case t.outcome == spread:
-	case h.passage(first, last).unheard:
+	case h.delivery(first, last).unheard:
 		t.outcome = unheard
 	case cut:
 		t.outcome = starved
@@ -75,7 +75,7 @@ func (t *train) takeSpacing(a *arrivals) {
 
 func (e *Estimator) readTail(t *train, first, end, last int64) {
 	h, jitter := &e.history, e.jitter.mean
-	whole, tail := e.timeArrivals(first, last), h.passage(end, last)
+	whole, tail := e.timeArrivals(first, last), h.delivery(end, last)
 	t.least = max(t.least, whole.proved)
 	if whole.stretched {
 		if tail.loss < e.tooLossy() { // what was lost at random has used the link too
@@ -87,9 +87,9 @@ func (e *Estimator) readTail(t *train, first, end, last int64) {
 	// Unless the head was cut or the tail has waited, its first losses may be random ones, with room left after them.
 	steady, holes := tail, tailHoles
 	if !t.cut && tail.least-e.baseline.delay < shallowQueue*2/3+2*jitter {
-		steady, holes = h.passage((end+last)/2, last), 2*tailHoles
+		steady, holes = h.delivery((end+last)/2, last), 2*tailHoles
 	}
-	dropped := h.passage(steady.firstLoss, steady.lastLoss)
+	dropped := h.delivery(steady.firstLoss, steady.lastLoss)
 	full := steady.holes >= holes && steady.loss >= e.tooLossy() && dropped.holes > 2 && 3*(h.at(last).sent-h.at(steady.lastLoss).sent) < steady.span
 	switch {
 	case t.outcome == spread && (tail.unheard || !full || dropped.rate >= t.least/2): // or else a policer is behind the queue

@@ -2,8 +2,8 @@ package congestion
 
 import "trunkline/internal/base/units"
 
-// passage is what got through of a range of packets. It rests on the times of sending, so jitter does not touch it.
-type passage struct {
+// delivery is what got through of a range of packets. It rests on the times of sending, so jitter does not touch it.
+type delivery struct {
 	// rate is that of the packets between the first and the last. If the link had no room for either, it is the capacity.
 	rate    units.Rate
 	span    micros
@@ -15,9 +15,9 @@ type passage struct {
 	least, most         micros // of the delays
 }
 
-// passage takes the packets whose reports were lost to have fared like the rest.
-func (h *history) passage(first, last int64) passage {
-	p := passage{span: h.at(last).sent - h.at(first).sent, firstLoss: last, lastLoss: last}
+// delivery takes the packets whose reports were lost to have fared like the rest.
+func (h *history) delivery(first, last int64) delivery {
+	d := delivery{span: h.at(last).sent - h.at(first).sent, firstLoss: last, lastLoss: last}
 	var sent, reported, came, missing, unknown int
 	for i := first; i <= last; i++ {
 		packet, bytes := h.at(i), 0
@@ -30,32 +30,32 @@ func (h *history) passage(first, last int64) passage {
 		case lost:
 			reported, missing = reported+bytes, missing+1
 			if missing == 1 || h.at(i-1).fate != lost {
-				p.holes++
+				d.holes++
 			}
 		case arrived, overtaken:
 			if i > first && h.at(i-1).fate == lost {
-				p.firstLoss, p.lastLoss = min(p.firstLoss, i-1), i-1
+				d.firstLoss, d.lastLoss = min(d.firstLoss, i-1), i-1
 			}
-			if came == 0 || packet.delay()-p.least < 0 {
-				p.least = packet.delay()
+			if came == 0 || packet.delay()-d.least < 0 {
+				d.least = packet.delay()
 			}
-			if came == 0 || packet.delay()-p.most > 0 {
-				p.most = packet.delay()
+			if came == 0 || packet.delay()-d.most > 0 {
+				d.most = packet.delay()
 			}
 			reported, came = reported+bytes, came+bytes
 		}
 	}
 	count := int(last-first) + 1
-	p.rate = rateOf(sent, int64(p.span)).Times(float64(came) / float64(max(1, reported)))
-	p.loss, p.unheard = float64(missing)/float64(max(1, count-unknown)), 4*unknown > count
-	return p
+	d.rate = rateOf(sent, int64(d.span)).Times(float64(came) / float64(max(1, reported)))
+	d.loss, d.unheard = float64(missing)/float64(max(1, count-unknown)), 4*unknown > count
+	return d
 }
 
-// fullRate is the rate of the passage between two losses. The first may have been a random one, before a policer's
+// fullRate is the rate of the delivery between two losses. The first may have been a random one, before a policer's
 // tokens ran out. So the later half counts instead if it surely passed less.
 func (h *history) fullRate(first, last int64) units.Rate {
-	whole, half := h.passage(first, last), h.passage((first+last)/2, last)
-	if later := h.passage(half.firstLoss, half.lastLoss); half.holes >= 2*tailHoles && later.span > 0 && later.rate < whole.rate.Times(apart) {
+	whole, half := h.delivery(first, last), h.delivery((first+last)/2, last)
+	if later := h.delivery(half.firstLoss, half.lastLoss); half.holes >= 2*tailHoles && later.span > 0 && later.rate < whole.rate.Times(apart) {
 		return h.fullRate(half.firstLoss, half.lastLoss)
 	}
 	return whole.rate
