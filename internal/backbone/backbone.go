@@ -47,7 +47,7 @@ import (
 // drainLimit is how long Drain waits for others to take the trunks.
 const drainLimit = 2 * time.Second
 
-var bell = wire.BellPacket()
+var wakeUp = wire.WakeUpPacket()
 
 // Config is what a Backbone needs. Its callbacks run on the backbone's goroutine, and must not block.
 type Config struct {
@@ -89,7 +89,7 @@ type Backbone struct {
 	taps     []*Tap
 	stranded bool
 	draining bool
-	ringing  bool    // the floor has changed in this turn, so a bell follows each control packet
+	waking   bool    // the floor has changed in this turn, so a wake-up follows each control packet
 	inputs   []input // trades places with inbox
 	refused  [wire.PrefixSize + wire.TagSize]byte
 
@@ -115,7 +115,7 @@ type Tap struct {
 
 // Start opens the link socket, and starts to look for the other relays.
 func Start(config Config) (*Backbone, error) {
-	socket, err := config.Loop.Host().ListenUDP(config.Listen, udp.Options{Timestamps: true, GRO: true, Refusals: true, Bell: bell[0], Log: config.Log})
+	socket, err := config.Loop.Host().ListenUDP(config.Listen, udp.Options{Timestamps: true, GRO: true, Refusals: true, WakeUp: wakeUp[0], Log: config.Log})
 	if err != nil {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
@@ -251,13 +251,13 @@ func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
 			}
 		}
 		kind := wire.TypeOf(packet)
-		if kind != wire.Bell {
+		if kind != wire.WakeUp {
 			b.writer.Send(b.socket, path, packet)
 		}
-		if kind == wire.Bell || kind == wire.Control && b.ringing {
-			// Offload may join one bell to the run of packets before it, and the kernel steers a run by its first packet.
-			b.writer.Send(b.socket, path, bell)
-			b.writer.Send(b.socket, path, bell)
+		if kind == wire.WakeUp || kind == wire.Control && b.waking {
+			// Offload may join one wake-up to the run of packets before it, and the kernel steers a run by its first packet.
+			b.writer.Send(b.socket, path, wakeUp)
+			b.writer.Send(b.socket, path, wakeUp)
 		}
 	}
 }
@@ -285,7 +285,7 @@ func (b *Backbone) takeRefusals(now mono.Time) {
 
 func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
 	_, switched := event.(feed.FloorChanged)
-	b.ringing = b.ringing || switched
+	b.waking = b.waking || switched
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }
 
@@ -307,7 +307,7 @@ func (b *Backbone) run(mono.Time) mono.Time {
 	clear(b.inputs)
 	deadline := b.node.Advance(now)
 	b.config.Loop.WakeBy(b.node.SendBy(now))
-	b.ringing = false
+	b.waking = false
 	b.writer.Flush()
 	b.report(now)
 	return deadline

@@ -8,7 +8,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-func TestACrowdIsVisitedTogetherAsEverySecondFrameComes(t *testing.T) {
+func TestManyClientsAreFlushedTogetherAsEverySecondFrameComes(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(3)
 	w.shard.SetPacked(true)
@@ -18,15 +18,15 @@ func TestACrowdIsVisitedTogetherAsEverySecondFrameComes(t *testing.T) {
 	}
 	start := w.now
 	w.run(2 * time.Second)
-	visits := map[mono.Time]bool{}
+	flushes := map[mono.Time]bool{}
 	for _, v := range w.viewers {
 		for _, p := range v.frames(1, start) {
-			if visits[p.at] = true; p.at.Sub(p.captured) > frameHold {
+			if flushes[p.at] = true; p.at.Sub(p.captured) > frameHold {
 				t.Fatalf("a frame of the stage waited %v", p.at.Sub(p.captured))
 			}
 		}
 	}
-	if len(visits) < 29 || len(visits) > 31 {
-		t.Errorf("60 frames left at %d instants", len(visits))
+	if len(flushes) < 29 || len(flushes) > 31 {
+		t.Errorf("60 frames left at %d instants", len(flushes))
 	}
 }

@@ -57,7 +57,7 @@ func TestAnAggregateIsChargedForEachOfItsUnits(t *testing.T) {
 	}
 }
 
-// A meeting keeps only so many packets of sound for its listeners' next visits.
+// A meeting keeps only so many packets of sound for its listeners' next flushes.
 func TestAFloodOfSoundDrownsNoOtherVoice(t *testing.T) {
 	p := newParty(t, 3, 3)
 	p.shard.SetPacked(true)

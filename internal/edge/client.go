@@ -38,7 +38,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c := &Client{meeting: m, outbox: notice.Outbox{Send: session.Notify, Cache: s.statuses}}
 	if panicked := session.Panicked; panicked != nil {
 		c.Panicked = func(cause any) {
-			s.scheduler.DropVisit()
+			s.scheduler.DropFlush()
 			panicked(cause)
 		}
 	}

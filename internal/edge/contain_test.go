@@ -8,7 +8,7 @@ import (
 	"trunkline/protocol"
 )
 
-// Its link panics at one packet after another, so also with the rest of a visit still in the shard's batch.
+// Its link panics at one packet after another, so also with the rest of a flush still in the shard's batch.
 func TestAPanicWhileServingOneClientEndsOnlyThatOne(t *testing.T) {
 	for fatal := 1; fatal < 200; fatal += 13 {
 		w := newWorld(t)

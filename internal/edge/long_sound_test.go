@@ -23,7 +23,7 @@ func (who *person) sayBytes(length int) {
 }
 
 // The longest Opus frame of RFC 6716 has 1,275 bytes and its first byte.
-func TestALongAndAShortPacketOfSoundInOneVisit(t *testing.T) {
+func TestALongAndAShortPacketOfSoundInOneFlush(t *testing.T) {
 	p := newParty(t, 3, 3)
 	p.talk(200*time.Millisecond, usual, usual)
 	listener := p.people[2]

@@ -10,7 +10,7 @@ import (
 	"trunkline/protocol"
 )
 
-func TestInACrowdOnlyALossyLinesFramesDoNotWait(t *testing.T) {
+func TestAmongManyClientsOnlyALossyLinesFramesDoNotWait(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(2)
 	w.shard.SetPacked(true)

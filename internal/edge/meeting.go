@@ -30,7 +30,7 @@ func (s *Shard) meeting(name string) *meeting {
 	if m == nil {
 		m = &meeting{shard: s}
 		m.directory = directory.NewMeeting(name, s.demand, m.forget)
-		m.video, m.sound = s.scheduler.NewMeeting(m.directory), audio.NewMeeting(m.directory, s.scheduler.VisitForSound)
+		m.video, m.sound = s.scheduler.NewMeeting(m.directory), audio.NewMeeting(m.directory, s.scheduler.FlushForSound)
 		s.meetings[name] = m
 	}
 	return m

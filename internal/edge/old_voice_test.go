@@ -9,7 +9,7 @@ import (
 	"trunkline/protocol"
 )
 
-// Sound waits for the next visit, by which time a new incarnation's dating may cover every number.
+// Sound waits for the next flush, by which time a new incarnation's dating may cover every number.
 func TestADatingCoversNoSoundOfAnEarlierIncarnation(t *testing.T) {
 	p := newParty(t, 2, 3)
 	p.shard.SetPacked(true)

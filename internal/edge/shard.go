@@ -157,10 +157,10 @@ func (s *Shard) SetPacked(packed bool) { s.scheduler.SetPacked(packed) }
 // Shed says how much the relay has the CPU to send.
 func (s *Shard) Shed(now mono.Time, share shedding.Share) { s.scheduler.Shed(now, share) }
 
-// Explain gives the notices that wait for a late visit. Call it a few times a second.
+// Explain gives the notices that wait for a late flush. Call it a few times a second.
 func (s *Shard) Explain(now mono.Time) { s.scheduler.Explain(now) }
 
-// TakeLateness returns the longest that a visit has been overdue since it was last called.
+// TakeLateness returns the longest that a flush has been overdue since it was last called.
 func (s *Shard) TakeLateness() time.Duration { return s.scheduler.TakeLateness() }
 
 // Tally adds the shard's slots and senders to a count.

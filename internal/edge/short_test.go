@@ -10,11 +10,11 @@ import (
 	"trunkline/protocol"
 )
 
-// fewerVisits is the greatest share at which anything is given up.
-const fewerVisits = shedding.All - 0.01
+// fewerFlushes is the greatest share at which anything is given up.
+const fewerFlushes = shedding.All - 0.01
 
-func TestANoticeDoesNotWaitForAVisit(t *testing.T) {
-	for share, within := range map[shedding.Share]time.Duration{0: 200 * ms, fewerVisits: 2400 * ms} {
+func TestANoticeDoesNotWaitForAFlush(t *testing.T) {
+	for share, within := range map[shedding.Share]time.Duration{0: 200 * ms, fewerFlushes: 2400 * ms} {
 		w := newWorld(t)
 		w.addCameras(2)
 		v := w.addViewer(viewerSession(2), netem.Shape{})
@@ -35,7 +35,7 @@ func TestANoticeDoesNotWaitForAVisit(t *testing.T) {
 }
 
 func TestALateRelayDoesNotBlameALineForASlowHandshake(t *testing.T) {
-	for share, want := range map[shedding.Share]protocol.Reason{shedding.All: protocol.LastMileCongested, fewerVisits: protocol.Overloaded} {
+	for share, want := range map[shedding.Share]protocol.Reason{shedding.All: protocol.LastMileCongested, fewerFlushes: protocol.Overloaded} {
 		w := newWorld(t)
 		w.addCameras(1)
 		w.run(2 * time.Second)
@@ -63,7 +63,7 @@ func TestALimitedLastMileGetsOnlyBaseLayersFromARelayThatIsShort(t *testing.T) {
 	thin.watch(1, 2, 3, 4)
 	wide.watch(1, 2, 3, 4)
 	w.run(5 * time.Second)
-	w.shard.Shed(w.now, fewerVisits)
+	w.shard.Shed(w.now, fewerFlushes)
 	w.run(3 * time.Second)
 	thin.expect(1, protocol.Low, protocol.Overloaded)
 	wide.expect(1, protocol.High, "")

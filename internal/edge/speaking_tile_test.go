@@ -7,7 +7,7 @@ import (
 	"trunkline/protocol"
 )
 
-// On a packed relay a visit often finds a fresh keyframe with another frame after it.
+// On a packed relay a flush often finds a fresh keyframe with another frame after it.
 func TestASpeakingTileChangesItsLayerOnAPackedRelay(t *testing.T) {
 	for phase := range 12 {
 		p := newParty(t, 2, 0)

@@ -100,7 +100,7 @@ func stallAtRandom(t *testing.T, seed uint64, longest time.Duration, shape netem
 	w.addCameras(tiles + 2)
 	w.governor = new(shedding.Governor)
 	if seed%4 != 0 {
-		for range crowd {
+		for range manyClients {
 			w.shard.Attach(w.now, Session{Meeting: "idle", Notify: func(*Notice) {}})
 		}
 	}

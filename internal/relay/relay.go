@@ -345,8 +345,8 @@ func (r *Relay) Loops() int { return r.shards.Shards() }
 // Quotas brings the latest cores of shard.Config.OnQuota.
 func (r *Relay) Quotas() <-chan float64 { return r.quotas }
 
-func (r *Relay) tellQuota(cores float64, crowded bool) {
-	r.backbone.Load().SetHalting(cores > 0, crowded)
+func (r *Relay) tellQuota(cores float64, contended bool) {
+	r.backbone.Load().SetHalting(cores > 0, contended)
 	select {
 	case <-r.quotas:
 	default:

@@ -80,7 +80,7 @@ type relay struct {
 	sound        []*media.Frame
 	recent       []*media.Frame // in the last Frames
 	count        int
-	bells        int // that it has been sent
+	wakeUps      int // that it has been sent
 	vouched      []feed.Vouched
 	farthest     time.Duration
 	frames       [protocol.LayerCount][]*media.Frame
@@ -193,8 +193,8 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 		header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
 		w.reached[arrival{to.Name, header.Header}]++
 	}
-	if kind == wire.Bell {
-		w.relays[to.Name].bells++
+	if kind == wire.WakeUp {
+		w.relays[to.Name].wakeUps++
 	}
 	if late := w.late[[2]string{r.Name, to.Name}]; late > 0 && (kind == wire.Media || kind == wire.Parity) {
 		packet = slices.Clone(packet)

@@ -8,12 +8,12 @@ import (
 	"trunkline/protocol"
 )
 
-// A busy relay reads its links once a tick, and a stage may pass seven relays. So a frame of a large meeting's speaker ends with a bell,
-// for each relay that passes it on to other regions. The others' viewers are visited on a tick anyway, so those get one only for a keyframe.
+// A busy relay reads its links once a tick, and a stage may pass seven relays. So a frame of a large meeting's speaker ends with a wake-up,
+// for each relay that passes it on to other regions. The others' viewers are flushed on a tick anyway, so those get one only for a keyframe.
 const (
 	// expressAudience is how many people make a frame worth a wake at each hop.
 	expressAudience = 100
-	// A sender rings no bell, so the speaker's home turns every homeTick, until homeSpan after the last packet.
+	// A sender sends no wake-up, so the speaker's home turns every homeTick, until homeSpan after the last packet.
 	homeTick = 3 * time.Millisecond
 	homeSpan = 100 * time.Millisecond
 	// In the middle of a frame it looks again after midFrameTick.
@@ -35,19 +35,19 @@ func (n *Node) express(now mono.Time, s *source, c *cached, takers []*branch) {
 	key := st.at(st.keyframe)
 	for _, b := range takers {
 		if b.claims.Regions != 0 && !s.flowsAbove(now, b, c.Layer) || key != nil && key.Timestamp == c.Timestamp {
-			b.peer.rings = true
+			b.peer.owedWakeUp = true
 		}
 	}
 }
 
-// flowsAbove reports whether a branch also gets a higher layer, whose bell serves for both.
+// flowsAbove reports whether a branch also gets a higher layer, whose wake-up serves for both.
 func (s *source) flowsAbove(now mono.Time, b *branch, layer protocol.Layer) bool {
 	return layer < protocol.High && b.carried(true).Has(protocol.High) && now.Sub(s.streams[protocol.High].newestAt) < homeSpan
 }
 
-func (n *Node) ringBells() {
+func (n *Node) sendWakeUps() {
 	for _, to := range n.neighbours {
-		to.rings = to.rings && !to.Link.Ring()
+		to.owedWakeUp = to.owedWakeUp && !to.Link.WakePeer()
 	}
 }
 
@@ -60,7 +60,7 @@ func (n *Node) SendBy(now mono.Time) mono.Time {
 		by = min(by, now.Add(homeTick))
 	}
 	for _, to := range n.neighbours {
-		if to.rings {
+		if to.owedWakeUp {
 			by = min(by, to.Link.Deadline())
 		}
 	}

@@ -27,10 +27,10 @@ func TestOnlyALargeMeetingsFramesRingAndOnlyWhereTheyGoOn(t *testing.T) {
 		w, home, far := audienceOf(t, clients)
 		home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 1)})
 		w.run(3 * time.Second)
-		leaf, before := min(far[0].bells, far[1].bells, 1), far[0].bells+far[1].bells
+		leaf, before := min(far[0].wakeUps, far[1].wakeUps, 1), far[0].wakeUps+far[1].wakeUps
 		w.run(time.Second)
-		if got := [2]int{leaf, far[0].bells + far[1].bells - before}; got != want {
-			t.Errorf("with %d clients a relay, the keyframe rang %d beyond the gateway, and a second of frames %d in all", clients, got[0], got[1])
+		if got := [2]int{leaf, far[0].wakeUps + far[1].wakeUps - before}; got != want {
+			t.Errorf("with %d clients a relay, the keyframe sent %d wake-ups beyond the gateway, and a second of frames %d in all", clients, got[0], got[1])
 		}
 		if hurried := home.SendBy(w.now).Sub(w.now) < 4*time.Millisecond; hurried != (want[0] > 0) {
 			t.Errorf("with %d clients a relay, the home hurries: %t", clients, hurried)

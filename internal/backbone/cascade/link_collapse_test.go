@@ -17,30 +17,30 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// crowdedRelay shares one core with the rest of its region. What a turn sends leaves when its work is done.
-type crowdedRelay struct {
+// contendedRelay shares one core with the rest of its region. What a turn sends leaves when its work is done.
+type contendedRelay struct {
 	*cascade.Node
-	in, out     []crowdedPacket
+	in, out     []contendedPacket
 	work        time.Duration
 	due, tickAt mono.Time
 }
 
-type crowdedPacket struct {
+type contendedPacket struct {
 	to   cluster.RelayID
 	at   mono.Time
 	data []byte
 }
 
 // cost is that of reading a packet, and sending takes half. Fixed prices keep the test repeatable.
-func (p crowdedPacket) cost() time.Duration {
+func (p contendedPacket) cost() time.Duration {
 	if wire.TypeOf(p.data) == wire.Hello {
 		return 30 * time.Microsecond
 	}
 	return 7*time.Microsecond + time.Duration(len(p.data))*10
 }
 
-// turn is one of package schedule's, on a crowded machine.
-func (r *crowdedRelay) turn(now mono.Time) {
+// turn is one of package schedule's, on a contended machine.
+func (r *contendedRelay) turn(now mono.Time) {
 	batch := r.in[:min(256, len(r.in))]
 	r.in, r.work = r.in[len(batch):], 30*time.Microsecond
 	for _, p := range batch {
@@ -67,15 +67,15 @@ func TestARegionGetsItsLinksBackAfterOneStop(t *testing.T) {
 		layout.Regions[0].Relays = append(layout.Regions[0].Relays, cluster.Relay{ID: cluster.IDOf(name), Name: name})
 	}
 	began := mono.Time(time.Hour)
-	var relays []*crowdedRelay
-	byID := map[cluster.RelayID]*crowdedRelay{}
+	var relays []*contendedRelay
+	byID := map[cluster.RelayID]*contendedRelay{}
 	for i, member := range layout.Relays() {
-		r := new(crowdedRelay)
+		r := new(contendedRelay)
 		r.Node = cascade.New(began, mesh.Config{
 			Layout: &layout, Self: member.ID, Keys: []cluster.Key{{1}}, Log: slog.New(slog.DiscardHandler),
 			Random: rand.NewChaCha8([32]byte{byte(i)}), Datagram: func(cluster.RelayID, []byte) {},
 			Transmit: func(to cluster.RelayID, packet []byte) {
-				r.out = append(r.out, crowdedPacket{to: to, data: slices.Clone(packet)})
+				r.out = append(r.out, contendedPacket{to: to, data: slices.Clone(packet)})
 			},
 		}, func(cascade.Tap, feed.Event) {})
 		relays, byID[member.ID] = append(relays, r), r
@@ -96,7 +96,7 @@ func TestARegionGetsItsLinksBackAfterOneStop(t *testing.T) {
 		if at >= stopsAt && at < stopsAt+stopsFor {
 			continue
 		}
-		var busy []*crowdedRelay
+		var busy []*contendedRelay
 		for _, r := range relays {
 			if r.work == 0 && now >= r.tickAt && (len(r.in) > 0 || now >= r.due) {
 				r.turn(now)
@@ -105,7 +105,7 @@ func TestARegionGetsItsLinksBackAfterOneStop(t *testing.T) {
 				busy = append(busy, r)
 			}
 		}
-		slices.SortStableFunc(busy, func(a, b *crowdedRelay) int { return cmp.Compare(a.work, b.work) })
+		slices.SortStableFunc(busy, func(a, b *contendedRelay) int { return cmp.Compare(a.work, b.work) })
 		for i, r := range busy {
 			share := min(r.work, step, core/time.Duration(len(busy)-i))
 			if r.work, core = r.work-share, core-share; r.work > 0 {

@@ -81,7 +81,7 @@ type neighbour struct {
 	leads        mesh.RegionSet // it is the next hop to these
 	roomy        bool           // all that is asked for may cross
 	reallocate   bool
-	rings        bool // a bell is to follow the speaker's packets
+	owedWakeUp   bool // a wake-up is to follow the speaker's packets
 	room         room
 	backlog      backlog
 	unaffordable media.LayerSet // as the Node's
@@ -161,7 +161,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 		n.reconcile(now, s)
 	}
 	deadline := min(n.nextTick, n.advanceVouching(now), n.Mesh.Flush(now))
-	n.ringBells()
+	n.sendWakeUps()
 	if slices.ContainsFunc(n.neighbours, (*neighbour).hasRoomForBacklog) {
 		return now
 	}

@@ -43,9 +43,9 @@ func (l *Link) flushBulk(now mono.Time) {
 			return
 		}
 		if now.Sub(first.at) < maxBulkWait {
-			hush := l.hush
+			guardInterval := l.guardInterval
 			l.SendDatagram(now, first.payload)
-			l.hush, b.sentAt = hush, now // or the next base packet would wait for its sake
+			l.guardInterval, b.sentAt = guardInterval, now // or the next base packet would wait for its sake
 		}
 	}
 }

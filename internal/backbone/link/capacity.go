@@ -170,7 +170,7 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(l.sought(demand, away.Times(cost)))
 	bases, _ = baseRates(wants)
-	l.hush.rate = max(bases.Times(hushRoom), leastHushRate)
+	l.guardInterval.rate = max(bases.Times(guardIntervalRoom), leastGuardIntervalRate)
 	l.setPace()
 	l.budgetNew = false
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)

@@ -69,26 +69,26 @@ type Link struct {
 	inbox    inbox
 	arrivals arrivals
 
-	queue     queue // of media
-	repairs   queue
-	bulk      bulk
-	sent      history
-	guard     guard
-	ration    ration
-	decoder   parity.Decoder
-	losses    []loss
-	estimator *congestion.Estimator // on trunks
-	pacer     congestion.Pacer
-	budgetNew bool
-	retired   bool
-	heldUntil mono.Time
-	dismissed bool
-	overlap   bool
-	strain    strain
-	hush      hush
-	room      room
-	flood     flood
-	sightedAt mono.Time // when the reports were last up to date
+	queue         queue // of media
+	repairs       queue
+	bulk          bulk
+	sent          history
+	guard         guard
+	ration        ration
+	decoder       parity.Decoder
+	losses        []loss
+	estimator     *congestion.Estimator // on trunks
+	pacer         congestion.Pacer
+	budgetNew     bool
+	retired       bool
+	heldUntil     mono.Time
+	dismissed     bool
+	overlap       bool
+	strain        strain
+	guardInterval guardInterval
+	room          room
+	flood         flood
+	sightedAt     mono.Time // when the reports were last up to date
 }
 
 // New starts a link. A trunk's link controls congestion and sends parity ahead of loss.
@@ -218,7 +218,7 @@ func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 	charged := l.ration.charge(l.sealer.prefix.Type, len(packet))
 	if l.trunk {
 		l.ration.await(counter, charged)
-		l.hush.spend(now, len(packet)+ipOverhead)
+		l.guardInterval.spend(now, len(packet)+ipOverhead)
 		l.estimator.Sent(now, uint16(counter), len(packet)+ipOverhead)
 		l.pacer.Spend(now, len(packet)+ipOverhead)
 	}

@@ -10,18 +10,18 @@ import (
 // firstFrameSpan is about as long as a new speaker's keyframe takes to leave its sender.
 const firstFrameSpan = 40 * time.Millisecond
 
-// speakerPassesHush reports whether the speaker's packets and their parity go ahead of base packets that wait for silence.
+// speakerPassesGuardInterval reports whether the speaker's packets and their parity go ahead of base packets that wait for silence.
 // They do if those can still have all of it afterwards, and for a new speaker's first frame.
-func (l *Link) speakerPassesHush(now mono.Time, bases *window.Window[queued]) bool {
+func (l *Link) speakerPassesGuardInterval(now mono.Time, bases *window.Window[queued]) bool {
 	if l.guard.lean || l.queue[classSpeaker].Len() == 0 && (l.guard.keyframe < 1 || !l.guard.wantsRow(now)) {
 		return false
 	}
-	if now.Sub(l.hush.openedAt) < firstFrameSpan {
+	if now.Sub(l.guardInterval.openedAt) < firstFrameSpan {
 		return true
 	}
 	for i, paid := bases.First(), now; i < bases.End(); i++ {
-		paid = paid.Add(l.hush.cost(bases.At(i)))
-		if paid.Sub(bases.At(i).at) > mostHush/2 {
+		paid = paid.Add(l.guardInterval.cost(bases.At(i)))
+		if paid.Sub(bases.At(i).at) > mostGuardInterval/2 {
 			return false
 		}
 	}

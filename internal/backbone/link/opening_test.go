@@ -23,7 +23,7 @@ func TestANewSpeakersKeyframeWaitsForNoBasePacket(t *testing.T) {
 	if p.run(wideTrunk.Delay + time.Millisecond); p.b.arrived[200] == nil || p.b.arrived[106] != nil {
 		t.Errorf("the speaker came at %v, and the tile at %v", p.b.arrived[200], p.b.arrived[106])
 	}
-	if p.run(mostHush); p.b.arrived[106] == nil {
+	if p.run(mostGuardInterval); p.b.arrived[106] == nil {
 		t.Error("the tile waits longer than ever")
 	}
 }

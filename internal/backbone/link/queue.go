@@ -108,8 +108,8 @@ func (l *Link) next(from class) *window.Window[queued] {
 // SendMedia queues a packet. The payload must not change afterwards.
 func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
 	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
-	if header.Key && classOf(header) == classSpeaker && header.Source != l.hush.speaker {
-		l.hush.speaker, l.hush.openedAt = header.Source, now
+	if header.Key && classOf(header) == classSpeaker && header.Source != l.guardInterval.speaker {
+		l.guardInterval.speaker, l.guardInterval.openedAt = header.Source, now
 	}
 	if l.trunk || isUrgent(header) {
 		l.wakeAt(l.pacer.Next())
@@ -135,7 +135,7 @@ func (l *Link) queueDue() mono.Time {
 	if line == nil {
 		return mono.Never
 	}
-	return max(l.pacer.Next(), l.hushEnds(line))
+	return max(l.pacer.Next(), l.guardIntervalEnds(line))
 }
 
 // longest is the size of the longest payload that waits.
@@ -153,12 +153,12 @@ func (l *Link) flushMedia(now mono.Time) {
 	if !l.trunk {
 		padTo = l.queue.longest()
 	}
-	var behindBase, hushed bool
+	var behindBase, inGuardInterval bool
 	for l.pacer.Ready(now) {
 		line := l.next(classAudio)
-		if now < l.hushEnds(line) {
-			if !behindBase && !l.speakerPassesHush(now, line) {
-				hushed = true
+		if now < l.guardIntervalEnds(line) {
+			if !behindBase && !l.speakerPassesGuardInterval(now, line) {
+				inGuardInterval = true
 				break
 			}
 			line = l.next(classSpeaker)
@@ -193,7 +193,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
 			if c := classOf(&item.header); c >= classSpeaker {
-				l.hush.higherAt = now
+				l.guardInterval.higherAt = now
 			} else if c != classAudio {
 				behindBase = true
 			}
@@ -201,7 +201,7 @@ func (l *Link) flushMedia(now mono.Time) {
 	}
 	l.pacer.SetBacklog(l.queueDue() != mono.Never)
 	due := l.queueDue()
-	if !hushed {
+	if !inGuardInterval {
 		due = min(due, l.guard.due())
 	}
 	l.wakeAt(max(l.pacer.Next(), due))

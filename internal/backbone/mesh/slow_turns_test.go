@@ -47,13 +47,13 @@ func TestARelayWhoseNeighboursStoodTooWaitsForTheirWord(t *testing.T) {
 	}
 }
 
-func TestACrowdedMachineExcusesOnlyWaitsForACore(t *testing.T) {
+func TestAContendedMachineExcusesOnlyWaitsForACore(t *testing.T) {
 	const gap = 300 * time.Millisecond
 	for waited, stutters := range map[time.Duration]bool{gap / 10: true, gap * 9 / 10: false} {
 		w := newMachine()
 		m := w.relays[0]
 		m.SetHalting(w.now, true)
-		m.SetCrowded(true)
+		m.SetContended(true)
 		for range 2 {
 			w.queued += waited
 			w.stop(gap, w.relays[1:])

@@ -27,12 +27,12 @@ type stutter struct {
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
 	// outrun says that a neighbour in the region was running in the midst of one of these stops.
-	outrun  bool
-	wokeAt  mono.Time     // from a stop that outlasted its links
-	halts   bool          // see SetHalting
-	crowded bool          // see SetCrowded
-	queued  time.Duration // Config.Queued at the last turn
-	waits   waits
+	outrun    bool
+	wokeAt    mono.Time     // from a stop that outlasted its links
+	halts     bool          // see SetHalting
+	contended bool          // see SetContended
+	queued    time.Duration // Config.Queued at the last turn
+	waits     waits
 }
 
 // follow is told the time since the last turn.
@@ -60,7 +60,7 @@ func (s *stutter) follow(now mono.Time, gap time.Duration, peers []*Peer) {
 }
 
 // rationed reports whether stops may be a quota's.
-func (s *stutter) rationed() bool { return s.halts && !s.crowded }
+func (s *stutter) rationed() bool { return s.halts && !s.contended }
 
 // tolerance is how far behind it may fall. A quota's stops are over once the relay has shed, so they get longer.
 func (s *stutter) tolerance() time.Duration {
@@ -76,8 +76,8 @@ func (m *Mesh) SetHalting(now mono.Time, halts bool) {
 	m.stretchLinks(now, now)
 }
 
-// SetCrowded says whether the relay halts for want of a core, and not for a quota. Its waits are known, so they excuse no other stop.
-func (m *Mesh) SetCrowded(crowded bool) { m.detector.stutter.crowded = crowded }
+// SetContended says whether the relay halts for want of a core, and not for a quota. Its waits are known, so they excuse no other stop.
+func (m *Mesh) SetContended(contended bool) { m.detector.stutter.contended = contended }
 
 // noteArrival takes a packet that a link has accepted. One that came in the midst of a stop shows that the stop was not the peer's too.
 func (m *Mesh) noteArrival(now, arrived mono.Time, from *Peer) {

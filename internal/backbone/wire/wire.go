@@ -71,11 +71,11 @@ const (
 	Parity               // a combination of two or more media packets; never of only one
 	Probe                // padding, to measure capacity
 	Datagram             // sessions being saved, from any relay to any other
-	Bell                 // wakes a relay for the urgent packets before it; it says nothing, and is not sealed
+	WakeUp               // wakes a relay for the urgent packets before it; it says nothing, and is not sealed
 )
 
-// BellPacket returns the one packet of type Bell.
-func BellPacket() []byte { return append(Prefix{Type: Bell}.Append(nil), make([]byte, TagSize)...) }
+// WakeUpPacket returns the one packet of type WakeUp.
+func WakeUpPacket() []byte { return append(Prefix{Type: WakeUp}.Append(nil), make([]byte, TagSize)...) }
 
 // Errors of parsing.
 var (

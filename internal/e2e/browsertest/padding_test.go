@@ -34,7 +34,7 @@ const paddedSpans = `(() => {
 	}, 100);
 })()`
 
-// A relay that is short of CPU pads every packet of a visit to one size, in its header extension.
+// A relay that is short of CPU pads every packet of a flush to one size, in its header extension.
 func TestPacketsThatArePaddedToFullSizePlayInRealTime(t *testing.T) {
 	t.Parallel()
 	realtime.Judge(t, playPadded)

@@ -24,7 +24,7 @@ const (
 	// A voice is masked by one that is over 20 dB stronger, and has been near its peak within wordGap.
 	maskedBy = 21 * fadeStep
 	wordGap  = 300 * time.Millisecond
-	// A meeting keeps its last soundsKept packets of sound for the next visits. One is of no use after soundLife.
+	// A meeting keeps its last soundsKept packets of sound for the next flushes. One is of no use after soundLife.
 	soundsKept = 128
 	soundLife  = 400 * time.Millisecond
 )
@@ -42,7 +42,7 @@ type Meeting struct {
 	participants []string
 }
 
-// NewMeeting takes the way to have listeners visited for a new packet.
+// NewMeeting takes the way to have listeners flushed for a new packet.
 func NewMeeting(dir *directory.Meeting, wake func(now mono.Time, places []int32)) *Meeting {
 	return &Meeting{directory: dir, wake: wake, sources: map[protocol.SourceID]*Source{}}
 }
@@ -86,7 +86,7 @@ type voice struct {
 	variety
 }
 
-// queued is a packet of sound that waits for its listeners' visits.
+// queued is a packet of sound that waits for its listeners' flushes.
 type queued struct {
 	source *Source
 	packet *media.Packet
@@ -131,7 +131,7 @@ func (src *Source) wantVoice() {
 	}
 }
 
-// Take has a microphone's packet sent with each listener's next visit, unless a far louder voice masks it.
+// Take has a microphone's packet sent with each listener's next flush, unless a far louder voice masks it.
 func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	m := src.meeting
 	sound, ok := media.ParseSound(packet.Payload)

@@ -16,7 +16,7 @@ import (
 	"trunkline/protocol"
 )
 
-// A count that changes by less than one in slightCount waits for slightCountWait. In a crowd it changes
+// A count that changes by less than one in slightCount waits for slightCountWait. In a large meeting it changes
 // all the time, and a message to everybody costs a third of a speaker switch.
 const (
 	slightCount     = 50

@@ -31,7 +31,7 @@ func TestAClientThatPanicsIsLostAndItsShardServesOn(t *testing.T) {
 			}
 		},
 	})
-	client.SetView(protocol.View{Stage: &protocol.Tile{Source: 2}}) // there is none, as a visit will tell it
+	client.SetView(protocol.View{Stage: &protocol.Tile{Source: 2}}) // there is none, as a flush will tell it
 	select {
 	case detail := <-lost:
 		if !strings.Contains(detail, "a fault of its own") {

@@ -20,9 +20,9 @@ const (
 	// A slice is the CPU that the limit gives in sliceSpan, so that links and saves still get a turn in each period.
 	sliceSpan, longestSlice = 50 * time.Millisecond, 10 * time.Millisecond
 	shortPatience           = 40 * time.Millisecond
-	// While stages are waiting, visits get mostVisits of each turn. Under a limit they get visitShare of what a tick allows.
-	mostVisits = 2 * time.Millisecond
-	visitShare = 2.0 / 3
+	// While stages are waiting, flushes get mostFlushes of each turn. Under a limit they get flushShare of what a tick allows.
+	mostFlushes = 2 * time.Millisecond
+	flushShare  = 2.0 / 3
 )
 
 // Timing is that of the loops of a relay that is packed, or has a limit of so many cores.
@@ -65,7 +65,7 @@ type loadMeter struct {
 	working, clients share
 	// awake is the share of the last measurement in which it had work, and worked the part of that in which it ran.
 	awake, worked share
-	// late is the longest that a visit was overdue then.
+	// late is the longest that a flush was overdue then.
 	late atomic.Int64
 
 	since mono.Time
@@ -76,11 +76,11 @@ type loadMeter struct {
 type economy struct {
 	share      shedding.Share
 	limit      float64 // the Governor's
-	need       float64 // the Governor's CrowdedNeed, in whole shards
+	need       float64 // the Governor's ContendedNeed, in whole shards
 	packed     bool
 	loops      int
 	overloaded bool
-	crowded    bool
+	contended  bool
 	nearLimit  bool
 	capped     bool
 	stutters   bool
@@ -91,10 +91,10 @@ type economy struct {
 func (e economy) timing() schedule.Timing {
 	timing := Timing(e.limit, e.packed)
 	switch {
-	case e.crowded:
+	case e.contended:
 		return Timing(e.need, e.packed)
 	case e.stutters && e.limit == 0:
-		timing.Slice = 2 * mostVisits
+		timing.Slice = 2 * mostFlushes
 	}
 	return timing
 }
@@ -113,15 +113,15 @@ func (e economy) cores() float64 { return cmp.Or(e.limit, e.need) }
 // oneThread reports whether there is no use for more, so that all shards share the first one's wakes.
 func (e economy) oneThread() bool { return e.cores() > 0 && e.cores() <= fullLoad }
 
-// visits is how long a shard may go on with them in one turn, while stages are waiting.
-func (e economy) visits() time.Duration {
+// flushes is how long a shard may go on with them in one turn, while stages are waiting.
+func (e economy) flushes() time.Duration {
 	switch {
 	case e.stutters && e.limit == 0:
 		return 0
-	case !e.oneThread() || e.crowded:
-		return mostVisits
+	case !e.oneThread() || e.contended:
+		return mostFlushes
 	}
-	return min(mostVisits, time.Duration(e.limit*visitShare*float64(shortTick))) / time.Duration(e.loops)
+	return min(mostFlushes, time.Duration(e.limit*flushShare*float64(shortTick))) / time.Duration(e.loops)
 }
 
 // measure ends a span of the loop's load. That of a probe is left out.
@@ -202,11 +202,11 @@ func (p *Pool) Shed() shedding.Step {
 	return p.economy.share.Step()
 }
 
-// Crowded reports whether the relay waits much for a core.
-func (p *Pool) Crowded() bool {
+// Contended reports whether the relay waits much for a core.
+func (p *Pool) Contended() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.economy.crowded
+	return p.economy.contended
 }
 
 // economise tells the loops of any change. It needs the mutex.
@@ -215,7 +215,7 @@ func (p *Pool) economise() {
 	g := &p.governor
 	p.economy = economy{
 		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: Packed(was.packed, clients),
-		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
+		overloaded: g.Overloaded(), contended: g.Contended(), need: fullLoad * math.Ceil(g.ContendedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
 		nearLimit: g.NearItsLimit(), capped: g.Capped(),
 	}
 	if p.economy == was {
@@ -224,8 +224,8 @@ func (p *Pool) economise() {
 	if step, before := p.economy.share.Step(), was.share.Step(); step != before && max(step, before) > shedding.Delay {
 		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step, "cores", math.Round(100*p.economy.limit)/100)
 	}
-	if (p.economy.quota() != was.quota() || p.economy.crowded != was.crowded) && p.config.OnQuota != nil {
-		p.config.OnQuota(p.economy.quota(), p.economy.crowded)
+	if (p.economy.quota() != was.quota() || p.economy.contended != was.contended) && p.config.OnQuota != nil {
+		p.config.OnQuota(p.economy.quota(), p.economy.contended)
 	}
 	for _, l := range p.loops {
 		l.adopt(p.economy)
@@ -268,7 +268,7 @@ func (p *Pool) Load() float64 {
 		return max(load, 1)
 	case p.economy.nearLimit && attached > measured*cautiousGrowth+cautiousJoins:
 		return growingLoad
-	case p.economy.crowded: // its loops' time is mostly waiting, and no measure of its work
+	case p.economy.contended: // its loops' time is mostly waiting, and no measure of its work
 		return TightLoad
 	case p.economy.capped:
 		return max(load, TightLoad)

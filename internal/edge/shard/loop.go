@@ -148,7 +148,7 @@ func (l *loop) poll() mono.Time {
 	next := l.shard.Poll(now)
 	var slice time.Duration
 	if l.shard.Hurried() {
-		slice = l.economy.visits()
+		slice = l.economy.flushes()
 	}
 	for end := now.Add(slice); next <= now && now < end && !l.schedule.Called(now); next = l.shard.Poll(now) {
 		l.writer.Flush()

@@ -27,7 +27,7 @@ import (
 const (
 	fullClients = 230
 	fullLoad    = 0.5
-	// A crowded machine shares its cores by thread. So a relay that has taken a neighbour's clients starts shards though no core is free.
+	// A contended machine shares its cores by thread. So a relay that has taken a neighbour's clients starts shards though no core is free.
 	overfullClients = fullClients * 3 / 2
 )
 
@@ -36,7 +36,7 @@ const (
 	quotaShare = 0.75
 	// mostGrowth bounds how far Load runs ahead of what was measured, which in a rush is largely handshakes.
 	mostGrowth = 1.5
-	// A crowded relay learns only seconds later what an attendee costs, and while it is open it gets all whom its neighbours refuse.
+	// A contended relay learns only seconds later what an attendee costs, and while it is open it gets all whom its neighbours refuse.
 	// So near its limit it grows by cautiousGrowth and cautiousJoins in a second or so. Beyond that its Load is growingLoad, which refuses them.
 	cautiousGrowth, cautiousJoins = 1.05, 2
 	growingLoad                   = 0.85
@@ -64,7 +64,7 @@ type Config struct {
 	MaxSources int
 	// OnQuota, if set, is told how many cores a relay that is short of CPU can use: infinity while that is unknown, and zero if it is not short.
 	// It must not block.
-	OnQuota func(cores float64, crowded bool)
+	OnQuota func(cores float64, contended bool)
 	Log     *slog.Logger
 }
 

@@ -153,7 +153,7 @@ func TestClientsOfEveryShardShareThePort(t *testing.T) {
 	}
 	watching.Wait()
 	if load := f.pool.Load(); f.taps != 2 || load < 0 || load > 1 {
-		t.Errorf("%d shards run for a crowd, at a load of %v", f.taps, load)
+		t.Errorf("%d shards run for many clients, at a load of %v", f.taps, load)
 	}
 }
 

@@ -14,20 +14,20 @@ const (
 	stutterGap  = time.Second
 	stallLength = 400 * time.Millisecond
 
-	// A relay is late while it is awake for over fullShare of the time, and visits are overdue by lateLimit.
+	// A relay is late while it is awake for over fullShare of the time, and flushes are overdue by lateLimit.
 	fullShare = 0.85
 	lateLimit = 80 * time.Millisecond
 	// Once it has been late for longer than a burst of work lasts, its share is cut by lateCut in every cutEvery.
 	burstLength = 1600 * time.Millisecond
 	lateCut     = 0.88
 	cutEvery    = 300 * time.Millisecond
-	// A crowded relay is late in fits, so their time adds up to crowdedBurst, and is forgiven lateLeak times as slowly.
+	// A contended relay is late in fits, so their time adds up to contendedBurst, and is forgiven lateLeak times as slowly.
 	// One change of speaker is less than that, and is forgiven before the next.
-	crowdedBurst = burstLength / 2
-	lateLeak     = 2
-	// Its idle time says nothing of the machine's. So it keeps a cut for crowdedHold, and then takes back up to crowdedRise a second, by how little it waits.
-	crowdedHold = 4 * time.Second
-	crowdedRise = 0.1
+	contendedBurst = burstLength / 2
+	lateLeak       = 2
+	// Its idle time says nothing of the machine's. So it keeps a cut for contendedHold, and then takes back up to contendedRise a second, by how little it waits.
+	contendedHold = 4 * time.Second
+	contendedRise = 0.1
 	// A quota is believed once it has denied the relay mostDenied of its usual work.
 	mostDenied = 80 * time.Millisecond
 
@@ -39,7 +39,7 @@ const (
 	// Viewers are given up only once their stages alone stall, and with less than deepShare of the usual CPU.
 	// With more, a speaker who stutters is better than none.
 	deepShare = 0.44
-	// Rare wakes and visits alone can make the need seem mostThrift times smaller than it is without a quota.
+	// Rare wakes and flushes alone can make the need seem mostThrift times smaller than it is without a quota.
 	mostThrift = 2.5
 	// The need is a mean over needSpan, which holds a change of speaker.
 	needSpan = 2 * time.Second
@@ -54,9 +54,9 @@ type Governor struct {
 	usual float64 // the need before it met a quota
 	quota quota
 
-	crowding crowding
-	cutAt    mono.Time
-	behindAt mono.Time // it was last halfway to a cut
+	contention contention
+	cutAt      mono.Time
+	behindAt   mono.Time // it was last halfway to a cut
 
 	// The first loop's last turn.
 	last  reading
@@ -77,7 +77,7 @@ func (g *Governor) Share() Share {
 	switch {
 	case g.stutters: // its sends come in bursts that a last mile may not carry
 		return min(g.dealt(), baseLayers)
-	case g.Crowded():
+	case g.Contended():
 		return min(g.dealt(), allLayers)
 	}
 	return g.dealt()
@@ -89,11 +89,11 @@ func (g *Governor) dealt() Share { return All - g.given }
 func (g *Governor) Stutters() bool { return g.stutters }
 
 // Overloaded reports whether there is too much work to take more. A stutter alone is not that.
-// A crowded relay gives the high layer up first, since its neighbours are likely to be as short. The next step is all
+// A contended relay gives the high layer up first, since its neighbours are likely to be as short. The next step is all
 // that it has left to give for a failed neighbour's clients.
 func (g *Governor) Overloaded() bool {
-	if g.Crowded() {
-		return g.crowding.full || g.span.to.at < g.crowding.shutUntil
+	if g.Contended() {
+		return g.contention.full || g.span.to.at < g.contention.shutUntil
 	}
 	return g.dealt().Step() > Delay
 }
@@ -106,9 +106,9 @@ func (g *Governor) Capped() bool {
 	return g.quota.limit > 0 || g.quota.inTime > leastBeats && g.last.at.Sub(g.quota.stoppedAt) < forgetAfter
 }
 
-// Halts reports whether the relay is crowded, has a quota, or has just been stopped as if it had. The next stop may be much longer.
+// Halts reports whether the relay is contended, has a quota, or has just been stopped as if it had. The next stop may be much longer.
 func (g *Governor) Halts() bool {
-	return g.Crowded() || g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
+	return g.Contended() || g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
 }
 
 // Probing reports whether a probe is under way.
@@ -160,7 +160,7 @@ type Sample struct {
 	Awake float64
 	// Working is how many cores the loops used, as far as they can tell.
 	Working float64
-	// Late is the longest that a visit was overdue.
+	// Late is the longest that a flush was overdue.
 	Late time.Duration
 	// Queued is how long its threads were on a run queue, added up. Loops is how many ran side by side.
 	Queued time.Duration
@@ -179,9 +179,9 @@ func (g *Governor) Measure(sample Sample) {
 	}
 	shown := g.quota.follow(g.span, g.afterStop, queued)
 	if limited { // a kernel may count a quota's stops as waits
-		g.crowding = crowding{}
+		g.contention = contention{}
 	} else {
-		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt())
+		g.contention.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt())
 	}
 	if !probed {
 		g.noteWork(sample)
@@ -205,14 +205,14 @@ func (g *Governor) Measure(sample Sample) {
 // rise takes back some of what was given up with no quota. A relay that keeps up does so though it still waits for cores.
 func (g *Governor) rise() {
 	bearable := spareWaiting
-	if g.last.at.Sub(g.behindAt) > crowdedHold {
+	if g.last.at.Sub(g.behindAt) > contendedHold {
 		bearable = shutWaiting
 	}
 	switch {
-	case !g.Crowded():
+	case !g.Contended():
 		g.deal(g.dealt() * Share(max(1, dealtShare*g.calmFor.Seconds()/max(g.awakeFor, time.Millisecond).Seconds())))
-	case g.crowding.waiting < bearable && g.last.at.Sub(g.cutAt) > crowdedHold:
-		g.deal(g.dealt() + Share(crowdedRise*(1-g.crowding.waiting/bearable)*g.calmFor.Seconds()))
+	case g.contention.waiting < bearable && g.last.at.Sub(g.cutAt) > contendedHold:
+		g.deal(g.dealt() + Share(contendedRise*(1-g.contention.waiting/bearable)*g.calmFor.Seconds()))
 	}
 	g.calmFor, g.awakeFor = 0, 0
 }
@@ -224,8 +224,8 @@ func (g *Governor) cutIfLate(late time.Duration) {
 		g.cutAt = g.last.at
 	}
 	burst := burstLength
-	if g.Crowded() {
-		burst = crowdedBurst
+	if g.Contended() {
+		burst = contendedBurst
 	}
 	if g.lateFor > burst/2 {
 		g.behindAt = g.last.at
@@ -249,7 +249,7 @@ func (g *Governor) noteStutter() {
 func (g *Governor) noteWork(sample Sample) {
 	length := g.span.length()
 	late, counted := sample.Late, min(length, longStop)
-	if g.Crowded() { // frames wait in the socket too, before any visit is due for them
+	if g.Contended() { // frames wait in the socket too, before any flush is due for them
 		late += g.span.stop
 		if late < longStop { // a cut would cost viewers more than such lateness does
 			counted /= lateLeak
@@ -259,7 +259,7 @@ func (g *Governor) noteWork(sample Sample) {
 		g.lateFor, g.calmFor, g.awakeFor = g.lateFor+counted, 0, 0
 	} else {
 		g.lateFor, g.calmFor, g.awakeFor = max(0, g.lateFor-length/lateLeak), g.calmFor+length, g.awakeFor+time.Duration(sample.Awake*float64(length))
-		if !g.Crowded() {
+		if !g.Contended() {
 			g.lateFor = 0
 		}
 	}

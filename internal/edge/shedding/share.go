@@ -1,6 +1,6 @@
 // Package shedding decides how much a relay sends when it is short of CPU.
 //
-// CPU is treated as one more link, and the Governor chooses the Share of the work that fits. Visits that come late are
+// CPU is treated as one more link, and the Governor chooses the Share of the work that fits. Flushes that come late are
 // its queue, whether the relay's own work, other programs or a hypervisor are the cause. A quota is its policer: it stops the
 // relay on a steady beat, which tells its size. To find out whether that has gone the Governor probes, as a link is probed with padding.
 package shedding
@@ -18,7 +18,7 @@ type Share float64
 // What is left at each share, as measured for a speaker, eight tiles and sound. Between two of them, viewers change over one by one.
 const (
 	All           Share = 1
-	allLayers     Share = 0.92 // in fewer visits
+	allLayers     Share = 0.92 // in fewer flushes
 	thinnedHigher Share = 0.8
 	mediumLayers  Share = 0.74
 	baseLayers    Share = 0.68

@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/sys/prefetch"
 )
 
-// batch is the packets of one visit to one client. It orders and pads them into runs of one size,
+// batch is the packets of one flush to one client. It orders and pads them into runs of one size,
 // because the kernel sends such a run for little more than the cost of one packet.
 type batch struct {
 	packets []queued

@@ -13,7 +13,7 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
-// In a shard that is late, a client goes first once it has waited for stageDue. Such a visit, or one for a new stage, takes
+// In a shard that is late, a client goes first once it has waited for stageDue. Such a flush, or one for a new stage, takes
 // along the tiles that have waited for tilesDue, since the next could come after a freeze. A relay that is giving layers
 // up cannot keep all pictures moving, so it favours the stages for up to tilesOverdue.
 const (
@@ -22,16 +22,16 @@ const (
 	tilesOverdue = 7 * frameHold
 )
 
-// crowd is how many clients a shard has when its sends are worth saving.
-const crowd = 32
+// manyClients is how many clients a shard has when its sends are worth saving.
+const manyClients = 32
 
-// cadence is when clients are visited. A send costs far more than a packet, so the stage's frames call for
-// the visits, and all else waits for those. A shard that is late adds no wait of its own.
+// cadence is when clients are flushed. A send costs far more than a packet, so the stage's frames call for
+// the flushes, and all else waits for those. A shard that is late adds no wait of its own.
 type cadence struct {
 	// stage is the least time, by a stream's own clock, between two of its frames that call. All who have it on
-	// stage are so visited in one sweep, while its packets are in the CPU's cache and the newest has not waited.
+	// stage are so flushed in one sweep, while its packets are in the CPU's cache and the newest has not waited.
 	stage time.Duration
-	// These are how long after a visit sound, and a frame, call for the next by themselves.
+	// These are how long after a flush sound, and a frame, call for the next by themselves.
 	sound, hold time.Duration
 	pressed     bool
 	sendWorth   int
@@ -40,7 +40,7 @@ type cadence struct {
 
 var (
 	prompt = cadence{hold: frameHold, sendWorth: sendWorth}
-	// In a crowd every second frame calls, and on a relay that is giving layers up every third. That leaves little time before a freeze.
+	// With many clients every second frame calls, and on a relay that is giving layers up every third. That leaves little time before a freeze.
 	paired  = every(2 * frameHold)
 	sparing = every(3 * frameHold)
 )
@@ -61,7 +61,7 @@ func (s *Scheduler) SetCadence() {
 	switch {
 	case s.shed > shedding.Delay:
 		s.cadence = sparing
-	case s.packed || s.shed == shedding.Delay || len(s.subscribers)-len(s.vacant) >= crowd:
+	case s.packed || s.shed == shedding.Delay || len(s.subscribers)-len(s.vacant) >= manyClients:
 		s.cadence = paired
 	default:
 		s.cadence = prompt
@@ -69,43 +69,43 @@ func (s *Scheduler) SetCadence() {
 	s.cadence.short = s.shed > shedding.Delay
 }
 
-// visitWithin has a client visited so long after its last visit, or at once if that is past.
-func (s *Scheduler) visitWithin(now mono.Time, place int32, hold time.Duration) {
-	s.wakes[place] = min(s.wakes[place], max(now, s.visitedAt[place].Add(hold)))
+// flushWithin has a client flushed so long after its last flush, or at once if that is past.
+func (s *Scheduler) flushWithin(now mono.Time, place int32, hold time.Duration) {
+	s.wakes[place] = min(s.wakes[place], max(now, s.flushedAt[place].Add(hold)))
 }
 
-// visitBy has a client visited for a frame by an instant, if the cadence does not do so before.
-func (s *Scheduler) visitBy(now mono.Time, place int32, due mono.Time) {
-	s.wakes[place] = min(s.wakes[place], max(now, min(due, s.visitedAt[place].Add(s.cadence.hold))))
+// flushBy has a client flushed for a frame by an instant, if the cadence does not do so before.
+func (s *Scheduler) flushBy(now mono.Time, place int32, due mono.Time) {
+	s.wakes[place] = min(s.wakes[place], max(now, min(due, s.flushedAt[place].Add(s.cadence.hold))))
 }
 
-// VisitForSound has listeners visited for a new packet, unless they have been given up.
-func (s *Scheduler) VisitForSound(now mono.Time, places []int32) {
+// FlushForSound has listeners flushed for a new packet, unless they have been given up.
+func (s *Scheduler) FlushForSound(now mono.Time, places []int32) {
 	for _, place := range places {
 		if !s.givenUp(place) {
-			s.visitWithin(now, place, s.cadence.sound)
+			s.flushWithin(now, place, s.cadence.sound)
 		}
 	}
 }
 
-// visitFirst has a client's stage served before anybody's tiles. In a crowd, a change of speaker brings more work than one turn holds.
-func (s *Scheduler) visitFirst(now mono.Time, place int32) {
+// flushFirst has a client's stage served before anybody's tiles. With many clients, a change of speaker brings more work than one turn holds.
+func (s *Scheduler) flushFirst(now mono.Time, place int32) {
 	s.wakes[place] = min(s.wakes[place], now)
 	if s.cadence.pressed {
 		s.first = append(s.first, place)
 	}
 }
 
-// takeFirst returns a batch of those that visitFirst has named, or whose stage is close to a freeze. Who has waited longest goes first.
+// takeFirst returns a batch of those that flushFirst has named, or whose stage is close to a freeze. Who has waited longest goes first.
 func (s *Scheduler) takeFirst(now mono.Time) []int32 {
 	if s.cadence.pressed {
 		for place, wake := range s.wakes {
-			if wake < now.Add(-frameHold) && now.Sub(s.visitedAt[place]) > stageDue {
+			if wake < now.Add(-frameHold) && now.Sub(s.flushedAt[place]) > stageDue {
 				s.first = append(s.first, int32(place))
 			}
 		}
 	}
-	slices.SortFunc(s.first, func(a, b int32) int { return cmp.Or(cmp.Compare(s.visitedAt[a], s.visitedAt[b]), cmp.Compare(a, b)) })
+	slices.SortFunc(s.first, func(a, b int32) int { return cmp.Or(cmp.Compare(s.flushedAt[a], s.flushedAt[b]), cmp.Compare(a, b)) })
 	s.first = slices.Compact(s.first)
 	due, taken := s.due[:0], 0
 	for ; taken < len(s.first) && len(due) < pollBatch; taken++ {
@@ -146,8 +146,8 @@ func (d *downlink) noteNACK(now mono.Time) {
 	}
 }
 
-// visit sends a client all that is ready for it, and returns when to do so again if nothing new comes first.
-func (sub *Subscriber) visit(now mono.Time) mono.Time {
+// flush sends a client all that is ready for it, and returns when to do so again if nothing new comes first.
+func (sub *Subscriber) flush(now mono.Time) mono.Time {
 	b := &sub.scheduler.batch
 	sub.fetchFrames()
 	sub.gatherSound(now, b)
@@ -175,7 +175,7 @@ func (sub *Subscriber) gatherSound(now mono.Time, b *batch) {
 	b.sounds = l.Gather(now, b.sounds, sub.wire.overhead, (!sub.mile.limited || sub.mile.estimator.Shared()) && sub.mile.estimator.Loss() >= codec.REDLoss)
 }
 
-// dueSlots returns the slots that a visit serves now: all of them, or only the stage.
+// dueSlots returns the slots that a flush serves now: all of them, or only the stage.
 func (sub *Subscriber) dueSlots(now mono.Time) []*slot {
 	wait := tilesDue
 	if sub.cadence.short {

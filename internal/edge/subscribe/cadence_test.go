@@ -17,7 +17,7 @@ func TestInALateShardWhoHasWaitedLongestGoesFirst(t *testing.T) {
 	}
 	s.wakes[2], s.wakes[4] = now.Add(-2*frameHold), now
 	for _, newStage := range []int32{0, 3, 1, 0} {
-		s.visitFirst(now, newStage)
+		s.flushFirst(now, newStage)
 	}
 	if got := s.takeFirst(now); !slices.Equal(got, []int32{2, 1, 3, 0}) {
 		t.Errorf("the order is %v", got)

@@ -75,7 +75,7 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 	key, newest := frames[0], frames[len(frames)-1]
 	span := time.Duration(int32(newest.Packets[0].Timestamp-key.Packets[0].Timestamp)) * time.Second / rewrite.VideoClockRate
 	age := max(now.Sub(key.Ready), span+now.Sub(newest.Ready))
-	// A keyframe that has only waited for this visit is no older than the picture that plays.
+	// A keyframe that has only waited for this flush is no older than the picture that plays.
 	stood := now.Sub(s.frameAt)
 	stepsBack := s.Playing != media.NoLayer && stood < switching.LiveWithin && age > stood+keySlack
 	switch {

@@ -5,11 +5,11 @@ import (
 	"trunkline/internal/sys/prefetch"
 )
 
-// usualVisit is about how many packets a visit with tiles sends.
-const usualVisit = 20
+// usualFlush is about how many packets a flush with tiles sends.
+const usualFlush = 20
 
-// noteFootprint lists the memory that a visit to the client reads. It has left the caches since the last
-// visit, and to wait for it line by line would cost as much as to encrypt the packets.
+// noteFootprint lists the memory that a flush to the client reads. It has left the caches since the last
+// flush, and to wait for it line by line would cost as much as to encrypt the packets.
 func (sub *Subscriber) noteFootprint() {
 	list := &sub.scheduler.footprints[sub.place]
 	*list = (*list)[:0]
@@ -38,7 +38,7 @@ func (sub *Subscriber) noteFootprint() {
 	}
 }
 
-// fetchAhead starts to load what the visits after the first of places will read.
+// fetchAhead starts to load what the flushes after the first of places will read.
 func (s *Scheduler) fetchAhead(places []int32) {
 	if len(places) > 2 {
 		prefetch.Slice(s.footprints[places[2]])
@@ -58,6 +58,6 @@ func (sub *Subscriber) fetchFrames() {
 	}
 	sub.history.fetchNext()
 	if !sub.mile.resting {
-		sub.mile.estimator.Prefetch(usualVisit)
+		sub.mile.estimator.Prefetch(usualFlush)
 	}
 }

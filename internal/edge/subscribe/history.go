@@ -116,7 +116,7 @@ func (h *history) get(number uint16) *record {
 	return h.at(number)
 }
 
-// fetchNext starts to load the records that a visit will take.
+// fetchNext starts to load the records that a flush will take.
 func (h *history) fetchNext() {
 	if h.held > 0 {
 		prefetch.Now(h.pages[len(h.pages)-1])

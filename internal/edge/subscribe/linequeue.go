@@ -52,7 +52,7 @@ func (q *lineQueue) serve(now mono.Time) mono.Time {
 		}
 		sub := q.waiting[u][0]
 		q.waiting[u], sub.mile.line.waits[u], q.turn = q.waiting[u][1:], false, sub
-		due := sub.run(now, (*Subscriber).visit)
+		due := sub.run(now, (*Subscriber).flush)
 		sub.wake(due)
 		next, q.turn = min(next, due), nil
 	}

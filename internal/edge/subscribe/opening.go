@@ -17,7 +17,7 @@ type opening struct {
 	over bool
 }
 
-// noteOpening is called before and after each visit.
+// noteOpening is called before and after each flush.
 func (d *downlink) noteOpening(now mono.Time) {
 	o := &d.mile.opening
 	if o.over {

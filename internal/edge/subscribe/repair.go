@@ -88,7 +88,7 @@ func (sub *Subscriber) resend(now mono.Time, s *slot, seq uint16) {
 	}
 }
 
-// oweResend leaves a resend to the next visit, which is due by an instant.
+// oweResend leaves a resend to the next flush, which is due by an instant.
 func (sub *Subscriber) oweResend(s *slot, seq uint16, due mono.Time) {
 	if len(sub.mile.owed) < mostOwed && !sub.mile.owes(s, seq) {
 		sub.mile.owed = append(sub.mile.owed, owedResend{s, seq})

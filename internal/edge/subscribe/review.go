@@ -30,7 +30,7 @@ const (
 	// A layer that is to be lowered plays on, with what the others leave, while all of them together
 	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
 	overlapRoom = 1.3
-	// A layer that the relay has no CPU for plays on for unaffordedFor at most, which covers the keyframe gate, and only while visits get as far as it.
+	// A layer that the relay has no CPU for plays on for unaffordedFor at most, which covers the keyframe gate, and only while flushes get as far as it.
 	unaffordedFor = 1400 * time.Millisecond
 )
 
@@ -223,7 +223,7 @@ func (sub *Subscriber) stopOldLayers(now mono.Time) {
 			continue
 		}
 		unafforded := !s.afforded.Has(s.Playing) && (sub.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor ||
-			sub.scheduler.visitedAt[sub.place].Sub(s.sentAt) > switching.LongestGap)
+			sub.scheduler.flushedAt[sub.place].Sub(s.sentAt) > switching.LongestGap)
 		if s.Playing != media.NoLayer && (s.target == media.NoLayer || s.source.Withheld.Has(s.Playing) ||
 			s.Playing > s.target && (total > room || unafforded || s.lags(now))) {
 			s.stop()

@@ -7,7 +7,7 @@ const (
 	paddingShare   = 10
 	mostPadCredit  = 2000
 	mostWideCredit = 12000
-	// The padding that one send is worth: usually, in a crowd, and when layers are being given up.
+	// The padding that one send is worth: usually, with many clients, and when layers are being given up.
 	sendWorth        = 600
 	pressedSendWorth = 1800
 	anySendWorth     = 1 << 20

@@ -18,7 +18,7 @@ import (
 // socket, so that a long fan-out neither skews send times nor keeps a sender waiting.
 const pollBatch = 24
 
-// Scheduler decides when each of a shard's subscribers is visited, and how much they may be sent for the CPU that there is.
+// Scheduler decides when each of a shard's subscribers is flushed, and how much they may be sent for the CPU that there is.
 type Scheduler struct {
 	request  func(feed.Request)
 	random   *rand.Rand
@@ -33,26 +33,26 @@ type Scheduler struct {
 	// which is dense, and Poll scans it: there is no timer for each client.
 	subscribers []*Subscriber
 	wakes       []mono.Time
-	visitedAt   []mono.Time
-	sendBy      []mono.Time // of its pacer, after its last visit
+	flushedAt   []mono.Time
+	sendBy      []mono.Time // of its pacer, after its last flush
 	skews       []skew
 	vacant      []int32
 	cursor      int
 	due         [pollBatch]int32
-	visited     []int32         // by the last Poll
+	flushed     []int32         // by the last Poll
 	footprints  []prefetch.List // by place too
 
 	// first are the places of the clients whose stage is about to change. They are served before all others, and only that.
 	first     []int32
 	packed    bool // see SetPacked
-	stageOnly bool // of the visits under way
+	stageOnly bool // of the flushes under way
 
 	lateness time.Duration // see TakeLateness
 
 	lines   lines
 	surveys ratelimit.Bucket // of time spent on surveys of new last miles
 
-	// Scratch, for one visit.
+	// Scratch, for one flush.
 	arena  media.Arena
 	batch  batch
 	wants  []congestion.Want
@@ -74,9 +74,9 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 		place = int32(len(s.subscribers))
 		s.subscribers, s.wakes = append(s.subscribers, sub), append(s.wakes, mono.Never)
 		s.skews = append(s.skews, skew{})
-		s.footprints, s.visitedAt = append(s.footprints, nil), append(s.visitedAt, 0)
+		s.footprints, s.flushedAt = append(s.footprints, nil), append(s.flushedAt, 0)
 	}
-	s.visitedAt[place] = now
+	s.flushedAt[place] = now
 	return place
 }
 
@@ -84,10 +84,10 @@ func (s *Scheduler) remove(place int32) {
 	s.subscribers[place], s.wakes[place], s.vacant = nil, mono.Never, append(s.vacant, place)
 }
 
-// DropVisit forgets what a visit that has panicked had gathered, or the next client would be sent it.
-func (s *Scheduler) DropVisit() { s.batch = batch{} }
+// DropFlush forgets what a flush that has panicked had gathered, or the next client would be sent it.
+func (s *Scheduler) DropFlush() { s.batch = batch{} }
 
-// Poll visits a batch of those that are due, and returns when to call it again.
+// Poll flushes a batch of those that are due, and returns when to call it again.
 // It goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Scheduler) Poll(now mono.Time) mono.Time {
 	next, due := mono.Never, s.takeFirst(now)
@@ -110,14 +110,14 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 			}
 		}
 	}
-	s.visited = due
+	s.flushed = due
 	for i, place := range due {
 		if i == 0 {
 			s.footprints[place].Fetch()
 		}
 		s.fetchAhead(due[i:])
-		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
-		s.wakes[place], s.visitedAt[place] = s.subscribers[place].run(now, (*Subscriber).visit), now
+		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.flushedAt[place])))
+		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
 		s.noteBacklog(place)
 		next = min(next, s.wakes[place])
 		if s.stageOnly { // its tiles wait on

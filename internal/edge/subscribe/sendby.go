@@ -16,7 +16,7 @@ func (s *Scheduler) SendBy() mono.Time {
 	return by
 }
 
-// noteBacklog follows a visit.
+// noteBacklog follows a flush.
 func (s *Scheduler) noteBacklog(place int32) {
 	if missing := len(s.subscribers) - len(s.sendBy); missing > 0 {
 		s.sendBy = append(s.sendBy, slices.Repeat([]mono.Time{mono.Never}, missing)...)

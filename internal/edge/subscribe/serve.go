@@ -115,7 +115,7 @@ func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) 
 
 // startBases adds a packet of each base layer, whatever the pacer says, if the last mile has stood empty since a stall.
 func (sub *Subscriber) startBases(now mono.Time, slots []*slot, b *batch) {
-	if !sub.mile.limited || now.Sub(sub.scheduler.visitedAt[sub.place]) <= notice.ReviewInterval+reviewSlack {
+	if !sub.mile.limited || now.Sub(sub.scheduler.flushedAt[sub.place]) <= notice.ReviewInterval+reviewSlack {
 		return
 	}
 	for _, s := range slots {

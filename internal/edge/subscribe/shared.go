@@ -16,7 +16,7 @@ import (
 // Nearly every frame that is sent is one of its stream's newest, and follows the last on a line with room. Such a frame is read
 // once for all who watch it, and laid out for sending. A viewer then only sets its own counters in each payload, which is sealed from there.
 
-// sharedFrames are a stream's newest, the oldest first. Visits are seldom further apart than that.
+// sharedFrames are a stream's newest, the oldest first. Flushes are seldom further apart than that.
 type sharedFrames [3]sharedFrame
 
 type sharedFrame struct {

@@ -48,7 +48,7 @@ func nextFrame(random *rand.Rand, src *Source, recent []*media.Frame) *media.Fra
 	return frame
 }
 
-// playTwoCameras visits a viewer after every few frames.
+// playTwoCameras flushes a viewer after every few frames.
 func playTwoCameras(extensions transport.Extensions, share bool) *tape {
 	sub, _ := newSubscriber(extensions)
 	sent, random, recent := new(tape), rand.New(rand.NewPCG(3, 4)), map[*Source][]*media.Frame{}

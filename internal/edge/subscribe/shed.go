@@ -28,12 +28,12 @@ func (s *Scheduler) Shed(now mono.Time, share shedding.Share) {
 	for _, sub := range s.subscribers {
 		if sub != nil && sub.ration() != sub.rationOf(before) {
 			sub.reviewAt = now
-			s.visitWithin(now, sub.place, s.cadence.stage)
+			s.flushWithin(now, sub.place, s.cadence.stage)
 		}
 	}
 }
 
-// Explain makes the reviews that wait for a late visit, so that no notice depends on the CPU to send media. Call it a few times a second.
+// Explain makes the reviews that wait for a late flush, so that no notice depends on the CPU to send media. Call it a few times a second.
 func (s *Scheduler) Explain(now mono.Time) {
 	if s.shed == shedding.Nothing {
 		return
@@ -45,7 +45,7 @@ func (s *Scheduler) Explain(now mono.Time) {
 	}
 }
 
-// explain returns when the client needs a visit for what it has changed.
+// explain returns when the client needs a flush for what it has changed.
 func (sub *Subscriber) explain(now mono.Time) mono.Time {
 	if sub.listener != nil && !sub.handover.given {
 		sub.listener.TellGivenUp(sub.scheduler.givenUp(sub.place))
@@ -75,7 +75,7 @@ func (s *Scheduler) TellLinks(now mono.Time) mono.Time {
 	return s.affordAt
 }
 
-// TakeLateness returns the longest that a visit has been overdue since it was last called.
+// TakeLateness returns the longest that a flush has been overdue since it was last called.
 func (s *Scheduler) TakeLateness() (lateness time.Duration) {
 	lateness, s.lateness = s.lateness, 0
 	return lateness

@@ -19,7 +19,7 @@ func (k *skew) most() time.Duration { return max(k.latest, k.before) }
 
 // Left says that the packets of the last Poll, which was at an instant, have left by now.
 func (s *Scheduler) Left(polledAt, now mono.Time) {
-	for _, place := range s.visited {
+	for _, place := range s.flushed {
 		k := &s.skews[place]
 		if now >= k.turnAt {
 			*k = skew{before: k.latest, turnAt: now.Add(skewSpan)}

@@ -55,7 +55,7 @@ type choice struct {
 	asked    protocol.Layer
 	stage    bool
 	target   protocol.Layer  // what it should be playing
-	trickles bool            // it is about to be given up, and gets one frame in each visit
+	trickles bool            // it is about to be given up, and gets one frame in each flush
 	parting  bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
 	fallback bool            // target is slow to come, so the base layer will do meanwhile
 	afforded media.LayerSet  // what the relay has the CPU for
@@ -138,7 +138,7 @@ func (s *slot) want(layers media.LayerSet) {
 	if s.fallback {
 		subscription.held |= media.Only(protocol.Low)
 	}
-	// A layer that waits to be lowered takes as little of a limited last mile, or of a crowd's CPU, as it can.
+	// A layer that waits to be lowered takes as little of a limited last mile, or of a busy shard's CPU, as it can.
 	s.Thins = s.Playing != media.NoLayer && s.source.thinning(s.Playing).Share != 0 &&
 		(s.Playing >= s.target && s.thinned != "" || s.Playing > s.target && (s.sub.mile.limited || s.sub.cadence.pressed && !s.stage || !s.afforded.Has(s.Playing)))
 	subscription.atOnce, subscription.thinned, subscription.hurried = 0, 0, 0

@@ -66,7 +66,7 @@ type stream struct {
 	shared sharedFrames
 	switching.Stream
 	askedAt  mono.Time // for a keyframe that has not come
-	called   uint32    // the timestamp of the last frame that called for a visit
+	called   uint32    // the timestamp of the last frame that called for a flush
 	sinceKey sinceKey
 }
 
@@ -93,11 +93,11 @@ type subscription struct {
 	place   int32
 	atOnce  media.LayerSet // layers whose frames do not wait
 	held    media.LayerSet // layers whose frames wait for company
-	hurried media.LayerSet // layers whose frames wait for nothing, in a crowd too
+	hurried media.LayerSet // layers whose frames wait for nothing, with many clients too
 	thinned media.LayerSet // layers whose spare frames wake nobody
 }
 
-// TakeFrames updates a layer's cache, and has its viewers visited.
+// TakeFrames updates a layer's cache, and has its viewers flushed.
 func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]
 	if frame.Key() {
@@ -125,13 +125,13 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 		switch place := subscription.place; {
 		case subscription.thinned&spare != 0 && (!calls || subscription.atOnce&layer == 0 || !scheduler.cadence.pressed):
 		case subscription.atOnce&layer != 0 && frame.Key():
-			scheduler.visitFirst(now, place)
-		case subscription.hurried&layer != 0, subscription.atOnce&layer != 0 && calls && now.Sub(scheduler.visitedAt[place]) >= scheduler.cadence.stage/4:
-			scheduler.visitBy(now, place, now)
+			scheduler.flushFirst(now, place)
+		case subscription.hurried&layer != 0, subscription.atOnce&layer != 0 && calls && now.Sub(scheduler.flushedAt[place]) >= scheduler.cadence.stage/4:
+			scheduler.flushBy(now, place, now)
 		case subscription.atOnce&layer != 0:
-			scheduler.visitBy(now, place, due)
+			scheduler.flushBy(now, place, due)
 		case subscription.held&layer != 0:
-			scheduler.visitBy(now, place, tileDue)
+			scheduler.flushBy(now, place, tileDue)
 		}
 	}
 	if viewers > 1 {
@@ -141,7 +141,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	}
 }
 
-// calls takes each new frame, and reports whether those who have the stream on stage are to be visited for it.
+// calls takes each new frame, and reports whether those who have the stream on stage are to be flushed for it.
 func (st *stream) calls(frame *media.Frame, apart time.Duration) bool {
 	timestamp := frame.Packets[0].Timestamp
 	if timestamp-st.called < rewrite.VideoTicks(apart) && !frame.Key() {

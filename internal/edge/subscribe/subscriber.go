@@ -3,12 +3,12 @@
 // A Subscriber has a layout, which puts its view into slots, and a downlink, which writes its packets.
 // A frame passes these stages. Only the marked ones hold it.
 //
-//  1. Take (source.go). It joins its stream's cache, and the Scheduler gives each viewer of it a time for a visit.
-//     (Held: by the cadence, for a visit that is due anyway.)
-//  2. Review (review.go). Now and then a visit first chooses each slot's layer, by what the source, the last mile and the CPU allow.
+//  1. Take (source.go). It joins its stream's cache, and the Scheduler gives each viewer of it a time for a flush.
+//     (Held: by the cadence, for a flush that is due anyway.)
+//  2. Review (review.go). Now and then a flush first chooses each slot's layer, by what the source, the last mile and the CPU allow.
 //  3. Pull (serve.go, slot.go). Each slot takes its next frames from the cache. (Held: by the last mile's pacer.)
 //     The newest are laid out once for all their viewers (shared.go).
-//  4. Batch (batch.go). The visit's packets, and its sound, are ordered and padded into runs of one size.
+//  4. Batch (batch.go). The flush's packets, and its sound, are ordered and padded into runs of one size.
 //  5. Write (packet.go). Each is numbered, remembered for a resend, and built in the link's buffer, where it is sealed.
 //
 // # Starting a slot

@@ -27,7 +27,7 @@ type survey struct {
 	begun bool
 }
 
-// survey sends the padding that the pacer has room for after a visit's media, and returns when more is due.
+// survey sends the padding that the pacer has room for after a flush's media, and returns when more is due.
 func (sub *Subscriber) survey(now mono.Time) mono.Time {
 	m, v := &sub.mile, &sub.mile.survey
 	if v.begun && v.left <= 0 || m.rehearsal.ends == 0 || m.estimator.BurstRate() == 0 || m.estimator.InDoubt() {

@@ -12,7 +12,7 @@ import (
 )
 
 // A policer lets a new load through on the tokens that it has saved, and then drops the end of every burst, a
-// round trip before the relay can know. So while a load is new, each visit sends the tiles' base layers first, and
+// round trip before the relay can know. So while a load is new, each flush sends the tiles' base layers first, and
 // no more of them than a policer with room for them has earned since the last.
 const (
 	// A load of newLoad times the highest so far is on trial until it has sent trialBytes beyond what
@@ -48,7 +48,7 @@ func (sub *Subscriber) onTrial() bool {
 		slices.ContainsFunc(sub.showing, func(s *slot) bool { return s.target == protocol.Low })
 }
 
-// sendOnTrial sends the tiles' base layers, due or not: a visit for the stage alone would take their tokens.
+// sendOnTrial sends the tiles' base layers, due or not: a flush for the stage alone would take their tokens.
 // It returns the other slots that are due, and whether it has held packets back.
 func (sub *Subscriber) sendOnTrial(now mono.Time, due []*slot) (others []*slot, held bool) {
 	var rate units.Rate

@@ -71,7 +71,7 @@ func (v *layout) SetView(now mono.Time, view protocol.View) {
 		v.assign(now)
 	}
 	if view.Stage != nil {
-		v.timer.scheduler.visitFirst(now, v.timer.place)
+		v.timer.scheduler.flushFirst(now, v.timer.place)
 	}
 }
 

@@ -31,9 +31,9 @@ const (
 	startPace = time.Second
 	// attendeesPerThread is well within what one core serves.
 	attendeesPerThread = 600
-	// The system shares busy cores by thread. crowdedThreads gives each shard of the fullest relays one of
+	// The system shares busy cores by thread. contendedThreads gives each shard of the fullest relays one of
 	// its own, beside those for links and signalling. With half as many they starve.
-	crowdedThreads = 8
+	contendedThreads = 8
 )
 
 // Options say how to run the relays.
@@ -103,7 +103,7 @@ func (f *Fleet) prepare() (err error) {
 		attendees, _ := f.scenario.Headcount()
 		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))
 		if f.cores != (Cores{}) {
-			f.options.Threads = max(f.options.Threads, crowdedThreads)
+			f.options.Threads = max(f.options.Threads, contendedThreads)
 		}
 	}
 	var temporary string

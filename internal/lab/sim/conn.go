@@ -21,7 +21,7 @@ type conn struct {
 	client    crowd.ClientLine
 	signalled *signalling.Conn
 	closed    bool
-	visitedAt mono.Time
+	flushedAt mono.Time
 	overflow  overflow
 	held      []*protocol.Message // not yet written
 	writing   bool                // a chore will write them
@@ -104,7 +104,7 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 				c.onConnect = nil
 			}
 		case isRTCP(packet):
-			c.process.host.spend(time.Duration(c.process.host.clientWeight) * feedbackCost) // the loop reads it all before any visit
+			c.process.host.spend(time.Duration(c.process.host.clientWeight) * feedbackCost) // the loop reads it all before any flush
 			c.media.ReceiveRTCP(now, packet)
 		default:
 			c.process.host.spend(receiveCost)
@@ -127,8 +127,8 @@ func (c *conn) sendDatagram(packet []byte) {
 	}
 	w := c.process.host.world
 	work := sendCost(packet)
-	if w.now.Sub(c.visitedAt) >= visitGap {
-		c.visitedAt, work = w.now, work+visitCost
+	if w.now.Sub(c.flushedAt) >= flushGap {
+		c.flushedAt, work = w.now, work+flushCost
 	}
 	if c.process.prompt(c.process.chores) { // as nearly always, so it spares the copy
 		c.process.host.spend(time.Duration(w.clientWeight) * work)
@@ -138,7 +138,7 @@ func (c *conn) sendDatagram(packet []byte) {
 	kept := bytes.Clone(packet)
 	c.process.addChore(&c.process.chores, work, func() { c.deliver(kept) })
 	if !isFlight(packet) {
-		c.process.load.visits = len(c.process.chores)
+		c.process.load.flushes = len(c.process.chores)
 	}
 }
 

@@ -14,14 +14,14 @@ import (
 const (
 	wakeCost      = 150 * time.Microsecond // once in each tick of the loop
 	linkSendCost  = 10 * time.Microsecond  // once a tick for each peer
-	visitCost     = 10 * time.Microsecond  // for sending to a client, once in visitGap at most
+	flushCost     = 10 * time.Microsecond  // for sending to a client, once in flushGap at most
 	packetCost    = 300 * time.Nanosecond
 	receiveCost   = 3 * time.Microsecond // for a packet of a link or a sender
 	feedbackCost  = 6 * time.Microsecond
 	messageCost   = 20 * time.Microsecond
 	handshakeCost = time.Millisecond
-	// visitGap is about how long a relay with usualViewers gathers a viewer's packets for.
-	visitGap = 20 * time.Millisecond
+	// flushGap is about how long a relay with usualViewers gathers a viewer's packets for.
+	flushGap = 20 * time.Millisecond
 )
 
 func sendCost(packet []byte) time.Duration {
@@ -123,7 +123,7 @@ func (p *process) afterWork(work time.Duration, do func()) {
 	})
 }
 
-// choreSlice is how much work for clients one turn does, as a real loop visits only a batch of viewers in each.
+// choreSlice is how much work for clients one turn does, as a real loop flushes only a batch of viewers in each.
 const choreSlice = time.Millisecond
 
 // chore is work for a client that has been decided, and what comes of it.
@@ -151,13 +151,13 @@ func (p *process) addLateChore(queue *[]chore, work time.Duration, begin, do fun
 	}
 }
 
-// doChores gives a slice each to visits, messages and handshakes, as their goroutines would share the CPU.
-// The links are served between slices, and the shards visit nobody until all their visits are done.
+// doChores gives a slice each to flushes, messages and handshakes, as their goroutines would share the CPU.
+// The links are served between slices, and the shards flush nobody until all their flushes are done.
 func (p *process) doChores() {
 	p.doSlice(&p.load.messages, max(choreSlice, p.timing().Slice))
 	before := len(p.chores)
 	p.doSlice(&p.chores, choreSlice)
-	p.load.visits = max(0, p.load.visits-before+len(p.chores))
+	p.load.flushes = max(0, p.load.flushes-before+len(p.chores))
 	p.doSlice(&p.load.handshakes, choreSlice)
 }
 

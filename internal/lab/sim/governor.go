@@ -20,9 +20,9 @@ type load struct {
 	slept    time.Duration // of its own will, in all
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt     mono.Time
-	messages, handshakes []chore   // beside the visits
-	visits               int       // how many of the chores come up to the last of a visit. Answers to ICE checks behind those hold up no visit.
-	polledAt             mono.Time // when the shards last began a round of visits
+	messages, handshakes []chore   // beside the flushes
+	flushes              int       // how many of the chores come up to the last of a flush. Answers to ICE checks behind those hold up no flush.
+	polledAt             mono.Time // when the shards last began a round of flushes
 	tickEnds             mono.Time
 }
 
@@ -41,7 +41,7 @@ func (p *process) wake() {
 // govern does what the first shard's loop does to choose a share, and returns when to call it again.
 func (p *process) govern(now mono.Time) mono.Time {
 	h, l := p.host, &p.load
-	if l.visits == 0 {
+	if l.flushes == 0 {
 		l.polledAt = now
 	}
 	if before := l.governor.Share(); l.governor.Turn(now, l.done, l.slept) {
@@ -84,5 +84,5 @@ func (p *process) shed(now mono.Time, before shedding.Share) {
 	}
 }
 
-// Crowded is never true, since each simulated relay has cores of its own.
-func (p shardPool) Crowded() bool { return p.load.governor.Crowded() }
+// Contended is never true, since each simulated relay has cores of its own.
+func (p shardPool) Contended() bool { return p.load.governor.Contended() }

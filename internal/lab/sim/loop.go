@@ -10,11 +10,11 @@ import (
 
 // loop is when a process sleeps, by the rules of the real one.
 type loop struct {
-	ticks       schedule.Ticks
-	attention   schedule.Attention // of its present sleep
-	found, rung bool               // since its last turn, packets have come, and one of them at the bell
-	ringing     bool               // its control packets ring their relays' bells
-	packed      bool
+	ticks        schedule.Ticks
+	attention    schedule.Attention // of its present sleep
+	found, woken bool               // since its last turn, packets have come, and one of them a wake-up
+	waking       bool               // a wake-up follows each of its control packets
+	packed       bool
 }
 
 func (p *process) timing() schedule.Timing {
@@ -34,7 +34,7 @@ func (p *process) emit(tap cascade.Tap, event feed.Event) {
 		return
 	}
 	_, switched := event.(feed.FloorChanged)
-	p.loop.ringing = p.loop.ringing || switched
+	p.loop.waking = p.loop.waking || switched
 	if tap == feedTap {
 		p.hub.HandleFeed(p.now(), event)
 		return
@@ -60,11 +60,11 @@ func (p *process) wakeIf(least schedule.Attention) {
 func (p *process) beginTurn() {
 	l, now := &p.loop, p.now()
 	l.ticks.SetTiming(p.timing())
-	if l.rung {
-		l.ticks.Rung()
+	if l.woken {
+		l.ticks.Woken()
 	}
 	l.ticks.Turned(now, l.found)
-	l.found, l.rung = false, false
+	l.found, l.woken = false, false
 }
 
 // sleep follows a turn that asked for the next at a deadline.

@@ -33,7 +33,7 @@ type path struct {
 type packet struct {
 	from, to *host
 	refused  bool // it is on its way back from a closed port, so to is its sender
-	rings    bool // it comes right behind one for the bell
+	wakes    bool // it comes right behind a wake-up
 	data     []byte
 	arrived  mono.Time
 }
@@ -82,7 +82,7 @@ func (n *network) open(from, to *host) bool {
 	return way != nil && way.Shape().Loss < 1 && !n.conditions.Cut[[2]int{from.index, to.index}]
 }
 
-func (n *network) send(from, to *host, data []byte, rings bool) {
+func (n *network) send(from, to *host, data []byte, wakes bool) {
 	way := n.path(from, to)
 	if way == nil {
 		n.violate(KeepsRunning, "%s sent to %s, and no trunk joins their regions", from.Name, to.Name)
@@ -105,9 +105,9 @@ func (n *network) send(from, to *host, data []byte, rings bool) {
 			crossing.Outcome = linkaudit.Overflowed
 		case netem.Delivered:
 			crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At.Add(wireDelay)
-			n.deliver(crossing.Arrives, from, to, data, rings)
+			n.deliver(crossing.Arrives, from, to, data, wakes)
 			if fate.Twice {
-				n.deliver(crossing.Arrives, from, to, data, rings)
+				n.deliver(crossing.Arrives, from, to, data, wakes)
 			}
 		}
 	}
@@ -119,14 +119,14 @@ func (n *network) send(from, to *host, data []byte, rings bool) {
 	n.watch.see(&crossing, way.trunk)
 }
 
-func (n *network) deliver(at mono.Time, from, to *host, data []byte, rings bool) {
+func (n *network) deliver(at mono.Time, from, to *host, data []byte, wakes bool) {
 	var p *packet
 	if last := len(n.spare) - 1; last >= 0 {
 		p, n.spare = n.spare[last], n.spare[:last]
 	} else {
 		p = new(packet)
 	}
-	*p = packet{from: from, to: to, rings: rings, data: append(p.data[:0], data...), arrived: at}
+	*p = packet{from: from, to: to, wakes: wakes, data: append(p.data[:0], data...), arrived: at}
 	n.agenda.Add(at, p)
 }
 

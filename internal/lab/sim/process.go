@@ -190,9 +190,9 @@ func (p *process) queue(arrived *packet) bool {
 		return false
 	}
 	p.packets = append(p.packets, arrived)
-	if arrived.rings {
-		p.loop.rung = true
-		p.wakeIf(schedule.ToBell)
+	if arrived.wakes {
+		p.loop.woken = true
+		p.wakeIf(schedule.ToWakeUp)
 	}
 	p.loop.found = true
 	p.wakeIf(schedule.ToAll)
@@ -270,7 +270,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	if p.webhooks != nil {
 		deadline = min(deadline, p.webhooks.Advance(now))
 	}
-	p.loop.ringing = p.loop.ringing && p.stall.backbone
+	p.loop.waking = p.loop.waking && p.stall.backbone
 	if p.stallsAt(beforeShards) {
 		return mono.Never
 	}
@@ -280,7 +280,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	}
 	p.events = p.events[:0]
 	deadline = min(deadline, p.govern(now))
-	if p.load.visits == 0 {
+	if p.load.flushes == 0 {
 		for _, s := range p.shards {
 			deadline = min(deadline, s.Poll(now))
 		}

@@ -71,18 +71,18 @@ func (p *process) stallsAt(here step) bool {
 
 func (p *process) transmit(to cluster.RelayID, packet []byte) {
 	h := p.host
-	work, rings := sendCost(packet), p.loop.ringing && wire.TypeOf(packet) == wire.Control || wire.TypeOf(packet) == wire.Bell
+	work, wakes := sendCost(packet), p.loop.waking && wire.TypeOf(packet) == wire.Control || wire.TypeOf(packet) == wire.WakeUp
 	if h.now >= p.sentUntil[to] {
 		p.sentUntil[to], work = p.load.tickEnds, work+linkSendCost
 	}
 	p.stallsAt(beforeSending)
 	if !p.stall.holding && !h.throttled() { // as nearly always, so it spares the copy
 		h.spend(work)
-		h.network.send(h, h.byID[to], packet, rings)
+		h.network.send(h, h.byID[to], packet, wakes)
 		return
 	}
 	packet = bytes.Clone(packet)
-	send := func() { p.afterWork(work, func() { h.network.send(h, h.byID[to], packet, rings) }) }
+	send := func() { p.afterWork(work, func() { h.network.send(h, h.byID[to], packet, wakes) }) }
 	if p.stall.holding {
 		p.stall.held = append(p.stall.held, send)
 	} else {

@@ -32,9 +32,9 @@ func TestTheDisplacedStayInARegionThatIsShortOfCPUAsAWhole(t *testing.T) {
 	}
 }
 
-func TestACrowdedRelayMovesNobodyForBalance(t *testing.T) {
+func TestAContendedRelayMovesNobodyForBalance(t *testing.T) {
 	r := newRegion(200, 0)
-	r.states[0].Crowded = true
+	r.states[0].Contended = true
 	if r.run(5 * time.Second); r.moves > 0 {
 		t.Errorf("%d moves", r.moves)
 	}
@@ -42,7 +42,7 @@ func TestACrowdedRelayMovesNobodyForBalance(t *testing.T) {
 	if r.run(5 * time.Second); r.moves == 0 || r.moves > 20 {
 		t.Errorf("%d moves once it is overloaded too", r.moves)
 	}
-	r.states[0].Crowded, r.states[0].Overloaded = false, false
+	r.states[0].Contended, r.states[0].Overloaded = false, false
 	if r.run(10 * time.Second); r.moves < 80 {
 		t.Errorf("%d moves once it has room", r.moves)
 	}

@@ -66,8 +66,8 @@ type State struct {
 	Attendees int
 	// Fit says that it would take a newcomer. Busy says that it should not be sent any, and Overloaded that it is short of CPU.
 	Fit, Busy, Overloaded bool
-	// Crowded says that it waits for cores, which its neighbours may share.
-	Crowded bool
+	// Contended says that it waits for cores, which its neighbours may share.
+	Contended bool
 	// Serving says that it is not starting, draining or cut off. Spare is how many more attendees it could then carry.
 	Serving bool
 	Spare   int
@@ -97,7 +97,7 @@ type Board struct {
 	toldSpare                 int
 	polledAt, refreshAt       mono.Time
 	roomFrom, overloadedSince mono.Time
-	crowded                   bool
+	contended                 bool
 
 	shares    protocol.Shares
 	restateAt mono.Time
@@ -152,7 +152,7 @@ func (b *Board) Deadline() mono.Time {
 
 // Poll reports the relay's state, and returns how many of its clients it should ask to move.
 func (b *Board) Poll(now mono.Time, self State) (moves int) {
-	b.polledAt, b.crowded = now, self.Crowded
+	b.polledAt, b.contended = now, self.Contended
 	if self.Overloaded {
 		b.roomFrom = min(max(b.roomFrom, now).Add((1+waryFactor)*Interval), now.Add(mostWary))
 		b.overloadedSince = cmp.Or(b.overloadedSince, now)
@@ -169,11 +169,11 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 		b.tellAll(now)
 	}
 	switch short := b.shortOfCPU(now); {
-	case short && b.crowded: // a move costs CPU, and on one machine frees none
+	case short && b.contended: // a move costs CPU, and on one machine frees none
 		return 1
 	case short:
 		return min(int(math.Ceil(moveShare/2*float64(self.Attendees))), mostMoves)
-	case b.crowded:
+	case b.contended:
 		return 0
 	}
 	return min(int(math.Ceil(moveShare*excess(now, b.neighbours(), self.Attendees))), mostMoves)

@@ -9,16 +9,16 @@ import (
 )
 
 func TestAnEmptyNeighbourIsNotDealtAllOfAFullRelaysClients(t *testing.T) {
-	for _, crowded := range []bool{false, true} {
+	for _, contended := range []bool{false, true} {
 		r := newRegion(530, 0, 540, 540, 540, 540)
 		for i := range r.states {
-			r.states[i] = State{Attendees: r.states[i].Attendees, Serving: true, Crowded: crowded, Spare: 1000}
+			r.states[i] = State{Attendees: r.states[i].Attendees, Serving: true, Contended: contended, Spare: 1000}
 		}
 		r.run(restateEvery)
 		r.boards[0].ReviseShares(r.now, 530)
 		for i := 1; i < len(r.states); i++ {
 			if shares := r.boards[0].Shares(); shares[strconv.Itoa(i)] != protocol.AllShares/5 {
-				t.Fatalf("crowded: %t, the shares are %v, and not even", crowded, shares)
+				t.Fatalf("contended: %t, the shares are %v, and not even", contended, shares)
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 		best, leastOver, leastLevel := -1, 0.0, 0.0
 		for i, n := range b.neighbours() {
 			given := each * float64(dealt[i])
-			hasRoom := given < float64(n.spare) || b.overloadedSince != 0 || b.crowded
+			hasRoom := given < float64(n.spare) || b.overloadedSince != 0 || b.contended
 			over, level := max(given-mostRush, 0), float64(n.attendees)+given
 			if n.takes(now) && hasRoom && (best < 0 || over < leastOver || over == leastOver && level < leastLevel) {
 				best, leastOver, leastLevel = i, over, level

@@ -93,7 +93,7 @@ func (n *Node) lacksCPU(join *protocol.Message) bool {
 // takesSenders is true for longer, since a sender costs little and everybody watches it. But a relay that is out of CPU
 // of its own would stall it for them all, where another may not.
 func (n *Node) takesSenders() bool {
-	return n.config.Shards.Load() < fullLoad || n.config.Shards.Crowded()
+	return n.config.Shards.Load() < fullLoad || n.config.Shards.Contended()
 }
 
 func (n *Node) logFull() bool { return n.config.LogFull != nil && n.config.LogFull() }

@@ -27,13 +27,13 @@ func TestAnOverloadedRelayRefusesOnlyNewAttendees(t *testing.T) {
 
 func TestWhoOnlySendsIsRefusedLast(t *testing.T) {
 	for _, test := range []struct {
-		load    float64
-		crowded bool
-		slots   int
-		want    protocol.Reason
+		load      float64
+		contended bool
+		slots     int
+		want      protocol.Reason
 	}{{0.9, false, 0, ""}, {0.9, false, 1, protocol.Overloaded}, {1, true, 0, ""}, {1, true, 1, protocol.Overloaded}, {1, false, 0, protocol.Overloaded}} {
 		w := readyWorld(t)
-		w.load, w.crowded = test.load, test.crowded
+		w.load, w.contended = test.load, test.contended
 		offer := must(rtc.NewOffer(identity, rtc.Shape{VideoSlots: test.slots, Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}}))
 		w.joinWith(protocol.Message{
 			Token: w.token("sender"), Standby: true, Offer: offer.SDP,

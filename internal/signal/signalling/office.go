@@ -81,7 +81,7 @@ func (n *Node) steer() {
 	serving := !n.config.Reach().Starting && !n.draining && !n.stranded
 	due := n.now >= n.steerDeadline()
 	if due {
-		n.steeredAt, n.halting = n.now, n.config.Shards.Crowded() || n.config.Shards.Load() >= fullLoad
+		n.steeredAt, n.halting = n.now, n.config.Shards.Contended() || n.config.Shards.Load() >= fullLoad
 	}
 	n.config.Offices.SetStanding(serving, n.halting)
 	if !due || !serving {

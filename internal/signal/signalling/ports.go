@@ -112,7 +112,7 @@ type Session interface {
 type Shards interface {
 	Attach(shard.Attachment) Media
 	Load() float64
-	Crowded() bool
+	Contended() bool
 }
 
 // Media is a shard.Client. The Node never calls Inspect, which waits.

@@ -42,7 +42,7 @@ func (n *Node) placementState() placement.State {
 	return placement.State{
 		Attendees: n.watchers + n.strangers.Len() - n.departing,
 		Fit:       serving && places > 0 && load <= maxLoad && !n.logFull(),
-		Busy:      load > busyLoad, Overloaded: load >= fullLoad, Crowded: n.config.Shards.Crowded(),
+		Busy:      load > busyLoad, Overloaded: load >= fullLoad, Contended: n.config.Shards.Contended(),
 		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
 	}
 }

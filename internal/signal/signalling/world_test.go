@@ -51,12 +51,12 @@ type world struct {
 	node      *Node
 	tasks     []func(mono.Time)
 
-	outcome  error // of every call on the session store
-	silent   bool  // the store gives none
-	attached int
-	load     float64
-	crowded  bool
-	company  protocol.Company
+	outcome   error // of every call on the session store
+	silent    bool  // the store gives none
+	attached  int
+	load      float64
+	contended bool
+	company   protocol.Company
 }
 
 // newWorld returns a relay that does not have its rulings yet.
@@ -108,8 +108,8 @@ func (w *world) Standing(claims token.Claims) moderation.Standing {
 	return moderation.Standing{Role: claims.Role}
 }
 
-func (w *world) Load() float64 { return w.load }
-func (w *world) Crowded() bool { return w.crowded }
+func (w *world) Load() float64   { return w.load }
+func (w *world) Contended() bool { return w.contended }
 
 func (w *world) Attach(a shard.Attachment) Media {
 	w.attached, w.attachment = w.attached+1, a

@@ -2,7 +2,7 @@
 // in the kernel, so they can run on the virtual time of package testing/synctest.
 //
 // It keeps what the drivers rely on: descriptors that are reused, level-triggered readiness, buffers that
-// fill, bells, and refusals from closed ports. Everything takes Latency to arrive, in the order of sending.
+// fill, wake-ups, and refusals from closed ports. Everything takes Latency to arrive, in the order of sending.
 package memnet
 
 import (

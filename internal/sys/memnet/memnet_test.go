@@ -89,15 +89,15 @@ func TestAWaiterOfWaitersIsReadyUntilThePacketIsRead(t *testing.T) {
 	})
 }
 
-func TestBellsRefusalsAndTakenPorts(t *testing.T) {
+func TestWakeUpsRefusalsAndTakenPorts(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a Network does as Linux does")
 	}
 	onBoth(t, func(t *testing.T, host schedule.Host, _ dialer) {
-		from, to := listen(t, host, udp.Options{Refusals: true}), listen(t, host, udp.Options{Bell: '!'})
+		from, to := listen(t, host, udp.Options{Refusals: true}), listen(t, host, udp.Options{WakeUp: '!'})
 		send(from, to.Addr(), "plain")
 		send(from, to.Addr(), "!")
-		for socket, want := range map[*udp.Socket]string{to: "plain", to.Bell(): "!"} {
+		for socket, want := range map[*udp.Socket]string{to: "plain", to.WakeUp(): "!"} {
 			awaitReadable(t, host, socket.Descriptor())
 			if got := udp.NewReader(4).Read(socket); len(got) != 1 || string(got[0].Data) != want {
 				t.Errorf("got %+v, want %q", got, want)

@@ -20,7 +20,7 @@ const portPackets = 4096
 type port struct {
 	file
 	options         udp.Options
-	bell            *port
+	wakeUp          *port
 	queue, refusals []udp.Packet
 	drops           uint64
 }
@@ -31,11 +31,11 @@ func (n *Network) ListenUDP(addr netip.AddrPort, options udp.Options) (*udp.Sock
 	if err != nil {
 		return nil, err
 	}
-	var bell *udp.Socket
-	if p.bell != nil {
-		bell = udp.SocketOn(p.bell, p.addr, nil)
+	var wakeUp *udp.Socket
+	if p.wakeUp != nil {
+		wakeUp = udp.SocketOn(p.wakeUp, p.addr, nil)
 	}
-	return udp.SocketOn(p, p.addr, bell), nil
+	return udp.SocketOn(p, p.addr, wakeUp), nil
 }
 
 func (n *Network) bind(addr netip.AddrPort, options udp.Options) (*port, error) {
@@ -51,8 +51,8 @@ func (n *Network) bind(addr netip.AddrPort, options udp.Options) (*port, error) 
 		return p
 	}
 	p := open()
-	if options.Bell != 0 {
-		p.bell = open()
+	if options.WakeUp != 0 {
+		p.wakeUp = open()
 	}
 	n.ports[addr], p.abort = p, p.unbind
 	return p, nil
@@ -73,8 +73,8 @@ func (p *port) Send(path udp.Path, packet []byte) {
 			p.refusals = append(p.refusals, udp.Packet{Path: udp.Path{Remote: path.Remote}, Data: data, At: mono.Now()})
 			p.notify()
 		case to == nil, len(data) == 0, len(data) > udp.MaxPacket:
-		case to.bell != nil && data[0] == to.options.Bell:
-			to.bell.arrive(p.addr, data)
+		case to.wakeUp != nil && data[0] == to.options.WakeUp:
+			to.wakeUp.arrive(p.addr, data)
 		default:
 			to.arrive(p.addr, data)
 		}

@@ -20,14 +20,14 @@ import (
 const (
 	// Batch is the most datagrams that one call of Receive gets.
 	Batch = 32
-	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
+	// mostBatches bounds one turn's reads of a socket, so that a flood cannot keep the loop from its other work.
 	mostBatches = 8
 	hurriedTick = 3 * time.Millisecond
 	// hurriedSlice tells a few hundred clients of a new speaker in one turn, where tiles would otherwise come between.
 	hurriedSlice = 4 * time.Millisecond
-	// On a crowded machine each wake costs the others too, so a tick lasts crowdedWaits times the wait for a core, up to crowdedTick.
-	crowdedWaits = 30
-	crowdedTick  = 12 * time.Millisecond
+	// On a contended machine each wake costs the others too, so a tick lasts contendedWaits times the wait for a core, up to contendedTick.
+	contendedWaits = 30
+	contendedTick  = 12 * time.Millisecond
 )
 
 // Timing is how finely a loop divides its time.
@@ -47,7 +47,7 @@ var Usual = Timing{Tick: 4 * time.Millisecond, Slice: 500 * time.Microsecond, Pa
 
 // Task is one state machine. Its functions run on the loop's goroutine.
 type Task struct {
-	// Socket may be nil. Its packets are valid while Receive runs. One at its Bell brings a turn within a tick.
+	// Socket may be nil. Its packets are valid while Receive runs. One at its WakeUp brings a turn within a tick.
 	Socket  *udp.Socket
 	Receive func([]udp.Packet)
 	// Sockets, if set, are some that the task reads for itself. One that is ready ends a tick, unless the loop is hurried.
@@ -74,16 +74,16 @@ type Loop struct {
 
 	// The loop's goroutine owns the rest.
 	Ticks
-	tasks    []*Task
-	reader   *udp.Reader
-	watching Attention
-	wakeBy   mono.Time
-	calmAt   mono.Time // when the tasks that are not patient last had nothing due
-	slept    Sleep
-	rung     bool      // since this turn began
-	silent   bool      // the sleep before this turn has seen that no bell rang
-	bellsAt  mono.Time // when they were last read
-	stopped  bool
+	tasks     []*Task
+	reader    *udp.Reader
+	watching  Attention
+	wakeBy    mono.Time
+	calmAt    mono.Time // when the tasks that are not patient last had nothing due
+	slept     Sleep
+	woken     bool      // since this turn began
+	silent    bool      // the sleep before this turn has seen that no wake-up came
+	wakeUpsAt mono.Time // when they were last read
+	stopped   bool
 }
 
 // Sleep adds up a loop's waits.
@@ -170,19 +170,19 @@ func (l *Loop) Timing() Timing {
 // WakeBy ends the sleep after this turn at an instant, though that is within a tick. Only a task may call it.
 func (l *Loop) WakeBy(at mono.Time) { l.wakeBy = min(l.wakeBy, at) }
 
-// Called reports whether a bell has rung in this turn, so that long work should let the turn end. Only a task may call it.
+// Called reports whether a wake-up has come in this turn, so that long work should let the turn end. Only a task may call it.
 func (l *Loop) Called(now mono.Time) bool {
-	if !l.rung && !l.timing.Scarce && now.Sub(l.bellsAt) >= Usual.Slice {
-		l.readBells(now)
+	if !l.woken && !l.timing.Scarce && now.Sub(l.wakeUpsAt) >= Usual.Slice {
+		l.readWakeUps(now)
 	}
-	return l.rung
+	return l.woken
 }
 
-func (l *Loop) readBells(now mono.Time) {
-	l.bellsAt = now
+func (l *Loop) readWakeUps(now mono.Time) {
+	l.wakeUpsAt = now
 	for _, task := range l.tasks {
-		if task.Socket != nil && task.Socket.Bell() != nil && len(l.reader.Read(task.Socket.Bell())) > 0 {
-			l.rung = true
+		if task.Socket != nil && task.Socket.WakeUp() != nil && len(l.reader.Read(task.Socket.WakeUp())) > 0 {
+			l.woken = true
 		}
 	}
 }
@@ -214,13 +214,13 @@ func (l *Loop) run() {
 func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 	next, l.wakeBy = mono.Never, mono.Never
 	if !l.silent {
-		l.readBells(began)
+		l.readWakeUps(began)
 	}
-	l.bellsAt, l.silent = began, false
-	if l.rung {
-		l.Rung()
+	l.wakeUpsAt, l.silent = began, false
+	if l.woken {
+		l.Woken()
 	}
-	l.rung = false
+	l.woken = false
 	for _, task := range l.tasks {
 		for batches := 0; task.Socket != nil; batches++ {
 			if batches == mostBatches {
@@ -254,7 +254,7 @@ func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 	if next > now || now.Sub(l.calmAt) > l.timing.Patience {
 		next = min(next, l.runTasks(true))
 	}
-	if l.stopped || l.rung {
+	if l.stopped || l.woken {
 		next = 0
 	}
 	return found, next
@@ -303,7 +303,7 @@ func (l *Loop) sleep(now, next mono.Time) {
 // noteQuiet spares the next turn a look at what the sleep has watched in vain. A descriptor's id is the least Attention that watches it.
 func (l *Loop) noteQuiet(ready []int) {
 	quiet := func(kind Attention) bool { return l.watching >= kind && !slices.Contains(ready, int(kind)) }
-	l.silent = quiet(ToBell)
+	l.silent = quiet(ToWakeUp)
 	for _, task := range l.tasks {
 		if task.Sockets != nil && quiet(ToUrgent) {
 			task.Sockets.Quiet()
@@ -315,7 +315,7 @@ func (l *Loop) noteQuiet(ready []int) {
 func (l *Loop) noteWait(wait time.Duration) {
 	const weight = 16
 	l.slept.Late += wait
-	l.waits += (min(wait, crowdedTick) - l.waits) / weight
+	l.waits += (min(wait, contendedTick) - l.waits) / weight
 }
 
 // watch sets the loop's attention. A socket that cannot be watched is still read at every deadline.
@@ -331,8 +331,8 @@ func (l *Loop) watch(wanted Attention) {
 	for _, task := range l.tasks {
 		if task.Socket != nil {
 			change(task.Socket.Descriptor(), ToAll)
-			if bell := task.Socket.Bell(); bell != nil {
-				change(bell.Descriptor(), ToBell)
+			if wakeUp := task.Socket.WakeUp(); wakeUp != nil {
+				change(wakeUp.Descriptor(), ToWakeUp)
 			}
 		}
 		if task.Sockets != nil {

@@ -32,7 +32,7 @@ func await(t *testing.T, what string, done func() bool) {
 
 // listen adds a task that counts its packets and its turns, and returns how to send it one.
 func listen(t *testing.T, l *Loop) (send func(text string), packets, turns *atomic.Int64) {
-	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{Bell: 'b'})
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{WakeUp: 'b'})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,13 +66,13 @@ func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
 	l.Wake()
 	await(t, "the second packet", func() bool { return packets.Load() == 2 })
 	send("packet")
-	send("bell")
-	await(t, "the packet before a bell", func() bool { return packets.Load() >= 3 || runtime.GOOS != "linux" })
+	send("brisk")
+	await(t, "the packet before a wake-up", func() bool { return packets.Load() >= 3 || runtime.GOOS != "linux" })
 }
 
-func TestATaskLearnsOfABellInTheMiddleOfItsTurn(t *testing.T) {
+func TestATaskLearnsOfAWakeUpInTheMiddleOfItsTurn(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has bells")
+		t.Skip("only Linux has wake-ups")
 	}
 	l := start(t)
 	send, _, _ := listen(t, l)
@@ -85,9 +85,9 @@ func TestATaskLearnsOfABellInTheMiddleOfItsTurn(t *testing.T) {
 		called <- l.Called(mono.Now())
 	})
 	before := <-called
-	send("bell")
+	send("brisk")
 	if after := <-called; before || !after {
-		t.Errorf("it is called before the bell: %t, and after it: %t", before, after)
+		t.Errorf("it is called before the wake-up: %t, and after it: %t", before, after)
 	}
 }
 

@@ -12,20 +12,20 @@ type Attention uint8
 // Each includes those before it.
 const (
 	ToNothing Attention = iota
-	ToBell
+	ToWakeUp
 	ToUrgent
 	ToAll
 )
 
-// mostRings bounds the wakes that bells add to one tick.
-const mostRings = 4
+// mostWakeUps bounds the turns that wake-ups add to one tick.
+const mostWakeUps = 4
 
 // Ticks decides how long a loop sleeps after each turn. It reads no clock, so a simulator can use it too.
 type Ticks struct {
 	timing     Timing
 	endsAt     mono.Time
 	hurryUntil mono.Time
-	rings      int           // in this tick
+	wakeUps    int           // in this tick
 	waits      time.Duration // for a core, a recent mean
 }
 
@@ -35,13 +35,13 @@ func (t *Ticks) SetTiming(timing Timing) { t.timing = timing }
 // Hurry shortens the ticks and lengthens the slices until an instant, unless CPU is scarce. Of a Loop's, only a task may call it.
 func (t *Ticks) Hurry(until mono.Time) { t.hurryUntil = max(t.hurryUntil, until) }
 
-// Rung says that a packet has come to a socket's Bell.
-func (t *Ticks) Rung() { t.rings++ }
+// Woken says that a packet has come to a socket's WakeUp.
+func (t *Ticks) Woken() { t.wakeUps++ }
 
 // Turned follows each turn, and starts a tick if that found packets.
 func (t *Ticks) Turned(began mono.Time, found bool) {
 	if found && began >= t.endsAt {
-		t.endsAt, t.rings = mono.Never, 0
+		t.endsAt, t.wakeUps = mono.Never, 0
 	}
 	t.endsAt = min(t.endsAt, began.Add(t.tick(began)))
 }
@@ -52,10 +52,10 @@ func (t *Ticks) Sleep(now, next, sendBy mono.Time) (mono.Time, Attention) {
 	switch {
 	case now >= t.endsAt:
 		until, attention = next, ToAll
-	case t.timing.Scarce || t.rings >= mostRings:
+	case t.timing.Scarce || t.wakeUps >= mostWakeUps:
 		attention = ToNothing
 	case now < t.hurryUntil:
-		attention = ToBell
+		attention = ToWakeUp
 	}
 	return max(now, min(until, sendBy)), attention
 }
@@ -66,5 +66,5 @@ func (t *Ticks) tick(now mono.Time) time.Duration {
 	if t.hurried(now) {
 		return min(t.timing.Tick, hurriedTick)
 	}
-	return max(t.timing.Tick, min(crowdedWaits*t.waits, crowdedTick))
+	return max(t.timing.Tick, min(contendedWaits*t.waits, contendedTick))
 }

@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-func TestBellsWakeAHurriedLoopButOnlySoOften(t *testing.T) {
+func TestWakeUpsTurnAHurriedLoopButOnlySoOften(t *testing.T) {
 	for _, hurried := range []mono.Time{0, mono.Never} {
 		ticks, now := Ticks{timing: Usual}, mono.Time(time.Hour)
 		ticks.Hurry(hurried)
@@ -15,13 +15,13 @@ func TestBellsWakeAHurriedLoopButOnlySoOften(t *testing.T) {
 			ticks.Turned(now, true)
 			wakes := 0
 			until, attention := ticks.Sleep(now, mono.Never, mono.Never)
-			for ; attention >= ToBell && wakes < 100; wakes++ {
-				ticks.Rung()
+			for ; attention >= ToWakeUp && wakes < 100; wakes++ {
+				ticks.Woken()
 				ticks.Turned(now, true)
 				until, attention = ticks.Sleep(now, mono.Never, mono.Never)
 			}
-			if now = until; wakes != mostRings {
-				t.Errorf("bells brought %d turns in a tick", wakes)
+			if now = until; wakes != mostWakeUps {
+				t.Errorf("wake-ups brought %d turns in a tick", wakes)
 			}
 		}
 	}

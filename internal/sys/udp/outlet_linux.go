@@ -34,7 +34,7 @@ func (s *Socket) renewOutlet() error {
 	return errors.Join(unix.Dup3(fresh.fd, current, unix.O_CLOEXEC), unix.Close(fresh.fd))
 }
 
-// shareAddress binds fresh to the Socket's address, and has all that arrives there still go to the Socket or its bell.
+// shareAddress binds fresh to the Socket's address, and has all that arrives there still go to the Socket or its WakeUp.
 // That was bound without SO_REUSEPORT, so a second relay on its address fails as ever.
 func (s *Socket) shareAddress(fresh *Socket) error {
 	for _, fd := range []int{s.fd, fresh.fd} {
@@ -47,10 +47,10 @@ func (s *Socket) shareAddress(fresh *Socket) error {
 		return err
 	}
 	steer := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}} // it returns a socket's place in the order of binding
-	if s.options.Bell != 0 {
+	if s.options.WakeUp != 0 {
 		steer = []unix.SockFilter{
 			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
-			{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(s.options.Bell), Jf: 1},
+			{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(s.options.WakeUp), Jf: 1},
 			{Code: unix.BPF_RET | unix.BPF_K, K: 1},
 			steer[0],
 		}
@@ -58,8 +58,8 @@ func (s *Socket) shareAddress(fresh *Socket) error {
 	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
 }
 
-func (s *Socket) openBell() (err error) {
-	s.bell, err = s.openSibling()
+func (s *Socket) openWakeUp() (err error) {
+	s.wakeUp, err = s.openSibling()
 	return err
 }
 

@@ -4,7 +4,7 @@ import "testing"
 
 // The kernel gives a refusal to any of the sockets on the address, by a hash of the peer's.
 func TestNoRefusalIsLostWithARenewedOutlet(t *testing.T) {
-	s, writer := listen(t, "127.0.0.1:0", Options{Bell: 'b', Refusals: true}), NewWriter()
+	s, writer := listen(t, "127.0.0.1:0", Options{WakeUp: 'b', Refusals: true}), NewWriter()
 	for renewals := range 2 {
 		if err := s.renewOutlet(); err != nil {
 			t.Fatal(err)

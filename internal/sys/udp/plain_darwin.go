@@ -39,8 +39,8 @@ type outlet struct{}
 
 func (s *Socket) closeOutlet() error { return nil }
 
-// openBell opens none: the system cannot choose a socket by a packet's contents.
-func (s *Socket) openBell() error { return nil }
+// openWakeUp opens none: the system cannot choose a socket by a packet's contents.
+func (s *Socket) openWakeUp() error { return nil }
 
 // QueueDrops is not known on this system.
 func QueueDrops() (uint64, error) { return 0, errors.ErrUnsupported }

@@ -18,9 +18,9 @@ type Port interface {
 	Close() error
 }
 
-// SocketOn returns a Socket for a Port that is bound to addr. bell may be nil.
-func SocketOn(port Port, addr netip.AddrPort, bell *Socket) *Socket {
-	return &Socket{fd: port.Descriptor(), port: port, addr: addr, ipv6: addr.Addr().Is6(), bell: bell}
+// SocketOn returns a Socket for a Port that is bound to addr. wakeUp may be nil.
+func SocketOn(port Port, addr netip.AddrPort, wakeUp *Socket) *Socket {
+	return &Socket{fd: port.Descriptor(), port: port, addr: addr, ipv6: addr.Addr().Is6(), wakeUp: wakeUp}
 }
 
 // Refusal returns the next packet that has come back from a closed port: where it was sent, and as much of its
@@ -34,8 +34,8 @@ func (s *Socket) Refusal(buffer []byte) (Packet, bool) {
 
 // Errored reports whether a read or a send has met an error since the last call. The kernel fails the next of those for each Refusal.
 func (s *Socket) Errored() bool {
-	rung := s.bell != nil && s.bell.Errored()
-	return s.errored.Swap(false) || rung || s.port != nil
+	woken := s.wakeUp != nil && s.wakeUp.Errored()
+	return s.errored.Swap(false) || woken || s.port != nil
 }
 
 // Drops counts what was thrown away because the receive buffer was full. With GRO, a run of packets counts once.

@@ -21,8 +21,8 @@ func (s *Socket) keepErrors() error {
 func (s *Socket) refusal(buffer []byte) (Packet, bool) {
 	// The kernel gives an error to any of the sockets that share the address.
 	packet, ok := readRefusal(s.fd, buffer)
-	if !ok && s.bell != nil {
-		packet, ok = readRefusal(s.bell.fd, buffer)
+	if !ok && s.wakeUp != nil {
+		packet, ok = readRefusal(s.wakeUp.fd, buffer)
 	}
 	if outlet := int(s.outlet.fd.Load()); !ok && outlet != s.fd {
 		packet, ok = readRefusal(outlet, buffer)

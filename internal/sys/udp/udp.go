@@ -71,8 +71,8 @@ type Options struct {
 	Timestamps bool
 	// Refusals keeps the packets that come back from a closed port. The owner must call Socket.Refusal whenever it has Errored.
 	Refusals bool
-	// Bell, unless zero, is the first byte of the packets that go to Socket.Bell instead.
-	Bell byte
+	// WakeUp, unless zero, is the first byte of the packets that go to Socket.WakeUp instead.
+	WakeUp byte
 	// Shared lets it bind an address that another socket has, if that allows it.
 	Shared bool
 	// NoOffload sends every packet by itself.
@@ -89,7 +89,7 @@ type Socket struct {
 	fd       int
 	port     Port // nil for a socket of the kernel
 	outlet   outlet
-	bell     *Socket
+	wakeUp   *Socket
 	options  Options
 	addr     netip.AddrPort
 	ipv6     bool
@@ -122,8 +122,8 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 	}
 	if err == nil {
 		err = s.bind(addr, s.options)
-		if err == nil && options.Bell != 0 {
-			err = s.openBell()
+		if err == nil && options.WakeUp != 0 {
+			err = s.openWakeUp()
 		}
 		if err != nil {
 			_ = unix.Close(s.fd)
@@ -177,9 +177,9 @@ func (s *Socket) bind(addr netip.AddrPort, options Options) error {
 // Addr is the address that the socket is bound to.
 func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
-// Bell is a second socket on the same address, for a loop to watch while it lets other packets wait.
-// It is nil without Options.Bell, and on systems other than Linux.
-func (s *Socket) Bell() *Socket { return s.bell }
+// WakeUp is a second socket on the same address, for a loop to watch while it lets other packets wait.
+// It is nil without Options.WakeUp, and on systems other than Linux.
+func (s *Socket) WakeUp() *Socket { return s.wakeUp }
 
 // Unsent counts the packets that the kernel refused to send.
 func (s *Socket) Unsent() uint64 { return s.unsent.Load() }
@@ -190,9 +190,9 @@ func (s *Socket) Close() error {
 		return nil
 	}
 	if s.port != nil {
-		return errors.Join(s.bell.Close(), s.port.Close())
+		return errors.Join(s.wakeUp.Close(), s.port.Close())
 	}
-	return errors.Join(s.bell.Close(), s.closeOutlet(), unix.Close(s.fd))
+	return errors.Join(s.wakeUp.Close(), s.closeOutlet(), unix.Close(s.fd))
 }
 
 // reaches reports whether the socket's family can address a peer.

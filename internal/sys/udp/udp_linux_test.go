@@ -142,19 +142,19 @@ func TestAPacketComesBackFromAClosedPortAndCostsNoOther(t *testing.T) {
 	}
 }
 
-func TestOnlyItsOwnPacketsGoToTheBellAndNoRefusalIsLost(t *testing.T) {
-	s, writer := listen(t, "127.0.0.1:0", Options{Bell: 'b', Refusals: true}), NewWriter()
-	if _, err := Listen(s.Addr(), Options{Bell: 'b'}); err == nil {
+func TestOnlyItsOwnPacketsGoToTheWakeUpAndNoRefusalIsLost(t *testing.T) {
+	s, writer := listen(t, "127.0.0.1:0", Options{WakeUp: 'b', Refusals: true}), NewWriter()
+	if _, err := Listen(s.Addr(), Options{WakeUp: 'b'}); err == nil {
 		t.Error("a second relay got the address")
 	}
 	for round := range 20 {
 		other := listen(t, "127.0.0.1:0", Options{NoOffload: true})
-		for _, text := range []string{"bell", "news"} {
+		for _, text := range []string{"brisk", "news"} {
 			writer.Send(other, Path{Remote: s.Addr()}, []byte(text))
 		}
 		writer.Flush()
-		if rung, read := receive(t, s.Bell(), 1), receive(t, s, 1); string(rung[0].Data) != "bell" || string(read[0].Data) != "news" {
-			t.Fatalf("the bell got %q, and the socket %q", rung[0].Data, read[0].Data)
+		if woken, read := receive(t, s.WakeUp(), 1), receive(t, s, 1); string(woken[0].Data) != "brisk" || string(read[0].Data) != "news" {
+			t.Fatalf("the wake-up socket got %q, and the socket %q", woken[0].Data, read[0].Data)
 		}
 		_ = other.Close()
 		writer.Send(s, Path{Remote: other.Addr()}, []byte("anybody?"))

@@ -1,4 +1,4 @@
-# Under a deep CPU quota a slot's notice is made only in a visit, and then waits behind pongs and greetings.
+# Under a deep CPU quota a slot's notice is made only in a flush, and then waits behind pongs and greetings.
 name: notice-waits-under-a-deep-quota
 seed: 7102755
 regions: {ra: 2, rb: 2}

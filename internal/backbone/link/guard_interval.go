@@ -13,17 +13,17 @@ import (
 // So a trunk with higher layers always acts as if that had just happened. It is silent before each base packet for as long as
 // such a policer takes to earn it, and all else follows right behind.
 const (
-	// That policer has hushRoom times the base layers' rate, or leastHushRate.
-	hushRoom      = 1.8
-	leastHushRate = 700 * units.Kbps
+	// That policer has guardIntervalRoom times the base layers' rate, or leastGuardIntervalRate.
+	guardIntervalRoom      = 1.8
+	leastGuardIntervalRate = 700 * units.Kbps
 	// No packet waits longer for that. It is less than parityWait.
-	mostHush = 90 * time.Millisecond
-	// Silence is saved up for hushSavings, and is kept until hushSpan after the last packet of a higher layer.
-	hushSavings = 250 * time.Millisecond
-	hushSpan    = time.Second
+	mostGuardInterval = 90 * time.Millisecond
+	// Silence is saved up for guardIntervalSavings, and is kept until guardIntervalSpan after the last packet of a higher layer.
+	guardIntervalSavings = 250 * time.Millisecond
+	guardIntervalSpan    = time.Second
 )
 
-type hush struct {
+type guardInterval struct {
 	rate     units.Rate // zero until the first allocation
 	emptyAt  mono.Time  // the policer has what it has earned since
 	higherAt mono.Time
@@ -31,26 +31,26 @@ type hush struct {
 	openedAt mono.Time // when that one's first packet of a higher layer came
 }
 
-func (h *hush) cost(item *queued) time.Duration {
+func (h *guardInterval) cost(item *queued) time.Duration {
 	return h.rate.Time(len(item.payload) + mediaOverhead + ipOverhead)
 }
 
 // spend takes every packet that is sent. One that finds too few tokens may still take them all.
-func (h *hush) spend(now mono.Time, bytes int) {
+func (h *guardInterval) spend(now mono.Time, bytes int) {
 	if h.rate != 0 {
-		h.emptyAt = min(now, max(h.emptyAt, now.Add(-hushSavings)).Add(h.rate.Time(bytes)))
+		h.emptyAt = min(now, max(h.emptyAt, now.Add(-guardIntervalSavings)).Add(h.rate.Time(bytes)))
 	}
 }
 
-// hushEnds is when the first item of a line, which may be nil, has had the silence that it needs.
-func (l *Link) hushEnds(line *window.Window[queued]) mono.Time {
-	h := &l.hush
+// guardIntervalEnds is when the first item of a line, which may be nil, has had the silence that it needs.
+func (l *Link) guardIntervalEnds(line *window.Window[queued]) mono.Time {
+	h := &l.guardInterval
 	if h.rate == 0 || line != &l.queue[classBase] && line != &l.queue[classBaseReplay] {
 		return 0
 	}
 	item := line.At(line.First())
-	if item.at.Sub(h.higherAt) > hushSpan {
+	if item.at.Sub(h.higherAt) > guardIntervalSpan {
 		return 0
 	}
-	return min(h.emptyAt.Add(h.cost(item)), item.at.Add(mostHush))
+	return min(h.emptyAt.Add(h.cost(item)), item.at.Add(mostGuardInterval))
 }

@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// crowd has the relay wait for a core at random, for so much of the time, whenever the machine is busy.
-func (r *relay) crowd(share float64, busy func(time.Duration) bool) {
+// contend has the relay wait for a core at random, for so much of the time, whenever the machine is busy.
+func (r *relay) contend(share float64, busy func(time.Duration) bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var runsAt, stopsAt, last time.Duration
 	r.queues, r.stopped = true, func(at time.Duration) bool {
@@ -26,20 +26,20 @@ func always(time.Duration) bool { return true }
 
 func TestARelayThatWaitsForACoreSavesCPUAndThenShuts(t *testing.T) {
 	for _, test := range []struct {
-		waits         float64
-		crowded, shut bool
+		waits           float64
+		contended, shut bool
 	}{{0.1, false, false}, {0.45, true, false}, {0.8, true, true}} {
 		r := newRelay(0.1)
-		r.crowd(test.waits, always)
+		r.contend(test.waits, always)
 		r.run(10 * time.Second)
-		if r.Crowded() != test.crowded || r.Halts() != test.crowded || r.HasCore() == test.crowded || (r.Share() < All) != test.crowded {
-			t.Errorf("waiting for %.2f of the time, it is crowded: %t, and has a share of %.2f", test.waits, r.Crowded(), r.Share())
+		if r.Contended() != test.contended || r.Halts() != test.contended || r.HasCore() == test.contended || (r.Share() < All) != test.contended {
+			t.Errorf("waiting for %.2f of the time, it is contended: %t, and has a share of %.2f", test.waits, r.Contended(), r.Share())
 		}
 		if r.Overloaded() != test.shut || r.least.Step() > Delay || r.Limit() != 0 {
 			t.Errorf("waiting for %.2f of the time, it is overloaded: %t, and gives up %v", test.waits, r.Overloaded(), r.least.Step())
 		}
 		r.stopped = nil
-		if r.run(6 * time.Second); r.Share() != All || r.Overloaded() || r.Crowded() || !r.HasCore() {
+		if r.run(6 * time.Second); r.Share() != All || r.Overloaded() || r.Contended() || !r.HasCore() {
 			t.Errorf("6 s after waiting for %.2f of the time, it has not recovered", test.waits)
 		}
 	}
@@ -47,7 +47,7 @@ func TestARelayThatWaitsForACoreSavesCPUAndThenShuts(t *testing.T) {
 
 func TestLatenessAtEachChangeOfSpeakerIsMetAndDoesNotFlap(t *testing.T) {
 	r := newRelay(0.3)
-	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	r.contend(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
 	r.run(10 * time.Second)
 	if r.run(20 * time.Second); r.longest < 20*time.Second || r.least.Step() != MediumLayer {
 		t.Errorf("it gave layers up for %v of 20 s, and at most %v", r.longest, r.least.Step())
@@ -58,23 +58,23 @@ func TestLatenessAtEachChangeOfSpeakerIsMetAndDoesNotFlap(t *testing.T) {
 	}
 }
 
-func TestStopsAreNotTakenForACrowd(t *testing.T) {
+func TestStopsAreNotTakenForContention(t *testing.T) {
 	r := newRelay(0.1)
-	r.crowd(0.8, always)
+	r.contend(0.8, always)
 	r.queues = false
-	if r.run(10 * time.Second); r.Crowded() {
-		t.Error("it is crowded, though it was never on a run queue")
+	if r.run(10 * time.Second); r.Contended() {
+		t.Error("it is contended, though it was never on a run queue")
 	}
 }
 
-func TestACrowdedRelayShutsWhileItHasSomethingLeftToGive(t *testing.T) {
+func TestAContendedRelayShutsWhileItHasSomethingLeftToGive(t *testing.T) {
 	r := newRelay(0.3)
-	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	r.contend(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
 	for r.run(ms); r.Share().Step() < MediumLayer; {
 		r.run(2 * time.Second)
 	}
 	r.stopped = nil
-	for r.run(shutFor + time.Second); r.Crowded(); r.run(period) {
+	for r.run(shutFor + time.Second); r.Contended(); r.run(period) {
 		if open := r.Share().Step() <= Delay; !open && !r.Overloaded() || !r.NearItsLimit() {
 			t.Fatalf("with a share of %.2f it is overloaded: %t, and near its limit: %t", r.Share(), r.Overloaded(), r.NearItsLimit())
 		}
@@ -111,13 +111,13 @@ func TestAQuotaWhoseStopsCountAsWaitsIsFound(t *testing.T) {
 	}
 }
 
-func TestACrowdedRelayThatKeepsUpTakesItsLayersBack(t *testing.T) {
+func TestAContendedRelayThatKeepsUpTakesItsLayersBack(t *testing.T) {
 	r := newRelay(0.3)
-	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	r.contend(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
 	if r.run(10 * time.Second); r.Share().Step() <= Delay {
 		t.Fatal("it has given no layer up")
 	}
-	r.crowd(0.35, always)
+	r.contend(0.35, always)
 	r.run(20 * time.Second)
 	if r.run(20 * time.Second); r.least.Step() > Delay || r.Overloaded() || r.worst > lateLimit {
 		t.Errorf("it is up to %v late, and gives up %v", r.worst, r.least.Step())
@@ -126,13 +126,13 @@ func TestACrowdedRelayThatKeepsUpTakesItsLayersBack(t *testing.T) {
 
 func TestABurstThatIsWorkedOffCostsNoLayer(t *testing.T) {
 	r := newRelay(0.3)
-	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < 350*ms })
+	r.contend(0.9, func(at time.Duration) bool { return at%(2*time.Second) < 350*ms })
 	burst := r.stopped
-	r.crowd(0.3, always)
+	r.contend(0.3, always)
 	steady := r.stopped
 	r.stopped = func(at time.Duration) bool { return burst(at) || steady(at) }
-	if r.run(30 * time.Second); !r.Crowded() || r.worst < 300*ms || r.least.Step() > Delay {
-		t.Errorf("it is crowded: %t, up to %v late, and gives up %v", r.Crowded(), r.worst, r.least.Step())
+	if r.run(30 * time.Second); !r.Contended() || r.worst < 300*ms || r.least.Step() > Delay {
+		t.Errorf("it is contended: %t, up to %v late, and gives up %v", r.Contended(), r.worst, r.least.Step())
 	}
 }
 
@@ -148,8 +148,8 @@ func TestALongBurstCostsLayersOnlyIfItIsVeryLate(t *testing.T) {
 				g.Measure(sample)
 			}
 		}
-		if !g.Crowded() || g.NearItsLimit() != cuts {
-			t.Errorf("%v late, it is crowded: %t, and has given layers up: %t", late, g.Crowded(), g.NearItsLimit())
+		if !g.Contended() || g.NearItsLimit() != cuts {
+			t.Errorf("%v late, it is contended: %t, and has given layers up: %t", late, g.Contended(), g.NearItsLimit())
 		}
 	}
 }

@@ -13,9 +13,9 @@ func TestTheTickGrowsWhileALoopWaitsForACore(t *testing.T) {
 		want  time.Duration
 	}{
 		{100 * time.Microsecond, 200, Usual.Tick},
-		{2 * time.Millisecond, 20, crowdedTick},
+		{2 * time.Millisecond, 20, contendedTick},
 		{100 * time.Microsecond, 100, Usual.Tick},
-		{time.Minute, 1, crowdedTick},
+		{time.Minute, 1, contendedTick},
 		{0, 40, Usual.Tick}, // one long stop is soon forgotten
 	} {
 		for range step.wakes {
