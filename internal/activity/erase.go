@@ -46,7 +46,7 @@ func (r *room) erase(q *request) *refusal {
 	return nil
 }
 
-// expire has a keeper trim the meetings whose time is over, and drops the boards that are idle or whose records have gone.
+// expire has a replica trim the meetings whose time is over, and drops the boards that are idle or whose records have gone.
 func (n *Node) expire() {
 	n.expireTopics()
 	for topic, r := range n.rooms.All() {

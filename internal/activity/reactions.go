@@ -12,7 +12,7 @@ import (
 	"trunkline/protocol"
 )
 
-// A relay sends its clients' reactions to its region's first keeper, as counts. That adds them up, and floods the sum over
+// A relay sends its clients' reactions to its region's first replica, as counts. That adds them up, and floods the sum over
 // the trunks. It adds the other regions' sums to its own, and tells its region. So a trunk carries one sum for each
 // region, however many react. A count that is lost is not sent again.
 
@@ -26,7 +26,7 @@ const (
 
 // The ways that counts go. Each datagram has one, a number that tells floods apart, and then topics with their counts.
 const (
-	toKeeper = iota
+	toReplica = iota
 	overTrunks
 	toRegion
 )
@@ -56,7 +56,7 @@ type sums struct{ ordered.Map[string, counts] }
 func (s *sums) add(topic string, c counts) { s.Set(topic, s.Get(topic).plus(c)) }
 
 type reactions struct {
-	// own are of this relay, or of its region if it is the first keeper. all are for that region's clients.
+	// own are of this relay, or of its region if it is the first replica. all are for that region's clients.
 	own, all sums
 	passAt   mono.Time
 	flooded  map[uint64]mono.Time
@@ -93,7 +93,7 @@ func (n *Node) passReactions() mono.Time {
 			s.all.add(topic, c)
 		}
 	} else {
-		n.sendSums(toKeeper, &s.own, []cluster.RelayID{first})
+		n.sendSums(toReplica, &s.own, []cluster.RelayID{first})
 	}
 	n.sendSums(toRegion, &s.all, near)
 	for topic, c := range s.all.All() {
@@ -146,7 +146,7 @@ func (n *Node) receiveReactions(from cluster.RelayID, r *pack.Reader) {
 	switch {
 	case !r.OK() || way > toRegion || way == overTrunks && !n.isNewFlood(number):
 		return
-	case way == toKeeper:
+	case way == toReplica:
 		take = n.reactions.own.add
 	case way == overTrunks:
 		take = n.reactions.all.add

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A vote waits until the date is a multiple of voteBatch milliseconds. All relays' votes then share the keepers' syncs.
+	// A vote waits until the date is a multiple of voteBatch milliseconds. All relays' votes then share the replicas' syncs.
 	voteBatch = 400
 	// maxWaiting bounds the requests that wait for an item, which may be made up.
 	maxWaiting = 1000

@@ -183,7 +183,7 @@ func (n *Node) expire(now mono.Time, layout *cluster.Layout) (commands []command
 }
 
 // doesWithout reports whether a member that is out of reach can have nothing that the others lack. Most relays must be
-// in reach, for the webhook's book. So must one of each cell of its region, for the rulings. A whole region is thus never removed.
+// in reach, for the webhook's outbox. So must one of each cell of its region, for the rulings. A whole region is thus never removed.
 func (n *Node) doesWithout(layout *cluster.Layout, dead Member) bool {
 	self, found := layout.Find(dead.ID())
 	if !found {

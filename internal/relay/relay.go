@@ -64,7 +64,7 @@ type Relay struct {
 	activity    atomic.Pointer[service.Service]
 	recordings  atomic.Pointer[recordings.Service]
 	replay      atomic.Pointer[replay.Region]
-	visits      *visits.Book
+	visits      *visits.Tracker
 	visitLog    atomic.Pointer[visitlog.Log]
 	batcher     *webhook.Batcher // nil unless configured
 	issuers     *issuers.Set

@@ -317,7 +317,7 @@ func keptAndDeleted(r *run) {
 		return take, r.recorders()[:2]
 	}
 	deleted, holders := tape(1)
-	kept, keepers := tape(2)
+	kept, replicas := tape(2)
 	r.cluster.snapshot()
 	r.beside(func() {
 		r.each(func() {
@@ -325,8 +325,8 @@ func keptAndDeleted(r *run) {
 				r.insist(r.anyRelay(), http.MethodDelete, deleted.path(), change{value: "gone", rank: 1})
 			})
 		}, func() { r.crashed(0, append(holders, r.except(holders)...), second, "old", "old") })
-		r.crash(keepers[0], 75*second, "empty")
-		r.each(func() { r.crash(keepers[1], second, "empty") })
+		r.crash(replicas[0], 75*second, "empty")
+		r.each(func() { r.crash(replicas[1], second, "empty") })
 	}, r.reread)
 	r.playBack(kept, true)
 	copies, _ := filepath.Glob(filepath.Join(r.cluster.dir, "data", "?-?", "recordings", deleted.ID))

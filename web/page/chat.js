@@ -3,7 +3,7 @@ import { element, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
-/** @import { RuleBook } from "./composer.js" */
+/** @import { RuleEditor } from "./composer.js" */
 
 /** How many lines are on the page at first, and how many more each press brings. */
 const page = 100;
@@ -13,7 +13,7 @@ const slowChoices = [0, 5, 30, 120];
 
 export class Chat {
   #meeting;
-  #book;
+  #editor;
   #tab = panel.add({ id: "chat", label: "Chat", icon: "chat", order: 20 });
   #problem = new Problem();
   #rows = new Rows((item) => this.#row(item));
@@ -33,17 +33,17 @@ export class Chat {
 
   /**
    * @param {Meeting} meeting
-   * @param {RuleBook} book
+   * @param {RuleEditor} editor
    */
-  constructor(meeting, book) {
+  constructor(meeting, editor) {
     this.#meeting = meeting;
-    this.#book = book;
+    this.#editor = editor;
     this.#composer = new Composer({ label: "Write a message", button: "Send" }, this.#problem, (text) => {
       this.#toEnd();
       return meeting.activity.post({ kind: "chat", text, backstage: this.#aside.box.checked });
     });
-    this.#stageOnly.box.onchange = () => this.#problem.attempt(book.change({ stage_chat: this.#stageOnly.box.checked })).then(() => this.draw());
-    this.#slow.onchange = () => this.#problem.attempt(book.change({ slow_seconds: Number(this.#slow.value) })).then(() => this.draw());
+    this.#stageOnly.box.onchange = () => this.#problem.attempt(editor.change({ stage_chat: this.#stageOnly.box.checked })).then(() => this.draw());
+    this.#slow.onchange = () => this.#problem.attempt(editor.change({ slow_seconds: Number(this.#slow.value) })).then(() => this.draw());
     this.#tab.body.append(this.#settings, this.#scroller, this.#note, this.#problem.node, this.#composer.form, this.#aside.label);
     this.#tab.onchange = () => {
       this.draw();
@@ -83,7 +83,7 @@ export class Chat {
   /** @param {number} lines */
   #drawRules(lines) {
     const { role, backstage } = this.#meeting;
-    const { stage_chat: stageOnly = false, slow_seconds: slow = 0 } = this.#book.rules;
+    const { stage_chat: stageOnly = false, slow_seconds: slow = 0 } = this.#editor.rules;
     const watches = role === "audience";
     this.#settings.hidden = role !== "host";
     this.#stageOnly.box.checked = stageOnly;

@@ -117,7 +117,7 @@ export function checkbox(words) {
 }
 
 /** A host's controls for the rules. Those that are on their way stand in for the meeting's, so that a second change keeps the first. */
-export class RuleBook {
+export class RuleEditor {
   #activity;
   /** @type {Rules | undefined} */
   #wished;

@@ -4,7 +4,7 @@ import { element, icon, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
-/** @import { RuleBook } from "./composer.js" */
+/** @import { RuleEditor } from "./composer.js" */
 
 /** How many questions are on the page at first, and how many more each press brings. */
 const page = 50;
@@ -23,7 +23,7 @@ const upvotes = ({ votes }) => votes?.[0] ?? 0;
 
 export class Questions {
   #meeting;
-  #book;
+  #editor;
   #tab = panel.add({ id: "questions", label: "Q&A", button: "Questions", icon: "question", order: 21 });
   #problem = new Problem();
   #rows = new Rows((item) => this.#row(item));
@@ -44,20 +44,20 @@ export class Questions {
 
   /**
    * @param {Meeting} meeting
-   * @param {RuleBook} book
+   * @param {RuleEditor} editor
    * @param {AbortSignal} signal
    */
-  constructor(meeting, book, signal) {
+  constructor(meeting, editor, signal) {
     this.#meeting = meeting;
-    this.#book = book;
+    this.#editor = editor;
     this.#aim = new Aim(this.#list, { refused: () => {}, idle: () => this.draw() }, signal);
     const composer = new Composer({ label: "Ask a question", button: "Ask" }, this.#problem, async (text) => {
       const { id, pending } = await meeting.activity.post({ kind: "question", text, anonymous: this.#anonymous.box.checked });
       this.#awaited = pending ? id : "";
       this.draw();
     });
-    this.#approval.box.onchange = () => this.#problem.attempt(book.change({ approval: this.#approval.box.checked })).then(() => this.draw());
-    this.#namedOnly.box.onchange = () => this.#problem.attempt(book.change({ named_only: this.#namedOnly.box.checked })).then(() => this.draw());
+    this.#approval.box.onchange = () => this.#problem.attempt(editor.change({ approval: this.#approval.box.checked })).then(() => this.draw());
+    this.#namedOnly.box.onchange = () => this.#problem.attempt(editor.change({ named_only: this.#namedOnly.box.checked })).then(() => this.draw());
     this.#order.onchange = this.#anonymous.box.onchange = () => this.draw();
     this.#more.onclick = () => {
       this.#most += page;
@@ -72,7 +72,7 @@ export class Questions {
     const all = this.#meeting.activity.items("question");
     this.#tab.setBadge(all.filter(({ state }) => state === "pending").length);
     if (!this.#tab.shown) return;
-    const { approval = false, named_only: namedOnly = false } = this.#book.rules;
+    const { approval = false, named_only: namedOnly = false } = this.#editor.rules;
     this.#settings.hidden = this.#meeting.role !== "host";
     this.#approval.box.checked = approval;
     this.#namedOnly.box.checked = namedOnly;

@@ -2,7 +2,7 @@
 
 import { addCaptionDesk, Captions } from "./captions.js";
 import { Chat } from "./chat.js";
-import { RuleBook } from "./composer.js";
+import { RuleEditor } from "./composer.js";
 import { Polls } from "./polls.js";
 import { Questions } from "./questions.js";
 import { addReactions } from "./reactions.js";
@@ -15,10 +15,10 @@ import { addReactions } from "./reactions.js";
  * @param {AbortSignal} signal
  */
 export function addTalk(meeting, tell, signal) {
-  const book = new RuleBook(meeting);
-  const chat = new Chat(meeting, book);
+  const editor = new RuleEditor(meeting);
+  const chat = new Chat(meeting, editor);
   const captions = new Captions(meeting, signal);
-  const parts = [chat, captions, new Questions(meeting, book, signal), new Polls(meeting)];
+  const parts = [chat, captions, new Questions(meeting, editor, signal), new Polls(meeting)];
   addReactions(meeting, signal);
   if (meeting.me?.captioner) addCaptionDesk(meeting);
   const draw = () => parts.forEach((part) => part.draw());

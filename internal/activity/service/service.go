@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/activity"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
@@ -31,8 +31,8 @@ var ErrClosed = errors.New("this relay is shutting down")
 
 // Service runs one relay's activity. Any goroutine may call its methods.
 type Service struct {
-	node   *activity.Node // only the keeper's turns use it
-	keeper *keeper.Keeper
+	node   *activity.Node // only the runner's turns use it
+	runner *persist.Runner
 
 	mu    sync.Mutex
 	inbox []func(mono.Time, *activity.Node)
@@ -48,25 +48,25 @@ func Open(config activity.Config, dir string, logger *slog.Logger) (*Service, er
 		logger.Error("the log of meetings' activity is damaged, so this relay fetches it from the others")
 	}
 	s := new(Service)
-	s.keeper = keeper.New(keeper.Config{
+	s.runner = persist.New(persist.Config{
 		Log: log, Logger: logger, Contents: "chat, questions and votes", Turn: s.turn,
 		Saved: func(err error) { s.Do(func(now mono.Time, n *activity.Node) { n.Saved(now, err) }) },
 	})
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	config.Save = func(frame []byte, snapshot bool) { s.keeper.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) }
+	config.Save = func(frame []byte, snapshot bool) { s.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) }
 	s.node = activity.New(config, contents.Frames)
 	return s, nil
 }
 
 // Start begins the turns.
-func (s *Service) Start() { s.keeper.Start() }
+func (s *Service) Start() { s.runner.Start() }
 
 // Do runs a task in the next turn, after those before it. It does not block.
 func (s *Service) Do(task func(mono.Time, *activity.Node)) {
 	s.mu.Lock()
 	s.inbox = append(s.inbox, task)
 	s.mu.Unlock()
-	s.keeper.Wake()
+	s.runner.Wake()
 }
 
 // Call runs a task, and waits for the result that it gives to done, then or later.
@@ -77,7 +77,7 @@ func Call[T any](ctx context.Context, s *Service, task func(now mono.Time, n *ac
 	case result = <-results:
 	case <-ctx.Done():
 		err = context.Cause(ctx)
-	case <-s.keeper.Stopping():
+	case <-s.runner.Stopping():
 		err = ErrClosed
 	}
 	return result, err
@@ -107,4 +107,4 @@ func (s *Service) turn() mono.Time {
 }
 
 // Close stops it. All that has been acknowledged is on disk.
-func (s *Service) Close() error { return s.keeper.Close() }
+func (s *Service) Close() error { return s.runner.Close() }

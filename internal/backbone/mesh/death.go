@@ -74,8 +74,8 @@ func (m *Mesh) Refused(now mono.Time, to cluster.RelayID, packet []byte) {
 		relay.refusedUntil = now.Add(refusalLife)
 	}
 	peer := m.peerOf(relay)
-	if err == nil && prefix.Type != wire.Hello && peer != nil && !peer.OnTrunk() && peer.legend != nil && peer.Link.Refused(prefix) {
-		m.bury(now, peer.Relay, peer.legend.process)
+	if err == nil && prefix.Type != wire.Hello && peer != nil && !peer.OnTrunk() && peer.idTable != nil && peer.Link.Refused(prefix) {
+		m.bury(now, peer.Relay, peer.idTable.process)
 	}
 }
 
@@ -98,7 +98,7 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 		}
 	}
 	local := relay.Region == m.self.Region
-	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
+	if peer := m.peerOf(relay); peer != nil && peer.idTable != nil && peer.idTable.process == process {
 		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
 		m.hangUp(now, peer)
 		m.doubt(relay)

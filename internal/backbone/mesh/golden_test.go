@@ -43,7 +43,7 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		}
 
 		feed(near, "03080c15630000001a01621a016122081c24b8a71b24b714")
-		expect(*near.legend, legend{epoch: 12, digest: 99, regions: []string{"b", "a"}, relays: []cluster.RelayID{a1.ID, m.self.ID}})
+		expect(*near.idTable, idTable{epoch: 12, digest: 99, regions: []string{"b", "a"}, relays: []cluster.RelayID{a1.ID, m.self.ID}})
 		expect(near.Claims(Tickets{Regions: 1, Relays: 1}), Tickets{Regions: 2, Relays: 2})
 
 		feed(far, "000a048d2c264f100518012001280132048c2c24bc380142041c24b8a7480650015801")
@@ -75,7 +75,7 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		}}})
 
 		feed(near, "03080c15630000001a01621a016122081c24b8a71b24b714290900000000000000")
-		expect(near.legend.process, uint64(9))
+		expect(near.idTable.process, uint64(9))
 		feed(near, "040d4f262c8d110700000000000000")
 		m.receiveDeath(1, m.notices[0])
 		expect(b0.buried[0], uint64(7))

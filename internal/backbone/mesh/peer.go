@@ -18,7 +18,7 @@ const (
 	kindGreeting = iota
 	kindStatus
 	kindAdvert
-	kindLegend
+	kindIDTable
 	kindDeath
 	kindReading
 	// FirstUpperKind and above belong to the Upper layer.
@@ -34,17 +34,17 @@ type Peer struct {
 	// Ways is the regions and relays that this link is the next hop to.
 	Ways Tickets
 
-	mesh     *Mesh
-	linkID   uint16
-	trunk    *trunk // nil inside the region
-	since    mono.Time
-	ended    bool      // it is among the mesh's peers no more
-	ranOut   mono.Time // its last packet before this relay overslept its lease, or zero
-	known    bool      // to the Upper layer
-	carrying bool      // on a trunk: both ends have offered, and it has not retired
-	told     []uint64  // the versions that it has, by the records' numbers
-	legend   *legend
-	glossary glossary
+	mesh      *Mesh
+	linkID    uint16
+	trunk     *trunk // nil inside the region
+	since     mono.Time
+	ended     bool      // it is among the mesh's peers no more
+	ranOut    mono.Time // its last packet before this relay overslept its lease, or zero
+	known     bool      // to the Upper layer
+	carrying  bool      // on a trunk: both ends have offered, and it has not retired
+	told      []uint64  // the versions that it has, by the records' numbers
+	idTable   *idTable
+	idMapping idMapping
 
 	// On a trunk:
 	mine, theirs greeting
@@ -136,7 +136,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now}
 	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
 	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
-	m.sendLegend(peer)
+	m.sendIDTable(peer)
 	m.changed = m.changed || t != nil // so that the greeting goes with the confirm
 }
 
@@ -239,8 +239,8 @@ func (h *handler) Message(now mono.Time, message []byte) {
 		h.mesh.notices = append(h.mesh.notices, slices.Clone(r.Rest()))
 	case kind == kindReading:
 		h.gauge.receive(now, r.Rest())
-	case kind == kindLegend:
-		h.mesh.receiveLegend(peer, r.Rest())
+	case kind == kindIDTable:
+		h.mesh.receiveIDTable(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, r.Rest())
 	case kind >= FirstUpperKind && h.known && h.held == nil && now >= h.heldUntil:

@@ -48,6 +48,6 @@ func (m *Mesh) reclaimPlaces(now mono.Time) {
 	m.upper.Withdrawn(withdrawn)
 	for _, peer := range m.peers {
 		m.translate(peer)
-		m.sendLegend(peer)
+		m.sendIDTable(peer)
 	}
 }

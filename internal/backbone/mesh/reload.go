@@ -32,7 +32,7 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 			m.hangUp(now, peer)
 		}
 	}
-	m.forgetEnded(mono.Never) // their glossaries and keys are those of the last file
+	m.forgetEnded(mono.Never) // their id mappings and keys are those of the last file
 	// What others have said may name relays that were not known then, or no longer are.
 	for key, record := range m.records.All() {
 		if key.origin.gone {
@@ -47,7 +47,7 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 		if peer.greeted {
 			peer.theirs, _ = m.parseGreeting(peer, peer.greeting)
 		}
-		m.sendLegend(peer)
+		m.sendIDTable(peer)
 		m.reacquaint(peer)
 	}
 	m.part &= m.roster.whole(m.self.Region)

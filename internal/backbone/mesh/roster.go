@@ -69,7 +69,7 @@ func (s RegionSet) each(yield func(int) bool) {
 }
 
 // roster numbers regions and places. A number that names a ticket stays with its owner for a while after that has left the
-// file, since the ticket may still be under way. So two relays may number differently: see legend.
+// file, since the ticket may still be under way. So two relays may number differently: see idtable.go.
 type roster struct {
 	regionOwners []string                           // by number
 	placeOwners  [wire.MaxRegions][]cluster.RelayID // by region and place

@@ -59,7 +59,7 @@ func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte)
 	if end := len(payload) - wire.DetourSize; header.Detour && end >= 0 {
 		theirs.Relays, payload = binary.BigEndian.Uint64(payload[end:]), payload[:end]
 	}
-	tickets := h.glossary.translate(theirs)
+	tickets := h.idMapping.translate(theirs)
 	if h.trunk != nil {
 		tickets.Relays = h.mesh.Issue().Relays
 	}

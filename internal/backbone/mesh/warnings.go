@@ -42,7 +42,7 @@ func (m *Mesh) warnOfStranger(now mono.Time, hello []byte) {
 // compareFiles logs a neighbour whose cluster file has long been another than this relay's.
 func (m *Mesh) compareFiles(now mono.Time) {
 	for _, peer := range m.peers {
-		if peer.legend == nil || peer.legend.digest == m.digest {
+		if peer.idTable == nil || peer.idTable.digest == m.digest {
 			continue
 		}
 		if m.disagreeAt == 0 {
@@ -50,7 +50,7 @@ func (m *Mesh) compareFiles(now mono.Time) {
 		} else if now >= m.disagreeAt {
 			m.disagreeAt = now.Add(warnEvery)
 			m.config.Log.Warn("a neighbour's cluster file has other relays, regions or trunks: give all the same file, and reload",
-				"peer", peer.Name, "peer_epoch", peer.legend.epoch, "epoch", m.config.Layout.Epoch)
+				"peer", peer.Name, "peer_epoch", peer.idTable.epoch, "epoch", m.config.Layout.Epoch)
 		}
 		return
 	}

@@ -15,7 +15,7 @@ func relaysIn(count int, zoneOf func(int) int) (relays []Relay) {
 	return relays
 }
 
-// Relays of every release must agree on that order, since it picks the keepers of rulings.
+// Relays of every release must agree on that order, since it picks the replicas of rulings.
 func TestOneZoneIsSpreadAsTheRingOfIDs(t *testing.T) {
 	relays := relaysIn(12, func(int) int { return 0 })
 	for _, from := range []RelayID{0, relays[7].ID, IDOf("west-1")} {

@@ -123,7 +123,7 @@ func TestManyMeetingsInRealTime(t *testing.T) {
 // holdManyMeetings crashes the first relay, which reports, while all play. Then every viewer is removed, and every meeting ended.
 // It returns an error if somebody cannot join, as on a machine that is short of CPU.
 func holdManyMeetings(t *testing.T, start starter) error {
-	const size = 6 // one relay of each region is no keeper of a meeting
+	const size = 6 // one relay of each region is no replica of a meeting
 	app := &application{ids: map[string]bool{}, counts: map[string]map[string]int{}}
 	receiver := relaytest.Serve(t, app)
 	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: size}, relaytest.Region{Name: "west", Relays: size})

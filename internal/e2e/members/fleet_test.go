@@ -181,7 +181,7 @@ func (f *fleet) awaitWhole(name string, relays int) {
 	})
 }
 
-// meetings are enough to be on every relay's shelves.
+// meetings are enough to be on every relay's partitions.
 const meetings = 24
 
 func meetingPath(number int) string { return fmt.Sprint(admin.Prefix, "/meetings/meeting-", number) }

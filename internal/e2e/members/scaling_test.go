@@ -27,7 +27,7 @@ func TestFourteenRelaysJoinAndLeaveAtOnceAndNothingIsLost(t *testing.T) {
 		f.join(added...)
 		f.read("west-7", "early", meetings)
 		f.awaitWhole("east-1", 20)
-		time.Sleep(3 * time.Second) // the first six give their shelves up
+		time.Sleep(3 * time.Second) // the first six give their partitions up
 		f.write("east-5", "late", meetings)
 		speaker := f.speak("east-6", "ada")
 		viewer, err := relaytest.Watch(t.Context(), client.Config{

@@ -24,7 +24,7 @@ var drivers = strings.Fields(`
 	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
-	store/disklog store/keeper store/moderation store/session
+	store/disklog store/persist store/moderation store/session
 	sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/polledws sys/portshare sys/schedule sys/threads sys/udp
 	webrtc/icetcp webrtc/turnserver`)
 
@@ -128,13 +128,13 @@ func TestProtocolLogicDoesNoIO(t *testing.T) {
 
 func TestImpuritiesAreFound(t *testing.T) {
 	const source = `package p
-		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/store/keeper"; "trunkline/internal/backbone/wire")
+		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/store/persist"; "trunkline/internal/backbone/wire")
 		func f(mono.Time, chan int) { go g(time.Now, mono.Now, rand.New, rand.Int64N, shard.Start, shard.Attachment{}) }`
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"has a channel", "imports os", "imports store/keeper", "starts a goroutine", "uses mono.Now", "uses rand.Int64N", "uses shard.Start", "uses time.Now"}
+	want := []string{"has a channel", "imports os", "imports store/persist", "starts a goroutine", "uses mono.Now", "uses rand.Int64N", "uses shard.Start", "uses time.Now"}
 	if got := impurities(file); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}

@@ -47,7 +47,7 @@ func (a *attendee) participate(config *clientcore.Config) protocol.Role {
 	meeting := &a.loop.cast.Meetings[a.script.Meeting]
 	config.Follows = meeting.Follows
 	if meeting.Follows && a.part == nil {
-		a.part = &participant{attendee: a, meeting: meeting, reader: witness.NewReader(a.loop.book, a.script), acts: a.script.Acts}
+		a.part = &participant{attendee: a, meeting: meeting, reader: witness.NewReader(a.loop.collector, a.script), acts: a.script.Acts}
 	}
 	return cmp.Or(a.script.Role, protocol.Audience)
 }

@@ -40,7 +40,7 @@ func newAttendee(l *loop, script *cast.Attendee) {
 	a := &attendee{script: script, choice: newChoice(l.cast, script), reviewAt: mono.Never, pageAt: mono.Never, pesterAt: mono.Never, handAt: mono.Never}
 	a.random, a.bare, a.lag = l.cast.Random(cast.ForAttendee, script.Number), script.Bare, &l.strain.Lag
 	a.picks = rand.New(rand.NewPCG(a.random.Uint64(), a.random.Uint64()))
-	a.session = witness.NewAttendeeSession(l.book, script)
+	a.session = witness.NewAttendeeSession(l.collector, script)
 	a.thin = !l.cast.Groups[script.Group].Roomy
 	a.enrol(l, &script.Person, a, script.View.Access)
 	if script.Office != nil {
@@ -51,8 +51,8 @@ func newAttendee(l *loop, script *cast.Attendee) {
 
 func (a *attendee) enter(config *clientcore.Config) token.Role {
 	if view := a.script.View; a.viewer == nil {
-		a.viewer = witness.NewViewer(a.loop.book, a.script, a.clock)
-		a.ears = witness.NewListener(a.loop.book, a.script)
+		a.viewer = witness.NewViewer(a.loop.collector, a.script, a.clock)
+		a.ears = witness.NewListener(a.loop.collector, a.script)
 		a.choice.page(a.picks)
 		vacant, _ := a.choice.decide()
 		a.viewer.Want(a.clock, vacant)

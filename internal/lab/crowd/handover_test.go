@@ -64,7 +64,7 @@ func TestMergingSocketsKeepsTheOrderOfEach(t *testing.T) {
 				m.role.enter(new(clientcore.Config))
 				m.role.joining(m.home)
 				read(m)
-				records := l.book.Close()
+				records := l.collector.Close()
 				if got, want := records.Counts.OfferedBytes, int64(len(c.seqs)*rtpHeaderSize); got != want {
 					t.Errorf("the audit saw %d bytes, want %d", got, want)
 				}

@@ -15,7 +15,7 @@ func TestAConnectionMadeWhileLeavingIsRecordedWhenItHangsUp(t *testing.T) {
 	m.phase, m.clock, m.calls = leaving, 5, []*call{{id: 1, layout: readLayout("\nm=video 9\na=ssrc:7 cname:c\n")}}
 	m.joining(1, protocol.Relay{URL: l.URLs[0]})
 	transport{m}.Hangup(1, nil)
-	hangups := l.book.Close().Hangups
+	hangups := l.collector.Close().Hangups
 	if !slices.ContainsFunc(hangups, func(h witness.Hangup) bool { return h.At == 5 && slices.Equal(h.SSRCs, []uint32{7}) }) {
 		t.Errorf("the hang-ups are %v", hangups)
 	}

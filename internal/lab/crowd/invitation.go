@@ -28,7 +28,7 @@ func (l *loop) lookUp(link *invitation, at mono.Time) int {
 	}
 	var running []int
 	for step := range l.cast.Relays {
-		if relay := (link.door + step) % len(l.cast.Relays); l.book.Runs(relay, at) {
+		if relay := (link.door + step) % len(l.cast.Relays); l.collector.Runs(relay, at) {
 			running = append(running, relay)
 		}
 	}

@@ -28,11 +28,11 @@ func TestAnInvitationLeadsToTheNearestRelayThatRuns(t *testing.T) {
 		{[]string{"a-1", "a-2", "a-3", "far-1", "near-1"}, []int{1, 1, 1}},
 	} {
 		c := cast.New(s)
-		l, timeline := &loop{venue: newVenue(Config{}, c), book: witness.NewBook(c)}, audit.Timeline{}
+		l, timeline := &loop{venue: newVenue(Config{}, c), collector: witness.NewCollector(c)}, audit.Timeline{}
 		for _, relay := range test.down {
 			timeline.Events = append(timeline.Events, audit.Event{Kind: scenario.Crash, Relay: relay, Start: 1})
 		}
-		l.book.SetTimeline(timeline)
+		l.collector.SetTimeline(timeline)
 		var got []int
 		for lookups := range 3 {
 			got = append(got, l.lookUp(&invitation{door: 1, lookups: lookups}, 2))

@@ -31,7 +31,7 @@ const (
 type loop struct {
 	*venue
 	grain, grid, phase mono.Time
-	book               *witness.Book
+	collector          *witness.Collector
 	timeline           audit.Timeline
 	members            []*member
 	footprints         []*footprint // theirs, to be found without touching them
@@ -60,7 +60,7 @@ type loop struct {
 func newLoop(venue *venue, grain mono.Time) (*loop, error) {
 	waiter, err := udp.NewParkedWaiter()
 	return &loop{
-		venue: venue, grain: grain, grid: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
+		venue: venue, grain: grain, grid: grain, collector: witness.NewCollector(venue.cast), lastAck: make([]int64, len(venue.URLs)),
 		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter, switchboard: switchboard{lines: map[int]line{}},
 	}, err
 }
@@ -134,7 +134,7 @@ func (l *loop) doneUntil() mono.Time {
 func (l *loop) setTimeline(timeline audit.Timeline) {
 	known := l.timeline.Events
 	l.timeline = timeline
-	l.book.SetTimeline(timeline)
+	l.collector.SetTimeline(timeline)
 	for i, event := range timeline.Events {
 		for _, m := range l.members {
 			if i >= len(known) {
@@ -155,7 +155,7 @@ func (l *loop) stop(timeline audit.Timeline) {
 	if l.stopped {
 		return
 	}
-	l.book.SetTimeline(timeline)
+	l.collector.SetTimeline(timeline)
 	now := audit.Now()
 	for _, m := range l.members {
 		m.play(now)
@@ -173,9 +173,9 @@ func (l *loop) stop(timeline audit.Timeline) {
 }
 
 func (l *loop) status() Status {
-	status, counts := newStatus(l.cast), l.book.Counts()
+	status, counts := newStatus(l.cast), l.collector.Counts()
 	status.Refused, status.Bytes = counts.Refused, counts.AllBytes
-	status.Promises.Merge(l.book.Promises())
+	status.Promises.Merge(l.collector.Promises())
 	status.Trouble, status.LastAck = cmp.Or(l.strain.Failure, l.trouble), slices.Clone(l.lastAck)
 	for _, m := range l.members {
 		if m.person.Founder && !m.answered {

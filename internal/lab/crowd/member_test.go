@@ -18,13 +18,13 @@ func (idleRole) cue() mono.Time { return mono.Never }
 
 func TestAClientThatIsClosedWithItsMediaUpIsEitherRefusedOrEnded(t *testing.T) {
 	for acknowledged, want := range map[bool][2]int64{false: {1, 0}, true: {0, 1}} {
-		book, person := witness.NewBook(cast.New(&scenario.Scenario{Regions: []scenario.Region{{Name: "a", Relays: 1}}})), &cast.Person{}
+		collector, person := witness.NewCollector(cast.New(&scenario.Scenario{Regions: []scenario.Region{{Name: "a", Relays: 1}}})), &cast.Person{}
 		m := &member{
-			loop: &loop{book: book}, person: person, role: idleRole{}, session: witness.NewSenderSession(book, person),
+			loop: &loop{collector: collector}, person: person, role: idleRole{}, session: witness.NewSenderSession(collector, person),
 			phase: present, inSession: true, answered: acknowledged,
 		}
 		m.ended(errors.New("no_quorum"))
-		if records := book.Close(); [2]int64{records.Counts.Refused, records.Outage.SessionsEnded} != want {
+		if records := collector.Close(); [2]int64{records.Counts.Refused, records.Outage.SessionsEnded} != want {
 			t.Errorf("acknowledged %t: %d refused, and %d ended", acknowledged, records.Counts.Refused, records.Outage.SessionsEnded)
 		}
 	}

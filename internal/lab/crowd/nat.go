@@ -16,11 +16,11 @@ import (
 // carry decides the fate of a packet between one of the office's boxes and a relay.
 func (o *office) carry(box, relay int, down bool, at mono.Time, packet []byte) (fate netem.Fate) {
 	switch l := o.loop; {
-	case l.book.Isolated(box, at):
+	case l.collector.Isolated(box, at):
 		return netem.Fate{Outcome: netem.Lost}
 	case down:
 		fate = o.send(at, packet)
-		l.book.EnteredForBox(o.Office, at, packet, fate.Outcome)
+		l.collector.EnteredForBox(o.Office, at, packet, fate.Outcome)
 	default:
 		shape := o.shape(at)
 		shape.Download = false
@@ -170,7 +170,7 @@ func (n *nat) pump() {
 	for now := audit.Now(); n.held.Next() <= now; {
 		late := now.Sub(n.held.Next())
 		p := n.held.Take()
-		n.book.NATWasLate(p.office.Office, late)
+		n.collector.NATWasLate(p.office.Office, late)
 		n.writer.Send(p.out, udp.Path{Remote: p.to}, p.data)
 		n.spare = append(n.spare, p.data)
 	}

@@ -41,5 +41,5 @@ func repairUnseen(config Config, repairs int) *audit.Tally {
 	for range repairs {
 		c.witness.Offered(&witness.Offer{At: 1, RTP: true, SSRC: 8, Source: 1, Origin: 2, Repair: true})
 	}
-	return l.book.Close().Promises[audit.OrderedOnce]
+	return l.collector.Close().Promises[audit.OrderedOnce]
 }

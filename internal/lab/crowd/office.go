@@ -85,7 +85,7 @@ func (m *member) source(relay int) netip.Addr {
 	return m.office.address()
 }
 
-func (o *office) shape(at mono.Time) netem.Shape { return o.loop.book.Line(o.Office, at) }
+func (o *office) shape(at mono.Time) netem.Shape { return o.loop.collector.Line(o.Office, at) }
 
 // send decides the fate of a datagram towards the office.
 func (o *office) send(at mono.Time, packet []byte) netem.Fate {
@@ -94,7 +94,7 @@ func (o *office) send(at mono.Time, packet []byte) netem.Fate {
 	o.entered = max(o.entered, at)
 	o.link.SetShape(o.shape(o.entered))
 	fate := o.link.Send(o.entered, len(packet))
-	o.loop.book.EnteredLine(o.Office, at, len(packet), fate.Outcome)
+	o.loop.collector.EnteredLine(o.Office, at, len(packet), fate.Outcome)
 	return fate
 }
 

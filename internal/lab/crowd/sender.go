@@ -41,9 +41,9 @@ type layer struct {
 }
 
 func newSender(l *loop, script *cast.Sender) {
-	s := &sender{script: script, meeting: &l.cast.Meetings[script.Meeting], camera: witness.NewCamera(l.book, script)}
+	s := &sender{script: script, meeting: &l.cast.Meetings[script.Meeting], camera: witness.NewCamera(l.collector, script)}
 	s.sends, s.random, s.lag = true, l.cast.Random(cast.ForSender, script.Number), &l.strain.SenderLag
-	s.session = witness.NewSenderSession(l.book, &script.Person)
+	s.session = witness.NewSenderSession(l.collector, &script.Person)
 	for index := range s.meeting.Media.Layers {
 		encoder := synth.NewEncoder(s.meeting.Media, script.Number, protocol.Layer(index), s.random)
 		s.layers = append(s.layers, layer{Encoder: encoder, timestamp: s.random.Uint32()})

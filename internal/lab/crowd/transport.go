@@ -157,7 +157,7 @@ func (t transport) Hangup(id clientcore.ConnID, why error) {
 	}
 	t.session.Hangup(t.clock, &c.Call)
 	if !t.sends {
-		t.loop.book.HungUp(t.clock, c.layout.ssrcs.Keys())
+		t.loop.collector.HungUp(t.clock, c.layout.ssrcs.Keys())
 	}
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: closing, call: c})
 }
@@ -212,7 +212,7 @@ func (m *member) unanswered(p parcel) bool {
 	if p.retried && p.call.hungUp {
 		return true
 	}
-	if !m.loop.book.Silent(p.call.Relay, p.at) {
+	if !m.loop.collector.Silent(p.call.Relay, p.at) {
 		return false
 	}
 	p.at, p.retried = p.at.Add(synRetry), true

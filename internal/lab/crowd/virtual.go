@@ -57,7 +57,7 @@ type Virtual struct {
 func NewVirtual(config Config, world World) *Virtual {
 	c := cast.New(config.Scenario)
 	v := &Virtual{world: world, lines: map[*call]Line{}}
-	v.loop = &loop{venue: newVenue(config, c), book: witness.NewBook(c), lastAck: make([]int64, len(c.Relays)), virtual: v, grid: 1}
+	v.loop = &loop{venue: newVenue(config, c), collector: witness.NewCollector(c), lastAck: make([]int64, len(c.Relays)), virtual: v, grid: 1}
 	for i := range c.Senders {
 		newSender(v.loop, &c.Senders[i])
 	}
@@ -79,7 +79,7 @@ func (v *Virtual) SetTimeline(timeline audit.Timeline) {
 func (v *Virtual) Status() Status { return v.loop.status() }
 
 // Facts returns what the audit of the links has not been told yet.
-func (v *Virtual) Facts() linkaudit.Facts { return v.loop.book.TakeFacts() }
+func (v *Virtual) Facts() linkaudit.Facts { return v.loop.collector.TakeFacts() }
 
 // Deadline is when Step is next needed.
 func (v *Virtual) Deadline() mono.Time { return v.loop.agenda.first() }
@@ -134,7 +134,7 @@ func (v *Virtual) Finish(now mono.Time, finishLinks func() linkaudit.Evidence) (
 		m.play(now)
 		m.retire()
 	}
-	records, promises := l.book.Close(), audit.NewPromises()
+	records, promises := l.collector.Close(), audit.NewPromises()
 	records.Learn(finishLinks())
 	figures := witness.Judge(l.cast, l.timeline, now, records)
 	promises.Merge(records.Promises)

@@ -202,7 +202,7 @@ func (w *worker) Status(hostOffset time.Duration, status *Status) error {
 // News answers Crowd.Facts.
 func (w *worker) News(_ bool, news *News) error {
 	news.Until = mono.Never
-	w.each(func(l *loop) { news.merge(News{Facts: l.book.TakeFacts(), Until: l.doneUntil()}) })
+	w.each(func(l *loop) { news.merge(News{Facts: l.collector.TakeFacts(), Until: l.doneUntil()}) })
 	return nil
 }
 
@@ -212,6 +212,6 @@ func (w *worker) Finish(timeline audit.Timeline, outcome *Outcome) error {
 		l.post(func() { l.stop(timeline) })
 	}
 	outcome.Records = witness.NewRecords(w.cast)
-	w.each(func(l *loop) { outcome.merge(Outcome{Records: l.book.Close(), Strain: l.strain}) })
+	w.each(func(l *loop) { outcome.merge(Outcome{Records: l.collector.Close(), Strain: l.strain}) })
 	return nil
 }

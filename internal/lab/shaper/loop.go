@@ -57,7 +57,7 @@ type path struct {
 	link    *netem.Link // nil where regions have no trunk
 	trunk   int         // -1 for none
 	entered mono.Time   // by its latest packet
-	keeper  int         // the host that shapes it
+	owner   int         // the host that shapes it
 }
 
 func newLoop(shaper *Shaper) (*loop, error) {
@@ -174,8 +174,8 @@ func (l *loop) enter(p parcel) {
 		l.noTrunk++
 		l.mutex.Unlock()
 		return
-	case path.keeper != l.shaper.placement.Self:
-		l.forward(path.keeper, p)
+	case path.owner != l.shaper.placement.Self:
+		l.forward(path.owner, p)
 		return
 	case path.trunk >= 0:
 		path.link.SetShape(conditions.Trunks[path.trunk])
@@ -271,7 +271,7 @@ func (l *loop) path(from, to int) *path {
 	}
 	regions := [2]int{s.relays[from].Region, s.relays[to].Region}
 	found := &path{trunk: s.scenario.TrunkBetween(regions[0], regions[1])}
-	found.keeper = s.keeper(from, found.trunk)
+	found.owner = s.owner(from, found.trunk)
 	switch {
 	case regions[0] == regions[1]:
 		found.link = netem.NewLink(s.scenario.LAN, s.scenario.Seed, uint64(pair))

@@ -95,9 +95,9 @@ func (s *Shaper) connect(ctx context.Context, group *hosts.Group) error {
 	return nil
 }
 
-// keeper returns the host that shapes the path from one relay to another. A way of a trunk has
-// one keeper, since all its pairs of relays share a queue.
-func (s *Shaper) keeper(from, trunk int) int {
+// owner returns the host that shapes the path from one relay to another. A way of a trunk has
+// one owner, since all its pairs of relays share a queue.
+func (s *Shaper) owner(from, trunk int) int {
 	if trunk >= 0 {
 		region := s.relays[from].Region
 		for from > 0 && s.relays[from-1].Region == region {

@@ -13,7 +13,7 @@ import (
 	"trunkline/internal/lab/linkaudit"
 )
 
-func TestAPacketThatReachesItsKeeperLateIsLagAndNoOverflow(t *testing.T) {
+func TestAPacketThatReachesItsOwnerLateIsLagAndNoOverflow(t *testing.T) {
 	n := startNetwork(t, together, "capacity: 400Mbps, queue: 50ms")
 	n.send(0, 2, "prompt")
 	n.expect(0, 2, "prompt")
@@ -78,7 +78,7 @@ func TestOnlyWhatARealLANAddsInsideARegionIsNoLag(t *testing.T) {
 	}
 }
 
-func TestTheWayToATrunksKeeperIsPartOfARealLAN(t *testing.T) {
+func TestTheWayToATrunksOwnerIsPartOfARealLAN(t *testing.T) {
 	n := startNetwork(t, apart, "delay: 0ms", "lan: {real: true}")
 	n.send(1, 2, "prompt")
 	n.expect(1, 2, "prompt")

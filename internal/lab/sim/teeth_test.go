@@ -108,8 +108,8 @@ var mutants = []struct {
 	{"facts are saved", "webhooks-in-a-cut", sim.Reported, []edit{
 		{"store/stream/node.go", "n.restore(frame)", "_ = frame"},
 	}},
-	{"a reporter goes on from the newest book", "webhooks-in-a-cut", sim.Reported, []edit{
-		{"ops/webhook/reporter/election.go", "n.book.Version, n.book.Durable, n.votes.Blank = e.ballot, true, false", "n.restore(nil); n.book.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
+	{"a reporter goes on from the newest outbox", "webhooks-in-a-cut", sim.Reported, []edit{
+		{"ops/webhook/reporter/election.go", "n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false", "n.restore(nil); n.outbox.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
 	}},
 	{"a gap parts two meetings of one name", "webhooks-in-a-cut", sim.Reported, []edit{
 		{"ops/webhook/facts/sweep.go", "part.from > chains[len(chains)-1].due", "false"},
@@ -124,7 +124,7 @@ var mutants = []struct {
 		{"store/moderation/ledger/merge.go", "order != 0 && ranked &&", "false && ranked &&"},
 	}},
 	{"a relay starts from its log of rulings", "rulings-in-a-cut", sim.RulingsHold, []edit{
-		{"store/moderation/ledger/node.go", "			n.book.add(ruling)\n", ""},
+		{"store/moderation/ledger/node.go", "			n.table.add(ruling)\n", ""},
 	}},
 	{"an entry expires", "last-ack", sim.NothingLeft, []edit{
 		{"backbone/cascade/directory.go", "now >= e.expires", "false"},

@@ -59,7 +59,7 @@ func (a *application) died(p *process) {
 
 // loseDisk excuses what no other relay can have had yet.
 func (a *application) loseDisk(h *host) {
-	h.webhookDisk.book, h.webhookDisk.streams = nil, nil
+	h.webhookDisk.outbox, h.webhookDisk.streams = nil, nil
 	for _, s := range a.stays {
 		s.lost = s.lost || s.process.host == h && (h.webhookDisk.lastTurn.Sub(s.from) < copiedWithin || a.wasCutAfter(s.from))
 	}

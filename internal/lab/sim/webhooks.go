@@ -35,8 +35,8 @@ type application struct {
 
 // webhookDisk is a host's two logs.
 type webhookDisk struct {
-	book, streams [][]byte
-	lastTurn      mono.Time // of the last process to die
+	outbox, streams [][]byte
+	lastTurn        mono.Time // of the last process to die
 }
 
 func newApplication(w *world) *application {
@@ -94,13 +94,13 @@ func (p *process) startWebhooks(wall time.Time) {
 			datagram := append([]byte{streamChannel}, payload...)
 			p.post(func(now mono.Time) { p.cascade.Mesh.SendBulk(now, to, datagram) })
 		},
-		SaveBook:    save(&h.webhookDisk.book, func(mono.Time) { p.webhooks.BookSaved(nil) }),
+		SaveOutbox:  save(&h.webhookDisk.outbox, func(mono.Time) { p.webhooks.OutboxSaved(nil) }),
 		SaveStreams: save(&h.webhookDisk.streams, func(now mono.Time) { p.webhooks.Streams.Saved(now, nil) }),
 		Post: func(event facts.Event) {
 			outcome := a.take(h, event)
 			input(a.upTo(answerSpread), func() {}, func(now mono.Time) { p.webhooks.Posted(now, outcome) })
 		},
-	}, h.webhookDisk.book, h.webhookDisk.streams)
+	}, h.webhookDisk.outbox, h.webhookDisk.streams)
 	p.cascade.OnChange = func(change inspect.Change) { p.webhooks.Record(p.now(), change) }
 }
 

@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/lab/sim"
 )
 
-// withWebhooks has no use for a seed in which half of the relays lose their disks, since those may hold every copy of the book.
+// withWebhooks has no use for a seed in which half of the relays lose their disks, since those may hold every copy of the outbox.
 func withWebhooks(t *testing.T, seed uint64) *sim.Result {
 	s := invented(t, seed, invent.Size{Relays: *relays})
 	lost := slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return e.Disk == scenario.KeptDisk })

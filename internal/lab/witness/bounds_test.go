@@ -37,8 +37,8 @@ func TestANewTileIsWithheldOnceItsKeyframeHasCome(t *testing.T) {
 				m.Offered(offer(now, tile, uint16(i), uint32(i)))
 			}
 		}
-		source := r.book.sourceKey(tile.Sender, idOf(tile.Sender))
-		r.book.records.Learn(linkaudit.Evidence{
+		source := r.collector.sourceKey(tile.Sender, idOf(tile.Sender))
+		r.collector.records.Learn(linkaudit.Evidence{
 			Decodable: []linkaudit.Decodable{{Source: source, Relay: west1, Span: audit.Span{From: at(asked + test.decodable), To: at(time.Hour)}}},
 			Keyframes: []linkaudit.Keyframe{{Source: source, Relay: west1, At: at(keyframe)}},
 		})
@@ -61,7 +61,7 @@ func TestOnlyALaterSessionsSourceMayBeListedAfterAnEnd(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, nil)
 			r.cast.Senders[0].Leaves = time.Second
-			s := NewSenderSession(r.book, &r.cast.Senders[0].Person)
+			s := NewSenderSession(r.collector, &r.cast.Senders[0].Person)
 			for range test.sessions {
 				s.Sent(at(0), &Call{}, &protocol.Message{Type: protocol.Join})
 			}
@@ -229,7 +229,7 @@ func TestFullRelaysAreACauseOnlyIfAllAre(t *testing.T) {
 		words     []string
 	}{{4, true, nil}, {4, false, never}, {3, true, never}} {
 		r := newRig(t, func(s *scenario.Scenario) { s.MaxAttendees, s.Events = 1, []scenario.Event{crash("west-1", 0)} })
-		r.book.records.Counts.Attendees = test.attendees
+		r.collector.records.Counts.Attendees = test.attendees
 		v := r.watch(stage)
 		r.play(v, 0, fault, stage)
 		r.strike(0)
@@ -243,10 +243,10 @@ func TestFullRelaysAreACauseOnlyIfAllAre(t *testing.T) {
 
 func TestANewcomerWhoWasRefusedTakesNoPlace(t *testing.T) {
 	r := newRig(t, func(s *scenario.Scenario) { s.MaxAttendees, s.Events = 1, []scenario.Event{crash("west-1", 0)} })
-	r.book.records.Counts.Attendees = 4
+	r.collector.records.Counts.Attendees = 4
 	newcomer := &r.cast.Attendees[1] // takes the place of one of the four
 	newcomer.Founder, newcomer.Joins = false, fault/2
-	NewAttendeeSession(r.book, newcomer).FirstAnswer(false)
+	NewAttendeeSession(r.collector, newcomer).FirstAnswer(false)
 	v := r.watch(stage)
 	r.play(v, 0, fault, stage)
 	r.strike(0)
@@ -257,7 +257,7 @@ func TestANewcomerWhoWasRefusedTakesNoPlace(t *testing.T) {
 
 func TestOnePlaceTooFewExcusesOneAttendee(t *testing.T) {
 	r := newRig(t, func(s *scenario.Scenario) { s.MaxAttendees, s.Events = 1, []scenario.Event{crash("west-1", 0)} })
-	r.book.records.Counts.Attendees = 4
+	r.collector.records.Counts.Attendees = 4
 	viewers := []*Viewer{r.watch(stage), r.watch(stage)}
 	for _, v := range viewers {
 		r.play(v, 0, fault, stage)

@@ -66,7 +66,7 @@ type linePacket struct {
 }
 
 // EnteredForBox records a packet that a relay sent towards one of an office's.
-func (b *Book) EnteredForBox(office *cast.Office, at mono.Time, packet []byte, outcome netem.Outcome) {
+func (b *Collector) EnteredForBox(office *cast.Office, at mono.Time, packet []byte, outcome netem.Outcome) {
 	if b.timeline.Launch == 0 {
 		return
 	}
@@ -108,12 +108,12 @@ func (b *Book) EnteredForBox(office *cast.Office, at mono.Time, packet []byte, o
 }
 
 // NATWasLate records how late the lab passed such a packet on, either way.
-func (b *Book) NATWasLate(office *cast.Office, by time.Duration) {
+func (b *Collector) NATWasLate(office *cast.Office, by time.Duration) {
 	b.records.Offices[office.Number].Boxes.Lag.AddDuration(by)
 }
 
 // Isolated reports whether a box is cut off from the relays at an instant.
-func (b *Book) Isolated(box int, at mono.Time) bool {
+func (b *Collector) Isolated(box int, at mono.Time) bool {
 	return slices.ContainsFunc(b.timeline.Events, func(e audit.Event) bool {
 		return e.Kind == scenario.Isolate && e.Relay == b.cast.Scenario.Boxes[box].Name && e.InForce(at)
 	})

@@ -45,9 +45,9 @@ func TestAnOfficesLineIsATrunkForItsRelays(t *testing.T) {
 		for seq := range media.Seq(600) {
 			packet := basePacket(seq)
 			if test.from <= seq && seq <= test.to {
-				r.book.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*10*ms), packet, test.first)
+				r.collector.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*10*ms), packet, test.first)
 			}
-			r.book.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*10*ms), packet, netem.Delivered)
+			r.collector.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*10*ms), packet, netem.Delivered)
 		}
 		r.finish(7 * time.Second)
 		r.expect(audit.OneCopy, test.words...)
@@ -76,7 +76,7 @@ func TestAFullLineIsNoExcuseWhileABoxRunsAndOneCopyFits(t *testing.T) {
 		short.Notice(at(0), tile.Sender, test.notice)
 		r.play(short, 0, 10*time.Second, low)
 		for seq := range media.Seq(500) {
-			r.book.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*20*ms), basePacket(seq), netem.Delivered)
+			r.collector.EnteredForBox(&r.cast.Offices[0], at(time.Duration(seq)*20*ms), basePacket(seq), netem.Delivered)
 		}
 		r.finish(10 * time.Second)
 		r.expect(audit.Resume3s, test.words...)
@@ -90,7 +90,7 @@ func TestTheCrashOfABoxExcusesNoLostMessage(t *testing.T) {
 	})
 	r.strike(0)
 	r.strike(1)
-	if r.book.unpromised() != 0 {
+	if r.collector.unpromised() != 0 {
 		t.Error("it counts as a second lost disk")
 	}
 }

@@ -12,13 +12,13 @@ import (
 
 // Camera checks the feedback that reaches one sender, and records what it sends.
 type Camera struct {
-	book   *Book
-	sender *cast.Sender
-	relay  int
+	collector *Collector
+	sender    *cast.Sender
+	relay     int
 
 	requests [protocol.LayerCount]lastSecond
 	nacks    lastSecond
-	spoke    lastSecond // while it was not known to the book that the run had started
+	spoke    lastSecond // while it was not known to the collector that the run had started
 	turn     int        // index of its last in Records.Turns, or -1
 }
 
@@ -34,14 +34,14 @@ func (l *lastSecond) add(at mono.Time) int {
 }
 
 // NewCamera starts on a sender.
-func NewCamera(book *Book, sender *cast.Sender) *Camera {
-	return &Camera{book: book, sender: sender, relay: Nowhere, turn: -1}
+func NewCamera(collector *Collector, sender *cast.Sender) *Camera {
+	return &Camera{collector: collector, sender: sender, relay: Nowhere, turn: -1}
 }
 
 // Home says which relay the sender now sends to.
 func (c *Camera) Home(at mono.Time, relay int) {
 	c.relay = relay
-	c.book.records.Homes = append(c.book.records.Homes, Home{Sender: c.sender.Number, Relay: relay, From: at})
+	c.collector.records.Homes = append(c.collector.records.Homes, Home{Sender: c.sender.Number, Relay: relay, From: at})
 }
 
 // Refused says that the sender gives up, because its first join was refused.
@@ -50,45 +50,45 @@ func (c *Camera) Refused(at mono.Time) { c.Home(at, Nowhere) }
 // TookFloor records the sender's part in a switch of its meeting.
 func (c *Camera) TookFloor(at mono.Time, index int, id protocol.SourceID) {
 	if c.relay != Nowhere {
-		c.book.facts.Switches = append(c.book.facts.Switches, linkaudit.Switch{
-			At: at, Meeting: c.book.cast.Meetings[c.sender.Meeting].Name, Source: c.book.sourceKey(c.sender.Number, id), Relay: c.relay,
+		c.collector.facts.Switches = append(c.collector.facts.Switches, linkaudit.Switch{
+			At: at, Meeting: c.collector.cast.Meetings[c.sender.Meeting].Name, Source: c.collector.sourceKey(c.sender.Number, id), Relay: c.relay,
 		})
 	}
-	c.turn = len(c.book.records.Turns)
-	c.book.records.Turns = append(c.book.records.Turns, Turn{
+	c.turn = len(c.collector.records.Turns)
+	c.collector.records.Turns = append(c.collector.records.Turns, Turn{
 		Meeting: c.sender.Meeting, Switch: index, At: at,
 	})
 }
 
 // KeyframeRequest records a PLI or FIR that reached the sender from a relay.
 func (c *Camera) KeyframeRequest(at mono.Time, relay int, layer protocol.Layer) {
-	c.book.check(audit.KeyframeRate)
+	c.collector.check(audit.KeyframeRate)
 	var figures GateFigures
 	if earlier := c.requests[layer]; len(earlier) > 0 {
 		figures.MinGap = max(1, at.Sub(earlier[len(earlier)-1]))
 		if figures.MinGap < keyframeGap {
-			c.book.violate(audit.KeyframeRate, at, c.sender.Name, relay, "a keyframe request for %s came %v after the last", layer, figures.MinGap)
+			c.collector.violate(audit.KeyframeRate, at, c.sender.Name, relay, "a keyframe request for %s came %v after the last", layer, figures.MinGap)
 		}
 	}
 	figures.RequestsPerSecond = c.requests[layer].add(at)
-	c.book.records.Gate.merge(figures)
+	c.collector.records.Gate.merge(figures)
 	if c.turn >= 0 {
-		turn := &c.book.records.Turns[c.turn]
+		turn := &c.collector.records.Turns[c.turn]
 		turn.mark(&turn.Requested[layer], at)
 	}
 }
 
 // NACK records that the sender was asked for one packet again.
 func (c *Camera) NACK(at mono.Time) {
-	c.book.records.Gate.merge(GateFigures{NACKsPerSecond: c.nacks.add(at)})
+	c.collector.records.Gate.merge(GateFigures{NACKsPerSecond: c.nacks.add(at)})
 }
 
 // Sent records a frame, and fills in its Source and Relay.
 func (c *Camera) Sent(id protocol.SourceID, frame linkaudit.SentFrame) {
-	frame.Source, frame.Relay = c.book.sourceKey(c.sender.Number, id), c.relay
-	c.book.facts.Frames = append(c.book.facts.Frames, frame)
+	frame.Source, frame.Relay = c.collector.sourceKey(c.sender.Number, id), c.relay
+	c.collector.facts.Frames = append(c.collector.facts.Frames, frame)
 	if frame.Key && c.turn >= 0 {
-		turn := &c.book.records.Turns[c.turn]
+		turn := &c.collector.records.Turns[c.turn]
 		turn.mark(&turn.Keyframe[frame.Layer], frame.At)
 	}
 }

@@ -22,8 +22,8 @@ type chronicle struct {
 	lineCuts    map[int]audit.Spans  // likewise
 }
 
-// SetTimeline tells the book what has happened so far.
-func (b *Book) SetTimeline(timeline audit.Timeline) {
+// SetTimeline tells the collector what has happened so far.
+func (b *Collector) SetTimeline(timeline audit.Timeline) {
 	b.chronicle = chronicle{timeline: timeline}
 	unquiet := func(from, to mono.Time) { b.unquiet.Add(audit.Span{From: from, To: to}) }
 	for _, event := range timeline.Events {
@@ -70,7 +70,7 @@ func (c *chronicle) changes(from, to mono.Time) []mono.Time {
 }
 
 // conditions returns the network at an instant, without its parts, which take long to find.
-func (b *Book) conditions(at mono.Time) *network {
+func (b *Collector) conditions(at mono.Time) *network {
 	era := b.era(at)
 	if b.eras[era] == nil {
 		b.eras[era] = networkAt(b.cast, b.timeline, at)
@@ -79,12 +79,12 @@ func (b *Book) conditions(at mono.Time) *network {
 }
 
 // Runs reports whether a relay would pass a health check of its process at an instant.
-func (b *Book) Runs(relay int, at mono.Time) bool { return !b.conditions(at).down[relay] }
+func (b *Collector) Runs(relay int, at mono.Time) bool { return !b.conditions(at).down[relay] }
 
 // Silent reports whether nothing answers for a relay at an instant.
-func (b *Book) Silent(relay int, at mono.Time) bool { return b.conditions(at).silent[relay] }
+func (b *Collector) Silent(relay int, at mono.Time) bool { return b.conditions(at).silent[relay] }
 
-func (b *Book) network(at mono.Time) *network {
+func (b *Collector) network(at mono.Time) *network {
 	n := b.conditions(at)
 	if n.part == nil {
 		n.connect()

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A session is stored on so many relays of its region. One that has too few borrows from the nearest.
-	leastKeepers, mostKeepers = 3, 5
+	leastReplicas, mostReplicas = 3, 5
 	// restartTime is how long a relay still counts as out once its process has started.
 	restartTime = time.Second
 	// cutTime is how long after its stated instant a cut holds on every host.
@@ -41,17 +41,17 @@ func (j *judge) cellOf(home int, at mono.Time) (c cell) {
 	region := j.cast.Relays[home].Region
 	distance := func(relay scenario.Relay) time.Duration { return j.cast.Delays[region][relay.Region] }
 	nearest := slices.SortedFunc(slices.Values(slices.DeleteFunc(slices.Clone(j.cast.Relays), outside)), func(a, b scenario.Relay) int { return cmp.Compare(distance(a), distance(b)) })
-	farthest := distance(nearest[min(leastKeepers, len(nearest))-1])
+	farthest := distance(nearest[min(leastReplicas, len(nearest))-1])
 	for number, relay := range j.cast.Relays {
 		switch {
 		case outside(relay):
 		case relay.Region == region:
 			c.own = append(c.own, number)
-		case j.cast.Scenario.Regions[region].Relays < leastKeepers && distance(relay) <= farthest && distance(relay) < scenario.NoPath:
+		case j.cast.Scenario.Regions[region].Relays < leastReplicas && distance(relay) <= farthest && distance(relay) < scenario.NoPath:
 			c.borrowed = append(c.borrowed, number)
 		}
 	}
-	c.size = max(min(len(c.own), mostKeepers), min(len(c.own)+len(c.borrowed), leastKeepers))
+	c.size = max(min(len(c.own), mostReplicas), min(len(c.own)+len(c.borrowed), leastReplicas))
 	return c
 }
 
@@ -93,11 +93,11 @@ func (j *judge) lostSession(lost LostSession) {
 }
 
 // keptApart reports whether no majority of a cell was in the refusing relay's reach while it had the request, or
-// in the 3 s before. Of two keepers, one that is down is enough only if a change was to be saved too.
+// in the 3 s before. Of two replicas, one that is down is enough only if a change was to be saved too.
 func (j *judge) keptApart(c cell, lost LostSession) bool {
 	return slices.ContainsFunc(j.changes(lost.From.Add(-audit.Settling), lost.To), func(at mono.Time) bool {
 		n := j.network(at)
-		out := c.count(func(keeper int) bool { return !n.near(keeper, lost.Relay) || j.restarting(c, keeper, at) })
+		out := c.count(func(replica int) bool { return !n.near(replica, lost.Relay) || j.restarting(c, replica, at) })
 		return c.size-out < c.majority() && (out > 1 || c.size == 2 && (lost.Unsaved || !slices.Contains(n.down, true)))
 	})
 }
@@ -163,7 +163,7 @@ func (j *judge) settled(relays []int, from, to mono.Time) bool {
 }
 
 // hasty reports whether a relay acknowledged a change sooner than it could have heard that any other had saved it.
-func (b *Book) hasty(ack HastyAck) bool {
+func (b *Collector) hasty(ack HastyAck) bool {
 	return len(b.cast.Relays) > 1 && !slices.ContainsFunc(b.changes(ack.From.Add(-cutTime), ack.To), func(at mono.Time) bool {
 		return ack.To.Sub(ack.From)/2 >= b.conditions(at).nearest(ack.Relay)
 	})

@@ -15,7 +15,7 @@ import (
 
 func wantBreachOf(r *rig, promise, what string) {
 	r.Helper()
-	if r.book.records.Promises[promise].Violations == 0 {
+	if r.collector.records.Promises[promise].Violations == 0 {
 		r.Errorf("%s holds, although %s", promise, what)
 	}
 }
@@ -79,7 +79,7 @@ func TestARelayThatIsDownInAnotherRegionExcusesNoRefusal(t *testing.T) {
 
 func TestAnAttendeeThatIsToldOfNoSourceStandsStill(t *testing.T) {
 	r := newRig(t, nil)
-	v := NewViewer(r.book, &r.cast.Attendees[0], at(-100*ms))
+	v := NewViewer(r.collector, &r.cast.Attendees[0], at(-100*ms))
 	v.Want(at(-100*ms), []Want{{Sender: cast.Nobody}, {Sender: cast.Nobody}})
 	v.Home(at(0), west1)
 	v.Admitted(at(0), 0)
@@ -96,7 +96,7 @@ func TestASenderThatIsCutOffExcusesOnlyOneEmptySlot(t *testing.T) {
 		s.Meetings[0].Attendees, s.Meetings[0].Senders = []int{0, 2, 0}, []int{3, 0, 1}
 		s.Events = []scenario.Event{{Kind: scenario.SetTrunk, At: fault, Trunk: 1, Set: scenario.ShapeChange{Loss: new(1.0)}}}
 	})
-	NewCamera(r.book, &r.cast.Senders[3]).Home(at(-500*ms), north1)
+	NewCamera(r.collector, &r.cast.Senders[3]).Home(at(-500*ms), north1)
 	v := r.watch(stage, tile)
 	r.play(v, 0, fault, stage, tile)
 	r.strike(0)

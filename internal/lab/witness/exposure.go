@@ -36,7 +36,7 @@ type EventFigures struct {
 }
 
 // duration is the scenario's. It is empty until the run starts.
-func (b *Book) duration() audit.Span {
+func (b *Collector) duration() audit.Span {
 	return audit.Span{From: b.instant(0), To: b.instant(b.cast.Scenario.Duration)}
 }
 
@@ -53,7 +53,7 @@ func aftermath(event *audit.Event) audit.Span {
 
 // expose counts the time from one instant to another, for the run and for each event.
 func (v *Viewer) expose(as Exposure, from, to mono.Time) {
-	b, run := v.book, v.book.duration()
+	b, run := v.collector, v.collector.duration()
 	to = min(to, run.To)
 	if inRun := run.Overlap(from, to).Seconds(); inRun > 0 {
 		v.group.Whole.add(as, inRun)
@@ -103,7 +103,7 @@ func (v *Viewer) endStageGap(at mono.Time) {
 }
 
 func (v *Viewer) closeStage(at mono.Time) {
-	v.book.played(v.attendee).stay(v.admitted, at)
+	v.collector.played(v.attendee).stay(v.admitted, at)
 	v.endStageGap(at)
 	if v.hasStage() {
 		v.expose(Exposure{Stage: 1}, v.arrived.Add(settleIn), at)
@@ -112,9 +112,9 @@ func (v *Viewer) closeStage(at mono.Time) {
 
 // countSeat is called before the attendee changes its relay, and notes where it was when the run started.
 func (v *Viewer) countSeat(now mono.Time) {
-	start := v.book.instant(0)
+	start := v.collector.instant(0)
 	if v.homedAt <= start && start < now && v.relay != Nowhere {
-		v.book.records.Seated[0][v.relay]++
+		v.collector.records.Seated[0][v.relay]++
 	}
 }
 

@@ -133,7 +133,7 @@ func TestOnlyTheFirstAndLastAskerAreFacts(t *testing.T) {
 	first, second := r.watch(stage), r.watch(stage)
 	first.Home(at(time.Second), Nowhere)
 	second.Close(at(2 * time.Second))
-	asks := r.book.TakeFacts().Asks
+	asks := r.collector.TakeFacts().Asks
 	if len(asks) != 2 || asks[0].Change != 1 || asks[0].At != at(0) || asks[1].Change != -1 || asks[1].At != at(2*time.Second) ||
 		asks[0].Relay != west1 || asks[0].Source.ID != idOf(0) || asks[0].Layer != protocol.High {
 		t.Errorf("got %+v", asks)
@@ -152,7 +152,7 @@ func TestATokenAloneAsksNothingUntilItsRelayKnowsTheView(t *testing.T) {
 	v.Unheard()
 	v.Home(at(time.Second), west2)
 	handUp(v, 2*time.Second, r.frame(stage, 0, true)...)
-	if asks := r.book.TakeFacts().Asks; len(asks) != 3 || asks[1].Change != -1 || asks[2].Relay != west2 || asks[2].At != at(2*time.Second) {
+	if asks := r.collector.TakeFacts().Asks; len(asks) != 3 || asks[1].Change != -1 || asks[2].Relay != west2 || asks[2].At != at(2*time.Second) {
 		t.Errorf("got %+v", asks)
 	}
 }

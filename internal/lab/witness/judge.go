@@ -15,7 +15,7 @@ import (
 
 // judge decides the suspicions in the records of a whole run.
 type judge struct {
-	*Book
+	*Collector
 	homes      [][]Home      // by sender, in order
 	spent      []audit.Spans // see spentTimes
 	decodable  map[sourceAt]audit.Spans
@@ -33,7 +33,7 @@ type sourceAt struct {
 // Judge decides the suspicions in the merged records of all clients, adds the violations among them
 // to records.Promises, and returns the figures of a run that ended at an instant. Call it once.
 func Judge(c *cast.Cast, timeline audit.Timeline, end mono.Time, records *Records) Figures {
-	j := judge{Book: &Book{cast: c, records: records}, homes: make([][]Home, len(c.Senders))}
+	j := judge{Collector: &Collector{cast: c, records: records}, homes: make([][]Home, len(c.Senders))}
 	j.decodable, j.keyframes = map[sourceAt]audit.Spans{}, map[sourceAt][]mono.Time{}
 	j.SetTimeline(timeline)
 	slices.SortStableFunc(records.Homes, func(a, b Home) int { return cmp.Compare(a.From, b.From) })

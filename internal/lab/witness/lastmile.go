@@ -150,7 +150,7 @@ func (m *LastMile) endAt(offer *Offer) gapEnd {
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
 func NewLastMile(viewer *Viewer, relay int) *LastMile {
-	m := &LastMile{viewer: viewer, relay: relay, abroad: viewer.book.cast.Relays[relay].Region != viewer.attendee.Region}
+	m := &LastMile{viewer: viewer, relay: relay, abroad: viewer.collector.cast.Relays[relay].Region != viewer.attendee.Region}
 	m.slots = m.room[:0]
 	m.inherit()
 	return m
@@ -177,7 +177,7 @@ func (m *LastMile) inherit() {
 }
 
 // Signalled counts bytes of signalling that an attendee was sent.
-func (v *Viewer) Signalled(bytes int) { v.book.records.Counts.OfferedBytes += int64(bytes) }
+func (v *Viewer) Signalled(bytes int) { v.collector.records.Counts.OfferedBytes += int64(bytes) }
 
 // Connected starts the second in which a relay may still misjudge the last mile. So does a first RTP packet.
 func (m *LastMile) Connected(at mono.Time) {
@@ -187,13 +187,13 @@ func (m *LastMile) Connected(at mono.Time) {
 }
 
 // HungUp says that an attendee has closed a connection, which had these SSRCs. It may have left by then.
-func (b *Book) HungUp(at mono.Time, ssrcs []uint32) {
+func (b *Collector) HungUp(at mono.Time, ssrcs []uint32) {
 	b.records.Hangups = append(b.records.Hangups, Hangup{at, ssrcs})
 }
 
 // Stray records an RTP packet that is of none of the connection's SSRCs.
 func (m *LastMile) Stray(at mono.Time, ssrc uint32) {
-	records := m.viewer.book.records
+	records := m.viewer.collector.records
 	records.Counts.StrayPackets++
 	if !slices.Contains(m.strays, ssrc) {
 		m.strays = append(m.strays, ssrc)
@@ -203,8 +203,8 @@ func (m *LastMile) Stray(at mono.Time, ssrc uint32) {
 
 // Offered records a datagram.
 func (m *LastMile) Offered(offer *Offer) {
-	book := m.viewer.book
-	book.records.Counts.OfferedBytes += int64(offer.Bytes)
+	collector := m.viewer.collector
+	collector.records.Counts.OfferedBytes += int64(offer.Bytes)
 	if !offer.RTP {
 		return
 	}
@@ -229,7 +229,7 @@ func (m *LastMile) Offered(offer *Offer) {
 	switch {
 	case first || offer.Repair && offer.Source == 0 && offer.Padded:
 	case !offer.Repair && m.gaps.fill(offer, m.endAt(offer)):
-		book.records.Counts.OvertakenPackets++
+		collector.records.Counts.OvertakenPackets++
 		m.overtaken = append(m.overtaken, m.endAt(offer))
 	default:
 		m.checkResend(offer)
@@ -251,7 +251,7 @@ func (m *LastMile) Offered(offer *Offer) {
 // checkOrder wants a first transmission to be after all of its stream so far.
 func (m *LastMile) checkOrder(slot *slotOrder, order *sourceOrder, offer *Offer) {
 	layer := offer.Origin.Layer()
-	m.viewer.book.order.Checked++
+	m.viewer.collector.order.Checked++
 	if order.seen[layer] && !offer.Origin.After(order.last[layer]) {
 		m.violate(audit.OrderedOnce, offer.At, "was sent %s %s, origin %#x, as new after origin %#x",
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
@@ -306,7 +306,7 @@ func (m *LastMile) inSequence(slot *slotOrder, fresh bool, offer *Offer) bool {
 
 // checkResend wants a report of its own for each older packet, whether or not the last mile then drops it.
 func (m *LastMile) checkResend(offer *Offer) {
-	m.viewer.book.order.Checked++
+	m.viewer.collector.order.Checked++
 	if !m.resends.spend(offer) && !m.spendNeverSeen(offer) {
 		m.violate(audit.OrderedOnce, offer.At, "was sent packet %d of SSRC %d (%s, origin %#x) late or again, without having asked for it",
 			offer.Seq, offer.SSRC, m.describe(offer.Source), uint32(offer.Origin))
@@ -316,7 +316,7 @@ func (m *LastMile) checkResend(offer *Offer) {
 func (m *LastMile) tally(layer protocol.Layer, offer *Offer) {
 	overflowed := offer.Outcome == netem.Overflowed
 	m.slices[slicesPerSecond-1].count(layer, overflowed && !offer.OnLine)
-	if b, office := m.viewer.book, m.viewer.attendee.Office; office != nil && !m.Local && offer.At >= m.judgedFrom {
+	if b, office := m.viewer.collector, m.viewer.attendee.Office; office != nil && !m.Local && offer.At >= m.judgedFrom {
 		b.records.Offices[office.Number].slice(b.sliceOf(offer.At)).count(layer, overflowed && offer.OnLine)
 	}
 }
@@ -324,7 +324,7 @@ func (m *LastMile) tally(layer protocol.Layer, offer *Offer) {
 func (m *LastMile) endSlice() {
 	v := m.viewer
 	if m.slices[slicesPerSecond-1].Higher > 0 {
-		v.book.records.Higher[m.relay].Add(audit.Span{From: m.sliceEnds.Add(-sliceLength), To: m.sliceEnds})
+		v.collector.records.Higher[m.relay].Add(audit.Span{From: m.sliceEnds.Add(-sliceLength), To: m.sliceEnds})
 	}
 	if from := m.sliceEnds.Add(-time.Second); from >= m.judgedFrom && v.relay == m.relay {
 		m.judgeSecond(from)
@@ -345,7 +345,7 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 	v := m.viewer
 	sum := sumOf(m.slices[:]...)
 	if (sum.Higher > 0 || v.attendee.Office != nil) && from.Sub(m.judgedFrom)%time.Second == 0 {
-		v.book.check(audit.BaseLast)
+		v.collector.check(audit.BaseLast)
 	}
 	if m.overflowAt <= from && sum.crowdedOut() {
 		m.overflowAt = m.sliceEnds
@@ -361,8 +361,8 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 	for _, s := range v.watched {
 		order, wanted := m.source(s.id), max(s.began, s.listed)
 		if order.offered < from && from.Sub(wanted) > min(v.roundTrip+signallingStall, keyframeWait) {
-			v.book.records.Starved = append(v.book.records.Starved, Starved{
-				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.book.sourceKey(s.sender, s.id), From: from,
+			v.collector.records.Starved = append(v.collector.records.Starved, Starved{
+				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.collector.sourceKey(s.sender, s.id), From: from,
 				Asked: s.layer, AskedAt: s.since, WantedAt: wanted, Had: order.layer, HadAt: order.offered, Notice: s.notice, OwnHigher: own,
 			})
 		}
@@ -412,12 +412,12 @@ func (m *LastMile) placeOf(id protocol.SourceID) int {
 func (m *LastMile) describe(id protocol.SourceID) string {
 	for _, s := range m.viewer.sources {
 		if s != nil && s.id == id {
-			return m.viewer.book.describe(s.sender)
+			return m.viewer.collector.describe(s.sender)
 		}
 	}
 	return "an unlisted source"
 }
 
 func (m *LastMile) violate(promise string, at mono.Time, format string, args ...any) {
-	m.viewer.book.violate(promise, at, m.viewer.attendee.Name, m.relay, format, args...)
+	m.viewer.collector.violate(promise, at, m.viewer.attendee.Name, m.relay, format, args...)
 }

@@ -19,17 +19,17 @@ const usualVoices = 4
 
 // Listener checks the sound that one attendee hands up. A nil Listener is that of a meeting with none.
 type Listener struct {
-	book     *Book
-	attendee *cast.Attendee
-	relay    int // the last that it had media with
-	since    mono.Time
-	listens  bool
-	voices   []heardVoice // those heard last come first
-	first    mono.Time    // when it first had media
-	speech   slot
-	taped    playhead
-	full     bool                    // see Shown.Full
-	cameras  map[int]protocol.Reason // the notices that stand for them, by sender
+	collector *Collector
+	attendee  *cast.Attendee
+	relay     int // the last that it had media with
+	since     mono.Time
+	listens   bool
+	voices    []heardVoice // those heard last come first
+	first     mono.Time    // when it first had media
+	speech    slot
+	taped     playhead
+	full      bool                    // see Shown.Full
+	cameras   map[int]protocol.Reason // the notices that stand for them, by sender
 }
 
 type heardVoice struct {
@@ -43,11 +43,11 @@ type heardVoice struct {
 }
 
 // NewListener starts on an attendee.
-func NewListener(book *Book, attendee *cast.Attendee) *Listener {
-	if book.cast.Meetings[attendee.Meeting].Audio.Voices == 0 {
+func NewListener(collector *Collector, attendee *cast.Attendee) *Listener {
+	if collector.cast.Meetings[attendee.Meeting].Audio.Voices == 0 {
 		return nil
 	}
-	return &Listener{book: book, attendee: attendee, relay: Nowhere, taped: book.played(attendee).speech(), cameras: map[int]protocol.Reason{}}
+	return &Listener{collector: collector, attendee: attendee, relay: Nowhere, taped: collector.played(attendee).speech(), cameras: map[int]protocol.Reason{}}
 }
 
 // voice is valid until the next call.
@@ -82,8 +82,8 @@ func (l *Listener) hearing(id protocol.SourceID) *heardVoice {
 // ask tells the audit of the links that the attendee wants a voice, or no longer does.
 func (l *Listener) ask(at mono.Time, v *heardVoice, change int) {
 	if l.listens && v.listed {
-		source := media.KeyOf(l.book.cast.Meetings[l.attendee.Meeting].Name, v.id)
-		l.book.facts.Asks = append(l.book.facts.Asks, linkaudit.Ask{At: at, Source: source, Relay: l.relay, Change: change})
+		source := media.KeyOf(l.collector.cast.Meetings[l.attendee.Meeting].Name, v.id)
+		l.collector.facts.Asks = append(l.collector.facts.Asks, linkaudit.Ask{At: at, Source: source, Relay: l.relay, Change: change})
 	}
 }
 
@@ -124,9 +124,9 @@ func (l *Listener) Home(at mono.Time, relay int) {
 	for i := range l.voices {
 		l.ask(at, &l.voices[i], +1)
 	}
-	if l.first == 0 && l.book.cast.Meetings[l.attendee.Meeting].Seats > 0 {
+	if l.first == 0 && l.collector.cast.Meetings[l.attendee.Meeting].Seats > 0 {
 		l.first, l.speech.since = at, at
-		l.book.check(audit.Resume3s)
+		l.collector.check(audit.Resume3s)
 	}
 	l.revise(at)
 }
@@ -159,7 +159,7 @@ func (l *Listener) revise(at mono.Time) {
 	if l.first == 0 {
 		return
 	}
-	meeting := &l.book.cast.Meetings[l.attendee.Meeting]
+	meeting := &l.collector.cast.Meetings[l.attendee.Meeting]
 	state, expected := Shown{From: at, Sender: cast.Nobody, Relay: l.relay, Full: l.full}, make([]byte, meeting.SenderCount)
 	for _, v := range l.voices {
 		state.Notice = cmp.Or(state.Notice, v.notice)
@@ -184,7 +184,7 @@ func (l *Listener) Brief(m *LastMile) {
 
 // Hear checks a packet that the client has handed up.
 func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
-	b, v := l.book, l.hearing(id)
+	b, v := l.collector, l.hearing(id)
 	b.order.Checked++
 	sound, err := synth.ReadSound(payload)
 	switch {
@@ -207,7 +207,7 @@ func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Orig
 }
 
 func (l *Listener) hearSpeech(at mono.Time, sound synth.Sound, v *heardVoice) {
-	b, records := l.book, &l.book.records.Sound
+	b, records := l.collector, &l.collector.records.Sound
 	excess := at.Sub(sound.Captured) - v.floor
 	if l.first == 0 || excess >= audit.PlayAge {
 		return
@@ -233,16 +233,16 @@ func (l *Listener) hearSpeech(at mono.Time, sound synth.Sound, v *heardVoice) {
 }
 
 func (l *Listener) countSpeech(tick int, speech Speech) {
-	l.book.records.Sound.speech(l.attendee.Meeting, tick).add(speech)
+	l.collector.records.Sound.speech(l.attendee.Meeting, tick).add(speech)
 	if office := l.attendee.Office; office != nil {
-		l.book.records.Offices[office.Number].Sound.speech(l.attendee.Meeting, tick).add(speech)
+		l.collector.records.Offices[office.Number].Sound.speech(l.attendee.Meeting, tick).add(speech)
 	}
 }
 
 // ticks returns the first and the last whose speech the attendee is there for.
 func (l *Listener) ticks() (first, last int) {
-	stays := cmp.Or(l.attendee.Leaves, l.book.cast.Scenario.Duration)
-	return l.book.tickOf(l.first) + 1, int((stays-speechTail)/speechTick) - 1
+	stays := cmp.Or(l.attendee.Leaves, l.collector.cast.Scenario.Duration)
+	return l.collector.tickOf(l.first) + 1, int((stays-speechTail)/speechTick) - 1
 }
 
 // EventStarted starts the wait for sound after a fault.
@@ -256,22 +256,22 @@ func (l *Listener) EventEnded(event audit.Event) {
 }
 
 func (l *Listener) await(event audit.Event, p probe) {
-	if l != nil && l.first != 0 && interrupts(event.Stated(l.book.cast.Scenario)) {
+	if l != nil && l.first != 0 && interrupts(event.Stated(l.collector.cast.Scenario)) {
 		l.speech.await(p)
 	}
 }
 
 func (l *Listener) recordProbe(p *probe) {
-	l.book.check(audit.Resume3s)
+	l.collector.check(audit.Resume3s)
 	if took := p.resumed.Sub(p.At); p.measured && p.resumed != 0 && took <= deadline {
-		l.book.records.Sound.Resume.AddDuration(took)
+		l.collector.records.Sound.Resume.AddDuration(took)
 	}
 }
 
 func (l *Listener) recordStandstill(still *Standstill) {
 	if still != nil {
 		still.Attendee, still.Of = l.attendee.Number, Sound
-		l.book.records.Standstills = append(l.book.records.Standstills, *still)
+		l.collector.records.Standstills = append(l.collector.records.Standstills, *still)
 	}
 }
 
@@ -283,7 +283,7 @@ func (l *Listener) Close(at mono.Time) {
 	}
 	l.recordStandstill(l.speech.close(at, l.recordProbe))
 	first, last := l.ticks()
-	for tick := first; tick <= min(last, l.book.tickOf(at)); tick++ {
+	for tick := first; tick <= min(last, l.collector.tickOf(at)); tick++ {
 		l.countSpeech(tick, Speech{Listeners: 1})
 	}
 	l.first = 0

@@ -15,7 +15,7 @@ func listen(t *testing.T, events ...scenario.Event) (*rig, *Listener) {
 	r := newRig(t, func(s *scenario.Scenario) {
 		s.Meetings[0].Audio, s.Events = scenario.Audio{Rate: 32 * units.Kbps, Voices: 3}, events
 	})
-	l := NewListener(r.book, &r.cast.Attendees[0])
+	l := NewListener(r.collector, &r.cast.Attendees[0])
 	r.cast.Meetings[0].Opening = 0
 	l.Told(at(0), &protocol.Message{Sources: []protocol.Source{{ID: idOf(0), Kind: protocol.Microphone, Participant: "first"}}}, map[string]int{"first": 0})
 	l.Home(at(0), west1)
@@ -50,7 +50,7 @@ func TestSoundThatIsRepeatedOrDamagedIsCaught(t *testing.T) {
 
 func TestSoundFigures(t *testing.T) {
 	r, l := listen(t)
-	camera := NewCamera(r.book, &r.cast.Senders[0])
+	camera := NewCamera(r.collector, &r.cast.Senders[0])
 	for number := range uint32(20) {
 		camera.Spoke(speech(number + 1).Captured)
 	}
@@ -67,10 +67,10 @@ func TestSoundFigures(t *testing.T) {
 
 func TestSpeechCountsThoughItsSenderLearnsOfTheStartLate(t *testing.T) {
 	r, l := listen(t)
-	camera, started := NewCamera(r.book, &r.cast.Senders[0]), r.book.timeline
-	r.book.SetTimeline(audit.Timeline{})
+	camera, started := NewCamera(r.collector, &r.cast.Senders[0]), r.collector.timeline
+	r.collector.SetTimeline(audit.Timeline{})
 	camera.Spoke(speech(1).Captured)
-	r.book.SetTimeline(started)
+	r.collector.SetTimeline(started)
 	camera.Spoke(speech(2).Captured)
 	hear(l, 1, 2)
 	l.Close(at(20 * time.Second))

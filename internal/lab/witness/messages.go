@@ -79,7 +79,7 @@ func (m *MessageRecords) merge(other *MessageRecords) {
 	m.Reactions, m.Counted, m.Counters = m.Reactions+other.Reactions, m.Counted+other.Counted, m.Counters+other.Counters
 }
 
-// messageIndex is what the Readers of one Book share.
+// messageIndex is what the Readers of one Collector share.
 type messageIndex struct {
 	sightings map[protocol.ItemID]*ShownItem
 	boards    map[string]*Board
@@ -118,7 +118,7 @@ func readText(text string) (s ShownItem, ok bool) {
 }
 
 // faultSpans has each fault that is known. One that lasts does so for ever, but a relay that stays down is past.
-func (b *Book) faultSpans() (spans audit.Spans) {
+func (b *Collector) faultSpans() (spans audit.Spans) {
 	for _, event := range b.timeline.Events {
 		end := event.End
 		switch {
@@ -135,7 +135,7 @@ func (b *Book) faultSpans() (spans audit.Spans) {
 }
 
 // mustAgree reports whether AgreeWithin has passed since any fault, at an instant, and the relays that run reach each other.
-func (b *Book) mustAgree(at mono.Time) bool {
+func (b *Collector) mustAgree(at mono.Time) bool {
 	recent := func(fault audit.Span) bool { return fault.From <= at && fault.To > at.Add(-AgreeWithin) }
 	if slices.ContainsFunc(b.faultSpans(), recent) {
 		return false
@@ -151,13 +151,13 @@ func (b *Book) mustAgree(at mono.Time) bool {
 }
 
 // leaves reports whether an event drains a relay that was added, which hands all its data over.
-func (b *Book) leaves(event audit.Event) bool {
+func (b *Collector) leaves(event audit.Event) bool {
 	return event.Kind == scenario.Drain && slices.ContainsFunc(b.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay && r.Added })
 }
 
 // unpromised is the last instant at which a second disk went while another was gone or just back, or a cluster lost its only one.
 // What was acknowledged before need not survive.
-func (b *Book) unpromised() (until mono.Time) {
+func (b *Collector) unpromised() (until mono.Time) {
 	var losses []audit.Event
 	for _, event := range b.timeline.Events {
 		stated := event.Stated(b.cast.Scenario)

@@ -46,7 +46,9 @@ func (r *OfficeRecords) slice(index int) *offered {
 	return &r.Slices[index]
 }
 
-func (b *Book) sliceOf(at mono.Time) int { return max(0, int(at.Sub(b.timeline.Launch)/sliceLength)) }
+func (b *Collector) sliceOf(at mono.Time) int {
+	return max(0, int(at.Sub(b.timeline.Launch)/sliceLength))
+}
 
 func (r *OfficeRecords) merge(other *OfficeRecords) {
 	r.Whole.add(other.Whole, 1)
@@ -60,7 +62,7 @@ func (r *OfficeRecords) merge(other *OfficeRecords) {
 }
 
 // EnteredLine records a datagram that was sent towards an office.
-func (b *Book) EnteredLine(office *cast.Office, at mono.Time, bytes int, outcome netem.Outcome) {
+func (b *Collector) EnteredLine(office *cast.Office, at mono.Time, bytes int, outcome netem.Outcome) {
 	if run, r := b.duration(), &b.records.Offices[office.Number]; run.From <= at && at < run.To {
 		r.Offered += int64(bytes + netem.HeaderBytes)
 		if outcome == netem.Delivered {
@@ -75,7 +77,7 @@ type lineChange struct {
 	set *scenario.ShapeChange
 }
 
-func (b *Book) noteLineChanges() {
+func (b *Collector) noteLineChanges() {
 	b.lineChanges, b.lineCuts = map[int][]lineChange{}, map[int]audit.Spans{}
 	for _, event := range b.timeline.Events {
 		if event.Kind != scenario.SetLine {
@@ -97,7 +99,7 @@ func (b *Book) noteLineChanges() {
 }
 
 // Line returns the shape of an office's line at an instant.
-func (b *Book) Line(office *cast.Office, at mono.Time) netem.Shape {
+func (b *Collector) Line(office *cast.Office, at mono.Time) netem.Shape {
 	shape := office.Line
 	for _, change := range b.lineChanges[office.Number] {
 		if change.From <= at && at < change.To {

@@ -68,7 +68,7 @@ func TestANeighboursHigherLayerWithholdsABaseLayer(t *testing.T) {
 			second.Offered(offer(now, own, seq, uint32(seq)))
 		}
 		r.finish(4 * time.Second)
-		if got := r.book.records.Promises[audit.BaseLast].Violations; got > 0 != (layer == protocol.High) {
+		if got := r.collector.records.Promises[audit.BaseLast].Violations; got > 0 != (layer == protocol.High) {
 			t.Errorf("%d violations while the neighbour is sent %s", got, layer)
 		}
 	}

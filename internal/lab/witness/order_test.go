@@ -143,7 +143,7 @@ func TestBaseLastOnALastMile(t *testing.T) {
 
 func TestKeyframeRate(t *testing.T) {
 	r := newRig(t, nil)
-	camera := NewCamera(r.book, &r.cast.Senders[0])
+	camera := NewCamera(r.collector, &r.cast.Senders[0])
 	camera.KeyframeRequest(at(0), east1, protocol.High)
 	camera.KeyframeRequest(at(10*ms), east1, protocol.Low)
 	camera.KeyframeRequest(at(1000*ms), east1, protocol.High)
@@ -232,7 +232,7 @@ func TestAStrayMustBeOfAConnectionThatHasHungUp(t *testing.T) {
 		r.watch()
 		heir := NewLastMile(r.watch(), west1)
 		heir.Offered(offer(0, stage, 1, 1))
-		r.book.HungUp(at(hangsUp), []uint32{7})
+		r.collector.HungUp(at(hangsUp), []uint32{7})
 		heir.Stray(at(2*time.Second), 7)
 		heir.Stray(at(2*time.Second), 7)
 		if strays := r.finish(3 * time.Second).StrayPackets; strays != 2 {
@@ -266,8 +266,8 @@ func TestTheLinksShowThatALoneViewersBaseLayerIsWithheld(t *testing.T) {
 					m.Offered(offer(now, test.had, uint16(i), uint32(i)))
 				}
 			}
-			source := r.book.sourceKey(tile.Sender, idOf(tile.Sender))
-			r.book.records.Learn(linkaudit.Evidence{
+			source := r.collector.sourceKey(tile.Sender, idOf(tile.Sender))
+			r.collector.records.Learn(linkaudit.Evidence{
 				Decodable: []linkaudit.Decodable{{Source: source, Relay: west1, Span: audit.Span{From: at(0), To: at(test.reached)}}},
 				Keyframes: []linkaudit.Keyframe{{Source: source, Relay: west1, At: at(test.keyframe)}},
 			})

@@ -90,20 +90,20 @@ func (r *OutageRecords) figures(attendees int64) OutageFigures {
 
 // countAbroad counts media that a relay sent to an attendee of another region.
 func (m *LastMile) countAbroad(offer *Offer) {
-	b := m.viewer.book
+	b := m.viewer.collector
 	from, to := b.cast.Relays[m.relay].Region, m.viewer.attendee.Region
 	b.records.Outage.Abroad[from*len(b.cast.Scenario.Regions)+to].add(int(offer.At.Sub(b.timeline.Launch)/time.Second), int64(offer.Bytes))
 }
 
 // countStay notes where an attendee is when the run ends.
 func (v *Viewer) countStay() {
-	records := v.book.records
+	records := v.collector.records
 	records.Outage.Stayed++
 	if v.relay == Nowhere {
 		return
 	}
 	records.Seated[1][v.relay]++
-	if v.book.cast.Relays[v.relay].Region != v.attendee.Region {
+	if v.collector.cast.Relays[v.relay].Region != v.attendee.Region {
 		records.Outage.StayedAbroad++
 	}
 }
@@ -113,15 +113,15 @@ func (s *Session) Dialled(at mono.Time) {
 	if s.group == nil {
 		return
 	}
-	r := &s.book.records.Outage
-	r.Dials.add(int(at.Sub(s.book.timeline.Launch)/dialTick), 1)
+	r := &s.collector.records.Outage
+	r.Dials.add(int(at.Sub(s.collector.timeline.Launch)/dialTick), 1)
 	s.dials = append(slices.DeleteFunc(s.dials, func(dial mono.Time) bool { return at.Sub(dial) >= dialSpan }), at)
 	r.MostDials = max(r.MostDials, len(s.dials))
 }
 
 // Ended records that a session which had been connected was closed for good, though its client wanted to stay.
 func (s *Session) Ended() {
-	s.book.records.Outage.SessionsEnded++
+	s.collector.records.Outage.SessionsEnded++
 	for i := range s.unsaved {
 		s.unsaved[i].version = 1 // any view of the next session is a later one
 	}
@@ -141,8 +141,8 @@ func (s *Session) Changed(at mono.Time, version uint64) {
 // settle ends the wait of the changes up to a version.
 func (s *Session) settle(at mono.Time, version uint64) {
 	for len(s.unsaved) > 0 && s.unsaved[0].version <= version {
-		if at > s.book.due(s.unsaved[0]) {
-			s.book.records.Outage.ChangesRefused++
+		if at > s.collector.due(s.unsaved[0]) {
+			s.collector.records.Outage.ChangesRefused++
 		}
 		s.unsaved = s.unsaved[1:]
 	}
@@ -165,15 +165,15 @@ func (s *Session) HandAnswered(at mono.Time, acknowledged bool) {
 	switch {
 	case s.raised == 0:
 	case acknowledged:
-		s.book.records.Hands.AddDuration(at.Sub(s.raised))
+		s.collector.records.Hands.AddDuration(at.Sub(s.raised))
 	default:
-		s.book.records.Hands.Miss()
+		s.collector.records.Hands.Miss()
 	}
 	s.raised = 0
 }
 
 // due is 10 s after a change was asked for, or after a fault that began within those.
-func (b *Book) due(c change) mono.Time {
+func (b *Collector) due(c change) mono.Time {
 	from := c.asked
 	for _, event := range b.timeline.Events {
 		if event.Kind != scenario.Add && event.Start.Sub(c.asked) <= changePatience {

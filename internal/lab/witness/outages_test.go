@@ -38,8 +38,8 @@ func TestAChangeHasTenSecondsFromItsAskingOrAFault(t *testing.T) {
 
 func TestDialsAreOfTheWorstTenSeconds(t *testing.T) {
 	r := newRig(t, nil)
-	r.book.records.Counts.Attendees = 2
-	busy, calm := NewAttendeeSession(r.book, &r.cast.Attendees[0]), NewAttendeeSession(r.book, &r.cast.Attendees[1])
+	r.collector.records.Counts.Attendees = 2
+	busy, calm := NewAttendeeSession(r.collector, &r.cast.Attendees[0]), NewAttendeeSession(r.collector, &r.cast.Attendees[1])
 	for _, second := range []int{0, 8, 11, 12, 17} {
 		busy.Dialled(at(time.Duration(second) * time.Second))
 	}

@@ -16,10 +16,10 @@ import (
 
 // Reader checks what one attendee is shown of its meeting's activity, and records what it does there.
 type Reader struct {
-	book    *Book
-	script  *cast.Attendee
-	meeting *cast.Meeting
-	starts  []int // see totalsOf
+	collector *Collector
+	script    *cast.Attendee
+	meeting   *cast.Meeting
+	starts    []int // see totalsOf
 
 	relay    int
 	joinedAt mono.Time // on that relay
@@ -34,8 +34,8 @@ type Reader struct {
 }
 
 // NewReader starts on an attendee.
-func NewReader(book *Book, script *cast.Attendee) *Reader {
-	index, meeting := &book.messages, &book.cast.Meetings[script.Meeting]
+func NewReader(collector *Collector, script *cast.Attendee) *Reader {
+	index, meeting := &collector.messages, &collector.cast.Meetings[script.Meeting]
 	if index.totals == nil {
 		*index = messageIndex{map[protocol.ItemID]*ShownItem{}, map[string]*Board{}, map[int][]int{}, map[[2]int]protocol.ItemID{}}
 	}
@@ -44,13 +44,13 @@ func NewReader(book *Book, script *cast.Attendee) *Reader {
 	}
 	count, starts := len(meeting.Items), index.totals[script.Meeting]
 	return &Reader{
-		book: book, script: script, meeting: meeting, starts: starts, relay: Nowhere, seen: make(Bits, count/8+1), dates: make([]uint16, count),
+		collector: collector, script: script, meeting: meeting, starts: starts, relay: Nowhere, seen: make(Bits, count/8+1), dates: make([]uint16, count),
 		board: Board{Held: make(Bits, count/8+1), Closed: make(Bits, count/8+1), Totals: make([]int32, starts[count])}, mine: map[protocol.ItemID]int{},
 	}
 }
 
 func (r *Reader) violate(at mono.Time, format string, args ...any) {
-	r.book.violate(audit.MessagesSurvive, at, r.script.Name, r.relay, format, args...)
+	r.collector.violate(audit.MessagesSurvive, at, r.script.Name, r.relay, format, args...)
 }
 
 func describeItem(c *cast.Cast, m *cast.Meeting, item int) string {
@@ -67,7 +67,7 @@ func (r *Reader) ID(item int) protocol.ItemID {
 	if !r.seen.has(item) {
 		return 0
 	}
-	return r.book.messages.ids[[2]int{r.script.Meeting, item}]
+	return r.collector.messages.ids[[2]int{r.script.Meeting, item}]
 }
 
 // Hear takes a notice.
@@ -82,7 +82,7 @@ func (r *Reader) Hear(at mono.Time, a *protocol.Activity) {
 		r.take(at, &a.Items[i], a.Older)
 	}
 	for id, totals := range a.Totals {
-		if s := r.book.messages.sightings[id]; s != nil && s.Meeting == r.script.Meeting && r.board.Held.has(s.Item) {
+		if s := r.collector.messages.sightings[id]; s != nil && s.Meeting == r.script.Meeting && r.board.Held.has(s.Item) {
 			r.count(s.Item, totals)
 		}
 	}
@@ -103,7 +103,7 @@ func (r *Reader) Earlier() protocol.Place { return r.board.Earlier }
 func (r *Reader) HearHistory(at mono.Time, reply *protocol.Message) {
 	page := reply.Activity
 	if page == nil {
-		if r.book.mustAgree(at) {
+		if r.collector.mustAgree(at) {
 			r.violate(at, "it was refused the earlier chat, as %s", reply.Reason)
 		}
 		return
@@ -114,9 +114,9 @@ func (r *Reader) HearHistory(at mono.Time, reply *protocol.Message) {
 	r.board.Earlier = *cmp.Or(page.Earlier, &protocol.Place{})
 }
 
-// sight finds which of the script's items one is, and checks it against that once for each Book.
+// sight finds which of the script's items one is, and checks it against that once for each Collector.
 func (r *Reader) sight(at mono.Time, item *protocol.Item) *ShownItem {
-	b := r.book
+	b := r.collector
 	if s := b.messages.sightings[item.ID]; s != nil {
 		s.At = min(s.At, item.At)
 		return s
@@ -134,8 +134,8 @@ func (r *Reader) sight(at mono.Time, item *protocol.Item) *ShownItem {
 
 // take checks one item. A page of history may repeat what the news has had, and comes from new to old.
 func (r *Reader) take(at mono.Time, item *protocol.Item, history bool) {
-	c, s := r.book.cast, r.sight(at, item)
-	r.book.check(audit.MessagesSurvive)
+	c, s := r.collector.cast, r.sight(at, item)
+	r.collector.check(audit.MessagesSurvive)
 	if s == nil {
 		return
 	}
@@ -182,18 +182,18 @@ func (r *Reader) count(item int, totals []int) {
 
 // handUp is for the first sight of an item that was sent while the attendee followed.
 func (r *Reader) handUp(at mono.Time, s *ShownItem, history bool) {
-	c, items := r.book.cast, r.meeting.Items
-	for next := items[s.Item].Next; !history && next != cast.Nobody && r.book.instant(items[next].At) <= at; next = items[next].Next {
+	c, items := r.collector.cast, r.meeting.Items
+	for next := items[s.Item].Next; !history && next != cast.Nobody && r.collector.instant(items[next].At) <= at; next = items[next].Next {
 		if r.seen.has(next) {
 			r.violate(at, "it was shown %s after %s", describeItem(c, r.meeting, s.Item), describeItem(c, r.meeting, next))
 			break
 		}
 	}
 	if kind := items[s.Item].Kind; kind == protocol.Chat || kind == protocol.Caption {
-		author, records := &c.Attendees[items[s.Item].Author], &r.book.records.Messages
+		author, records := &c.Attendees[items[s.Item].Author], &r.collector.records.Messages
 		excess := at.Sub(s.sent) - author.Delay() - c.Delays[author.Region][r.script.Region] - r.script.Delay()
 		records.Excess.AddDuration(excess)
-		if r.book.calm(s.sent, at) {
+		if r.collector.calm(s.sent, at) {
 			records.CalmExcess.AddDuration(excess)
 		}
 	}
@@ -201,7 +201,7 @@ func (r *Reader) handUp(at mono.Time, s *ShownItem, history bool) {
 
 // Begin records a deed as it is first sent.
 func (r *Reader) Begin(at mono.Time, kind protocol.Type, item, choice int) *Deed {
-	deed, records := &Deed{Type: kind, Attendee: r.script.Number, Item: item, Choice: choice, Sent: at}, &r.book.records.Messages
+	deed, records := &Deed{Type: kind, Attendee: r.script.Number, Item: item, Choice: choice, Sent: at}, &r.collector.records.Messages
 	if kind != protocol.React {
 		records.Deeds = append(records.Deeds, deed)
 	}
@@ -213,7 +213,7 @@ func (r *Reader) Begin(at mono.Time, kind protocol.Type, item, choice int) *Deed
 
 // Finish records a deed's reply. repeated says that it may have been sent to another relay before.
 func (r *Reader) Finish(at mono.Time, deed *Deed, reply *protocol.Message, repeated bool) {
-	switch records := &r.book.records.Messages; {
+	switch records := &r.collector.records.Messages; {
 	case reply.Type != protocol.Ack:
 		deed.Refused, deed.Void = true, !repeated && !reply.Applied
 	case deed.Type == protocol.React:
@@ -226,7 +226,7 @@ func (r *Reader) Finish(at mono.Time, deed *Deed, reply *protocol.Message, repea
 
 // Check records the attendee's lists and totals, if all must agree at this instant.
 func (r *Reader) Check(at mono.Time) {
-	b, settled := r.book, at.Add(-AgreeWithin)
+	b, settled := r.collector, at.Add(-AgreeWithin)
 	if r.relay == Nowhere || !r.complete && r.joinedAt > settled || !b.mustAgree(at) {
 		return
 	}
@@ -258,10 +258,10 @@ func (r *Reader) Close(at mono.Time) {
 	if r.since == 0 {
 		return
 	}
-	records, reading := &r.book.records.Messages, Reading{Attendee: r.script.Number, Span: audit.Span{From: r.since, To: at}}
+	records, reading := &r.collector.records.Messages, Reading{Attendee: r.script.Number, Span: audit.Span{From: r.since, To: at}}
 	for i := range r.meeting.Items {
 		item := &r.meeting.Items[i]
-		if due := r.book.instant(item.At); (item.Kind == protocol.Chat || item.Kind == protocol.Caption) && maySee(r.script, item) &&
+		if due := r.collector.instant(item.At); (item.Kind == protocol.Chat || item.Kind == protocol.Caption) && maySee(r.script, item) &&
 			!r.seen.has(i) && due >= r.since && due < at.Add(-AgreeWithin) {
 			reading.Lacks = append(reading.Lacks, int32(i))
 		}

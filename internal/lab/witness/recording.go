@@ -61,7 +61,7 @@ type RecordingFigures struct {
 func tapeTickOf(at mono.Time) int { return int(at / mono.Time(tapeTick)) }
 
 // played is nil unless the attendee counts for its meeting's recording. A wired one has no loss or jitter, and no limit.
-func (b *Book) played(attendee *cast.Attendee) *Played {
+func (b *Collector) played(attendee *cast.Attendee) *Played {
 	meeting := &b.cast.Meetings[attendee.Meeting]
 	if !meeting.Record || attendee.Region != meeting.RecordedIn() || attendee.Office != nil || attendee.View.Gallery {
 		return nil

@@ -101,7 +101,7 @@ func TestARecordingMayKeepTheLastSpeakerForASecond(t *testing.T) {
 		}
 		v.Close(tape.Stop)
 		var tally audit.Tally
-		JudgeTapes(r.cast, r.timeline, []*Tape{tape}, &tally, r.book.Close())
+		JudgeTapes(r.cast, r.timeline, []*Tape{tape}, &tally, r.collector.Close())
 		if tally.Violations != test.want {
 			t.Errorf("%s: got %+v", name, tally)
 		}

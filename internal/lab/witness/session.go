@@ -17,9 +17,9 @@ const patience = deadline - 100*time.Millisecond
 
 // Session checks one client's requests and their answers, over all of its connections.
 type Session struct {
-	book   *Book
-	person *cast.Person
-	group  *Group // nil for a sender
+	collector *Collector
+	person    *cast.Person
+	group     *Group // nil for a sender
 
 	pending []request
 	views   map[uint64]protocol.View // as sent, by version, from the last acknowledged on
@@ -56,15 +56,15 @@ type request struct {
 }
 
 // NewAttendeeSession starts on an attendee's signalling.
-func NewAttendeeSession(book *Book, attendee *cast.Attendee) *Session {
-	session := NewSenderSession(book, &attendee.Person)
-	session.group = &book.records.Groups[attendee.Group]
+func NewAttendeeSession(collector *Collector, attendee *cast.Attendee) *Session {
+	session := NewSenderSession(collector, &attendee.Person)
+	session.group = &collector.records.Groups[attendee.Group]
 	return session
 }
 
 // NewSenderSession starts on a sender's signalling.
-func NewSenderSession(book *Book, person *cast.Person) *Session {
-	return &Session{book: book, person: person, views: map[uint64]protocol.View{}}
+func NewSenderSession(collector *Collector, person *cast.Person) *Session {
+	return &Session{collector: collector, person: person, views: map[uint64]protocol.View{}}
 }
 
 // Left reports whether the relay has acknowledged the end of the session.
@@ -101,7 +101,7 @@ func (s *Session) startAfresh(at mono.Time, r request) {
 		s.violate(audit.AcksSurvive, at, r, "its acknowledged session was given up for a new one")
 	}
 	if s.latest != nil && s.group == nil {
-		s.book.records.Rejoined = append(s.book.records.Rejoined, s.person.Name)
+		s.collector.records.Rejoined = append(s.collector.records.Rejoined, s.person.Name)
 	}
 	s.acked, s.stated, s.joined, s.lost, s.leaving, s.homes = 0, 0, false, false, false, nil
 }
@@ -121,7 +121,7 @@ func (s *Session) Received(at mono.Time, call *Call, message *protocol.Message) 
 	}
 	r := s.pending[i]
 	s.pending = slices.Delete(s.pending, i, i+1)
-	s.book.check(audit.ExplicitRefusal)
+	s.collector.check(audit.ExplicitRefusal)
 	if message.Type == protocol.Ack {
 		s.acknowledged(at, r, message.View)
 	} else {
@@ -131,7 +131,7 @@ func (s *Session) Received(at mono.Time, call *Call, message *protocol.Message) 
 
 func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 	if r.resumes && s.left {
-		s.book.check(audit.AcksSurvive)
+		s.collector.check(audit.AcksSurvive)
 		s.violate(audit.AcksSurvive, at, r, "a session that had left was resumed")
 		return
 	}
@@ -151,7 +151,7 @@ func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 		s.settle(at, held.Version)
 	}
 	s.settle(at, r.version)
-	if r.kind == protocol.SetView && s.group != nil && s.book.calm(r.at, at) {
+	if r.kind == protocol.SetView && s.group != nil && s.collector.calm(r.at, at) {
 		s.group.Ack.AddDuration(at.Sub(r.at))
 		s.group.AckExcess.AddDuration(at.Sub(r.at) - r.call.RoundTrip)
 	}
@@ -161,9 +161,9 @@ func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 }
 
 func (s *Session) checkSaved(at mono.Time, r request) {
-	s.book.check(audit.AcksSurvive)
-	if ack := s.exchange(at, r); s.book.hasty(ack) {
-		s.book.records.HastyAcks = append(s.book.records.HastyAcks, ack)
+	s.collector.check(audit.AcksSurvive)
+	if ack := s.exchange(at, r); s.collector.hasty(ack) {
+		s.collector.records.HastyAcks = append(s.collector.records.HastyAcks, ack)
 	}
 }
 
@@ -174,7 +174,7 @@ func (s *Session) exchange(answered mono.Time, r request) Exchange {
 
 // checkHeld wants the session to hold the view last acknowledged before the request, or a later one.
 func (s *Session) checkHeld(at mono.Time, r request, held *protocol.View) {
-	s.book.check(audit.AcksSurvive)
+	s.collector.check(audit.AcksSurvive)
 	if held == nil {
 		held = &protocol.View{}
 	}
@@ -194,12 +194,12 @@ func (s *Session) refused(at mono.Time, r request, reason protocol.Reason) {
 	case reason == "":
 		s.violate(audit.ExplicitRefusal, at, r, "%s was refused with no reason", r.kind)
 	case r.resumes && s.left && gone:
-		s.book.check(audit.AcksSurvive)
+		s.collector.check(audit.AcksSurvive)
 	case s.leaving && reason == protocol.Ended:
 	case (gone || unfound) && s.joined && !s.left:
-		s.book.check(audit.AcksSurvive)
+		s.collector.check(audit.AcksSurvive)
 		s.lost = s.lost || gone
-		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{
+		s.collector.records.LostSessions = append(s.collector.records.LostSessions, LostSession{
 			Exchange: s.exchange(at, r), Reason: reason, Unsaved: r.resumes && (s.stated > s.acked || s.leaving), Saved: s.saved, Homes: slices.Clone(s.homes),
 		})
 	}
@@ -231,8 +231,8 @@ func (s *Session) closed(at mono.Time, call *Call, reason protocol.Reason) {
 func (s *Session) Hangup(at mono.Time, call *Call) {
 	s.Tick(at)
 	if i := slices.IndexFunc(s.pending, func(r request) bool { return r.call == call }); i >= 0 && at.Sub(s.pending[i].at) >= patience {
-		s.book.check(audit.ExplicitRefusal)
-		s.book.records.Unanswered = append(s.book.records.Unanswered, s.exchange(at, s.pending[i]))
+		s.collector.check(audit.ExplicitRefusal)
+		s.collector.records.Unanswered = append(s.collector.records.Unanswered, s.exchange(at, s.pending[i]))
 	}
 	s.Died(at, call)
 }
@@ -248,19 +248,19 @@ func (s *Session) Tick(now mono.Time) {
 	for len(s.pending) > 0 && now.Sub(s.pending[0].at) > deadline {
 		r := s.pending[0]
 		s.pending = s.pending[1:]
-		s.book.check(audit.ExplicitRefusal)
+		s.collector.check(audit.ExplicitRefusal)
 		s.violate(audit.ExplicitRefusal, r.at, r, "%s %d got no answer in 3 s", r.kind, r.id)
 	}
 }
 
 // FirstAnswer counts how the client's first join ended, after every relay that it tried.
 func (s *Session) FirstAnswer(admitted bool) {
-	counts := &s.book.records.Counts
+	counts := &s.collector.records.Counts
 	switch {
 	case !admitted:
 		counts.Refused++
 		if !s.person.Founder && s.group != nil {
-			s.book.records.Unadmitted = append(s.book.records.Unadmitted, s.person.Number)
+			s.collector.records.Unadmitted = append(s.collector.records.Unadmitted, s.person.Number)
 		}
 	case s.person.Founder && s.group != nil:
 		counts.Attendees++
@@ -271,7 +271,7 @@ func (s *Session) FirstAnswer(admitted bool) {
 }
 
 func (s *Session) violate(promise string, at mono.Time, r request, format string, args ...any) {
-	s.book.violate(promise, at, s.person.Name, r.call.Relay, format, args...)
+	s.collector.violate(promise, at, s.person.Name, r.call.Relay, format, args...)
 }
 
 func cloneView(view *protocol.View) protocol.View {

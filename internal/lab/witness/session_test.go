@@ -29,7 +29,7 @@ var (
 
 // joined returns a session that has views 1 and 2 acknowledged, and 3 sent, when its connection dies.
 func joined(r *rig) *Session {
-	s, call := NewAttendeeSession(r.book, &r.cast.Attendees[0]), &Call{Relay: west1}
+	s, call := NewAttendeeSession(r.collector, &r.cast.Attendees[0]), &Call{Relay: west1}
 	exchange(s, 100*ms, call, protocol.Message{Type: protocol.Join, View: view(1)}, ack)
 	exchange(s, 200*ms, call, protocol.Message{Type: protocol.SetView, View: view(2)}, ack)
 	s.Sent(at(300*ms), call, &protocol.Message{Type: protocol.SetView, ID: 1, View: view(3)})
@@ -178,7 +178,7 @@ func TestAnAcknowledgementCannotComeBeforeItsSave(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, test.edit)
-			s := NewAttendeeSession(r.book, &r.cast.Attendees[0])
+			s := NewAttendeeSession(r.collector, &r.cast.Attendees[0])
 			for index := range r.cast.Scenario.Events {
 				r.strike(index)
 			}

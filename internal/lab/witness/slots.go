@@ -146,7 +146,7 @@ func (s *slot) standstill(until mono.Time, late []Interruption) *Standstill {
 // EventStarted makes every slot due to play again, if the event is one that may interrupt it.
 func (v *Viewer) EventStarted(event audit.Event) {
 	p := newProbe(event)
-	p.Displaced = v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay
+	p.Displaced = v.relay == Nowhere || v.collector.cast.Relays[v.relay].Name == event.Relay
 	v.await(event, p)
 }
 
@@ -157,7 +157,7 @@ func (v *Viewer) EventEnded(event audit.Event) {
 }
 
 func (v *Viewer) await(event audit.Event, p probe) {
-	if !interrupts(event.Stated(v.book.cast.Scenario)) {
+	if !interrupts(event.Stated(v.collector.cast.Scenario)) {
 		return
 	}
 	v.catchUp()
@@ -189,12 +189,12 @@ func (v *Viewer) reviseSlots(now mono.Time) {
 	for i, want := range v.wants {
 		s, state := &v.slots[i], Shown{From: now, Sender: want.Sender, Relay: v.lastRelay, Full: v.full}
 		if want.Sender != cast.Nobody {
-			state.Notice, s.seat = v.source(want.Sender).notice, v.book.cast.Senders[want.Sender].Seat
+			state.Notice, s.seat = v.source(want.Sender).notice, v.collector.cast.Senders[want.Sender].Seat
 		}
 		state.Seat = s.seat
 		if s.since == 0 && v.admitted != 0 && v.meeting.Seats > 0 {
 			s.since = now
-			v.book.check(audit.Resume3s)
+			v.collector.check(audit.Resume3s)
 		}
 		if s.since != 0 {
 			s.show(state)
@@ -232,11 +232,11 @@ func (v *Viewer) recordStandstill(slot int, still *Standstill) {
 	if slot == 0 && !v.attendee.View.Gallery {
 		still.Of = Stage
 	}
-	v.book.records.Standstills = append(v.book.records.Standstills, *still)
+	v.collector.records.Standstills = append(v.collector.records.Standstills, *still)
 }
 
 func (v *Viewer) recordProbe(p *probe) {
-	v.book.check(audit.Resume3s)
+	v.collector.check(audit.Resume3s)
 	if p.settles != 0 {
 		v.group.noteDrain(p)
 	}

@@ -51,7 +51,7 @@ func (r *SoundRecords) speech(meeting, tick int) *Speech {
 }
 
 // tickOf is negative before the run's start.
-func (b *Book) tickOf(at mono.Time) int {
+func (b *Collector) tickOf(at mono.Time) int {
 	if at < b.instant(0) {
 		return -1
 	}
@@ -61,12 +61,12 @@ func (b *Book) tickOf(at mono.Time) int {
 // Spoke records a packet of sound that the sender sent while it was the speaker.
 func (c *Camera) Spoke(at mono.Time) {
 	c.spoke.add(at)
-	if c.book.timeline.Start == 0 { // which it learns a moment after the start, and maybe after the listeners
+	if c.collector.timeline.Start == 0 { // which it learns a moment after the start, and maybe after the listeners
 		return
 	}
 	for _, at := range c.spoke {
-		if tick := c.book.tickOf(at); tick >= 0 {
-			c.book.records.Sound.speech(c.sender.Meeting, tick).Spoken++
+		if tick := c.collector.tickOf(at); tick >= 0 {
+			c.collector.records.Sound.speech(c.sender.Meeting, tick).Spoken++
 		}
 	}
 	c.spoke = c.spoke[:0]

@@ -62,7 +62,7 @@ func (v *Viewer) subscribe(s *source, layer protocol.Layer, stage bool, at mono.
 		v.endLayer(s, at)
 		v.withdraw(s, at)
 	}
-	v.book.check(audit.ExplicitRefusal)
+	v.collector.check(audit.ExplicitRefusal)
 	s.layer, s.stage, s.since, s.asAsked = layer, stage, at, at
 	if stage && v.attendee.View.Follow {
 		at = v.switches.tookFloor(s.sender, max(v.admitted, v.homedAt, at.Add(-deadline)), at)
@@ -72,27 +72,27 @@ func (v *Viewer) subscribe(s *source, layer protocol.Layer, stage bool, at mono.
 
 func (v *Viewer) unsubscribe(s *source, at mono.Time) {
 	v.withdraw(s, at)
-	end := min(at, v.book.ending(s.sender))
+	end := min(at, v.collector.ending(s.sender))
 	if s.stage && v.attendee.View.Follow {
 		// The relay rightly stops at the switch, which the attendee hears of later.
 		end = v.switches.lostFloor(s.sender, s.since, end)
 	}
 	v.endLayer(s, end)
-	v.subscribed += v.book.calmTime(s.began, end)
+	v.subscribed += v.collector.calmTime(s.began, end)
 	v.endGap(s, end)
 	s.watching, s.dropped, s.notice = false, at, ""
 }
 
 func (v *Viewer) ask(s *source, at mono.Time) {
 	if v.relay != Nowhere && !v.unheard {
-		s.track = v.book.track(v.relay, s)
-		v.book.need(s.track, s.layer, at, +1)
+		s.track = v.collector.track(v.relay, s)
+		v.collector.need(s.track, s.layer, at, +1)
 	}
 }
 
 func (v *Viewer) withdraw(s *source, at mono.Time) {
 	if s.track != nil {
-		v.book.need(s.track, s.layer, at, -1)
+		v.collector.need(s.track, s.layer, at, -1)
 		v.standIn(s, protocol.Low, at)
 		s.endStretch()
 		s.track = nil
@@ -115,11 +115,11 @@ func (v *Viewer) standIn(s *source, layer protocol.Layer, at mono.Time) {
 		return
 	}
 	if s.standIn != protocol.Low {
-		v.book.need(s.track, s.standIn, at, -1)
+		v.collector.need(s.track, s.standIn, at, -1)
 	}
 	s.standIn = layer
 	if layer != protocol.Low {
-		v.book.need(s.track, layer, at, +1)
+		v.collector.need(s.track, layer, at, +1)
 	}
 }
 
@@ -149,7 +149,7 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 			v.standIn(s, protocol.Low, at)
 		}
 	}
-	if v.book.calm(tag.Captured, at) {
+	if v.collector.calm(tag.Captured, at) {
 		delays := &v.group.TileDelay
 		if s.stage {
 			delays = &v.group.StageDelay
@@ -158,7 +158,7 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		if !tag.Key && tag.Captured.Sub(max(s.since, v.admitted)) >= settleIn {
 			delay = &delays.Live
 		}
-		v.book.delays.AddDuration(delay, at.Sub(tag.Captured)-s.floor)
+		v.collector.delays.AddDuration(delay, at.Sub(tag.Captured)-s.floor)
 	}
 }
 
@@ -169,11 +169,11 @@ func (v *Viewer) creditPlay(s *source, until mono.Time) {
 		return
 	}
 	from := max(s.lastFrame, s.since.Add(settleIn))
-	played := v.book.calmTime(from, until).Seconds()
+	played := v.collector.calmTime(from, until).Seconds()
 	v.group.Playing += played
 	if s.lastLayer == s.layer && s.fullRate {
 		v.group.AsAsked += played
-		v.group.AllAsAsked += v.book.duration().Overlap(from, until).Seconds()
+		v.group.AllAsAsked += v.collector.duration().Overlap(from, until).Seconds()
 	}
 }
 
@@ -182,7 +182,7 @@ func (v *Viewer) endGap(s *source, at mono.Time) {
 	case s.lastFrame == 0:
 		v.expose(Exposure{Frozen: 1}, s.began.Add(settleIn), at)
 	case !s.playing(at):
-		v.frozen += v.book.calmTime(s.lastFrame, at)
+		v.frozen += v.collector.calmTime(s.lastFrame, at)
 		v.expose(Exposure{Frozen: 1}, s.lastFrame, at)
 		s.endStretch()
 	}
@@ -194,8 +194,8 @@ func (v *Viewer) endLayer(s *source, at mono.Time) {
 }
 
 func (v *Viewer) countSubscribed(from, to mono.Time) {
-	v.group.Subscribed += v.book.calmTime(from, to).Seconds()
-	v.group.AllSubscribed += v.book.duration().Overlap(from, to).Seconds()
+	v.group.Subscribed += v.collector.calmTime(from, to).Seconds()
+	v.group.AllSubscribed += v.collector.duration().Overlap(from, to).Seconds()
 }
 
 // trackVacancies counts the time for which a slot had nobody to ask for as frozen, and not at its
@@ -206,7 +206,7 @@ func (v *Viewer) trackVacancies(at mono.Time, wants []Want) {
 		case want.Sender != cast.Nobody:
 			v.endVacancy(slot, at)
 		case v.vacant[slot].since != 0:
-		case was == cast.Nobody || v.book.ending(was) <= at:
+		case was == cast.Nobody || v.collector.ending(was) <= at:
 			v.vacant[slot] = vacancy{at, at.Add(settleIn)}
 		default:
 			v.vacant[slot] = vacancy{at, at}
@@ -269,11 +269,11 @@ func (v *Viewer) checkExplained(s *source, now mono.Time) {
 		s.unexplained = s.unexplained && (now.Sub(s.asAsked) > deadline || s.lastPacket.Sub(s.skipped) < steadyPlay)
 		return
 	}
-	if s.unexplained || v.full || s.notice != "" || s.noticed >= since || now.Sub(v.book.inReach(v.attendee, since)) <= deadline {
+	if s.unexplained || v.full || s.notice != "" || s.noticed >= since || now.Sub(v.collector.inReach(v.attendee, since)) <= deadline {
 		return
 	}
 	s.unexplained = true
-	v.violate(audit.ExplicitRefusal, now, what, v.book.describe(s.sender), s.layer, s.lastLayer)
+	v.violate(audit.ExplicitRefusal, now, what, v.collector.describe(s.sender), s.layer, s.lastLayer)
 }
 
 // wellUntil is an instant up to which checkExplained has nothing to do, whatever packets come. Only Want can bring it nearer.
@@ -287,8 +287,8 @@ func (s *subscription) wellUntil() mono.Time {
 // awaitRecovery starts the squeeze recovery, if the event held down a trunk's capacity and the
 // attendee is behind it: it lacks a layer that it has asked for long enough, or been told about.
 func (v *Viewer) awaitRecovery(event audit.Event) {
-	if event.Kind != scenario.SetTrunk || event.Stated(v.book.cast.Scenario).Set.Capacity == nil ||
-		!v.book.cast.Groups[v.attendee.Group].Roomy || v.squeezed != 0 {
+	if event.Kind != scenario.SetTrunk || event.Stated(v.collector.cast.Scenario).Set.Capacity == nil ||
+		!v.collector.cast.Groups[v.attendee.Group].Roomy || v.squeezed != 0 {
 		return
 	}
 	for _, s := range v.watched {

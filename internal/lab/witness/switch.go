@@ -61,7 +61,7 @@ func (w *switchWatch) advance(v *Viewer, now mono.Time) {
 func (w *switchWatch) moveOn(v *Viewer, now mono.Time) {
 	for w.next < len(v.meeting.Switches) {
 		coming := v.meeting.Switches[w.next]
-		at := v.book.instant(coming.At)
+		at := v.collector.instant(coming.At)
 		if at > now {
 			if at != mono.Never {
 				w.until = at
@@ -90,7 +90,7 @@ func (w *switchWatch) finish(v *Viewer, end mono.Time, whole bool) {
 		if w.sample.Lowered != "" {
 			w.sample.Wait = Never
 		}
-		v.book.records.Samples = append(v.book.records.Samples, w.sample)
+		v.collector.records.Samples = append(v.collector.records.Samples, w.sample)
 	}
 	w.sampling = false
 }

@@ -31,10 +31,10 @@ type Want struct {
 
 // Viewer checks the media of one attendee.
 type Viewer struct {
-	book     *Book
-	attendee *cast.Attendee
-	meeting  *cast.Meeting
-	group    *Group
+	collector *Collector
+	attendee  *cast.Attendee
+	meeting   *cast.Meeting
+	group     *Group
 
 	relay     int
 	lastRelay int       // that it has had
@@ -105,12 +105,12 @@ func (c *chain) follow(tag *synth.Tag) {
 }
 
 // NewViewer starts on an attendee whose first connection attempt is at an instant.
-func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
-	meeting := &book.cast.Meetings[attendee.Meeting]
+func NewViewer(collector *Collector, attendee *cast.Attendee, at mono.Time) *Viewer {
+	meeting := &collector.cast.Meetings[attendee.Meeting]
 	v := &Viewer{
-		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
+		collector: collector, attendee: attendee, meeting: meeting, group: &collector.records.Groups[attendee.Group],
 		relay: Nowhere, lastRelay: Nowhere, knocked: at, follows: attendee.View.Follow,
-		taped:   book.played(attendee).stage(),
+		taped:   collector.played(attendee).stage(),
 		arrived: at, stagePlayed: at.Add(settleIn), switches: switchWatch{speaker: meeting.Opening, previous: cast.Nobody},
 	}
 	v.watched, v.sources = v.room[:0:usualSlots], append(v.room[usualSlots:usualSlots], make([]*source, meeting.SenderCount)...)
@@ -250,8 +250,8 @@ func (v *Viewer) Status(at mono.Time, sender int, reason protocol.Reason, served
 // Listed records that the relay lists a source as present, or says that it has gone.
 func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present bool) {
 	s := v.source(sender)
-	if present && s.id != id && len(s.ended) > 0 && !slices.Contains(s.ended, id) && at.Sub(v.book.ending(sender)) > deadline {
-		v.book.records.Latecomers = append(v.book.records.Latecomers, Latecomer{v.attendee.Number, v.relay, sender, at})
+	if present && s.id != id && len(s.ended) > 0 && !slices.Contains(s.ended, id) && at.Sub(v.collector.ending(sender)) > deadline {
+		v.collector.records.Latecomers = append(v.collector.records.Latecomers, Latecomer{v.attendee.Number, v.relay, sender, at})
 	}
 	if s.id != id && s.watching {
 		v.withdraw(s, at)
@@ -262,12 +262,12 @@ func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present 
 	switch {
 	case !present:
 		v.Notice(at, sender, Gone)
-		if at >= v.book.ending(sender) {
-			v.book.check(audit.AcksSurvive)
+		if at >= v.collector.ending(sender) {
+			v.collector.check(audit.AcksSurvive)
 			s.ended = append(s.ended, id)
 		}
 	case slices.Contains(s.ended, id):
-		v.violate(audit.AcksSurvive, at, "%s had ended, and is listed again", v.book.describe(sender))
+		v.violate(audit.AcksSurvive, at, "%s had ended, and is listed again", v.collector.describe(sender))
 	case s.notice == Gone:
 		v.Notice(at, sender, "")
 	}
@@ -275,7 +275,7 @@ func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present 
 
 // HandUp records a packet that the client gave to its application.
 func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
-	v.book.order.Checked++
+	v.collector.order.Checked++
 	v.Heard(at)
 	tag := &v.tag
 	if err := tag.Read(payload); err != nil || !v.inMeeting(tag.Sender) {
@@ -287,10 +287,10 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 	switch {
 	case tag.Source != id || tag.Layer != origin.Layer():
 		v.violate(audit.OrderedOnce, at, "handed up %s %s, source %d, as source %d %s",
-			v.book.describe(s.sender), tag.Layer, tag.Source, id, origin.Layer())
+			v.collector.describe(s.sender), tag.Layer, tag.Source, id, origin.Layer())
 		return
 	case tag.Seq <= c.seq:
-		v.violate(audit.OrderedOnce, at, "handed up packet %d of %s %s after packet %d", tag.Seq, v.book.describe(s.sender), tag.Layer, c.seq)
+		v.violate(audit.OrderedOnce, at, "handed up packet %d of %s %s after packet %d", tag.Seq, v.collector.describe(s.sender), tag.Layer, c.seq)
 		return
 	}
 	c.follow(tag)
@@ -313,9 +313,9 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 }
 
 func (v *Viewer) count(s *source, at mono.Time, bytes int) {
-	counts := &v.book.records.Counts
+	counts := &v.collector.records.Counts
 	counts.AllBytes += int64(bytes)
-	if start := v.book.timeline.Start; start != 0 && at >= start {
+	if start := v.collector.timeline.Start; start != 0 && at >= start {
 		counts.Packets++
 		counts.Bytes += int64(bytes)
 	}
@@ -341,11 +341,11 @@ func (v *Viewer) Tick(now mono.Time) {
 // Close ends the attendee's records, when it leaves or the run ends.
 func (v *Viewer) Close(at mono.Time) {
 	v.Tick(at)
-	v.switches.finish(v, at, at >= v.book.instant(v.book.cast.Scenario.Duration))
+	v.switches.finish(v, at, at >= v.collector.instant(v.collector.cast.Scenario.Duration))
 	v.closeSlots(at)
 	v.closeStage(at)
 	v.countSeat(at)
-	if stays := v.attendee.Leaves == 0 || at < v.book.instant(v.attendee.Leaves); stays {
+	if stays := v.attendee.Leaves == 0 || at < v.collector.instant(v.attendee.Leaves); stays {
 		v.countStay()
 	}
 	if v.squeezed != 0 && at.Sub(v.squeezed) > audit.TrunkSettling {
@@ -410,11 +410,11 @@ func (v *Viewer) source(sender int) *source {
 			v.unused = make([]source, min(len(v.sources), sourcesTogether))
 		}
 		*s, v.unused = &v.unused[0], v.unused[1:]
-		**s = source{sender: sender, floor: v.book.cast.Floor(sender, v.attendee)}
+		**s = source{sender: sender, floor: v.collector.cast.Floor(sender, v.attendee)}
 	}
 	return *s
 }
 
 func (v *Viewer) violate(promise string, at mono.Time, format string, args ...any) {
-	v.book.violate(promise, at, v.attendee.Name, v.relay, format, args...)
+	v.collector.violate(promise, at, v.attendee.Name, v.relay, format, args...)
 }

@@ -28,12 +28,12 @@ const (
 // rig is a run in which the test plays the relays: senders in the east, attendees in the west.
 type rig struct {
 	*testing.T
-	cast     *cast.Cast
-	book     *Book
-	timeline audit.Timeline
-	viewers  []*Viewer
-	encoders map[Want]*synth.Encoder
-	seqs     map[Want]uint32
+	cast      *cast.Cast
+	collector *Collector
+	timeline  audit.Timeline
+	viewers   []*Viewer
+	encoders  map[Want]*synth.Encoder
+	seqs      map[Want]uint32
 }
 
 func newRig(t *testing.T, edit func(*scenario.Scenario)) *rig {
@@ -51,11 +51,11 @@ func newRig(t *testing.T, edit func(*scenario.Scenario)) *rig {
 		edit(s)
 	}
 	r := &rig{T: t, cast: cast.New(s), encoders: map[Want]*synth.Encoder{}, seqs: map[Want]uint32{}}
-	r.book = NewBook(r.cast)
+	r.collector = NewCollector(r.cast)
 	r.timeline = audit.Timeline{Launch: at(-time.Second), Start: at(0)}
-	r.book.SetTimeline(r.timeline)
+	r.collector.SetTimeline(r.timeline)
 	for sender := range r.cast.Senders {
-		NewCamera(r.book, &r.cast.Senders[sender]).Home(at(-time.Second), east1)
+		NewCamera(r.collector, &r.cast.Senders[sender]).Home(at(-time.Second), east1)
 	}
 	return r
 }
@@ -66,7 +66,7 @@ func idOf(sender int) protocol.SourceID { return protocol.SourceID(100 + sender)
 
 // watch seats the next attendee on west-1 at the start of the run.
 func (r *rig) watch(wants ...Want) *Viewer {
-	v := NewViewer(r.book, &r.cast.Attendees[len(r.viewers)], at(-100*ms))
+	v := NewViewer(r.collector, &r.cast.Attendees[len(r.viewers)], at(-100*ms))
 	v.Home(at(0), west1)
 	v.Admitted(at(0), 0)
 	for sender := range r.cast.Senders {
@@ -123,7 +123,7 @@ func (r *rig) strike(index int) audit.Event {
 		event.End = event.Start.Add(stated.Lasts)
 	}
 	r.timeline = r.timeline.With(event)
-	r.book.SetTimeline(r.timeline)
+	r.collector.SetTimeline(r.timeline)
 	for _, v := range r.viewers {
 		v.EventStarted(event)
 	}
@@ -134,14 +134,14 @@ func (r *rig) finish(end time.Duration) Figures {
 	for _, v := range r.viewers {
 		v.Close(at(end))
 	}
-	return Judge(r.cast, r.timeline, at(end), r.book.Close())
+	return Judge(r.cast, r.timeline, at(end), r.collector.Close())
 }
 
 // expect wants a promise to have been checked, and to have one violation that says all these
 // things, or none if there are none.
 func (r *rig) expect(promise string, words ...string) {
 	r.Helper()
-	tally := r.book.records.Promises[promise]
+	tally := r.collector.records.Promises[promise]
 	if tally.Checked == 0 || tally.Violations != int64(min(1, len(words))) {
 		r.Fatalf("%s: got %+v, want %d violations", promise, *tally, min(1, len(words)))
 	}

@@ -149,8 +149,8 @@ func (c Client) ask(ctx context.Context, asked application, check func(*answer) 
 	return nil, cmp.Or(failure, errors.New("it has no address of the cluster"))
 }
 
-// persist tries until that succeeds, or has been refused for a while. A try that is not done and has no error is repeated.
-func persist(ctx context.Context, log *slog.Logger, try func() (done bool, err error)) error {
+// retry tries until that succeeds, or has been refused for a while. A try that is not done and has no error is repeated.
+func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err error)) error {
 	unrefusedAt, warnAt := time.Now(), time.Now().Add(refusedAfter)
 	for {
 		done, err := try()
@@ -176,7 +176,7 @@ func persist(ctx context.Context, log *slog.Logger, try func() (done bool, err e
 
 // Settings waits for the cluster's settings, for a relay that has no file.
 func (c Client) Settings(ctx context.Context, log *slog.Logger) (source *config.Source, err error) {
-	err = persist(ctx, log, func() (bool, error) {
+	err = retry(ctx, log, func() (bool, error) {
 		reply, err := c.ask(ctx, application{Source: noSource}, func(*answer) error { return nil })
 		if err == nil {
 			source = reply.Source
@@ -236,7 +236,7 @@ func (s *Service) Tell(ctx context.Context, c Client) {
 
 // Join returns once this relay has been admitted. One that was a member when it stopped does not wait.
 func (s *Service) Join(ctx context.Context, c Client) error {
-	return persist(ctx, s.log, func() (bool, error) {
+	return retry(ctx, s.log, func() (bool, error) {
 		var err error
 		if !s.View().Admitted {
 			err = s.Apply(ctx, c)

@@ -16,7 +16,7 @@ import (
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
@@ -42,8 +42,8 @@ type View struct {
 type Service struct {
 	self    membership.Member
 	log     *slog.Logger
-	node    *membership.Node // only the keeper's turns use it
-	keeper  *keeper.Keeper
+	node    *membership.Node // only the runner's turns use it
+	runner  *persist.Runner
 	view    atomic.Pointer[View]
 	changed chan struct{}
 	stopped chan struct{}
@@ -59,18 +59,18 @@ func Open(config membership.Config, dir string) (*Service, error) {
 	}
 	s := &Service{self: config.Self, log: config.Log, changed: make(chan struct{}, 1), stopped: make(chan struct{}), inbox: make(chan func(mono.Time), maxInbox)}
 	s.stop = sync.OnceFunc(func() { close(s.stopped) })
-	s.keeper = keeper.New(keeper.Config{
+	s.runner = persist.New(persist.Config{
 		Log: log, Logger: config.Log, Contents: "the cluster's members", Turn: s.turn,
 		Saved: func(err error) { s.later(func(now mono.Time) { s.node.Saved(now, err) }) },
 	})
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	config.Save = func(frame []byte) { s.keeper.Save(quorum.Commit{Data: frame, Snapshot: true}) }
+	config.Save = func(frame []byte) { s.runner.Save(quorum.Commit{Data: frame, Snapshot: true}) }
 	s.node, err = membership.New(config, slices.Concat(contents.Frames...)) // there is one at most
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s in %s: %w", logPath, dir, err), s.keeper.Close())
+		return nil, errors.Join(fmt.Errorf("%s in %s: %w", logPath, dir, err), s.runner.Close())
 	}
 	s.publish()
-	s.keeper.Start()
+	s.runner.Start()
 	return s, nil
 }
 
@@ -83,8 +83,8 @@ func (s *Service) Changed() <-chan struct{} { return s.changed }
 func (s *Service) later(task func(mono.Time)) {
 	select {
 	case s.inbox <- task:
-		s.keeper.Wake()
-	case <-s.keeper.Stopping():
+		s.runner.Wake()
+	case <-s.runner.Stopping():
 	}
 }
 
@@ -99,7 +99,7 @@ func (s *Service) call(task func(mono.Time) error) error {
 	select {
 	case err := <-result:
 		return err
-	case <-s.keeper.Stopping():
+	case <-s.runner.Stopping():
 		return errClosed
 	}
 }
@@ -109,7 +109,7 @@ func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
 	payload = slices.Clone(payload)
 	select {
 	case s.inbox <- func(now mono.Time) { s.node.Receive(now, from, payload) }:
-		s.keeper.Wake()
+		s.runner.Wake()
 	default:
 	}
 }
@@ -141,7 +141,7 @@ func (s *Service) Stop(steps membership.Departure) {
 	s.later(func(now mono.Time) { s.node.Stop(now, steps) })
 	select {
 	case <-s.stopped:
-	case <-s.keeper.Stopping():
+	case <-s.runner.Stopping():
 	}
 }
 
@@ -160,4 +160,4 @@ func (s *Service) Recover() ([]string, error) {
 }
 
 // Close stops it.
-func (s *Service) Close() error { return s.keeper.Close() }
+func (s *Service) Close() error { return s.runner.Close() }

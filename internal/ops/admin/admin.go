@@ -44,7 +44,7 @@ type Config struct {
 	Activity   *service.Service
 	Offices    func(context.Context) []inspect.Office
 	Recordings Archive
-	Visits     *visits.Book
+	Visits     *visits.Tracker
 	VisitLog   *visitlog.Log
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string

@@ -19,7 +19,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
@@ -45,7 +45,7 @@ const (
 // Config describes a Log.
 type Config struct {
 	Name, Region, Dir string
-	// Sweep is visits.Book's.
+	// Sweep is visits.Tracker's.
 	Sweep func(func(visits.Sample))
 	// Date is the cluster's.
 	Date func() time.Time
@@ -60,7 +60,7 @@ type Config struct {
 type Log struct {
 	config              Config
 	self                stream.ID // with no topic
-	keeper              *keeper.Keeper
+	runner              *persist.Runner
 	inbox               chan datagram
 	reading             chan struct{} // has an item while a caller follows a meeting
 	leaving, handedOver atomic.Bool
@@ -91,15 +91,15 @@ func Open(config Config) (*Log, error) {
 		config: config, self: stream.ID{Relay: cluster.IDOf(config.Name), Boot: rand.Uint64() >> 15},
 		inbox: make(chan datagram, maxInbox), reading: make(chan struct{}, 1), writers: map[string]*writer{}, sweptAt: mono.Now(),
 	}
-	l.keeper = keeper.New(keeper.Config{
+	l.runner = persist.New(persist.Config{
 		Log: disk, Logger: config.Log, Contents: "records of visits", Turn: l.turn,
 		Saved: func(err error) { l.do(func() { l.streams.Saved(mono.Now(), err) }) },
 	})
 	l.streams = stream.New(stream.Config{
 		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true,
-		Save: func(frame []byte, snapshot bool) { l.keeper.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
+		Save: func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 	}, contents.Frames)
-	l.keeper.Start()
+	l.runner.Start()
 	return l, nil
 }
 
@@ -108,14 +108,14 @@ func (l *Log) do(task func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	task()
-	l.keeper.Wake()
+	l.runner.Wake()
 }
 
 // HandleDatagram takes what another relay gave to Config.Send. It neither blocks nor keeps payload.
 func (l *Log) HandleDatagram(from cluster.RelayID, payload []byte) {
 	select {
 	case l.inbox <- datagram{from, slices.Clone(payload)}:
-		l.keeper.Wake()
+		l.runner.Wake()
 	default:
 	}
 }
@@ -159,7 +159,7 @@ func (l *Log) noteDelay(now mono.Time) {
 // HandedOver reports whether active relays have all that this one holds. Call it after the drain, until then. It does not block.
 func (l *Log) HandedOver() bool {
 	l.leaving.Store(true)
-	l.keeper.Wake()
+	l.runner.Wake()
 	return l.handedOver.Load()
 }
 
@@ -172,7 +172,7 @@ func (l *Log) Close() error {
 	l.await(parting, func() bool {
 		return !l.streams.Saving() && !slices.ContainsFunc(l.streams.Topics(), func(topic string) bool { return !l.streams.Committed(topic, math.MaxUint64) })
 	})
-	return l.keeper.Close()
+	return l.runner.Close()
 }
 
 // await calls done under the lock.
@@ -183,7 +183,7 @@ func (l *Log) await(patience time.Duration, done func() bool) (is bool) {
 			return true
 		}
 		select {
-		case <-l.keeper.Stopping():
+		case <-l.runner.Stopping():
 			return false
 		case <-time.After(pollEvery):
 		}

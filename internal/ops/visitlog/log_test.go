@@ -44,9 +44,9 @@ func TestFormatOneStaysAsItIs(t *testing.T) {
 // lone is a cluster of one relay, on virtual time.
 type lone struct {
 	*Log
-	t     *testing.T
-	book  *visits.Book
-	ahead atomic.Int64
+	t       *testing.T
+	tracker *visits.Tracker
+	ahead   atomic.Int64
 }
 
 func runLone(t *testing.T, test func(*lone)) {
@@ -55,11 +55,11 @@ func runLone(t *testing.T, test func(*lone)) {
 		time.Sleep(time.Until(today)) // or package mono would read below zero
 		layout := &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: cluster.IDOf("a"), Name: "a"}}}}}
 		quiet, nowhere := slog.New(slog.DiscardHandler), func(cluster.RelayID, []byte) {}
-		l := &lone{t: t, book: visits.Start(visits.Config{Name: "a", Layout: func() *cluster.Layout { return layout }, ResumeSpan: time.Minute, Send: nowhere, Log: quiet, Swept: true})}
-		defer l.book.Close()
+		l := &lone{t: t, tracker: visits.Start(visits.Config{Name: "a", Layout: func() *cluster.Layout { return layout }, ResumeSpan: time.Minute, Send: nowhere, Log: quiet, Swept: true})}
+		defer l.tracker.Close()
 		var err error
 		l.Log, err = Open(Config{
-			Name: "a", Dir: t.TempDir(), Sweep: l.book.Sweep, Send: nowhere, Log: quiet,
+			Name: "a", Dir: t.TempDir(), Sweep: l.tracker.Sweep, Send: nowhere, Log: quiet,
 			Date:  func() time.Time { return time.Now().Add(time.Duration(l.ahead.Load())) },
 			Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) { return layout, nil, nil },
 		})
@@ -72,7 +72,7 @@ func runLone(t *testing.T, test func(*lone)) {
 }
 
 func (l *lone) arrive(incarnation uint32, previous cluster.RelayID) inspect.Diary {
-	diary := l.book.Begin(inspect.Arrival{Meeting: "m", Incarnation: incarnation, Previous: previous, Began: time.Now()})
+	diary := l.tracker.Begin(inspect.Arrival{Meeting: "m", Incarnation: incarnation, Previous: previous, Began: time.Now()})
 	diary.Connected()
 	return diary
 }

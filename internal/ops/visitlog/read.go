@@ -152,7 +152,7 @@ func (l *Log) cutoff(meeting string) time.Time {
 	return date
 }
 
-// expire has a keeper trim what is too old, or was erased and has come back from an old disk.
+// expire has a replica trim what is too old, or was erased and has come back from an old disk.
 func (l *Log) expire(now mono.Time) {
 	if now < l.expireAt || !l.streams.Keeps() {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 func (w *world) setClock(relay string, ahead time.Duration) {
-	w.books[cluster.IDOf(relay)].wall = func() time.Time { return time.Now().Add(ahead) }
+	w.trackers[cluster.IDOf(relay)].wall = func() time.Time { return time.Now().Add(ahead) }
 }
 
 func TestAVisitsDurationsDoNotDependOnClocks(t *testing.T) {

@@ -124,9 +124,9 @@ func TestACrashAfterARestartRepeatsNoPartOfAVisit(t *testing.T) {
 		w.stay("a", "").Closed(protocol.Draining, true)
 		w.restartA(dir)
 		crashed := w.stay("b", "a").(*visit)
-		crashed.book.mu.Lock()
-		crashed.book.forget(crashed)
-		crashed.book.mu.Unlock()
+		crashed.tracker.mu.Lock()
+		crashed.tracker.forget(crashed)
+		crashed.tracker.mu.Unlock()
 		w.stay("c", "b").Closed("", false)
 	})
 	const want = "| 10s, 0 frozen, 0 low: a draining| 20.5s, 0 frozen, 0 low: b unreported c left"
@@ -139,7 +139,7 @@ func TestACrashAfterARestartRepeatsNoPartOfAVisit(t *testing.T) {
 func TestWrittenPartsAreOnDiskUntilTheyAreClaimed(t *testing.T) {
 	dir := t.TempDir()
 	play(t, func(w *world) {
-		onDisk := func() int { return len(w.books[cluster.IDOf("a")].readWritten()) }
+		onDisk := func() int { return len(w.trackers[cluster.IDOf("a")].readWritten()) }
 		w.restartA(dir)
 		for _, claimed := range []bool{true, false} {
 			w.stay("a", "").Closed(protocol.Draining, true)

@@ -13,11 +13,11 @@ import (
 // and the rest of the visit then begins there.
 type written map[string]time.Time
 
-func (b *Book) writtenPath() string { return filepath.Join(b.config.Dir, "visits-written.json") }
+func (b *Tracker) writtenPath() string { return filepath.Join(b.config.Dir, "visits-written.json") }
 
 // saveWritten brings the file up to date, with the records of a stop if there are any. An end stays
 // until it is claimed, or its client has had the time to resume and to claim it.
-func (b *Book) saveWritten(records []Record) {
+func (b *Tracker) saveWritten(records []Record) {
 	b.mu.Lock()
 	if time.Since(b.startedAt) >= 2*b.config.ResumeSpan {
 		clear(b.written)
@@ -36,7 +36,7 @@ func (b *Book) saveWritten(records []Record) {
 	}
 }
 
-func (b *Book) readWritten() written {
+func (b *Tracker) readWritten() written {
 	ends := written{}
 	if b.config.Dir == "" {
 		return ends
@@ -54,7 +54,7 @@ func (b *Book) readWritten() written {
 	return ends
 }
 
-func (b *Book) warnOfOverlap(err error) {
+func (b *Tracker) warnOfOverlap(err error) {
 	if err != nil {
 		b.config.Log.Warn("the records of visits that span a restart may overlap", "cause", err)
 	}

@@ -21,7 +21,7 @@ const (
 type Sample struct {
 	// Record has no Stays if the connection is no visit, or not yet.
 	Record
-	// Serial numbers this Book's connections.
+	// Serial numbers this Tracker's connections.
 	Serial      uint64
 	Session     [16]byte
 	Incarnation uint32
@@ -35,7 +35,7 @@ type Sample struct {
 }
 
 // Present samples a meeting's open connections: all, or one participant's.
-func (b *Book) Present(meeting, participant string) []Sample {
+func (b *Tracker) Present(meeting, participant string) []Sample {
 	var chosen []*visit
 	seen := 0
 	b.mu.Lock()
@@ -59,7 +59,7 @@ func (b *Book) Present(meeting, participant string) []Sample {
 }
 
 // Sweep samples every open connection, and those that have closed since the last Sweep. It needs Config.Swept.
-func (b *Book) Sweep(take func(Sample)) {
+func (b *Tracker) Sweep(take func(Sample)) {
 	b.mu.Lock()
 	all := b.unswept
 	b.unswept = nil
@@ -79,7 +79,7 @@ func (b *Book) Sweep(take func(Sample)) {
 }
 
 // sample only copies under the lock.
-func (b *Book) sample(visits []*visit, take func(*visit, Sample)) {
+func (b *Tracker) sample(visits []*visit, take func(*visit, Sample)) {
 	copies := make([]visit, min(walkStep, len(visits)))
 	for some := range slices.Chunk(visits, walkStep) {
 		b.mu.Lock()

@@ -11,9 +11,9 @@ import (
 	"trunkline/protocol"
 )
 
-// visit is one connection's part of a record. Its Book's lock guards it.
+// visit is one connection's part of a record. Its Tracker's lock guards it.
 type visit struct {
-	book        *Book
+	tracker     *Tracker
 	session     [16]byte
 	incarnation uint32
 	serial      uint64
@@ -65,8 +65,8 @@ func (v *visit) dateOf(at time.Time) time.Time {
 
 func (v *visit) now() time.Time { return v.dateOf(time.Now()) }
 
-func newVisit(b *Book, a inspect.Arrival) *visit {
-	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, Office: a.Office, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
+func newVisit(b *Tracker, a inspect.Arrival) *visit {
+	v := &visit{tracker: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, Office: a.Office, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
 	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
@@ -76,24 +76,24 @@ func newVisit(b *Book, a inspect.Arrival) *visit {
 }
 
 func (v *visit) setPrevious(id cluster.RelayID) {
-	relay, _ := v.book.config.Layout().Find(id)
+	relay, _ := v.tracker.config.Layout().Find(id)
 	v.Previous, v.previousName = id, relay.Name
 }
 
 // Connected implements inspect.Diary. Only now is it sure that the client has not given this connection up.
 func (v *visit) Connected() {
-	v.book.mu.Lock()
-	defer v.book.mu.Unlock()
+	v.tracker.mu.Lock()
+	defer v.tracker.mu.Unlock()
 	v.connectedAt = v.now()
 	if v.Previous != 0 {
-		v.book.watch(v)
+		v.tracker.watch(v)
 	}
 }
 
 // TooLate implements inspect.Diary.
 func (v *visit) TooLate() {
-	v.book.mu.Lock()
-	defer v.book.mu.Unlock()
+	v.tracker.mu.Lock()
+	defer v.tracker.mu.Unlock()
 	v.tooLate = true
 }
 
@@ -102,8 +102,8 @@ func (v *visit) hasRecord() bool { return len(v.Stays) > 1 || len(v.Stays) == 1 
 
 // Troubled implements inspect.Diary.
 func (v *visit) Troubled(troubles []inspect.Trouble) {
-	v.book.mu.Lock()
-	defer v.book.mu.Unlock()
+	v.tracker.mu.Lock()
+	defer v.tracker.mu.Unlock()
 	if !v.closed {
 		v.note(v.now(), troubles)
 	}
@@ -160,8 +160,8 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 
 // Closed implements inspect.Diary.
 func (v *visit) Closed(why protocol.Reason, resumable bool) {
-	v.book.mu.Lock()
-	defer v.book.mu.Unlock()
+	v.tracker.mu.Lock()
+	defer v.tracker.mu.Unlock()
 	if v.closed {
 		return
 	}
@@ -176,11 +176,11 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 	}
 	v.close(cmp.Or(why, disconnected))
 	if resumable {
-		v.dueAt = v.dueAt.Add(v.book.config.ResumeSpan)
+		v.dueAt = v.dueAt.Add(v.tracker.config.ResumeSpan)
 	} else if why != left { // a client that was moving is put out by its next relay too, whose claim may be on its way
 		v.dueAt = v.dueAt.Add(claimPatience)
 	}
-	v.book.watch(v)
+	v.tracker.watch(v)
 }
 
 func (v *visit) close(why protocol.Reason) {
@@ -234,9 +234,9 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 func (v *visit) give() part {
 	if !v.closed {
 		v.close(moved)
-		v.book.watch(v)
+		v.tracker.watch(v)
 	}
-	v.given, v.dueAt = true, v.closedAt.Add(v.book.config.ResumeSpan)
+	v.given, v.dueAt = true, v.closedAt.Add(v.tracker.config.ResumeSpan)
 	given := v.part
 	given.GivenAt = v.now()
 	given.Stays, given.Spells = slices.Clone(v.Stays), slices.Clone(v.Spells)

@@ -17,9 +17,9 @@ import (
 	"trunkline/protocol"
 )
 
-// world is the books of relays a, b and c on virtual time, and one session.
+// world is the trackers of relays a, b and c on virtual time, and one session.
 type world struct {
-	books       map[cluster.RelayID]*Book
+	trackers    map[cluster.RelayID]*Tracker
 	layout      atomic.Pointer[cluster.Layout]
 	cut         atomic.Uint32
 	incarnation uint32
@@ -31,16 +31,16 @@ type world struct {
 
 func play(t *testing.T, script func(*world)) (records []Record) {
 	synctest.Test(t, func(*testing.T) {
-		w, layout := &world{books: map[cluster.RelayID]*Book{}, began: time.Now()}, &cluster.Layout{Regions: make([]cluster.Region, 1)}
+		w, layout := &world{trackers: map[cluster.RelayID]*Tracker{}, began: time.Now()}, &cluster.Layout{Regions: make([]cluster.Region, 1)}
 		w.layout.Store(layout)
 		for _, name := range []string{"a", "b", "c"} {
 			id := cluster.IDOf(name)
 			layout.Regions[0].Relays = append(layout.Regions[0].Relays, cluster.Relay{ID: id, Name: name})
-			w.books[id] = Start(Config{
+			w.trackers[id] = Start(Config{
 				Name: name, Layout: w.layout.Load, ResumeSpan: 2 * time.Minute, Log: slog.New(slog.DiscardHandler),
 				Send: func(to cluster.RelayID, payload []byte) {
 					if cut := cluster.RelayID(w.cut.Load()); cut != to && cut != id {
-						go w.books[to].HandleDatagram(id, payload)
+						go w.trackers[to].HandleDatagram(id, payload)
 					}
 				},
 				Written: func(r Record) {
@@ -52,9 +52,9 @@ func play(t *testing.T, script func(*world)) (records []Record) {
 		}
 		script(w)
 		time.Sleep(5 * time.Minute)
-		for _, book := range w.books {
-			if book.Close(); len(book.bySession)+len(book.watched) > 0 {
-				t.Errorf("%s still holds a visit", book.config.Name)
+		for _, tracker := range w.trackers {
+			if tracker.Close(); len(tracker.bySession)+len(tracker.watched) > 0 {
+				t.Errorf("%s still holds a visit", tracker.config.Name)
 			}
 		}
 		records = w.records
@@ -74,15 +74,15 @@ func (w *world) arrive(relay, previous string) inspect.Diary {
 	if previous != "" {
 		arrival.Previous = cluster.IDOf(previous)
 	}
-	return w.books[cluster.IDOf(relay)].Begin(arrival)
+	return w.trackers[cluster.IDOf(relay)].Begin(arrival)
 }
 
 func (w *world) restartA(dir string) {
 	id := cluster.IDOf("a")
-	config := w.books[id].config
-	w.books[id].Close()
+	config := w.trackers[id].config
+	w.trackers[id].Close()
 	config.Dir = dir
-	w.books[id] = Start(config)
+	w.trackers[id] = Start(config)
 }
 
 // stay connects, and lets ten seconds pass.

@@ -20,14 +20,14 @@ import (
 	"trunkline/internal/ops/webhook/reporter"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
 
 const (
 	// The two logs, within a relay's data directory.
-	bookPath    = "webhooks/book.log"
+	outboxPath  = "webhooks/book.log"
 	streamsPath = "streams/streams.log"
 	// maxInbox bounds the datagrams that wait for a turn.
 	maxInbox = 8192
@@ -67,9 +67,9 @@ type Config struct {
 
 // Reporter runs on every relay, and reports on one. Any goroutine may call its methods, and only Close blocks.
 type Reporter struct {
-	node     *reporter.Node // only the keeper's turns use it
-	keeper   *keeper.Keeper
-	streams  *keeper.Writer
+	node     *reporter.Node // only the runner's turns use it
+	runner   *persist.Runner
+	streams  *persist.Writer
 	client   client
 	stop     context.CancelFunc
 	requests sync.WaitGroup
@@ -85,23 +85,23 @@ type Reporter struct {
 func Start(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Reporter{client: newClient(config.Target), stop: stop}
-	bookLog, book := openLog(filepath.Join(config.Dir, bookPath))
-	if book.Corrupt || book.Copied { // it may be old, and counts as none
-		book.Frames = nil
+	outboxLog, outbox := openLog(filepath.Join(config.Dir, outboxPath))
+	if outbox.Corrupt || outbox.Copied { // it may be old, and counts as none
+		outbox.Frames = nil
 	}
 	streamsLog, streams := openLog(filepath.Join(config.Dir, streamsPath))
-	r.keeper = keeper.New(keeper.Config{
-		Log: bookLog, Logger: config.Log, Contents: "webhook events", Turn: r.turn,
-		Saved: func(err error) { r.later(func(mono.Time) { r.node.BookSaved(err) }) },
+	r.runner = persist.New(persist.Config{
+		Log: outboxLog, Logger: config.Log, Contents: "webhook events", Turn: r.turn,
+		Saved: func(err error) { r.later(func(mono.Time) { r.node.OutboxSaved(err) }) },
 	})
-	r.streams = keeper.StartWriter(streamsLog, config.Log, "the facts for webhooks", func(err error) {
+	r.streams = persist.StartWriter(streamsLog, config.Log, "the facts for webhooks", func(err error) {
 		r.later(func(now mono.Time) { r.node.Streams.Saved(now, err) })
 	})
 	r.node = reporter.New(mono.Now(), reporter.Config{
 		Self: config.Self, Reach: config.Reach, Send: config.Send, SendStreams: config.SendStreams, Nudge: config.Nudge, Log: config.Log,
 		Date:        func(at mono.Time) time.Time { return time.Now().Add(at.Sub(mono.Now())) },
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		SaveBook:    func(frame []byte, snapshot bool) { r.keeper.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
+		SaveOutbox:  func(frame []byte, snapshot bool) { r.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 		SaveStreams: func(frame []byte, snapshot bool) { r.streams.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 		Post:        func(event facts.Event) { r.post(ctx, event) },
 		Inspect: func(relay cluster.Relay) {
@@ -111,8 +111,8 @@ func Start(config Config) *Reporter {
 				}
 			})
 		},
-	}, book.Frames, streams.Frames)
-	r.keeper.Start()
+	}, outbox.Frames, streams.Frames)
+	r.runner.Start()
 	return r
 }
 
@@ -122,7 +122,7 @@ type brokenLog struct{ error }
 func (l brokenLog) Save([]byte, bool) error { return l.error }
 func (brokenLog) Close() error              { return nil }
 
-func openLog(path string) (keeper.Log, disklog.Contents) {
+func openLog(path string) (persist.Log, disklog.Contents) {
 	log, contents, err := disklog.Open(path)
 	if err != nil {
 		return brokenLog{err}, contents
@@ -160,7 +160,7 @@ func (r *Reporter) later(input func(now mono.Time)) {
 	r.mu.Lock()
 	r.inbox = append(r.inbox, input)
 	r.mu.Unlock()
-	r.keeper.Wake()
+	r.runner.Wake()
 }
 
 func (r *Reporter) turn() mono.Time {
@@ -196,7 +196,7 @@ func (r *Reporter) Close() {
 	case <-flushed:
 	case <-time.After(lastCall):
 	}
-	_, _ = r.keeper.Close(), r.streams.Close() // all in the logs has been synced
+	_, _ = r.runner.Close(), r.streams.Close() // all in the logs has been synced
 	r.requests.Wait()
 	r.client.CloseIdleConnections()
 }

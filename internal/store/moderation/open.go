@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -33,7 +33,7 @@ func Open(config Config) (*Store, error) {
 		logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
 	}
 	var s *Store
-	k := keeper.New(keeper.Config{
+	k := persist.New(persist.Config{
 		Log: log, Logger: logger, Contents: "hosts' rulings", Turn: func() mono.Time { return s.Turn() }, Saved: func(err error) { s.Saved(err) },
 	})
 	driver := Driver{Now: mono.Now, Date: date, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Save: k.Save, Wake: k.Wake}
@@ -42,7 +42,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), k.Close())
 	}
-	s.keeper = k
+	s.runner = k
 	k.Start()
 	return s, nil
 }
@@ -54,7 +54,7 @@ func date(at mono.Time) ledger.Date {
 }
 
 // Close stops a store that was opened. No callback runs after it.
-func (s *Store) Close() error { return s.keeper.Close() }
+func (s *Store) Close() error { return s.runner.Close() }
 
 // Do is Call, and waits for the outcome.
 func (s *Store) Do(r Request) Outcome {
@@ -63,7 +63,7 @@ func (s *Store) Do(r Request) Outcome {
 	select {
 	case o := <-result:
 		return o
-	case <-s.keeper.Stopping():
+	case <-s.runner.Stopping():
 		return Outcome{Err: errStopping}
 	}
 }
@@ -87,7 +87,7 @@ func (s *Store) Await(ctx context.Context, meeting string) error {
 		return err
 	case <-ctx.Done():
 		return errUnfetched
-	case <-s.keeper.Stopping():
+	case <-s.runner.Stopping():
 		return errUnfetched
 	}
 }

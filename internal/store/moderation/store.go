@@ -18,9 +18,9 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -90,7 +90,7 @@ type Store struct {
 
 	config   Config
 	driver   Driver
-	keeper   *keeper.Keeper // nil unless it was opened
+	runner   *persist.Runner // nil unless it was opened
 	current  chan struct{}
 	announce func() // closes current, once
 

@@ -11,7 +11,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/persist"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )
@@ -33,7 +33,7 @@ func Open(config Config, loop *schedule.Loop) (*Store, error) {
 		contents.Frames = nil
 	}
 	var s *Store
-	writer := keeper.StartWriter(log, logger, "sessions", func(err error) { s.Saved(err) })
+	writer := persist.StartWriter(log, logger, "sessions", func(err error) { s.Saved(err) })
 	s, err = New(config, Driver{
 		Now: mono.Now, Random: rand.Reader, Wake: loop.Wake, Save: writer.Save,
 		Malformed: func(from cluster.RelayID, err error) {

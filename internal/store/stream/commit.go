@@ -9,25 +9,25 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A writer sends what it commits straight to the keepers, and each answers when its disk has synced that.
+// A writer sends what it commits straight to the replicas, and each answers when its disk has synced that.
 
 const (
-	// commitAgain is the wait before what a keeper has not confirmed is sent again.
+	// commitAgain is the wait before what a replica has not confirmed is sent again.
 	commitAgain = 250 * time.Millisecond
-	// commitWindow bounds what one stream sends a keeper at once.
+	// commitWindow bounds what one stream sends a replica at once.
 	commitWindow = 32 * maxPush
 )
 
-// commit is one of the node's own streams, while keepers have yet to confirm its end.
+// commit is one of the node's own streams, while replicas have yet to confirm its end.
 type commit struct {
-	replica *replica
+	localCopy *localCopy
 	// All before done is Committed, and all before sent has been sent once.
 	done, sent Cursor
 	synced     map[cluster.RelayID]Cursor
 	againAt    mono.Time
 }
 
-// Commit is Append, and has the keepers save the record at once. It returns the cursor to give to Committed.
+// Commit is Append, and has the replicas save the record at once. It returns the cursor to give to Committed.
 func (n *Node) Commit(name string, record []byte) (Cursor, error) {
 	before := n.written
 	if err := n.Append(name, record); err != nil {
@@ -36,7 +36,7 @@ func (n *Node) Commit(name string, record []byte) (Cursor, error) {
 	r := n.streams[ID{name, n.config.Self, n.config.Boot}]
 	if n.commits.Get(r.id) == nil {
 		start := r.end - (n.written - before)
-		n.commits.Set(r.id, &commit{replica: r, done: start, sent: start, synced: map[cluster.RelayID]Cursor{}})
+		n.commits.Set(r.id, &commit{localCopy: r, done: start, sent: start, synced: map[cluster.RelayID]Cursor{}})
 	}
 	if n.place.keeps {
 		n.await(r, r.end)
@@ -44,14 +44,14 @@ func (n *Node) Commit(name string, record []byte) (Cursor, error) {
 	return r.end, nil
 }
 
-// Committed reports whether most of the region's keepers have saved this boot's stream of a topic up to a cursor.
+// Committed reports whether most of the region's replicas have saved this boot's stream of a topic up to a cursor.
 func (n *Node) Committed(name string, upTo Cursor) bool {
 	c := n.commits.Get(ID{name, n.config.Self, n.config.Boot})
 	return c == nil || c.done >= upTo
 }
 
 // await has a stream synced without delay.
-func (n *Node) await(r *replica, upTo Cursor) {
+func (n *Node) await(r *localCopy, upTo Cursor) {
 	r.awaited = max(r.awaited, upTo)
 	n.disk.awaited = n.disk.awaited || r.end > r.saved
 }
@@ -59,21 +59,21 @@ func (n *Node) await(r *replica, upTo Cursor) {
 func (n *Node) replicate(now mono.Time) mono.Time {
 	next := mono.Never
 	for id, c := range n.commits.All() {
-		r := c.replica
+		r := c.localCopy
 		c.done = max(c.done, r.first, n.quorumOf(c))
 		if c.done >= r.end {
 			n.commits.Delete(id)
 			continue
 		}
 		again := c.againAt != 0 && now >= c.againAt
-		for _, keeper := range n.place.savers {
+		for _, replica := range n.place.savers {
 			from := c.sent
-			if synced, answered := c.synced[keeper]; again && answered {
+			if synced, answered := c.synced[replica]; again && answered {
 				from = synced
 			} else if again {
 				from = c.done
 			}
-			n.sendCommit(keeper, r, max(from, r.first))
+			n.sendCommit(replica, r, max(from, r.first))
 		}
 		if again && n.place.keeps {
 			n.await(r, r.end)
@@ -86,14 +86,14 @@ func (n *Node) replicate(now mono.Time) mono.Time {
 	return next
 }
 
-// quorumOf is how far enough keepers have synced a stream.
+// quorumOf is how far enough replicas have synced a stream.
 func (n *Node) quorumOf(c *commit) Cursor {
 	var synced []Cursor
 	if n.place.keeps {
-		synced = append(synced, c.replica.synced)
+		synced = append(synced, c.localCopy.synced)
 	}
-	for _, keeper := range n.place.savers {
-		synced = append(synced, c.synced[keeper])
+	for _, replica := range n.place.savers {
+		synced = append(synced, c.synced[replica])
 	}
 	if n.place.quorum == 0 || len(synced) < n.place.quorum {
 		return 0
@@ -102,7 +102,7 @@ func (n *Node) quorumOf(c *commit) Cursor {
 	return synced[len(synced)-n.place.quorum]
 }
 
-func (n *Node) sendCommit(to cluster.RelayID, r *replica, from Cursor) {
+func (n *Node) sendCommit(to cluster.RelayID, r *localCopy, from Cursor) {
 	for last := min(r.end, from+commitWindow); from < last; from += maxPush {
 		end := min(last, from+maxPush)
 		n.config.Send(to, appendID(pack.Writer{kindCommit}, r.id).Uint(uint64(r.first)).Uint(uint64(end)).Bytes(r.between(from, end)))
@@ -121,7 +121,7 @@ func (n *Node) receiveCommit(from cluster.RelayID, fields *pack.Reader) {
 	}
 }
 
-func (n *Node) confirm(r *replica) {
+func (n *Node) confirm(r *localCopy) {
 	if r.id.Relay != n.config.Self {
 		n.config.Send(r.id.Relay, appendID(pack.Writer{kindSynced}, r.id).Uint(uint64(max(r.synced, r.first))))
 	}
@@ -129,6 +129,6 @@ func (n *Node) confirm(r *replica) {
 
 func (n *Node) receiveSynced(from cluster.RelayID, fields *pack.Reader) {
 	if c, synced := n.commits.Get(readID(fields)), Cursor(fields.Uint()); c != nil && fields.OK() {
-		c.synced[from] = synced // a keeper that has lost its disk reports less
+		c.synced[from] = synced // a replica that has lost its disk reports less
 	}
 }

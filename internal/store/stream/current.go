@@ -21,11 +21,11 @@ func (n *Node) Current(name string) bool {
 	return f.current
 }
 
-// Keeps reports whether the node is a keeper, and has caught up.
+// Keeps reports whether the node is a replica, and has caught up.
 func (n *Node) Keeps() bool { return n.place.keeps && n.whole }
 
-// short reports whether a replica has yet to reach its target, and can.
-func (n *Node) short(r *replica) bool { return r.end < min(r.target, r.offered()) && !n.full(r) }
+// short reports whether a copy has yet to reach its target, and can.
+func (n *Node) short(r *localCopy) bool { return r.end < min(r.target, r.offered()) && !n.full(r) }
 
 func (n *Node) heardAll() bool {
 	for _, p := range n.peers.All() {
@@ -36,8 +36,8 @@ func (n *Node) heardAll() bool {
 	return n.place.layout != nil
 }
 
-// catchUp notes how far the node has come since its start. A first keeper hears of other regions' streams
-// itself. The rest wait for a keeper that has them, in case the whole region has lost its disks.
+// catchUp notes how far the node has come since its start. A first replica hears of other regions' streams
+// itself. The rest wait for a replica that has them, in case the whole region has lost its disks.
 func (n *Node) catchUp() {
 	if !n.informed && n.heardAll() {
 		n.informed = n.place.first == n.config.Self
@@ -45,7 +45,7 @@ func (n *Node) catchUp() {
 			n.informed = n.informed || p.whole
 		}
 		for e := n.changes.Front(); n.informed && e != nil; e = e.Next() {
-			replicaAt(e).target = replicaAt(e).offered()
+			copyIn(e).target = copyIn(e).offered()
 		}
 	}
 	if n.whole || !n.informed || !n.place.keeps {

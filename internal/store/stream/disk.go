@@ -18,14 +18,14 @@ const (
 )
 
 type disk struct {
-	unsaved ordered.Map[ID, *replica]
+	unsaved ordered.Map[ID, *localCopy]
 	size    int  // of the log, or zero if the next frame must replace it
 	busy    bool // until Saved
 	failed  bool
 	retryAt mono.Time
-	writing []*replica // in the frame that is on its way
-	awaited bool       // a writer waits for something unsaved
-	stale   bool       // the log has trimmed records that must go
+	writing []*localCopy // in the frame that is on its way
+	awaited bool         // a writer waits for something unsaved
+	stale   bool         // the log has trimmed records that must go
 	savedAt mono.Time
 }
 
@@ -63,9 +63,9 @@ func (n *Node) save(now mono.Time) mono.Time {
 	}
 	snapshot := d.stale || d.size == 0 || d.size > 2*n.bytes+rewriteSlack || n.bytes == 0
 	if snapshot {
-		d.size, d.unsaved = 0, ordered.Map[ID, *replica]{}
+		d.size, d.unsaved = 0, ordered.Map[ID, *localCopy]{}
 		for e := n.changes.Back(); e != nil; e = e.Prev() {
-			if r := replicaAt(e); r.end > r.first {
+			if r := copyIn(e); r.end > r.first {
 				r.saved = 0
 				d.unsaved.Set(r.id, r)
 			}
@@ -93,7 +93,7 @@ func (n *Node) restore(frame []byte) {
 		if !fields.OK() {
 			return
 		}
-		if r := n.replica(id, first); r != nil {
+		if r := n.localCopy(id, first); r != nil {
 			n.Trim(id, first)
 			n.insert(r, at, data)
 		}

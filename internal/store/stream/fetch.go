@@ -26,13 +26,13 @@ type request struct {
 }
 
 type want struct {
-	replica *replica
+	localCopy *localCopy
 	span
 }
 
-func (n *Node) holds(r *replica) bool { return n.place.keeps || n.follows[r.id.Topic] != nil }
+func (n *Node) holds(r *localCopy) bool { return n.place.keeps || n.follows[r.id.Topic] != nil }
 
-func (n *Node) consider(r *replica) {
+func (n *Node) consider(r *localCopy) {
 	if len(r.offers) > 0 && n.holds(r) {
 		n.wanted.Set(r.id, r)
 	}
@@ -41,14 +41,14 @@ func (n *Node) consider(r *replica) {
 func (n *Node) reconsider() {
 	n.offeredBytes = 0
 	for e := n.changes.Front(); e != nil; e = e.Next() {
-		r := replicaAt(e)
+		r := copyIn(e)
 		n.consider(r)
 		n.offeredBytes += int(max(r.end, r.offered()) - r.first)
 	}
 }
 
 // lacks returns the next bytes to ask for, and the peer to ask. That is one in the region if any has them.
-func (r *replica) lacks() (lacking span, source *peer) {
+func (r *localCopy) lacks() (lacking span, source *peer) {
 	for len(r.lost) > 0 && r.lost[0].to <= r.top() {
 		r.lost = r.lost[1:]
 	}
@@ -74,7 +74,7 @@ func (p *peer) betterThan(other *peer) bool {
 }
 
 // claim notes that the first bytes that it lacks have been asked for.
-func (r *replica) claim(upTo Cursor) {
+func (r *localCopy) claim(upTo Cursor) {
 	if len(r.lost) == 0 {
 		r.asked = upTo
 		return
@@ -102,8 +102,8 @@ func (n *Node) fetch(now mono.Time) mono.Time {
 	return next
 }
 
-// ask puts what a replica lacks into its peers' requests. It returns when there is room for more.
-func (n *Node) ask(now mono.Time, r *replica) mono.Time {
+// ask puts what a copy lacks into its peers' requests. It returns when there is room for more.
+func (n *Node) ask(now mono.Time, r *localCopy) mono.Time {
 	for {
 		lacking, p := r.lacks()
 		if p == nil || !n.holds(r) || n.full(r) {
@@ -131,7 +131,7 @@ func (n *Node) sendDraft(now mono.Time, p *peer) {
 	n.requests++
 	datagram := pack.Writer{kindRequest}.Uint(n.requests)
 	for _, w := range p.window.draft.wants {
-		datagram = appendID(datagram, w.replica.id).Uint(uint64(w.from)).Uint(uint64(w.to - w.from))
+		datagram = appendID(datagram, w.localCopy.id).Uint(uint64(w.from)).Uint(uint64(w.to - w.from))
 	}
 	p.window.launch(now, n.requests)
 	n.config.Send(p.id, datagram)
@@ -139,9 +139,9 @@ func (n *Node) sendDraft(now mono.Time, p *peer) {
 
 func (n *Node) askAgain(lost request) {
 	for _, w := range lost.wants {
-		i, _ := slices.BinarySearchFunc(w.replica.lost, w.from, func(s span, from Cursor) int { return cmp.Compare(s.from, from) })
-		w.replica.lost = slices.Insert(w.replica.lost, i, w.span)
-		n.consider(w.replica)
+		i, _ := slices.BinarySearchFunc(w.localCopy.lost, w.from, func(s span, from Cursor) int { return cmp.Compare(s.from, from) })
+		w.localCopy.lost = slices.Insert(w.localCopy.lost, i, w.span)
+		n.consider(w.localCopy)
 	}
 }
 
@@ -167,17 +167,17 @@ func (n *Node) receiveRequest(from cluster.RelayID, r *pack.Reader) {
 func (n *Node) receiveReply(now mono.Time, p *peer, r *pack.Reader) {
 	for _, w := range p.window.land(now, r.Uint()).wants {
 		first, data := Cursor(r.Uint()), r.Bytes()
-		if n.streams[w.replica.id] != w.replica {
+		if n.streams[w.localCopy.id] != w.localCopy {
 			continue
 		}
-		n.takeFirst(w.replica, first)
+		n.takeFirst(w.localCopy, first)
 		if len(data) == int(w.to-w.from) {
-			n.insert(w.replica, w.from, data)
-			n.consider(w.replica)
+			n.insert(w.localCopy, w.from, data)
+			n.consider(w.localCopy)
 			continue
 		}
 		if first <= w.from { // so it has lost what it offered
-			w.replica.setOffer(p, 0)
+			w.localCopy.setOffer(p, 0)
 		}
 		n.askAgain(request{wants: []want{w}})
 	}

@@ -14,7 +14,7 @@ const (
 	// batchFor gathers changes. A subscriber beyond a trunk then gets one datagram, and one in the region up to localPages.
 	batchFor   = 40 * time.Millisecond
 	localPages = 16
-	// With Config.Push, a first keeper gives a trunk up to pushPages, and its own region waits for nearBatch.
+	// With Config.Push, a first replica gives a trunk up to pushPages, and its own region waits for nearBatch.
 	// Other relays' heads only make up for losses and failures then, so they wait for spareBatch.
 	pushPages             = 4
 	nearBatch, spareBatch = 80 * time.Millisecond, 500 * time.Millisecond
@@ -135,14 +135,14 @@ func (n *Node) paceFor(to cluster.RelayID) (wait time.Duration, pages int) {
 
 func (n *Node) sendHeads(to cluster.RelayID, s *subscriber, pages int) {
 	oldest := n.changes.Back()
-	for oldest != nil && oldest.Prev() != nil && replicaAt(oldest.Prev()).version > s.sent {
+	for oldest != nil && oldest.Prev() != nil && copyIn(oldest.Prev()).version > s.sent {
 		oldest = oldest.Prev()
 	}
 	for e := oldest; pages > 0; pages-- {
 		var heads pack.Writer
 		upTo := n.version
 		for ; e != nil; e = e.Next() {
-			r := replicaAt(e)
+			r := copyIn(e)
 			if r.version <= s.sent {
 				continue
 			}
@@ -188,16 +188,16 @@ func (n *Node) receiveHeads(now mono.Time, p *peer, r *pack.Reader) {
 	}
 }
 
-// takeHead reads one stream's id, first, end and last bytes. It returns that end, and the replica if there is one.
-// A writer's bytes are always taken, since it may count this relay as a keeper before this relay does.
-func (n *Node) takeHead(from cluster.RelayID, fields *pack.Reader, committed bool) (*replica, Cursor) {
+// takeHead reads one stream's id, first, end and last bytes. It returns that end, and the copy if there is one.
+// A writer's bytes are always taken, since it may count this relay as a replica before this relay does.
+func (n *Node) takeHead(from cluster.RelayID, fields *pack.Reader, committed bool) (*localCopy, Cursor) {
 	id, first, end, last := readID(fields), Cursor(fields.Uint()), Cursor(fields.Uint()), fields.Bytes()
 	if !fields.OK() || len(id.Topic) > MaxTopic || Cursor(len(last)) > end {
 		return nil, 0
 	}
 	r := n.streams[id]
 	if r == nil && end > first {
-		r = n.replica(id, first)
+		r = n.localCopy(id, first)
 	}
 	if r == nil {
 		return nil, 0
@@ -213,7 +213,7 @@ func (n *Node) takeHead(from cluster.RelayID, fields *pack.Reader, committed boo
 	return r, end
 }
 
-func (n *Node) takeOffer(r *replica, p *peer, end Cursor) {
+func (n *Node) takeOffer(r *localCopy, p *peer, end Cursor) {
 	for _, o := range r.offers {
 		if o.peer == p {
 			end = max(end, o.end) // datagrams can pass each other
@@ -224,7 +224,7 @@ func (n *Node) takeOffer(r *replica, p *peer, end Cursor) {
 }
 
 // takeFirst acts on a peer's first cursor. It may be news of a trim, or show that the peer has missed one.
-func (n *Node) takeFirst(r *replica, first Cursor) {
+func (n *Node) takeFirst(r *localCopy, first Cursor) {
 	passesOn := len(r.data) > 0 || n.place.keeps
 	if first > r.first {
 		n.trim(r, first)

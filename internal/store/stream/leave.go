@@ -6,17 +6,17 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A relay that is leaving is no keeper, and the keepers fetch what it holds as they would from any other.
+// A relay that is leaving is no replica, and the replicas fetch what it holds as they would from any other.
 // It only has to ask them how far they have synced that.
 
-// handOver is what a leaving node held when it began, and what the keepers have confirmed.
+// handOver is what a leaving node held when it began, and what the replicas have confirmed.
 type handOver struct {
 	ends   map[ID]Cursor
 	synced map[cluster.RelayID]map[ID]Cursor
 	askAt  mono.Time
 }
 
-// HandedOver reports whether two active keepers, or all that there are, have synced what the node held at the first call
+// HandedOver reports whether two active replicas, or all that there are, have synced what the node held at the first call
 // and what it has written since. Call it until then.
 func (n *Node) HandedOver(now mono.Time) bool {
 	if n.handOver == nil {
@@ -28,7 +28,7 @@ func (n *Node) HandedOver(now mono.Time) bool {
 	h, heirs := n.handOver, n.heirs()
 	var pages []pack.Writer
 	for e := n.changes.Front(); e != nil && len(pages) <= localPages; e = e.Next() {
-		r := replicaAt(e)
+		r := copyIn(e)
 		if n.isHandedOver(r, heirs) {
 			continue
 		}
@@ -48,7 +48,7 @@ func (n *Node) HandedOver(now mono.Time) bool {
 	return len(pages) == 0
 }
 
-func (n *Node) isHandedOver(r *replica, heirs []cluster.RelayID) bool {
+func (n *Node) isHandedOver(r *localCopy, heirs []cluster.RelayID) bool {
 	end, copies := n.handOver.ends[r.id], 0
 	if r.id.Relay == n.config.Self {
 		end = r.end
@@ -58,10 +58,10 @@ func (n *Node) isHandedOver(r *replica, heirs []cluster.RelayID) bool {
 			copies++
 		}
 	}
-	return end <= r.first || copies > 0 && copies >= min(keepers/2+1, len(heirs))
+	return end <= r.first || copies > 0 && copies >= min(replicas/2+1, len(heirs))
 }
 
-// heirs are the first active relays of the nearest regions, which are their keepers.
+// heirs are the first active relays of the nearest regions, which are their replicas.
 func (n *Node) heirs() (heirs []cluster.RelayID) {
 	p := &n.place
 	if p.layout == nil {
@@ -72,7 +72,7 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 			if peer := n.peers.Get(id); peer != nil && peer.silent {
 				continue
 			}
-			if relay, _ := p.layout.Find(id); relay.Stage == cluster.Active && id != n.config.Self && len(heirs) < keepers {
+			if relay, _ := p.layout.Find(id); relay.Stage == cluster.Active && id != n.config.Self && len(heirs) < replicas {
 				heirs = append(heirs, id)
 			}
 		}

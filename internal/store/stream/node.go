@@ -1,15 +1,15 @@
 // Package stream replicates append-only streams among the relays, as a state machine. It does not know what their records mean.
 //
-// A stream has one writer: one boot of one relay. So an old or empty disk reuses no cursor, and replicas merge by union.
+// A stream has one writer: one boot of one relay. So an old or empty disk reuses no cursor, and copies merge by union.
 // The streams of a topic are read together.
 //
-//   - A replica is the writer's bytes between two cursors. Both only rise.
-//   - Only Trim drops a record, and it spreads to every replica. A node that is full refuses instead.
-//   - Three active relays in reach of each region, in different zones, are its keepers, and hold every stream. Others hold what they write or follow.
-//   - A node asks for each byte once, from one peer. Only a region's first keeper has peers in other regions,
+//   - A copy is the writer's bytes between two cursors. Both only rise.
+//   - Only Trim drops a record, and it spreads to every copy. A node that is full refuses instead.
+//   - Three active relays in reach of each region, in different zones, are its replicas, and hold every stream. Others hold what they write or follow.
+//   - A node asks for each byte once, from one peer. Only a region's first replica has peers in other regions,
 //     so a byte enters a region once. With Config.Push it crosses each trunk at most once each way instead.
-//   - A record is Committed when two keepers have synced it, so it survives any one crash, with any disk.
-//     A relay that is alone in its region counts the first keepers of the next. A cluster of one has only its own disk.
+//   - A record is Committed when two replicas have synced it, so it survives any one crash, with any disk.
+//     A relay that is alone in its region counts the first replicas of the next. A cluster of one has only its own disk.
 package stream
 
 import (
@@ -35,7 +35,7 @@ const (
 	usualBytes = 64 << 20
 	topicShare = 4
 	maxStreams = 1 << 16
-	// maxSpent is how many wholly trimmed streams a node remembers, to tell stale replicas of the trim.
+	// maxSpent is how many wholly trimmed streams a node remembers, to tell stale copies of the trim.
 	maxSpent = 4096
 )
 
@@ -84,25 +84,25 @@ type Config struct {
 	Scrub bool
 }
 
-// Node is one relay's replicas. After any input, call Advance.
+// Node is one relay's copies. After any input, call Advance.
 type Node struct {
 	config  Config
-	streams map[ID]*replica
+	streams map[ID]*localCopy
 	topics  map[string]*topic
 	follows map[string]*follower
 	bytes   int
 	written Cursor // in all its own streams
-	// offeredBytes is what a keeper holds, as lately heard.
+	// offeredBytes is what a replica holds, as lately heard.
 	offeredBytes int
 
-	changes list.List // of replicas, the last to change at the back
+	changes list.List // of copies, the last to change at the back
 	version uint64    // counts those changes
 
 	place       place
 	peers       ordered.Map[cluster.RelayID, *peer]
 	subscribers ordered.Map[cluster.RelayID, *subscriber]
-	wanted      ordered.Map[ID, *replica] // may lack what a peer has
-	requests    uint64                    // the last id
+	wanted      ordered.Map[ID, *localCopy] // may lack what a peer has
+	requests    uint64                      // the last id
 	tendAt      mono.Time
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
@@ -112,13 +112,13 @@ type Node struct {
 }
 
 type topic struct {
-	streams ordered.Map[ID, *replica]
+	streams ordered.Map[ID, *localCopy]
 	bytes   int
 }
 
 // New returns a node that holds the saved frames. They may be old, or only the first few.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config, streams: map[ID]*replica{}, topics: map[string]*topic{}, follows: map[string]*follower{}, requests: config.Boot}
+	n := &Node{config: config, streams: map[ID]*localCopy{}, topics: map[string]*topic{}, follows: map[string]*follower{}, requests: config.Boot}
 	n.config.MaxBytes = cmp.Or(config.MaxBytes, usualBytes)
 	for _, frame := range saved {
 		n.restore(frame)
@@ -132,7 +132,7 @@ func (n *Node) Append(name string, record []byte) error {
 		return ErrTooLong
 	}
 	// A spent stream may have been forgotten, so a new one starts above any cursor that this boot has used.
-	r := n.replica(ID{name, n.config.Self, n.config.Boot}, n.written)
+	r := n.localCopy(ID{name, n.config.Self, n.config.Boot}, n.written)
 	if r == nil || n.full(r) {
 		return ErrFull
 	}
@@ -162,11 +162,11 @@ func (n *Node) Heads(name string) (heads []Head) {
 	return heads
 }
 
-func (n *Node) streamsOf(name string) iter.Seq2[ID, *replica] {
+func (n *Node) streamsOf(name string) iter.Seq2[ID, *localCopy] {
 	if t := n.topics[name]; t != nil {
 		return t.streams.All()
 	}
-	return func(func(ID, *replica) bool) {}
+	return func(func(ID, *localCopy) bool) {}
 }
 
 // Topics lists those that have a record, here or on a peer, in order.
@@ -182,8 +182,8 @@ func (n *Node) Topics() (names []string) {
 
 // Changes lists the streams that have grown or been trimmed since a version, and returns the present one.
 func (n *Node) Changes(since uint64) (changed []ID, version uint64) {
-	for e := n.changes.Back(); e != nil && replicaAt(e).version > since; e = e.Prev() {
-		changed = append(changed, replicaAt(e).id)
+	for e := n.changes.Back(); e != nil && copyIn(e).version > since; e = e.Prev() {
+		changed = append(changed, copyIn(e).id)
 	}
 	return changed, n.version
 }
@@ -227,14 +227,14 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	return min(n.tendAt, n.poll(now), n.replicate(now), n.publish(now), n.fetch(now), n.save(now))
 }
 
-// replica finds a stream, or adds one that starts at a cursor. It returns nil if there are too many.
-func (n *Node) replica(id ID, first Cursor) *replica {
+// localCopy finds a stream, or adds one that starts at a cursor. It returns nil if there are too many.
+func (n *Node) localCopy(id ID, first Cursor) *localCopy {
 	r := n.streams[id]
 	if r == nil && len(n.streams) < maxStreams {
 		if n.topics[id.Topic] == nil {
 			n.topics[id.Topic] = new(topic)
 		}
-		r = &replica{id: id, topic: n.topics[id.Topic], first: first, end: first, asked: first}
+		r = &localCopy{id: id, topic: n.topics[id.Topic], first: first, end: first, asked: first}
 		r.change = n.changes.PushFront(r)
 		n.streams[id] = r
 		r.topic.streams.Set(id, r)
@@ -242,7 +242,7 @@ func (n *Node) replica(id ID, first Cursor) *replica {
 	return r
 }
 
-func (n *Node) full(r *replica) bool {
+func (n *Node) full(r *localCopy) bool {
 	return n.bytes >= n.config.MaxBytes || r.topic.bytes >= n.config.MaxBytes/topicShare
 }
 
@@ -255,7 +255,7 @@ func (n *Node) Fullness(name string) float64 {
 	return max(float64(bytes)/float64(n.config.MaxBytes), float64(len(n.streams))/maxStreams)
 }
 
-func (n *Node) insert(r *replica, at Cursor, data []byte) {
+func (n *Node) insert(r *localCopy, at Cursor, data []byte) {
 	size, end := len(r.data), r.end
 	r.insert(at, data)
 	n.account(r, len(r.data)-size)
@@ -264,14 +264,14 @@ func (n *Node) insert(r *replica, at Cursor, data []byte) {
 	}
 }
 
-func (n *Node) trim(r *replica, before Cursor) {
+func (n *Node) trim(r *localCopy, before Cursor) {
 	size := len(r.data)
 	r.trim(before)
 	n.disk.stale = n.disk.stale || n.config.Scrub && len(r.data) < size
 	n.account(r, len(r.data)-size)
 }
 
-func (n *Node) account(r *replica, growth int) {
+func (n *Node) account(r *localCopy, growth int) {
 	n.bytes += growth
 	r.topic.bytes += growth
 	if growth != 0 {
@@ -280,7 +280,7 @@ func (n *Node) account(r *replica, growth int) {
 	}
 }
 
-func (n *Node) announce(r *replica) {
+func (n *Node) announce(r *localCopy) {
 	n.version++
 	r.version = n.version
 	n.changes.MoveToBack(r.change)
@@ -290,7 +290,7 @@ func (n *Node) announce(r *replica) {
 func (n *Node) forgetSpent() {
 	spent := 0
 	for e := n.changes.Back(); e != nil; {
-		r := replicaAt(e)
+		r := copyIn(e)
 		e = e.Prev()
 		if len(r.data) > 0 || r.offered() > r.end {
 			continue
@@ -307,7 +307,7 @@ func (n *Node) forgetSpent() {
 	}
 }
 
-func replicaAt(e *list.Element) *replica {
-	r, _ := e.Value.(*replica) // the list holds nothing else
+func copyIn(e *list.Element) *localCopy {
+	r, _ := e.Value.(*localCopy) // the list holds nothing else
 	return r
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	keepers = 3
-	// A relay that has answered no poll for silentAfter is passed over as a keeper. It may hang, or have no streams.
+	replicas = 3
+	// A relay that has answered no poll for silentAfter is passed over as a replica. It may hang, or have no streams.
 	silentAfter = 3 * pollEvery
 	// pollEvery is how often a node renews each subscription, which also makes up for lost heads.
 	pollEvery = time.Second
@@ -25,7 +25,7 @@ type place struct {
 	region  int
 	regions [][]cluster.RelayID // the neighbours in each, and this relay, in order
 	keeps   bool
-	first   cluster.RelayID   // keeper of the region
+	first   cluster.RelayID   // replica of the region
 	savers  []cluster.RelayID // the others to which it commits
 	quorum  int
 }
@@ -36,7 +36,7 @@ type peer struct {
 	local   bool
 	boot    uint64
 	version uint64 // it has told of all its changes up to this one
-	// told says that it has listed all its streams once, and whole that it has caught up as a keeper.
+	// told says that it has listed all its streams once, and whole that it has caught up as a replica.
 	told, whole, silent bool
 	heardAt             mono.Time
 	polledAt, pollAt    mono.Time
@@ -64,11 +64,11 @@ func (n *Node) SetNeighbours(now mono.Time, layout *cluster.Layout, neighbours [
 		}
 	}
 	n.place.layout, n.place.region, n.place.regions = layout, self.Region, regions
-	n.place.quorum = min(keepers/2+1, len(cluster.ActiveOf(layout.Relays(), self.ID)))
+	n.place.quorum = min(replicas/2+1, len(cluster.ActiveOf(layout.Relays(), self.ID)))
 	n.choosePeers(now)
 }
 
-// choosePeers links every relay to its region's first keeper, the keepers to each other, and first keepers across trunks.
+// choosePeers links every relay to its region's first replica, the replicas to each other, and first replicas across trunks.
 func (n *Node) choosePeers(now mono.Time) {
 	if n.place.layout == nil {
 		return
@@ -97,7 +97,7 @@ func (n *Node) choosePeers(now mono.Time) {
 		}
 		return ahead
 	}
-	rank := choose(n.place.region, keepers)
+	rank := choose(n.place.region, replicas)
 	if rank == 0 {
 		choose(n.place.region, len(n.place.regions[n.place.region]))
 		for region := range n.place.regions {
@@ -111,7 +111,7 @@ func (n *Node) choosePeers(now mono.Time) {
 		}
 	}
 	n.chooseSavers()
-	if keeps := rank < keepers; keeps != n.place.keeps {
+	if keeps := rank < replicas; keeps != n.place.keeps {
 		n.place.keeps = keeps
 		n.reconsider()
 	}
@@ -157,10 +157,10 @@ func (n *Node) chooseSavers() {
 			savers = append(savers, n.answering(region)...)
 		}
 	}
-	p.savers = slices.DeleteFunc(savers[:min(keepers, len(savers))], func(id cluster.RelayID) bool { return id == n.config.Self })
+	p.savers = slices.DeleteFunc(savers[:min(replicas, len(savers))], func(id cluster.RelayID) bool { return id == n.config.Self })
 }
 
-// Tree gives the ways that records take: the region's first keeper and, if that is this relay, its peers in the region and beyond.
+// Tree gives the ways that records take: the region's first replica and, if that is this relay, its peers in the region and beyond.
 func (n *Node) Tree() (first cluster.RelayID, near, far []cluster.RelayID) {
 	for id, p := range n.peers.All() {
 		switch {

@@ -19,7 +19,7 @@ type copyAt struct {
 	end, pushed Cursor
 }
 
-func (r *replica) copyOn(relay cluster.RelayID) *copyAt {
+func (r *localCopy) copyOn(relay cluster.RelayID) *copyAt {
 	if i := slices.IndexFunc(r.copies, func(c copyAt) bool { return c.relay == relay }); i >= 0 {
 		return &r.copies[i]
 	}
@@ -28,7 +28,7 @@ func (r *replica) copyOn(relay cluster.RelayID) *copyAt {
 
 func (n *Node) pushes() bool { return n.config.Push && n.place.first == n.config.Self }
 
-func (n *Node) noteCopy(r *replica, relay cluster.RelayID, first, end Cursor) {
+func (n *Node) noteCopy(r *localCopy, relay cluster.RelayID, first, end Cursor) {
 	if c := r.copyOn(relay); c != nil {
 		c.end, c.pushed = max(c.end, end), max(c.pushed, end)
 	} else if n.pushes() && end > first {
@@ -36,8 +36,8 @@ func (n *Node) noteCopy(r *replica, relay cluster.RelayID, first, end Cursor) {
 	}
 }
 
-// unpushed is the last bytes of a stream that are to go along with its head. Beyond a trunk is always a keeper.
-func (n *Node) unpushed(r *replica, to cluster.RelayID) []byte {
+// unpushed is the last bytes of a stream that are to go along with its head. Beyond a trunk is always a replica.
+func (n *Node) unpushed(r *localCopy, to cluster.RelayID) []byte {
 	c := r.copyOn(to)
 	if c == nil && !n.place.inRegion(to) {
 		c = new(copyAt)
@@ -53,7 +53,7 @@ func (n *Node) unpushed(r *replica, to cluster.RelayID) []byte {
 }
 
 // takeBytes takes some that nobody has asked for, and that end at a cursor.
-func (n *Node) takeBytes(r *replica, end Cursor, last []byte) {
+func (n *Node) takeBytes(r *localCopy, end Cursor, last []byte) {
 	if len(last) > 0 && end > r.top() && end < r.top()+maxAhead && !n.full(r) {
 		n.insert(r, end-Cursor(len(last)), last)
 	}

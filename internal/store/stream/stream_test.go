@@ -95,7 +95,7 @@ func TestAThousandRelaysHaveFewPeersAndFewCopies(t *testing.T) {
 			holders++
 		}
 	}
-	if t.Logf("all had come after %v; %d peers in all", took, peers); took > 2*time.Second || holders != 20*keepers+1 || peers > 5000 {
+	if t.Logf("all had come after %v; %d peers in all", took, peers); took > 2*time.Second || holders != 20*replicas+1 || peers > 5000 {
 		t.Errorf("%d relays hold all", holders)
 	}
 }
@@ -126,7 +126,7 @@ func TestATrimReachesEveryDiskAndOutlivesAStaleReplica(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatHangsIsPassedOver(t *testing.T) {
+func TestAReplicaThatHangsIsPassedOver(t *testing.T) {
 	w := newWorld(ocean, 5, 5)
 	writer, reader := w.hosts[4], w.hosts[9]
 	reader.node.Follow("facts", true)
@@ -252,7 +252,7 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-// The middle relay hears of the trim while it knows no such stream, and only then meets the stale replica.
+// The middle relay hears of the trim while it knows no such stream, and only then meets the stale copy.
 func TestATrimPassesARelayThatHadForgottenItsStream(t *testing.T) {
 	w := newWorld(ocean, 1, 1, 1)
 	first, middle, stale := w.hosts[0], w.hosts[1], w.hosts[2]

@@ -11,12 +11,12 @@ import (
 )
 
 // During an upgrade, a relay of the release before makes the events by polling. Each other relay notes which of its stays that one has
-// reported. The first fold then goes on from its book, and adds only what it has missed.
+// reported. The first fold then goes on from its outbox, and adds only what it has missed.
 
-// copyWithin is how long after a stay's end a relay may first see the stay in the poller's book.
+// copyWithin is how long after a stay's end a relay may first see the stay in the poller's outbox.
 const copyWithin = 10 * time.Second
 
-// NotePolled writes a fact for each stay, open or lately closed, that a poller's book is first found to have.
+// NotePolled writes a fact for each stay, open or lately closed, that a poller's outbox is first found to have.
 func (r *Recorder) NotePolled(at Date, has func(meeting string, source protocol.SourceID) bool) {
 	stays := slices.DeleteFunc(slices.AppendSeq(slices.Clone(r.closed), maps.Values(r.open)), func(s *stay) bool {
 		return s.polled || !has(s.Meeting, s.about.source)
@@ -68,7 +68,7 @@ func (f *Fold) notePolled(meeting, key string) {
 	f.put(meeting, key, &s)
 }
 
-// Import returns the table for a poller's book, whose last event has the date before. The receiver has had the starts
+// Import returns the table for a poller's outbox, whose last event has the date before. The receiver has had the starts
 // in begun, and not their ends. Those go on for UnreachedFor, or as long as the facts say.
 func Import(now, before Date, begun []Event) *Table {
 	t := &Table{At: now, Before: before}

@@ -75,7 +75,7 @@ func (c *Courier) Settle(now mono.Time, event facts.Event, age time.Duration, ou
 // post sends the oldest event, if a majority has it.
 func (n *Node) post(now mono.Time) {
 	if o := n.office; o != nil && o.sendable > 0 && n.posting == nil && n.courier.Due(now) {
-		n.posting = new(n.book.Queue[0])
+		n.posting = new(n.outbox.Queue[0])
 		n.config.Post(*n.posting)
 	}
 }
@@ -85,8 +85,8 @@ func (n *Node) Posted(now mono.Time, outcome Outcome) {
 	event := *n.posting
 	n.posting = nil
 	done := n.courier.Settle(now, event, n.config.Date(now).Sub(event.Time), outcome)
-	if o := n.office; done && o != nil && len(n.book.Queue) > 0 && n.book.Queue[0].ID == event.ID {
-		n.book.sent()
+	if o := n.office; done && o != nil && len(n.outbox.Queue) > 0 && n.outbox.Queue[0].ID == event.ID {
+		n.outbox.sent()
 		o.sendable = max(0, o.sendable-1)
 	}
 }

@@ -14,13 +14,13 @@ const (
 	rewriteSlack = 1 << 20
 )
 
-// savedFrame is one frame of the book's log, in JSON. The first has the whole book.
+// savedFrame is one frame of the outbox's log, in JSON. The first has the whole outbox.
 type savedFrame struct {
 	receipt
 	votes
 }
 
-// disk is what a relay knows of its saved copy of the book.
+// disk is what a relay knows of its saved copy of the outbox.
 type disk struct {
 	has   edition // once the write that is under way has ended
 	votes votes
@@ -32,19 +32,19 @@ type disk struct {
 }
 
 func (n *Node) restore(frames [][]byte) {
-	n.book = &book{edition: edition{Last: fmt.Sprintf("%016x", n.config.Random.Uint64())}, Meetings: map[string]*meeting{}}
+	n.outbox = &outbox{edition: edition{Last: fmt.Sprintf("%016x", n.config.Random.Uint64())}, Meetings: map[string]*meeting{}}
 	n.votes.Blank = true
 	for _, frame := range frames {
 		var saved savedFrame
 		if json.Unmarshal(frame, &saved) == nil {
-			n.book.take(saved.Version, saved.Update)
+			n.outbox.take(saved.Version, saved.Update)
 			n.votes = saved.votes
 		}
 	}
-	n.disk.has, n.disk.votes = n.book.edition, n.votes
+	n.disk.has, n.disk.votes = n.outbox.edition, n.votes
 }
 
-// save goes on when the book and the votes are on disk as they are now, or the disk has had its time.
+// save goes on when the outbox and the votes are on disk as they are now, or the disk has had its time.
 func (n *Node) save(now mono.Time, then func(mono.Time)) {
 	n.disk.asked++
 	asked := n.disk.asked
@@ -52,9 +52,9 @@ func (n *Node) save(now mono.Time, then func(mono.Time)) {
 	n.waits = append(n.waits, wait{func() bool { return n.disk.done >= asked }, now.Add(saveWait), then})
 }
 
-// write saves what the disk lacks. A book with nothing in it replaces all, so that no names stay behind.
+// write saves what the disk lacks. An outbox with nothing in it replaces all, so that no names stay behind.
 func (n *Node) write() {
-	d, b := &n.disk, n.book
+	d, b := &n.disk, n.outbox
 	if d.busy {
 		return
 	}
@@ -72,11 +72,11 @@ func (n *Node) write() {
 	if whole {
 		d.room = len(frame) + rewriteSlack
 	}
-	n.config.SaveBook(frame, whole)
+	n.config.SaveOutbox(frame, whole)
 }
 
-// BookSaved gives the outcome of Config.SaveBook.
-func (n *Node) BookSaved(err error) {
+// OutboxSaved gives the outcome of Config.SaveOutbox.
+func (n *Node) OutboxSaved(err error) {
 	d := &n.disk
 	d.busy, d.done, d.saved = false, d.writing, d.has.Version
 	if err != nil {

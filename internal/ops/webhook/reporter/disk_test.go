@@ -21,14 +21,14 @@ func TestEventsOutliveARestartOfEveryRelay(t *testing.T) {
 		w.expect(t, 15*time.Second, "meeting.started cut short", "meeting.started long", "meeting.started waiting",
 			"meeting.ended waiting", "meeting.ended cut short", "meeting.ended long")
 		for _, h := range w.hosts {
-			if saved := bytes.Join(slices.Concat(h.book, h.streams), nil); len(h.book) == 0 || bytes.Contains(saved, []byte("long")) {
+			if saved := bytes.Join(slices.Concat(h.outbox, h.streams), nil); len(h.outbox) == 0 || bytes.Contains(saved, []byte("long")) {
 				t.Errorf("with no meeting left, %s has %q", h.Name, saved)
 			}
 		}
 	})
 }
 
-func TestARelayThatRestartsBetweenTwoCutsHandsTheBookOn(t *testing.T) {
+func TestARelayThatRestartsBetweenTwoCutsHandsTheOutboxOn(t *testing.T) {
 	restartBetweenCuts(t, func(w *world, relay cluster.Relay) { w.powerCut(relay) })
 }
 
@@ -56,9 +56,9 @@ func TestEventsComeThoughNoDiskWorks(t *testing.T) {
 	})
 }
 
-func TestAnOldBookThatComesBackReplacesNoLaterOne(t *testing.T) {
+func TestAnOldOutboxThatComesBackReplacesNoLaterOne(t *testing.T) {
 	inWorldOf(t, 2, 1, func(t *testing.T, w *world) {
-		for range 50 { // so the old book has had many ballots
+		for range 50 { // so the old outbox has had many ballots
 			w.after(2*time.Second, func() { w.apart = []string{"west-1"} })
 			w.after(2*time.Second, func() { w.apart = nil })
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A ballot has a count of elections above ballotShift. Below is a random start, and room for the book's changes.
+	// A ballot has a count of elections above ballotShift. Below is a random start, and room for the outbox's changes.
 	ballotShift = 32
 	// standEvery is the least time between one relay's elections.
 	standEvery = time.Second
@@ -19,11 +19,11 @@ const (
 	awaitWarning = "webhook events wait for relays that may have newer ones: start them, or take them out of the cluster file"
 )
 
-// votes is what every relay remembers of reporters. It saves them with the book.
+// votes is what every relay remembers of reporters. It saves them with the outbox.
 type votes struct {
 	// Promised is the highest ballot that it has seen.
 	Promised uint64 `json:"promised,omitempty"`
-	// Blank says that it has started with no book, and has not been given a reporter's since.
+	// Blank says that it has started with no outbox, and has not been given a reporter's since.
 	Blank bool `json:"blank,omitempty"`
 }
 
@@ -39,7 +39,7 @@ type tenure struct {
 	stoodAt mono.Time
 	// since is when this relay began to report, with no break but for elections that it won, or zero.
 	since mono.Time
-	// lastTerm is the relays that last confirmed its book, unless it has since voted for another.
+	// lastTerm is the relays that last confirmed its outbox, unless it has since voted for another.
 	lastTerm []cluster.Relay
 }
 
@@ -61,9 +61,9 @@ func (n *Node) stand(now mono.Time) {
 	if n.election != nil || n.tenure.stoodAt != 0 && now.Sub(n.tenure.stoodAt) < standEvery {
 		return
 	}
-	// A relay that knows of no ballot counts from the date. Seconds pass faster than elections, so a new book
+	// A relay that knows of no ballot counts from the date. Seconds pass faster than elections, so a new outbox
 	// outranks an older one that comes back. The limit leaves room above a clock that is wrong.
-	seen := cmp.Or(max(n.votes.Promised, n.book.Version), uint64(min(max(0, n.config.Date(now).Unix()), 3<<30))<<ballotShift)
+	seen := cmp.Or(max(n.votes.Promised, n.outbox.Version), uint64(min(max(0, n.config.Date(now).Unix()), 3<<30))<<ballotShift)
 	e := &election{ballot: (seen>>ballotShift+1)<<ballotShift | n.config.Random.Uint64N(1<<(ballotShift-1)), replies: map[cluster.RelayID]*reply{}}
 	n.election, n.tenure.stoodAt = e, now
 	n.hear(votes{Promised: e.ballot})
@@ -74,7 +74,7 @@ func (n *Node) stand(now mono.Time) {
 				continue
 			}
 			e.awaited++
-			n.ask(now, relay.ID, offer{edition: noBookWanted, votes: votes{Promised: e.ballot}}, func(now mono.Time, theirs *reply) {
+			n.ask(now, relay.ID, offer{edition: noOutboxWanted, votes: votes{Promised: e.ballot}}, func(now mono.Time, theirs *reply) {
 				e.awaited--
 				if theirs != nil {
 					e.replies[relay.ID] = theirs
@@ -86,13 +86,13 @@ func (n *Node) stand(now mono.Time) {
 	})
 }
 
-// count ends an election as soon as the votes allow, and fetches the newest of their books.
+// count ends an election as soon as the votes allow, and fetches the newest of their outboxs.
 func (n *Node) count(now mono.Time, e *election) {
 	if n.election != e || e.decided || e.awaited > 0 && 2*(1+len(e.replies)) < len(n.relays) {
 		return
 	}
 	voters := n.those(func(id cluster.RelayID) bool { return id == n.config.Self || e.replies[id] != nil })
-	if most := n.isMost(voters); !most || n.awaitsBook(e, voters) {
+	if most := n.isMost(voters); !most || n.awaitsOutbox(e, voters) {
 		if e.awaited == 0 {
 			n.warnOnce(most, awaitWarning, "count", len(n.relays)-len(voters))
 			n.election, n.tenure.since = nil, 0
@@ -100,7 +100,7 @@ func (n *Node) count(now mono.Time, e *election) {
 		return
 	}
 	e.decided = true
-	newest, fetched := n.book.Version, func() bool { return true }
+	newest, fetched := n.outbox.Version, func() bool { return true }
 	var holder cluster.RelayID
 	for _, voter := range voters {
 		if theirs := e.replies[voter.ID]; theirs != nil && theirs.Version > newest {
@@ -113,8 +113,8 @@ func (n *Node) count(now mono.Time, e *election) {
 	n.waits = append(n.waits, wait{fetched, mono.Never, func(now mono.Time) { n.takeOffice(now, e, newest) }})
 }
 
-// awaitsBook reports whether relays that are out of reach may have a newer book. A blank one may have been the only voter with it.
-func (n *Node) awaitsBook(e *election, voters []cluster.Relay) bool {
+// awaitsOutbox reports whether relays that are out of reach may have a newer outbox. A blank one may have been the only voter with it.
+func (n *Node) awaitsOutbox(e *election, voters []cluster.Relay) bool {
 	doubted := func(id cluster.RelayID) bool {
 		if theirs := e.replies[id]; theirs != nil {
 			return theirs.Blank
@@ -127,18 +127,18 @@ func (n *Node) awaitsBook(e *election, voters []cluster.Relay) bool {
 		(last == nil || slices.ContainsFunc(last, func(relay cluster.Relay) bool { return doubted(relay.ID) }))
 }
 
-// takeOffice starts a term that has its votes, unless it is outbid or lacks the newest book.
+// takeOffice starts a term that has its votes, unless it is outbid or lacks the newest outbox.
 func (n *Node) takeOffice(now mono.Time, e *election, newest uint64) {
 	if n.election != e {
 		return
 	}
 	n.election = nil
-	if n.votes.Promised > e.ballot || n.book.Version < newest || n.book.Version > e.ballot || n.poller() != 0 {
+	if n.votes.Promised > e.ballot || n.outbox.Version < newest || n.outbox.Version > e.ballot || n.poller() != 0 {
 		n.tenure.since = 0
 		return
 	}
 	n.warnOnce(false, awaitWarning)
-	n.book.Version, n.book.Durable, n.votes.Blank = e.ballot, true, false
+	n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false
 	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]uint64{}}
 	n.outlook.heard.id, n.outlook.heard.first = 0, false
 	n.tenure.since = cmp.Or(n.tenure.since, now)

@@ -11,7 +11,7 @@ import (
 
 func TestACutLosesAndRepeatsNoEvent(t *testing.T) {
 	for name, apart := range map[string][]string{
-		"the first region": {"east-1", "east-2", "east-3"}, "every holder of the book": {"east-1", "east-2", "west-1"},
+		"the first region": {"east-1", "east-2", "east-3"}, "every holder of the outbox": {"east-1", "east-2", "west-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {
@@ -36,7 +36,7 @@ func TestAReporterThatWakesStartsNoMeetingThatEndedMeanwhile(t *testing.T) {
 }
 
 // Ballots are partly random, so it has several tries.
-func TestTheFirstOfAPairThatRestartsInACutKeepsTheBook(t *testing.T) {
+func TestTheFirstOfAPairThatRestartsInACutKeepsTheOutbox(t *testing.T) {
 	for range 16 {
 		inWorldOf(t, 1, 1, func(t *testing.T, w *world) {
 			w.after(0, func() { w.homes["long"] = "west-1" })
@@ -49,7 +49,7 @@ func TestTheFirstOfAPairThatRestartsInACutKeepsTheBook(t *testing.T) {
 	}
 }
 
-func TestAMajorityThatRestartsWaitsForADeputysBook(t *testing.T) {
+func TestAMajorityThatRestartsWaitsForADeputysOutbox(t *testing.T) {
 	for range 16 {
 		inWorldOf(t, 3, 1, func(t *testing.T, w *world) {
 			w.after(0, func() { w.homes["long"] = "west-1" })
@@ -102,8 +102,8 @@ func TestNoMinorityTakesWaitingEventsWithIt(t *testing.T) {
 	}
 }
 
-// Nothing happens meanwhile, so no new event makes the reporter copy its book.
-func TestRelaysThatRestartInTurnAreGivenTheBook(t *testing.T) {
+// Nothing happens meanwhile, so no new event makes the reporter copy its outbox.
+func TestRelaysThatRestartInTurnAreGivenTheOutbox(t *testing.T) {
 	inWorldOf(t, 6, 7, func(t *testing.T, w *world) {
 		w.after(0, func() { w.homes["long"] = "west-7" })
 		for _, relay := range w.layout.Relays()[1:] {
@@ -144,7 +144,7 @@ func TestEventsComeWhileFilesDifferInTheirOrder(t *testing.T) {
 	}
 }
 
-func TestReportsGoOnWithoutAnyHolderOfTheBook(t *testing.T) {
+func TestReportsGoOnWithoutAnyHolderOfTheOutbox(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.after(7*time.Second, func() { w.apart, w.homes["late"] = []string{"east-1", "east-2", "west-1"}, "west-2" })
 		w.expect(t, unreachedFor+5*time.Second, "meeting.started late")

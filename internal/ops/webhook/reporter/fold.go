@@ -11,17 +11,17 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// The book keeps cursorsEach cursors for each relay, and spareCursors more. Only a replica from before that many restarts is folded twice.
+// The outbox keeps cursorsEach cursors for each relay, and spareCursors more. Only a replica from before that many restarts is folded twice.
 const cursorsEach, spareCursors = 4, 256
 
 // fold reads the facts that have come, and enters their events. A majority has all that it read before.
 func (n *Node) fold(now mono.Time, clock clock) {
-	if n.book.Table == nil {
-		n.book.startTable(clock.date(now))
+	if n.outbox.Table == nil {
+		n.outbox.startTable(clock.date(now))
 	}
 	held, stored := map[cluster.RelayID][]stream.Head{}, map[facts.Writer]bool{}
 	for _, h := range n.Streams.Heads(facts.Topic) {
-		read, _ := n.book.Table.Cursor(facts.WriterOf(h.ID))
+		read, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))
 		n.Streams.Trim(h.ID, read)
 		if h.End > h.First {
 			held[h.Relay], stored[facts.WriterOf(h.ID)] = append(held[h.Relay], h), true
@@ -33,7 +33,7 @@ func (n *Node) fold(now mono.Time, clock clock) {
 	}
 	self.noteReply(now, now, &reply{Claim: n.claim(now)})
 
-	f, standings := n.book.Table.Fold(clock.date(now)), map[cluster.RelayID]facts.Standing{}
+	f, standings := n.outbox.Table.Fold(clock.date(now)), map[cluster.RelayID]facts.Standing{}
 	horizon := facts.Horizon{Events: clock.date(now), All: clock.date(now)}
 	for _, relay := range n.relays {
 		p := n.peer(now, relay.ID)
@@ -55,14 +55,14 @@ func (n *Node) fold(now mono.Time, clock clock) {
 	n.readUnclaimed(now, f, clock, held)
 	f.ForgetCursors(cursorsEach*len(n.relays)+spareCursors,
 		func(id cluster.RelayID) bool { return standings[id].Listed }, func(writer facts.Writer) bool { return !stored[writer] })
-	for writer := range n.book.Table.Cursors {
+	for writer := range n.outbox.Table.Cursors {
 		if !standings[writer.Relay].Listed {
 			standings[writer.Relay] = n.standing(clock, n.peer(now, writer.Relay))
 		}
 	}
 	folded := f.Finish(horizon, standings)
 	n.office.awaits = folded.Awaits
-	n.book.enter(folded)
+	n.outbox.enter(folded)
 }
 
 // within reports whether this relay has been the reporter for less than UnreachedFor since an instant.
@@ -86,7 +86,7 @@ func (n *Node) readClaimed(f *facts.Fold, clock clock, relay cluster.RelayID, he
 	var heads []stream.Head
 	for _, claimed := range p.pending.Heads {
 		h := stream.Head{ID: stream.ID{Topic: facts.Topic, Relay: relay, Boot: claimed.Boot}, First: claimed.First, End: claimed.End}
-		read, _ := n.book.Table.Cursor(facts.WriterOf(h.ID))
+		read, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))
 		i := slices.IndexFunc(held, func(has stream.Head) bool { return has.Boot == h.Boot })
 		if i >= 0 && held[i].End >= h.End {
 			h.First = max(h.First, min(held[i].First, h.End))
@@ -116,7 +116,7 @@ func (n *Node) readUnclaimed(now mono.Time, f *facts.Fold, clock clock, held map
 func (n *Node) read(f *facts.Fold, clock clock, p *peer, heads []stream.Head) {
 	slices.SortStableFunc(heads, func(a, b stream.Head) int { return cmp.Compare(a.Boot, b.Boot) })
 	for _, h := range heads {
-		from, _ := n.book.Table.Cursor(facts.WriterOf(h.ID))
+		from, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))
 		f.Read(facts.WriterOf(h.ID), h.First, func(yield func(stream.Cursor, []byte) bool) {
 			for next, record := range n.Streams.Read(h.ID, max(from, h.First)) {
 				if next > h.End || !yield(next, record) {
@@ -129,16 +129,16 @@ func (n *Node) read(f *facts.Fold, clock clock, p *peer, heads []stream.Head) {
 
 // hasNews reports whether facts have come that have not been folded.
 func (n *Node) hasNews() bool {
-	return n.book.Table != nil && slices.ContainsFunc(n.Streams.Heads(facts.Topic), func(h stream.Head) bool {
-		read, _ := n.book.Table.Cursor(facts.WriterOf(h.ID))
+	return n.outbox.Table != nil && slices.ContainsFunc(n.Streams.Heads(facts.Topic), func(h stream.Head) bool {
+		read, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))
 		return h.End > max(read, h.First)
 	})
 }
 
 func (n *Node) hasGap(relay cluster.RelayID, p *peer) bool {
-	if n.book.Table == nil {
+	if n.outbox.Table == nil {
 		return false
 	}
-	_, gap := n.book.Table.Cursor(facts.Writer{Relay: relay, Boot: p.known.Boot})
+	_, gap := n.outbox.Table.Cursor(facts.Writer{Relay: relay, Boot: p.known.Boot})
 	return gap
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // While relays leave, a majority must be one of all relays, and also one of those that stay. So it meets the majorities
-// from before and after. A relay stays until the book has been saved by such a majority, under a reporter that stays.
+// from before and after. A relay stays until the outbox has been saved by such a majority, under a reporter that stays.
 
 // counted leaves out the relays that have yet to join, or have left, and puts those that are leaving last.
 func counted(relays []cluster.Relay) []cluster.Relay {
@@ -21,28 +21,28 @@ func majorityOf(relays, all []cluster.Relay) bool {
 	return 2*len(relays) > len(all) || 2*len(relays) == len(all) && (len(all) == 0 || placeOf(relays, all[0].ID) >= 0)
 }
 
-// handOver is what a leaving relay's book was when it began, and who has saved that or a later one.
+// handOver is what a leaving relay's outbox was when it began, and who has saved that or a later one.
 type handOver struct {
 	version uint64
 	holders map[cluster.RelayID]bool
 	askAt   mono.Time
 }
 
-// HandedOver reports whether a relay that is leaving has no book or fact that those who stay still need. Call it until then.
+// HandedOver reports whether a relay that is leaving has no outbox or fact that those who stay still need. Call it until then.
 func (n *Node) HandedOver(now mono.Time) bool {
 	staying := cluster.ActiveOf(n.relays)
 	if n.relays == nil || n.office != nil || placeOf(staying, n.config.Self) >= 0 {
 		return false
 	}
 	if n.handOver == nil {
-		n.handOver = &handOver{version: n.book.Version, holders: map[cluster.RelayID]bool{}}
+		n.handOver = &handOver{version: n.outbox.Version, holders: map[cluster.RelayID]bool{}}
 	}
 	h := n.handOver
 	lacking := slices.DeleteFunc(slices.Clone(staying), func(relay cluster.Relay) bool { return h.holders[relay.ID] })
 	if now >= h.askAt {
 		h.askAt = now.Add(tick)
 		for _, relay := range lacking {
-			n.ask(now, relay.ID, offer{edition: noBookWanted}, func(_ mono.Time, theirs *reply) {
+			n.ask(now, relay.ID, offer{edition: noOutboxWanted}, func(_ mono.Time, theirs *reply) {
 				h.holders[relay.ID] = theirs != nil && !theirs.Blank && theirs.Saved >= h.version
 			})
 		}

@@ -139,7 +139,7 @@ func TestAReporterThatIsCutOffBeforeItHasCopiedAnEventLosesNoMeeting(t *testing.
 			w.after(4*time.Second, w.leave("before"))
 			w.after(10*time.Second+time.Second/2, w.meet("beyond", "east-1", 2))
 			first.streamsCut = streamsCut
-			for b, step := first.node.book, first.node.book.Step; len(b.Queue) == 0 && (b.Step == step || !streamsCut); {
+			for b, step := first.node.outbox, first.node.outbox.Step; len(b.Queue) == 0 && (b.Step == step || !streamsCut); {
 				w.run(time.Millisecond)
 			}
 			w.apart, first.streamsCut = []string{"east-1"}, false

@@ -15,9 +15,9 @@ func TestMeetingsOfOneNameStayApartWhileEventsWait(t *testing.T) {
 		stays bool     // its sender does, beyond the cut
 		want  []string
 	}{
-		"a book in reach has the first": {want: slices.Repeat(whole, 3)},
-		"no book in reach has it":       {apart: []string{"east-3"}, want: slices.Repeat(whole, 3)},
-		"it goes on beyond the cut":     {stays: true, want: slices.Concat(whole[:2], whole[1:3], whole[1:3])},
+		"an outbox in reach has the first": {want: slices.Repeat(whole, 3)},
+		"no outbox in reach has it":        {apart: []string{"east-3"}, want: slices.Repeat(whole, 3)},
+		"it goes on beyond the cut":        {stays: true, want: slices.Concat(whole[:2], whole[1:3], whole[1:3])},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorldOf(t, 3, 0, func(t *testing.T, w *world) {

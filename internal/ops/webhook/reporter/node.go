@@ -1,11 +1,11 @@
 // Package reporter decides which webhook events there are, and which relay posts them. It is a state machine that runs on every relay.
 //
 // Each relay writes its facts to a stream. One relay reports: the first of the cluster file that can be reached, once a majority has
-// put it in office. It folds all facts into its book, which holds the events that wait, and the others copy that.
+// put it in office. It folds all facts into its outbox, which holds the events that wait, and the others copy that.
 //
-//   - An event is posted, and its facts are trimmed, only when a majority has saved a book with it. So the next reporter has the same ids.
-//   - A relay that has started with no book counts towards no majority until a reporter that it has voted for has given it one.
-//   - While relays that are out of reach or have no book could be a majority, nobody reports. So the first book needs every relay.
+//   - An event is posted, and its facts are trimmed, only when a majority has saved an outbox with it. So the next reporter has the same ids.
+//   - A relay that has started with no outbox counts towards no majority until a reporter that it has voted for has given it one.
+//   - While relays that are out of reach or have no outbox could be a majority, nobody reports. So the first outbox needs every relay.
 package reporter
 
 import (
@@ -36,9 +36,9 @@ type Config struct {
 	Random *rand.Rand
 	// Send offers a datagram to another relay's Receive, and SendStreams to that of its Streams. They must not keep it.
 	Send, SendStreams func(to cluster.RelayID, datagram []byte)
-	// SaveBook starts to add a frame to the book's log, or with snapshot to replace all. There is no other call until BookSaved.
+	// SaveOutbox starts to add a frame to the outbox's log, or with snapshot to replace all. There is no other call until OutboxSaved.
 	// SaveStreams is the same for the Streams.
-	SaveBook, SaveStreams func(frame []byte, snapshot bool)
+	SaveOutbox, SaveStreams func(frame []byte, snapshot bool)
 	// Post starts a request. There is no other until Posted.
 	Post func(facts.Event)
 	// Inspect asks a relay that writes no facts for its meetings. Inspected takes the answer, if one comes.
@@ -64,7 +64,7 @@ type Node struct {
 	relays, reachable []cluster.Relay // of the file, and in reach, at the last tick
 	peers             map[cluster.RelayID]*peer
 
-	book     *book
+	outbox   *outbox
 	votes    votes
 	votedFor uint64 // the last ballot, in this boot
 	fetching map[cluster.RelayID]bool
@@ -86,8 +86,8 @@ type wait struct {
 	then  func(now mono.Time)
 }
 
-// New returns the node of a relay that has just started, with the frames of its two logs. A book that may be old must be left out.
-func New(now mono.Time, config Config, book, streams [][]byte) *Node {
+// New returns the node of a relay that has just started, with the frames of its two logs. An outbox that may be old must be left out.
+func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 	n := &Node{
 		config: config, startedAt: now, tickAt: now.Add(tick), courier: Courier{Log: config.Log},
 		// The date puts a relay's boots in order. Only the random bits need to keep them apart.
@@ -98,7 +98,7 @@ func New(now mono.Time, config Config, book, streams [][]byte) *Node {
 	n.recorder = facts.NewRecorder(func(record []byte) error { return n.Streams.Append(facts.Topic, record) })
 	n.endpoint = rpc.New(config.Send, n.answer)
 	n.outlook.heard.at, n.outlook.first = now, true // so it declines nothing until it has looked
-	n.restore(book)
+	n.restore(outbox)
 	n.noteRecorded(n.recorder.Flush(n.wall(now)))
 	return n
 }

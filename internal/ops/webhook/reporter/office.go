@@ -11,11 +11,11 @@ const idleChecks = 4
 
 const fullWarning = "no more webhook events are made until the receiver takes some"
 
-// office is one relay's term as the reporter. Only the relay in office changes the book, and all others in reach are its deputies.
+// office is one relay's term as the reporter. Only the relay in office changes the outbox, and all others in reach are its deputies.
 // A higher ballot that any of them has seen ends the term.
 type office struct {
 	ballot uint64
-	// outdated says that a deputy has no book, and needs an election to be given one.
+	// outdated says that a deputy has no outbox, and needs an election to be given one.
 	outdated bool
 	copies   map[cluster.RelayID]uint64 // the version that each relay has saved in this term
 	recount  bool
@@ -29,25 +29,25 @@ type office struct {
 // report is a tick of the reporter. It folds only when the last fold is safe, so that the slowest majority sets the pace.
 func (n *Node) report(now mono.Time) {
 	o, clock := n.office, n.clock(now)
-	switch full := len(n.book.Queue) >= maxQueue; {
+	switch full := len(n.outbox.Queue) >= maxQueue; {
 	case !o.confirmed:
 	case full:
-		n.warnOnce(true, fullWarning, "count", len(n.book.Queue))
+		n.warnOnce(true, fullWarning, "count", len(n.outbox.Queue))
 		n.tenure.since = now // it is not the relays that are silent
 	default:
 		n.warnOnce(false, fullWarning)
-		step := n.book.Step
+		step := n.outbox.Step
 		n.fold(now, clock)
-		o.confirmed = n.book.Step == step
+		o.confirmed = n.outbox.Step == step
 	}
-	if version := n.book.Version; o.copies[n.config.Self] < version {
+	if version := n.outbox.Version; o.copies[n.config.Self] < version {
 		n.save(now, func(mono.Time) { o.noteCopy(n.config.Self, version) })
 	}
 	news := n.hasNews()
 	for place, relay := range n.reachable {
 		p := n.peer(now, relay.ID)
 		idleTurn := (place+len(n.reachable)-o.turn%len(n.reachable))%len(n.reachable) < idleChecks
-		due := o.copies[relay.ID] < n.book.Version || p.wantsClaim(now, news || clock.date(p.known.askedAt) < o.awaits)
+		due := o.copies[relay.ID] < n.outbox.Version || p.wantsClaim(now, news || clock.date(p.known.askedAt) < o.awaits)
 		if relay.ID != n.config.Self && p.calls == 0 && (due || idleTurn) {
 			n.copyTo(now, o, relay.ID, n.hasGap(relay.ID, p))
 		}
@@ -55,9 +55,9 @@ func (n *Node) report(now mono.Time) {
 	o.turn += idleChecks
 }
 
-// copyTo has a deputy fetch the book if it lacks it, and say how far its facts go.
+// copyTo has a deputy fetch the outbox if it lacks it, and say how far its facts go.
 func (n *Node) copyTo(now mono.Time, o *office, deputy cluster.RelayID, restate bool) {
-	mine := offer{edition: n.book.edition, votes: votes{Promised: o.ballot}, Copy: true, Restate: restate}
+	mine := offer{edition: n.outbox.edition, votes: votes{Promised: o.ballot}, Copy: true, Restate: restate}
 	n.ask(now, deputy, mine, func(_ mono.Time, theirs *reply) {
 		switch {
 		case theirs == nil || theirs.Claim == nil:
@@ -81,9 +81,9 @@ func (n *Node) tally() {
 		return
 	}
 	o.recount = false
-	holders := n.those(func(id cluster.RelayID) bool { return o.copies[id] >= max(o.ballot, n.book.Step) })
+	holders := n.those(func(id cluster.RelayID) bool { return o.copies[id] >= max(o.ballot, n.outbox.Step) })
 	if n.isMost(holders) {
-		o.confirmed, o.sendable = true, len(n.book.Queue)
+		o.confirmed, o.sendable = true, len(n.outbox.Queue)
 		n.tenure.lastTerm = holders
 	}
 }

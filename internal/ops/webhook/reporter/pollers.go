@@ -44,9 +44,9 @@ func (n *Node) nudgePoller() {
 }
 
 func (n *Node) tendPollers(now mono.Time) {
-	if n.book.Table == nil {
+	if n.outbox.Table == nil {
 		n.nudgePoller()
-		n.recorder.NotePolled(n.wall(now), n.book.has)
+		n.recorder.NotePolled(n.wall(now), n.outbox.has)
 	}
 	for _, relay := range n.relays {
 		switch p := n.peers[relay.ID]; {

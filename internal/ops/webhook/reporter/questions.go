@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// patience is how long another relay may be silent. A long book takes as long as it needs.
+	// patience is how long another relay may be silent. A long outbox takes as long as it needs.
 	patience = 2 * time.Second
 	// A deputy that is still fetching after fetchWait answers with the version that it has.
 	fetchWait = patience / 2
 )
 
-// noBookWanted is newer than any.
-var noBookWanted = edition{Version: math.MaxUint64}
+// noOutboxWanted is newer than any.
+var noOutboxWanted = edition{Version: math.MaxUint64}
 
-// offer tells a relay which book the asker has. The relay answers with an update if its own is newer.
+// offer tells a relay which outbox the asker has. The relay answers with an update if its own is newer.
 type offer struct {
 	edition
 	votes
@@ -86,17 +86,17 @@ func (n *Node) ask(now mono.Time, to cluster.RelayID, mine offer, then func(mono
 func (n *Node) takeReply(from cluster.RelayID, theirs *reply) {
 	n.hear(theirs.votes)
 	n.noteFollowed(from, theirs.Follows)
-	if theirs.Update != nil && theirs.Version > n.book.Version {
+	if theirs.Update != nil && theirs.Version > n.outbox.Version {
 		n.office = nil
-		n.book.take(theirs.Version, theirs.Update)
+		n.outbox.take(theirs.Version, theirs.Update)
 	}
 }
 
-// fetch takes a relay's book, if that is newer, unless it is being fetched.
+// fetch takes a relay's outbox, if that is newer, unless it is being fetched.
 func (n *Node) fetch(now mono.Time, from cluster.RelayID) (done func() bool) {
 	if !n.fetching[from] {
 		n.fetching[from] = true
-		n.ask(now, from, offer{edition: n.book.edition}, func(mono.Time, *reply) { delete(n.fetching, from) })
+		n.ask(now, from, offer{edition: n.outbox.edition}, func(mono.Time, *reply) { delete(n.fetching, from) })
 	}
 	return func() bool { return !n.fetching[from] }
 }
@@ -112,12 +112,12 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 		n.recorder.Restate()
 	}
 	fetched := func() bool { return true }
-	if theirs.Copy && theirs.Version > n.book.Version {
+	if theirs.Copy && theirs.Version > n.outbox.Version {
 		fetched = n.fetch(now, call.Peer)
 	}
 	n.waits = append(n.waits, wait{fetched, now.Add(fetchWait), func(now mono.Time) {
 		n.heed(now, call.Peer, theirs)
-		saved := n.book.Version // a fetch may end during the save
+		saved := n.outbox.Version // a fetch may end during the save
 		if theirs.Promised == 0 {
 			n.reply(now, call, theirs, saved)
 		} else {
@@ -135,14 +135,14 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 	n.outlook.heard, n.tenure.lastTerm = reporterHeard{from, theirs.First, theirs.Reach, now}, nil
 	if !theirs.Copy {
 		n.votedFor = theirs.Promised
-	} else if n.book.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
+	} else if n.outbox.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
 		n.votes.Blank = false
 	}
 }
 
 func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 	mine := reply{
-		receipt: receipt{n.book.Version, n.book.updateFor(theirs.edition)}, votes: n.votes, Saves: true, Voted: n.votedFor == theirs.Promised,
+		receipt: receipt{n.outbox.Version, n.outbox.updateFor(theirs.edition)}, votes: n.votes, Saves: true, Voted: n.votedFor == theirs.Promised,
 		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved,
 	}
 	mine.Declines = n.office == nil && (!n.outlook.first || mine.Defers)

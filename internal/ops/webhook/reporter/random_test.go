@@ -50,8 +50,8 @@ func TestEverySourceIsReportedThroughRandomLongFaults(t *testing.T) {
 				}
 			}
 			for _, h := range w.hosts {
-				if !h.node.book.empty() || h.node.Streams.Size() > 0 {
-					t.Errorf("run %d: %s still has %d bytes of facts, and the meetings %v", run, h.Name, h.node.Streams.Size(), h.node.book.Table.Spans)
+				if !h.node.outbox.empty() || h.node.Streams.Size() > 0 {
+					t.Errorf("run %d: %s still has %d bytes of facts, and the meetings %v", run, h.Name, h.node.Streams.Size(), h.node.outbox.Table.Spans)
 				}
 			}
 			for i, breach := range w.receiver.Breaches {

@@ -227,7 +227,7 @@ func TestAReporterThatRestartsBehindALongQueueReportsAgain(t *testing.T) {
 		w.after(5*time.Second, func() { w.refusing = true })
 		w.holdMany("east-3", 1000)
 		w.after(time.Minute, func() { w.delay, w.refusing = 80*time.Millisecond, false })
-		waiting := len(w.host("east-2").node.book.Queue)
+		waiting := len(w.host("east-2").node.outbox.Queue)
 		w.restart(w.layout.Relays()[0])
 		if w.run(30 * time.Second); waiting != 8000 || len(w.story) == 0 {
 			t.Errorf("%d events wait on the deputies, and %d have come 30 s after the receiver's return", waiting, len(w.story))
@@ -241,7 +241,7 @@ func TestADeputyIsSentOnlyWhatHasChanged(t *testing.T) {
 		w.after(0, w.meet("room", "east-3", 1))
 		w.run(30 * time.Second)
 		for source := range protocol.SourceID(5) {
-			reporter, deputy := w.host("east-1").node.book, w.host("east-2").node.book.edition
+			reporter, deputy := w.host("east-1").node.outbox, w.host("east-2").node.outbox.edition
 			w.record(0, "east-3", "room", inspect.Change{Source: &inspect.Source{ID: 1 + source}})
 			w.record(0, "east-3", "room", inspect.Change{Source: &inspect.Source{ID: 2 + source}, Here: true})
 			for reporter.Step == deputy.Step {
@@ -263,7 +263,7 @@ func TestAFullQueueDropsNothing(t *testing.T) {
 			w.holdMany("east-1", maxQueue/32)
 			w.run(time.Second)
 		}
-		if waiting := len(w.host("east-1").node.book.Queue); waiting != maxQueue {
+		if waiting := len(w.host("east-1").node.outbox.Queue); waiting != maxQueue {
 			t.Error(waiting, "events wait")
 		}
 		w.refusing = false
@@ -273,8 +273,8 @@ func TestAFullQueueDropsNothing(t *testing.T) {
 	})
 }
 
-// Relays report in turn, and miss copies. In the end every book must say what the reporter's does, and so must every disk.
-func TestAnUpdateGivesWhatTheWholeBookWould(t *testing.T) {
+// Relays report in turn, and miss copies. In the end every outbox must say what the reporter's does, and so must every disk.
+func TestAnUpdateGivesWhatTheWholeOutboxWould(t *testing.T) {
 	t.Parallel()
 	inWorldOf(t, 5, 0, func(t *testing.T, w *world) {
 		relays := w.layout.Relays()
@@ -291,9 +291,9 @@ func TestAnUpdateGivesWhatTheWholeBookWould(t *testing.T) {
 				h := w.hosts[relay.ID]
 				saved := &Node{config: h.node.config}
 				if saved.restore(nil); round%20 == 0 {
-					saved.restore(h.book)
+					saved.restore(h.outbox)
 				}
-				for _, b := range []*book{h.node.book, saved.book} {
+				for _, b := range []*outbox{h.node.outbox, saved.outbox} {
 					text, _ := json.Marshal([]any{said(b), b.Table})
 					if other, known := whole[b.Version]; known && b.Version > 0 && other != string(text) {
 						t.Fatalf("one copy says\n%s, and another\n%s", other, text)
@@ -305,14 +305,14 @@ func TestAnUpdateGivesWhatTheWholeBookWould(t *testing.T) {
 	})
 }
 
-// Otherwise a reporter that has been outbid could have an event confirmed, which the next one's book lacks.
+// Otherwise a reporter that has been outbid could have an event confirmed, which the next one's outbox lacks.
 func TestAVoteOutlivesARestart(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		voter := w.host("west-1")
 		w.after(5*time.Second, func() { w.apart = []string{"west-1", "west-2"} })
 		asker := w.runPoller("west-2")
 		promised := func(ballot uint64) uint64 {
-			question, _ := json.Marshal(offer{edition: noBookWanted, votes: votes{Promised: ballot}})
+			question, _ := json.Marshal(offer{edition: noOutboxWanted, votes: votes{Promised: ballot}})
 			return asker.ask(voter.ID, string(question)).Promised
 		}
 		former := promised(0)
@@ -336,7 +336,7 @@ func TestABlankRelayConfirmsNothingForAReporterThatWasOutbid(t *testing.T) {
 	})
 }
 
-func TestTheFirstBookWaitsForEveryRelayAndSaysSo(t *testing.T) {
+func TestTheFirstOutboxWaitsForEveryRelayAndSaysSo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.after(0, func() { w.apart = []string{"west-4"} })
 		w.after(time.Second, w.meet("room", "west-1", 1))

@@ -114,7 +114,7 @@ func (n *Node) probe(now mono.Time, relay cluster.RelayID, then func(mono.Time, 
 		return
 	}
 	n.outlook.probing = true
-	n.ask(now, relay, offer{edition: noBookWanted}, func(now mono.Time, theirs *reply) {
+	n.ask(now, relay, offer{edition: noOutboxWanted}, func(now mono.Time, theirs *reply) {
 		n.outlook.probing = false
 		then(now, theirs)
 	})

@@ -17,20 +17,20 @@ import (
 	"trunkline/protocol"
 )
 
-func said(b *book) string {
+func said(b *outbox) string {
 	text, _ := json.Marshal([]any{b.edition, append([]facts.Event{}, b.Queue...), b.Meetings})
 	return string(text)
 }
 
-func TestTheFirstFormatOfTheBookOpens(t *testing.T) {
+func TestTheFirstFormatOfTheOutboxOpens(t *testing.T) {
 	const source = `{"id":7,"kind":"camera","participant":"ada","name":"Ada"}`
 	const started = `{"id":"b","type":"source.started","timestamp":"2027-01-04T17:00:02Z","meeting":"m","source":` + source + `}`
 	n := New(1, Config{Date: func(mono.Time) time.Time { return time.Time{} }, Random: rand.New(rand.NewPCG(1, 1)), Log: slog.Default()}, [][]byte{
 		[]byte(`{"version":1,"update":{"whole":{"version":1,"last":"a","meetings":{"m":{"sources":{}}},"queue":[]}}}`),
 		[]byte(`{"version":2,"update":{"after":"a","events":[` + started + `],"waiting":1}}`),
 	}, nil)
-	if want := `[{"version":2,"last":"b"},[` + started + `],{"m":{"sources":{"7":` + source + `}}}]`; said(n.book) != want {
-		t.Errorf("it says\n%s, want\n%s", said(n.book), want)
+	if want := `[{"version":2,"last":"b"},[` + started + `],{"m":{"sources":{"7":` + source + `}}}]`; said(n.outbox) != want {
+		t.Errorf("it says\n%s, want\n%s", said(n.outbox), want)
 	}
 }
 
@@ -39,18 +39,18 @@ type poller struct {
 	*rpc.Endpoint
 	host     *host
 	promised uint64
-	book     *book
+	outbox   *outbox
 	nudgedBy []string
 }
 
 func (w *world) runPoller(name string) *poller {
 	h := w.host(name)
-	p := &poller{host: h, book: &book{edition: edition{Last: "first", Durable: true}, Meetings: map[string]*meeting{}}}
+	p := &poller{host: h, outbox: &outbox{edition: edition{Last: "first", Durable: true}, Meetings: map[string]*meeting{}}}
 	p.Endpoint = rpc.New(h.sender(false), func(now mono.Time, call rpc.Call, question []byte) {
 		var theirs offer
 		_ = json.Unmarshal(question, &theirs)
 		p.promised = max(p.promised, theirs.Promised)
-		text, _ := json.Marshal(map[string]any{"version": p.book.Version, "update": p.book.updateFor(theirs.edition), "promised": p.promised, "saves": true})
+		text, _ := json.Marshal(map[string]any{"version": p.outbox.Version, "update": p.outbox.updateFor(theirs.edition), "promised": p.promised, "saves": true})
 		p.Answer(now, call, rpc.Pack(text))
 	})
 	h.node, h.poller = nil, p
@@ -86,28 +86,28 @@ func (p *poller) ask(to cluster.RelayID, question string) (answer reply) {
 	return answer
 }
 
-// report enters events, each a type and a meeting, posts all but the last few, and has the others copy its book.
+// report enters events, each a type and a meeting, posts all but the last few, and has the others copy its outbox.
 func (p *poller) report(waiting int, events ...[2]string) {
 	w := p.host.w
-	if p.book.Version == 0 {
+	if p.outbox.Version == 0 {
 		p.promised += 1 << ballotShift
-		p.book.Version = p.promised
+		p.outbox.Version = p.promised
 	}
 	for i, made := range events {
-		event := facts.Event{ID: fmt.Sprint("polled-", p.book.Version), Type: made[0], Meeting: made[1], Time: p.host.date(w.now)}
+		event := facts.Event{ID: fmt.Sprint("polled-", p.outbox.Version), Type: made[0], Meeting: made[1], Time: p.host.date(w.now)}
 		if made[0] == facts.SourceStarted || made[0] == facts.SourceEnded {
 			event.Source = &facts.Source{ID: 1, Kind: protocol.Camera}
 		}
-		p.book.Version++
-		p.book.apply(&update{After: p.book.Last, Events: []facts.Event{event}})
+		p.outbox.Version++
+		p.outbox.apply(&update{After: p.outbox.Last, Events: []facts.Event{event}})
 		if i < len(events)-waiting {
 			p.host.post(event)
-			p.book.sent()
+			p.outbox.sent()
 		}
 	}
 	for _, relay := range w.layout.Relays() {
 		if relay.ID != p.host.ID {
-			p.ask(relay.ID, fmt.Sprintf(`{"version":%d,"last":%q,"durable":true,"promised":%d,"copy":true,"reach":3}`, p.book.Version, p.book.Last, p.promised))
+			p.ask(relay.ID, fmt.Sprintf(`{"version":%d,"last":%q,"durable":true,"promised":%d,"copy":true,"reach":3}`, p.outbox.Version, p.outbox.Last, p.promised))
 		}
 	}
 }
@@ -132,7 +132,7 @@ func goOnFromAPoller(t *testing.T, home string) {
 		w.after(2*time.Second, w.leave("unseen"))
 		w.run(10 * time.Second)
 		p.report(2, [2]string{facts.SourceEnded, "over"}, [2]string{facts.MeetingEnded, "over"})
-		waiting := slices.Clone(p.book.Queue)
+		waiting := slices.Clone(p.outbox.Queue)
 		w.restart(w.layout.Relays()[2])
 		want := slices.Concat(wholeMeeting("over")[:2], wholeMeeting("long")[:2], wholeMeeting("over")[2:], wholeMeeting("unseen"))
 		w.expect(t, time.Minute, want...)
@@ -149,10 +149,10 @@ func TestAPollerThatComesBackAndIsUpgradedEndsNoMeeting(t *testing.T) {
 	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
 		w.after(3*time.Second, w.meet("long", "east-2", 1))
 		w.run(5 * time.Second)
-		p, newest := w.runPoller("east-3"), w.host("east-1").node.book
-		p.promised, p.book.Last, p.book.At, p.book.Meetings = newest.Version, newest.Last, newest.At, map[string]*meeting{"long": newest.Meetings["long"]}
+		p, newest := w.runPoller("east-3"), w.host("east-1").node.outbox
+		p.promised, p.outbox.Last, p.outbox.At, p.outbox.Meetings = newest.Version, newest.Last, newest.At, map[string]*meeting{"long": newest.Meetings["long"]}
 		p.report(0, [2]string{facts.MeetingStarted, "polled"})
-		if w.run(5 * time.Second); w.host("east-1").node.Reports() || w.host("east-2").node.book.Table != nil {
+		if w.run(5 * time.Second); w.host("east-1").node.Reports() || w.host("east-2").node.outbox.Table != nil {
 			t.Error("the poller has not taken over")
 		}
 		w.restart(w.layout.Relays()[2])

@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/config/cluster"
 )
 
-// loseTheOnlyCopyInReach leaves the west with an old book, or none. The newest has two meetings, and events that wait.
+// loseTheOnlyCopyInReach leaves the west with an old outbox, or none. The newest has two meetings, and events that wait.
 func (w *world) loseTheOnlyCopyInReach(lost int) {
 	w.after(5*time.Second, func() { w.apart = []string{"west-2", "west-3", "west-4"} })
 	w.after(5*time.Second, func() { w.homes["long"], w.homes["ending"] = "west-1", "west-1" })
@@ -24,7 +24,7 @@ func (w *world) loseTheOnlyCopyInReach(lost int) {
 
 var beforeTheLoss = []string{"meeting.started ending", "meeting.started long", "meeting.started waiting", "meeting.ended waiting"}
 
-func TestMeetingsThatPassWhileTheBookIsAwaitedAreReportedOnce(t *testing.T) {
+func TestMeetingsThatPassWhileTheOutboxIsAwaitedAreReportedOnce(t *testing.T) {
 	for lost := 1; lost <= 3; lost++ {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.loseTheOnlyCopyInReach(lost)
@@ -37,7 +37,7 @@ func TestMeetingsThatPassWhileTheBookIsAwaitedAreReportedOnce(t *testing.T) {
 	}
 }
 
-func TestABlankRelayThatRestartsWithAnOldBookStillDoesNotCount(t *testing.T) {
+func TestABlankRelayThatRestartsWithAnOldOutboxStillDoesNotCount(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.loseTheOnlyCopyInReach(1)
 		w.run(time.Minute)
@@ -85,13 +85,13 @@ func TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent(t *testing.T) {
 	})
 }
 
-// cutAndLoseADisk leaves the east with no majority, and the west waiting for the book.
+// cutAndLoseADisk leaves the east with no majority, and the west waiting for the outbox.
 func (w *world) cutAndLoseADisk() {
 	w.after(5*time.Second+time.Second/2, func() { w.apart = []string{"east-1", "east-2", "east-3"} })
 	w.restart(w.layout.Relays()[6])
 }
 
-func TestAMeetingBeyondACutErasesNoneThatPassedWhileTheBookWasAwaited(t *testing.T) {
+func TestAMeetingBeyondACutErasesNoneThatPassedWhileTheOutboxWasAwaited(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.cutAndLoseADisk()
 		w.after(10*time.Second, w.meet("among", "west-1", 1))
@@ -104,7 +104,7 @@ func TestAMeetingBeyondACutErasesNoneThatPassedWhileTheBookWasAwaited(t *testing
 	})
 }
 
-func TestASenderThatCrossesACutWhileTheBookIsAwaitedIsReportedOnce(t *testing.T) {
+func TestASenderThatCrossesACutWhileTheOutboxIsAwaitedIsReportedOnce(t *testing.T) {
 	for _, homes := range [][]string{{"east-1", "west-1"}, {"west-1", "east-1"}} {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.cutAndLoseADisk()

@@ -63,16 +63,16 @@ type seat struct {
 
 type host struct {
 	cluster.Relay
-	w             *world
-	node          *Node // nil while it is down
-	book, streams [][]byte
-	skew          time.Duration
-	wakeAt        mono.Time
-	paused, deaf  bool // a deaf one seems to be in reach
-	streamsCut    bool
-	held          []func() // while it is paused
-	poller        *poller
-	log           bytes.Buffer
+	w               *world
+	node            *Node // nil while it is down
+	outbox, streams [][]byte
+	skew            time.Duration
+	wakeAt          mono.Time
+	paused, deaf    bool // a deaf one seems to be in reach
+	streamsCut      bool
+	held            []func() // while it is paused
+	poller          *poller
+	log             bytes.Buffer
 }
 
 // seeds gives each world of a test another.
@@ -116,7 +116,7 @@ func (w *world) host(name string) *host { return w.hosts[cluster.IDOf(name)] }
 // restart loses the relay's disk.
 func (w *world) restart(self cluster.Relay) {
 	if h := w.hosts[self.ID]; h != nil {
-		h.book, h.streams = nil, nil
+		h.outbox, h.streams = nil, nil
 	} else {
 		w.hosts[self.ID] = &host{Relay: self, w: w}
 	}
@@ -167,9 +167,9 @@ func (h *host) start() {
 		Nudge:       h.nudge,
 		Send:        h.sender(false),
 		SendStreams: h.sender(true),
-		SaveBook:    save(&h.book, func(err error) { h.node.BookSaved(err) }),
+		SaveOutbox:  save(&h.outbox, func(err error) { h.node.OutboxSaved(err) }),
 		SaveStreams: save(&h.streams, func(err error) { h.node.Streams.Saved(w.now, err) }),
-	}, h.book, h.streams)
+	}, h.outbox, h.streams)
 	h.later(time.Duration(w.random.Int64N(int64(10*time.Millisecond))), func() {})
 }
 

@@ -9,23 +9,23 @@ import (
 )
 
 // A relay that starts has missed rulings, and may have lost some with its disk. No length of silence shows that
-// it has not. A shelf is current once it has pulled that from relays that have, between them, all of it.
+// it has not. A partition is current once it has pulled that from relays that have, between them, all of it.
 
 const (
-	// While it starts, a relay asks its fellow keepers and startSources others in turn, every startRetry.
+	// While it starts, a relay asks its fellow replicas and startSources others in turn, every startRetry.
 	startSources = 4
 	startRetry   = 50 * time.Millisecond
 	// Most relays of a large region look beyond it only every farEvery times.
 	farEvery = 8
-	// Those who are awaited for a likely shelf are asked every surveyEvery times.
+	// Those who are awaited for a likely partition are asked every surveyEvery times.
 	surveyEvery = 2
 )
 
-// Past is what a relay's book is known to hold. Its numbers are in messages.
+// Past is what a relay's table is known to hold. Its numbers are in messages.
 type Past uint64
 
 const (
-	// Lost is a book from a log that is damaged, or is a copy. It may lack anything.
+	// Lost is a table from a log that is damaged, or is a copy. It may lack anything.
 	Lost Past = iota
 	// Blank is one that had no log: the relay is new, or its disk is.
 	Blank
@@ -35,23 +35,23 @@ const (
 	caughtUp
 )
 
-// word is what a relay says of its book.
+// word is what a relay says of its table.
 type word struct {
 	past Past
-	// of has the shelves that past holds for.
-	of shelves
+	// of has the partitions that past holds for.
+	of partitions
 }
 
 type catchUp struct {
 	past      Past
-	kept      shelves                  // those that the log had whole
-	heard     map[cluster.RelayID]word // whose books have been pulled to the end
+	kept      partitions               // those that the log had whole
+	heard     map[cluster.RelayID]word // whose tables have been pulled to the end
 	othersRun bool                     // one of them is current
-	vouched   shelves                  // by one that had no whole book either, and has since heard enough
+	vouched   partitions               // by one that had no whole table either, and has since heard enough
 	news      bool                     // since they were last weighed
-	// A shelf is likely once only relays that may be out of reach are awaited. Those get reachWait to answer.
-	likely                 shelves
-	waitsUntil             [shelfCount]mono.Time
+	// A partition is likely once only relays that may be out of reach are awaited. Those get reachWait to answer.
+	likely                 partitions
+	waitsUntil             [partitionCount]mono.Time
 	askAt                  mono.Time
 	rounds, turn, nearTurn int
 }
@@ -72,7 +72,7 @@ func (n *Node) Current() bool {
 	return n.caughtUp() || n.start.past == Kept && !n.start.othersRun && n.held&^n.current&^n.start.likely == 0
 }
 
-// hear notes that all that a relay has on this one's shelves is in this book.
+// hear notes that all that a relay has on this one's partitions is in this table.
 func (n *Node) hear(relay cluster.RelayID, says word) {
 	s := &n.start
 	if n.current == n.held {
@@ -85,7 +85,7 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 	s.heard[relay], s.othersRun, s.news = says, s.othersRun || says.past == caughtUp, s.news || !heard || says != before
 }
 
-// weigh makes the shelves current of which enough has been heard.
+// weigh makes the partitions current of which enough has been heard.
 func (n *Node) weigh(now mono.Time) {
 	if n.config.Layout.Unadmitted { // nobody pushes to it yet
 		return
@@ -95,19 +95,19 @@ func (n *Node) weigh(now mono.Time) {
 	}
 	s, first := &n.start, n.firstStart()
 	s.news, n.current = false, n.current|n.held&s.vouched
-	for shelf := range (n.held &^ n.current).all() {
-		likely, sure := n.verdict(shelf, first)
+	for partition := range (n.held &^ n.current).all() {
+		likely, sure := n.verdict(partition, first)
 		if !likely {
-			s.likely &^= 1 << shelf
-		} else if !s.likely.has(shelf) {
-			s.likely, s.waitsUntil[shelf] = s.likely|1<<shelf, now.Add(reachWait)
+			s.likely &^= 1 << partition
+		} else if !s.likely.has(partition) {
+			s.likely, s.waitsUntil[partition] = s.likely|1<<partition, now.Add(reachWait)
 		}
-		if sure || likely && now >= s.waitsUntil[shelf] {
-			n.current |= 1 << shelf
+		if sure || likely && now >= s.waitsUntil[partition] {
+			n.current |= 1 << partition
 		}
 	}
 	if first && n.current != 0 {
-		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
+		n.held, n.current = allPartitions, allPartitions // there is nothing to miss, and others can have that from here
 	}
 	if n.current == n.held {
 		n.start = catchUp{past: caughtUp}
@@ -142,12 +142,12 @@ func (n *Node) askAround(now mono.Time) mono.Time {
 	s.askAt = now.Add(startRetry)
 	ask := func(relay cluster.RelayID) {
 		if relay != n.config.Self {
-			n.pullFrom(now, relay, scope{shelves: n.held}).sendAt = now
+			n.pullFrom(now, relay, scope{partitions: n.held}).sendAt = now
 		}
 	}
-	for shelf := range (n.held &^ n.current).all() {
-		for _, keeper := range n.keepers[shelf].Members() {
-			ask(keeper)
+	for partition := range (n.held &^ n.current).all() {
+		for _, replica := range n.replicas[partition].Members() {
+			ask(replica)
 		}
 	}
 	if s.rounds%surveyEvery == 0 {

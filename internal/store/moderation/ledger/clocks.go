@@ -94,7 +94,7 @@ func (c *clocks) hear(now mono.Time, own offset, from cluster.RelayID, m *messag
 
 // hearDate takes the date in any message, and answers a question about this relay's.
 func (n *Node) hearDate(now mono.Time, from cluster.RelayID, m *message) {
-	n.book.now = now
+	n.table.now = now
 	reply := message{kind: kindDate, echo: m.asked}
 	if n.clocks.hear(now, offsetOf(n.config.Date(now), now), from, m) {
 		reply.asked = now

@@ -41,12 +41,12 @@ func (n *Node) Date(now mono.Time) Date {
 // followDate sets rulings aside, or brings them back. Where opinion is split it goes by the earlier date.
 func (n *Node) followDate(now mono.Time) {
 	low, high := n.Medians(now)
-	n.book.now = now
+	n.table.now = now
 	running := min(low, n.steadyDate(now, high))
 	if n.endsAll(now, low) {
 		low = running
 	}
-	if n.book.setDates(low, running) {
+	if n.table.setDates(low, running) {
 		n.bringBack()
 	}
 }

@@ -54,12 +54,12 @@ func appendSaved(w pack.Writer, r *Ruling) pack.Writer {
 	return w
 }
 
-// appendShelves states which shelves the log has whole, and the date, in the same way as a value. A log that does not say has all.
-func appendShelves(w pack.Writer, whole shelves, date Date) pack.Writer {
+// appendPartitions states which partitions the log has whole, and the date, in the same way as a value. A log that does not say has all.
+func appendPartitions(w pack.Writer, whole partitions, date Date) pack.Writer {
 	return (&Ruling{Question: Question{Participant: strconv.FormatUint(uint64(whole), 16), Topic: Ended}, At: date}).append(w)
 }
 
-// appendProvenAt comes before appendShelves, since earlier releases take it for such a statement, and go by the last.
+// appendProvenAt comes before appendPartitions, since earlier releases take it for such a statement, and go by the last.
 func appendProvenAt(w pack.Writer, date Date) pack.Writer {
 	return (&Ruling{Question: Question{Participant: "0", Topic: Ended}, Yes: true, At: date}).append(w)
 }
@@ -75,7 +75,7 @@ func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 			n.provenAt = ruling.At
 		case ruling.Meeting == "":
 			stated, _ := strconv.ParseUint(ruling.Participant, 16, 64) // or none
-			n.start.kept, n.disk.date = shelves(stated), ruling.At
+			n.start.kept, n.disk.date = partitions(stated), ruling.At
 		case last < 0 || rulings[last].Meeting != ruling.Meeting:
 		case rulings[last].At == ruling.At:
 			rulings[last].Value = ruling.Participant
@@ -107,14 +107,14 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
 		d.date = n.believed(now)
-		commit.Data = appendShelves(appendProvenAt(nil, n.provenAt), n.word().of, d.date)
-		for _, l := range n.book.lines {
-			if n.held.has(l.shelf) {
+		commit.Data = appendPartitions(appendProvenAt(nil, n.provenAt), n.word().of, d.date)
+		for _, l := range n.table.lines {
+			if n.held.has(l.partition) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)
 			}
 		}
-		for _, l := range n.book.lapsed.All() {
-			if n.held.has(shelfOf(l.Meeting)) {
+		for _, l := range n.table.lapsed.All() {
+			if n.held.has(partitionOf(l.Meeting)) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)
 			}
 		}

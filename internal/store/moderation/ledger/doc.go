@@ -8,9 +8,9 @@
 //   - clocks order the rest.
 //
 // Rulings merge in any order, so any relay may issue one and there is no leader. The issuer pushes it
-// to all (push.go). A few relays of each region keep it (shelf.go), and compare books to find what a push
+// to all (push.go). A few relays of each region keep it (partition.go), and compare tables to find what a push
 // missed (pull.go). Another relay fetches a meeting's rulings from them before it serves it (follow.go).
-// It waits for three keepers, or for fewer if no more answer within reachWait. With none, in any region, it refuses the join.
+// It waits for three replicas, or for fewer if no more answer within reachWait. With none, in any region, it refuses the join.
 //
 // # Clocks
 //
@@ -30,9 +30,9 @@
 // # Starting
 //
 // A relay's own disk may have been rolled back, so it admits nobody until it has heard from one of these groups, counting itself:
-//   - if it restarts while others run: enough other keepers, in any region, which is 1 of 2, 2 of 3 or 4, and 3 of 5;
-//     or all of its fellow keepers, and one that has caught up;
-//   - if a region or the whole cluster restarts: as many other keepers, and most of its region's with their disks.
+//   - if it restarts while others run: enough other replicas, in any region, which is 1 of 2, 2 of 3 or 4, and 3 of 5;
+//     or all of its fellow replicas, and one that has caught up;
+//   - if a region or the whole cluster restarts: as many other replicas, and most of its region's with their disks.
 //     Joins then wait until the other regions have answered, for at most reachWait;
 //   - at the cluster's first start: more than half of the cluster, after the same wait;
 //   - if most disks were lost or restored: every relay.

@@ -6,26 +6,26 @@ import (
 	"trunkline/internal/config/cluster"
 )
 
-// farVoices is how many keepers speak for another region. One alone may have just restarted, or have been cut off.
+// farVoices is how many replicas speak for another region. One alone may have just restarted, or have been cut off.
 const farVoices = 2
 
-// evidence sums up what a relay that is catching up has heard about one shelf, itself included.
+// evidence sums up what a relay that is catching up has heard about one partition, itself included.
 type evidence struct {
-	witnesses int // how many keepers it takes to include one of every majority
-	// These count the books that have all that their relays ever confirmed, and those of them that have caught up.
+	witnesses int // how many replicas it takes to include one of every majority
+	// These count the tables that have all that their relays ever confirmed, and those of them that have caught up.
 	whole, wholeHere, running, runningHere int
 
 	ownWhole                       bool
 	heardCell, heardNear, heardAll bool
 }
 
-func (n *Node) evidenceOn(shelf int) evidence {
-	cell, heard, home := &n.keepers[shelf], n.start.heard, n.regionOf[n.config.Self]
-	e, keepers, near := evidence{witnesses: cell.Witnesses(), heardAll: len(heard) > len(n.others)}, 0, 0
+func (n *Node) evidenceOn(partition int) evidence {
+	cell, heard, home := &n.replicas[partition], n.start.heard, n.regionOf[n.config.Self]
+	e, replicas, near := evidence{witnesses: cell.Witnesses(), heardAll: len(heard) > len(n.others)}, 0, 0
 	for relay, says := range heard {
 		keeps, isNear := slices.Contains(cell.Members(), relay), n.regionOf[relay] == home
-		keepers, near = keepers+count(keeps), near+count(isNear)
-		if says.past < Kept || !says.of.has(shelf) {
+		replicas, near = replicas+count(keeps), near+count(isNear)
+		if says.past < Kept || !says.of.has(partition) {
 			continue
 		}
 		here, runs := keeps || isNear, says.past == caughtUp
@@ -33,7 +33,7 @@ func (n *Node) evidenceOn(shelf int) evidence {
 		e.running, e.runningHere = e.running+count(runs), e.runningHere+count(runs && here)
 		e.ownWhole = e.ownWhole || relay == n.config.Self
 	}
-	e.heardCell, e.heardNear = keepers == len(cell.Members()), near > len(n.near)
+	e.heardCell, e.heardNear = replicas == len(cell.Members()), near > len(n.near)
 	return e
 }
 
@@ -44,18 +44,18 @@ func count(yes bool) int {
 	return 0
 }
 
-// verdict says whether the shelf is sure to be current, or likely: as current as it can be, if no other relay is in reach.
-func (n *Node) verdict(shelf int, firstStart bool) (likely, sure bool) {
-	e := n.evidenceOn(shelf)
+// verdict says whether the partition is sure to be current, or likely: as current as it can be, if no other relay is in reach.
+func (n *Node) verdict(partition int, firstStart bool) (likely, sure bool) {
+	e := n.evidenceOn(partition)
 	own := count(e.ownWhole) // its own disk may have been rolled back, so that is no witness
 	switch {
 	case e.heardAll:
 		return true, true
 	case firstStart:
-		return true, e.heardNear && len(n.unsurveyed(shelf)) == 0
+		return true, e.heardNear && len(n.unsurveyed(partition)) == 0
 	case e.running == 0:
 		likely = e.wholeHere >= e.witnesses && (e.heardCell || e.whole-own >= e.witnesses)
-		return likely, likely && len(n.unsurveyed(shelf)) == 0
+		return likely, likely && len(n.unsurveyed(partition)) == 0
 	case e.wholeHere-own >= e.witnesses:
 		return true, true
 	case e.heardCell:
@@ -65,15 +65,15 @@ func (n *Node) verdict(shelf int, firstStart bool) (likely, sure bool) {
 	}
 }
 
-// unsurveyed picks keepers of a shelf in the other regions of which too few have been heard.
-func (n *Node) unsurveyed(shelf int) (ask []cluster.RelayID) {
+// unsurveyed picks replicas of a partition in the other regions of which too few have been heard.
+func (n *Node) unsurveyed(partition int) (ask []cluster.RelayID) {
 	for i, region := range n.config.Layout.Regions {
 		if i == n.regionOf[n.config.Self] {
 			continue
 		}
 		wanted, silent := farVoices, make([]cluster.RelayID, 0, farVoices)
 		for _, relay := range region.Relays {
-			if !n.assigned[relay.ID].has(shelf) {
+			if !n.assigned[relay.ID].has(partition) {
 				continue
 			}
 			if _, heard := n.start.heard[relay.ID]; heard {
@@ -89,16 +89,16 @@ func (n *Node) unsurveyed(shelf int) (ask []cluster.RelayID) {
 	return ask
 }
 
-// survey asks those who could make the likely shelves sure.
+// survey asks those who could make the likely partitions sure.
 func (n *Node) survey(ask func(cluster.RelayID)) {
 	s := &n.start
 	due := s.likely &^ n.current
 	if due == 0 && n.behind < farGossips && s.rounds%farEvery == 0 && len(s.heard) > len(n.near)+1 {
 		due = n.held &^ n.current // the rest of the cluster is starting
-		due &= -due               // any one shelf shows a first start
+		due &= -due               // any one partition shows a first start
 	}
-	for shelf := range due.all() {
-		for _, relay := range n.unsurveyed(shelf) {
+	for partition := range due.all() {
+		for _, relay := range n.unsurveyed(partition) {
 			ask(relay)
 		}
 	}

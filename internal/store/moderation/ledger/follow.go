@@ -10,12 +10,12 @@ import (
 
 const (
 	// linger is how long a meeting's rulings stay in the memory of a relay that neither keeps nor serves it.
-	// That is far longer than an acknowledgement waits, so a fetch that overtakes a push on its way to the keepers misses nothing.
+	// That is far longer than an acknowledgement waits, so a fetch that overtakes a push on its way to the replicas misses nothing.
 	linger = pushSpan
-	// refreshes is how many meetings a relay compares with their keepers at each gossip, at most.
+	// refreshes is how many meetings a relay compares with their replicas at each gossip, at most.
 	refreshes = 32
-	// keeperWait is how long after one keeper has answered the others still may: several tries, within a region.
-	keeperWait = 5 * startRetry
+	// replicaWait is how long after one replica has answered the others still may: several tries, within a region.
+	replicaWait = 5 * startRetry
 )
 
 // following is a meeting that this relay serves, is asked about, or has just had a ruling of.
@@ -23,11 +23,11 @@ type following struct {
 	users int
 	holds lease // while it has users
 	until mono.Time
-	// known says that enough keepers have given all its rulings. Pushes bring the later ones.
+	// known says that enough replicas have given all its rulings. Pushes bring the later ones.
 	known      bool
-	vouchers   []cluster.RelayID // the keepers here that have
+	vouchers   []cluster.RelayID // the replicas here that have
 	began      mono.Time         // the fetch
-	waitsUntil mono.Time         // for more of them, once any keeper has
+	waitsUntil mono.Time         // for more of them, once any replica has
 	askAt      mono.Time
 	turn       int
 }
@@ -43,7 +43,7 @@ func (n *Node) follow(now mono.Time, meeting string) *following {
 }
 
 // Knows reports whether Lookup is right for a meeting, and keeps it so for a minute. If not, it asks the meeting's
-// keepers, and Config.Fetched tells when enough have answered. No length of silence takes the place of that.
+// replicas, and Config.Fetched tells when enough have answered. No length of silence takes the place of that.
 func (n *Node) Knows(now mono.Time, meeting string) bool {
 	f := n.follow(now, meeting)
 	if n.knows(meeting, f) {
@@ -57,21 +57,21 @@ func (n *Node) Knows(now mono.Time, meeting string) bool {
 }
 
 func (n *Node) knows(meeting string, f *following) bool {
-	return f.known || n.current.has(shelfOf(meeting))
+	return f.known || n.current.has(partitionOf(meeting))
 }
 
-// vouch notes that a keeper has given all its rulings of a meeting. It may have missed one, so the others
+// vouch notes that a replica has given all its rulings of a meeting. It may have missed one, so the others
 // get time to answer, until they include one of every majority.
-func (n *Node) vouch(now mono.Time, f *following, keeper cluster.RelayID, shelf int) {
+func (n *Node) vouch(now mono.Time, f *following, replica cluster.RelayID, partition int) {
 	if f.known {
 		return
 	}
-	cell := &n.keepers[shelf]
-	if slices.Contains(cell.Members(), keeper) && !slices.Contains(f.vouchers, keeper) {
-		f.vouchers = append(f.vouchers, keeper)
+	cell := &n.replicas[partition]
+	if slices.Contains(cell.Members(), replica) && !slices.Contains(f.vouchers, replica) {
+		f.vouchers = append(f.vouchers, replica)
 	}
 	if f.waitsUntil == 0 {
-		f.waitsUntil = max(f.began.Add(reachWait), now.Add(keeperWait))
+		f.waitsUntil = max(f.began.Add(reachWait), now.Add(replicaWait))
 	}
 	f.known = len(f.vouchers) >= cell.Witnesses()
 }
@@ -93,11 +93,11 @@ func (n *Node) Users(meeting string) int {
 	return 0
 }
 
-// fetch asks all of a meeting's keepers in this region, and then those of other regions in turn, the nearest first.
+// fetch asks all of a meeting's replicas in this region, and then those of other regions in turn, the nearest first.
 func (n *Node) fetch(now mono.Time) mono.Time {
 	next := mono.Never
 	for meeting, giveUpAt := range n.fetching.All() {
-		f, shelf := n.followed.Get(meeting), shelfOf(meeting)
+		f, partition := n.followed.Get(meeting), partitionOf(meeting)
 		if f != nil && f.waitsUntil != 0 && now >= f.waitsUntil {
 			f.known = true
 		}
@@ -107,16 +107,16 @@ func (n *Node) fetch(now mono.Time) mono.Time {
 			continue
 		}
 		if now >= f.askAt {
-			ask := n.keepers[shelf].Members()
-			if all := n.keepersOf(shelf, n.others); f.turn > 0 && len(all) > 0 {
+			ask := n.replicas[partition].Members()
+			if all := n.replicasOf(partition, n.others); f.turn > 0 && len(all) > 0 {
 				first := len(ask) + (f.turn-1)*farVoices
 				for i := range farVoices {
 					ask = append(slices.Clip(ask), all[(first+i)%len(all)])
 				}
 			}
-			for _, keeper := range ask {
-				if keeper != n.config.Self && !slices.Contains(f.vouchers, keeper) {
-					n.pullFrom(now, keeper, scope{meeting: meeting}).sendAt = now
+			for _, replica := range ask {
+				if replica != n.config.Self && !slices.Contains(f.vouchers, replica) {
+					n.pullFrom(now, replica, scope{meeting: meeting}).sendAt = now
 				}
 			}
 			f.askAt, f.turn = now.Add(startRetry), f.turn+1
@@ -126,27 +126,27 @@ func (n *Node) fetch(now mono.Time) mono.Time {
 	return next
 }
 
-// tend forgets the meetings that nobody needs, and compares the others with a keeper, to find what a push missed.
+// tend forgets the meetings that nobody needs, and compares the others with a replica, to find what a push missed.
 func (n *Node) tend(now mono.Time) {
 	for _, p := range n.pushes {
 		n.follow(now, p.ruling.Meeting)
 	}
 	asked, stale := 0, false
 	for meeting, f := range n.followed.All() {
-		if f.users > 0 && n.book.meetings[meeting].count > 0 {
+		if f.users > 0 && n.table.meetings[meeting].count > 0 {
 			n.tendLease(now, meeting, f)
 		}
-		switch shelf := shelfOf(meeting); {
+		switch partition := partitionOf(meeting); {
 		case f.users == 0 && now >= f.until:
 			n.followed.Delete(meeting)
-			stale = stale || !n.held.has(shelf) && n.book.meetings[meeting].count > 0
-		case f.known && !n.held.has(shelf) && now >= f.askAt && asked < refreshes:
+			stale = stale || !n.held.has(partition) && n.table.meetings[meeting].count > 0
+		case f.known && !n.held.has(partition) && now >= f.askAt && asked < refreshes:
 			asked++
 			f.askAt = now.Add(gossipInterval * time.Duration(n.followed.Len()/refreshes))
-			n.pullFrom(now, n.pick(n.keepers[shelf].Members()), scope{meeting: meeting})
+			n.pullFrom(now, n.pick(n.replicas[partition].Members()), scope{meeting: meeting})
 		}
 	}
 	if stale {
-		n.book.forget(func(l *line) bool { return !n.held.has(l.shelf) && n.followed.Get(l.Meeting) == nil })
+		n.table.forget(func(l *line) bool { return !n.held.has(l.partition) && n.followed.Get(l.Meeting) == nil })
 	}
 }

@@ -6,19 +6,19 @@ import (
 	"trunkline/internal/config/cluster"
 )
 
-// HandedOver reports whether a relay that is leaving has nothing left that most of its keepers have not saved.
+// HandedOver reports whether a relay that is leaving has nothing left that most of its replicas have not saved.
 func (n *Node) HandedOver() bool {
-	most := func(shelf int, have func(cluster.RelayID) bool) bool {
-		keepers := n.keepers[shelf].Members()
-		return 2*len(slices.DeleteFunc(slices.Clone(keepers), have)) < len(keepers)
+	most := func(partition int, have func(cluster.RelayID) bool) bool {
+		replicas := n.replicas[partition].Members()
+		return 2*len(slices.DeleteFunc(slices.Clone(replicas), have)) < len(replicas)
 	}
-	for shelf := range n.held.all() {
-		if !most(shelf, func(keeper cluster.RelayID) bool { return n.taken[keeper].has(shelf) }) {
+	for partition := range n.held.all() {
+		if !most(partition, func(replica cluster.RelayID) bool { return n.taken[replica].has(partition) }) {
 			return false
 		}
 	}
 	for _, l := range n.lodged {
-		if !most(shelfOf(l.ruling.Meeting), func(keeper cluster.RelayID) bool { return slices.Contains(l.savedBy, keeper) }) {
+		if !most(partitionOf(l.ruling.Meeting), func(replica cluster.RelayID) bool { return slices.Contains(l.savedBy, replica) }) {
 			return false
 		}
 	}

@@ -253,7 +253,7 @@ func TestAnEmptyDiskIsFilledBeforeItsRelayIsCurrent(t *testing.T) {
 	}
 	w.start(w.relays[0])
 	w.within(10*time.Second, "fetching 3,000 rulings", w.relays[0].node.Current)
-	if got := len(w.relays[0].node.book.lines); got != count {
+	if got := len(w.relays[0].node.table.lines); got != count {
 		t.Errorf("current with %d rulings of %d", got, count)
 	}
 }
@@ -317,7 +317,7 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestComparingBooksLoadsTrunksNoMoreInLargerRegions(t *testing.T) {
+func TestComparingTablesLoadsTrunksNoMoreInLargerRegions(t *testing.T) {
 	across := func(size int) int {
 		w := newWorld(t, 1, 3, size)
 		w.until(2*time.Second, func() bool { return false })

@@ -13,7 +13,7 @@ var errMalformed = errors.New("a malformed message about rulings")
 type kind uint64
 
 const (
-	kindPush kind = iota + 1 // rulings: save these; with unsaved, though you are no keeper
+	kindPush kind = iota + 1 // rulings: save these; with unsaved, though you are no replica
 	kindHave                 // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory
 	kindPull                 // nonce, meeting or without, before, digest: what do you have of those before it, if that differs from mine?
 	kindPage                 // nonce, last, past, unsure, without, rulings, newest first
@@ -36,8 +36,8 @@ type message struct {
 	asked, echo mono.Time
 	unsaved     bool
 	meeting     string
-	// without has the shelves that a pull is not about, or that a page's sender does not hold. Its past does not hold for the unsure ones.
-	without, unsure shelves
+	// without has the partitions that a pull is not about, or that a page's sender does not hold. Its past does not hold for the unsure ones.
+	without, unsure partitions
 	// offer, in a pull, asks the other to fetch what it lacks. In a page it says that its disk has the same as the asker.
 	offer bool
 	// topics is the last that its sender acts on, or zero from a release before Backstage.
@@ -60,7 +60,7 @@ const (
 	tagOfMeeting
 	tagWithout
 	tagUnsure
-	// tagPartialPast replaces tagPast if some shelves are unsure.
+	// tagPartialPast replaces tagPast if some partitions are unsure.
 	tagPartialPast
 	tagOffer
 	tagSenderDate
@@ -118,7 +118,7 @@ func decode(packet []byte) (message, error) {
 		kind: kind(f.Uint(tagKind)), nonce: f.Uint64(tagNonce), digest: f.Uint64(tagDigest), hash: f.Uint64(tagHash),
 		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast) | f.Uint(tagPartialPast)),
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
-		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
+		without: partitions(f.Uint64(tagWithout)), unsure: partitions(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
 		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
 		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)), roster: f.Uint(tagRoster),
 	}

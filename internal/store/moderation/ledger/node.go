@@ -39,26 +39,26 @@ type Config struct {
 	Fetched func()
 	// Past is Lost, Blank or Kept, by what was found on the disk.
 	Past Past
-	// FirstStartAt is the earliest that blank books count as a new cluster's. Till then the layout may lack the relays that have joined.
+	// FirstStartAt is the earliest that blank tables count as a new cluster's. Till then the layout may lack the relays that have joined.
 	FirstStartAt mono.Time
 }
 
 // Node is one relay's part. After any call but Lookup, call Poll.
 type Node struct {
 	config Config
-	book   book
+	table  table
 	disk   disk
 	others []cluster.RelayID // the nearest first
 	near   []cluster.RelayID // the others of this region
 	sweep  sweep
 	behind int // how many of those have a lower id
 
-	keepers  [shelfCount]quorum.Cell // this region's
-	assigned map[cluster.RelayID]shelves
+	replicas [partitionCount]quorum.Cell // this region's
+	assigned map[cluster.RelayID]partitions
 	regionOf map[cluster.RelayID]int
-	// held shelves go to this relay's disk. It has caught up on the current ones, which are among them.
-	held, current shelves
-	taken         map[cluster.RelayID]shelves // on the keeper's disk just as they are here
+	// held partitions go to this relay's disk. It has caught up on the current ones, which are among them.
+	held, current partitions
+	taken         map[cluster.RelayID]partitions // on the replica's disk just as they are here
 	followed      ordered.Map[string, *following]
 	fetching      ordered.Map[string, mono.Time] // until when
 
@@ -80,11 +80,11 @@ type Node struct {
 // New starts a node from the Data of the commits on its disk, oldest first.
 func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
-		config: config, book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
-		start:  catchUp{past: config.Past, kept: allShelves},
-		clocks: clocks{of: map[cluster.RelayID]bounds{}}, topicsOf: map[cluster.RelayID]Topic{}, taken: map[cluster.RelayID]shelves{},
+		config: config, table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
+		start:  catchUp{past: config.Past, kept: allPartitions},
+		clocks: clocks{of: map[cluster.RelayID]bounds{}}, topicsOf: map[cluster.RelayID]Topic{}, taken: map[cluster.RelayID]partitions{},
 	}
-	n.book.spares = n.spares
+	n.table.spares = n.spares
 	if _, found := config.Layout.Find(config.Self); !found {
 		return nil, errors.New("this relay is not in the cluster")
 	}
@@ -94,8 +94,8 @@ func New(config Config, saved [][]byte) (*Node, error) {
 			return nil, err
 		}
 		for _, ruling := range rulings {
-			n.book.add(ruling)
-			n.held |= 1 << shelfOf(ruling.Meeting)
+			n.table.add(ruling)
+			n.held |= 1 << partitionOf(ruling.Meeting)
 		}
 	}
 	if config.Past == Kept {
@@ -105,7 +105,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	return n, nil
 }
 
-// Reload takes a changed layout, which has this relay. It catches up on the shelves that are new to it, and hands the others over.
+// Reload takes a changed layout, which has this relay. It catches up on the partitions that are new to it, and hands the others over.
 func (n *Node) Reload(layout *cluster.Layout) {
 	n.config.Layout, n.others, n.near = layout, nil, nil
 	self, _ := layout.Find(n.config.Self)
@@ -142,15 +142,15 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	}
 	n.hear(self.ID, n.word())
 	if n.start.news {
-		n.weigh(n.book.now)
+		n.weigh(n.table.now)
 	}
 }
 
 // Rulings returns those that stand in a meeting, oldest first.
 func (n *Node) Rulings(meeting string) []Ruling {
-	rulings := make([]Ruling, 0, n.book.meetings[meeting].count)
-	for i := len(n.book.lines) - 1; len(rulings) < n.book.meetings[meeting].count; i-- {
-		if l := n.book.lines[i]; l.Meeting == meeting {
+	rulings := make([]Ruling, 0, n.table.meetings[meeting].count)
+	for i := len(n.table.lines) - 1; len(rulings) < n.table.meetings[meeting].count; i-- {
+		if l := n.table.lines[i]; l.Meeting == meeting {
 			rulings = append(rulings, l.Ruling)
 		}
 	}
@@ -160,21 +160,21 @@ func (n *Node) Rulings(meeting string) []Ruling {
 
 // Lookup returns the ruling that stands on a question. Its At is zero if there is none.
 func (n *Node) Lookup(question Question) Ruling {
-	if l := n.book.byQuestion[question]; l != nil {
+	if l := n.table.byQuestion[question]; l != nil {
 		return l.Ruling
 	}
 	return Ruling{Question: question}
 }
 
 func (n *Node) learn(ruling Ruling) {
-	ruling, news := n.book.add(ruling)
+	ruling, news := n.table.add(ruling)
 	if !news {
 		return
 	}
-	if shelf := shelfOf(ruling.Meeting); n.held.has(shelf) {
+	if partition := partitionOf(ruling.Meeting); n.held.has(partition) {
 		n.disk.unsaved = appendSaved(n.disk.unsaved, &ruling)
-		for keeper := range n.taken {
-			n.taken[keeper] &^= 1 << shelf
+		for replica := range n.taken {
+			n.taken[replica] &^= 1 << partition
 		}
 	}
 	n.config.Changed(ruling)
@@ -184,7 +184,7 @@ func (n *Node) learn(ruling Ruling) {
 }
 
 func (n *Node) bringBack() {
-	for _, ruling := range n.book.bringBack() {
+	for _, ruling := range n.table.bringBack() {
 		n.learn(ruling)
 	}
 }
@@ -196,7 +196,7 @@ func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling, lodged
 		return // where opinion on the date is split, the later one may be right
 	}
 	hash := ruling.position().hash
-	if n.held.has(shelfOf(ruling.Meeting)) {
+	if n.held.has(partitionOf(ruling.Meeting)) {
 		n.disk.owe(receipt{issuer, hash})
 		return
 	}
@@ -218,7 +218,7 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 }
 
 func (n *Node) send(to cluster.RelayID, m message) {
-	m.date, m.steady, m.provenAt = n.config.Date(n.book.now), n.believed(n.book.now), n.provenAt
+	m.date, m.steady, m.provenAt = n.config.Date(n.table.now), n.believed(n.table.now), n.provenAt
 	m.topics = RecordingDeleted
 	n.config.Send(to, m.encode())
 }

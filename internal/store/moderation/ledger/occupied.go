@@ -42,7 +42,7 @@ func (n *Node) lapsedUpTo(meeting string, date Date) Date {
 	return upTo
 }
 
-// spares keeps a held ruling in the book for as long as its lease is, so that the keepers' books stay alike.
+// spares keeps a held ruling in the table for as long as its lease is, so that the replicas' tables stay alike.
 func (n *Node) spares(r *Ruling) bool {
 	f, shared := n.followed.Get(r.Meeting), n.leaseOf(r.Meeting)
 	return shared.date != 0 && r.At > shared.since || f != nil && f.users > 0 && r.At > f.holds.since

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// gossipInterval is how often a relay compares its shelves with a fellow keeper in its region. About
+	// gossipInterval is how often a relay compares its partitions with a fellow replica in its region. About
 	// farGossips of each region also compare with one in another, so that a trunk's load does not grow with its regions.
 	gossipInterval = time.Second
 	farGossips     = 4
@@ -22,7 +22,7 @@ const (
 	pageRoom = quorum.MaxPacket - 51
 )
 
-// pull walks another relay's book from the newest ruling back, until what is left is the same in both.
+// pull walks another relay's table from the newest ruling back, until what is left is the same in both.
 // What a relay has missed is nearly always recent, so that takes a round trip or two.
 type pull struct {
 	from  cluster.RelayID
@@ -45,30 +45,30 @@ func (n *Node) gossip(now mono.Time) {
 	if n.current != n.held || n.held == 0 {
 		return // it is asking around, or has handed all over
 	}
-	shelf := slices.Collect(n.held.all())[n.config.Random.IntN(bits.OnesCount64(uint64(n.held)))]
+	partition := slices.Collect(n.held.all())[n.config.Random.IntN(bits.OnesCount64(uint64(n.held)))]
 	for _, among := range [...][]cluster.RelayID{n.near, far} {
-		if keepers := n.keepersOf(shelf, among); len(keepers) > 0 {
-			keeper := n.pick(keepers)
-			n.pullFrom(now, keeper, scope{shelves: n.held & n.assigned[keeper]}).offer = true
+		if replicas := n.replicasOf(partition, among); len(replicas) > 0 {
+			replica := n.pick(replicas)
+			n.pullFrom(now, replica, scope{partitions: n.held & n.assigned[replica]}).offer = true
 		}
 	}
 }
 
-func (n *Node) keepersOf(shelf int, among []cluster.RelayID) []cluster.RelayID {
-	return slices.DeleteFunc(slices.Clone(among), func(relay cluster.RelayID) bool { return !n.assigned[relay].has(shelf) })
+func (n *Node) replicasOf(partition int, among []cluster.RelayID) []cluster.RelayID {
+	return slices.DeleteFunc(slices.Clone(among), func(relay cluster.RelayID) bool { return !n.assigned[relay].has(partition) })
 }
 
 func (n *Node) pick(relays []cluster.RelayID) cluster.RelayID {
 	return relays[n.config.Random.IntN(len(relays))]
 }
 
-// pullFrom starts a pull from a relay, unless one of that meeting, or of any shelves, is under way.
+// pullFrom starts a pull from a relay, unless one of that meeting, or of any partitions, is under way.
 func (n *Node) pullFrom(now mono.Time, from cluster.RelayID, part scope) *pull {
 	if i := slices.IndexFunc(n.pulls, func(p *pull) bool { return p.from == from && p.meeting == part.meeting }); i >= 0 {
 		return n.pulls[i]
 	}
-	p := &pull{from: from, nonce: n.config.Random.Uint64(), scope: part, before: pastTheEnd, says: word{caughtUp, allShelves}, giveUpAt: n.pullDeadline(now)}
-	p.offered = n.book.digestOf(part, len(n.book.lines))
+	p := &pull{from: from, nonce: n.config.Random.Uint64(), scope: part, before: pastTheEnd, says: word{caughtUp, allPartitions}, giveUpAt: n.pullDeadline(now)}
+	p.offered = n.table.digestOf(part, len(n.table.lines))
 	n.pulls = append(n.pulls, p)
 	return p
 }
@@ -86,8 +86,8 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 	for _, p := range n.pulls {
 		if now >= p.sendAt {
 			n.send(p.from, message{
-				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(p.scope, n.book.search(p.before)),
-				meeting: p.meeting, without: ^p.shelves, offer: p.offer, roster: n.config.Layout.Roster,
+				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.table.digestOf(p.scope, n.table.search(p.before)),
+				meeting: p.meeting, without: ^p.partitions, offer: p.offer, roster: n.config.Layout.Roster,
 			})
 			p.sendAt = now.Add(pullRetry)
 			if p.before == pastTheEnd && n.current != n.held {
@@ -101,22 +101,22 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 
 func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	if m.meeting == "" && m.roster < n.config.Layout.Roster {
-		return // it would take itself for current without the keepers that it has not heard of
+		return // it would take itself for current without the replicas that it has not heard of
 	}
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
-	left := n.book.search(m.before)
-	if n.book.digestOf(part, left) == m.digest {
+	left := n.table.search(m.before)
+	if n.table.digestOf(part, left) == m.digest {
 		left, page.offer = 0, m.offer && m.before == pastTheEnd && ^m.without&^n.current == 0 && n.disk.idle()
 	} else if m.offer && n.current == n.held {
 		n.pullFrom(now, from, part)
 	}
-	if part == (scope{}) || m.meeting != "" && n.book.meetings[m.meeting].count == 0 {
+	if part == (scope{}) || m.meeting != "" && n.table.meetings[m.meeting].count == 0 {
 		left = 0
 	}
 	for room := pageRoom; left > 0; left-- {
-		l := n.book.lines[left-1]
-		if !part.has(l.Meeting, l.shelf) {
+		l := n.table.lines[left-1]
+		if !part.has(l.Meeting, l.partition) {
 			continue
 		}
 		room -= l.encodedSize()
@@ -137,23 +137,23 @@ func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
 	p, f := n.pulls[i], n.followed.Get(n.pulls[i].meeting)
 	for _, ruling := range m.rulings {
 		p.before = ruling.position()
-		if shelf := shelfOf(ruling.Meeting); n.held.has(shelf) || n.followed.Get(ruling.Meeting) != nil {
+		if partition := partitionOf(ruling.Meeting); n.held.has(partition) || n.followed.Get(ruling.Meeting) != nil {
 			n.learn(ruling)
 		}
 	}
 	// The other relay may have caught up, or restarted, since the first page. Its word holds only for the pages after that.
-	p.says, p.shelves = word{min(p.says.past, m.past), p.says.of &^ m.unsure}, p.shelves&^m.without
+	p.says, p.partitions = word{min(p.says.past, m.past), p.says.of &^ m.unsure}, p.partitions&^m.without
 	p.nonce, p.sendAt, p.giveUpAt = m.nonce+1, now, n.pullDeadline(now)
 	if !m.last {
 		return
 	}
 	n.pulls = slices.Delete(n.pulls, i, i+1)
 	switch {
-	case p.meeting == "" && m.offer && p.offered == n.book.digestOf(p.scope, len(n.book.lines)):
-		n.taken[from] |= p.shelves
+	case p.meeting == "" && m.offer && p.offered == n.table.digestOf(p.scope, len(n.table.lines)):
+		n.taken[from] |= p.partitions
 	case p.meeting == "":
 		n.hear(from, p.says)
-	case f != nil && p.says.past == caughtUp && p.says.of.has(shelfOf(p.meeting)):
-		n.vouch(now, f, from, shelfOf(p.meeting))
+	case f != nil && p.says.past == caughtUp && p.says.of.has(partitionOf(p.meeting)):
+		n.vouch(now, f, from, partitionOf(p.meeting))
 	}
 }

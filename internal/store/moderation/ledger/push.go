@@ -31,7 +31,7 @@ type push struct {
 	missing []cluster.RelayID
 	unsaved []cluster.RelayID // those that have it only in memory, the quickest first
 	saved   int               // how many have it on disk
-	wanted  int               // a majority of its keepers in this region
+	wanted  int               // a majority of its replicas in this region
 	began   mono.Time
 	sendAt  mono.Time
 	done    func([]string, error) // nil once called
@@ -42,9 +42,9 @@ type push struct {
 func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string, err error)) {
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash,
-		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.keepers[shelfOf(ruling.Meeting)].Members())/2 + 1, began: now, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, done: done,
 	}
-	n.pushes, n.book.now = append(n.pushes, p), now
+	n.pushes, n.table.now = append(n.pushes, p), now
 	n.take(now, n.config.Self, ruling, false)
 }
 

@@ -106,7 +106,7 @@ func (r *Ruling) position() position {
 	return position{r.At, binary.BigEndian.Uint64(sum[:])}
 }
 
-// digest tells apart the rulings that decide otherwise. Books are compared by it.
+// digest tells apart the rulings that decide otherwise. Tables are compared by it.
 func (r *Ruling) digest(p position) uint64 {
 	if r.Topic < Pinned {
 		return p.hash

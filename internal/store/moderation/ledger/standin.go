@@ -7,25 +7,25 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// When most of a region's keepers do not answer, other disks stand in for theirs: those of keepers in other regions,
+// When most of a region's replicas do not answer, other disks stand in for theirs: those of replicas in other regions,
 // or else of any relays in reach, with which the issuer lodges its ruling.
 
 // leastDisks outlast one crash.
 const leastDisks = 2
 
-// lodging is a ruling that a relay keeps on its disk, and pushes on, until all of its region's keepers have saved it.
+// lodging is a ruling that a relay keeps on its disk, and pushes on, until all of its region's replicas have saved it.
 type lodging struct {
 	ruling  Ruling
 	savedBy []cluster.RelayID
 }
 
-// safe reports whether a push is on as many disks as most of its keepers have, or on all that it can get.
+// safe reports whether a push is on as many disks as most of its replicas have, or on all that it can get.
 func (p *push) safe(now mono.Time) bool {
 	age := now.Sub(p.began)
 	return age >= reachWait && (p.saved >= p.wanted || p.saved >= leastDisks && (len(p.unsaved) == 0 || age >= 2*reachWait))
 }
 
-// askStandIns lodges a ruling that has waited for its keepers in vain.
+// askStandIns lodges a ruling that has waited for its replicas in vain.
 func (n *Node) askStandIns(now mono.Time, p *push) {
 	if p.done == nil || now.Sub(p.began) < reachWait {
 		return
@@ -47,23 +47,23 @@ func (n *Node) lodge(question Question) {
 	}
 }
 
-func (n *Node) noteLodgedSaved(keeper cluster.RelayID, hash uint64) {
+func (n *Node) noteLodgedSaved(replica cluster.RelayID, hash uint64) {
 	for _, l := range n.lodged {
-		if l.ruling.position().hash == hash && !slices.Contains(l.savedBy, keeper) {
-			l.savedBy = append(l.savedBy, keeper)
+		if l.ruling.position().hash == hash && !slices.Contains(l.savedBy, replica) {
+			l.savedBy = append(l.savedBy, replica)
 		}
 	}
 }
 
-// pushLodged sends each lodged ruling to the keepers that lack it, and drops those that all have, or that have lapsed.
+// pushLodged sends each lodged ruling to the replicas that lack it, and drops those that all have, or that have lapsed.
 func (n *Node) pushLodged(now mono.Time) {
 	n.lodged = slices.DeleteFunc(n.lodged, func(l *lodging) bool {
 		n.follow(now, l.ruling.Meeting)
 		lacking := false
-		for _, keeper := range n.keepers[shelfOf(l.ruling.Meeting)].Members() {
-			if keeper != n.config.Self && !slices.Contains(l.savedBy, keeper) {
+		for _, replica := range n.replicas[partitionOf(l.ruling.Meeting)].Members() {
+			if replica != n.config.Self && !slices.Contains(l.savedBy, replica) {
 				lacking = true
-				n.send(keeper, message{kind: kindPush, rulings: []Ruling{l.ruling}})
+				n.send(replica, message{kind: kindPush, rulings: []Ruling{l.ruling}})
 			}
 		}
 		return !lacking || n.Lookup(l.ruling.Question).At == 0

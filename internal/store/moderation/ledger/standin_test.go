@@ -10,9 +10,9 @@ import (
 	"trunkline/internal/config/cluster"
 )
 
-// killKeepers stops the first keepers of the all-hands in the first region, and returns the dead and the living.
-func (w *world) killKeepers(count int) (dead, alive []*relay) {
-	cell := w.relays[0].node.keepers[shelfOf("all-hands")]
+// killReplicas stops the first replicas of the all-hands in the first region, and returns the dead and the living.
+func (w *world) killReplicas(count int) (dead, alive []*relay) {
+	cell := w.relays[0].node.replicas[partitionOf("all-hands")]
 	for _, r := range w.relays {
 		if slices.Contains(cell.Members()[:count], r.ID) {
 			r.node, dead = nil, append(dead, r)
@@ -27,13 +27,13 @@ func (w *world) knowsOf(r *relay, question Question) func() bool {
 	return func() bool { return r.node.Knows(w.now, question.Meeting) && r.node.Lookup(question).Yes }
 }
 
-func TestARulingIsSavedWithMostOfItsKeepersDead(t *testing.T) {
+func TestARulingIsSavedWithMostOfItsReplicasDead(t *testing.T) {
 	for _, c := range []struct{ regions, size, dead int }{{1, 4, 2}, {1, 5, 3}, {1, 12, 3}, {1, 12, 5}, {2, 3, 2}, {3, 6, 5}} {
 		for _, powerCut := range []bool{false, true} {
 			t.Run(fmt.Sprint(c, powerCut), func(t *testing.T) {
 				w := newWorld(t, 1, c.regions, c.size)
 				w.wait(10 * time.Second)
-				dead, alive := w.killKeepers(c.dead)
+				dead, alive := w.killReplicas(c.dead)
 				if err := w.rule(alive[0], removal("eve"), true); err != nil {
 					t.Fatal(err)
 				}
@@ -49,7 +49,7 @@ func TestARulingIsSavedWithMostOfItsKeepersDead(t *testing.T) {
 					}
 				}
 				for _, r := range dead {
-					w.within(3*time.Second, "reaching a keeper that is back", w.knowsOf(r, removal("eve")))
+					w.within(3*time.Second, "reaching a replica that is back", w.knowsOf(r, removal("eve")))
 				}
 				w.within(5*time.Second, "the end of standing in", func() bool {
 					return !slices.ContainsFunc(alive, func(r *relay) bool { return len(r.node.lodged) > 0 })
@@ -62,7 +62,7 @@ func TestARulingIsSavedWithMostOfItsKeepersDead(t *testing.T) {
 func TestOneDiskAcknowledgesNoRuling(t *testing.T) {
 	w := newWorld(t, 1, 1, 7)
 	w.wait(10 * time.Second)
-	_, alive := w.killKeepers(5)
+	_, alive := w.killReplicas(5)
 	alive[1].full = true
 	if err := w.rule(alive[0], removal("eve"), true); !errors.Is(err, ErrNoQuorum) {
 		t.Errorf("it gives %v", err)

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// Two keepers of five miss a removal. One of them restarts, and catches up from the other, while a third comes back emptied.
-func TestAnEmptyDiskIsNotRefilledOnTheWordOfAStaleKeeperThatRestarts(t *testing.T) {
+// Two replicas of five miss a removal. One of them restarts, and catches up from the other, while a third comes back emptied.
+func TestAnEmptyDiskIsNotRefilledOnTheWordOfAStaleReplicaThatRestarts(t *testing.T) {
 	w, q := newWorld(t, 1, 1, 5), removal("ada")
 	w.within(5*time.Second, "the first start", w.allCurrent)
 	w.wait(time.Second)
@@ -25,14 +25,14 @@ func TestAnEmptyDiskIsNotRefilledOnTheWordOfAStaleKeeperThatRestarts(t *testing.
 	watchAdmissions(w, q, []*relay{emptied})
 }
 
-// The one that missed the removal is all that the restarted keeper reaches.
-func TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne(t *testing.T) {
+// The one that missed the removal is all that the restarted replica reaches.
+func TestAReplicaThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne(t *testing.T) {
 	for _, regions := range []int{1, 2} {
 		restartRolledBack(t, regions, false)
 	}
 }
 
-func TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne(t *testing.T) {
+func TestAReplicaThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne(t *testing.T) {
 	for _, regions := range []int{1, 2} {
 		restartRolledBack(t, regions, true)
 	}
@@ -62,7 +62,7 @@ func restartRolledBack(t *testing.T, regions int, bothRestart bool) {
 	watchAdmissions(w, q, watched)
 }
 
-func TestFourKeepersOfFiveThatStartTogetherAllCatchUp(t *testing.T) {
+func TestFourReplicasOfFiveThatStartTogetherAllCatchUp(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(t, seed, 1, 5)
 		w.within(5*time.Second, "the first start", w.allCurrent)
@@ -79,8 +79,8 @@ func TestFourKeepersOfFiveThatStartTogetherAllCatchUp(t *testing.T) {
 	}
 }
 
-// The restarted keeper cannot catch up, but its disk is the second that the third relay's rulings need.
-func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
+// The restarted replica cannot catch up, but its disk is the second that the third relay's rulings need.
+func TestAReplicaThatHasNotCaughtUpSavesRulings(t *testing.T) {
 	w, q := newWorld(t, 1, 1, 3), removal("ada")
 	w.within(5*time.Second, "the first start", w.allCurrent)
 	w.wait(10 * time.Second)
@@ -92,7 +92,7 @@ func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
 		t.Fatal(err)
 	}
 	if restarted.node.Current() {
-		t.Error("it admits people on the word of one keeper")
+		t.Error("it admits people on the word of one replica")
 	}
 	w.stopAll()
 	w.start(restarted)
@@ -102,7 +102,7 @@ func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
 	watchAdmissions(w, q, []*relay{restarted, down})
 }
 
-func TestTwoKeepersOfThreeCatchUpOnceTheThirdHasLeftTheFile(t *testing.T) {
+func TestTwoReplicasOfThreeCatchUpOnceTheThirdHasLeftTheFile(t *testing.T) {
 	w := newWorld(t, 1, 1, 3)
 	w.within(5*time.Second, "the first start", w.allCurrent)
 	w.wait(time.Second)

@@ -74,7 +74,7 @@ func (n *Node) Register(q Question, aliases []string) (newest Ruling, version Da
 
 // Version is the highest in a meeting.
 func (n *Node) Version(meeting string) Date {
-	return max(n.book.meetings[meeting].newest, n.Reopened(meeting))
+	return max(n.table.meetings[meeting].newest, n.Reopened(meeting))
 }
 
 // check says why a write may not be made, or that it has been made already.
@@ -138,7 +138,7 @@ func (n *Node) undoneBy(w Write) (undone []Ruling) {
 
 // ruledSince reports whether the ruling on a question is news since a time, and by some relay's clock may have been made since.
 func (n *Node) ruledSince(since mono.Time, q Question) bool {
-	l := n.book.byQuestion[q]
+	l := n.table.byQuestion[q]
 	if l == nil || l.learnt <= since {
 		return false
 	}

@@ -29,7 +29,7 @@ func (w *world) check(r *relay, q Question, limit time.Duration) (known bool) {
 	return known
 }
 
-// withFullLogs starts a cluster in which every log has every ruling, and names no shelves.
+// withFullLogs starts a cluster in which every log has every ruling, and names no partitions.
 func withFullLogs(t *testing.T, seed uint64, regions, size, meetings int) *world {
 	w := newWorld(t, seed, regions, size)
 	w.stopAll()
@@ -52,8 +52,8 @@ func TestARegionKeepsFiveCopiesWhateverItsSize(t *testing.T) {
 		copies := map[Question]int{}
 		for _, r := range w.relays {
 			w.start(r) // what counts is on its disk
-			most = max(most, len(r.node.book.lines))
-			for q := range r.node.book.byQuestion {
+			most = max(most, len(r.node.table.lines))
+			for q := range r.node.table.byQuestion {
 				copies[q]++
 			}
 		}
@@ -67,24 +67,24 @@ func TestARegionKeepsFiveCopiesWhateverItsSize(t *testing.T) {
 	}
 }
 
-func TestARelayAdmitsOnlyOnAKeepersWord(t *testing.T) {
+func TestARelayAdmitsOnlyOnAReplicasWord(t *testing.T) {
 	w := withFullLogs(t, 2, 2, 12, 64)
-	q, shelf := ending(7), shelfOf(ending(7).Meeting)
+	q, partition := ending(7), partitionOf(ending(7).Meeting)
 	var strangers []*relay
 	for _, r := range w.relays {
-		if r.cut = r.node.held.has(shelf); !r.cut && r.Region == 0 {
+		if r.cut = r.node.held.has(partition); !r.cut && r.Region == 0 {
 			strangers = append(strangers, r)
 		}
 	}
 	if w.check(strangers[0], q, 2*time.Minute) {
-		t.Error("it knows the meeting with every keeper cut off")
+		t.Error("it knows the meeting with every replica cut off")
 	}
-	for region := range 2 { // one keeper is enough, in its own region or another
-		keeper := w.relays[slices.IndexFunc(w.relays, func(r *relay) bool { return r.cut && r.Region == region })]
-		if keeper.cut = false; !w.check(strangers[region], q, time.Second) {
-			t.Errorf("it does not learn from a keeper in region %d", region)
+	for region := range 2 { // one replica is enough, in its own region or another
+		replica := w.relays[slices.IndexFunc(w.relays, func(r *relay) bool { return r.cut && r.Region == region })]
+		if replica.cut = false; !w.check(strangers[region], q, time.Second) {
+			t.Errorf("it does not learn from a replica in region %d", region)
 		}
-		keeper.cut = true
+		replica.cut = true
 	}
 	strangers[0].node.Use(w.now, q.Meeting, +1)
 	if w.wait(2 * linger); !w.check(strangers[0], q, 0) || len(strangers[1].node.Rulings(q.Meeting)) > 0 {
@@ -95,7 +95,7 @@ func TestARelayAdmitsOnlyOnAKeepersWord(t *testing.T) {
 func TestAFetchThatOvertakesAPushMissesNothing(t *testing.T) {
 	w := withFullLogs(t, 3, 2, 12, 1)
 	q := removal("ada")
-	keeps := func(r *relay) bool { return r.node.held.has(shelfOf(q.Meeting)) }
+	keeps := func(r *relay) bool { return r.node.held.has(partitionOf(q.Meeting)) }
 	far := w.relays[12:]
 	for _, r := range far {
 		r.cut = keeps(r)
@@ -113,8 +113,8 @@ func TestAFetchThatOvertakesAPushMissesNothing(t *testing.T) {
 
 func TestNoRelaysMemoryCountsTowardsAMajority(t *testing.T) {
 	w := withFullLogs(t, 4, 1, 12, 1)
-	for _, keeper := range w.relays[0].node.keepers[shelfOf("all-hands")].Members()[:3] {
-		w.relays[keeper-1].full = true
+	for _, replica := range w.relays[0].node.replicas[partitionOf("all-hands")].Members()[:3] {
+		w.relays[replica-1].full = true
 	}
 	err := w.rule(w.relays[0], removal("ada"), true)
 	disks := 0
@@ -159,7 +159,7 @@ func TestRulingsFollowAChangingLayout(t *testing.T) {
 		for _, r := range w.relays {
 			if r.node != nil {
 				w.start(r)
-				copies += len(r.node.book.lines)
+				copies += len(r.node.table.lines)
 			}
 		}
 		if copies != 5*meetings {
@@ -168,7 +168,7 @@ func TestRulingsFollowAChangingLayout(t *testing.T) {
 	}
 }
 
-func TestAShelfStaysUntilEveryKeeperHasIt(t *testing.T) {
+func TestAPartitionStaysUntilEveryReplicaHasIt(t *testing.T) {
 	w := newWorld(t, 5, 1, 8)
 	w.stopAll()
 	for _, r := range w.relays {
@@ -185,7 +185,7 @@ func TestAShelfStaysUntilEveryKeeperHasIt(t *testing.T) {
 	w.wait(20 * time.Second)
 	first := w.relays[0].node
 	if want := first.assigned[1] | first.assigned[3]; first.held != want {
-		t.Errorf("beside a keeper with a full disk it holds %d shelves, not %d", bits.OnesCount64(uint64(first.held)), bits.OnesCount64(uint64(want)))
+		t.Errorf("beside a replica with a full disk it holds %d partitions, not %d", bits.OnesCount64(uint64(first.held)), bits.OnesCount64(uint64(want)))
 	}
 	w.relays[2].full = false
 	w.within(10*time.Second, "handing over", w.handedOver)
@@ -204,9 +204,9 @@ func TestMutesAreForgottenAfterTheirDay(t *testing.T) {
 	}
 }
 
-func TestALeaverKeepsItsProofsWhileTheKeepersStayTheSame(t *testing.T) {
+func TestALeaverKeepsItsProofsWhileTheReplicasStayTheSame(t *testing.T) {
 	w := withFullLogs(t, 1, 1, 6, 64)
-	w.relays[5].full = true // so the leavers keep their shelves, and only most keepers confirm
+	w.relays[5].full = true // so the leavers keep their partitions, and only most replicas confirm
 	reload := func(gone ...cluster.RelayID) {
 		w.layout = w.layout.Only(func(relay cluster.Relay) bool { return !slices.Contains(gone, relay.ID) })
 		for i, relay := range w.layout.Regions[0].Relays {
@@ -225,7 +225,7 @@ func TestALeaverKeepsItsProofsWhileTheKeepersStayTheSame(t *testing.T) {
 		t.Error("it begins again when another leaver has gone")
 	}
 	if reload(4); leaver.HandedOver() {
-		t.Error("it counts a keeper that has gone")
+		t.Error("it counts a replica that has gone")
 	}
 }
 

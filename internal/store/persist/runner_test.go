@@ -1,4 +1,4 @@
-package keeper
+package persist
 
 import (
 	"errors"
@@ -24,7 +24,7 @@ func TestAFailingDiskIsReportedOnceAndSoIsItsRecovery(t *testing.T) {
 	full := errors.New("disk full")
 	log, due, saved := &scriptedLog{outcomes: make(chan error)}, make(chan struct{}, 1), make(chan error)
 	var logged strings.Builder
-	var k *Keeper
+	var k *Runner
 	k = New(Config{
 		Log: log, Logger: slog.New(slog.NewTextHandler(&logged, nil)), Contents: "sessions",
 		Saved: func(err error) { saved <- err },

@@ -1,6 +1,6 @@
-// Package keeper runs a state machine that has a log on disk. A Writer waits for the disk, and a Keeper
+// Package persist runs a state machine that has a log on disk. A Writer waits for the disk, and a Runner
 // adds a goroutine that gives the state machine its turns.
-package keeper
+package persist
 
 import (
 	"log/slog"
@@ -11,13 +11,13 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// Log is what a Keeper uses of a disklog.Log.
+// Log is what a Runner uses of a disklog.Log.
 type Log interface {
 	Save(data []byte, snapshot bool) error
 	Close() error
 }
 
-// Config is what a Keeper needs.
+// Config is what a Runner needs.
 type Config struct {
 	Log      Log
 	Logger   *slog.Logger
@@ -28,8 +28,8 @@ type Config struct {
 	Saved func(error)
 }
 
-// Keeper owns the two goroutines and the log.
-type Keeper struct {
+// Runner owns the two goroutines and the log.
+type Runner struct {
 	config     Config
 	wake, stop chan struct{}
 	writer     *Writer
@@ -37,9 +37,9 @@ type Keeper struct {
 	close      func() error
 }
 
-// New returns a Keeper that does nothing until Start.
-func New(config Config) *Keeper {
-	k := &Keeper{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+// New returns a Runner that does nothing until Start.
+func New(config Config) *Runner {
+	k := &Runner{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{})}
 	k.writer = StartWriter(config.Log, config.Logger, config.Contents, config.Saved)
 	k.close = sync.OnceValue(func() error {
 		close(k.stop)
@@ -50,12 +50,12 @@ func New(config Config) *Keeper {
 }
 
 // Start begins the turns.
-func (k *Keeper) Start() {
+func (k *Runner) Start() {
 	k.running.Go(k.run)
 }
 
 // Wake asks for a turn. It does not block.
-func (k *Keeper) Wake() {
+func (k *Runner) Wake() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
@@ -63,15 +63,15 @@ func (k *Keeper) Wake() {
 }
 
 // Save writes a commit to the log. Call it during a turn, and not again until Saved.
-func (k *Keeper) Save(commit quorum.Commit) { k.writer.Save(commit) }
+func (k *Runner) Save(commit quorum.Commit) { k.writer.Save(commit) }
 
 // Stopping is closed when Close is called.
-func (k *Keeper) Stopping() <-chan struct{} { return k.stop }
+func (k *Runner) Stopping() <-chan struct{} { return k.stop }
 
 // Close finishes the turn and the write that are under way, and closes the log. It may be called again.
-func (k *Keeper) Close() error { return k.close() }
+func (k *Runner) Close() error { return k.close() }
 
-func (k *Keeper) run() {
+func (k *Runner) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

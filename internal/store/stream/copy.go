@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/base/pack"
 )
 
-// replica is one node's part of one stream. Each record has its length before it.
-type replica struct {
+// localCopy is one node's part of one stream. Each record has its length before it.
+type localCopy struct {
 	id    ID
 	topic *topic
 	data  []byte // from first on; it can end within a record
@@ -44,19 +44,19 @@ type piece struct {
 }
 
 // top is the cursor after data.
-func (r *replica) top() Cursor { return r.first + Cursor(len(r.data)) }
+func (r *localCopy) top() Cursor { return r.first + Cursor(len(r.data)) }
 
-func (r *replica) between(from, to Cursor) []byte { return r.data[from-r.first : to-r.first] }
+func (r *localCopy) between(from, to Cursor) []byte { return r.data[from-r.first : to-r.first] }
 
 // insert takes bytes in any order, and more than once.
-func (r *replica) insert(at Cursor, data []byte) {
+func (r *localCopy) insert(at Cursor, data []byte) {
 	i, _ := slices.BinarySearchFunc(r.early, at, func(p piece, at Cursor) int { return cmp.Compare(p.at, at) })
 	r.early = slices.Insert(r.early, i, piece{at, slices.Clone(data)})
 	r.join()
 }
 
 // join moves the pieces that no gap holds back into data.
-func (r *replica) join() {
+func (r *localCopy) join() {
 	joined := 0
 	for ; joined < len(r.early) && r.early[joined].at <= r.top(); joined++ {
 		p := r.early[joined]
@@ -71,14 +71,14 @@ func (r *replica) join() {
 	}
 }
 
-func (r *replica) trim(before Cursor) {
+func (r *localCopy) trim(before Cursor) {
 	r.data = append([]byte(nil), r.between(min(before, r.top()), r.top())...)
 	r.first, r.end = before, max(r.end, before)
 	r.join()
 }
 
 // offered is the farthest that any peer has it.
-func (r *replica) offered() (end Cursor) {
+func (r *localCopy) offered() (end Cursor) {
 	for _, o := range r.offers {
 		end = max(end, o.end)
 	}
@@ -86,7 +86,7 @@ func (r *replica) offered() (end Cursor) {
 }
 
 // setOffer replaces what a peer has said. An end of zero withdraws it.
-func (r *replica) setOffer(p *peer, end Cursor) {
+func (r *localCopy) setOffer(p *peer, end Cursor) {
 	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.peer == p || o.end <= r.end })
 	if end > r.end {
 		r.offers = append(r.offers, offer{p, end})

@@ -1,4 +1,4 @@
-package keeper
+package persist
 
 import (
 	"log/slog"

@@ -23,9 +23,9 @@ const (
 // Nowhere is the relay of a client that has none.
 const Nowhere = -1
 
-// Book is shared by the checkers of one goroutine, and gathers their records. Each checker must be
+// Collector is shared by the checkers of one goroutine, and gathers their records. Each checker must be
 // given its observations in the order of their instants.
-type Book struct {
+type Collector struct {
 	crossed crossed
 	cast    *cast.Cast
 	chronicle
@@ -51,29 +51,29 @@ type trackKey struct {
 	sender int
 }
 
-// NewBook returns an empty book.
-func NewBook(c *cast.Cast) *Book {
+// NewCollector returns an empty collector.
+func NewCollector(c *cast.Cast) *Collector {
 	records := NewRecords(c)
-	b := &Book{cast: c, records: records, tracks: map[trackKey]*track{}, order: records.Promises[audit.OrderedOnce]}
+	b := &Collector{cast: c, records: records, tracks: map[trackKey]*track{}, order: records.Promises[audit.OrderedOnce]}
 	b.SetTimeline(audit.Timeline{})
 	return b
 }
 
 // Counts returns the totals so far.
-func (b *Book) Counts() Counts { return b.records.Counts }
+func (b *Collector) Counts() Counts { return b.records.Counts }
 
-// Promises returns the tallies so far. They stay the book's own.
-func (b *Book) Promises() audit.Promises { return b.records.Promises }
+// Promises returns the tallies so far. They stay the collector's own.
+func (b *Collector) Promises() audit.Promises { return b.records.Promises }
 
 // TakeFacts returns what the audit of the links has not been told yet.
-func (b *Book) TakeFacts() linkaudit.Facts {
+func (b *Collector) TakeFacts() linkaudit.Facts {
 	facts := b.facts
 	b.facts = linkaudit.Facts{}
 	return facts
 }
 
 // Close returns the records. Close every checker first.
-func (b *Book) Close() *Records {
+func (b *Collector) Close() *Records {
 	b.delays.Flush()
 	for _, track := range b.tracks {
 		b.records.Tracks = append(b.records.Tracks, track.Track)
@@ -85,10 +85,10 @@ func (b *Book) Close() *Records {
 	return b.records
 }
 
-func (b *Book) check(promise string) { b.records.Promises[promise].Checked++ }
+func (b *Collector) check(promise string) { b.records.Promises[promise].Checked++ }
 
 // violate counts a violation, in an example that starts with when, who and where.
-func (b *Book) violate(promise string, at mono.Time, client string, relay int, format string, args ...any) {
+func (b *Collector) violate(promise string, at mono.Time, client string, relay int, format string, args ...any) {
 	where := "no relay"
 	if relay != Nowhere {
 		where = b.cast.Relays[relay].Name
@@ -97,13 +97,13 @@ func (b *Book) violate(promise string, at mono.Time, client string, relay int, f
 }
 
 // describe names a sender for an example.
-func (b *Book) describe(sender int) string {
+func (b *Collector) describe(sender int) string {
 	person := &b.cast.Senders[sender]
 	return fmt.Sprintf("%s (%s)", person.Name, b.cast.Scenario.Regions[person.Region].Name)
 }
 
 // instant converts an offset into the run. Before the run starts, everything is yet to come.
-func (b *Book) instant(offset time.Duration) mono.Time {
+func (b *Collector) instant(offset time.Duration) mono.Time {
 	if b.timeline.Start == 0 {
 		return mono.Never
 	}
@@ -111,18 +111,18 @@ func (b *Book) instant(offset time.Duration) mono.Time {
 }
 
 // ending is when a sender's camera goes off.
-func (b *Book) ending(sender int) mono.Time {
+func (b *Collector) ending(sender int) mono.Time {
 	if leaves := b.cast.Senders[sender].Leaves; leaves != 0 {
 		return b.instant(leaves)
 	}
 	return mono.Never
 }
 
-func (b *Book) sourceKey(sender int, id protocol.SourceID) media.SourceKey {
+func (b *Collector) sourceKey(sender int, id protocol.SourceID) media.SourceKey {
 	return media.KeyOf(b.cast.Meetings[b.cast.Senders[sender].Meeting].Name, id)
 }
 
-func (b *Book) track(relay int, s *source) *track {
+func (b *Collector) track(relay int, s *source) *track {
 	key := trackKey{relay, s.id, s.sender}
 	if b.tracks[key] == nil {
 		b.tracks[key] = &track{Track: Track{Relay: relay, Sender: s.sender}, source: b.sourceKey(s.sender, s.id)}
@@ -131,7 +131,7 @@ func (b *Book) track(relay int, s *source) *track {
 }
 
 // need counts one attendee more or less that needs a layer. Only the first and the last are facts.
-func (b *Book) need(t *track, layer protocol.Layer, at mono.Time, change int) {
+func (b *Collector) need(t *track, layer protocol.Layer, at mono.Time, change int) {
 	t.askers[layer] += change
 	if change < 0 {
 		at = max(at, t.changed[layer]) // attendees are observed in turn, so their instants interleave

@@ -33,7 +33,7 @@ const (
 	parting = 500 * time.Millisecond
 )
 
-// Config describes a Book.
+// Config describes a Tracker.
 type Config struct {
 	Name string
 	// Dir, if set, keeps across a restart which records were written at the stop.
@@ -50,8 +50,8 @@ type Config struct {
 	Swept bool
 }
 
-// Book holds a relay's open records. Any goroutine may call its methods.
-type Book struct {
+// Tracker holds a relay's open records. Any goroutine may call its methods.
+type Tracker struct {
 	config   Config
 	wall     func() time.Time
 	exchange *inquiry.Exchange
@@ -69,9 +69,9 @@ type Book struct {
 	unswept   []*visit
 }
 
-// Start runs a Book until Close.
-func Start(config Config) *Book {
-	b := &Book{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
+// Start runs a Tracker until Close.
+func Start(config Config) *Tracker {
+	b := &Tracker{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
 	b.written, b.startedAt = b.readWritten(), time.Now()
 	b.saved = len(b.written)
 	b.exchange = inquiry.New(config.Send, b.answer)
@@ -93,13 +93,15 @@ func Start(config Config) *Book {
 	return b
 }
 
-func (b *Book) now() time.Time { return b.wall().UTC().Truncate(time.Millisecond) }
+func (b *Tracker) now() time.Time { return b.wall().UTC().Truncate(time.Millisecond) }
 
-// HandleDatagram takes what another relay's Book sent. It does not block.
-func (b *Book) HandleDatagram(from cluster.RelayID, payload []byte) { b.exchange.Handle(from, payload) }
+// HandleDatagram takes what another relay's Tracker sent. It does not block.
+func (b *Tracker) HandleDatagram(from cluster.RelayID, payload []byte) {
+	b.exchange.Handle(from, payload)
+}
 
 // Begin opens a connection's part of a record.
-func (b *Book) Begin(arrival inspect.Arrival) inspect.Diary {
+func (b *Tracker) Begin(arrival inspect.Arrival) inspect.Diary {
 	v := newVisit(b, arrival)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -113,7 +115,7 @@ func (b *Book) Begin(arrival inspect.Arrival) inspect.Diary {
 }
 
 // Close writes every record that no other relay claims at once. All connections must have closed.
-func (b *Book) Close() {
+func (b *Tracker) Close() {
 	for began := time.Now(); b.expectsClaims() && time.Since(began) < parting; {
 		time.Sleep(tick)
 	}
@@ -122,7 +124,7 @@ func (b *Book) Close() {
 	b.saveWritten(b.tend(context.Background(), true))
 }
 
-func (b *Book) expectsClaims() bool {
+func (b *Tracker) expectsClaims() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for v := range b.watched {
@@ -133,7 +135,7 @@ func (b *Book) expectsClaims() bool {
 	return false
 }
 
-func (b *Book) watch(v *visit) {
+func (b *Tracker) watch(v *visit) {
 	if slices.Contains(b.bySession[v.session], v) {
 		b.watched[v] = struct{}{}
 	}
@@ -143,7 +145,7 @@ func (b *Book) watch(v *visit) {
 	}
 }
 
-func (b *Book) forget(v *visit) {
+func (b *Tracker) forget(v *visit) {
 	delete(b.watched, v)
 	b.bySession[v.session] = slices.DeleteFunc(b.bySession[v.session], func(other *visit) bool { return other == v })
 	if len(b.bySession[v.session]) == 0 {
@@ -152,7 +154,7 @@ func (b *Book) forget(v *visit) {
 }
 
 // tend makes the claims and writes the records that are due. It returns those.
-func (b *Book) tend(ctx context.Context, last bool) (due []Record) {
+func (b *Tracker) tend(ctx context.Context, last bool) (due []Record) {
 	claims := map[cluster.RelayID][]*visit{}
 	b.mu.Lock()
 	for v := range b.watched {
@@ -197,7 +199,7 @@ func (l logged) String() string {
 }
 
 // claim fetches some visits' earlier parts from a relay, and then lets it forget them.
-func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit) {
+func (b *Tracker) claim(ctx context.Context, relay cluster.RelayID, visits []*visit) {
 	ask := func(confirm bool) ([]byte, error) {
 		question := pack.Writer{}.Bool(confirm)
 		for _, v := range visits {
@@ -236,7 +238,7 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 }
 
 // answer gives, or forgets, each session's parts from before an incarnation, oldest first.
-func (b *Book) answer(_ context.Context, _ cluster.RelayID, question []byte) []byte {
+func (b *Tracker) answer(_ context.Context, _ cluster.RelayID, question []byte) []byte {
 	r := pack.NewReader(question)
 	confirmed, parts := r.Bool(), [][]part{}
 	b.mu.Lock()

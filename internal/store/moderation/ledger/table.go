@@ -7,15 +7,15 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// MaxPerMeeting bounds what one meeting's hosts can make its keepers keep. It is four for each of a large crowd.
+// MaxPerMeeting bounds what one meeting's hosts can make its replicas keep. It is four for each of a large crowd.
 const MaxPerMeeting = 50000
 
-// book is the set of rulings that stand.
-type book struct {
+// table is the set of rulings that stand.
+type table struct {
 	byQuestion map[Question]*line
 	meetings   map[string]tally
-	lines      []*line            // in order of position
-	digests    [shelfCount]uint64 // the XOR of each shelf's digests
+	lines      []*line                // in order of position
+	digests    [partitionCount]uint64 // the XOR of each partition's digests
 	midnights  midnights
 	lapsed     ordered.Map[Question, lapsed]
 	// spares says that a brief ruling's meeting is occupied.
@@ -35,9 +35,9 @@ type lapsed struct {
 type line struct {
 	Ruling
 	position
-	digest uint64
-	shelf  int
-	learnt mono.Time
+	digest    uint64
+	partition int
+	learnt    mono.Time
 }
 
 // tally sums up one meeting's lines.
@@ -47,30 +47,30 @@ type tally struct {
 	newest Date
 }
 
-// scope is a part of a book: one meeting, or else some shelves.
+// scope is a part of a table: one meeting, or else some partitions.
 type scope struct {
-	meeting string
-	shelves shelves
+	meeting    string
+	partitions partitions
 }
 
-func (s scope) has(meeting string, shelf int) bool {
-	return s.meeting == meeting || s.meeting == "" && s.shelves.has(shelf)
+func (s scope) has(meeting string, partition int) bool {
+	return s.meeting == meeting || s.meeting == "" && s.partitions.has(partition)
 }
 
 // HasRoom reports whether a ruling on a question may be made. One that stands may always be changed,
 // and a meeting ended or pinned. Rulings from other relays are taken regardless, so that all agree.
 func (n *Node) HasRoom(q Question) bool {
-	return q.Participant == "" || n.book.byQuestion[q] != nil || n.book.meetings[q.Meeting].count < MaxPerMeeting
+	return q.Participant == "" || n.table.byQuestion[q] != nil || n.table.meetings[q.Meeting].count < MaxPerMeeting
 }
 
 // search counts the lines before p.
-func (b *book) search(p position) int {
+func (b *table) search(p position) int {
 	i, _ := slices.BinarySearchFunc(b.lines, p, func(l *line, p position) int { return l.compare(p) })
 	return i
 }
 
-// expired says that a ruling's time was over at the last midnight. All forget then, so that books stay alike.
-func (b *book) expired(r *Ruling) bool {
+// expired says that a ruling's time was over at the last midnight. All forget then, so that tables stay alike.
+func (b *table) expired(r *Ruling) bool {
 	return r.overAt(b.midnights) && (!r.brief() || r.Topic == Occupied || !b.spares(r))
 }
 
@@ -84,7 +84,7 @@ func (r *Ruling) overAt(last midnights) bool {
 }
 
 // add returns the ruling that stands now, and whether that is news.
-func (b *book) add(ruling Ruling) (Ruling, bool) {
+func (b *table) add(ruling Ruling) (Ruling, bool) {
 	old := b.byQuestion[ruling.Question]
 	if b.setAside(ruling) {
 		return ruling, false
@@ -96,7 +96,7 @@ func (b *book) add(ruling Ruling) (Ruling, bool) {
 		}
 	}
 	place := ruling.position()
-	fresh := &line{ruling, place, ruling.digest(place), shelfOf(ruling.Meeting), b.now}
+	fresh := &line{ruling, place, ruling.digest(place), partitionOf(ruling.Meeting), b.now}
 	if old != nil {
 		i := b.search(old.position)
 		b.lines = slices.Delete(b.lines, i, i+1)
@@ -107,8 +107,8 @@ func (b *book) add(ruling Ruling) (Ruling, bool) {
 	return ruling, true
 }
 
-func (b *book) count(l *line, change int) {
-	b.digests[l.shelf] ^= l.digest
+func (b *table) count(l *line, change int) {
+	b.digests[l.partition] ^= l.digest
 	before := b.meetings[l.Meeting]
 	b.meetings[l.Meeting] = tally{before.count + change, before.digest ^ l.digest, max(before.newest, l.At)}
 	if before.count+change == 0 {
@@ -117,20 +117,20 @@ func (b *book) count(l *line, change int) {
 }
 
 // digestOf sums up a scope's part of the first count lines. It costs as much as there are lines after them.
-func (b *book) digestOf(s scope, count int) uint64 {
+func (b *table) digestOf(s scope, count int) uint64 {
 	digest := b.meetings[s.meeting].digest
-	for shelf := range s.shelves.all() {
-		digest ^= b.digests[shelf]
+	for partition := range s.partitions.all() {
+		digest ^= b.digests[partition]
 	}
 	for _, l := range b.lines[count:] {
-		if s.has(l.Meeting, l.shelf) {
+		if s.has(l.Meeting, l.partition) {
 			digest ^= l.digest
 		}
 	}
 	return digest
 }
 
-func (b *book) forget(unwanted func(*line) bool) {
+func (b *table) forget(unwanted func(*line) bool) {
 	b.lines = slices.DeleteFunc(b.lines, func(l *line) bool {
 		if !unwanted(l) {
 			return false
@@ -142,7 +142,7 @@ func (b *book) forget(unwanted func(*line) bool) {
 }
 
 // setDates sets aside the rulings whose time is over. It reports whether a day has changed.
-func (b *book) setDates(date, running Date) bool {
+func (b *table) setDates(date, running Date) bool {
 	last := midnights{midnightOf(date), midnightOf(running)}
 	if last == b.midnights {
 		return false
@@ -154,7 +154,7 @@ func (b *book) setDates(date, running Date) bool {
 }
 
 // bringBack returns the rulings that were set aside, and whose time is not over after all.
-func (b *book) bringBack() (back []Ruling) {
+func (b *table) bringBack() (back []Ruling) {
 	for q, l := range b.lapsed.All() {
 		expired := b.expired(&l.Ruling)
 		if !expired {
@@ -168,7 +168,7 @@ func (b *book) bringBack() (back []Ruling) {
 }
 
 // setAside keeps a ruling apart if its time is over, and reports whether it is.
-func (b *book) setAside(ruling Ruling) bool {
+func (b *table) setAside(ruling Ruling) bool {
 	if !b.expired(&ruling) {
 		return false
 	}

@@ -12,11 +12,11 @@ import (
 const (
 	// Facts wait in their streams while maxQueue events wait for the receiver.
 	maxQueue = 32768
-	// A copy that lacks steps of more than maxRecent entries in all, beyond the last, is sent the whole book.
+	// A copy that lacks steps of more than maxRecent entries in all, beyond the last, is sent the whole outbox.
 	maxRecent = 4096
 )
 
-// edition names what a relay's book says. Two books with one Last and one Step differ only in how many events have been sent.
+// edition names what a relay's outbox says. Two outboxs with one Last and one Step differ only in how many events have been sent.
 type edition struct {
 	// Version starts at its reporter's ballot, and rises by one with each change.
 	Version uint64 `json:"version"`
@@ -24,18 +24,18 @@ type edition struct {
 	Last string `json:"last"`
 	// Step is the version that last changed the table, or zero without one.
 	Step uint64 `json:"step,omitempty"`
-	// Durable is set in every book that has had a reporter. A relay that polls trusts no other.
+	// Durable is set in every outbox that has had a reporter. A relay that polls trusts no other.
 	Durable bool `json:"durable,omitempty"`
 }
 
-// book is what the receiver has been told is going on, and what it has yet to be told. It passes from one reporter to the next.
-type book struct {
+// outbox is what the receiver has been told is going on, and what it has yet to be told. It passes from one reporter to the next.
+type outbox struct {
 	edition
 	Meetings map[string]*meeting `json:"meetings"`
 	Queue    []facts.Event       `json:"queue"`
 	// At is the date of the last event.
 	At time.Time `json:"at,omitzero"`
-	// Table is nil in the book of a reporter that polls.
+	// Table is nil in the outbox of a reporter that polls.
 	Table *facts.Table `json:"table,omitempty"`
 
 	recent []*update // the newest, in order
@@ -45,9 +45,9 @@ type meeting struct {
 	Sources map[protocol.SourceID]*facts.Source `json:"sources"`
 }
 
-// update brings an older book up to date: by what it lacks, or else whole.
+// update brings an older outbox up to date: by what it lacks, or else whole.
 type update struct {
-	Whole *book `json:"whole,omitempty"`
+	Whole *outbox `json:"whole,omitempty"`
 
 	After     string         `json:"after,omitempty"`
 	AfterStep uint64         `json:"base,omitempty"`
@@ -62,7 +62,7 @@ type update struct {
 }
 
 // begun lists the starts that have had no end, under made-up ids.
-func (b *book) begun() (starts []facts.Event) {
+func (b *outbox) begun() (starts []facts.Event) {
 	for name, m := range b.Meetings {
 		starts = append(starts, facts.Event{ID: fmt.Sprintf("%s %q", b.Last, name), Meeting: name})
 		for id, source := range m.Sources {
@@ -72,8 +72,8 @@ func (b *book) begun() (starts []facts.Event) {
 	return starts
 }
 
-// startTable gives a book that has none a table, which goes on from its events.
-func (b *book) startTable(now facts.Date) {
+// startTable gives an outbox that has none a table, which goes on from its events.
+func (b *outbox) startTable(now facts.Date) {
 	var before facts.Date
 	if !b.At.IsZero() {
 		before = min(now, facts.DateOf(b.At))
@@ -83,7 +83,7 @@ func (b *book) startTable(now facts.Date) {
 }
 
 // enter adds what a fold of the table has made.
-func (b *book) enter(folded facts.Result) {
+func (b *outbox) enter(folded facts.Result) {
 	if folded.Change != nil {
 		b.Version++
 		b.apply(&update{After: b.Last, AfterStep: b.Step, Events: folded.Events, Changes: []*facts.Table{folded.Change}, Step: b.Version})
@@ -91,7 +91,7 @@ func (b *book) enter(folded facts.Result) {
 }
 
 // apply takes all of an update but its changes to the table.
-func (b *book) apply(u *update) {
+func (b *outbox) apply(u *update) {
 	for _, event := range u.Events {
 		switch m := b.Meetings[event.Meeting]; {
 		case event.Type == facts.MeetingStarted:
@@ -124,13 +124,13 @@ func (b *book) apply(u *update) {
 }
 
 // sent takes the oldest event off the queue.
-func (b *book) sent() {
+func (b *outbox) sent() {
 	b.Queue = b.Queue[1:]
 	b.Version++
 }
 
-// updateFor returns nil unless this book is the newer.
-func (b *book) updateFor(theirs edition) *update {
+// updateFor returns nil unless this outbox is the newer.
+func (b *outbox) updateFor(theirs edition) *update {
 	if b.Version <= theirs.Version {
 		return nil
 	}
@@ -148,8 +148,8 @@ func (b *book) updateFor(theirs edition) *update {
 	return u
 }
 
-// take ignores an update that is not newer, or that was made for what the book said before.
-func (b *book) take(version uint64, u *update) {
+// take ignores an update that is not newer, or that was made for what the outbox said before.
+func (b *outbox) take(version uint64, u *update) {
 	switch {
 	case u == nil || version <= b.Version:
 	case u.Whole != nil:
@@ -167,12 +167,12 @@ func (b *book) take(version uint64, u *update) {
 }
 
 // empty reports whether it has no name in it.
-func (b *book) empty() bool {
+func (b *outbox) empty() bool {
 	return len(b.Meetings)+len(b.Queue) == 0 && (b.Table == nil || len(b.Table.Spans) == 0)
 }
 
 // has reports whether a source is running, or with no source its meeting.
-func (b *book) has(meeting string, source protocol.SourceID) bool {
+func (b *outbox) has(meeting string, source protocol.SourceID) bool {
 	m := b.Meetings[meeting]
 	return m != nil && (source == 0 || m.Sources[source] != nil)
 }

@@ -6,18 +6,18 @@ import (
 )
 
 func TestAFullMeetingTakesOnlyChangesAndItsEnd(t *testing.T) {
-	n := &Node{book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
+	n := &Node{table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
 	about := func(who int) Question { return Question{Meeting: "m", Participant: fmt.Sprint(who), Topic: Removed} }
 	for who := range MaxPerMeeting {
 		if !n.HasRoom(about(who)) {
 			t.Fatalf("no room after %d", who)
 		}
-		n.book.add(Ruling{Question: about(who), At: Date(who + 1)})
+		n.table.add(Ruling{Question: about(who), At: Date(who + 1)})
 	}
 	if n.HasRoom(about(-1)) || !n.HasRoom(about(7)) || !n.HasRoom(Question{Meeting: "m"}) || !n.HasRoom(Question{Meeting: "other", Topic: Removed}) {
 		t.Error("the wrong rulings have room")
 	}
-	if n.book.setDates(someDay, someDay); !n.HasRoom(about(-1)) || len(n.book.meetings) > 0 {
-		t.Errorf("forgotten rulings still count: %v", n.book.meetings)
+	if n.table.setDates(someDay, someDay); !n.HasRoom(about(-1)) || len(n.table.meetings) > 0 {
+		t.Errorf("forgotten rulings still count: %v", n.table.meetings)
 	}
 }
