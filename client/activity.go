@@ -24,7 +24,8 @@ func (c *Client) Post(ctx context.Context, item protocol.Item) (protocol.ItemID,
 	return ack.Item.ID, nil
 }
 
-// LastPost is the client's last named post, or zero. Give it to the next client's Config, and nobody is shown that one's posts before it.
+// LastPost is the client's last named post that was acknowledged, or zero.
+// Give it to the next client's Config, and nobody is shown that one's posts before it.
 func (c *Client) LastPost() protocol.Place {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -118,9 +119,7 @@ func (c *Client) takePart(ctx context.Context, kind protocol.Type, fields protoc
 func (c *Client) noteReply(before *protocol.Place, reply *protocol.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := c.core.LastPost(); last != nil {
-		c.board.lastPost = *last
-	}
+	c.board.lastPost = c.core.LastPost()
 	if reply.Activity != nil {
 		c.board.takePage(before, reply.Activity)
 	}

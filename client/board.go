@@ -10,7 +10,7 @@ import (
 // News says that a meeting's Items, Rules or choices may have changed.
 type News struct {
 	// Fresh are the items that the client has not had before, on any relay. One author's new ones come in their order.
-	// So a line from before the join is only added to Items, if its author's next has come.
+	// So a line from before the join, or an unacknowledged one, is only added to Items, if its author's next has come.
 	Fresh []protocol.Item
 	// Reactions counts those since the last News.
 	Reactions map[protocol.Reaction]int
@@ -46,9 +46,10 @@ func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 		b.doubted, b.earlier, b.joinedAt = maps.Clone(b.items), a.Earlier, cmp.Or(b.joinedAt, a.Version)
 		clear(b.mine)
 	}
+	overtaken := a.Older && b.doubted == nil // since the pages are complete
 	for _, item := range a.Items {
 		deleted, known := b.deleted[item.ID]
-		if !known && (a.Older || !b.isHistory(&item)) {
+		if !known && !overtaken && (a.Older || !b.isHistory(&item)) {
 			fresh = append(fresh, item)
 		}
 		b.deleted[item.ID], b.read[item.Participant] = deleted, max(b.read[item.Participant], item.At)

@@ -26,3 +26,11 @@ func TestAnAuthorsLinesKeepTheirOrderForAReaderWhoMovesToARelayThatLags(t *testi
 		t.Errorf("the lines came as %q, and %d are listed", fresh, len(b.items))
 	}
 }
+
+func TestAnOvertakenLineIsListedAndNotFresh(t *testing.T) {
+	var b board
+	b.take(&protocol.Activity{Begins: true, Complete: true, Version: 100})
+	if fresh := b.take(&protocol.Activity{Older: true, Items: []protocol.Item{{Place: protocol.Place{ID: 1, At: 101}}}}); len(fresh) > 0 || len(b.items) != 1 {
+		t.Errorf("%d are fresh, and %d are listed", len(fresh), len(b.items))
+	}
+}

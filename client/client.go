@@ -94,10 +94,7 @@ func start(host schedule.Host, config Config) (*Client, error) {
 	c.state.own, c.state.sources = map[protocol.Kind]protocol.SourceID{}, map[protocol.SourceID]protocol.Source{}
 	c.assembler = newAssembler(&c.config, c.callbacks, func() { c.core.RequestKeyframes(mono.Now()) })
 	coreConfig.Media, coreConfig.Follows = c.assembler.hooks(), config.OnActivity != nil
-	c.board.lastPost = config.LastPost
-	if config.LastPost.ID != 0 {
-		coreConfig.LastPost = &config.LastPost
-	}
+	c.board.lastPost, coreConfig.LastPost = config.LastPost, config.LastPost
 	coreConfig.Hooks = clientcore.Hooks{
 		Message: c.onMessage, OwnStatus: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,

@@ -8,7 +8,7 @@ import (
 
 // What a client that has joined with Follows may send. docs/activity.md describes the exchange.
 const (
-	Post       Type = "post"      // Key, Item, maybe After; the Ack's Item has ID, At and State
+	Post       Type = "post"      // Key, Item, maybe After and Acked; the Ack's Item has ID, At and State
 	Vote       Type = "vote"      // Target, Choice, Version
 	React      Type = "react"     // Reaction
 	GetHistory Type = "history"   // Before; the Ack's Activity has chat lines, and Earlier
@@ -37,7 +37,9 @@ type Interaction struct {
 	Key  string `json:"key,omitempty"`
 	Item *Item  `json:"item,omitempty"`
 	// After is the client's last Post that a relay may have taken, leaving anonymous ones out. Nobody is shown this one before that.
-	After  *Place `json:"after,omitempty"`
+	After *Place `json:"after,omitempty"`
+	// Acked is the last that was acknowledged, or zero, and only that one is waited for. If it is nil, that is After.
+	Acked  *Place `json:"acked,omitempty"`
 	Before *Place `json:"before,omitempty"`
 	Target ItemID `json:"target,omitzero"`
 	// Choice counts a poll's options from 1, and is 1 for an upvote. Zero takes a vote back.
@@ -140,7 +142,8 @@ type Activity struct {
 	// Begins marks the first of a connection, and Complete the last page. What has not come in between is no longer there.
 	Begins   bool `json:"begins,omitempty"`
 	Complete bool `json:"complete,omitempty"`
-	// Older marks a page of questions from before those that the client has been sent.
+	// Older marks items from before those that the client has been sent: a page of questions,
+	// or unacknowledged posts that their authors' next have overtaken.
 	Older bool `json:"older,omitempty"`
 	// Earlier is what to give a GetHistory as Before, if there are earlier chat lines.
 	Earlier *Place `json:"earlier,omitempty"`

@@ -123,6 +123,9 @@ func (r *room) tellNews(counting bool) {
 		if len(audience) == 0 {
 			continue
 		}
+		if late := news.Late(board.Sight(sight)); len(late) > 0 {
+			r.send(r.encode(protocol.Activity{Older: true, Items: late}), audience)
+		}
 		a := news.For(board.Sight(sight))
 		if counting {
 			a.Reactions = b.reactions.byName()

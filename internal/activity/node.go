@@ -28,7 +28,7 @@ const (
 	quietAfter, quietLook = 10 * time.Second, time.Second
 	// An item waits for its author's last one as long as two relays are out of reach, since those may have acknowledged it.
 	// After that it has holdOverTrunks to come, or in a cluster of one region holdOnLAN, and is otherwise lost.
-	// One relay alone can hide only a post that was never acknowledged, which is given holdForOne.
+	// One relay alone can hide only a post that was never acknowledged, which is given holdForOne unless its client says so.
 	holdForOne, holdOverTrunks, holdOnLAN = 5 * time.Minute, time.Minute, 5 * time.Second
 	// maxBytes bounds the records of all meetings on one relay.
 	maxBytes = 256 << 20

@@ -73,6 +73,66 @@ func TestOneDeadRelaySilencesNoAuthorForGood(t *testing.T) {
 	bo.expectOrder("second")
 }
 
+func chatAfterUnacked(text string, after, acked protocol.Place) protocol.Message {
+	m := chatAfter(text, after)
+	m.Acked = &acked
+	return m
+}
+
+func TestTwoDeadRelaysSilenceNoAuthorForGood(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	w.hosts[2].node, w.hosts[3].node = nil, nil
+	bo, reader := w.hosts[0].open("bo", protocol.Audience), w.hosts[1].open("cy", protocol.Audience)
+	w.run(settle)
+	second := bo.expect("", chatAfterUnacked("second", protocol.Place{ID: 1, At: bo.version}, protocol.Place{}))
+	bo.expect("", chatAfterUnacked("fourth", protocol.Place{ID: 3, At: second.At + 1}, second))
+	reader.expectOrder("second", "fourth")
+	if exported := w.hosts[1].call((*Node).Export).Activity.Items; len(exported) != 2 {
+		t.Errorf("the export has %+v", exported)
+	}
+}
+
+func TestALineThatOvertakesALostOneWaitsForTheAcknowledgedOneBefore(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	reader := w.hosts[1].open("cy", protocol.Audience)
+	w.run(settle)
+	w.apart = betweenRegions
+	first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
+	w.hosts[0].open("bo", protocol.Audience).expect("", chatAfterUnacked("third", protocol.Place{ID: 2, At: first.At + 1}, first))
+	w.run(time.Hour)
+	w.apart = never
+	if reader.expectOrder("first", "third"); len(reader.history) > 0 {
+		t.Errorf("%q came as history", reader.history)
+	}
+}
+
+func TestAnOvertakenLineThatComesAfterAllIsHistory(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	reader, lone := w.hosts[1].open("cy", protocol.Audience), w.hosts[3]
+	beyond := lone.open("bo", protocol.Audience)
+	w.run(settle)
+	w.apart = func(a, b *host) bool { return (a == lone) != (b == lone) }
+	first := beyond.expect(protocol.NoQuorum, chat("first"))
+	w.hosts[0].open("bo", protocol.Audience).expect("", chatAfterUnacked("second", first, protocol.Place{}))
+	reader.expectOrder("second")
+	w.apart = never
+	beyond.expectOrder("first", "second")
+	exported := w.hosts[1].call((*Node).Export).Activity.Items
+	if !slices.Equal(reader.history, []string{"first"}) || len(exported) != 2 || exported[0].Text != "first" {
+		t.Errorf("%q came as history, and the export has %+v", reader.history, exported)
+	}
+}
+
+func TestALineFollowsAnUnacknowledgedOneThatItsRelayHas(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	bo := w.hosts[0].open("bo", protocol.Audience)
+	first := bo.expect("", chat("first"))
+	second := bo.expect("", chatAfterUnacked("second", first, protocol.Place{}))
+	if p, _, _ := bo.host.node.rooms.Get(allHands.topic()).board.Find(second.ID); p.After != first || p.Overtakes {
+		t.Errorf("it is written as %+v, and should follow %v", p, first)
+	}
+}
+
 func TestRelaysThatHaveLeftSilenceNoAuthor(t *testing.T) {
 	w := newWorld(t, 1, 2, 2)
 	for i, h := range w.hosts[2:] {

@@ -146,19 +146,28 @@ func (r *room) dated(q *request, item protocol.Item) board.Post {
 		p.At = max(r.node.date()/1000*1000, r.board.Erased()+1)
 		return p
 	}
-	p.After = r.predecessor(q)
-	p.At = r.dateAbove(max(p.After.At, q.who.Meeting.began())) + 1
+	named := *cmp.Or(q.After, new(protocol.Place))
+	// An unacknowledged post that is not here may be lost, and to wait for it would hide one that is acknowledged.
+	p.Overtakes = q.Acked != nil && (r.lacks(named) || r.lacks(*q.Acked))
+	if p.Overtakes {
+		p.At, named = named.At, *q.Acked
+	}
+	p.After = r.predecessor(q, named)
+	p.At = r.dateAbove(max(p.At, p.After.At, q.who.Meeting.began())) + 1
 	return p
 }
 
-// predecessor is the post that a new one must follow. A client may have kept its After for days, or have missed a reply.
-func (r *room) predecessor(q *request) (after protocol.Place) {
-	if q.After != nil {
-		_, _, found := r.board.Find(q.After.ID)
-		at, n := q.After.At, r.node
-		if found || at > q.who.Meeting.began() && at+uint64(Retention.Milliseconds()) > n.date() && at+uint64(holdForOne.Milliseconds()) > n.overdue {
-			after = *q.After
-		}
+func (r *room) lacks(post protocol.Place) bool {
+	_, _, found := r.board.Find(post.ID)
+	return post.ID != 0 && !found
+}
+
+// predecessor is the post that a new one must follow. A client may have kept the one that it names for days, or have missed a reply.
+func (r *room) predecessor(q *request, named protocol.Place) (after protocol.Place) {
+	at, n := named.At, r.node
+	_, _, found := r.board.Find(named.ID)
+	if found || at > q.who.Meeting.began() && at+uint64(Retention.Milliseconds()) > n.date() && at+uint64(holdForOne.Milliseconds()) > n.overdue {
+		after = named
 	}
 	if last := r.board.LastShown(q.who.Participant); last != nil && (after.ID == 0 || after.ID == last.After.ID) {
 		return last.Place

@@ -149,6 +149,7 @@ type tab struct {
 	host      *host
 	items     map[protocol.ItemID]protocol.Item
 	order     []string // of the texts, as they came
+	history   []string // those of them that were not news
 	mine      map[protocol.ItemID]int
 	reactions map[protocol.Reaction]int
 	wire      []byte
@@ -171,6 +172,9 @@ func (t *tab) take(message *protocol.Message, text []byte) {
 	for _, item := range a.Items {
 		if _, known := t.items[item.ID]; !known {
 			t.order = append(t.order, item.Text)
+			if a.Older {
+				t.history = append(t.history, item.Text)
+			}
 		}
 		t.items[item.ID] = item
 	}

@@ -21,9 +21,10 @@ type deed struct {
 
 // deeds is the client's part in that activity.
 type deeds struct {
-	open     []*deed
-	lastPost *protocol.Place // the last named one that some relay has, or may have
-	version  uint64          // the highest that it has been told of, or has used
+	open      []*deed
+	lastTaken protocol.Place // the last named post that some relay has, or may have
+	lastAcked protocol.Place
+	version   uint64 // the highest that it has been told of, or has used
 	// The last that it was told of runs on with the time, so that it also beats what another tab has done beyond a cut.
 	told   uint64
 	toldAt mono.Time

@@ -68,8 +68,8 @@ type Config struct {
 	Standby bool
 	// Follows has the client sent its meeting's activity, and lets it TakePart.
 	Follows bool
-	// LastPost is that of an earlier client of the participant's, or nil.
-	LastPost *protocol.Place
+	// LastPost is that of an earlier client of the participant's, or zero.
+	LastPost protocol.Place
 	// Seed draws the order of failover, jitter and RTP numbers. Keys do not depend on it.
 	Seed uint64
 	// TokenAlone resumes without restating the view. A view that is not known to be saved

@@ -14,8 +14,19 @@ func (d *deed) isNamedPost() bool {
 	return d.message.Type == protocol.Post && d.message.Item != nil && !d.message.Item.Anonymous
 }
 
-// LastPost is the last named post that some relay has, or may have. It is nil if there is none.
-func (c *Client) LastPost() *protocol.Place { return cmp.Or(c.deeds.lastPost, c.config.LastPost) }
+// LastPost is the last named post that was acknowledged, or zero.
+func (c *Client) LastPost() protocol.Place { return cmp.Or(c.deeds.lastAcked, c.config.LastPost) }
+
+// predecessors gives the next named post's After and Acked.
+func (c *Client) predecessors() (after, acked *protocol.Place) {
+	switch last, taken := c.LastPost(), c.deeds.lastTaken; {
+	case taken.ID != 0 && taken.ID != last.ID:
+		return &taken, &last
+	case last.ID != 0:
+		return &last, nil
+	}
+	return nil, nil
+}
 
 // sendNextPost sends the oldest named post that the home has not applied, unless that awaits its reply.
 func (c *Client) sendNextPost(now mono.Time) {
@@ -29,7 +40,9 @@ func (c *Client) sendNextPost(now mono.Time) {
 		if d.sentTo != c.home {
 			d.sentTo, d.applied, d.repeated = c.home, false, d.message.ID != 0
 			if !d.repeated {
-				d.message.After = c.LastPost()
+				d.message.After, d.message.Acked = c.predecessors()
+			} else if d.message.Acked != nil { // the repeat of an earlier one may have been acknowledged since
+				d.message.Acked = new(c.LastPost())
 			}
 			c.sendDeed(c.home, d, now)
 		}
@@ -47,8 +60,11 @@ func (c *Client) settlePost(d *deed, reply *protocol.Message, now mono.Time) boo
 	if reply.Item == nil || !d.applied && !d.repeated {
 		return true
 	}
-	if last := c.deeds.lastPost; d.done != nil || last == nil || last.ID == reply.Item.ID { // the repeat of an earlier one is not the last
-		c.deeds.lastPost = &reply.Item.Place
+	if reply.Type == protocol.Ack {
+		c.deeds.lastAcked = reply.Item.Place
+	}
+	if last := c.deeds.lastTaken; d.done != nil || last.ID == 0 || last.ID == reply.Item.ID { // the repeat of an earlier one is not the last
+		c.deeds.lastTaken = reply.Item.Place
 	}
 	return true
 }

@@ -35,6 +35,9 @@ func (a *author) wantSent(want ...string) {
 		if a.last.After != nil {
 			text += fmt.Sprint(" after ", uint64(a.last.After.ID))
 		}
+		if a.last.Acked != nil {
+			text += fmt.Sprint(" or ", uint64(a.last.Acked.ID))
+		}
 		got = append(got, text)
 	}
 	if !slices.Equal(got, want) {
@@ -81,12 +84,14 @@ func TestNoPostOvertakesOneThatALostRelayMayHave(t *testing.T) {
 			a.move()
 			a.wantSent("1", "1")
 			a.post(2)
-			if a.reply(reason, false, 1); reason != protocol.Forbidden {
-				a.wantSent()
-				a.run(saveRetry)
-				a.wantSent("1")
-				a.reply("", false, 1)
+			if a.reply(reason, false, 1); reason == protocol.Forbidden {
+				a.wantSent("2 after 1 or 0")
+				return
 			}
+			a.wantSent()
+			a.run(saveRetry)
+			a.wantSent("1")
+			a.reply("", false, 1)
 			a.wantSent("2 after 1")
 		})
 	}
@@ -98,17 +103,23 @@ func TestPostsThatAreShownAndNotSavedKeepTheirOrderOnTheNextRelay(t *testing.T) 
 		a.wantSent("1")
 		a.reply(protocol.NoQuorum, true, 1)
 		a.post(2)
-		a.wantSent("2 after 1")
+		a.wantSent("2 after 1 or 0")
 		a.reply(protocol.NoQuorum, true, 2)
 		a.post(3)
 		a.move()
-		a.wantSent("3 after 2", "1")
+		a.wantSent("3 after 2 or 0", "1")
 		a.reply("", false, 1)
-		a.wantSent("2 after 1")
+		a.wantSent("2 after 1 or 1")
 		a.reply("", false, 2)
-		a.wantSent("3 after 2")
+		a.wantSent("3 after 2 or 2")
 		a.reply("", false, 3)
 		a.post(4)
 		a.wantSent("4 after 3")
+		a.reply(protocol.NoQuorum, true, 4)
+		a.post(5)
+		a.wantSent("5 after 4 or 3")
+		if last := a.client.LastPost(); last.ID != 3 {
+			t.Errorf("the next client would wait for %v", last.ID)
+		}
 	})
 }

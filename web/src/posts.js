@@ -4,7 +4,12 @@ import { MeetingError } from "./protocol.js";
 /** @import { Place, Request } from "./activity.js" */
 /** @import { Message } from "./protocol.js" */
 
-/** @typedef {{read: () => Place | undefined, write: (place: Place) => void}} Cursor Where an author's pages share their last post. */
+/**
+ * @typedef {object} Last What an author's next post follows.
+ * @property {Place} [after] The last that some relay has, or may have.
+ * @property {Partial<Place>} [acked] The last that was acknowledged, or an empty one. If it is left out, that is `after`.
+ */
+/** @typedef {{read: () => Last, write: (last: Last) => void}} Cursor Where an author's pages share that. */
 
 /** Bounds the posts that are repeated after their refusal. */
 const maxUnsaved = 16;
@@ -16,8 +21,8 @@ const repostWait = 1000;
  * So they go one at a time, and none passes a post that some relay may have taken.
  */
 export class Posts {
-  /** The last that some relay has, or may have. @type {Place | undefined} */
-  #last;
+  /** @type {Last} */
+  #last = {};
   /** Shown, and not yet safe. They go again before the next, which would wait for them if they were lost. @type {Request[]} */
   #unsaved = [];
   /** @type {Promise<unknown>} */
@@ -36,30 +41,31 @@ export class Posts {
 
   /** Resolves with the acknowledgement. @param {Request} post */
   send(post) {
-    const reply = this.#queue.then(() => this.#settle({ ...post, after: this.#latest() }));
+    const reply = this.#queue.then(() => this.#settle({ ...post, ...this.#latest() }));
     this.#queue = reply.catch(() => {});
     return reply;
   }
 
   #latest() {
     const shared = this.#cursor?.read();
-    return shared && shared.at > (this.#last?.at ?? 0) ? shared : this.#last;
+    return shared?.after && shared.after.at >= (this.#last.after?.at ?? 0) ? shared : this.#last;
   }
 
   /** @param {Request} post */
   async #settle(post) {
     let sends = 0;
     for (;;) {
-      for (const earlier of this.#unsaved) void this.#repeat(earlier);
+      for (const earlier of this.#unsaved) void this.#repeat(earlier, post);
       try {
         const ack = await this.#request(post, () => sends++);
-        this.#follow(ack.item);
+        if (ack.item) this.#follow({ after: placeOf(ack.item) });
         this.#unsaved = [];
         return ack;
       } catch (error) {
         if (!(error instanceof MeetingError)) throw error;
         if (!isUndecided(error, sends)) {
-          if (error.applied || sends > 1) this.#follow(error.item);
+          const { after = {}, acked = after } = this.#latest();
+          if (error.item && (error.applied || sends > 1)) this.#follow({ after: placeOf(error.item), acked });
           if (error.applied) this.#unsaved = [...this.#unsaved, post].slice(0, maxUnsaved);
           throw error;
         }
@@ -68,23 +74,34 @@ export class Posts {
     }
   }
 
-  /** One that a relay has not taken is given up, since a later copy would be dated after those that follow it. @param {Request} post */
-  async #repeat(post) {
+  /**
+   * One that a relay has not taken is given up, since a later copy would be dated after those that follow it.
+   * @param {Request} post
+   * @param {Request} next
+   */
+  async #repeat(post, next) {
     try {
-      await this.#request(post);
+      const { item } = await this.#request(post);
+      const { after, acked } = this.#latest();
+      if (item && acked && item.at > (acked.at ?? 0)) {
+        this.#follow({ after, acked: placeOf(item) });
+        for (const later of [...this.#unsaved, next]) later.acked = placeOf(item); // they may yet go to another relay
+      }
     } catch (error) {
       if (error instanceof MeetingError && (error.applied || isLost(error))) return;
     }
     this.#unsaved = this.#unsaved.filter((other) => other !== post);
   }
 
-  /** @param {Place} [item] */
-  #follow(item) {
-    if (!item) return;
-    this.#last = { id: item.id, at: item.at };
-    this.#cursor?.write(this.#last);
+  /** @param {Last} last */
+  #follow(last) {
+    this.#last = last;
+    this.#cursor?.write(last);
   }
 }
+
+/** @param {Place} item */
+const placeOf = ({ id, at }) => ({ id, at });
 
 /**
  * A cursor in the browser's storage, which outlasts a reload and is shared by tabs. Where that is blocked, each page keeps its own order.
@@ -96,15 +113,15 @@ export function storedCursor(author) {
   return {
     read() {
       try {
-        const [, id, at] = /^([0-9a-f]{16}) (\d{1,15})$/.exec(localStorage.getItem(key()) ?? "") ?? [];
-        return id ? { id, at: Number(at) } : undefined;
+        const [, id, at, ackedID, ackedAt] = /^([0-9a-f]{16}) (\d{1,15})(?: ([0-9a-f]{16})? (\d{1,15}))?$/.exec(localStorage.getItem(key()) ?? "") ?? [];
+        return id ? { after: { id, at: Number(at) }, acked: ackedAt ? { id: ackedID, at: Number(ackedAt) } : undefined } : {};
       } catch {
-        return undefined;
+        return {};
       }
     },
-    write({ id, at }) {
+    write({ after, acked }) {
       try {
-        localStorage.setItem(key(), `${id} ${at}`);
+        localStorage.setItem(key(), [after, acked].flatMap((place) => (place ? [place.id, place.at ?? 0] : [])).join(" "));
       } catch {
         // Storage is blocked or full.
       }

@@ -102,10 +102,39 @@ for (const reason of ["no_quorum", "rate_limited", "forbidden"]) {
   });
 }
 
-test("a reloaded page and another tab name the author's last post", async (t) => {
+function provideStorage(t) {
   const kept = new Map();
   Object.defineProperty(globalThis, "localStorage", { configurable: true, value: { getItem: (key) => kept.get(key), setItem: (key, text) => kept.set(key, text) } });
   t.after(() => delete globalThis.localStorage);
+}
+
+test("a reloaded page says which of its posts was last acknowledged", async (t) => {
+  provideStorage(t);
+  const named = [];
+  const relay = async ({ after, acked, item: { text } }) => {
+    const at = named.push(JSON.stringify([after?.at, acked && [acked.id, acked.at]]));
+    const item = { at, id: String(at).repeat(16) };
+    if (text === "unsaved") throw refusalOf({ reason: "no_quorum", applied: true, item });
+    return { item };
+  };
+  for (const text of ["unsaved", "saved", "unsaved", "unsaved", "saved", "saved"]) {
+    const page = new Activity(relay, () => false, storedCursor(() => ({ meeting: "m", participant: "bo" })));
+    await page.post({ kind: "chat", text }).catch(() => {});
+  }
+  assert.deepEqual(named, ["[null,null]", "[1,[null,0]]", "[2,null]", '[3,["2222222222222222",2]]', '[4,["2222222222222222",2]]', "[5,null]"]);
+});
+
+test("a post counts as acknowledged once its repeat is", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [{ orders, first }, second] = [await author("a", "b"), home()];
+  await reply(first, "no_quorum", true);
+  await reply({ sent: first.sent.slice(0, -1) });
+  orders.turnTo(second);
+  assert.deepEqual([first.sent.at(-1).acked, posts(second), second.sent[0].acked], [{}, ["b after a"], { id: "a", at: 1 }]);
+});
+
+test("a reloaded page and another tab name the author's last post", async (t) => {
+  provideStorage(t);
   const named = [];
   const relay = async ({ after }) => ({ item: { at: named.push(after?.at), id: "0123456789abcdef" } });
   const page = (participant) => new Activity(relay, () => false, storedCursor(() => ({ meeting: "m", participant })));

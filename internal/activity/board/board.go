@@ -8,6 +8,7 @@
 //   - An erasure drops all that is dated up to it, but for the rules.
 //
 // An item is shown only after the one that its author posted before it, which may be in another relay's stream.
+// One that was never acknowledged can be overtaken. If it comes after all, it takes its place in the list, and is not news.
 package board
 
 import (
@@ -34,6 +35,7 @@ type Board struct {
 	lists    map[protocol.ItemKind]*list
 	spoke    map[string]uint64 // the date of each participant's last chat line
 	last     map[string]*entry // each participant's latest that is shown
+	overtook map[string]uint64 // the date of each participant's latest that is shown, and Overtakes
 
 	changed, recounted ordered.Map[*entry, struct{}]
 	voted              []Vote
@@ -43,6 +45,7 @@ type Board struct {
 type entry struct {
 	Post
 	shown  bool
+	late   bool // it was overtaken
 	mark   Mark
 	totals [1 + protocol.MaxOptions]int32 // by choice
 }
@@ -57,7 +60,8 @@ type list struct {
 // New returns an empty board.
 func New() *Board {
 	return &Board{
-		entries: map[protocol.ItemID]*entry{}, ballots: map[Voter][]Vote{}, spoke: map[string]uint64{}, last: map[string]*entry{},
+		entries: map[protocol.ItemID]*entry{}, ballots: map[Voter][]Vote{},
+		spoke: map[string]uint64{}, last: map[string]*entry{}, overtook: map[string]uint64{},
 		lists: map[protocol.ItemKind]*list{protocol.Chat: {}, protocol.Question: {}, protocol.Poll: {}, protocol.Caption: {}},
 	}
 }
@@ -179,6 +183,10 @@ func (b *Board) Show(overdue uint64, most int) bool {
 		e.shown, l.entries = true, append(l.entries, e)
 		if last := b.last[e.Participant]; e.Participant != "" && (last == nil || last.At < e.At) {
 			b.last[e.Participant] = e
+		}
+		e.late = e.At < b.overtook[e.Participant]
+		if e.Overtakes && !e.late {
+			b.overtook[e.Participant] = e.At
 		}
 		if !e.deleted() {
 			b.touch(e)

@@ -22,6 +22,8 @@ func (s Stamp) compare(t Stamp) int {
 type Post struct {
 	protocol.Item
 	After protocol.Place
+	// Overtakes says that its author has unacknowledged posts since After, which it does not wait for.
+	Overtakes bool
 }
 
 // Vote is one person's choice on one item.
@@ -83,7 +85,7 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At)
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes)
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -139,7 +141,7 @@ func decodePost(f *tagged.Fields) Post {
 			Place: protocol.Place{ID: protocol.ItemID(f.Uint64(1)), At: f.Uint(2)}, Kind: protocol.ItemKind(f.Text(3)),
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
 		},
-		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)},
+		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
 	}
 	if f.Bool(10) {
 		p.State = protocol.ItemPending

@@ -65,7 +65,7 @@ func itemsOf(entries []*entry, sight Sight) (items []protocol.Item) {
 
 // News is what has changed on a board.
 type News struct {
-	changed, recounted []*entry
+	changed, late, recounted []*entry
 	// Votes are those that have come to stand.
 	Votes []Vote
 }
@@ -75,7 +75,11 @@ func (b *Board) TakeNews(totals bool) News {
 	news := News{Votes: b.voted}
 	b.voted = nil
 	for e := range b.changed.Drain() {
-		news.changed = append(news.changed, e)
+		if e.late && !e.deleted() {
+			news.late = append(news.late, e)
+		} else {
+			news.changed = append(news.changed, e)
+		}
 	}
 	if totals {
 		for e := range b.recounted.Drain() {
@@ -103,6 +107,9 @@ func (n News) For(sight Sight) protocol.Activity {
 	}
 	return a
 }
+
+// Late has the overtaken items that somebody may see, which For leaves out.
+func (n News) Late(sight Sight) []protocol.Item { return itemsOf(n.late, sight) }
 
 // last returns up to so many entries from before a place, and the place of the first if there are more.
 func (l *list) last(count int, before *protocol.Place, sight Sight) (entries []*entry, earlier *protocol.Place) {
