@@ -11,7 +11,7 @@ An empty or restored disk needs books that include one of every majority, or its
 
 **What failed.** Relays that had waited together for a first start were stuck when one of them finished first. A relay that has caught up meanwhile now vouches alone.
 
-**Tests.** `ledger/start_test.go`, `ledger/keeper_test.go`.
+**Tests.** `ledger/start_test.go`, `ledger/replica_test.go`.
 
 **Cost.** With a region down, joins wait up to 0.7 s after a restart of another. So do a meeting's first joins on a relay, if most of its keepers are down.
 In a cluster of three with one down, an emptied relay admits nobody.

@@ -42,7 +42,7 @@ type message struct {
 	offer bool
 	// topics is the last that its sender acts on, or zero from a release before Backstage.
 	topics Topic
-	roster uint64 // of the layout of a pull's sender
+	roster uint64 // of the layout of a pull's sender, or the newest that a receipt's knows of
 }
 
 // The tags of a message, and then of a ruling.

@@ -63,6 +63,7 @@ type Node struct {
 	fetching      ordered.Map[string, mono.Time] // until when
 
 	pushes []*push
+	ahead  rosterAhead
 	lodged []*lodging
 	pulls  []*pull
 	start  catchUp
@@ -121,6 +122,7 @@ func (n *Node) Reload(layout *cluster.Layout) {
 		}
 	}
 	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
+	n.widenPushes()
 	before := n.assigned
 	n.assign(layout, self.Region)
 	if !maps.Equal(before, n.assigned) {
@@ -211,9 +213,9 @@ func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling, lodged
 
 func (n *Node) confirm(r receipt, unsaved bool) {
 	if r.to == n.config.Self {
-		n.onHave(r.to, r.hash, unsaved)
+		n.onHave(r.to, r.hash, n.newestRoster(), unsaved)
 	} else {
-		n.send(r.to, message{kind: kindHave, hash: r.hash, unsaved: unsaved})
+		n.send(r.to, message{kind: kindHave, hash: r.hash, unsaved: unsaved, roster: n.newestRoster()})
 	}
 }
 
@@ -238,8 +240,9 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 			n.take(now, from, ruling, m.unsaved)
 		}
 	case kindHave:
-		n.onHave(from, m.hash, m.unsaved)
+		n.onHave(from, m.hash, m.roster, m.unsaved)
 	case kindPull:
+		n.hearRoster(now, from, m.roster)
 		n.onPull(now, from, &m)
 	case kindPage:
 		n.onPage(now, from, &m)

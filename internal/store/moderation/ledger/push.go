@@ -28,6 +28,8 @@ var ErrNoQuorum = errors.New("this is in force, but too few relays are in reach 
 type push struct {
 	ruling  Ruling
 	hash    uint64
+	targets []cluster.RelayID
+	roster  uint64 // the newest that a receipt has given
 	missing []cluster.RelayID
 	unsaved []cluster.RelayID // those that have it only in memory, the quickest first
 	saved   int               // how many have it on disk
@@ -41,7 +43,7 @@ type push struct {
 // the ruling is safe, and every other relay has it too or has had reachWait to say so.
 func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string, err error)) {
 	p := &push{
-		ruling: ruling, hash: ruling.position().hash,
+		ruling: ruling, hash: ruling.position().hash, targets: n.others,
 		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, done: done,
 	}
 	n.pushes, n.table.now = append(n.pushes, p), now
@@ -64,10 +66,13 @@ func (n *Node) unreached(p *push) (names []string) {
 			names = append(names, relay.Name)
 		}
 	}
+	if n.lacksRoster(p) {
+		names = append(names, newcomers)
+	}
 	return names
 }
 
-func (n *Node) onHave(from cluster.RelayID, hash uint64, unsaved bool) {
+func (n *Node) onHave(from cluster.RelayID, hash, roster uint64, unsaved bool) {
 	if !unsaved {
 		n.noteLodgedSaved(from, hash)
 	}
@@ -77,6 +82,7 @@ func (n *Node) onHave(from cluster.RelayID, hash uint64, unsaved bool) {
 			continue
 		}
 		p.missing, p.unsaved = slices.DeleteFunc(p.missing, isSender), slices.DeleteFunc(p.unsaved, isSender)
+		p.roster = max(p.roster, roster)
 		if unsaved {
 			p.unsaved = append(p.unsaved, from)
 		} else {
@@ -94,6 +100,7 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		}
 		switch done := p.done; {
 		case done == nil:
+		case n.lacksRoster(p) && age < quorum.Timeout:
 		case len(p.missing) == 0 || p.safe(now):
 			p.done = nil
 			done(n.unreached(p), nil)
@@ -101,7 +108,7 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 			p.done = nil
 			done(n.unreached(p), ErrNoQuorum)
 		}
-		if len(p.missing) == 0 || answered && n.Lookup(p.ruling.Question).At != p.ruling.At {
+		if len(p.missing) == 0 && (!n.lacksRoster(p) || age >= pushSpan) || answered && n.Lookup(p.ruling.Question).At != p.ruling.At {
 			if answered {
 				n.config.Changed(p.ruling)
 			}

@@ -7,20 +7,29 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 )
+
+// takeOutAndRestart has a relay leave and start again. It returns the layout that takes it back.
+func (w *world) takeOutAndRestart(back *relay) *cluster.Layout {
+	with, without := new(*w.layout), w.layout.Only(func(relay cluster.Relay) bool { return relay.ID != back.ID })
+	without.Roster, with.Roster = 2, 3
+	for _, r := range w.relays {
+		if r != back {
+			r.node.Reload(without)
+		}
+	}
+	w.layout = new(*with)
+	w.layout.Unadmitted, w.layout.Roster = true, without.Roster
+	w.start(back)
+	return with
+}
 
 // muteAfterAReturn takes back a relay that had left, and has a mute acknowledged once that serves the meeting.
 // The mute's issuer hears of the return late.
 func muteAfterAReturn(t *testing.T, late time.Duration) (w *world, issuer, back *relay) {
 	w = withFullLogs(t, 1, 1, 4, 1)
-	issuer, back, all := w.relays[0], w.relays[3], w.layout
-	for _, r := range w.relays[:3] {
-		r.node.Reload(all.Only(func(relay cluster.Relay) bool { return relay.ID != back.ID }))
-	}
-	w.layout = new(*all)
-	w.layout.Unadmitted = true
-	w.start(back)
+	issuer, back = w.relays[0], w.relays[3]
+	all := w.takeOutAndRestart(back)
 	for _, r := range w.relays[1:] {
 		r.node.Reload(all)
 	}
@@ -54,9 +63,38 @@ func TestAMuteReachesARelayThatIsBack(t *testing.T) {
 }
 
 func TestAMuteReachesARelayWhoseReturnItsIssuerHasMissed(t *testing.T) {
-	known.Bug(t, "bug-a-push-leaves-out-a-relay-that-is-back", "is not named as unreached", func(t *testing.T) { wantMuteOrUnreached(t, 2*time.Second) })
+	wantMuteOrUnreached(t, 2*time.Second)
 }
 
 func TestARelayWhoseReturnWasMissedRefusesAnOutdatedVersion(t *testing.T) {
-	known.Bug(t, "bug-a-push-leaves-out-a-relay-that-is-back", "outdated version got <nil>", func(t *testing.T) { wantOutdatedWriteRefused(t, 2*time.Second) })
+	wantOutdatedWriteRefused(t, 2*time.Second)
+}
+
+func TestAnAcknowledgementWaitsForARelayOfWhichItsIssuerHearsMeanwhile(t *testing.T) {
+	w, issuer, back := muteAfterAReturn(t, 400*time.Millisecond)
+	if unreached := issuer.node.Unreached(mute); len(unreached) > 0 || !back.node.Lookup(mute).Yes {
+		t.Errorf("%v are unreached, and %s has %v", unreached, back.Name, back.node.Lookup(mute))
+	}
+	if err := w.write(back, Write{Question: mute, IfSeen: true}); !errors.Is(err, ErrChanged) {
+		t.Errorf("an unmute on an outdated version got %v", err)
+	}
+}
+
+func TestARosterThatDoesNotComeLeavesNewRelaysUnreached(t *testing.T) {
+	w, issuer, _ := muteAfterAReturn(t, 10*time.Second)
+	if got := issuer.node.Unreached(mute); !slices.Equal(got, []string{newcomers}) {
+		t.Errorf("%v are unreached", got)
+	}
+	w.within(10*time.Second, "the last receipt", func() bool { return len(issuer.node.Unreached(mute)) == 0 })
+}
+
+func TestARelayThatAloneKnowsOfItsReturnCountsAsUnreached(t *testing.T) {
+	w := withFullLogs(t, 1, 1, 4, 1)
+	issuer, back := w.relays[0], w.relays[3]
+	back.node.Reload(w.takeOutAndRestart(back))
+	w.within(3*time.Second, "catching up", func() bool { return back.node.Knows(w.now, mute.Meeting) })
+	w.mustWrite(issuer, Write{Question: mute, Yes: true})
+	if got := issuer.node.Unreached(mute); !slices.Equal(got, []string{newcomers}) {
+		t.Errorf("%v are unreached", got)
+	}
 }
