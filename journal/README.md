@@ -385,7 +385,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A speaker who joins beyond a cut is live](bug-a-speaker-joins-beyond-a-cut.md) **Open**
 - [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
-- [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md) **Open**
+- [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
 - [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md) **Open**
 - [A voice that was muted beyond a cut is in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
 - [A recorded picture is dated late](bug-a-recorded-picture-is-dated-late.md) **Open**
