@@ -40,7 +40,7 @@ unlink_missing() {
 deb() {
 	local stage=$1 arch=$2 root=$work/deb-$2
 	install -D "$stage/trunkline" "$root/usr/bin/trunkline"
-	install -Dm644 packaging/trunkline@.service -t "$root/lib/systemd/system"
+	install -Dm644 packaging/*.service -t "$root/lib/systemd/system"
 	install -Dm644 packaging/sysctl.conf "$root/usr/lib/sysctl.d/60-trunkline.conf"
 	install -Dm644 "$work/completion.bash" "$root/usr/share/bash-completion/completions/trunkline"
 	install -Dm644 LICENSE "$root/usr/share/doc/trunkline/copyright"

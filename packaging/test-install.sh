@@ -16,7 +16,7 @@ PATH=/usr/sbin:/usr/bin:/sbin:/bin
 config=/etc/trunkline/cluster.yaml unit=/lib/systemd/system/trunkline@.service
 
 dpkg --install "$deb"
-[[ -z $(systemd-analyze verify trunkline@east-1.service 2>&1 | tee /dev/stderr) ]]
+[[ -z $(systemd-analyze verify trunkline@east-1.service trunkline-office.service 2>&1 | tee /dev/stderr) ]]
 trunkline init /etc/trunkline >/dev/null
 sed -i 's|data_dir: data/|data_dir: /var/lib/trunkline/|' $config
 chown trunkline /etc/trunkline/cluster.key
@@ -33,8 +33,12 @@ for name in east-1 east-2 west-1; do as_unit ExecStart $name 2>/run/$name.log & 
 timeout 30 sh -c "until trunkline status --config $config >/dev/null 2>&1; do sleep 0.5; done" || { cat /run/*.log && exit 1; }
 MAINPID=$(pgrep -f '^/usr/bin/trunkline relay .*east-1')
 export MAINPID
+trunkline office add --config $config --name berlin --region east --out /run/office.credential >>$config
 as_unit ExecReload east-1 >/dev/null
 timeout 30 sh -c 'until grep -q msg=reloaded /run/east-1.log; do sleep 0.1; done'
+install -m 600 -o trunkline /run/office.credential /etc/trunkline
+OFFICE_FLAGS=--listen=127.0.0.1:7040 unit=/lib/systemd/system/trunkline-office.service as_unit ExecStart "" 2>/run/office.log &
+timeout 30 sh -c "until trunkline status --config $config | grep -Eq '^berlin +east +1 '; do sleep 0.5; done" || { cat /run/office.log && exit 1; }
 echo 'regoins: []' >>$config
 if as_unit ExecReload east-1; then
 	echo "a reload of a bad file succeeds" >&2

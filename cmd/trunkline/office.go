@@ -41,20 +41,23 @@ type officeAddCommand struct {
 }
 
 func (c *officeAddCommand) Run(stdout io.Writer) error {
-	credential, err := c.write()
+	loaded, err := config.Load(c.Config)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
-	_, err = fmt.Fprintf(stdout, "# Put this under \"offices:\" in the cluster file, and reload every relay.\n  - {name: %q, region: %q, credential_sha256: \"%x\"}\n",
-		c.Name, c.Region, credential.Digest())
+	credential, err := c.write(loaded)
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	head := "# Add this to the cluster file, and reload every relay.\noffices:"
+	if len(loaded.Offices) > 0 {
+		head = `# Add this under "offices:" in the cluster file, and reload every relay.`
+	}
+	_, err = fmt.Fprintf(stdout, "%s\n  - {name: %q, region: %q, credential_sha256: \"%x\"}\n", head, c.Name, c.Region, credential.Digest())
 	return err
 }
 
-func (c *officeAddCommand) write() (credential driver.Credential, err error) {
-	loaded, err := config.Load(c.Config)
-	if err != nil {
-		return credential, err
-	}
+func (c *officeAddCommand) write(loaded *config.Cluster) (credential driver.Credential, err error) {
 	near := office.RosterOf(loaded.Declared(), nil, cluster.Office{Region: c.Region}).Relays
 	switch {
 	case !slices.ContainsFunc(loaded.Declared().Regions, func(region cluster.Region) bool { return region.Name == c.Region }):

@@ -141,6 +141,12 @@ func (s *Status) Table() string {
 				float64(way.Rate)/1e6, limit, 100*way.Loss, way.RTT, streams(way.Carried), streams(way.Shed))
 		}
 	}
+	if len(s.Offices) > 0 {
+		line("\nOFFICE\tREGION\tRELAYS\tVIEWERS\tMBPS\tSAVED")
+	}
+	for _, office := range s.Offices {
+		line("%s\t%s\t%d\t%d\t%.1f\t%.1f", office.Name, office.Region, len(office.Relays), office.Viewers, float64(office.Rate)/1e6, float64(office.Saved)/1e6)
+	}
 	if len(s.Meetings) > 0 {
 		line("\nMEETING\tCLIENTS\tSOURCES\tRELAYS")
 	}
