@@ -316,7 +316,7 @@ func TestATrunkIsMeasuredBeforeItsFirstLoad(t *testing.T) {
 		s.wanted, s.duration, s.shape.Capacity = watching(0), time.Second, capacity
 		s.wanted[0] = media.Only(protocol.Low)
 		got := simulate(s, 1).estimator.PacingRate()
-		if thin := capacity < releaseRate; thin && (got < capacity.Times(0.8) || got > capacity.Times(1.05)) || !thin && got != units.Unlimited {
+		if got < capacity.Times(0.8) || got > capacity.Times(1.05) {
 			t.Errorf("a trunk of %v is paced at %v", capacity, got)
 		}
 	}

@@ -61,7 +61,7 @@ func (e *Estimator) Inherit(now mono.Time) {
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
 	e.Inherit(now)
 	if legacy.Open || legacy.Capacity == 0 {
-		e.trunk.proved, e.trunk.loaded, e.trunk.loadAt = legacy.Capacity, true, now
+		e.trunk.proved, e.trunk.loadAt = legacy.Capacity, now
 		return
 	}
 	e.capacity, e.holds, e.prober = legacy.Capacity, microsOf(legacy.Queue), prober{dueAt: now.Add(leastProbeGap)}

@@ -12,8 +12,8 @@ const (
 	holdRate = 1000 * units.Kbps
 	// wideRate is a load that would fill a link's queue for seconds while a survey holds it back.
 	wideRate = 8 * holdRate
-	// After a fault, replays come on top of such a load, all at once. So it is paced at the rate that the link has
-	// proved, or at wideRoom times the load if that is more. A late driver may catch up by half of wideQueue.
+	// After a fault, replays come all at once, to an idle link too. So every link is paced at the rate that it has
+	// proved, or at wideRoom times its load if that is more. A late driver may catch up by half of wideQueue.
 	wideRoom  = 1.25
 	wideQueue = 40 * millisecond
 	// The load that counts for that grows by loadGrowth a second at most, since a fault inflates it for a moment.
@@ -32,7 +32,6 @@ type trunkCare struct {
 	inUse      bool       // since Survey it has been given a demand, so no longer stands by for another link
 	proved     units.Rate // by a long train, on a link that has shown no limit
 	random     randomLoss
-	loaded     bool       // it has carried wideRate
 	load       units.Rate // as of loadAt
 	loadAt     mono.Time
 	largeAt    mono.Time // when a large packet was last sent
@@ -68,17 +67,18 @@ func (e *Estimator) nextSounding() mono.Time {
 func (t *trunkCare) followLoad(now mono.Time, used units.Rate) {
 	t.inUse = t.surveyed
 	if t.inUse {
-		most := max(t.load, t.proved.Times(1/wideRoom)).Times(1 + loadGrowth*min(max(0, now.Sub(t.loadAt)), time.Second).Seconds())
-		t.load, t.loadAt, t.loaded = min(used, most), now, t.loaded || used >= wideRate
+		most := max(t.load, wideRate, t.proved.Times(1/wideRoom)).Times(1 + loadGrowth*min(max(0, now.Sub(t.loadAt)), time.Second).Seconds())
+		t.load, t.loadAt = min(used, most), now
 	}
 }
 
-// widePace is the pace of a link that has shown no limit, has carried wideRate and has proved a rate; or else units.Unlimited.
+// widePace is the pace of a link that has shown no limit and has proved a rate; or else units.Unlimited.
+// Trains for a light load prove little, so any load counts as wideRate at least.
 func (e *Estimator) widePace() units.Rate {
-	if e.capacity != 0 || !e.trunk.loaded || e.trunk.proved == 0 {
+	if e.capacity != 0 || e.trunk.proved == 0 {
 		return units.Unlimited
 	}
-	return max(e.trunk.proved, e.trunk.load.Times(wideRoom))
+	return max(e.trunk.proved, max(e.trunk.load, wideRate).Times(wideRoom))
 }
 
 // SetRival says whether another sender may be using the link. A train proves the whole capacity to each

@@ -1,25 +1,27 @@
 package sim_test
 
 import (
+	"strconv"
 	"testing"
 
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 )
 
 func TestADetourFitsATrunkWithAmpleRoom(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-a-detour-overflows-an-idle-trunk", "packets overflowed", func(t *testing.T) {
-		s, err := scenario.Load("testdata/open/a-detour-overflows-an-idle-trunk.yaml")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for s.Seed = 1; s.Seed <= 12; s.Seed++ { // about half of them show it
+	for seed := uint64(1); seed <= 12; seed++ { // with idle trunks unpaced, about half of them overflow
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("testdata/detour-in-one-burst.yaml")
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Seed = seed
 			for _, trunk := range run(s).Links.Ways {
 				if trunk.Overflowed > 0 && trunk.From != "hub" && trunk.To != "hub" {
-					t.Fatalf("seed %d: %d packets overflowed %s>%s", s.Seed, trunk.Overflowed, trunk.From, trunk.To)
+					t.Errorf("%d packets overflowed %s>%s", trunk.Overflowed, trunk.From, trunk.To)
 				}
 			}
-		}
-	})
+		})
+	}
 }

@@ -1,4 +1,4 @@
-# Trees go round a stuttering relay all at once, and overflow idle trunks. No known seed breaks a promise.
+# Trees go round a stuttering relay all at once, over trunks that were idle.
 name: detour-in-one-burst
 seed: 1
 duration: 10s
