@@ -3,6 +3,7 @@
 //   - A meeting is a topic. Each relay commits a Batch of its own connections at a time, so no record passes between writers.
 //   - A connection is written when it opens and closes, and when its trouble has doubled. A bad hour thus costs a dozen entries.
 //   - A stream that ends with connections open, and is not Last, shows a relay that failed. A reader can so say what it lacks.
+//   - Records trickle between regions. A reader first has every relay Flush, which hurries them, and waits for all that the Marks name.
 //   - Records go by date: after Retention, or up to an erasure. That is a record in a second topic, so no old disk undoes it.
 package visitlog
 
@@ -96,7 +97,7 @@ func Open(config Config) (*Log, error) {
 		Saved: func(err error) { l.do(func() { l.streams.Saved(mono.Now(), err) }) },
 	})
 	l.streams = stream.New(stream.Config{
-		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true,
+		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Trickle: true,
 		Save: func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 	}, contents.Frames)
 	l.runner.Start()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -134,5 +135,18 @@ func TestRecordsExpire(t *testing.T) {
 				l.t.Error("it still holds them")
 			}
 		})
+	})
+}
+
+func TestAReportLacksNoStoppedRelaysRecordsUnawares(t *testing.T) {
+	runLone(t, func(l *lone) {
+		l.arrive(1, 0)
+		time.Sleep(WriteEvery)
+		own := l.Flush("m")
+		far := Mark{Region: slices.Clone(own.Region)}
+		far.Region[0].Relay++ // a replica beyond a trunk has these, and their writer has crashed
+		if contents, err := l.Read(l.t.Context(), "m", map[cluster.RelayID]Mark{l.self.Relay: own, 2: far}); err != nil || !contents.Short {
+			t.Errorf("the records count as whole: %v", err)
+		}
 	})
 }

@@ -123,7 +123,8 @@ func (l *Log) hasAll(meeting string, marks map[cluster.RelayID]Mark) bool {
 	}
 	for relay, mark := range marks {
 		if ends[stream.ID{Topic: visitsOf + meeting, Relay: relay, Boot: mark.Boot}] < mark.Visits ||
-			ends[stream.ID{Topic: erasuresOf + meeting, Relay: relay, Boot: mark.Boot}] < mark.Erasures {
+			ends[stream.ID{Topic: erasuresOf + meeting, Relay: relay, Boot: mark.Boot}] < mark.Erasures ||
+			slices.ContainsFunc(mark.Region, func(head stream.Head) bool { return ends[head.ID] < head.End }) {
 			return false
 		}
 	}

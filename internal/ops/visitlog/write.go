@@ -48,14 +48,17 @@ type Mark struct {
 	Erasures stream.Cursor `json:"erasures,omitempty"`
 	// Stuck says that it has no room to write.
 	Stuck bool `json:"stuck,omitempty"`
+	// Region is what a replica holds of its own region's streams. Their writers may have stopped, and give no Mark.
+	Region []stream.Head `json:"region,omitempty"`
 }
 
 // Flush writes what the relay knows of a meeting now.
 func (l *Log) Flush(meeting string) (mark Mark) {
 	l.do(func() {
 		l.sweep(mono.Now(), meeting)
+		l.streams.Hurry(mono.Now().Add(fetchPatience))
 		w := l.writers[meeting]
-		mark = Mark{l.self.Boot, l.unread(visitsOf + meeting), l.unread(erasuresOf + meeting), w != nil && w.stuck}
+		mark = Mark{l.self.Boot, l.unread(visitsOf + meeting), l.unread(erasuresOf + meeting), w != nil && w.stuck, l.streams.RegionHeads(visitsOf + meeting)}
 	})
 	return mark
 }

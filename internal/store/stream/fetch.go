@@ -133,7 +133,7 @@ func (n *Node) sendDraft(now mono.Time, p *peer) {
 	for _, w := range p.window.draft.wants {
 		datagram = appendID(datagram, w.localCopy.id).Uint(uint64(w.from)).Uint(uint64(w.to - w.from))
 	}
-	p.window.launch(now, n.requests)
+	p.window.launch(now, n.requests, n.gapFor(now, p))
 	n.config.Send(p.id, datagram)
 }
 

@@ -82,6 +82,9 @@ type Config struct {
 	SaveEvery time.Duration
 	// Scrub replaces the log soon after a trim, so that the disk forgets too.
 	Scrub bool
+	// Trickle fetches from other regions at about 200 kbps a trunk, but for a Hurry. Turn it on where much is
+	// written in bursts and seldom read. See journal/control-on-a-trunk.md.
+	Trickle bool
 }
 
 // Node is one relay's copies. After any input, call Advance.
@@ -104,6 +107,7 @@ type Node struct {
 	wanted      ordered.Map[ID, *localCopy] // may lack what a peer has
 	requests    uint64                      // the last id
 	tendAt      mono.Time
+	hurryUntil  mono.Time
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
 	handOver    *handOver                // nil unless it is leaving
