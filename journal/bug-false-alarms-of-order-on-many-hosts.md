@@ -25,15 +25,24 @@ The two viewers' alarms, on different hosts, are 985 ms apart. That fits correct
 
 **A wrong guess.** That the restart or the silent crash mattered. They only began hundreds of handovers on each host.
 
-## 411 alarms of media between hosts: open
+## 411 alarms of media between hosts: fixed, but for outside relays
 
-**Cause.** Feedback about a packet that the lab never saw allows a repair only if the client's socket has dropped something. A drop between hosts is not counted there.
-So the audit blames an honest repair of such a loss, unless a NACK also asked for it. `TestTheRepairOfALossBetweenHostsIsNotBlamed` shows this, and is expected to fail.
+**Cause.** Feedback about a packet that the lab never saw allows a repair only if the client's socket has dropped something. A drop between hosts was not counted there.
+So the audit blamed an honest repair of such a loss, unless a NACK also asked for it.
 
 **What is a guess.** We do not know that the tunnels dropped these very packets. This cause also cannot explain all: two of run 7's 120 such examples are padding.
 Those fit [a network that reorders](packets-that-the-kernel-reorders.md), or the fault above. Sockets dropped 934,125 packets in that run, so [the audit's other gaps](bug-the-lab-blames-a-repair.md) may have a share.
 
-**Why it stays.** The lab could assume loss on every connection between hosts, [as `trunkline load` does](bug-load-blames-repairs.md). A relay that skips a number and sends the packet late would then pass in a valid run.
-A fix that is as strict must see the packets leave the relay's host.
+| Option | Verdict |
+|---|---|
+| Assume loss on every connection between hosts, [as `trunkline load` does](bug-load-blames-repairs.md) | A relay that skips a number and sends the packet late would pass in a valid run. |
+| Void the run in place of such an alarm | It would turn a relay's real fault into a void run. |
+| Capture packets on the relay's host | It needs root, and the verdict would wait for the merge. |
+| A proxy on the relay's host numbers and dates each datagram | **Chosen.** |
 
-**Cost.** None to the product.
+The client's host hands them to the audit in the proxy's order, each at most once. A number that it skips is the lab's own drop, exactly as at a full socket: it allows the reported repair, and voids the run.
+With none skipped, the audit sees what it would on one host. The proxy's delay counts against the relays, and senders do not use it.
+
+**Test.** `TestBetweenHostsARelayIsBlamedOnlyForWhatItDid` has four faults of the network and five of the relay.
+
+**Open.** No proxy runs beside a relay that is [outside](../docs/hosts.md#a-real-loss-of-power). `TestAnOutsideRelaysRepairOfALossIsNotBlamed` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"net/rpc"
 	"os"
 	"os/exec"
@@ -44,6 +45,7 @@ type Config struct {
 	Key       cluster.Key        // to issue tokens with
 	NoGRO     bool               // clients get every packet by itself, as a browser does
 	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
+	Hosts     []netip.AddrPort   // where each host of the Placement has its mediaproxy.Proxy
 	// MediaPorts, if known, are the relays'. What comes from another port is not held against them.
 	MediaPorts []uint16
 	Boxes      []ports.Box // in the order of Scenario.Boxes

@@ -195,7 +195,7 @@ func (l *loop) fail(who string, err error) {
 
 func (l *loop) countDrops(c *call) {
 	if c.socket != nil {
-		l.strain.Drops += c.socket.Drops() + c.socket.Unsent()
+		l.strain.Drops += c.socket.Drops() + c.socket.Unsent() + c.flow.Drops()
 	}
 }
 

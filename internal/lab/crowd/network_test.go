@@ -19,7 +19,8 @@ func TestOnlyARealNetworkCanHaveLostAPacketThatTheLabNeverSaw(t *testing.T) {
 	}
 }
 
-func TestTheRepairOfALossBetweenHostsIsNotBlamed(t *testing.T) {
+// No proxy runs beside a relay that is outside the lab.
+func TestAnOutsideRelaysRepairOfALossIsNotBlamed(t *testing.T) {
 	known.Bug(t, "bug-false-alarms-of-order-on-many-hosts", "without having asked", func(t *testing.T) {
 		if got := repairUnseen(Config{Placement: hosts.Placement{Homes: []int{1}}}, 1); got.Violations != 0 {
 			t.Error(got.Examples)

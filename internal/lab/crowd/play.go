@@ -106,7 +106,7 @@ func (m *member) play(now mono.Time) {
 // offerRun offers datagrams that the relay sent at one instant. On a plain line, the first brings the member's clock there for all.
 func (m *member) offerRun(c *call, run *udp.Run, now mono.Time) {
 	at := audit.FromMono(run.At)
-	together := m.down.plain && c.connected && at.Add(c.mediaDetour) <= now
+	together := m.down.plain && c.connected && c.flow == nil && at.Add(c.mediaDetour) <= now
 	m.offer(c, at, run.Next(), now)
 	for len(run.Data) > 0 {
 		packet := run.Next()
@@ -141,6 +141,10 @@ func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 
 // offerAfter is offer for a datagram whose fate on the shared line, if there is one, is known.
 func (m *member) offerAfter(fate netem.Fate, c *call, at mono.Time, packet []byte, now mono.Time) {
+	packet, left, inTurn := c.flow.Unwrap(packet)
+	if !inTurn {
+		return
+	}
 	passable := m.down.shape.Reorder > 0 || m.office != nil && m.office.shape(at).Reorder > 0
 	var offer *witness.Offer
 	if c.witness != nil && !c.hungUp {
@@ -154,7 +158,7 @@ func (m *member) offerAfter(fate netem.Fate, c *call, at mono.Time, packet []byt
 		fate = then(fate, m.down.sendOwn(fate.At, packet))
 	}
 	if offer != nil {
-		offer.Outcome, offer.OnLine, offer.Passable, offer.Early = fate.Outcome, onLine, passable, !c.connected
+		offer.Outcome, offer.OnLine, offer.Passable, offer.Early, offer.Left = fate.Outcome, onLine, passable, !c.connected, left
 		c.witness.Offered(offer)
 	}
 	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {

@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/mediaproxy"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/sys/mono"
@@ -44,11 +45,18 @@ type call struct {
 
 	socket  *udp.Socket
 	path    udp.Path
+	flow    *mediaproxy.Flow // nil unless its path leads to another host's proxy
 	layout  layout
 	witness *witness.LastMile // nil but for an attendee
 }
 
-func (c *call) dropped() bool { return c.overflowed || c.socket != nil && c.socket.Drops() > 0 }
+func (c *call) dropped() bool {
+	return c.overflowed || c.flow.Drops() > 0 || c.socket != nil && c.socket.Drops() > 0
+}
+
+func (c *call) send(writer *udp.Writer, datagram []byte) {
+	writer.Send(c.socket, c.path, c.flow.Wrap(datagram))
+}
 
 // transport is a member as its client sees it.
 type transport struct{ *member }
@@ -111,6 +119,9 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 		return
 	}
 	c.socket, c.path = socket, udp.Path{Remote: remote}
+	if proxy := t.loop.proxyFor(c.Relay, remote); proxy.IsValid() && !t.sends {
+		c.path.Remote, c.flow = proxy, mediaproxy.NewFlow(remote.Port())
+	}
 	if err := t.watchMedia(c); err != nil {
 		t.loop.fail(t.person.Name, err)
 	}
@@ -124,7 +135,7 @@ func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	case fate.Outcome != netem.Delivered || c.socket == nil:
 	case fate.At.Add(c.mediaDetour) <= t.swept && !fate.Twice && !t.mustLeaveOnTime(c) && t.up.next() == mono.Never:
 		// It is due and nothing is ahead of it, so it needs no copy.
-		t.loop.writer.Send(c.socket, c.path, packet)
+		c.send(t.loop.writer, packet)
 		t.loop.lags.AddDuration(&t.loop.strain.FeedbackLag, t.swept.Sub(fate.At.Add(c.mediaDetour)))
 	default:
 		t.putDatagram(&t.up, c, fate, packet)
@@ -175,7 +186,7 @@ func (m *member) emit(p parcel, now mono.Time) {
 	switch c := p.call; p.kind {
 	case datagram:
 		if c.socket != nil {
-			m.loop.writer.Send(c.socket, c.path, p.data)
+			c.send(m.loop.writer, p.data)
 			m.noteFeedback(&p, now)
 		}
 		m.loop.spare = append(m.loop.spare, p.data)

@@ -61,6 +61,14 @@ func (v *venue) keepOnHost(hello *protocol.Message) *protocol.Message {
 	return hello
 }
 
+// proxyFor is not valid for a relay on this host, or outside the lab.
+func (v *venue) proxyFor(relay int, media netip.AddrPort) netip.AddrPort {
+	if host := v.Placement.Of(relay); host != v.Placement.Self && v.Hosts[host].Addr() == media.Addr() && media.Port() == v.MediaPorts[relay] {
+		return v.Hosts[host]
+	}
+	return netip.AddrPort{}
+}
+
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,

@@ -22,6 +22,7 @@ import (
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/mediaproxy"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
@@ -142,6 +143,13 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	} else if err != nil {
 		return nil, err
 	}
+	if r.Hosts.Count() > 1 {
+		proxy, startErr := mediaproxy.Start(r.Hosts, mediaPorts(cluster))
+		if startErr != nil {
+			return nil, startErr
+		}
+		defer func() { err = errors.Join(err, proxy.Close()) }()
+	}
 	if r.Browsers > 0 && r.Hosts.Self == hosts.First {
 		r.browsers, err = browser.Start(ctx, s, cluster, r.Browsers)
 		if err != nil {
@@ -155,7 +163,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	}
 	r.crowd, err = crowd.Start(crowd.Config{
 		Scenario: s, URLs: signalURLs(cluster), MediaPorts: mediaPorts(cluster), Boxes: r.fleet.BoxPorts,
-		Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement,
+		Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement, Hosts: r.Hosts.Addresses,
 	})
 	if err != nil {
 		return nil, err

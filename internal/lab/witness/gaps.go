@@ -26,6 +26,7 @@ type gapEnd struct {
 	number uint16
 	name   packetName
 	sent   moment
+	left   mono.Time // the relay, by its kernel
 }
 
 func (g *gap) holds(ssrc int64, number uint16) bool {
@@ -50,7 +51,7 @@ func (all *gaps) fill(offer *Offer, end gapEnd) bool {
 		return false
 	}
 	g := (*all)[i]
-	if offer.At >= g.at || !end.name.mayFollow(g.before.name) || !g.after.name.mayFollow(end.name) {
+	if end.left >= g.after.left || !end.name.mayFollow(g.before.name) || !g.after.name.mayFollow(end.name) {
 		return false
 	}
 	all.split(i, end)

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ const (
 
 // Offer is one datagram that a relay sent to an attendee, seen before the last mile.
 type Offer struct {
-	At      mono.Time
+	At mono.Time
+	// Left is the kernel's date on the relay's host, by that host's clock. It is zero if that is this host.
+	Left    mono.Time
 	Bytes   int
 	Outcome netem.Outcome
 	// OnLine says that the outcome is that of an office's shared line.
@@ -145,7 +148,7 @@ func (o *sourceOrder) lastEnd(layer protocol.Layer) gapEnd {
 }
 
 func (m *LastMile) endAt(offer *Offer) gapEnd {
-	return gapEnd{offer.Seq, nameOf(offer), m.now}
+	return gapEnd{offer.Seq, nameOf(offer), m.now, cmp.Or(offer.Left, offer.At)}
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
@@ -298,7 +301,7 @@ func (m *LastMile) inSequence(slot *slotOrder, fresh bool, offer *Offer) bool {
 			m.placed += int(offer.Seq - slot.seq - 1)
 			m.skip(slot, offer)
 		}
-		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}, slot.sent}, m.endAt(offer), offer.At})
+		m.gaps.add(gap{int64(offer.SSRC), gapEnd{number: slot.seq, name: packetName{source: slot.source, origin: slot.origin}, sent: slot.sent}, m.endAt(offer), offer.At})
 	}
 	slot.seq, slot.source, slot.origin, slot.sent = offer.Seq, offer.Source, offer.Origin, m.now
 	return true
