@@ -240,7 +240,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md) **Open**
 - [A lab on many hosts raised false alarms of `ordered_once`](bug-false-alarms-of-order-on-many-hosts.md) **Open**
-- [A detour overflows an idle trunk in one burst](bug-a-detour-overflows-an-idle-trunk.md) **Open**
+- [A detour overflows an idle trunk in one burst](bug-a-detour-overflows-an-idle-trunk.md)
 - [`trunkline load` blamed relays for repairing a real network's loss](bug-load-blames-repairs.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
