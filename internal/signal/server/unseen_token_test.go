@@ -11,11 +11,14 @@ import (
 	"trunkline/protocol"
 )
 
+func sleepToTheSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
+
 // endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one in the second after its acknowledgement.
 func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
 	c := start(t, 1, config.Limits{})
 	host, ending := c.Dial("east-1"), protocol.Message{Type: protocol.EndMeeting}
 	host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host), Offer: watching})
+	sleepToTheSecond() // or the rounding of its date would take something off the lead
 	signed := must(token.Issue(c.Config.Key, token.Claims{
 		Meeting: relaytest.Meeting, Subject: "ada", Role: token.Audience, Issued: time.Now().Add(ahead), Expires: time.Now().Add(time.Hour),
 	}))
@@ -25,7 +28,7 @@ func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
 		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &ending))
 	}
 	wantReason(t, c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}), protocol.MeetingEnded)
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	sleepToTheSecond()
 	c.Dial("east-1").Must(protocol.Message{Type: protocol.GetICEServers, Token: c.Token("ada", token.Audience)})
 }
 

@@ -18,7 +18,10 @@ import (
 const hostsLead = 2 * time.Second
 
 // leadAfter is what is left of that once the request has waited for its challenge. The request and its reply travel for as long again.
-func leadAfter(waited time.Duration) time.Duration { return max(0, hostsLead-2*waited) }
+// Dates count whole milliseconds, so less than one takes nothing off.
+func leadAfter(waited time.Duration) time.Duration {
+	return max(0, hostsLead-(2*waited).Truncate(time.Millisecond))
+}
 
 // end issues an ending, which acts at once. The caller holds the lock.
 func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration, done func(Outcome)) error {
