@@ -1,11 +1,18 @@
-# A voice that was muted beyond a cut is in the recording
+# A voice that was muted beyond a cut was in the recording
 
-**Open.** A host mutes somebody whose relay is beyond a cut. The reply names that relay as unreached, and its side hears the voice until the cut heals.
-A recorder there takes the voice down, and the copies are merged. So everybody who watches the recording hears it.
+A host mutes somebody whose relay is beyond a cut. The reply names that relay as unreached, and its side hears the voice until the cut heals.
+A recorder there took the voice down, and a merge is a plain union. So everybody who watched the recording heard it. A muted camera, a removal and a return to the audience fared the same.
 
-**Cause.** That recorder cannot know of the mute. But a merge is a plain union, and by then the mute is known.
+**The cure.** Each recorder notes whose each source is, and when it heard of each ruling on a sender. The notes are samples, so they are copied, merged and uploaded like any other.
+The index leaves a source out from 1 s after the first hearing of a ruling that stops it, until 1 s before the first hearing of one that lets it go on. Nothing is deleted.
 
-**What to build.** The index should leave out a source's samples from a mute's date until its end. The ledger has only the last ruling on a microphone, and a piece names no participant, so the recording needs its own record of both.
-Deleting the samples would be wrong, since the dates come from two sides' clocks, and `recording_whole` may be owed to those who heard the voice.
+| Not chosen | Why |
+|---|---|
+| The far recorder drops the samples when it hears | It may be dead by then, and the ledger has only the last ruling. |
+| The near recorder names the muted sources | It never learns of one that begins beyond the cut. |
+| Go by the ruling's own date | Relays' clocks may be a minute apart, so every mute could hide a minute of speech. |
 
-`TestAVoiceThatWasMutedBeyondACutIsNotRecorded` shows it.
+**Limits.** A mute through the API, on a side with no host, sender or recorder, counts from when the cut heals. Up to 3 s before an unmute are played, and up to 10 s of pictures after one can wait for a keyframe.
+A relay of the release before plays everything.
+
+`TestWhatAHostStoppedBeyondACutIsNotRecorded` has the cases.

@@ -14,7 +14,7 @@ Only the last was built. The others fell on paper.
 | The source's home dates each frame, so that both write the same bytes | Homes' clocks differ, and with a speaker every 2 s nearly every piece differs anyway, by the last speaker's final frames. |
 | **Each copy takes what it lacks from the others** | Chosen. Filling a gap, replacing a recorder, making a lost copy, leaving and uploading are then one merge. |
 
-A sample is known by its stream and sequence number, so a merge is a union, and nothing needs a leader or the Raft log. Copies keep their own dates, and never become the same bytes.
+A sample is known by its stream and sequence number, so a merge is a union, and nothing needs a leader or the Raft log. Copies keep their own dates, which [now agree closely](bug-a-recorded-picture-is-dated-late.md), and never become the same bytes.
 The first plan chose the stage during the merge. That needed the chain of references across pieces, and raced with the live end. Now both pictures are kept, and the index chooses from summaries of about 100 bytes a piece.
 
 Three record, and two keep. With one at home and one abroad, the first can be the second's gateway, and its crash would cost both a second that the home audience saw. That is reasoned, not measured.

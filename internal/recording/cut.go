@@ -49,11 +49,16 @@ func (g *gop) over(at time.Duration, newest *gop) bool {
 }
 
 // gops lists what can be decoded, in order of time.
-func (m Manifest) gops() (gops []*gop) {
+func (m Manifest) gops(muted mutes) (gops []*gop) {
 	open := map[Stream]*gop{}
 	for i, piece := range m {
 		start := StartOf(piece.Window)
 		for j, r := range piece.Runs {
+			if limit := muted.limit(piece.Window, &r); limit <= r.From {
+				continue
+			} else if limit <= r.To {
+				r.To, r.Last = limit, r.First // so nothing follows from it
+			}
 			g := open[r.Stream]
 			if r.Key && r.Track.OnStage() {
 				g = &gop{Stream: r.Stream, from: start + r.From, until: Forever}
@@ -69,8 +74,8 @@ func (m Manifest) gops() (gops []*gop) {
 }
 
 // cut chooses the stage: the gops that are shown, each from its start until the next.
-func (m Manifest) cut() (shown []*gop) {
-	gops := m.gops()
+func (m Manifest) cut(muted mutes) (shown []*gop) {
+	gops := m.gops(muted)
 	for i, g := range gops {
 		if len(shown) == 0 || g.replaces(shown[len(shown)-1], gops[i+1:]) {
 			shown = append(shown, g)

@@ -66,40 +66,53 @@ type Note struct {
 
 // Index leaves out what lies after end, on the recording's clock. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration) *Index {
-	index, edits, keyed := new(Index), make([]Edit, len(m)), make([]bool, len(m))
-	for _, g := range m.cut() {
-		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
-		for _, p := range g.parts {
-			if p.from < g.until {
-				edits[p.piece].shown = append(edits[p.piece].shown, shownRun{p.run, min(g.until-StartOf(m[p.piece].Window), PieceSpan)})
-			}
-		}
-	}
-	lastKey := -1
+	index, muted, lastKey := new(Index), m.mutes(), -1
+	edits, keyed := m.edits(muted)
 	for i, s := range m {
 		edit := &edits[i]
 		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)
-		if edit.end <= 0 {
-			break
+		if edit.end <= 0 || !s.played() {
+			continue
 		}
 		piece := Piece{edit.name(), index.Duration, edit.end, s.Bytes, lastKey}
 		if lastKey < 0 {
-			piece.KeyPiece = i
+			piece.KeyPiece = len(index.Pieces)
 		}
 		if keyed[i] {
-			lastKey = i
+			lastKey = len(index.Pieces)
 		}
-		index.addNotes(piece, s.Runs)
+		index.addNotes(piece, s, muted)
 		index.Pieces, index.Duration, index.Bytes = append(index.Pieces, piece), index.Duration+edit.end, index.Bytes+int64(s.Bytes)
 	}
 	return index
 }
 
-func (x *Index) addNotes(piece Piece, runs []Run) {
-	for _, r := range runs {
+// edits says which runs of each piece are played, and whether they have a keyframe.
+func (m Manifest) edits(muted mutes) (edits []Edit, keyed []bool) {
+	edits, keyed = make([]Edit, len(m)), make([]bool, len(m))
+	for _, g := range m.cut(muted) {
+		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
+		for _, p := range g.parts {
+			if s := &m[p.piece]; p.from < g.until {
+				edits[p.piece].shown = append(edits[p.piece].shown, shownRun{p.run, min(g.until-StartOf(s.Window), muted.limit(s.Window, &s.Runs[p.run]))})
+			}
+		}
+	}
+	for i, s := range m {
+		for j, r := range s.Runs {
+			if limit := muted.limit(s.Window, &r); r.Track == Voice && limit < PieceSpan {
+				edits[i].shown = append(edits[i].shown, shownRun{j, limit})
+			}
+		}
+	}
+	return edits, keyed
+}
+
+func (x *Index) addNotes(piece Piece, s Summary, muted mutes) {
+	for _, r := range s.Runs {
 		note := Note{piece.Start + r.From, r.Text, r.Language}
 		switch {
-		case r.From >= piece.Duration:
+		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)):
 		case r.Track == Caption:
 			x.Captions = append(x.Captions, note)
 		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):
@@ -116,6 +129,7 @@ type Edit struct {
 	shown  []shownRun
 }
 
+// shownRun is how much of a run is played. With none, a voice's is played whole, and a picture's not at all.
 type shownRun struct {
 	run   int
 	until time.Duration
@@ -159,10 +173,11 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 		return nil, ErrNotFound
 	}
 	played := slices.DeleteFunc(samples, func(s Sample) bool {
-		return s.At >= e.end || s.Track.OnStage() && !slices.ContainsFunc(e.shown, func(shown shownRun) bool {
+		i := slices.IndexFunc(e.shown, func(shown shownRun) bool {
 			r := &summary.Runs[shown.run]
-			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last && s.At < shown.until
+			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last
 		})
+		return s.At >= e.end || s.Track >= Sender || i < 0 && s.Track.OnStage() || i >= 0 && s.At >= e.shown[i].until
 	})
 	if len(played) == len(samples) {
 		return stored, nil

@@ -14,7 +14,7 @@ const (
 	// mergeReach is how many windows apart two copies may have put one sample. Only recorders that have never reached each
 	// other differ by more than a window, and relays' dates agree to a minute.
 	mergeReach = int(2 * time.Minute / PieceSpan)
-	// Samples that fill a hole of up to shortHole are spaced evenly in it.
+	// Packets of sound that fill a hole of up to shortHole are spaced evenly in it.
 	shortHole = 400 * time.Millisecond
 )
 
@@ -97,7 +97,7 @@ func (m Manifest) Merge(window int, samples []Sample, read func(Summary) ([]byte
 }
 
 // place gives the samples that this copy lacks, by the window that each belongs in here.
-// One keeps its time unless that would put it out of its stream's order, or it fills a short hole.
+// One keeps its time unless that would put it out of its stream's order, or it fills a short hole in a voice.
 func (m Manifest) place(window int, samples []Sample) map[int][]Sample {
 	placed, near, last := map[int][]Sample{}, map[Stream][]Run{}, map[Stream]media.Seq{}
 	if _, found := m.Find(window); !found && len(samples) == 0 {
@@ -131,7 +131,7 @@ func fit(s Sample, at time.Duration, before, after []Run) time.Duration {
 		return at
 	}
 	last := before[len(before)-1]
-	if len(after) > 0 && after[0].Stream == last.Stream && after[0].From-last.To <= shortHole {
+	if s.Track == Voice && len(after) > 0 && after[0].Stream == last.Stream && after[0].From-last.To <= shortHole {
 		return last.To + (after[0].From-last.To)*time.Duration(s.Seq-last.Last)/time.Duration(after[0].First-last.Last)
 	}
 	return max(at, last.To)

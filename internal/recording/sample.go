@@ -6,7 +6,7 @@
 // A sample is known by its Stream and Seq, whichever relay took it down. So:
 //   - a copy only grows, by its own recorder's samples and by those that it lacks of another copy's (merge.go);
 //   - a copy has no sample twice, and a stream's samples are in the order of their Seq;
-//   - copies that have taken from each other hold the same samples. Their times differ by the delay between their relays.
+//   - copies that have taken from each other hold the same samples. Their times can differ a little.
 //
 // Copies can disagree on the stage, at a change of speaker or beyond a cut. Both pictures are kept, and the Index
 // chooses one for each instant, which can always be decoded (cut.go).
@@ -33,6 +33,8 @@ const (
 	Voice
 	Caption
 	Chapter // somebody has taken the floor
+	Sender  // these two are in mutes.go, and are not played
+	Ruling
 )
 
 // OnStage reports whether its samples are pictures.
@@ -48,7 +50,7 @@ const (
 	CutOff // from its neighbours
 )
 
-// Stream is one layer of one incarnation of a source. A caption or a chapter is a stream of one sample, with no Data.
+// Stream is one layer of one incarnation of a source. The tracks after Voice have streams of one sample, with no Data.
 type Stream struct {
 	Track       Track
 	Codec       media.Codec

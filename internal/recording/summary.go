@@ -83,7 +83,7 @@ func (m *Manifest) Remove(window int) {
 func (m Manifest) Totals(end time.Duration) (digest uint64, duration time.Duration, bytes int64) {
 	for _, s := range m {
 		digest += s.Hash * uint64(2*s.Window+1)
-		if left := end - StartOf(s.Window); left > 0 {
+		if left := end - StartOf(s.Window); left > 0 && s.played() {
 			duration, bytes = duration+min(left, PieceSpan), bytes+int64(s.Bytes)
 		}
 	}

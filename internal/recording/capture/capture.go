@@ -1,6 +1,10 @@
 // Package capture takes a meeting down as its audience gets it: the stage, every voice, and who has the floor.
 // It is a state machine on a tap of the cascade. The backstage is another meeting there, and a muted source sends nothing,
 // so it gets neither.
+//
+//   - A sample's date is when it reached its home, so all recorders give it about the same.
+//   - What this relay may have held up is dated by what came before or after, or else left to the other recorders.
+//   - A camera's picture that is older than the stage's last is taken only to decode a newer one.
 package capture
 
 import (
@@ -44,13 +48,14 @@ type source struct {
 	feed.SourceChanged
 	layers  [protocol.LayerCount]stream
 	heardAt mono.Time
+	delay   time.Duration // from its home
 }
 
 type stream struct {
 	clock  clock
-	recent []*media.Frame
-	fedAt  mono.Time // when those came
-	last   media.Seq // that has been emitted
+	recent []*media.Frame // the cache of a layer, or the sound that has no date yet
+	fedAt  mono.Time      // when those came
+	last   media.Seq      // that has been emitted
 	lastAt mono.Time
 }
 
@@ -67,7 +72,10 @@ func New(now mono.Time, meeting string, request func(...feed.Request), emit func
 }
 
 // Close ends the watch.
-func (c *Capture) Close() { c.request(feed.Watch{Meeting: c.meeting}) }
+func (c *Capture) Close() {
+	c.open(c.calledAt, 0)
+	c.request(feed.Watch{Meeting: c.meeting})
+}
 
 // OnAir reports whether any source is live.
 func (c *Capture) OnAir() bool { return c.sources.Len() > 0 }
@@ -77,34 +85,35 @@ func (c *Capture) Attended() bool { return c.OnAir() || c.clients > 0 }
 
 // Rolling reports whether it has had a picture, or there is none to wait for.
 func (c *Capture) Rolling() bool {
-	return c.stage.lastAt != 0 || c.stage.target == nil && c.calledAt.Sub(c.began) >= findWithin
+	return c.stage.source != nil || c.stage.target == nil && c.calledAt.Sub(c.began) >= findWithin
 }
 
-// Advance takes the tap's events since the last call. It skips those of other meetings.
-func (c *Capture) Advance(now mono.Time, events []feed.Event) {
+// Advance takes the tap's events since the last call. It skips those of other meetings. delays are from the sources' homes.
+func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protocol.SourceID]time.Duration) {
 	if now.Sub(c.calledAt) > stall {
 		c.stalledUntil = now.Add(stall)
 	}
 	c.calledAt = now
 	for _, event := range events {
-		c.handle(now, event)
+		c.handle(now, event, delays)
 	}
+	c.forget(now)
 	c.direct(now)
+	c.open(now, feed.KeyframeInterval)
 }
 
-func (c *Capture) handle(now mono.Time, event feed.Event) {
+func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.SourceID]time.Duration) {
 	switch e := event.(type) {
 	case *feed.Frames:
 		src := c.sources.Get(e.Source.ID)
-		switch {
-		case src == nil || src.Incarnation != e.Incarnation || e.Source != media.KeyOf(c.meeting, src.ID):
-		case src.Kind == media.Microphone:
+		if src == nil || src.Incarnation != e.Incarnation || e.Source != media.KeyOf(c.meeting, src.ID) {
+			return
+		}
+		src.delay = cmp.Or(delays[src.ID], src.delay)
+		if src.Kind == media.Microphone {
 			c.hear(now, src, e.Recent[0])
-		default:
-			src.layers[e.Layer].recent, src.layers[e.Layer].fedAt = e.Recent, now
-			if src == c.stage.source && e.Layer == c.stage.layer {
-				c.show(now)
-			}
+		} else {
+			c.see(now, src, e.Layer, e.Recent)
 		}
 	case feed.SourceChanged:
 		if e.Meeting == c.meeting {
@@ -153,14 +162,25 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	if sound.Level != media.Silence {
 		src.heardAt = now
 	}
-	at := st.date(st.clock.follow(packet.Timestamp, frame.Ready, sound.Opens, now < c.stalledUntil))
-	st.last = packet.Seq
-	if !c.standsBy(now, src) {
-		c.emit(at, recording.Sample{
-			Stream: recording.Stream{Track: recording.Voice, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation},
-			Seq:    packet.Seq, Previous: packet.Seq - 1, Level: sound.Level, Data: append([]byte(nil), sound.Opus...),
-		})
+	st.last, st.recent = packet.Seq, append(st.recent, frame)
+	if st.clock.follow(packet.Timestamp, frame.Ready.Add(-src.delay), sound.Opens, frame.Ready < c.stalledUntil) == 0 {
+		return
 	}
+	if !c.standsBy(now, src) {
+		for _, frame := range st.recent {
+			c.takeSound(src, frame.Packets[0])
+		}
+	}
+	st.recent = nil
+}
+
+func (c *Capture) takeSound(src *source, packet *media.Packet) {
+	st := &src.layers[protocol.Low]
+	sound, _ := media.ParseSound(packet.Payload) // it has been heard
+	c.emit(st.date(st.clock.dateOf(packet.Timestamp)), recording.Sample{
+		Stream: recording.Stream{Track: recording.Voice, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation},
+		Seq:    packet.Seq, Previous: packet.Seq - 1, Level: sound.Level, Data: append([]byte(nil), sound.Opus...),
+	})
 }
 
 // standsBy reports whether a voice is a backup encoder's, whose programme is being heard from another.

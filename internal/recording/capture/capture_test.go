@@ -28,6 +28,7 @@ type tap struct {
 	now      mono.Time
 	events   []feed.Event
 	requests []feed.Request
+	delays   map[protocol.SourceID]time.Duration
 	recent   map[[2]int][]*media.Frame
 }
 
@@ -40,7 +41,7 @@ func newTap(emit func(mono.Time, recording.Sample)) *tap {
 func (t *tap) pass(span time.Duration) {
 	t.now = t.now.Add(span)
 	if t.now%mono.Time(Tick) == 0 {
-		t.Advance(t.now, t.events)
+		t.Advance(t.now, t.events, t.delays)
 		t.events = nil
 	}
 }
@@ -192,6 +193,7 @@ func TestARecorderThatStartsDatesNoPictureBeforeItsSourceHadTheFloor(t *testing.
 	for range 5 {
 		tap.pass(Tick)
 	}
+	tap.Close()
 	if first != since {
 		t.Errorf("its first picture is %v from the claim", first.Sub(since))
 	}

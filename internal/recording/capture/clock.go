@@ -14,9 +14,11 @@ const (
 	smallStep = 20 * time.Millisecond
 	// No relay passes on media as old as mostDelay, so the sender's timestamps have leapt.
 	mostDelay = 4 * time.Second
+	// After a rest of restSpan a sender's clock may have drifted too far to go by.
+	restSpan = time.Minute
 )
 
-// clock dates a stream's samples by their RTP timestamps, near the times at which the quickest of them arrive.
+// clock dates a stream's samples by their RTP timestamps, near the times at which the quickest of them reached their home.
 // It moves only in steps, since players count the samples of sound and do not follow their dates.
 type clock struct {
 	rate      int64
@@ -26,7 +28,7 @@ type clock struct {
 	least, drift time.Duration
 	reviewedAt   mono.Time
 	// Just after setAt it follows any sample that is quicker than the first.
-	setAt mono.Time
+	setAt, fedAt mono.Time
 }
 
 func (c *clock) dateOf(timestamp uint32) mono.Time {
@@ -37,14 +39,31 @@ func (c *clock) dateOf(timestamp uint32) mono.Time {
 func (c *clock) offset() time.Duration { return min(c.drift, c.least) }
 
 func (c *clock) set(timestamp uint32, at mono.Time) {
-	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at}
+	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at, fedAt: at}
+}
+
+func (c *clock) lapsed(now mono.Time) bool { return c.at == 0 || now.Sub(c.at) > restSpan }
+
+// settled reports whether its stream has come for a while without catching up.
+func (c *clock) settled() bool { return c.fedAt.Sub(c.setAt) >= Tick }
+
+// followPicture may step at any time, and goes by a quicker frame at once.
+func (c *clock) followPicture(timestamp uint32, arrived mono.Time, stalled bool) {
+	if c.at != 0 && c.dateOf(timestamp).Sub(arrived) > smallStep {
+		c.set(timestamp, arrived)
+	}
+	c.follow(timestamp, arrived, true, stalled)
 }
 
 // follow dates the next sample. mayStep says that a small step would not be noticed, and stalled that this relay may have held the sample up.
+// Such a sample starts no clock, and has the date zero if none runs.
 func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled bool) mono.Time {
+	if c.at == 0 && stalled {
+		return 0
+	}
 	at := c.dateOf(timestamp)
 	late := arrived.Sub(at)
-	if c.at == 0 || late < -2*mostError || late < 0 && arrived.Sub(c.setAt) < mostError || late > mostDelay && !stalled {
+	if late < -2*mostError || late < 0 && arrived.Sub(c.setAt) < mostError || (late > mostDelay || c.lapsed(arrived)) && !stalled {
 		c.set(timestamp, arrived)
 		return arrived
 	}
@@ -60,6 +79,6 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 		step = c.drift
 	}
 	at, c.least, c.drift = at.Add(step), c.least-step, c.drift-step
-	c.timestamp, c.at = timestamp, at
+	c.timestamp, c.at, c.fedAt = timestamp, at, arrived
 	return at
 }

@@ -5,27 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pion/rtp/codecs"
-
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/edge/rewrite"
-	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
 const (
-	// patience is how long it waits for a better layer, or for a replay to catch up. The cache has what came meanwhile.
+	// patience is how long it waits for a better layer, or at first for the floor. The cache has what came meanwhile.
 	patience = 300 * time.Millisecond
 	// A player that seeks decodes from the last keyframe. So one is asked for after keyEvery, if keyAfter pictures have followed it.
 	keyEvery = 10 * time.Second
 	keyAfter = 100
-	// leastStep parts the pictures that lead from a cached keyframe up to the present.
-	leastStep = time.Millisecond
-	// mostSkew is how far a voice may move its camera's dates. Any more comes of a tie that is out of date.
-	mostSkew = time.Second
 )
 
 // stage is the picture that is being taken down.
@@ -36,8 +27,12 @@ type stage struct {
 	wanted         media.LayerSet
 	readyAt        mono.Time // since when it could have switched, or zero
 	askedAt        mono.Time
-	lastAt, keyAt  mono.Time
-	sinceKey       int
+	claimedAt      mono.Time // when the target took the floor, or zero
+	// opening is the pictures of a layer that has been entered, while none of them is known to be as new as lastAt.
+	opening       []*media.Frame
+	enteredAt     mono.Time
+	lastAt, keyAt mono.Time
+	sinceKey      int
 }
 
 // onStage is the newest screen, or else the floor, or else the last camera or the oldest, as on the meeting page.
@@ -64,26 +59,26 @@ func (c *Capture) direct(now mono.Time) {
 	c.markChapter(now)
 	s, target := &c.stage, c.onStage()
 	if target != s.target {
+		if s.target != nil && s.source != nil {
+			c.switchLayer(now, 0) // however short its turn was
+		}
 		if s.target != nil {
 			c.request(feed.Want{Meeting: c.meeting, Source: s.target.ID})
 		}
-		s.target, s.wanted, s.readyAt, s.askedAt = target, 0, 0, 0
+		s.target, s.wanted, s.readyAt, s.askedAt, s.claimedAt = target, 0, 0, 0, 0
 	}
 	if target == nil {
 		return
 	}
-	for layer := range protocol.Layer(protocol.LayerCount) {
-		if st := &target.layers[layer]; target.Kind == media.Camera && !s.wanted.Has(layer) && now.Sub(st.fedAt) > patience {
-			st.recent = nil // left over from when it was wanted
-		}
+	if target.ID == c.floor.Source {
+		s.claimedAt = min(now, c.floor.Since).Add(-target.delay)
 	}
-	live := feed.LiveLayers(target.Rates) | media.Only(protocol.Low)
-	best := media.Highest(live&^target.Withheld | media.Only(protocol.Low))
+	live, best := feed.LiveLayers(target.Rates)|media.Only(protocol.Low), target.best()
 	if wanted := media.Only(media.Highest(live)) | media.Only(best); wanted != s.wanted {
 		s.wanted = wanted
 		c.request(feed.Want{Meeting: c.meeting, Source: target.ID, Layers: wanted})
 	}
-	c.switchLayer(now, best)
+	c.switchLayer(now, patience)
 	overdue := s.source == target && s.layer == best && now.Sub(s.keyAt) >= keyEvery && s.sinceKey >= keyAfter
 	if (overdue || !s.playable(best)) && (s.askedAt == 0 || now.Sub(s.askedAt) >= patience) {
 		s.askedAt = now
@@ -91,8 +86,12 @@ func (c *Capture) direct(now mono.Time) {
 	}
 }
 
-func (c *Capture) switchLayer(now mono.Time, best protocol.Layer) {
-	s := &c.stage
+func (src *source) best() protocol.Layer {
+	return media.Highest(feed.LiveLayers(src.Rates)&^src.Withheld | media.Only(protocol.Low))
+}
+
+func (c *Capture) switchLayer(now mono.Time, wait time.Duration) {
+	s, best := &c.stage, c.stage.target.best()
 	var usable media.LayerSet
 	for layer := range best + 1 {
 		if s.playable(layer) && !s.target.lags(layer) {
@@ -107,34 +106,16 @@ func (c *Capture) switchLayer(now mono.Time, best protocol.Layer) {
 	if s.readyAt == 0 {
 		s.readyAt = now
 	}
-	if warm := s.lastAt != 0 && now.Sub(s.lastAt) < patience; warm && layer == best || now.Sub(s.readyAt) >= patience {
-		s.source, s.readyAt = s.target, 0
+	if layer == best && s.source != nil || now.Sub(s.readyAt) >= wait {
+		s.readyAt = 0
 		c.enter(now, layer)
 	}
-}
-
-// enter starts on a layer. The base layer fills any gap before its keyframe.
-func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
-	s := &c.stage
-	if s.source.ID == c.floor.Source { // its cache may go back to when another had the stage
-		s.lastAt = max(s.lastAt, min(now, c.floor.Since).Add(-leastStep))
-	}
-	frames, base := s.source.layers[layer].entry(s.lastAt), s.source.layers[protocol.Low].entry(s.lastAt)
-	if end := slices.IndexFunc(base, func(f *media.Frame) bool { return f.Ready >= frames[0].Ready }); end >= 0 {
-		base = base[:end]
-	}
-	if len(base) > 0 && frames[0].Ready.Sub(s.lastAt) > Tick && frames[0].Ready.Sub(c.began) > Tick {
-		s.layer = protocol.Low
-		c.take(now, base)
-	}
-	s.layer = layer
-	c.take(now, frames)
 }
 
 // playable reports whether a layer of the target is being shown, or could be.
 func (s *stage) playable(layer protocol.Layer) bool {
 	st := &s.target.layers[layer]
-	return s.source == s.target && s.layer == layer && st.last == st.newest() || st.entry(0) != nil
+	return s.source == s.target && s.layer == layer && st.last == st.newest() || st.fromKeyframe(st.recent) != nil
 }
 
 // lags reports whether a camera's layer has stopped while a lower one goes on.
@@ -156,79 +137,4 @@ func (st *stream) readyAt() mono.Time {
 		return 0
 	}
 	return st.recent[len(st.recent)-1].Ready
-}
-
-// entry is the cache from its last new keyframe up to a time, or else from its first. It is nil if there is none.
-func (st *stream) entry(by mono.Time) (frames []*media.Frame) {
-	for i, frame := range st.recent {
-		if frame.Key() && frame.FirstSeq() > st.last && (frames == nil || frame.Ready <= by) {
-			frames = st.recent[i:]
-		}
-	}
-	return frames
-}
-
-// show takes the new frames of the stream that is on stage.
-func (c *Capture) show(now mono.Time) {
-	st := &c.stage.source.layers[c.stage.layer]
-	next := slices.IndexFunc(st.recent, func(f *media.Frame) bool { return f.Previous == st.last || f.Key() && f.FirstSeq() > st.last })
-	if next >= 0 {
-		c.take(now, st.recent[next:])
-	}
-}
-
-func (c *Capture) take(now mono.Time, frames []*media.Frame) {
-	s, src := &c.stage, c.stage.source
-	st, track := &src.layers[s.layer], recording.Camera
-	if src.Kind == media.Screen {
-		track = recording.Screen
-	}
-	newest := st.recent[len(st.recent)-1]
-	st.clock.follow(newest.Packets[0].Timestamp, newest.Ready, true, now < c.stalledUntil)
-	for _, frame := range frames {
-		first := frame.Packets[0]
-		s.lastAt, s.sinceKey, st.last = max(c.dateOf(first.Timestamp), s.lastAt.Add(leastStep)), s.sinceKey+1, frame.LastSeq()
-		if frame.Key() {
-			s.keyAt, s.sinceKey = now, 0
-		}
-		c.emit(s.lastAt, recording.Sample{
-			Stream: recording.Stream{Track: track, Codec: first.Codec, Layer: s.layer, Source: src.ID, Incarnation: src.Incarnation},
-			Seq:    frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame),
-		})
-	}
-}
-
-// dateOf gives a picture of the stage the date of the sound that was captured with it, if there was any.
-func (c *Capture) dateOf(timestamp uint32) mono.Time {
-	s := &c.stage
-	picture := &s.source.layers[s.layer].clock
-	own := picture.dateOf(timestamp)
-	for _, src := range c.sources.All() {
-		voice, sound := &src.Voice, &src.layers[protocol.Low].clock
-		if voice.Camera != s.source.ID || sound.at == 0 {
-			continue
-		}
-		tied := sound.dateOf(voice.Timestamp + rewrite.Rescale(timestamp-voice.CameraTimestamps[s.layer], rewrite.VideoClockRate, rewrite.AudioClockRate))
-		if voice.Timed.Has(s.layer) && tied.Sub(own).Abs() <= mostSkew {
-			return tied
-		}
-		return own.Add(picture.offset() - sound.offset()) // what arrives together is taken to belong together
-	}
-	return own
-}
-
-// unpack takes a frame out of its RTP payloads, which its home has checked.
-func unpack(frame *media.Frame) []byte {
-	var h264 codecs.H264Packet
-	data := make([]byte, 0, frame.Bytes)
-	for _, packet := range frame.Packets {
-		payload, _ := codec.Detach(packet)
-		if packet.Codec == media.H264 {
-			units, _ := h264.Unmarshal(append([]byte{payload[0] & 0x7f}, payload[1:]...)) // less the mark of its notes
-			data = append(data, units...)
-		} else if descriptor, ok := codec.ParseVP8(payload); ok {
-			data = append(data, payload[descriptor.Len:]...)
-		}
-	}
-	return data
 }

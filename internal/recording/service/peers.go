@@ -19,6 +19,7 @@ type peer struct {
 	status
 	// askedAt is when the question was sent that status answers, and answeredAt when that came.
 	askedAt, answeredAt time.Time
+	delay               time.Duration // of the path, then
 	triedAt             time.Time
 	missedAt            time.Time // since when it has been silent or out of reach, or zero
 	asking, silent      bool
@@ -133,6 +134,7 @@ func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
 
 func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question) {
 	statuses, err := j.ask(ctx, id, q)
+	answeredAt, delay := time.Now(), j.Backbone.Delay(id)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	defer wake(j.woken)
@@ -144,7 +146,7 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 		return
 	}
 	before := p.Meta.Taken
-	p.status, p.askedAt, p.answeredAt, p.missedAt, p.suspected = statuses[0], p.triedAt, time.Now(), time.Time{}, false
+	p.status, p.askedAt, p.answeredAt, p.delay, p.missedAt, p.suspected = statuses[0], p.triedAt, answeredAt, delay, time.Time{}, false
 	for other := range p.Meta.Taken {
 		if _, old := before[other]; !old && other != j.Self && !j.peer(other).holds() {
 			j.peers[other].suspected = true

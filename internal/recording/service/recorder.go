@@ -21,6 +21,8 @@ import (
 const (
 	// lateness is how long after its end a window is saved. A sample that comes later costs a second write.
 	lateness = 400 * time.Millisecond
+	// leeway is how far two recorders' clocks may differ.
+	leeway = 10 * time.Millisecond
 	// backlog is how many pieces wait in memory for a slow or full disk.
 	backlog = 64
 	// A recording stops when its meeting has been empty for emptyFor, or for unusedFor if nobody has come yet.
@@ -34,16 +36,17 @@ type recorder struct {
 	began   time.Time
 	halt    context.CancelFunc
 	halted  bool
-	timed   bool         // by the start or by another recorder, and not by the date
 	origin  atomic.Int64 // the mono.Time at which the recording's clock is zero
 	vantage atomic.Uint32
 	rolling atomic.Bool
+	ruled   atomic.Bool // there may be rulings to note
 	done    atomic.Bool // all is saved
 
 	// The Service's lock guards these.
 	events   []feed.Event
 	captions []protocol.Item
 
+	noted   noted
 	pending []dated
 	onAirAt []mono.Time
 	pieces  chan piece
@@ -69,7 +72,7 @@ func (r *recorder) timeOf(at mono.Time) time.Duration {
 
 func (r *recorder) setClock(clock time.Duration) { r.origin.Store(int64(mono.Now().Add(-clock))) }
 
-// steer keeps the job's recorder on the clock of the one that has run longest.
+// steer keeps the job's recorder on the clock of the one that has run longest. A slow answer only says less of that clock.
 func (j *job) steer(reach *reach) {
 	if !j.recorder.runs() {
 		return
@@ -77,14 +80,14 @@ func (j *job) steer(reach *reach) {
 	r, senior := j.recorder, new(peer)
 	r.vantage.Store(uint32(j.vantageIn(reach)))
 	for _, relay := range j.holders(reach) {
-		if p := j.peers[relay.ID]; p.Running > senior.Running && p.answeredAt.Sub(p.askedAt) < lateness {
+		if p := j.peers[relay.ID]; p.Running > senior.Running {
 			senior = p
 		}
 	}
-	theirs, running := senior.Clock+(time.Since(senior.askedAt)+time.Since(senior.answeredAt))/2, time.Since(r.began)
-	if senior.Running > 0 && senior.Running+time.Since(senior.answeredAt) > running && (!r.timed || (theirs-r.clock()).Abs() > lateness) {
-		r.timed = true
-		r.setClock(theirs)
+	age := (time.Since(senior.askedAt) + time.Since(senior.answeredAt)) / 2
+	doubt := max(0, senior.answeredAt.Sub(senior.askedAt)/2-senior.delay) + leeway
+	if senior.Running > 0 && senior.Running+age > time.Since(r.began) && (senior.Clock+age-r.clock()).Abs() > doubt {
+		r.setClock(senior.Clock + age)
 	}
 }
 
@@ -101,7 +104,9 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
-	r := &recorder{job: j, began: time.Now(), timed: j.begins() && time.Since(j.begunAt) < briskly, pieces: make(chan piece, backlog)}
+	r := &recorder{job: j, began: time.Now(), pieces: make(chan piece, backlog)}
+	r.noted = noted{map[protocol.SourceID]bool{}, map[recording.Matter]uint64{}}
+	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
 	if !j.begins() {
 		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration))
@@ -140,9 +145,11 @@ func (r *recorder) capture(ctx context.Context) {
 		now, events, captions := mono.Now(), r.events, r.captions
 		r.events, r.captions = make([]feed.Event, 0, len(events)), nil
 		r.Service.mu.Unlock()
-		c.Advance(now, events)
+		c.Advance(now, events, r.Backbone.Delays(meeting))
 		r.rolling.Store(c.Rolling())
 		r.takeCaptions(now, captions)
+		r.noteSenders(now, events)
+		r.noteRulings(now)
 		if c.OnAir() {
 			r.onAirAt = append(r.onAirAt, now)
 		}

@@ -141,6 +141,9 @@ func (s *Service) HandleBulk(from cluster.RelayID, payload []byte) { s.transfer.
 func (s *Service) Ruled(meeting string, rolling func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if r := s.recorders[meeting]; r != nil {
+		r.ruled.Store(true)
+	}
 	s.news[meeting] = slices.Clip(s.news[meeting])
 	if rolling != nil {
 		s.news[meeting] = append(s.news[meeting], rolling)

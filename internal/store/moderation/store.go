@@ -49,8 +49,8 @@ type Config struct {
 	Ended func(meeting string, unixMs uint64)
 	// Pinned, if set, is told of the pin of each meeting that has a client here, and gets version zero when there is none. It must not block.
 	Pinned func(meeting string, version uint64, pin media.Pin)
-	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, and of a recorded meeting's first
-	// client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
+	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, of a ruling on a sender, and of a
+	// recorded meeting's first client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
 	Recorded func(meeting string, rolling func())
 	// Region is this relay's, and so that of the recordings which it starts.
 	Region string
@@ -139,6 +139,8 @@ func (s *Store) changed(r ledger.Ruling) {
 	}
 	if r.Topic == ledger.Recording || r.Topic == ledger.RecordingDeleted || r.Topic == ledger.Ended {
 		r.Participant = "" // it concerns everybody
+		s.tellRecorders(r.Meeting)
+	} else if mayStopSources(r.Topic) {
 		s.tellRecorders(r.Meeting)
 	}
 	s.board.Touch(r.Meeting)

@@ -1,0 +1,24 @@
+package backbone
+
+import (
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// Delays is cascade.Node's.
+func (b *Backbone) Delays(meeting string) map[protocol.SourceID]time.Duration {
+	return read(b, func(mono.Time) map[protocol.SourceID]time.Duration { return b.node.Delays(meeting) })
+}
+
+// Delay is mesh.Mesh's.
+func (b *Backbone) Delay(from cluster.RelayID) time.Duration {
+	return read(b, func(mono.Time) time.Duration {
+		if relay := b.node.Mesh.Relay(from); relay != nil {
+			return b.node.Mesh.Delay(relay)
+		}
+		return 0
+	})
+}

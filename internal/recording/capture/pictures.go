@@ -1,0 +1,177 @@
+package capture
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pion/rtp/codecs"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
+)
+
+const (
+	// leastStep parts the pictures that lead from a cached keyframe up to the present.
+	leastStep = time.Millisecond
+	// mostSkew is how far a voice may move its camera's dates. Any more comes of a tie that is out of date.
+	mostSkew = time.Second
+)
+
+// see takes a layer's cache, which has new frames at its end.
+func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent []*media.Frame) {
+	s, st := &c.stage, &src.layers[layer]
+	for _, frame := range recent {
+		if frame.LastSeq() > st.newest() {
+			st.clock.followPicture(frame.Packets[0].Timestamp, frame.Ready.Add(-src.delay), frame.Ready < c.stalledUntil)
+		}
+	}
+	st.recent, st.fedAt = recent, now
+	if src != s.source || layer != s.layer {
+		return
+	}
+	fresh := st.fromKeyframe(recent)
+	if next := slices.IndexFunc(recent, func(f *media.Frame) bool { return f.Previous == st.last }); next >= 0 {
+		fresh = recent[next:]
+	}
+	if fresh == nil {
+		return
+	}
+	st.last = st.newest()
+	if s.opening != nil {
+		s.opening = append(s.opening, fresh...)
+	} else {
+		c.take(now, layer, fresh)
+	}
+}
+
+// fromKeyframe is some frames from the first keyframe that has not been taken. It is nil if there is none.
+func (st *stream) fromKeyframe(frames []*media.Frame) []*media.Frame {
+	if i := slices.IndexFunc(frames, func(f *media.Frame) bool { return f.Key() && f.FirstSeq() > st.last }); i >= 0 {
+		return frames[i:]
+	}
+	return nil
+}
+
+// forget lets go of the cameras' frames that are left over from when they were wanted.
+func (c *Capture) forget(now mono.Time) {
+	for _, src := range c.sources.All() {
+		for layer := range protocol.Layer(protocol.LayerCount) {
+			wanted := src == c.stage.target && c.stage.wanted.Has(layer)
+			if st := &src.layers[layer]; src.Kind == media.Camera && !wanted && now.Sub(st.fedAt) > patience {
+				st.recent = nil
+			}
+		}
+	}
+}
+
+// enter starts on a layer of the target, whose cache may go back to when another had the stage.
+func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
+	c.open(now, 0)
+	s, st := &c.stage, &c.stage.target.layers[layer]
+	s.source, s.layer, s.enteredAt, s.lastAt = s.target, layer, now, max(s.lastAt, s.claimedAt.Add(-leastStep))
+	s.opening, st.last = slices.Clone(st.fromKeyframe(st.recent)), st.newest()
+}
+
+// open takes a layer's first pictures, once they lead up to the present. A replay passes for the present until quicker
+// frames come, so it waits for the clock to settle. The base layer fills any gap before the keyframe.
+func (c *Capture) open(now mono.Time, wait time.Duration) {
+	s := &c.stage
+	if s.opening == nil {
+		return
+	}
+	clock, low := &s.source.layers[s.layer].clock, &s.source.layers[protocol.Low]
+	if s.source.Kind == media.Camera && !clock.settled() && now.Sub(s.enteredAt) < wait {
+		return
+	}
+	frames := c.current(s.layer, s.opening)
+	if frames == nil {
+		return
+	}
+	if from := c.dateOf(s.layer, frames[0]); from.Sub(s.lastAt) > Tick && from.Sub(c.began) > Tick {
+		base := slices.DeleteFunc(slices.Clone(low.fromKeyframe(low.recent)), func(f *media.Frame) bool { return c.dateOf(protocol.Low, f) >= from })
+		c.take(now, protocol.Low, c.current(protocol.Low, base))
+	}
+	s.opening = nil
+	c.take(now, s.layer, frames)
+}
+
+// current is those of some frames that are due after the last picture, and those that they need. The first must be a keyframe.
+// A screen's last picture is due however old it is.
+func (c *Capture) current(layer protocol.Layer, frames []*media.Frame) (needed []*media.Frame) {
+	s := &c.stage
+	for i, frame := range frames {
+		if frame.Key() {
+			needed = frames[i:]
+		}
+		if c.dateOf(layer, frame) > s.lastAt {
+			return needed
+		}
+	}
+	if s.source.Kind == media.Screen {
+		return needed
+	}
+	return nil
+}
+
+func (c *Capture) take(now mono.Time, layer protocol.Layer, frames []*media.Frame) {
+	s, src := &c.stage, c.stage.source
+	st, track := &src.layers[layer], recording.Camera
+	if src.Kind == media.Screen {
+		track = recording.Screen
+	}
+	for _, frame := range frames {
+		s.lastAt, s.sinceKey, st.last = max(c.dateOf(layer, frame), s.lastAt.Add(leastStep)), s.sinceKey+1, max(st.last, frame.LastSeq())
+		if frame.Key() {
+			s.keyAt, s.sinceKey = now, 0
+		}
+		c.emit(s.lastAt, recording.Sample{
+			Stream: recording.Stream{Track: track, Codec: frame.Packets[0].Codec, Layer: layer, Source: src.ID, Incarnation: src.Incarnation},
+			Seq:    frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame),
+		})
+	}
+}
+
+// dateOf gives a picture of the stage the date of the sound that was captured with it, if there was any.
+// It is zero for a camera of which nothing has come but in a stall.
+func (c *Capture) dateOf(layer protocol.Layer, frame *media.Frame) mono.Time {
+	s, timestamp := &c.stage, frame.Packets[0].Timestamp
+	picture := &s.source.layers[layer].clock
+	if picture.at == 0 && s.source.Kind == media.Screen { // it may rest, so no better date will come
+		return frame.Ready
+	} else if picture.at == 0 {
+		return 0
+	}
+	own := picture.dateOf(timestamp)
+	for _, src := range c.sources.All() {
+		voice, sound := &src.Voice, &src.layers[protocol.Low].clock
+		if voice.Camera != s.source.ID || sound.lapsed(own) {
+			continue
+		}
+		tied := sound.dateOf(voice.Timestamp + rewrite.Rescale(timestamp-voice.CameraTimestamps[layer], rewrite.VideoClockRate, rewrite.AudioClockRate))
+		if voice.Timed.Has(layer) && tied.Sub(own).Abs() <= mostSkew {
+			return tied
+		}
+		return own.Add(picture.offset() - sound.offset()) // what arrives together is taken to belong together
+	}
+	return own
+}
+
+// unpack takes a frame out of its RTP payloads, which its home has checked.
+func unpack(frame *media.Frame) []byte {
+	var h264 codecs.H264Packet
+	data := make([]byte, 0, frame.Bytes)
+	for _, packet := range frame.Packets {
+		payload, _ := codec.Detach(packet)
+		if packet.Codec == media.H264 {
+			units, _ := h264.Unmarshal(append([]byte{payload[0] & 0x7f}, payload[1:]...)) // less the mark of its notes
+			data = append(data, units...)
+		} else if descriptor, ok := codec.ParseVP8(payload); ok {
+			data = append(data, payload[descriptor.Len:]...)
+		}
+	}
+	return data
+}
