@@ -387,8 +387,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
 - [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md) **Open**
-- [A voice that was muted beyond a cut is in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
-- [A recorded picture is dated late](bug-a-recorded-picture-is-dated-late.md) **Open**
+- [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md)
+- [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
