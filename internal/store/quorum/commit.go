@@ -38,7 +38,7 @@ type Commit struct {
 type disk struct {
 	dirty                []*replica
 	blocks               []*block // likewise
-	lastCopies           []copyOwner
+	lastCopies           []*lastCopy
 	data                 pack.Writer // of the last commit but a snapshot, for its room
 	started, saved       uint64
 	saving, failed       bool

@@ -3,6 +3,7 @@ package quorum
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"trunkline/internal/base/pack"
@@ -24,6 +25,7 @@ func (n *Node) Reload(now mono.Time, layout *cluster.Layout) {
 			n.join(now, &cell)
 		}
 	}
+	maps.DeleteFunc(n.absent, func(relay cluster.RelayID, _ mono.Time) bool { return !n.stays(relay) })
 	n.reviewPledges(now)
 }
 

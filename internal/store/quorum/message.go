@@ -35,12 +35,12 @@ const (
 	kindWithdraw                  // key, ticket: restore this no more; the answer is kindPledged
 	kindBits                      // ticket, copies: save these blocks
 	kindBitsSaved                 // ticket, digest
-	kindHandOff                   // ticket, a whole record, and as sources and digest the member that held it and its boot: save this
+	kindHandOff                   // ticket, a whole record, and as sources and digest the member that held it and its stamp: save this
 	kindHandedOff                 // ticket
 	kindSeek                      // key, ticket, cell: which last copies of this do you have?
 	kindLastCopy                  // like kindHandOff: one of them
-	kindRetrieve                  // key, ticket, digest: like kindPull, for the last copies that this boot of mine has made
-	kindRetrieved                 // key, ticket, last, copies: like kindPage
+	kindRetrieve                  // key, ticket, digest: like kindPull, for the last copies of this boot of mine, and with able for all that names me
+	kindRetrieved                 // key, ticket, last, copies: like kindPage; a kindAccept is another member's, and any other an earlier copy
 	kindRetire                    // key, ticket, cell, entry: save the retired bit, and this tombstone in any last copies
 	kindRetired                   // key, ticket
 	lastKind      = kindRetired

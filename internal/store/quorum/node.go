@@ -19,7 +19,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
@@ -103,8 +102,8 @@ type Node struct {
 	draining  bool
 
 	handOff    *handOff // nil unless it is leaving
-	lastCopies ordered.Map[copyOwner, *lastCopy]
-	lastLoaded copyOwner // whose value is the log's next note
+	lastCopies table[[]*lastCopy]
+	lastLoaded *lastCopy // whose value is the log's next note
 
 	lastDrive, nextDrive, nextSweep, doubtsAt, pledgesAt, pingAt mono.Time
 

@@ -48,11 +48,10 @@ func (n *Node) retire(now mono.Time, h *Holder) bool {
 func (n *Node) onRetire(now mono.Time, p *peer, m *message) {
 	n.setBit(retiredKey(m.key))
 	m.entry.expires = 0
-	for _, member := range m.cell.Members() {
-		owner := n.currentOwner(m.key, member)
-		if last := n.lastCopies.Get(owner); last != nil && m.entry.newerThan(&last.entry) {
+	for _, last := range n.currentCopies(m.key) {
+		if m.entry.newerThan(&last.entry) {
 			last.entry.absorb(&m.entry)
-			n.disk.lastCopies = append(n.disk.lastCopies, owner)
+			n.disk.lastCopies = append(n.disk.lastCopies, last)
 		}
 	}
 	if answer := (&message{kind: kindRetired, key: m.key, ticket: m.ticket}); n.disk.failing(now) {

@@ -1,101 +1,183 @@
 package quorum
 
 import (
-	"bytes"
+	"maps"
 	"slices"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
-// The layout names one boot for each relay, so a second leave would void the copies of the first. The relay may have
-// come back with an empty disk. So it first pulls those copies from all relays, and hands them off again with its own.
+// A resume cannot tell a last copy that was never made from one that is out of reach. So a member leaves one for every
+// live record whose cell names it, and first pulls three things from all relays:
+//
+//   - The records of its fellow members, which it may have missed.
+//   - The keys of the last copies of those that have left.
+//   - Its own copies from an earlier leave. The layout names one boot for each relay, so this leave will void those.
 
 // retrieval is the progress of that.
 type retrieval struct {
-	pulls  map[cluster.RelayID]*merge
-	copies table[record]
+	cells   map[Cell]bool // those that are known to name it
+	pulls   map[cluster.RelayID]*merge
+	earlier table[lastCopy]
 }
 
-// retrieve reports whether the earlier copies are here. It does without too few relays to be all heirs of one,
-// and after a Lease without any.
+func (n *Node) newRetrieval() retrieval {
+	r := retrieval{cells: map[Cell]bool{}, pulls: map[cluster.RelayID]*merge{}}
+	before := n.config.Layout.Only(func(cluster.Relay) bool { return true })
+	for _, region := range before.Regions {
+		for i, relay := range region.Relays {
+			if relay.Stage == cluster.Leaving {
+				region.Relays[i].Stage = cluster.Active
+			}
+		}
+	}
+	for _, relay := range before.Relays() {
+		if cell := CellOf(before, relay.ID); cell.has(n.config.Self) {
+			r.cells[cell] = true
+		}
+	}
+	for rep := range n.replica.all() {
+		r.cells[rep.cell] = true
+	}
+	return r
+}
+
+// retrieve reports whether all is here. It does without too few relays to be a cell's majority or all heirs of an
+// earlier copy, and after a Lease without any.
 func (n *Node) retrieve(now mono.Time) bool {
-	h, missing := n.handOff, 0
-	if !n.departed(n.config.Self) {
-		return true
+	h, r, missing := n.handOff, &n.handOff.pulled, 0
+	unheard := func(relay cluster.RelayID) bool { return r.pulls[relay] != nil && len(r.pulls[relay].lanes) > 0 }
+	for relay := range r.pulls {
+		if unheard(relay) && !n.stays(relay) {
+			clear(r.pulls) // its heirs may have been heard before they had its copies
+		}
 	}
 	for _, relay := range n.config.Layout.Relays() {
-		if h.earlier.pulls[relay.ID] == nil {
-			h.earlier.pulls[relay.ID] = n.newMerge(now)
+		if r.pulls[relay.ID] == nil {
+			r.pulls[relay.ID] = n.newMerge(now)
 		}
-		lanes, p := h.earlier.pulls[relay.ID].lanes, n.peer(now, relay.ID)
+		lanes, p := r.pulls[relay.ID].lanes, n.peer(now, relay.ID)
 		for i := range lanes {
-			n.askForEarlier(now, p, &lanes[i])
+			n.askToRetrieve(now, p, &lanes[i])
 		}
 		missing += min(1, len(lanes))
 	}
-	return missing == 0 || missing < handOffCopies && now >= h.stopsAt || now.Sub(h.stopsAt) >= Lease
+	mayLack := n.departed(n.config.Self) && missing >= handOffCopies ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(r.cells)), func(cell Cell) bool { return cell.count(unheard) >= cell.majority() })
+	return missing == 0 || !mayLack && now >= h.stopsAt || now.Sub(h.stopsAt) >= Lease
 }
 
-func (n *Node) askForEarlier(now mono.Time, p *peer, l *lane) {
+func (n *Node) askToRetrieve(now mono.Time, p *peer, l *lane) {
 	if n.present(p.id) && l.retry.ready(now, p) {
-		p.outbox.add(&message{kind: kindRetrieve, key: l.next, ticket: n.newTicket(now), digest: uint64(n.config.Layout.Departed[n.config.Self])})
+		p.outbox.add(&message{kind: kindRetrieve, key: l.next, ticket: n.newTicket(now), digest: uint64(n.config.Layout.Departed[n.config.Self]), able: true})
 	}
 }
 
+// onRetrieve answers with one item for each key, since a page can end only between two keys.
 func (n *Node) onRetrieve(p *peer, m *message) {
-	var copies []message
-	for owner, last := range n.lastCopies.All() {
-		if owner.member == p.id && last.boot == uint32(m.digest) && laneOf(last.key) == laneOf(m.key) && bytes.Compare(last.key[:], m.key[:]) >= 0 {
-			copies = append(copies, copyOf(&replica{record: last.record}))
+	items, inherited, own := map[Key]message{}, 0, 0
+	add := func(key Key, count *int) bool {
+		if laneOf(key) != laneOf(m.key) {
+			return false
 		}
+		if item := n.retrievable(p, m, key); item.kind != 0 {
+			items[key], *count = item, *count+1
+		}
+		return *count <= maxCopies
 	}
+	n.lastCopies.from(m.key)(func(held *[]*lastCopy) bool { return add((*held)[0].key, &inherited) })
+	n.replica.from(m.key)(func(rep *replica) bool { return add(rep.key, &own) })
+	copies, page := slices.Collect(maps.Values(items)), message{kind: kindRetrieved, key: m.key, ticket: m.ticket}
 	sortByKey(copies)
-	page := message{kind: kindRetrieved, key: m.key, ticket: m.ticket}
 	page.fill(copies)
 	p.outbox.add(&page)
 }
 
+// retrievable returns what a leaver needs of a key, or else a message of no kind.
+func (n *Node) retrievable(p *peer, request *message, key Key) (item message) {
+	if held := n.lastCopies.get(key); held != nil {
+		for _, last := range *held {
+			if last.member == p.id && last.boot() == uint32(request.digest) && (request.able || last.counts()) {
+				return last.message(kindLastCopy)
+			}
+			if !last.entry.ended {
+				item = message{key: key, cell: last.cell, keep: max(item.keep, last.keep)}
+			}
+		}
+	}
+	if rep := n.replica.get(key); rep != nil && !p.self && rep.entry.version > 0 && !rep.entry.ended {
+		item = copyOf(rep)
+	}
+	if !request.able || !item.cell.has(p.id) {
+		return message{}
+	}
+	item.kind = kindAccept
+	return item
+}
+
 func (n *Node) onRetrieved(now mono.Time, p *peer, from *header, m *message) {
-	if n.handOff == nil || n.handOff.earlier.pulls[p.id] == nil {
+	if n.handOff == nil || n.handOff.stopped || n.handOff.pulled.pulls[p.id] == nil {
 		return
 	}
-	earlier := &n.handOff.earlier
-	pull := earlier.pulls[p.id]
+	pull := n.handOff.pulled.pulls[p.id]
 	i := n.laneFor(pull, m)
 	if i < 0 {
 		return
 	}
 	for j := range m.copies {
-		if rec := n.rebased(now, from, &m.copies[j]); rec.cell.size > 0 && earlier.copies.get(rec.key) == nil {
-			earlier.copies.insert(rec.key, &rec)
-		}
+		n.takeRetrieved(now, p, from, &m.copies[j])
 	}
 	if m.last {
 		pull.lanes = slices.Delete(pull.lanes, i, i+1)
 	} else {
 		pull.lanes[i] = lane{next: m.key, since: n.newTicket(now)}
-		n.askForEarlier(now, p, &pull.lanes[i])
+		n.askToRetrieve(now, p, &pull.lanes[i])
 	}
 }
 
-// ownCopies are the records that this member counts for, and its earlier copies with all that it has taken since.
-func (n *Node) ownCopies() *table[record] {
-	copies := &n.handOff.earlier.copies
+func (n *Node) takeRetrieved(now mono.Time, p *peer, from *header, item *message) {
+	rec, earlier := n.rebased(now, from, item), &n.handOff.pulled.earlier
+	switch {
+	case !rec.cell.has(n.config.Self):
+	case item.kind == kindAccept && rec.entry.version == 0:
+		n.store(now, &rec)
+	case item.kind == kindAccept:
+		item.keep, item.entry = rec.keep, rec.entry
+		n.takeCopy(now, p, item)
+	case earlier.get(rec.key) == nil: // a kindCopy is from release 93fcb809, and counts
+		earlier.insert(rec.key, n.ownCopy(rec, item.kind == kindCopy || item.digest&1 == 1))
+	}
+}
+
+func (n *Node) ownCopy(rec record, counts bool) *lastCopy {
+	if counts {
+		return &lastCopy{rec, n.config.Self, n.boot}
+	}
+	return &lastCopy{rec, n.config.Self, n.boot - 1}
+}
+
+// ownCopies are this member's records, and its earlier copies with all that it has taken since.
+func (n *Node) ownCopies() *table[lastCopy] {
+	copies := &n.handOff.pulled.earlier
 	for rep := range n.replica.all() {
 		last := copies.get(rep.key)
-		switch {
-		case last == nil && n.counts(rep):
-			last = &record{key: rep.key, cell: rep.cell}
-			copies.insert(rep.key, last)
-		case last == nil, rep.entry.void(): // coming back with empty disks voids a record
-			continue
+		if last == nil || last.lost() {
+			rec := rep.record
+			unsure := n.departed(n.config.Self) && rep.entry.blank() // an earlier copy may be out of reach
+			lost := unsure || rep.doubt != nil || rep.entry.void()
+			if lost {
+				rec.entry = voidEntry
+			}
+			copies.remove(rep.key)
+			copies.insert(rep.key, n.ownCopy(rec, n.counts(rep) && !lost))
+		} else if !rep.entry.void() { // coming back with empty disks voids a record
+			if rep.promised.compare(last.promised) > 0 {
+				last.promised = rep.promised
+			}
+			last.keep = max(last.keep, rep.keep)
+			last.entry.absorb(&rep.entry)
 		}
-		if rep.promised.compare(last.promised) > 0 {
-			last.promised = rep.promised
-		}
-		last.keep = max(last.keep, rep.keep)
-		last.entry.absorb(&rep.entry)
 	}
 	return copies
 }

@@ -21,7 +21,9 @@ func (r *virtualRig) amend(change func(*cluster.Layout)) {
 	r.layout = r.layout.Only(func(cluster.Relay) bool { return true })
 	change(r.layout)
 	for _, relay := range r.staying() {
-		relay.store.Reload(r.layout, []cluster.Key{{1}})
+		if relay.store != nil {
+			relay.store.Reload(r.layout, []cluster.Key{{1}})
+		}
 	}
 }
 
