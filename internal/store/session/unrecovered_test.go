@@ -93,7 +93,8 @@ func TestLeaversThatLostASessionDoNotVouchForAnOlderView(t *testing.T) {
 		must(t, r.write(s, 1))
 		token, cell := r.writeWithout(s, 2, r.relays[3:5]...), r.relays[:5]
 		if rejoined {
-			r.leave(cell...)
+			r.leave(cell[:3]...)
+			r.leave(cell[3:]...)
 			r.comeBack(true, cell...)
 			for _, relay := range cell[:3] {
 				r.layout.Departed[relay.ID] += 2 // so the last copies with view 2 are not found
