@@ -386,7 +386,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
-- [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md) **Open**
+- [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md)
 - [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md)
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
