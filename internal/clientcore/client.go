@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -35,7 +36,7 @@ type Client struct {
 	relays      relayList
 	search      search
 	spare       spare
-	homing      homing
+	homingAt    mono.Time // when to try its own region; zero unless it is abroad
 	backoff     backoff
 	lastConn    ConnID
 	roundTrip   time.Duration    // to the present or last home
@@ -73,7 +74,7 @@ func New(config Config, transport Transport) (*Client, error) {
 		keyframes: keyframeRequests{askedAt: map[trackLayer]mono.Time{}},
 	}
 	c.sender = send.New(config.Tracks, send.Hooks{Keyframe: c.wantKeyframe, NACKed: config.Hooks.NACKed}, random)
-	c.search.running = true
+	c.search.mode = inRounds
 	c.wishes.inherited, c.promised = config.Resume != "", config.Resume != ""
 	c.playout.Inherited = config.Resume != ""
 	return c, nil
@@ -142,7 +143,7 @@ func (c *Client) schedule() {
 	if c.ended {
 		return
 	}
-	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline(), c.spareDeadline(), c.homing.deadline())
+	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline(), c.spareDeadline(), cmp.Or(c.homingAt, mono.Never))
 	if c.home != nil {
 		c.due = min(c.due, c.home.deadline(), c.pathsDeadline(c.home))
 	}

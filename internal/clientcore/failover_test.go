@@ -44,7 +44,7 @@ func TestFailoverSpreadsEvenly(t *testing.T) {
 	for seed := range uint64(900) {
 		list := newRelayList([]protocol.Relay{*hello.Relay})
 		list.learn(hello, "1", rand.New(rand.NewPCG(seed, 0)))
-		relay, _ := list.next(nil, "1")
+		relay, _ := list.best(nil, "1", nil)
 		picks[relay.URL]++
 	}
 	if len(picks) != 3 || min(picks["2"], picks["3"], picks["4"]) < 250 {

@@ -13,7 +13,7 @@ import (
 func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 	s := &c.search
 	s.putOff = append(s.putOff, relay.URL)
-	if s.second.URL == "" || c.relays.rank(relay) < c.relays.rank(s.second) {
+	if s.second.URL == "" || c.relays.index(relay) < c.relays.index(s.second) {
 		s.second = relay
 	}
 	if relay.Region != c.home.relay.Region {
@@ -21,7 +21,7 @@ func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 		return
 	}
 	c.stopSearch(errNoBetter)
-	s.running, s.second, s.nextDial = true, relay, s.choosyUntil
+	s.mode, s.second, s.nextDial = inRounds, relay, s.choosyUntil
 	c.schedule()
 }
 
@@ -29,7 +29,7 @@ func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 // their senders stay where they are, so the client keeps to its region unless that has no room, or no other relay.
 func (c *Client) keepsToRegion() bool {
 	h := c.home
-	return c.served() && h.stranded && h.company.Regions > 1 && c.search.refusal == nil && c.relays.hasNeighbour(h.relay)
+	return c.state() == stranded && h.company.Regions > 1 && c.search.refusal == nil && c.relays.hasNeighbour(h.relay)
 }
 
 // homeOutdoes reports whether a stranded home is still a better place than another relay.
@@ -41,8 +41,7 @@ func (c *Client) homeOutdoes(relay protocol.Relay, company protocol.Company) boo
 // isOnlyChoice reports whether this round has nothing else left than the home that was just lost.
 func (c *Client) isOnlyChoice(conn ConnID) bool {
 	s := &c.search
-	next, more := c.relays.next(s.tried, s.left)
-	return (!more || next.URL == s.left) &&
+	return !c.hasUntried() &&
 		!slices.ContainsFunc(s.attempts, func(other attempt) bool { return other.id != conn && other.relay.URL != s.left })
 }
 
@@ -50,12 +49,12 @@ func (c *Client) isOnlyChoice(conn ConnID) bool {
 // It reports false if it is rather one that is as good, and nearer.
 func (c *Client) weighLastResort(from attempt) bool {
 	s, near := &c.search, c.relays.isNear(from.relay)
-	s.strandedNear = s.strandedNear || near
+	s.metStrandedNear = s.metStrandedNear || near
 	if s.lastResort || c.served() || !c.established || !c.isOnlyChoice(from.id) {
 		return true
 	}
 	s.lastResort = true
-	if s.strandedNear && !near {
+	if s.metStrandedNear && !near {
 		s.tried = []string{from.relay.URL}
 		return false
 	}
@@ -66,9 +65,9 @@ func (c *Client) weighLastResort(from attempt) bool {
 func (c *Client) waives(hello *protocol.Message) bool {
 	switch hello.Reason {
 	case protocol.Stranded:
-		return c.search.lastResort || c.served() && c.home.stranded && hello.Company.Relays > c.home.company.Relays
+		return c.search.lastResort || c.state() == stranded && hello.Company.Relays > c.home.company.Relays
 	case protocol.Overloaded: // it refuses only new attendees
-		return !c.config.receives() || c.established && (c.home == nil || c.served() && c.home.moveWanted && !c.search.optional)
+		return !c.config.receives() || c.state().displaced()
 	default:
 		return hello.Reason == protocol.Full && !c.config.receives() // those who only send are counted apart
 	}
@@ -115,11 +114,11 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	if winner.hello != nil && hello.Type == protocol.Pong {
 		hello = winner.hello
 	}
-	if winner.rival && !s.placing.outdoes(winner, hello, now) {
+	if winner.purpose == asRival && !s.placement.outdoes(winner, hello, now) {
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	}
-	if winner.rival {
+	if winner.purpose == asRival {
 		c.relays.region, c.relays.learned = hello.Relay.Region, true
 	}
 	if hello.Relay != nil {
@@ -131,7 +130,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		c.failAttempt(conn, why, now)
 		return false
 	}
-	rescue := c.served() && c.home.stranded
+	rescue, advised := c.state() == stranded, s.mode == onAdvice
 	if c.redirect(winner, hello, now) {
 		return false
 	}
@@ -139,7 +138,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !c.waives(hello):
 		c.passOver(winner, hello, now)
 		return false
-	case (s.optional || winner.advised) && unsettled(hello), c.isDetour(winner, now),
+	case (advised || winner.purpose == asAdvised) && unsettled(hello), c.isDetour(winner, now),
 		rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)
 		return false
@@ -153,11 +152,11 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		c.failAttempt(conn, errNoHello, now)
 		return false
 	}
-	s.attempts, s.placing.rivals, s.second = slices.Delete(s.attempts, index, index+1), nil, protocol.Relay{}
+	s.attempts, s.placement.rivals, s.second = slices.Delete(s.attempts, index, index+1), nil, protocol.Relay{}
 	c.stopSearch(errLostRace)
-	c.homing.toBeat = cmp.Or(winner.took, now.Sub(winner.dialed))
-	c.roundTrip = min(c.homing.toBeat/helloTrips, maxRoundTrip)
-	c.join(conn, winner.relay, hello, now)
+	winner.took = cmp.Or(winner.took, now.Sub(winner.dialed))
+	c.roundTrip = min(winner.took/helloTrips, maxRoundTrip)
+	c.join(winner, hello, advised, now)
 	c.schedule()
 	return true
 }

@@ -23,12 +23,12 @@ type former struct {
 }
 
 // stepAside ends the home's part as a join begins, and reports whether an earlier relay still plays.
-func (c *Client) stepAside(now mono.Time) (overlap bool) {
+func (c *Client) stepAside(advised bool, now mono.Time) (overlap bool) {
 	if c.former != nil && c.former.asked {
 		c.dropFormer(now)
 	}
 	h := c.home
-	if h == nil || !h.draining && !c.search.optional || !h.connected || h.held || !c.config.receives() {
+	if h == nil || h.told != draining && !advised || !h.connected || h.held || !c.config.receives() {
 		c.leaveHome(errMoved, now)
 		return c.former != nil
 	}

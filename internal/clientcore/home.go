@@ -40,6 +40,10 @@ type home struct {
 
 	transport  Transport
 	relay      protocol.Relay
+	dialTime   time.Duration    // until its Hello
+	phase      state            // joining, settled or doubted
+	told       state            // what its last Move calls for, or settled
+	company    protocol.Company // what it reached then
 	route      route
 	starved    bool
 	office     bool       // its media comes from an office relay
@@ -59,15 +63,9 @@ type home struct {
 	participant string // the client's own name, from its Standing
 	resumes     bool   // the Join named a session
 	joinSettled bool
-	settled     bool             // the search that found it is over
-	rivalled    bool             // it is silent, and the search runs as if it were gone
-	moveWanted  bool             // the relay has said Move
-	stranded    bool             // that was its reason, the last time
-	company     protocol.Company // and what it reached then
-	draining    bool             // or this
-	thin        bool             // by its last Status, the client's line is full
-	pinned      bool             // by its last Floor
-	held        bool             // it sends no media until it is told to take over
+	thin        bool // by its last Status, the client's line is full
+	pinned      bool // by its last Floor
+	held        bool // it sends no media until it is told to take over
 }
 
 func (h *home) answered() bool { return h != nil && h.link != nil }
@@ -79,22 +77,21 @@ func (h *home) deadline() mono.Time {
 	return min(h.liveness.deadline(), h.replyBy(), h.reviewAt)
 }
 
-// join makes conn the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
+// join makes an attempt the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
 // From a stranded home the search goes on.
-func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message, now mono.Time) {
-	stranded := hello.Reason == protocol.Stranded
-	if c.home != nil && c.home.rivalled {
+func (c *Client) join(a attempt, hello *protocol.Message, advised bool, now mono.Time) {
+	conn, relay := a.id, a.relay
+	if c.state() == doubted {
 		c.backoff.strike(now)
 		c.leaveHome(errSilent, now)
 	}
-	if c.served() && c.home.stranded && !c.promised && len(c.config.Tracks) == 0 { // only that relay knows the session
+	if c.state() == stranded && !c.promised && len(c.config.Tracks) == 0 { // only that relay knows the session
 		c.resume, c.again = "", true
 	}
 	if h := c.home; h != nil { // should this join be refused, that relay is worth another try
-		c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
+		c.search.allowAgain(h.relay.URL)
 	}
-	overlap := c.stepAside(now)
-	c.search.optional = false // from here on there is no way back
+	overlap := c.stepAside(advised, now)
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
 		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
@@ -109,7 +106,10 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	}
 	h := &home{
 		id: conn, transport: c.transport, relay: relay, offer: offer, held: overlap, resumes: c.resume != "", pollAt: mono.Never,
-		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded, company: hello.Company,
+		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), dialTime: a.took, phase: joining, told: settled, company: hello.Company,
+	}
+	if hello.Reason == protocol.Stranded {
+		h.told = stranded
 	}
 	h.hear(now)
 	h.paths.suspect = c.relays.suspects(relay, now)
@@ -120,14 +120,18 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	if c.config.Hooks.Joining != nil {
 		c.config.Hooks.Joining(conn, relay)
 	}
-	if c.home != h {
-		return
+	if c.home == h {
+		c.sendJoin(h, c.search.lastResort || hello.Reason == protocol.Stranded || hello.Reason == protocol.Overloaded, now)
 	}
+}
+
+func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
+	offer := h.offer
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP,
-		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
+		Linger: c.config.receives(), Overlap: h.held, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0, SequenceMessages: len(c.config.Tracks) > 0, Heartbeats: len(c.config.Tracks) == 0, StoodMs: c.stoodMs(now),
-		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded || hello.Reason == protocol.Overloaded, Raised: c.wishes.hand(),
+		Marks: c.playout.Marks(), LastResort: lastResort, Raised: c.wishes.hand(),
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	join.Backstage = c.wishes.backstage
@@ -232,19 +236,17 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.resume = message.Resume
 		return
 	case protocol.Move:
-		h.draining, h.company = message.Reason == protocol.Draining, message.Company
-		h.moveWanted, h.stranded = true, message.Reason == protocol.Stranded
-		if !h.settled {
+		h.told, h.company = stateAfter(message), message.Company
+		if h.phase == joining {
 			c.settle(h, now)
-		} else if !c.search.running || c.search.optional {
+		} else if c.search.mode != inRounds {
 			c.startSearch(h.relay, now)
 			c.advanceSearch(now)
 		}
 	case protocol.Stay:
-		h.moveWanted = false
-		if h.settled {
-			c.stopSearch(errStaying)
-			c.search = search{}
+		h.told = settled
+		if h.phase != joining {
+			c.endSearch()
 		}
 	case protocol.Closed:
 		c.handleFarewell(h, message, now)
@@ -330,8 +332,8 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 	if c.ended {
 		return
 	}
-	s.running, s.nextDial = true, now
-	s.tried = slices.DeleteFunc(s.tried, func(tried string) bool { return tried == url })
+	s.mode, s.nextDial = inRounds, now
+	s.allowAgain(url)
 	c.advanceSearch(now)
 	c.schedule()
 }
@@ -340,12 +342,12 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 // for that reply, which a stranded relay gives only when it has timed out, unless it is a first join's last resort.
 func (c *Client) settle(h *home, now mono.Time) {
 	c.entered = c.entered || h.connected && h.joinSettled
-	if c.home != h || h.settled || !h.connected || !h.joinSettled && (!h.moveWanted || !c.established && c.search.lastResort) {
+	if c.home != h || h.phase != joining || !h.connected || !h.joinSettled && (h.told == settled || !c.established && c.search.lastResort) {
 		return
 	}
-	h.settled, c.established, c.search = true, true, search{}
+	h.phase, c.established, c.search = settled, true, search{}
 	c.planHoming(h, now)
-	if h.moveWanted {
+	if h.told != settled {
 		c.startSearch(h.relay, now)
 	}
 }
@@ -387,11 +389,11 @@ func (c *Client) loseHome(why error, now mono.Time) {
 	}
 	c.established = c.entered
 	switch {
-	case c.entered && h.rivalled && h.doubted(): // the search is under way
-	case c.entered && h.settled:
+	case c.entered && h.phase == doubted && h.failing(): // the search is under way
+	case c.entered && h.phase != joining:
 		c.startSearch(h.relay, now)
 	default:
-		c.search.running = true
+		c.search.mode = inRounds
 		c.search.noteFailure(h.relay, why, now)
 	}
 	c.advanceSearch(now)

@@ -50,7 +50,7 @@ func TestClientsGoHomeAFewAtATimeWithAnOverlap(t *testing.T) {
 				w.run(time.Second)
 			}
 			w.wantHome(2*time.Second, "east")
-			if joins := w.take(protocol.Join); len(joins) != 3 || !joins[2].Overlap || len(w.conns) != 1 || w.client.homing.due != 0 {
+			if joins := w.take(protocol.Join); len(joins) != 3 || !joins[2].Overlap || len(w.conns) != 1 || w.client.homingAt != 0 {
 				t.Errorf("seed %d: %d joins, and %d connections", seed, len(joins), len(w.conns))
 			}
 			seconds = append(seconds, second)

@@ -96,7 +96,7 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 	case h.steppedAt != 0:
 		h.patience -= min(now.Sub(h.steppedAt), maxStep)
 		h.steppedAt = now
-		if h.patience <= -lostAfter || h.silent() && !h.settled {
+		if h.patience <= -lostAfter || h.silent() && h.phase == joining {
 			return errSilent
 		}
 		if now.Sub(h.checkAt) >= roundTrip+2*step {
@@ -124,28 +124,27 @@ func (h *home) ping(now mono.Time) {
 	}
 }
 
-// doubted reports whether the home is silent on both of its paths, or cut off on one.
-func (h *home) doubted() bool { return h.silent() || h.mediaCut() || h.socketCut() }
+// failing reports whether the home is silent on both of its paths, or cut off on one.
+func (h *home) failing() bool { return h.silent() || h.mediaCut() || h.socketCut() }
 
-// followSilence looks for another relay for as long as the home is silent.
+// followSilence doubts the home, and looks for another relay, for as long as it is failing.
 func (c *Client) followSilence(now mono.Time) {
 	h := c.home
-	if h == nil || h.doubted() == h.rivalled {
+	if h == nil || h.phase == joining || h.failing() == (h.phase == doubted) {
 		return
 	}
-	h.rivalled = h.doubted()
-	if h.moveWanted && c.search.running && !c.search.optional {
+	h.phase = settled
+	if h.failing() {
+		h.phase = doubted
+	}
+	if h.told != settled && c.search.mode == inRounds {
 		return // a home that stutters would cut every far dial short
 	}
-	c.stopSearch(errStaying)
-	c.search = search{}
-	if h.rivalled || h.moveWanted {
+	c.endSearch()
+	if c.state() != settled {
 		c.startSearch(h.relay, now)
 	}
 }
-
-// served reports whether the client has a home that it does not take for lost.
-func (c *Client) served() bool { return c.home != nil && !c.home.rivalled }
 
 func (h *home) check(now mono.Time) {
 	if h.connected && h.checkAt != now {

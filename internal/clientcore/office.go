@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -29,10 +28,10 @@ func (c *Client) leaveOffice(h *home, now mono.Time) {
 
 // loseOffice ends a home whose own relay has done nothing wrong. So that counts as untried, and comes before any abroad.
 func (c *Client) loseOffice(h *home, why error, now mono.Time) {
-	c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
+	c.search.allowAgain(h.relay.URL)
 	if !c.relays.hasNeighbour(h.relay) {
 		c.dropSpare(errNotSpare)
-		c.relays.fallback, h.settled = h.relay, false
+		c.relays.fallback, h.phase = h.relay, joining
 	}
 	c.loseHome(why, now)
 }

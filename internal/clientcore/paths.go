@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -101,13 +100,7 @@ func (c *Client) judgesMedia(h *home) bool {
 }
 
 // hasChoice is false of a first join that has no relay left which it has not been to.
-func (c *Client) hasChoice() bool {
-	if c.entered {
-		return true
-	}
-	next, more := c.relays.next(c.search.tried, c.search.left)
-	return more && next.URL != c.search.left
-}
+func (c *Client) hasChoice() bool { return c.entered || c.hasUntried() }
 
 // provenAt is when media was last known to get through. For a sender that takes an answer, since the pictures
 // that it watches say nothing of the way up.
@@ -198,9 +191,9 @@ func (c *Client) watchPaths(h *home, now mono.Time) error {
 	case h.mediaCut() && !h.connected:
 		c.passOverCut(h, now)
 		return errMediaCut
-	case h.mediaCut() && (!h.settled || p.pongs >= cutPongs+p.lenience+spareTrips):
+	case h.mediaCut() && (h.phase == joining || p.pongs >= cutPongs+p.lenience+spareTrips):
 		return errMediaCut
-	case h.socketCut() && (!h.settled || p.answered >= h.checksToCut()+spareTrips):
+	case h.socketCut() && (h.phase == joining || p.answered >= h.checksToCut()+spareTrips):
 		return errSocketCut
 	}
 	return nil
@@ -211,9 +204,10 @@ func (c *Client) passOverCut(h *home, now mono.Time) {
 	s := &c.search
 	c.passOverRoute(h, now)
 	if h.paths.suspect { // the cut may be the whole region's
-		c.relays.fallback = c.relays.nextOutside(h.relay.Region, s.tried)
+		c.relays.fallback, _ = c.relays.bestOf(outside(h.relay.Region), s.tried)
 	}
 	if !c.entered && s.left == "" { // it may only be slow, so it has a whole turn if no other will do
-		s.left, s.tried = h.relay.URL, slices.DeleteFunc(s.tried, func(url string) bool { return url == h.relay.URL })
+		s.left = h.relay.URL
+		s.allowAgain(s.left)
 	}
 }

@@ -138,35 +138,14 @@ func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay) {
 			return
 		}
 	}
-	l.fallback = l.nextOutside(l.near(), nil)
+	l.fallback, _ = l.bestOf(outside(l.near()), nil)
 }
 
-// nextOutside returns the best relay of another region whose URL is not in tried, or none.
-func (l *relayList) nextOutside(region string, tried []string) protocol.Relay {
-	for _, handle := range l.order {
-		if relay := handle.Value(); relay.Region != region && !slices.Contains(tried, relay.URL) {
-			return relay
-		}
-	}
-	return protocol.Relay{}
-}
-
-func (l *relayList) rank(relay protocol.Relay) int { return slices.Index(l.order, unique.Make(relay)) }
+func (l *relayList) index(relay protocol.Relay) int { return slices.Index(l.order, unique.Make(relay)) }
 
 func (l *relayList) hasNeighbour(of protocol.Relay) bool {
-	return slices.ContainsFunc(l.order, func(h unique.Handle[protocol.Relay]) bool {
-		return h.Value().Region == of.Region && h.Value().URL != of.URL
-	})
-}
-
-// nextIn returns the best relay of a region whose URL is not in tried.
-func (l *relayList) nextIn(region string, tried []string) (protocol.Relay, bool) {
-	for _, handle := range l.order {
-		if relay := handle.Value(); relay.Region == region && !slices.Contains(tried, relay.URL) {
-			return relay, true
-		}
-	}
-	return protocol.Relay{}, false
+	_, found := l.bestOf(inside(of.Region), []string{of.URL})
+	return found
 }
 
 func (l *relayList) urlsIn(region string) (urls []string) {
@@ -190,23 +169,4 @@ func (l *relayList) anyIn(region string, random *rand.Rand) protocol.Relay {
 		return l.seeds[0]
 	}
 	return members[random.IntN(len(members))].Value()
-}
-
-// next returns the best relay whose URL is not in tried. The one at lastURL comes after all others.
-func (l *relayList) next(tried []string, lastURL string) (best protocol.Relay, found bool) {
-	if url := l.fallback.URL; url != "" && url != lastURL && !slices.Contains(tried, url) {
-		return l.fallback, true
-	}
-	for _, handle := range l.order {
-		if relay := handle.Value(); !slices.Contains(tried, relay.URL) {
-			best, found = relay, true
-			if relay.URL != lastURL {
-				break
-			}
-		}
-	}
-	if i := slices.IndexFunc(l.extras, func(r protocol.Relay) bool { return !slices.Contains(tried, r.URL) }); !found && i >= 0 {
-		return l.extras[i], true
-	}
-	return best, found
 }

@@ -58,7 +58,7 @@ func (c *Client) passOverRoute(h *home, now mono.Time) {
 	next := h.route.index + 1
 	c.routes[h.relay.URL] = route{index: next, until: now.Add(avoidFor)}
 	if next < h.route.of {
-		c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
+		c.search.allowAgain(h.relay.URL)
 	}
 }
 

@@ -40,53 +40,80 @@ var (
 	errLostRace = errors.New("another relay answered first")
 )
 
-// search looks for a relay, in rounds that try each one once. It stands still while a Join is under
-// way, goes on if that fails, and is cleared when one succeeds. The zero value is idle.
+// searchMode is what a search is doing.
+type searchMode uint8
+
+const (
+	idle     searchMode = iota // or it stands still, while a Join is under way
+	inRounds                   // each of which tries every relay once
+	onAdvice                   // it makes one attempt, and the home will keep the client too
+)
+
+// search looks for a relay. It goes on if a Join fails, and is cleared when one succeeds.
 type search struct {
-	running     bool
-	optional    bool // it is one attempt, on the advice of a home that will keep the client too
+	mode searchMode
+	round
 	attempts    []attempt
 	nextDial    mono.Time
 	choosyUntil mono.Time
 	second      protocol.Relay // the best that has been put off until then
-	putOff      []string       // the URLs of all that have
 	knockAt     mono.Time      // zero until a far relay has been dialled
-	tried       []string       // URLs, in this round
-	left        string         // the URL of the last home
-	retrying    bool           // a round has failed
+	failure     error          // the last of any kind
+	placement   placement
+}
+
+// round is what a search forgets once every relay has had its turn.
+type round struct {
+	retrying bool // an earlier one has failed
+	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
+	lastResort bool
 	// nearSilent says that the nearest region has left its dials unanswered. For the rest of the round it only gets knocks.
 	nearSilent bool
-	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
-	lastResort   bool
-	stranded     bool  // a relay of this round was
-	strandedNear bool  // and it was of the nearest region
-	overloaded   bool  // a relay of this round was
-	refusal      error // the last of this round, but for stranded relays
-	failure      error // the last of any kind
-	badToken     error // by which a relay of this round has refused the token
-	refetched    int   // tries that awaitFetch has added to this round
-	placing      placing
+
+	left      string   // the URL of the last home
+	tried     []string // URLs
+	putOff    []string // those of them that wait for choosyUntil
+	refetched int      // tries that awaitFetch has added
+
+	metStranded, metStrandedNear, metOverloaded bool
+
+	refusal  error // the last, but for stranded relays
+	badToken error // by which a relay has refused the token
 }
+
+// allowAgain counts a relay as untried.
+func (r *round) allowAgain(urls ...string) {
+	r.tried = slices.DeleteFunc(r.tried, func(url string) bool { return slices.Contains(urls, url) })
+}
+
+// purpose is why a relay is dialled.
+type purpose uint8
+
+const (
+	inTurn    purpose = iota
+	asAdvised         // another relay prefers it, whose news may be old
+	asKnock           // it is near, and may be back
+	asRival           // to show whether its region is nearer
+)
+
+func (p purpose) takesTurn() bool { return p == inTurn || p == asAdvised }
 
 // attempt is a WebSocket that has not said Hello yet.
 type attempt struct {
-	id     ConnID
-	relay  protocol.Relay
-	dialed mono.Time
-	knock  bool // it is no part of the round
-	rival  bool // and it is to show whether its region is nearer
-	// advised says that another relay preferred it, whose news may be old.
-	advised bool
+	id      ConnID
+	relay   protocol.Relay
+	purpose purpose
+	dialed  mono.Time
 	// A spare has said Hello already, which took so long.
 	hello *protocol.Message
 	took  time.Duration
 }
 
 func (s *search) deadline() mono.Time {
-	if !s.running {
+	if s.mode == idle {
 		return mono.Never
 	}
-	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never), s.placing.deadline())
+	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never), s.placement.deadline())
 	if s.second.URL != "" {
 		deadline = min(deadline, s.choosyUntil)
 	}
@@ -98,7 +125,7 @@ func (s *search) deadline() mono.Time {
 
 // startSearch looks for another relay than the home, which may still be serving.
 func (c *Client) startSearch(from protocol.Relay, now mono.Time) {
-	c.search = search{running: true, left: from.URL, nextDial: now, choosyUntil: now.Add(choosySpan), attempts: c.search.attempts}
+	c.search = search{mode: inRounds, round: round{left: from.URL}, nextDial: now, choosyUntil: now.Add(choosySpan), attempts: c.search.attempts}
 	c.markBusyRelays()
 	c.useSpare(now)
 }
@@ -118,11 +145,17 @@ func (c *Client) markBusyRelays() {
 func (c *Client) stopSearch(why error) {
 	s := &c.search
 	attempts := s.attempts
-	s.running, s.attempts = false, nil
+	s.mode, s.attempts = idle, nil
 	for _, pending := range attempts {
-		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == pending.relay.URL })
+		s.allowAgain(pending.relay.URL)
 		c.transport.Hangup(pending.id, why)
 	}
+}
+
+// endSearch is for a home that is kept after all.
+func (c *Client) endSearch() {
+	c.stopSearch(errStaying)
+	c.search = search{}
 }
 
 func (c *Client) advanceSearch(now mono.Time) {
@@ -130,27 +163,27 @@ func (c *Client) advanceSearch(now mono.Time) {
 	for len(s.attempts) > 0 && now.Sub(s.attempts[0].dialed) >= helloTimeout {
 		c.dropAttempt(0, errNoHello, now)
 	}
-	if s.optional && len(s.attempts) == 0 {
+	if s.mode == onAdvice && len(s.attempts) == 0 {
 		*s = search{}
 	}
-	if relay := s.second; s.running && relay.URL != "" && now >= s.choosyUntil {
+	if relay := s.second; s.mode != idle && relay.URL != "" && now >= s.choosyUntil {
 		c.stopSearch(errNoBetter)
-		s.running, s.second, s.nextDial = true, protocol.Relay{}, now.Add(roundGrace)
+		s.mode, s.second, s.nextDial = inRounds, protocol.Relay{}, now.Add(roundGrace)
 		// Should that one fail, the others have their turn before any that come later in the list.
-		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return slices.Contains(s.putOff, url) })
+		s.allowAgain(s.putOff...)
 		s.putOff = nil
-		c.dial(relay, now)
+		c.dial(relay, inTurn, now)
 	}
-	for s.running && now >= s.nextDial {
+	for s.mode != idle && now >= s.nextDial {
 		relay, found := c.nextToDial()
 		if !found {
 			c.endRound(now)
 			continue
 		}
-		c.dial(relay, now)
+		c.dial(relay, inTurn, now)
 		s.nearSilent = s.nearSilent || c.established && !c.served() && c.isNearSilent()
 		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
-		if _, more := c.nextToDial(); !more && !s.stranded {
+		if _, more := c.nextToDial(); !more && !s.metStranded {
 			wait = roundGrace
 		}
 		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
@@ -162,7 +195,7 @@ func (c *Client) advanceSearch(now mono.Time) {
 		}
 	}
 	c.dialRivals(now)
-	if s.running && s.knockAt != 0 && now >= s.knockAt {
+	if s.mode != idle && s.knockAt != 0 && now >= s.knockAt {
 		c.knock(now)
 	}
 }
@@ -171,14 +204,19 @@ func (c *Client) advanceSearch(now mono.Time) {
 func (c *Client) nextToDial() (protocol.Relay, bool) {
 	s := &c.search
 	if c.keepsToRegion() {
-		return c.relays.nextIn(c.home.relay.Region, s.tried)
+		return c.relays.bestOf(inside(c.home.relay.Region), s.tried)
 	}
+	var favours favour
 	if s.nearSilent {
-		if far := c.relays.nextOutside(c.relays.near(), append(slices.Clip(s.tried), s.left)); far.URL != "" {
-			return far, true
-		}
+		favours = outside(c.relays.near())
 	}
-	return c.relays.next(s.tried, s.left)
+	return c.relays.best(s.tried, s.left, favours)
+}
+
+// hasUntried reports whether this round has any other relay left than the home that was just lost.
+func (c *Client) hasUntried() bool {
+	next, more := c.relays.best(c.search.tried, c.search.left, nil)
+	return more && next.URL != c.search.left
 }
 
 // isNearSilent reports whether freeRivals of the nearest region are silent, counting the home that was lost.
@@ -192,16 +230,14 @@ func (c *Client) isNearSilent() bool {
 	return silent >= freeRivals
 }
 
-func (c *Client) dial(relay protocol.Relay, now mono.Time) {
-	c.search.tried = append(c.search.tried, relay.URL)
-	c.open(attempt{relay: relay, dialed: now})
-}
-
-func (c *Client) open(a attempt) {
+func (c *Client) dial(relay protocol.Relay, why purpose, now mono.Time) {
+	s := &c.search
+	if why.takesTurn() {
+		s.tried = append(s.tried, relay.URL)
+	}
 	c.lastConn++
-	a.id = c.lastConn
-	c.search.attempts = append(c.search.attempts, a)
-	c.transport.Dial(a.id, a.relay)
+	s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, purpose: why, dialed: now})
+	c.transport.Dial(c.lastConn, relay)
 }
 
 // knock dials a near relay that has failed already, in case it is back before the others answer.
@@ -210,13 +246,13 @@ func (c *Client) knock(now mono.Time) {
 	s.knockAt = now.Add(knockEvery + c.backoff.extra(now))
 	relay := c.relays.anyIn(c.relays.near(), c.random)
 	if len(s.attempts) > 0 && !slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.relay.URL == relay.URL }) {
-		c.open(attempt{relay: relay, dialed: now, knock: true})
+		c.dial(relay, asKnock, now)
 	}
 }
 
 func (c *Client) endRound(now mono.Time) {
 	s := &c.search
-	lastResort := !s.lastResort && (s.stranded && !c.served() || s.overloaded && c.established && c.home == nil)
+	lastResort := !s.lastResort && (s.metStranded && !c.served() || s.metOverloaded && c.established && c.home == nil)
 	if s.badToken != nil || !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
 		switch {
 		case len(s.attempts) > 0:
@@ -230,18 +266,15 @@ func (c *Client) endRound(now mono.Time) {
 		}
 		return
 	}
-	if !s.stranded && s.refusal == nil && !c.served() {
+	if !s.metStranded && s.refusal == nil && !c.served() {
 		c.relays.drawExtras()
 	}
 	pause := roundPause
-	if s.overloaded && !lastResort { // each dial adds to the load
+	if s.metOverloaded && !lastResort { // each dial adds to the load
 		c.backoff.strike(now)
 		pause += c.backoff.extra(now)
 	}
-	*s = search{
-		running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure,
-		knockAt: s.knockAt, placing: s.placing, second: s.second, choosyUntil: s.choosyUntil,
-	}
+	s.round, s.nextDial = round{retrying: true, lastResort: lastResort}, now
 	if !lastResort {
 		s.nextDial = now.Add(pause + time.Duration(c.random.Int64N(int64(pause))))
 	}
@@ -256,9 +289,9 @@ func (s *search) noteFailure(relay protocol.Relay, why error, now mono.Time) {
 	}
 	s.failure = fmt.Errorf("relay %s: %w", name, why)
 	if refusal, ok := errors.AsType[*Refusal](why); ok && refusal.Reason == protocol.Stranded {
-		s.stranded = true
+		s.metStranded = true
 	} else if ok {
-		s.refusal, s.overloaded = s.failure, s.overloaded || refusal.Reason == protocol.Overloaded
+		s.refusal, s.metOverloaded = s.failure, s.metOverloaded || refusal.Reason == protocol.Overloaded
 	}
 	if s.retrying {
 		now = now.Add(retrySpacing)
@@ -270,7 +303,7 @@ func (s *search) noteFailure(relay protocol.Relay, why error, now mono.Time) {
 func (s *search) awaitFetch(relay protocol.Relay) {
 	if s.refetched < fetchRetries {
 		s.refetched++
-		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == relay.URL })
+		s.allowAgain(relay.URL)
 	}
 }
 
@@ -283,9 +316,9 @@ func (c *Client) dropAttempt(index int, why error, now mono.Time) {
 	failed, planned := s.attempts[index], s.nextDial
 	s.attempts = slices.Delete(s.attempts, index, index+1)
 	s.noteFailure(failed.relay, why, now)
-	if failed.knock {
+	if !failed.purpose.takesTurn() {
 		s.nextDial = planned
-	} else if _, more := c.nextToDial(); !more && len(s.attempts) > 0 && !s.stranded {
+	} else if _, more := c.nextToDial(); !more && len(s.attempts) > 0 && !s.metStranded {
 		s.nextDial = max(planned, s.attempts[len(s.attempts)-1].dialed.Add(roundGrace)) // the others keep their time
 	}
 	c.transport.Hangup(failed.id, why)

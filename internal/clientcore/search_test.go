@@ -23,7 +23,7 @@ func TestTheFirstSeedsRegionStaysTheClientsOwn(t *testing.T) {
 	east, west := protocol.Relay{Region: "east", URL: "1"}, protocol.Relay{Region: "west", URL: "2"}
 	list := newRelayList([]protocol.Relay{{URL: east.URL}, {URL: west.URL}})
 	list.learn(&protocol.Message{Relay: &west, Relays: []protocol.Relay{{Region: "west", URL: "3"}, east}}, west.URL, rand.New(rand.NewPCG(1, 0)))
-	if next, _ := list.next(nil, west.URL); next.URL != east.URL {
+	if next, _ := list.best(nil, west.URL, nil); next.URL != east.URL {
 		t.Errorf("it would go to %+v", next)
 	}
 }

@@ -24,17 +24,20 @@ type spare struct {
 // nextRelay is where a spare should lead. There is none for a client that is between relays.
 func (c *Client) nextRelay() (protocol.Relay, bool) {
 	h := c.home
-	if !c.config.Spare || h == nil || !h.settled || c.search.running {
+	if !c.config.Spare || c.state() != settled || c.search.mode != idle {
 		return protocol.Relay{}, false
 	}
 	if c.isAbroad(h) && c.relays.hasNeighbour(h.relay) {
-		return c.relays.nextIn(h.relay.Region, []string{h.relay.URL})
+		return c.relays.bestOf(inside(h.relay.Region), []string{h.relay.URL})
 	}
-	return c.relays.next([]string{h.relay.URL}, c.relays.shunned.URL)
+	return c.relays.best([]string{h.relay.URL}, c.relays.shunned.URL, nil)
 }
 
 func (c *Client) spareDeadline() mono.Time {
-	if _, wanted := c.nextRelay(); c.spare.reserved || c.spare.id == 0 && !wanted {
+	if c.spare.reserved {
+		return mono.Never
+	}
+	if _, wanted := c.nextRelay(); c.spare.id == 0 && !wanted {
 		return mono.Never
 	}
 	return max(c.spare.due, 1)

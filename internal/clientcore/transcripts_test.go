@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 // transcripts are shared with the browser library's tests. The file explains itself.
 type transcripts struct {
+	About       string
 	Relays      []string
 	Sees        map[string][]string
 	Transcripts []transcript
@@ -33,13 +35,19 @@ type transcript struct {
 	}
 }
 
-func TestPlacementTranscripts(t *testing.T) {
-	const clients, leeway = 100, 15
-	text, err := os.ReadFile("../../protocol/testdata/placement.json")
-	var all transcripts
-	if err := cmp.Or(err, json.Unmarshal(text, &all)); err != nil {
+func readTranscripts(t *testing.T, name string, into any) {
+	text, err := os.ReadFile("../../protocol/testdata/" + name)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(err, decoder.Decode(into)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestPlacementTranscripts(t *testing.T) {
+	const clients, leeway = 100, 15
+	var all transcripts
+	readTranscripts(t, "placement.json", &all)
 	for _, script := range all.Transcripts {
 		t.Run(script.Name, func(t *testing.T) {
 			homes := make([][]string, len(script.Steps))
@@ -67,13 +75,11 @@ func (script *transcript) play(w *world, sees map[string][]string) (homes []stri
 	w.sees = sees
 	for _, relay := range w.relays {
 		hello := script.Hellos[relay.Name]
-		relay.down, relay.paused, relay.greeting, relay.apart = hello.Down, hello.Paused, hello.Reason, hello.Apart
-		relay.prefer, relay.shares, relay.starting, relay.shut = hello.Prefer, hello.Shares, hello.Starting, hello.Shut
-		relay.dial = time.Duration(script.DialMs[relay.Region]) * time.Millisecond
+		w.set(relay, condition{Down: hello.Down, Paused: hello.Paused, Hello: hello.Message, DialMs: script.DialMs[relay.Region]})
 	}
 	settle := func() {
 		w.run(2 * oneWay)
-		for limit := w.now.Add(3 * time.Second); w.now < limit && (w.home == "" || !w.client.home.settled); {
+		for limit := w.now.Add(3 * time.Second); w.now < limit && (w.home == "" || w.client.state() == joining); {
 			w.run(oneWay)
 		}
 	}

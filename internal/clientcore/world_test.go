@@ -47,6 +47,7 @@ type world struct {
 	staleFloor protocol.SourceID
 	dials      []string
 	sent       []*protocol.Message
+	reached    []*protocol.Message // the joins that a relay has read
 	replies    []Reply
 	home       string // where media is up
 	ended      bool
@@ -72,6 +73,7 @@ type fakeRelay struct {
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
 	prefer              string
+	office              string // "up" or "unreachable", if a join that asks is given an office relay
 	shares              protocol.Shares
 	dial                time.Duration   // until its Hello, if not two round trips
 	opening             []byte          // an RTP header, sent as soon as the relay has its keys
@@ -83,6 +85,7 @@ type fakeConn struct {
 	relay  *fakeRelay
 	link   *rtc.Conn
 	opened bool
+	office string
 }
 
 // simulate runs a test in a world whose relays are named REGION-N. The client knocks at the first.
@@ -226,6 +229,9 @@ func (w *world) SendMessage(id ConnID, message *protocol.Message) {
 
 func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 	reply, reason := protocol.Message{Type: protocol.Ack, ID: message.ID}, conn.relay.refuse[message.Type]
+	if message.Type == protocol.Join {
+		w.reached = append(w.reached, message)
+	}
 	if message.Type == protocol.Join && message.Resume != "" && conn.relay.forgetful {
 		reason = protocol.Ended
 	}
@@ -271,7 +277,10 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 	for i := range published {
 		published[i].Source = ownSource + protocol.SourceID(i)
 	}
-	w.tell(id, protocol.Message{Type: protocol.Answer, SDP: answer, Resume: "of " + conn.relay.Name, Publish: published})
+	if join.Office {
+		conn.office = conn.relay.office
+	}
+	w.tell(id, protocol.Message{Type: protocol.Answer, SDP: answer, Resume: "of " + conn.relay.Name, Publish: published, Office: conn.office != ""})
 	if w.staleFloor != 0 {
 		w.tell(id, protocol.Message{Type: protocol.Floor, Source: w.staleFloor})
 	}
@@ -281,7 +290,7 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 func (w *world) SendDatagram(id ConnID, packet []byte) {
 	packet = slices.Clone(packet)
 	w.after(oneWay, func() {
-		if conn := w.conns[id]; conn != nil && !conn.relay.down && !conn.relay.paused && !conn.relay.noUDP {
+		if conn := w.conns[id]; conn != nil && !conn.relay.down && !conn.relay.paused && !conn.relay.noUDP && conn.office != "unreachable" {
 			conn.link.Receive(w.now, relayUDP, packet)
 		}
 	})
