@@ -1,5 +1,6 @@
 import { MeetingError } from "./protocol.js";
 import { Relays } from "./relays.js";
+import { Search } from "./search.js";
 import { readToken } from "./tokens.js";
 
 /** @import { EventDetails, Kind, Recording, Role } from "./protocol.js" */
@@ -16,7 +17,7 @@ const checkTimeout = 3000;
  */
 export async function checkToken(relays, token) {
   const claims = readToken(token);
-  const { line, hello } = await new Relays([relays].flat()).first(new AbortController().signal);
+  const { line, hello } = await new Search(new Relays([relays].flat())).first(new AbortController().signal);
   const timer = setTimeout(() => line.close(new MeetingError("unreachable", "the relay did not answer")), checkTimeout);
   try {
     const { role = claims.role, muted = [], backstage, event, recording } = await line.request({ type: "ice_servers", token });

@@ -4,10 +4,12 @@ import { Handshake } from "./handshake.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { Paths } from "./paths.js";
 import { MeetingError, reasonOf } from "./protocol.js";
+import { stateAfter } from "./state.js";
 import { kinds } from "./transport.js";
 
 /** @import { SentKind, Message } from "./protocol.js" */
 /** @import { Door } from "./relays.js" */
+/** @import { State } from "./state.js" */
 /** @import { Transport } from "./transport.js" */
 
 /** How long a join has to be answered and to bring up media, in milliseconds. ICE may have to fall back to TCP. */
@@ -26,19 +28,14 @@ export class Home {
   leaving = false;
   /** It was serving when the client began to leave it, by its own wish or for a handover. */
   parting = false;
-  /** Why the relay wants the client elsewhere, if it does. It serves on, and may take that back. */
-  moveReason = "";
   /** The relay that this one has recommended, once it has said hello. @type {Door | undefined} */
   successor;
   /** The client's own line is too thin for its view. */
   thin = false;
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
-  /** It does not answer, on one path or both. That may pass. */
-  silent = false;
   /** Its WebSocket works, and its media does not get through. */
   blocked = false;
-  connected = false;
   /** Once it has answered the join, it takes requests. */
   answered = false;
   /** Its media comes from a relay inside the client's office. */
@@ -52,8 +49,10 @@ export class Home {
   /** Set while there is another relay to try. @type {Handshake | undefined} */
   #handshake;
   #arrivals = new Arrivals(() => this.transport.received());
-  /** It has been silent for too long to keep that from the person. */
-  #lost = false;
+  /** The client is homeless once it has been silent for too long to keep that from the person. @type {"joining" | "settled" | "doubted" | "homeless"} */
+  #phase = "joining";
+  /** What its last move calls for, or "settled". @type {State} */
+  #told = "settled";
   /** It follows a home that was left in good order, so that nothing has been lost while it connects. @type {boolean} */
   #planned;
   #timer = setInterval(() => this.#check(), checkEvery);
@@ -75,7 +74,7 @@ export class Home {
    * @param {Transport} transport
    * @param {Home | undefined} previous
    * @param {(message: Message) => void} onmessage
-   * @param {() => void} onchange Called when `healthy` may have changed.
+   * @param {() => void} onchange Called when `state` may have changed.
    */
   constructor(door, transport, previous, onmessage, onchange) {
     this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
@@ -110,8 +109,30 @@ export class Home {
     };
   }
 
+  /** The client's, while this is its home. @returns {State} */
+  get state() {
+    return this.connected || this.cause ? this.#stateOnceJoined : "joining";
+  }
+
+  /** @returns {State} */
+  get #stateOnceJoined() {
+    if (this.cause) return "homeless";
+    if (this.silent) return this.#phase;
+    return this.leaving || this.successor ? "moving" : this.#told;
+  }
+
   get healthy() {
-    return !this.cause && !this.leaving && !this.moveReason && !this.silent && !this.successor;
+    return this.#stateOnceJoined === "settled";
+  }
+
+  /** Whether its join has succeeded. */
+  get connected() {
+    return this.#phase !== "joining";
+  }
+
+  /** Whether it does not answer, on one path or both, or did not when it ended. */
+  get silent() {
+    return this.connected ? this.#phase !== "settled" : Boolean(this.#handshake?.cut);
   }
 
   /** It has ended only because the office's relay has, so its own is still better than one abroad. */
@@ -121,17 +142,17 @@ export class Home {
 
   /** It will play on while the client joins the next. */
   get lingers() {
-    return this.moveReason === "draining" || Boolean(this.successor);
+    return this.#told === "draining" || Boolean(this.successor);
   }
 
   /** Whether the person is in the meeting, as far as they need to know. */
   get serving() {
-    return (this.connected || this.#planned) && !this.cause && !this.#lost;
+    return (this.connected || this.#planned) && this.state !== "homeless";
   }
 
   /** It serves, and its only fault is that it is cut off. */
   get stranded() {
-    return this.moveReason === "stranded" && !this.cause && !this.leaving && !this.silent;
+    return this.#stateOnceJoined === "stranded";
   }
 
   /**
@@ -149,7 +170,7 @@ export class Home {
     const timer = setTimeout(() => (this.office ? this.#leaveOffice() : this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered"))), connectTimeout);
     try {
       const [saved] = await Promise.race([Promise.all([Promise.race([reply, this.#moved.promise]), media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
-      this.connected = true;
+      this.#phase = "settled";
       return saved;
     } finally {
       clearTimeout(timer);
@@ -214,7 +235,7 @@ export class Home {
 
   /** @param {Message} message A hello, a move or a stay. */
   #noteStanding({ type, reason, company }) {
-    this.moveReason = type === "stay" ? "" : (reason ?? (type === "move" ? "move" : ""));
+    this.#told = type === "move" || (type !== "stay" && reason) ? stateAfter({ reason }) : "settled";
     this.company = company ?? this.company;
   }
 
@@ -242,10 +263,7 @@ export class Home {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
     if (!this.connected && this.answered && !this.office && !this.transport.gathering) void this.#handshake?.look(performance.now());
-    if (!this.connected && this.#handshake?.cut) {
-      this.silent = true;
-      return this.close(blocked());
-    }
+    if (!this.connected && this.silent) return this.close(blocked());
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
@@ -257,9 +275,9 @@ export class Home {
     if (verdict === "ping" && !line.pinging) void line.ping();
     if (verdict !== "ping" && verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());
     if (silent && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
-    if (this.silent !== silent || this.#lost !== lost) {
-      this.silent = silent;
-      this.#lost = lost;
+    const phase = lost ? "homeless" : silent ? "doubted" : "settled";
+    if (this.connected && this.#phase !== phase) {
+      this.#phase = phase;
       this.#onchange();
     }
   }

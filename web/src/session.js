@@ -8,6 +8,7 @@ import { Orders } from "./orders.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
 import { Routes } from "./routes.js";
+import { Search } from "./search.js";
 import { answering, Spare } from "./spare.js";
 import { Statements } from "./statements.js";
 import { Transport } from "./transport.js";
@@ -15,6 +16,7 @@ import { Transport } from "./transport.js";
 /** @import { SentKind, Message, View } from "./protocol.js" */
 /** @import { Door, Relays } from "./relays.js" */
 /** @import { Frame } from "./slot.js" */
+/** @import { State } from "./state.js" */
 /** @import { Tokens } from "./tokens.js" */
 /** @import { Shape } from "./transport.js" */
 
@@ -63,6 +65,7 @@ export class Session {
   sourceIds = new Map();
 
   #relays;
+  #search;
   #spare;
   #tokens;
   #owner;
@@ -90,7 +93,7 @@ export class Session {
   #cause;
   /** Resolves at the next change of the home's health. @type {Deferred<void>} */
   #changed = new Deferred();
-  #search = new AbortController();
+  #round = new AbortController();
 
   /**
    * @param {Relays} relays
@@ -100,7 +103,8 @@ export class Session {
   constructor(relays, tokens, owner, resumed = "") {
     this.#resume = resumed;
     this.#relays = relays;
-    this.#spare = new Spare(relays, () => ({ token: tokens.current, resume: this.#resume }));
+    this.#search = new Search(relays);
+    this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }));
     this.#tokens = tokens;
     this.#owner = owner;
     // If no relay hears of it now, the next join carries it.
@@ -124,6 +128,13 @@ export class Session {
     return this.#cause;
   }
 
+  /** @returns {State} */
+  get state() {
+    if (this.#cause) return "ended";
+    const state = this.home?.state ?? "homeless";
+    return state === "homeless" && !this.established ? "placing" : state;
+  }
+
   get resume() {
     return this.#resume;
   }
@@ -137,7 +148,7 @@ export class Session {
     this.#cause ??= this.#leaving?.cause ?? cause;
     this.joined.reject(cause);
     this.#orders.end(cause);
-    this.#search.abort();
+    this.#round.abort();
     this.#spare.take()?.line.close();
     this.#homing.stop();
     this.#tokens.stop();
@@ -225,10 +236,9 @@ export class Session {
     if (!this.home?.silent) spare?.line.close();
     if (this.home?.successor) return this.#join(this.home.successor, mayRetry);
     if (this.home?.silent && !this.home.transport.passage.failedLate) this.#relays.shun(this.home.door);
-    const { signal } = (this.#search = new AbortController());
+    const { signal } = (this.#round = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
-    const displaced = this.established && (!this.home?.serving || Boolean(this.home.moveReason) || this.home.leaving);
-    const find = () => this.#relays.find(signal, rescue, displaced, this.established).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const find = () => this.#search.find(this.state, signal, rescue).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     const answered = await answering(spare);
     if (spare && !answered && this.home?.silent) this.#relays.shun(spare);
     const door = answered ?? (await find());
@@ -237,17 +247,17 @@ export class Session {
   }
 
   #keepSpare() {
-    if (this.home?.healthy && this.home.connected && !this.#cause) void this.#spare.keep(this.home.door);
+    if (this.home && this.state === "settled") void this.#spare.keep(this.home.door);
   }
 
   /** Moves as the home advises. A client on a thin line stays, since it could not move without a gap. @param {Message} advice */
   #tryPreferred({ prefer, office }) {
-    return this.#tryMove((home) => !home.thin || Boolean(office), ({ relay }, signal) => this.#relays.preferred(prefer, relay, signal));
+    return this.#tryMove((home) => !home.thin || Boolean(office), ({ relay }, signal) => this.#search.preferred(prefer, relay, signal));
   }
 
   /** A sender stays abroad, since its move is a gap for everybody. */
   #tryOwnRegion() {
-    return this.#tryMove(() => this.#owner.tracks.size === 0, (door, signal) => this.#relays.homeward(door, signal));
+    return this.#tryMove(() => this.#owner.tracks.size === 0, (door, signal) => this.#search.homeward(door, signal));
   }
 
   /**
@@ -257,7 +267,7 @@ export class Session {
    */
   async #tryMove(may, dial) {
     const { home } = this;
-    const free = () => home === this.home && home?.healthy && home.connected && may(home) && !this.#cause && (this.#handover?.former.cause ?? !this.#handover);
+    const free = () => home === this.home && home && this.state === "settled" && may(home) && (this.#handover?.former.cause ?? !this.#handover);
     if (!home || !free()) return;
     const door = await dial(home.door, new AbortController().signal);
     if (!door || !free()) return door?.line.close();
@@ -381,7 +391,7 @@ export class Session {
   }
 
   #noteChange() {
-    if (this.home?.healthy && this.home.connected) this.#search.abort();
+    if (this.state === "settled") this.#round.abort();
     this.#changed.resolve();
     this.#changed = new Deferred();
     this.#owner.onchange();

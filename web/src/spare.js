@@ -1,6 +1,7 @@
 import { sleep } from "./async.js";
 
 /** @import { Door, Relays } from "./relays.js" */
+/** @import { Search } from "./search.js" */
 
 /** A spare is dialled one to two pauses after a join, so that it adds nothing to a rush. Each failure doubles that. */
 const pause = 2000;
@@ -11,6 +12,7 @@ const pingPatience = 100;
 /** Keeps a WebSocket open to the relay that the client would dial first if its home failed. It saves that dial's round trips. */
 export class Spare {
   #relays;
+  #search;
   #credentials;
   /** @type {Door | undefined} */
   #door;
@@ -20,10 +22,12 @@ export class Spare {
 
   /**
    * @param {Relays} relays
+   * @param {Search} search
    * @param {() => {token: string, resume: string}} credentials
    */
-  constructor(relays, credentials) {
+  constructor(relays, search, credentials) {
     this.#relays = relays;
+    this.#search = search;
     this.#credentials = credentials;
   }
 
@@ -35,7 +39,7 @@ export class Spare {
     const { signal } = this.#keeping;
     for (let failures = 0; ; failures++) {
       await sleep(pause * 2 ** Math.min(failures, mostDoublings) * (1 + Math.random()));
-      const door = await this.#relays.spareFor(home, signal);
+      const door = await this.#search.spareFor(home, signal);
       const reserved = await door?.line.request({ type: "reserve", ...this.#credentials() }).catch(() => undefined);
       if (reserved && !signal.aborted) {
         [this.#door, failures] = [door, 0];

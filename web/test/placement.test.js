@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { Home } from "../src/home.js";
 import { Liveness } from "../src/liveness.js";
 import { Relays } from "../src/relays.js";
+import { Search } from "../src/search.js";
 
 const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
 const all = ["east-1", "east-2", "east-3", "west-1"];
@@ -22,14 +23,14 @@ function cluster(hellos) {
 }
 
 test("a client that is changing relay takes no advice, and an overloaded relay only if it has lost its own", async () => {
-  const relays = new Relays(["ws://east-1"]);
+  const search = new Search(new Relays(["ws://east-1"]));
   cluster({});
-  await relays.find(signal);
+  await search.find("placing", signal);
   cluster({ "east-1": { reason: "full" }, "east-2": { prefer: "east-3" }, "east-3": { reason: "full" } });
-  assert.equal((await relays.find(signal)).relay.name, "east-2");
+  assert.equal((await search.find("placing", signal)).relay.name, "east-2");
   cluster({ "east-1": { reason: "full" }, "east-2": { reason: "overloaded" }, "east-3": { reason: "draining" }, "west-1": { reason: "full" } });
-  await assert.rejects(relays.find(signal), { reason: "overloaded" });
-  assert.equal((await relays.find(signal, undefined, true)).relay.name, "east-2");
+  await assert.rejects(search.find("placing", signal), { reason: "overloaded" });
+  assert.equal((await search.find("homeless", signal)).relay.name, "east-2");
 });
 
 test("an overloaded relay is joined as a last resort and then kept", async () => {

@@ -5,6 +5,7 @@ import { setImmediate } from "node:timers/promises";
 import { Home } from "../src/home.js";
 import { Relays } from "../src/relays.js";
 import { Rescue } from "../src/rescue.js";
+import { Search } from "../src/search.js";
 
 const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
 const reaching = (relays, regions = 1) => ({ company: { relays, regions } });
@@ -31,7 +32,7 @@ async function rescue(standing, hellos, meanwhile = () => {}) {
   const home = new Home({ line, relay: relay("east-1"), hello: { reason: "stranded", relays: [relay("east-2")], ...standing } }, { close() {} }, undefined, () => {}, () => {});
   const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
   const search = new AbortController();
-  const found = relays.find(search.signal, new Rescue(home));
+  const found = new Search(relays).find("stranded", search.signal, new Rescue(home));
   meanwhile(home, search);
   let chosen;
   found.then((door) => (chosen = door.relay.name), () => (chosen = ""));
@@ -88,7 +89,7 @@ test("a client with no home takes a relay that has just stalled only if no other
   const chosen = async (hellos) => {
     answerWith(hellos);
     const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
-    const find = () => relays.find(new AbortController().signal, undefined, true);
+    const find = () => new Search(relays).find("homeless", new AbortController().signal);
     await find();
     Object.assign(hellos["east-1"], reaching(0));
     return (await find()).relay.name;

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers";
 
 import { Relays } from "../src/relays.js";
+import { Search } from "../src/search.js";
 
 // The Go client's tests run the same file, which explains itself.
 const { relays: names, sees, transcripts } = JSON.parse(readFileSync(new URL("../../protocol/testdata/placement.json", import.meta.url)));
@@ -14,12 +15,12 @@ const { signal } = new AbortController();
 /** Returns one client's relay after each step. Its addresses carry its number, by which the network knows it. */
 async function play({ steps }, client) {
   const relays = new Relays([`ws://east-1?${client.id}`]);
-  const find = async (homeless) => {
-    const found = await relays.find(signal, undefined, homeless);
+  const find = async (state) => {
+    const found = await new Search(relays).find(state, signal);
     relays.drawFallback(found.hello, found.relay);
     return found;
   };
-  let door = await find(false);
+  let door = await find("placing");
   const homes = [];
   for (const { tell, crash, dials } of steps) {
     if (tell) relays.drawFallback(tell, door.relay);
@@ -27,7 +28,7 @@ async function play({ steps }, client) {
       client.crashed.push(door.relay.name);
       door.line.close();
       relays.shun(door);
-      door = await find(true);
+      door = await find("homeless");
     }
     assert.deepEqual([client.dials, client.open], [dials ?? client.dials, 1]);
     homes.push(door.relay.name);

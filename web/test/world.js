@@ -32,6 +32,10 @@ export class World {
   streams = false;
   /** The reason in every hello. */
   greeting = undefined;
+  /** Gives further fields of a relay's hello. */
+  greets = () => ({});
+  /** Gives "up" or "unreachable", if a join that asks is given an office relay. */
+  office = () => undefined;
   /** Gives the reason to refuse a request, if any. */
   refuses = () => undefined;
   /** Gives how much longer the reply to a request takes. */
@@ -45,6 +49,7 @@ export class World {
   /** Whether the page's policy allows requests to the relays. */
   mayFetch = true;
   sockets = new Set();
+  dials = [];
   /** Those that reached a relay. */
   requests = [];
   senders = [];
@@ -114,7 +119,8 @@ export class World {
     const { type, id, view, publish, raised, token, participant } = request;
     if (type === "join") {
       held.socket = socket;
-      socket.tell({ type: "answer", id, sdp: "", resume: `of ${socket.relay.name}` });
+      socket.office = request.office ? this.office(socket.relay) : undefined;
+      socket.tell({ type: "answer", id, sdp: "", office: Boolean(socket.office), resume: `of ${socket.relay.name}` });
       if (held.role) socket.tell({ type: "standing", role: held.role, participant: held.participant });
     }
     if (view && !(view.version < held.view?.version)) held.view = view;
@@ -123,6 +129,7 @@ export class World {
     if (type === "join" || type === "renew") held.token = token;
     if (type === "mute" || type === "unmute") held.muted[participant] = type === "mute";
     if (type === "pin_floor" || type === "unpin_floor") held.pinned = request.source;
+    if (type === "reserve") socket.reserved = true;
     if (type === "leave") held.left = true;
   }
 }
@@ -136,6 +143,7 @@ function installBrowser(world) {
       this.relay = world.relays.find((relay) => relay.url === url);
       this.address = world.resolves(new URL(url).host);
       world.sockets.add(this);
+      world.dials.push(this.relay.name);
       const release = () => {
         this.#held = false;
         this.#beginNext();
@@ -157,7 +165,7 @@ function installBrowser(world) {
         this.readyState ||= 1;
         this.#beginNext();
       });
-      this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay && !relay.unlisted), more: world.relays.filter((relay) => relay.unlisted).map(({ url }) => url) }, opening);
+      this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay && !relay.unlisted), more: world.relays.filter((relay) => relay.unlisted).map(({ url }) => url), ...world.greets(this.relay) }, opening);
     }
     #travel(milliseconds, arrive) {
       if (!world.paused.includes(this.relay.name)) setTimeout(arrive, world.roundTrip / 2 + milliseconds);
@@ -187,7 +195,7 @@ function installBrowser(world) {
     addTransceiver() {
       const sender = { track: null, getParameters: () => ({ encodings: [] }), setParameters: async () => {}, replaceTrack: async (track) => (sender.track = track) };
       world.senders.push(sender);
-      return { setCodecPreferences() {}, sender };
+      return { setCodecPreferences() {}, sender, receiver: { getContributingSources: () => [], getSynchronizationSources: () => [] } };
     }
     getTransceivers = () => [];
     #pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };
@@ -201,14 +209,18 @@ function installBrowser(world) {
     setLocalDescription = async () => {};
     setRemoteDescription = async () => {
       this.connectionState = "connecting";
-      if (world.noUDP.includes(world.held.socket.relay.name)) return;
+      if (world.noUDP.includes(world.held.socket.relay.name) || world.held.socket.office === "unreachable") return;
       if (world.iceTime) await new Promise((pass) => setTimeout(pass, world.iceTime));
-      this.connectionState = "connected";
+      this.connectionState = this.iceConnectionState = "connected";
       this.onconnectionstatechange();
     };
     close() {}
   };
   globalThis.document = Object.assign(new EventTarget(), { createElement: () => ({}) });
+  globalThis.MediaStream = class {};
+  globalThis.Audio = class {
+    play = async () => {};
+  };
   globalThis.ResizeObserver = class {
     observe() {}
     unobserve() {}
