@@ -29,7 +29,7 @@ func (c *Client) leaveOffice(h *home, now mono.Time) {
 // loseOffice ends a home whose own relay has done nothing wrong. So that counts as untried, and comes before any abroad.
 func (c *Client) loseOffice(h *home, why error, now mono.Time) {
 	c.search.allowAgain(h.relay.URL)
-	if !c.relays.hasNeighbour(h.relay) {
+	if !c.spare.reserved || c.spare.relay.Region != h.relay.Region {
 		c.dropSpare(errNotSpare)
 		c.relays.fallback, h.phase = h.relay, joining
 	}

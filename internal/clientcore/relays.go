@@ -24,25 +24,44 @@ type relayList struct {
 	// more is the last Hello's further relays. A round that follows one with no answer ends with a few of them, its extras.
 	more   []unique.Handle[string]
 	extras []protocol.Relay
-	// shunned is the last relay whose media did not get through. Its Hello does not tell of that.
-	shunned     protocol.Relay
-	shunnedTill mono.Time
+	// shunned are the relays whose media has not got through, the latest last. Their Hellos do not tell of that.
+	shunned []shunning
 }
 
 // shunFor is how long such a relay is taken only after a round of all others has failed.
 const shunFor = time.Minute
 
+type shunning struct {
+	protocol.Relay
+	until mono.Time
+}
+
 func (l *relayList) shun(relay protocol.Relay, now mono.Time) {
-	l.shunned, l.shunnedTill = relay, now.Add(shunFor)
+	l.shunned = slices.DeleteFunc(l.shunned, func(s shunning) bool { return s.URL == relay.URL || now >= s.until })
+	l.shunned = append(l.shunned, shunning{relay, now.Add(shunFor)})
 }
 
 func (l *relayList) shuns(relay protocol.Relay, now mono.Time) bool {
-	return relay.URL == l.shunned.URL && now < l.shunnedTill
+	return slices.ContainsFunc(l.shunned, func(s shunning) bool { return s.URL == relay.URL && now < s.until })
 }
 
 // suspects reports whether another relay of the same region is shunned.
 func (l *relayList) suspects(relay protocol.Relay, now mono.Time) bool {
-	return relay.URL != l.shunned.URL && relay.Region == l.shunned.Region && now < l.shunnedTill
+	return slices.ContainsFunc(l.shunned, func(s shunning) bool { return s.URL != relay.URL && s.Region == relay.Region && now < s.until })
+}
+
+func (l *relayList) lastShunnedURL() string {
+	if len(l.shunned) == 0 {
+		return ""
+	}
+	return l.shunned[len(l.shunned)-1].URL
+}
+
+// demote puts a relay behind its neighbours.
+func (l *relayList) demote(relay protocol.Relay) {
+	for i := l.index(relay); i >= 0 && i+1 < len(l.order) && l.order[i+1].Value().Region == relay.Region; i++ {
+		l.order[i], l.order[i+1] = l.order[i+1], l.order[i]
+	}
 }
 
 func newRelayList(seeds []protocol.Relay) relayList {

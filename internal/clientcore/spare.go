@@ -30,7 +30,7 @@ func (c *Client) nextRelay() (protocol.Relay, bool) {
 	if c.isAbroad(h) && c.relays.hasNeighbour(h.relay) {
 		return c.relays.bestOf(inside(h.relay.Region), []string{h.relay.URL})
 	}
-	return c.relays.best([]string{h.relay.URL}, c.relays.shunned.URL, nil)
+	return c.relays.best([]string{h.relay.URL}, c.relays.lastShunnedURL(), nil)
 }
 
 func (c *Client) spareDeadline() mono.Time {
@@ -75,6 +75,7 @@ func (c *Client) handleSpareMessage(message *protocol.Message, now mono.Time) {
 
 func (c *Client) failSpare(why error) {
 	c.spare.failures++
+	c.relays.demote(c.spare.relay)
 	c.dropSpare(why)
 }
 

@@ -135,9 +135,9 @@ export class Home {
     return this.connected ? this.#phase !== "settled" : Boolean(this.#handshake?.cut);
   }
 
-  /** It has ended only because the office's relay has, so its own is still better than one abroad. */
+  /** It has ended only for the office's relay, so its own is still better than one abroad. */
   get blameless() {
-    return this.office && this.cause?.reason === "timed_out";
+    return this.officeFailed || (this.office && this.cause?.reason === "timed_out");
   }
 
   /** It will play on while the client joins the next. */

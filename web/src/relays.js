@@ -67,6 +67,13 @@ export class Relays {
     for (const url of urls) this.#failedAt.set(url, performance.now());
   }
 
+  /** Puts a relay behind its neighbours. @param {string | undefined} url */
+  demote(url) {
+    const index = this.known.findIndex((one) => one.url === url);
+    const last = this.known.findLastIndex(({ region }) => region === this.known[index]?.region);
+    if (index >= 0) this.known.splice(last, 0, ...this.known.splice(index, 1));
+  }
+
   /** Takes a shunning back, where the fault was the route's. @param {Door} door */
   pardon({ line, relay }) {
     for (const url of [line.url, relay.url]) this.#failedAt.delete(url);

@@ -31,6 +31,8 @@ const sameOutage = 2000;
 
 /** Finds a relay that will take the client. */
 export class Search {
+  /** This round has passed over a relay that would take the client once it is homeless. */
+  metOverloaded = false;
   #relays;
   /** When a round ended in which no relay answered. */
   #unreachedAt = -Infinity;
@@ -48,6 +50,7 @@ export class Search {
    * @returns {Promise<Door>}
    */
   async find(state, signal, rescue) {
+    this.metOverloaded = false;
     const spacing = stagger + 2 * this.#relays.roundTrip;
     if (rescue) return this.#race(this.#relays.order(this.#relays.inside(rescue.region)), spacing, (hello) => rescue.admit(hello), signal);
     if (this.#relays.region) return state === "placing" ? this.#anyOf(spacing, signal, state) : this.#replace(spacing, signal, state);
@@ -99,8 +102,11 @@ export class Search {
    * @param {Door} home
    * @param {AbortSignal} signal
    */
-  spareFor(home, signal) {
-    return this.#dialOne(this.#relays.after(home), signal, admitSpare);
+  async spareFor(home, signal) {
+    const url = this.#relays.after(home);
+    const door = await this.#dialOne(url, signal, admitSpare);
+    if (!door && !signal.aborted) this.#relays.demote(url);
+    return door;
   }
 
   /**
@@ -172,6 +178,7 @@ export class Search {
       const skipped = shut ? this.#relays.urlsIn(relay?.region) : [];
       urls.splice(0, urls.length, ...urls.filter((url) => !skipped.includes(url)));
     };
+    const hasLastResort = state !== "draining"; // that home is the better place while it lasts
     const round = new AbortController();
     /** With a last resort at hand, a paused relay is not waited out. @param {Message} hello */
     const endRound = async (hello) => {
@@ -181,8 +188,9 @@ export class Search {
     };
     /** @type {Admit} */
     const admit = async (hello) => {
-      if (hello.reason === "stranded") void endRound(hello);
+      if (hello.reason === "stranded" && hasLastResort) void endRound(hello);
       if (isDisplaced(state)) return admitDisplaced(hello);
+      this.metOverloaded ||= state === "doubted" && hello.reason === "overloaded";
       skipIfShut(hello);
       return admitWilling(hello);
     };
@@ -194,7 +202,7 @@ export class Search {
     const willing = this.#race(urls, spacing, admitSteady, AbortSignal.any([signal, round.signal]), far ? farPatience : spacing);
     return willing.finally(() => urls.splice(0)).catch((error) => {
       if (refusal && reasonOf(error) === "unreachable" && refusal.shut) throw refusalOf(refusal);
-      if (reasonOf(error) !== "stranded") throw error;
+      if (reasonOf(error) !== "stranded" || !hasLastResort) throw error;
       return this.#race(this.#relays.order(), stagger, async (hello, took) => (hello.reason === "stranded" ? undefined : admit(hello, took)), signal);
     });
   }

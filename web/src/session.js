@@ -223,14 +223,13 @@ export class Session {
   /** Joins another relay, unless the present one answers again first. @param {boolean} mayRetry This is not the last try. */
   async #move(mayRetry) {
     if (this.home?.healthy) return;
-    if (this.home?.blocked && this.#routes.passOver(this.home.transport.passage)) {
+    if (this.home?.blameless || (this.home?.blocked && this.#routes.passOver(this.home.transport.passage))) {
       this.home.close(); // it will not recover
       this.#relays.pardon(this.home.door);
       this.#spare.take()?.line.close();
     } else if (this.home?.blocked) {
       this.#relays.block(this.home.door);
     }
-    if (this.home?.blameless) this.#spare.take()?.line.close();
     const spare = this.#spare.take();
     if (spare && this.home?.cause) return this.#join(spare, mayRetry);
     if (!this.home?.silent) spare?.line.close();
@@ -391,7 +390,7 @@ export class Session {
   }
 
   #noteChange() {
-    if (this.state === "settled") this.#round.abort();
+    if (this.state === "settled" || (this.state === "homeless" && this.#search.metOverloaded)) this.#round.abort();
     this.#changed.resolve();
     this.#changed = new Deferred();
     this.#owner.onchange();
