@@ -17,17 +17,17 @@ const guessAfter = 200 * time.Millisecond
 const blindTimeout = time.Second
 
 // Hasten gives a resume no more patience for having found a copy.
-func (n *Node) Hasten(now mono.Time, h *Holder) {
+func (pr *proposer) Hasten(now mono.Time, h *Holder) {
 	h.hasty = true
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
-func (n *Node) patience(now mono.Time, h *Holder) time.Duration {
+func (pr *proposer) patience(now mono.Time, h *Holder) time.Duration {
 	c := h.claim
 	if c != nil && c.postponed && !h.refused {
 		return 0 // a refusal is what has the client restate its value
 	}
-	if !h.established && (h.born != 0 || h.cell.size > 2) && n.longCutOff(now, h) { // one of a pair may yet answer a resume
+	if !h.established && (h.born != 0 || h.cell.size > 2) && pr.longCutOff(now, h) { // one of a pair may yet answer a resume
 		return guessAfter // so that a newcomer tries another region
 	}
 	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) && !h.hasty || c.rival != (epoch{}) {
@@ -35,7 +35,7 @@ func (n *Node) patience(now mono.Time, h *Holder) time.Duration {
 	}
 	cutOff, able := 0, 0
 	for i, member := range h.cell.Members() {
-		switch p := n.peerByID[member]; {
+		switch p := pr.peers.byID[member]; {
 		case p != nil && p.cutOffAt >= c.began:
 			cutOff++
 		case c.heard&(1<<i) == 0:
@@ -45,7 +45,7 @@ func (n *Node) patience(now mono.Time, h *Holder) time.Duration {
 		}
 	}
 	switch {
-	case cutOff == int(h.cell.size) && h.cell.count(n.hasLeft) == 0: // or else last copies may come
+	case cutOff == int(h.cell.size) && h.cell.count(pr.roster.hasLeft) == 0: // or else last copies may come
 		return guessAfter
 	case cutOff == 0 || able >= h.cell.majority():
 		return Timeout // only disks or merges are awaited
@@ -79,12 +79,12 @@ func (c *claim) value() Value { return Value{c.best.value.Rank, bytes.Clone(c.be
 // mayMissAnEnd reports whether the cell has had time to forget a tombstone, since it last confirmed the holder.
 func (c *claim) mayMissAnEnd(now mono.Time) bool { return now.Sub(c.confirmed) > Retention-Lease }
 
-func (n *Node) startClaim(now mono.Time, h *Holder) {
+func (pr *proposer) startClaim(now mono.Time, h *Holder) {
 	h.claim, h.round = &claim{began: now, confirmed: h.confirmed}, round{}
 	if h.entry.version > 0 {
 		h.claim.held = h.entry.epoch
 	}
-	n.ask(now, h)
+	pr.ask(now, h)
 }
 
 // offer gives the best value so far to a holder that has none of its own.
@@ -98,7 +98,7 @@ func (h *Holder) offer() {
 
 // adopt ends a claim. What was found is written back under the new epoch before it is reported, so
 // that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
-func (n *Node) adopt(now mono.Time, h *Holder) {
+func (pr *proposer) adopt(now mono.Time, h *Holder) {
 	c := h.claim
 	c.best, c.age = entry{}, 0 // an answer that no longer counts may be from before a loss of disks
 	for member, vote := range h.round.votes {
@@ -108,28 +108,28 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		}
 	}
 	switch {
-	case n.awaitsLastCopies(now, h):
+	case pr.awaitsLastCopies(now, h):
 		return
-	case n.led(h):
-		n.follow(now, h)
+	case pr.led(h):
+		pr.follow(now, h)
 		return
 	case c.best.void():
 	case c.held != (epoch{}) && c.best.epoch.displaces(c.held):
-		n.close(h, ErrSuperseded) // the rival has written
+		pr.close(h, ErrSuperseded) // the rival has written
 		return
 	case c.held == (epoch{}) && h.entry.epoch.yieldsTo(c.best.epoch):
-		n.standBackFor(now, c, c.best.epoch) // a merge has carried this bid to a member that had promised the rival
+		pr.standBackFor(now, c, c.best.epoch) // a merge has carried this bid to a member that had promised the rival
 		return
 	}
 	if h.entry.forwards() && c.mayMissAnEnd(now) {
 		h.entry.value.Data = slices.Concat(guard, h.entry.value.Data)
 	}
 	h.offer()
-	n.judge(now, h)
+	pr.judge(now, h)
 }
 
 // endClaim makes the holder's value, and the outcomes of its operations, agree with what it goes on from, unless it is gone.
-func (n *Node) endClaim(now mono.Time, h *Holder, found Value, gone error) {
+func (pr *proposer) endClaim(now mono.Time, h *Holder, found Value, gone error) {
 	c := h.claim
 	if gone == nil && h.born == 0 && !h.established && h.events.Confirmed != nil {
 		h.events.Confirmed(found)
@@ -137,13 +137,13 @@ func (n *Node) endClaim(now mono.Time, h *Holder, found Value, gone error) {
 	if !h.entry.ended && (!h.wrote || h.entry.value.Rank < found.Rank) {
 		h.entry.value = found
 	}
-	if gone == nil && c.best.epoch.counter < h.entry.epoch.counter && h.cell.count(n.departed) > 0 {
+	if gone == nil && c.best.epoch.counter < h.entry.epoch.counter && h.cell.count(pr.roster.departed) > 0 {
 		h.outdates = c.best.epoch.counter
 	}
 	h.saved = found
 	h.entry.version++
 	h.claim, h.round = nil, round{}
-	n.ask(now, h)
+	pr.ask(now, h)
 	for i := range h.operations {
 		op := &h.operations[i]
 		op.since = h.round.since
@@ -160,8 +160,8 @@ func (n *Node) endClaim(now mono.Time, h *Holder, found Value, gone error) {
 	}
 }
 
-func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
-	h := n.holders.get(m.key)
+func (pr *proposer) onRefused(now mono.Time, p *peer, m *message) {
+	h := pr.holders.get(m.key)
 	if h == nil {
 		return
 	}
@@ -170,14 +170,14 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 	switch r := &h.round; {
 	case member < 0 || !yields && rival.compare(h.entry.epoch) <= 0:
 	case rival.counter > h.entry.epoch.counter:
-		n.close(h, ErrSuperseded)
+		pr.close(h, ErrSuperseded)
 	case h.claim != nil && (yields || !h.established):
-		n.standBackFor(now, h.claim, rival)
+		pr.standBackFor(now, h.claim, rival)
 		if c := h.claim; m.last && rival == c.rival {
 			c.buried[member] = rival
 			if len(slices.DeleteFunc(slices.Clone(c.buried[:]), func(e epoch) bool { return e != rival })) >= h.cell.majority() {
-				n.setBit(h.name)
-				n.close(h, ErrEnded)
+				pr.endings.setBit(h.name)
+				pr.close(h, ErrEnded)
 			}
 		}
 	default:
@@ -188,7 +188,7 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 			r.rival = rival
 		}
 		if r.rival.displaces(h.entry.epoch) && int(h.cell.size)-bits.OnesCount8(r.rivals) < h.cell.majority() {
-			n.close(h, ErrSuperseded)
+			pr.close(h, ErrSuperseded)
 		}
 	}
 }

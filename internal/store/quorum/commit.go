@@ -91,8 +91,8 @@ func (d *disk) tidy(liveSize, notesSize int, aged bool) {
 }
 
 // commit starts a commit if one is due, and returns when to call it again.
-func (n *Node) commit(now mono.Time) mono.Time {
-	d := &n.disk
+func (a *acceptor) commit(now mono.Time) mono.Time {
+	d := &a.disk
 	if d.saving || d.clean() && !d.compact && !d.tick {
 		return mono.Never
 	}
@@ -102,20 +102,20 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	commit := Commit{Snapshot: d.compact || !d.appendable}
 	replicas := d.dirty
 	if commit.Snapshot {
-		replicas, d.size = slices.DeleteFunc(slices.Collect(n.replica.all()), func(rep *replica) bool { return rep.doubt != nil }), 0
-		if n.partial {
-			replicas = append(replicas, &replica{record: record{key: partialKey, cell: n.noteCell()}})
+		replicas, d.size = slices.DeleteFunc(slices.Collect(a.replica.all()), func(rep *replica) bool { return rep.doubt != nil }), 0
+		if a.partial {
+			replicas = append(replicas, &replica{record: record{key: partialKey, cell: a.noteCell()}})
 		}
 	}
 	data := d.data[:0]
 	if commit.Snapshot {
 		data = nil
 	}
-	commit.Data = slices.Grow(data, sizeOf(replicas)).Uint(uint64(n.age(now)))
+	commit.Data = slices.Grow(data, sizeOf(replicas)).Uint(uint64(a.age(now)))
 	for _, rep := range replicas {
 		commit.Data, rep.dirty = rep.append(commit.Data), false
 	}
-	for _, note := range n.notes(now, commit.Snapshot) {
+	for _, note := range a.notes(now, commit.Snapshot) {
 		commit.Data = note.append(commit.Data)
 	}
 	if !commit.Snapshot {
@@ -126,7 +126,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	clear(d.dirty)
 	d.dirty, d.saving, d.appendable, d.compact, d.tick = d.dirty[:0], true, true, false, false
 	d.blocks, d.lastCopies, d.startedAt, d.notBefore = nil, nil, now, now.Add(commitInterval)
-	n.config.Save(commit)
+	a.config.Save(commit)
 	return mono.Never
 }
 
@@ -140,8 +140,8 @@ func sizeOf(replicas []*replica) int {
 
 // Saved reports how the commit that was started last has gone. After a failure nothing is
 // acknowledged here until a whole snapshot has been saved.
-func (n *Node) Saved(now mono.Time, err error) {
-	d := &n.disk
+func (a *acceptor) Saved(now mono.Time, err error) {
+	d := &a.disk
 	d.saving, d.failed = false, err != nil
 	if err != nil {
 		d.appendable, d.notBefore = false, now.Add(brokenInterval)
@@ -149,7 +149,7 @@ func (n *Node) Saved(now mono.Time, err error) {
 		d.saved = d.started
 		d.notBefore = max(d.notBefore, d.startedAt.Add(min(slowFactor*now.Sub(d.startedAt), slowInterval)))
 	}
-	for _, p := range n.peers {
+	for _, p := range a.peers.all {
 		if held := &p.held[d.started%2]; err != nil {
 			held.reset()
 		} else {
@@ -158,35 +158,35 @@ func (n *Node) Saved(now mono.Time, err error) {
 	}
 }
 
-func (n *Node) load(now mono.Time, saved [][]byte) error {
+func (a *acceptor) load(now mono.Time, saved [][]byte) error {
 	for i, data := range saved {
-		if err := n.loadCommit(now, data); err != nil {
+		if err := a.loadCommit(now, data); err != nil {
 			return fmt.Errorf("commit %d: %w", i+1, err)
 		}
 	}
-	n.partial = len(saved) == 0 || n.replica.get(partialKey) != nil
-	n.replica.remove(partialKey)
-	n.forget(now)
-	for rep := range n.replica.all() {
-		n.loaded[rep.cell], rep.doubt = true, nil // only what was sure was saved
+	a.partial = len(saved) == 0 || a.replica.get(partialKey) != nil
+	a.replica.remove(partialKey)
+	a.forget(now)
+	for rep := range a.replica.all() {
+		a.loaded[rep.cell], rep.doubt = true, nil // only what was sure was saved
 	}
 	return nil
 }
 
-func (n *Node) loadCommit(now mono.Time, data []byte) (err error) {
+func (a *acceptor) loadCommit(now mono.Time, data []byte) (err error) {
 	r := pack.NewReader(data)
 	saved := age(r.UintUpTo(maxAge))
 	horizon := saved
-	n.ageZero = min(n.ageZero, now.Add(-saved.duration()))
+	a.ageZero = min(a.ageZero, now.Add(-saved.duration()))
 	for err == nil && r.More() {
 		switch rec := readRecord(&r); {
-		case r.Err() != nil || !rec.cell.has(n.config.Self):
+		case r.Err() != nil || !rec.cell.has(a.config.Self):
 		case rec.entry.isNote():
-			horizon, err = n.loadNote(&rec, horizon)
+			horizon, err = a.loadNote(&rec, horizon)
 		default:
-			n.store(now, &rec)
+			a.store(now, &rec)
 		}
 	}
-	n.horizon = max(n.horizon, horizon)
+	a.horizon = max(a.horizon, horizon)
 	return cmp.Or(r.Err(), err)
 }

@@ -20,30 +20,30 @@ func (e epoch) displaces(other epoch) bool {
 	return e.counter > other.counter || e.compare(other) > 0 && !e.first()
 }
 
-func (n *Node) outbid(rival epoch) epoch {
-	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(n.config.Random.Uint32())}
+func (pr *proposer) outbid(rival epoch) epoch {
+	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(pr.config.Random.Uint32())}
 }
 
 // InUse says that the holder's client has had the token that leads to the next counter.
-func (n *Node) InUse(now mono.Time, h *Holder) {
+func (pr *proposer) InUse(now mono.Time, h *Holder) {
 	h.inUse = true
 	if h.active {
-		n.driveBy(now)
+		pr.timer.driveBy(now)
 	}
 }
 
 // standBackFor notes a rival with its counter that a claim has met.
-func (n *Node) standBackFor(now mono.Time, c *claim, rival epoch) {
+func (pr *proposer) standBackFor(now mono.Time, c *claim, rival epoch) {
 	if rival.compare(c.rival) > 0 {
 		c.rival = rival
 	}
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
 // localRival returns the other holder on this relay that has h's key and counter, and is not given up.
 // One that is being forwarded is detached, though its client has stayed.
-func (n *Node) localRival(h *Holder) *Holder {
-	other := n.holders.get(h.key)
+func (pr *proposer) localRival(h *Holder) *Holder {
+	other := pr.holders.get(h.key)
 	if other != nil && other != h && other.entry.epoch.counter == h.entry.epoch.counter && (!other.detached || other.forwarding) {
 		return other
 	}
@@ -51,23 +51,23 @@ func (n *Node) localRival(h *Holder) *Holder {
 }
 
 // contest outbids the rival of a claim, once its holder is in use.
-func (n *Node) contest(now mono.Time, h *Holder) {
+func (pr *proposer) contest(now mono.Time, h *Holder) {
 	c := h.claim
 	if c == nil || c.rival == (epoch{}) {
 		return
 	}
-	if h.inUse || n.localRival(h) == nil {
-		n.seat(h)
+	if h.inUse || pr.localRival(h) == nil {
+		pr.seat(h)
 	}
 	if h.inUse && h.closed == nil {
-		h.entry.epoch, h.round, c.rival = n.outbid(c.rival), round{}, epoch{}
-		n.ask(now, h)
+		h.entry.epoch, h.round, c.rival = pr.outbid(c.rival), round{}, epoch{}
+		pr.ask(now, h)
 	}
 }
 
 // reclaim claims again, above any rival, once the members that take the holder's writes have not made a majority
 // for guessAfter. It returns when it must next be called.
-func (n *Node) reclaim(now mono.Time, h *Holder) mono.Time {
+func (pr *proposer) reclaim(now mono.Time, h *Holder) mono.Time {
 	r := &h.round
 	if !h.inUse || h.lost || r.rivals|r.strangers == 0 || h.detached && !h.leaving {
 		return mono.Never
@@ -75,14 +75,14 @@ func (n *Node) reclaim(now mono.Time, h *Holder) mono.Time {
 	if due := max(r.waitsSince, h.confirmed).Add(guessAfter); now < due {
 		return due
 	}
-	higher := n.outbid(h.entry.epoch)
+	higher := pr.outbid(h.entry.epoch)
 	if r.rivals != 0 {
-		higher = n.outbid(r.rival)
+		higher = pr.outbid(r.rival)
 	}
 	if h.claim == nil {
-		n.startClaim(now, h)
+		pr.startClaim(now, h)
 	}
 	h.entry.epoch, h.round = higher, round{}
-	n.ask(now, h)
+	pr.ask(now, h)
 	return mono.Never
 }

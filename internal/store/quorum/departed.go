@@ -11,8 +11,8 @@ import (
 // forgetPeers drops the relays that have long left the cluster, and that no cell here names. Each costs a little at every Poll.
 func (n *Node) forgetPeers(now mono.Time) {
 	unused := map[cluster.RelayID]bool{}
-	for _, p := range n.peers {
-		if now.Sub(max(p.heardAt, n.started)) > Retention && !n.stays(p.id) {
+	for _, p := range n.peers.all {
+		if now.Sub(max(p.heardAt, n.started)) > Retention && !n.roster.stays(p.id) {
 			unused[p.id] = true
 		}
 	}
@@ -34,6 +34,6 @@ func (n *Node) forgetPeers(now mono.Time) {
 	for _, h := range slices.AppendSeq(slices.Clone(n.active), n.holders.all()) {
 		use(h.cell)
 	}
-	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool { return unused[p.id] })
-	maps.DeleteFunc(n.peerByID, func(id cluster.RelayID, _ *peer) bool { return unused[id] })
+	n.peers.all = slices.DeleteFunc(n.peers.all, func(p *peer) bool { return unused[p.id] })
+	maps.DeleteFunc(n.peers.byID, func(id cluster.RelayID, _ *peer) bool { return unused[id] })
 }

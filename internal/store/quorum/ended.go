@@ -119,22 +119,22 @@ func (e *endedKeys) trim() {
 	}
 }
 
-func (n *Node) setBit(key Key) {
-	if !n.ended.has(key) {
-		news := block{key: blockKey(key), changed: n.ended.clock + 1}
+func (e *endings) setBit(key Key) {
+	if !e.keys.has(key) {
+		news := block{key: blockKey(key), changed: e.keys.clock + 1}
 		news.bits[key[0]/8] = 1 << (key[0] % 8)
-		n.takeBlock(nil, news)
+		e.takeBlock(nil, news)
 	}
 }
 
 // takeBlock merges bits, and has those that are new saved and passed on.
-func (n *Node) takeBlock(from *peer, news block) {
-	b, grew := n.ended.merge(news)
+func (e *endings) takeBlock(from *peer, news block) {
+	b, grew := e.keys.merge(news)
 	if !grew {
 		return
 	}
-	n.endedGrew, n.disk.blocks = true, moveToEnd(n.disk.blocks, b)
-	for _, p := range n.listeners {
+	e.grew, e.disk.blocks = true, moveToEnd(e.disk.blocks, b)
+	for _, p := range e.listeners {
 		if p != from || b.bits != news.bits {
 			p.gossip.untold = moveToEnd(p.gossip.untold, b)
 		}
@@ -151,32 +151,32 @@ func (h *Holder) undecided() bool { return h.entry.final() && !h.decided }
 func (op *operation) tellsEnd() bool { return op.verb == end || errors.Is(op.err, ErrEnded) }
 
 // decide sets the bit of a tombstone that a majority has saved, and has the holder's operations wait until one has that.
-func (n *Node) decide(now mono.Time, h *Holder) {
+func (pr *proposer) decide(now mono.Time, h *Holder) {
 	h.decided = true
-	n.setBit(h.name)
-	n.ask(now, h)
+	pr.endings.setBit(h.name)
+	pr.ask(now, h)
 	for i := range h.operations {
 		h.operations[i].since = h.round.since
 	}
 }
 
 // heedBits finishes a holder whose end another has decided, or that another has superseded.
-func (n *Node) heedBits(h *Holder) {
-	switch ended := n.ended.has(h.name); {
+func (pr *proposer) heedBits(h *Holder) {
+	switch ended := pr.endings.keys.has(h.name); {
 	case h.decided || h.leaving && !h.forwarding:
 	case ended && !h.forwarding:
-		n.close(h, ErrEnded)
-	case ended || n.superseded(h.name, h.incarnation):
-		n.close(h, ErrSuperseded) // which closes any successor too
+		pr.close(h, ErrEnded)
+	case ended || pr.endings.superseded(h.name, h.incarnation):
+		pr.close(h, ErrSuperseded) // which closes any successor too
 	}
 }
 
 // heedNewBits does so for all, if any bit is new.
-func (n *Node) heedNewBits() {
-	if n.endedGrew {
-		n.endedGrew = false
-		for _, h := range slices.Collect(n.holders.all()) {
-			n.heedBits(h)
+func (pr *proposer) heedNewBits() {
+	if pr.endings.grew {
+		pr.endings.grew = false
+		for _, h := range slices.Collect(pr.holders.all()) {
+			pr.heedBits(h)
 		}
 	}
 }

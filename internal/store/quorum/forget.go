@@ -14,38 +14,38 @@ import (
 // maxDormancy is how far the horizon can fall behind the age.
 const maxDormancy = 24 * time.Hour
 
-func (n *Node) keepsDormant(now mono.Time) bool {
-	return now.Sub(n.cutAt) < Lease && n.replica.size <= maxIdleRecords
+func (a *acceptor) keepsDormant(now mono.Time) bool {
+	return now.Sub(a.roster.cutAt) < Lease && a.replica.size <= maxIdleRecords
 }
 
 // lag is how far the horizon is behind the age. A release that keeps no dormant records states none.
-func (n *Node) lag(now mono.Time) age { return max(n.age(now), n.horizon) - n.horizon }
+func (a *acceptor) lag(now mono.Time) age { return max(a.age(now), a.horizon) - a.horizon }
 
 func horizonOf(h *header, m *message) age { return max(h.age, m.lag) - m.lag }
 
 // forget drops the records that are past keeping, and tidies the disk.
-func (n *Node) forget(now mono.Time) {
+func (a *acceptor) forget(now mono.Time) {
 	var gone []Key
-	clock := n.age(now)
-	size, overdue := n.forgetLastCopies(clock)
-	if dormancy := ageOf(maxDormancy); n.keepsDormant(now) {
-		n.horizon = max(n.horizon, max(clock, dormancy)-dormancy)
+	clock := a.age(now)
+	size, overdue := a.lastCopies.forget(clock)
+	if dormancy := ageOf(maxDormancy); a.keepsDormant(now) {
+		a.horizon = max(a.horizon, max(clock, dormancy)-dormancy)
 	} else {
-		n.horizon = max(n.horizon, clock)
+		a.horizon = max(a.horizon, clock)
 	}
-	for rep := range n.replica.all() {
-		overdue = overdue || rep.keep < clock && rep.keep >= n.sweptAt
+	for rep := range a.replica.all() {
+		overdue = overdue || rep.keep < clock && rep.keep >= a.sweptAt
 		// Of a mere promise nothing need be kept, and of a decided end only its bit.
-		if rep.keep < n.horizon || rep.keep < clock && (n.ended.has(rep.key) || rep.entry.version == 0 && !rep.entry.ended) {
+		if rep.keep < a.horizon || rep.keep < clock && (a.endings.keys.has(rep.key) || rep.entry.version == 0 && !rep.entry.ended) {
 			gone = append(gone, rep.key)
 		} else {
 			size += rep.size()
 		}
 	}
 	for _, key := range gone {
-		n.replica.remove(key)
+		a.replica.remove(key)
 	}
-	n.ended.trim()
-	n.disk.tidy(size, n.ended.size*blockSize, overdue || len(gone) > 0)
-	n.sweptAt = clock
+	a.endings.keys.trim()
+	a.disk.tidy(size, a.endings.keys.size*blockSize, overdue || len(gone) > 0)
+	a.sweptAt = clock
 }

@@ -48,7 +48,7 @@ func FuzzLoad(f *testing.F) {
 		f.Add(commit)
 	}
 	f.Fuzz(func(t *testing.T, commit []byte) {
-		config := w.relays[0].node.config
+		config := *w.relays[0].node.config
 		config.Send = func(cluster.RelayID, []byte) {}
 		config.Save = func(snapshot Commit) {
 			if _, err := New(1, config, [][]byte{snapshot.Data}); err != nil {

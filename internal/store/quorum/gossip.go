@@ -13,6 +13,15 @@ import (
 // blocksPerPacket is how many are under way to a listener at a time.
 const blocksPerPacket = pageRoom / blockSize
 
+// endings has the ended bits, and spreads them.
+type endings struct {
+	*common
+	keys      endedKeys
+	grew      bool // since heedNewBits
+	listeners []*peer
+	draining  bool
+}
+
 // gossip is what a listener may still lack.
 type gossip struct {
 	untold []*block // the newest is last, and goes first
@@ -22,14 +31,14 @@ type gossip struct {
 }
 
 // chooseListeners is called when the relays in reach have changed.
-func (n *Node) chooseListeners(now mono.Time) {
-	layout, former := n.config.Layout, n.listeners
-	self, _ := layout.Find(n.config.Self)
-	isHub := n.draining || n.presentIn(layout.Regions[self.Region])[0].ID == self.ID
-	n.listeners = nil
+func (e *endings) chooseListeners(now mono.Time) {
+	layout, former := e.config.Layout, e.listeners
+	self, _ := layout.Find(e.config.Self)
+	isHub := e.draining || e.roster.presentIn(layout.Regions[self.Region])[0].ID == self.ID
+	e.listeners = nil
 	for i, region := range layout.Regions {
 		var relays []cluster.Relay
-		switch present := n.presentIn(region); {
+		switch present := e.roster.presentIn(region); {
 		case i == self.Region && isHub:
 			relays = present
 		case i == self.Region || isHub && layout.Adjacent(i, self.Region):
@@ -37,28 +46,28 @@ func (n *Node) chooseListeners(now mono.Time) {
 		}
 		for _, relay := range relays {
 			if relay.ID != self.ID {
-				n.listeners = append(n.listeners, n.peer(now, relay.ID))
+				e.listeners = append(e.listeners, e.peers.get(now, relay.ID))
 			}
 		}
 	}
-	for _, p := range slices.Concat(former, n.listeners) {
-		if slices.Contains(former, p) != slices.Contains(n.listeners, p) {
-			n.restartGossip(p)
+	for _, p := range slices.Concat(former, e.listeners) {
+		if slices.Contains(former, p) != slices.Contains(e.listeners, p) {
+			e.restartGossip(p)
 		}
 	}
 }
 
-func (n *Node) restartGossip(p *peer) {
+func (e *endings) restartGossip(p *peer) {
 	p.gossip = (gossip{})
-	if slices.Contains(n.listeners, p) {
-		p.gossip.untold = n.ended.oldestFirst()
+	if slices.Contains(e.listeners, p) {
+		p.gossip.untold = e.keys.oldestFirst()
 	}
 }
 
 // driveGossip sends what is due, and returns when more will be. News is gathered for a pingInterval.
-func (n *Node) driveGossip(now mono.Time) mono.Time {
+func (e *endings) driveGossip(now mono.Time) mono.Time {
 	next := mono.Never
-	for _, p := range n.listeners {
+	for _, p := range e.listeners {
 		g := &p.gossip
 		if g.done() {
 			continue
@@ -67,10 +76,10 @@ func (n *Node) driveGossip(now mono.Time) mono.Time {
 			unsaved := slices.DeleteFunc(g.sent, func(b *block) bool { return slices.Contains(g.untold, b) })
 			g.untold = slices.Concat(unsaved, g.untold)
 			rest := max(0, len(g.untold)-blocksPerPacket)
-			*g = gossip{untold: g.untold[:rest], sent: slices.Clone(g.untold[rest:]), ticket: n.newTicket(now), due: now.Add(pingInterval)}
+			*g = gossip{untold: g.untold[:rest], sent: slices.Clone(g.untold[rest:]), ticket: e.tickets.next(now), due: now.Add(pingInterval)}
 			m := message{kind: kindBits, ticket: g.ticket}
 			for _, b := range g.sent {
-				m.copies = append(m.copies, n.copyOfBlock(b))
+				m.copies = append(m.copies, e.copyOfBlock(b))
 			}
 			p.outbox.add(&m)
 		}
@@ -81,39 +90,41 @@ func (n *Node) driveGossip(now mono.Time) mono.Time {
 
 func (g *gossip) done() bool { return len(g.untold)+len(g.sent) == 0 }
 
-func (n *Node) copyOfBlock(b *block) message { return copyOf(&replica{record: b.note(n.noteCell())}) }
-
-func (n *Node) onBits(p *peer, m *message) {
-	for i := range m.copies {
-		n.takeNote(p, m.copies[i].record())
-	}
-	n.disk.whenSaved(p, &message{kind: kindBitsSaved, ticket: m.ticket, digest: n.ended.digest()})
+func (e *endings) copyOfBlock(b *block) message {
+	return copyOf(&replica{record: b.note(e.noteCell())})
 }
 
-func (n *Node) onBitsSaved(now mono.Time, p *peer, m *message) {
+func (e *endings) onBits(p *peer, m *message) {
+	for i := range m.copies {
+		e.takeNote(p, m.copies[i].record())
+	}
+	e.disk.whenSaved(p, &message{kind: kindBitsSaved, ticket: m.ticket, digest: e.keys.digest()})
+}
+
+func (e *endings) onBitsSaved(now mono.Time, p *peer, m *message) {
 	g := &p.gossip
 	if m.ticket != g.ticket {
 		return
 	}
 	g.sent = nil
-	if m.digest == n.ended.digest() {
+	if m.digest == e.keys.digest() {
 		g.untold = nil
 	}
-	if len(g.untold) >= blocksPerPacket || n.draining {
+	if len(g.untold) >= blocksPerPacket || e.draining {
 		g.due = now
 	}
 }
 
 // Drain has a relay that is about to stop tell its bits as a hub does, since its hub may be stopping too.
-func (n *Node) Drain(now mono.Time) {
-	n.draining = true
-	n.chooseListeners(now)
-	for _, p := range n.listeners {
+func (e *endings) Drain(now mono.Time) {
+	e.draining = true
+	e.chooseListeners(now)
+	for _, p := range e.listeners {
 		p.gossip.due = now
 	}
 }
 
 // Drained reports whether the listeners have saved every bit, since Drain.
-func (n *Node) Drained() bool {
-	return n.draining && !slices.ContainsFunc(n.listeners, func(p *peer) bool { return !p.gossip.done() })
+func (e *endings) Drained() bool {
+	return e.draining && !slices.ContainsFunc(e.listeners, func(p *peer) bool { return !p.gossip.done() })
 }

@@ -22,10 +22,18 @@ const (
 	handOffCopies = 2
 )
 
+// leaver hands off an acceptor's records when its relay leaves.
+type leaver struct {
+	*common
+	acceptor   *acceptor
+	endings    *endings
+	lastCopies *lastCopies
+	progress   *handOff // nil unless it is leaving
+}
+
 // handOff is the progress of a member that leaves.
 type handOff struct {
 	stopsAt mono.Time
-	stopped bool
 	pulled  retrieval
 	copies  []message
 	heirs   map[cluster.RelayID]*heir
@@ -38,37 +46,37 @@ type heir struct {
 }
 
 // HandOff has a relay that is leaving hand its records off. It returns the relay's boot once others have saved them, or else zero.
-func (n *Node) HandOff(now mono.Time) uint32 {
-	if n.handOff == nil {
-		n.handOff = &handOff{stopsAt: now.Add(moveSpan), heirs: map[cluster.RelayID]*heir{}, pulled: n.newRetrieval()}
+func (lv *leaver) HandOff(now mono.Time) uint32 {
+	if lv.progress == nil {
+		lv.progress = &handOff{stopsAt: now.Add(moveSpan), heirs: map[cluster.RelayID]*heir{}, pulled: lv.newRetrieval()}
 	}
-	h := n.handOff
-	if !h.stopped && (!n.retrieve(now) || now < h.stopsAt && n.storesLive(now)) {
+	h := lv.progress
+	if !lv.acceptor.hasStopped && (!lv.retrieve(now) || now < h.stopsAt && lv.acceptor.storesLive(now)) {
 		return 0
 	}
-	if !h.stopped {
-		h.stopped, h.copies = true, n.lastWords()
+	if !lv.acceptor.hasStopped {
+		lv.acceptor.hasStopped, h.copies = true, lv.lastWords()
 	}
-	heirs, done := n.heirs(), 0
+	heirs, done := lv.roster.heirs(), 0
 	for _, id := range heirs {
-		if n.sendLastWords(now, id) {
+		if lv.sendLastWords(now, id) {
 			done++
 		}
 	}
-	if done == 0 || done < min(handOffCopies, len(heirs)) || !n.Drained() {
+	if done == 0 || done < min(handOffCopies, len(heirs)) || !lv.endings.Drained() {
 		return 0
 	}
-	return n.boot
+	return lv.acceptor.boot
 }
 
 // answers is also false of a later process, until the others know that it is back.
-func (n *Node) answers() bool {
-	return (n.handOff == nil || !n.handOff.stopped) && !n.config.Layout.Unadmitted
+func (a *acceptor) answers() bool {
+	return !a.hasStopped && !a.config.Layout.Unadmitted
 }
 
-func (n *Node) storesLive(now mono.Time) bool {
-	for rep := range n.replica.all() {
-		if rep.entry.liveAt(n.age(now)) {
+func (a *acceptor) storesLive(now mono.Time) bool {
+	for rep := range a.replica.all() {
+		if rep.entry.liveAt(a.age(now)) {
 			return true
 		}
 	}
@@ -76,19 +84,19 @@ func (n *Node) storesLive(now mono.Time) bool {
 }
 
 // lastWords has this member's copies, and those that it has had from others.
-func (n *Node) lastWords() (copies []message) {
-	for _, last := range slices.AppendSeq(n.allLastCopies(), n.ownCopies().all()) {
+func (lv *leaver) lastWords() (copies []message) {
+	for _, last := range slices.AppendSeq(lv.lastCopies.all(), lv.ownCopies().all()) {
 		copies = append(copies, last.message(kindHandOff))
 	}
 	return copies
 }
 
 // heirs are the nearest active relays in reach, in as many zones as can be.
-func (n *Node) heirs() (heirs []cluster.RelayID) {
-	layout := n.config.Layout
-	self, _ := layout.Find(n.config.Self)
+func (r *roster) heirs() (heirs []cluster.RelayID) {
+	layout := r.config.Layout
+	self, _ := layout.Find(r.config.Self)
 	for _, region := range layout.Nearest(self.Region) {
-		for _, relay := range cluster.Spread(cluster.ActiveOf(n.presentIn(layout.Regions[region])), self.ID) {
+		for _, relay := range cluster.Spread(cluster.ActiveOf(r.presentIn(layout.Regions[region])), self.ID) {
 			if len(heirs) < minCell && relay.ID != self.ID {
 				heirs = append(heirs, relay.ID)
 			}
@@ -98,16 +106,16 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 }
 
 // sendLastWords reports whether an heir has saved them all.
-func (n *Node) sendLastWords(now mono.Time, to cluster.RelayID) bool {
-	copies, h := n.handOff.copies, n.handOff.heirs[to]
+func (lv *leaver) sendLastWords(now mono.Time, to cluster.RelayID) bool {
+	copies, h := lv.progress.copies, lv.progress.heirs[to]
 	if h == nil {
 		h = &heir{unsaved: map[ticket]int{}}
-		n.handOff.heirs[to] = h
+		lv.progress.heirs[to] = h
 	}
 	if len(h.unsaved) == 0 {
 		h.due = now
 		for ; h.sent < len(copies) && len(h.unsaved) < handOffWindow; h.sent++ {
-			h.unsaved[n.newTicket(now)] = h.sent
+			h.unsaved[lv.tickets.next(now)] = h.sent
 		}
 	}
 	if now >= h.due {
@@ -115,59 +123,37 @@ func (n *Node) sendLastWords(now mono.Time, to cluster.RelayID) bool {
 		for _, t := range slices.Sorted(maps.Keys(h.unsaved)) {
 			m := copies[h.unsaved[t]]
 			m.ticket = t
-			n.peer(now, to).outbox.add(&m)
+			lv.peers.get(now, to).outbox.add(&m)
 		}
 	}
 	return len(h.unsaved) == 0
-}
-
-func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
-	switch m.kind {
-	case kindHandOff:
-		n.onHandOff(now, p, h, m)
-	case kindHandedOff:
-		if n.handOff != nil && n.handOff.heirs[p.id] != nil {
-			delete(n.handOff.heirs[p.id].unsaved, m.ticket)
-			n.sendLastWords(now, p.id)
-		}
-	case kindSeek:
-		for _, last := range n.currentCopies(m.key) {
-			answer := last.message(kindLastCopy)
-			answer.ticket = m.ticket
-			p.outbox.add(&answer)
-		}
-	case kindLastCopy:
-		n.onLastCopy(now, h, m)
-	case kindRetrieve:
-		n.onRetrieve(p, m)
-	case kindRetrieved:
-		n.onRetrieved(now, p, h, m)
-	case kindRetire:
-		n.onRetire(now, p, m)
-	case kindRetired:
-		n.onRetired(now, p, m)
-	default:
-	}
 }
 
 // rebase gives an age of another relay's count by one's own.
 func rebase(theirs age, from *header, own age) age { return max(own+theirs, from.age) - from.age }
 
 // rebased copies a message's record, with this relay's ages.
-func (n *Node) rebased(now mono.Time, from *header, m *message) record {
+func (a *acceptor) rebased(now mono.Time, from *header, m *message) record {
 	rec := *m.record()
-	rec.keep, rec.entry.expires = rebase(m.keep, from, n.age(now)), rebase(m.entry.expires, from, n.age(now))
+	rec.keep, rec.entry.expires = rebase(m.keep, from, a.age(now)), rebase(m.entry.expires, from, a.age(now))
 	rec.entry.value.Data = slices.Clone(m.entry.value.Data)
 	return rec
 }
 
 // onHandOff takes nothing once this relay has said its own last words.
-func (n *Node) onHandOff(now mono.Time, p *peer, h *header, m *message) {
-	if len(m.sources) != 1 || m.cell.size == 0 || !n.answers() {
+func (a *acceptor) onHandOff(now mono.Time, p *peer, h *header, m *message) {
+	if len(m.sources) != 1 || m.cell.size == 0 || !a.answers() {
 		return
 	}
-	if last := (&lastCopy{n.rebased(now, h, m), m.sources[0], uint32(m.digest)}); n.keepLastCopy(last) {
-		n.disk.lastCopies = append(n.disk.lastCopies, last)
+	if last := (&lastCopy{a.rebased(now, h, m), m.sources[0], uint32(m.digest)}); a.lastCopies.keep(last) {
+		a.disk.lastCopies = append(a.disk.lastCopies, last)
 	}
-	n.disk.whenSaved(p, &message{kind: kindHandedOff, ticket: m.ticket})
+	a.disk.whenSaved(p, &message{kind: kindHandedOff, ticket: m.ticket})
+}
+
+func (lv *leaver) onHandedOff(now mono.Time, p *peer, m *message) {
+	if lv.progress != nil && lv.progress.heirs[p.id] != nil {
+		delete(lv.progress.heirs[p.id].unsaved, m.ticket)
+		lv.sendLastWords(now, p.id)
+	}
 }

@@ -106,31 +106,43 @@ type operation struct {
 	done    Done
 }
 
+// proposer writes the records that this relay holds for its clients.
+type proposer struct {
+	*common
+	acceptor *acceptor // this relay's own
+	endings  *endings
+	holders  table[Holder]
+	active   []*Holder // those that are waiting for their cell
+
+	// Tests break the protocol through this, to show that their checks notice.
+	votesNeeded func(*Cell) int
+}
+
 // Create makes a holder for a key that has never been used, with a first value. That is saved by the
 // first operation or renewal. The cell is one that Cell has returned, now or earlier.
-func (n *Node) Create(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
+func (pr *proposer) Create(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
 	h := newHolder(now, key, cell, epoch{counter: 1}, events)
-	n.seat(h)
-	h.born, h.wrote, h.entry.version, h.entry.value = n.newTicket(now), true, 1, first
+	pr.seat(h)
+	h.born, h.wrote, h.entry.version, h.entry.value = pr.tickets.next(now), true, 1, first
 	return h
 }
 
 // Resume takes a record over and reads it. The counter must be above that of the holder before:
 // a lower one is refused, and an equal one waits until it is InUse. If the record is not found, it has ended.
 // After ErrNoQuorum the holder goes on trying.
-func (n *Node) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
-	h := newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
-	n.startClaim(now, h)
-	n.seatClaim(now, h)
-	n.Recall(now, h, done)
+func (pr *proposer) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
+	h := newHolder(now, key, cell, pr.outbid(epoch{counter: counter}), events)
+	pr.startClaim(now, h)
+	pr.seatClaim(now, h)
+	pr.Recall(now, h, done)
 	return h
 }
 
-func (n *Node) seatClaim(now mono.Time, h *Holder) {
-	if old := n.localRival(h); old != nil {
-		n.standBackFor(now, h.claim, old.entry.epoch)
+func (pr *proposer) seatClaim(now mono.Time, h *Holder) {
+	if old := pr.localRival(h); old != nil {
+		pr.standBackFor(now, h.claim, old.entry.epoch)
 	} else {
-		n.seat(h)
+		pr.seat(h)
 	}
 }
 
@@ -139,22 +151,22 @@ func newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holde
 }
 
 // seat makes h this relay's one holder of its key, or closes it. Only a seated holder talks to its cell.
-func (n *Node) seat(h *Holder) {
-	if old := n.holders.get(h.key); old != nil && old != h {
+func (pr *proposer) seat(h *Holder) {
+	if old := pr.holders.get(h.key); old != nil && old != h {
 		if old.entry.epoch.counter > h.entry.epoch.counter {
-			n.close(h, ErrSuperseded)
+			pr.close(h, ErrSuperseded)
 			return
 		}
-		n.close(old, ErrSuperseded)
+		pr.close(old, ErrSuperseded)
 	}
 	if !h.seated {
 		h.seated = true
-		n.holders.insert(h.key, h)
+		pr.holders.insert(h.key, h)
 	}
 }
 
 // Write replaces the record's value. After ErrNoQuorum it is still saved once a majority is back.
-func (n *Node) Write(now mono.Time, h *Holder, value Value, done Done) {
+func (pr *proposer) Write(now mono.Time, h *Holder, value Value, done Done) {
 	op := operation{verb: write, done: done}
 	switch {
 	case len(value.Data) > MaxValue:
@@ -165,38 +177,38 @@ func (n *Node) Write(now mono.Time, h *Holder, value Value, done Done) {
 		h.entry.value, h.wrote = value, true
 		h.entry.version++
 	}
-	n.submit(now, h, op)
+	pr.submit(now, h, op)
 }
 
 // Recall reads the record's value, and has a majority confirm that it is on disk.
-func (n *Node) Recall(now mono.Time, h *Holder, done Done) {
-	n.submit(now, h, operation{verb: read, done: done})
+func (pr *proposer) Recall(now mono.Time, h *Holder, done Done) {
+	pr.submit(now, h, operation{verb: read, done: done})
 }
 
 // End ends the record for good. A client that asks for that has no use for any rival.
-func (n *Node) End(now mono.Time, h *Holder, done Done) {
+func (pr *proposer) End(now mono.Time, h *Holder, done Done) {
 	for h.lost && len(h.operations) > 0 {
 		h.finish(Value{}, ErrNoQuorum) // they waited for a copy, which will not be made
 	}
-	n.endWith(now, h, Value{}, done)
+	pr.endWith(now, h, Value{}, done)
 }
 
-func (n *Node) endWith(now mono.Time, h *Holder, last Value, done Done) {
+func (pr *proposer) endWith(now mono.Time, h *Holder, last Value, done Done) {
 	h.leaving, h.inUse, h.lost, h.entry.ended, h.entry.value = true, true, false, true, last
 	h.entry.version++
-	n.submit(now, h, operation{verb: end, done: done})
+	pr.submit(now, h, operation{verb: end, done: done})
 }
 
 // Detach gives a holder up. What it has written is still saved, and then its lease runs down.
-func (n *Node) Detach(h *Holder) {
+func (pr *proposer) Detach(h *Holder) {
 	h.detached = true
 	// A claim that nobody wants any more could only fence the rightful holder.
 	if !h.active || h.lost || h.claim != nil && !h.leaving {
-		n.close(h, ErrNoQuorum)
+		pr.close(h, ErrNoQuorum)
 	}
 }
 
-func (n *Node) submit(now mono.Time, h *Holder, op operation) {
+func (pr *proposer) submit(now mono.Time, h *Holder, op operation) {
 	if h.closed != nil {
 		op.done(Value{}, h.closed)
 		return
@@ -206,11 +218,11 @@ func (n *Node) submit(now mono.Time, h *Holder, op operation) {
 	}
 	op.began, op.written, op.value = now, h.wrote, h.entry.value
 	if h.claim == nil {
-		n.ask(now, h)
+		pr.ask(now, h)
 		op.since = h.round.since
 	}
 	h.operations = append(h.operations, op)
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
 // finish answers the oldest operation.
@@ -223,15 +235,15 @@ func (h *Holder) finish(value Value, err error) {
 	done(value, err)
 }
 
-func (n *Node) close(h *Holder, why error) {
+func (pr *proposer) close(h *Holder, why error) {
 	if h.closed != nil {
 		return
 	}
 	h.closed = why
 	if h.seated {
-		n.holders.remove(h.key)
+		pr.holders.remove(h.key)
 	}
-	n.release(h, why)
+	pr.release(h, why)
 	for len(h.operations) > 0 {
 		h.finish(Value{}, why)
 	}
@@ -241,10 +253,16 @@ func (n *Node) close(h *Holder, why error) {
 }
 
 // renew extends the leases that were granted at least renewAfter ago.
-func (n *Node) renew(now mono.Time) {
-	for h := range n.holders.all() {
+func (pr *proposer) renew(now mono.Time) {
+	for h := range pr.holders.all() {
 		if !h.active && now.Sub(h.confirmed) >= renewAfter {
-			n.ask(now, h)
+			pr.ask(now, h)
 		}
+	}
+}
+
+func (pr *proposer) renewAll(now mono.Time) {
+	for h := range pr.holders.all() {
+		pr.ask(now, h)
 	}
 }

@@ -44,18 +44,18 @@ func (i *inheritance) notePromise(member int, promise *message) {
 // blank reports whether e shows no write, as after a return with an empty disk.
 func (e *entry) blank() bool { return e.version == 0 || e.void() }
 
-func (n *Node) onLastCopy(now mono.Time, from *header, m *message) {
-	h := n.holders.get(m.key)
-	if h == nil || h.claim == nil || len(m.sources) != 1 || !n.issued(m.ticket, h.round.began) {
+func (pr *proposer) onLastCopy(now mono.Time, from *header, m *message) {
+	h := pr.holders.get(m.key)
+	if h == nil || h.claim == nil || len(m.sources) != 1 || !pr.tickets.issued(m.ticket, h.round.began) {
 		return
 	}
 	c, last := h.claim, &lastCopy{*m.record(), m.sources[0], uint32(m.digest)}
 	member := slices.Index(h.cell.Members(), last.member)
-	if member < 0 || !n.current(last) {
+	if member < 0 || !pr.roster.namesMakerOf(last) {
 		return
 	}
 	if last.promised.counter > h.entry.epoch.counter {
-		n.close(h, ErrSuperseded)
+		pr.close(h, ErrSuperseded)
 		return
 	}
 	c.inherited.copies |= 1 << member
@@ -68,66 +68,62 @@ func (n *Node) onLastCopy(now mono.Time, from *header, m *message) {
 		c.inherited.best.absorb(&last.entry)
 		c.best.absorb(&last.entry)
 	}
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
 // inherit ends a resume's claim that the members who have left would have had to answer. It returns when it must next be called.
-func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
-	c, layout := h.claim, n.config.Layout
-	if c == nil || c.held != (epoch{}) || h.closed != nil || !h.seated || h.cell.count(n.departed) == 0 {
+func (pr *proposer) inherit(now mono.Time, h *Holder) mono.Time {
+	c, layout := h.claim, pr.config.Layout
+	if c == nil || c.held != (epoch{}) || h.closed != nil || !h.seated || h.cell.count(pr.roster.departed) == 0 {
 		return mono.Never
 	}
-	if guess := c.began.Add(guessAfter); now < guess && h.cell.count(n.stays) >= h.cell.majority() {
+	if guess := c.began.Add(guessAfter); now < guess && h.cell.count(pr.roster.stays) >= h.cell.majority() {
 		return guess
 	}
-	if now.Sub(c.began) >= Timeout && !c.postponed && h.round.reached(n.votesNeeded(&h.cell)) != 0 {
-		n.adopt(now, h) // see awaitsLastCopies
+	if now.Sub(c.began) >= Timeout && !c.postponed && h.round.reached(pr.votesNeeded(&h.cell)) != 0 {
+		pr.adopt(now, h) // see awaitsLastCopies
 		return now.Add(guessAfter)
 	}
-	if n.mayInherit(h) {
+	if pr.mayInherit(h) {
 		c.best = entry{}
 		c.best.absorb(&c.inherited.best)
 		if c.best.final() {
-			n.setBit(h.name)
-			n.close(h, ErrEnded)
+			pr.endings.setBit(h.name)
+			pr.close(h, ErrEnded)
 			return mono.Never
 		}
 		if h.inUse && !h.entry.ended && c.best.liveAt(c.age) && c.best.value.Rank >= h.floor {
 			h.inherits = true
-			n.goOnFrom(now, h, c.value(), false)
+			pr.goOnFrom(now, h, c.value(), false)
 			return mono.Never
 		}
 	}
 	if now >= c.inherited.askAt {
 		c.inherited.askAt = now.Add(max(guessAfter, now.Sub(c.began)/2))
 		for _, relay := range layout.Relays() {
-			n.peer(now, relay.ID).outbox.add(&message{kind: kindSeek, key: h.key, cell: h.cell, ticket: n.newTicket(now)})
+			pr.peers.get(now, relay.ID).outbox.add(&message{kind: kindSeek, key: h.key, cell: h.cell, ticket: pr.tickets.next(now)})
 		}
 	}
 	return c.inherited.askAt
 }
 
-func (n *Node) departed(member cluster.RelayID) bool { return n.config.Layout.Departed[member] != 0 }
-
-func (n *Node) hasLeft(member cluster.RelayID) bool { return n.departed(member) && !n.stays(member) }
-
 // awaitsLastCopies reports whether a majority that has shown nothing may be relays that have left, and are back with empty disks.
-func (n *Node) awaitsLastCopies(now mono.Time, h *Holder) bool {
+func (pr *proposer) awaitsLastCopies(now mono.Time, h *Holder) bool {
 	c := h.claim
-	return c.best.blank() && c.held == (epoch{}) && h.cell.count(n.departed) > 0 && now.Sub(c.began) < Timeout
+	return c.best.blank() && c.held == (epoch{}) && h.cell.count(pr.roster.departed) > 0 && now.Sub(c.began) < Timeout
 }
 
 // mayInherit wants most relays in reach, since the layout may otherwise be old.
-func (n *Node) mayInherit(h *Holder) bool {
+func (pr *proposer) mayInherit(h *Holder) bool {
 	c, found := h.claim, &h.claim.inherited
 	counting, kept := found.counting, found.kept
-	anyBack := slices.ContainsFunc(h.cell.Members(), func(member cluster.RelayID) bool { return n.departed(member) && n.stays(member) })
+	anyBack := slices.ContainsFunc(h.cell.Members(), func(member cluster.RelayID) bool { return pr.roster.departed(member) && pr.roster.stays(member) })
 	for i, member := range h.cell.Members() {
-		if n.stays(member) && (anyBack || n.present(member)) && c.heard&(1<<i) == 0 {
+		if pr.roster.stays(member) && (anyBack || pr.roster.present(member)) && c.heard&(1<<i) == 0 {
 			return false
 		}
 		lost := c.promises[i].void()
-		if n.departed(member) {
+		if pr.roster.departed(member) {
 			lost = c.promises[i].blank()
 			kept &^= found.blank & (1 << i)
 		}
@@ -138,6 +134,6 @@ func (n *Node) mayInherit(h *Holder) bool {
 	logs := counting | kept | found.logged
 	recovers := bits.OnesCount8(logs) >= h.cell.Witnesses() && bits.OnesCount8(logs|c.heard|found.copies) > h.cell.mergeSources()
 	enough := found.copies != 0 && (bits.OnesCount8(counting) >= h.cell.majority() || recovers)
-	outdated := n.retired(h) || n.ended.has(outdatedKey(h.key, found.best.epoch.counter))
-	return enough && c.rival == (epoch{}) && !outdated && 2*len(n.absent) < len(n.config.Layout.Relays())
+	outdated := pr.endings.retired(h) || pr.endings.keys.has(outdatedKey(h.key, found.best.epoch.counter))
+	return enough && c.rival == (epoch{}) && !outdated && 2*len(pr.roster.absent) < len(pr.config.Layout.Relays())
 }

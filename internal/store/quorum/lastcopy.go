@@ -30,23 +30,40 @@ func (c *lastCopy) message(kind kind) message {
 	return m
 }
 
-// current reports whether the layout names the process that made a copy.
-func (n *Node) current(c *lastCopy) bool { return n.config.Layout.Departed[c.member] == c.boot() }
+// namesMakerOf reports whether the layout names the process that made a copy.
+func (r *roster) namesMakerOf(c *lastCopy) bool {
+	return r.config.Layout.Departed[c.member] == c.boot()
+}
 
-func (n *Node) currentCopies(key Key) []*lastCopy {
-	held := n.lastCopies.get(key)
+// lastCopies are those that this relay keeps as an heir.
+type lastCopies struct {
+	*common
+	byKey   table[[]*lastCopy]
+	loading *lastCopy // whose value is the log's next note
+}
+
+func (l *lastCopies) current(key Key) []*lastCopy {
+	held := l.byKey.get(key)
 	if held == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(*held), func(c *lastCopy) bool { return !n.current(c) })
+	return slices.DeleteFunc(slices.Clone(*held), func(c *lastCopy) bool { return !l.roster.namesMakerOf(c) })
 }
 
-// keepLastCopy reports whether a copy is news. Those of two leaves never replace each other: an heir cannot tell which is later.
-func (n *Node) keepLastCopy(last *lastCopy) bool {
-	held := n.lastCopies.get(last.key)
+func (l *lastCopies) onSeek(p *peer, m *message) {
+	for _, last := range l.current(m.key) {
+		answer := last.message(kindLastCopy)
+		answer.ticket = m.ticket
+		p.outbox.add(&answer)
+	}
+}
+
+// keep reports whether a copy is news. Those of two leaves never replace each other: an heir cannot tell which is later.
+func (l *lastCopies) keep(last *lastCopy) bool {
+	held := l.byKey.get(last.key)
 	if held == nil {
 		held = new([]*lastCopy)
-		n.lastCopies.insert(last.key, held)
+		l.byKey.insert(last.key, held)
 	}
 	switch i := slices.IndexFunc(*held, func(c *lastCopy) bool { return c.member == last.member && c.stamp == last.stamp }); {
 	case i < 0:
@@ -59,21 +76,21 @@ func (n *Node) keepLastCopy(last *lastCopy) bool {
 	return true
 }
 
-func (n *Node) allLastCopies() (all []*lastCopy) {
-	for held := range n.lastCopies.all() {
+func (l *lastCopies) all() (all []*lastCopy) {
+	for held := range l.byKey.all() {
 		all = append(all, *held...)
 	}
 	return all
 }
 
-// lastCopyNotes has two for each: one with all but the value, and then one with that, unless it is empty.
-func (n *Node) lastCopyNotes(snapshot bool) (notes []record) {
-	copies := n.disk.lastCopies
+// notes has two for each: one with all but the value, and then one with that, unless it is empty.
+func (l *lastCopies) notes(snapshot bool) (notes []record) {
+	copies := l.disk.lastCopies
 	if snapshot {
-		copies = n.allLastCopies()
+		copies = l.all()
 	}
 	for _, last := range copies {
-		bare, cell := last.record, n.noteCell()
+		bare, cell := last.record, l.noteCell()
 		bare.entry.value.Data, cell.Membership = nil, uint32(last.member)
 		notes = append(notes, newNote(noteLastCopy, last.key, cell, bare.append(pack.Writer{}.Uint32(last.stamp))))
 		if value := last.entry.value.Data; len(value) > 0 {
@@ -83,26 +100,26 @@ func (n *Node) lastCopyNotes(snapshot bool) (notes []record) {
 	return notes
 }
 
-func (n *Node) loadLastCopy(note *record, r *pack.Reader) {
+func (l *lastCopies) load(note *record, r *pack.Reader) {
 	if note.entry.value.Rank == noteLastCopy {
-		n.lastLoaded = &lastCopy{member: cluster.RelayID(note.cell.Membership), stamp: r.Uint32(), record: readRecord(r)}
-		n.keepLastCopy(n.lastLoaded)
-	} else if n.lastLoaded != nil {
-		n.lastLoaded.entry.value.Data = slices.Clone(r.Rest())
+		l.loading = &lastCopy{member: cluster.RelayID(note.cell.Membership), stamp: r.Uint32(), record: readRecord(r)}
+		l.keep(l.loading)
+	} else if l.loading != nil {
+		l.loading.entry.value.Data = slices.Clone(r.Rest())
 	}
 }
 
-// forgetLastCopies returns the size of those that it keeps, and whether it has dropped any.
-func (n *Node) forgetLastCopies(clock age) (size int, dropped bool) {
-	for _, last := range n.allLastCopies() {
+// forget returns the size of those that it keeps, and whether it has dropped any.
+func (l *lastCopies) forget(clock age) (size int, dropped bool) {
+	for _, last := range l.all() {
 		if last.keep >= clock {
 			size += 2 * last.size()
 			continue
 		}
-		held := n.lastCopies.get(last.key)
+		held := l.byKey.get(last.key)
 		*held, dropped = slices.DeleteFunc(*held, func(c *lastCopy) bool { return c == last }), true
 		if len(*held) == 0 {
-			n.lastCopies.remove(last.key)
+			l.byKey.remove(last.key)
 		}
 	}
 	return size, dropped

@@ -50,17 +50,17 @@ func (rep *replica) meetVoid(news *record) *record {
 }
 
 // takeCopy merges another member's copy of a record.
-func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
+func (a *acceptor) takeCopy(now mono.Time, from *peer, m *message) *replica {
 	member := slices.Index(m.cell.Members(), from.id)
 	switch {
 	case m.entry.isNote():
-		n.takeNote(from, m.record())
+		a.endings.takeNote(from, m.record())
 		return nil
-	case member < 0 || !m.cell.has(n.config.Self) || m.keep < n.horizon:
+	case member < 0 || !m.cell.has(a.config.Self) || m.keep < a.horizon:
 		return nil
 	}
-	rep := n.store(now, m.record())
-	n.noteShared(rep, from, &m.entry)
+	rep := a.store(now, m.record())
+	a.noteShared(rep, from, &m.entry)
 	if d := rep.doubt; d != nil {
 		d.pulled = true
 		if !m.unsure {
@@ -73,10 +73,10 @@ func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
 }
 
 // vouchers gives a bit for each member that was not partial when it was merged, and reports whether all others have been merged.
-func (n *Node) vouchers(cell *Cell) (members uint8, allMerged bool) {
+func (a *acceptor) vouchers(cell *Cell) (members uint8, allMerged bool) {
 	allMerged = true
 	for i, member := range cell.Members() {
-		switch m := n.peerByID[member].merge; {
+		switch m := a.peers.byID[member].merge; {
 		case m == nil:
 		case len(m.lanes) > 0:
 			allMerged = false
@@ -89,70 +89,70 @@ func (n *Node) vouchers(cell *Cell) (members uint8, allMerged bool) {
 
 // vouchersOf gives a bit for each member that is sure of a record, or that it has none. Whoever was told that this member
 // is unsure may void the record, so from then on it goes only by what the others say anew.
-func (n *Node) vouchersOf(rep *replica) uint8 {
+func (a *acceptor) vouchersOf(rep *replica) uint8 {
 	if rep.doubt.declared {
 		return rep.doubt.sure
 	}
-	return rep.doubt.sure | n.informed(&rep.cell)
+	return rep.doubt.sure | a.informed(&rep.cell)
 }
 
 // resolve ends the doubt about a record, if that can be done yet.
-func (n *Node) resolve(now mono.Time, rep *replica) {
+func (a *acceptor) resolve(now mono.Time, rep *replica) {
 	d := rep.doubt
 	if d == nil {
 		return
 	}
-	sure := n.vouchersOf(rep)
-	_, allMerged := n.vouchers(&rep.cell)
+	sure := a.vouchersOf(rep)
+	_, allMerged := a.vouchers(&rep.cell)
 	switch {
-	case rep.whole && !d.declared, allMerged && !d.pulled, bits.OnesCount8(sure) >= n.vouchersNeeded(&rep.cell):
+	case rep.whole && !d.declared, allMerged && !d.pulled, bits.OnesCount8(sure) >= a.vouchersNeeded(&rep.cell):
 	case bits.OnesCount8(sure|d.unsure) < int(rep.cell.size)-1:
 		return
 	case d.recount == 0 && d.unsure&^sure != 0:
-		d.recount, d.unsure = n.newTicket(now), 0
+		d.recount, d.unsure = a.tickets.next(now), 0
 		return
 	default:
-		n.storeIn(now, rep, &record{key: rep.key, cell: rep.cell, keep: n.age(now) + ageOf(Retention), entry: voidEntry})
+		a.storeIn(now, rep, &record{key: rep.key, cell: rep.cell, keep: a.age(now) + ageOf(Retention), entry: voidEntry})
 	}
 	rep.doubt = nil
-	n.disk.mark(rep)
+	a.disk.mark(rep)
 }
 
 // driveDoubts asks about each record that the merges have left in doubt: a member may have become sure of it since its
 // page. It returns when it must next be called.
-func (n *Node) driveDoubts(now mono.Time) mono.Time {
-	if !n.partial && !n.doubting {
+func (a *acceptor) driveDoubts(now mono.Time) mono.Time {
+	if !a.partial && !a.doubting {
 		return mono.Never
 	}
-	if now < n.doubtsAt {
-		return n.doubtsAt
+	if now < a.doubtsAt {
+		return a.doubtsAt
 	}
-	n.doubtsAt = now.Add(firstTimeout)
-	n.resolveAll(now)
-	for rep := range n.replica.all() {
+	a.doubtsAt = now.Add(firstTimeout)
+	a.resolveAll(now)
+	for rep := range a.replica.all() {
 		if rep.doubt == nil {
 			continue
 		}
-		due, allMerged := n.vouchers(&rep.cell)
+		due, allMerged := a.vouchers(&rep.cell)
 		if allMerged || rep.doubt.declared {
 			due = math.MaxUint8
 		}
-		due &^= n.vouchersOf(rep) | rep.doubt.unsure
+		due &^= a.vouchersOf(rep) | rep.doubt.unsure
 		for i, member := range rep.cell.Members() {
-			if p := n.peerByID[member]; member != n.config.Self && due&(1<<i) != 0 && p.admit(now) {
-				p.outbox.add(&message{kind: kindAsk, key: rep.key, ticket: n.newTicket(now), cell: rep.cell})
+			if p := a.peers.byID[member]; member != a.config.Self && due&(1<<i) != 0 && p.admit(now) {
+				p.outbox.add(&message{kind: kindAsk, key: rep.key, ticket: a.tickets.next(now), cell: rep.cell})
 			}
 		}
 	}
-	return n.doubtsAt
+	return a.doubtsAt
 }
 
-func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
-	if !m.cell.has(n.config.Self) {
+func (a *acceptor) onAsk(now mono.Time, p *peer, m *message) {
+	if !m.cell.has(a.config.Self) {
 		return
 	}
-	rep := n.store(now, &record{key: m.key, cell: m.cell, keep: n.age(now) + ageOf(Lease)})
-	n.resolve(now, rep)
+	rep := a.store(now, &record{key: m.key, cell: m.cell, keep: a.age(now) + ageOf(Lease)})
+	a.resolve(now, rep)
 	if rep.doubt != nil && !rep.doubt.declared {
 		rep.doubt = &doubt{pulled: true, declared: true}
 	}
@@ -161,51 +161,51 @@ func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
 	p.outbox.add(&answer)
 }
 
-func (n *Node) onCopy(now mono.Time, p *peer, m *message) {
-	if !n.issued(m.ticket, 0) {
+func (a *acceptor) onCopy(now mono.Time, p *peer, m *message) {
+	if !a.tickets.issued(m.ticket, 0) {
 		return
 	}
-	if rep := n.takeCopy(now, p, m); rep != nil {
-		n.resolve(now, rep)
+	if rep := a.takeCopy(now, p, m); rep != nil {
+		a.resolve(now, rep)
 	}
 }
 
 // resolveAll ends the doubts that can be ended.
-func (n *Node) resolveAll(now mono.Time) {
+func (a *acceptor) resolveAll(now mono.Time) {
 	inDoubt := map[cluster.RelayID]bool{}
-	n.doubts = false
-	for rep := range n.replica.all() {
-		n.resolve(now, rep)
+	a.doubts = false
+	for rep := range a.replica.all() {
+		a.resolve(now, rep)
 		if rep.doubt != nil {
-			n.doubts = n.doubts || n.canBeVouchedFor(&rep.cell)
+			a.doubts = a.doubts || a.canBeVouchedFor(&rep.cell)
 			for _, member := range rep.cell.Members() {
 				inDoubt[member] = true
 			}
 		}
 	}
-	n.doubting = len(inDoubt) > 0
-	if n.partial && !n.doubting && !slices.ContainsFunc(n.cells, n.lacksVouchers) {
-		n.partial, n.disk.compact = false, true
+	a.doubting = len(inDoubt) > 0
+	if a.partial && !a.doubting && !slices.ContainsFunc(a.cells, a.lacksVouchers) {
+		a.partial, a.disk.compact = false, true
 	}
-	if !n.partial {
-		n.addSources(inDoubt)
+	if !a.partial {
+		a.addSources(inDoubt)
 	}
 }
 
-func (n *Node) lacksVouchers(cell Cell) bool {
-	sure, allMerged := n.vouchers(&cell)
-	return !allMerged && bits.OnesCount8(sure) < n.vouchersNeeded(&cell)
+func (a *acceptor) lacksVouchers(cell Cell) bool {
+	sure, allMerged := a.vouchers(&cell)
+	return !allMerged && bits.OnesCount8(sure) < a.vouchersNeeded(&cell)
 }
 
 // canBeVouchedFor is false of a cell that has too few other members left in the file. A doubt there lasts as long as its record.
-func (n *Node) canBeVouchedFor(cell *Cell) bool {
+func (a *acceptor) canBeVouchedFor(cell *Cell) bool {
 	gone := 0
 	for _, member := range cell.Members() {
-		if !n.stays(member) {
+		if !a.roster.stays(member) {
 			gone++
 		}
 	}
-	return gone == 0 || int(cell.size)-1-gone >= n.vouchersNeeded(cell)
+	return gone == 0 || int(cell.size)-1-gone >= a.vouchersNeeded(cell)
 }
 
 // Lost reports whether the holder's record can take no more writes. Its latest write is then only in its memory.
@@ -224,10 +224,10 @@ func (h *Holder) lose(mayHaveEnded bool) {
 }
 
 // renewWith has the holders of a member's records learn at once whether those are void.
-func (n *Node) renewWith(now mono.Time, member *peer) {
-	for h := range n.holders.all() {
+func (pr *proposer) renewWith(now mono.Time, member *peer) {
+	for h := range pr.holders.all() {
 		if h.cell.has(member.id) && h.claim == nil {
-			n.ask(now, h)
+			pr.ask(now, h)
 		}
 	}
 }

@@ -17,73 +17,68 @@ import (
 // The former record then ends, with a tombstone that leads to the copy.
 
 // Reload takes a changed layout, which has this relay. New records go to its new cell once that has been heard.
-func (n *Node) Reload(now mono.Time, layout *cluster.Layout) {
-	n.config.Layout, n.nextCell, n.cells = layout, CellOf(layout, n.config.Self), nil
+func (a *acceptor) Reload(now mono.Time, layout *cluster.Layout) {
+	a.config.Layout, a.nextCell, a.cells = layout, CellOf(layout, a.config.Self), nil
 	for _, relay := range layout.Relays() {
-		if cell := CellOf(layout, relay.ID); cell.has(n.config.Self) {
-			n.cells = append(n.cells, cell)
-			n.join(now, &cell)
+		if cell := CellOf(layout, relay.ID); cell.has(a.config.Self) {
+			a.cells = append(a.cells, cell)
+			a.join(now, &cell)
 		}
 	}
-	maps.DeleteFunc(n.absent, func(relay cluster.RelayID, _ mono.Time) bool { return !n.stays(relay) })
-	n.reviewPledges(now)
+	maps.DeleteFunc(a.roster.absent, func(relay cluster.RelayID, _ mono.Time) bool { return !a.roster.stays(relay) })
+	a.reviewPledges(now)
 }
 
-func (n *Node) stays(relay cluster.RelayID) bool {
-	_, found := n.config.Layout.Find(relay)
-	return found
+// Cell returns the cell that records created here live in.
+func (a *acceptor) Cell() Cell {
+	if a.peers.heard(&a.standIn) >= a.standIn.majority() {
+		return a.standIn
+	}
+	return a.cell
 }
 
 // changeCell waits for relays that are in the file but not started yet, unless the present cell has lost one.
-func (n *Node) changeCell() {
-	if n.cell == n.nextCell {
+func (a *acceptor) changeCell() {
+	if a.cell == a.nextCell {
 		return
 	}
-	heard := n.heard(&n.nextCell)
-	if heard == int(n.nextCell.size) || heard >= n.nextCell.majority() && n.depleted(&n.cell) {
-		n.cell = n.nextCell
+	heard := a.peers.heard(&a.nextCell)
+	if heard == int(a.nextCell.size) || heard >= a.nextCell.majority() && a.roster.depleted(&a.cell) {
+		a.cell = a.nextCell
 	}
-}
-
-// depleted reports whether a member has left, or another than this relay is leaving.
-func (n *Node) depleted(cell *Cell) bool {
-	return slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool {
-		relay, stays := n.config.Layout.Find(member)
-		return !stays || relay.Stage == cluster.Leaving && member != n.config.Self
-	})
 }
 
 // ShouldMove returns a test of whether a holder's record should now be copied to this relay's Cell.
-func (n *Node) ShouldMove(now mono.Time) func(*Holder) bool {
+func (pr *proposer) ShouldMove(now mono.Time) func(*Holder) bool {
 	outgrown := map[Cell]bool{}
 	return func(h *Holder) bool {
 		if _, judged := outgrown[h.cell]; !judged {
-			outgrown[h.cell] = n.outgrown(&h.cell)
+			outgrown[h.cell] = pr.outgrown(&h.cell)
 		}
-		return h.lost || outgrown[h.cell] || n.canSave && (n.stranded(now, h) || n.retired(h))
+		return h.lost || outgrown[h.cell] || pr.acceptor.canSave && (pr.stranded(now, h) || pr.endings.retired(h))
 	}
 }
 
 // outgrown reports whether the records of a cell would be safer in this relay's own: the cell has a member that is
 // no longer in the cluster, is too small to survive a crash, was only for an outage, or would fail with one zone.
-func (n *Node) outgrown(cell *Cell) bool {
-	if *cell == n.cell || n.depleted(&n.cell) {
+func (pr *proposer) outgrown(cell *Cell) bool {
+	if *cell == pr.acceptor.cell || pr.roster.depleted(&pr.acceptor.cell) {
 		return false
 	}
-	layout := n.config.Layout
-	return n.depleted(cell) || n.mostPresent(&n.cell) &&
-		(cell.size < min(minCell, n.cell.size) || cell.standsIn() || n.leftAbroad(cell) || n.cell.outlastsAZone(layout) && !cell.outlastsAZone(layout))
+	layout := pr.config.Layout
+	return pr.roster.depleted(cell) || pr.roster.mostPresent(&pr.acceptor.cell) &&
+		(cell.size < min(minCell, pr.acceptor.cell.size) || cell.standsIn() || pr.roster.leftAbroad(cell) || pr.acceptor.cell.outlastsAZone(layout) && !cell.outlastsAZone(layout))
 }
 
 // exposed reports whether a resume could take the holder's record, among some of its members, without meeting its tombstone.
-func (n *Node) exposed(h *Holder, among func(cluster.RelayID) bool) bool {
+func (pr *proposer) exposed(h *Holder, among func(cluster.RelayID) bool) bool {
 	having, lacking := 0, 0
 	for i, member := range h.cell.Members() {
 		switch {
 		case !among(member):
 		case h.harmless&(1<<i) != 0:
 			having++
-		case member != n.config.Self || h.cell.size >= minCell: // this relay could crash, and recover without it
+		case member != pr.config.Self || h.cell.size >= minCell: // this relay could crash, and recover without it
 			lacking++
 		}
 	}
@@ -97,16 +92,16 @@ func (h *Holder) Settled() (value Value, version uint64, ok bool) {
 }
 
 // abandon gives up a claim that cannot end, because the members that it needs are gone. The holder's own write goes on.
-func (n *Node) abandon(now mono.Time, h *Holder) {
+func (pr *proposer) abandon(now mono.Time, h *Holder) {
 	c := h.claim
-	if c == nil || !h.selfSufficient() || c.rival != (epoch{}) || n.goneFrom(now, &h.cell) == 0 {
+	if c == nil || !h.selfSufficient() || c.rival != (epoch{}) || pr.goneFrom(now, &h.cell) == 0 {
 		return
 	}
 	staying, able, silent := 0, 0, false
 	for i, member := range h.cell.Members() {
-		if !n.gone(now, member) {
+		if !pr.gone(now, member) {
 			staying++
-			if c.able&(1<<i) != 0 && !n.peerByID[member].failing {
+			if c.able&(1<<i) != 0 && !pr.peers.byID[member].failing {
 				able++
 			}
 			silent = silent || c.heard&(1<<i) == 0 && h.round.rivals&(1<<i) == 0
@@ -114,39 +109,41 @@ func (n *Node) abandon(now mono.Time, h *Holder) {
 	}
 	switch waited := now.Sub(c.began) >= Timeout; {
 	case able >= h.cell.majority(), staying >= h.cell.majority() && (silent || !waited), silent && !waited:
-	case n.led(h), c.best.final(): // only a majority, or its bit, can say whether that end holds
+	case pr.led(h), c.best.final(): // only a majority, or its bit, can say whether that end holds
 	default:
 		seenLive := staying >= h.cell.majority() && c.best.liveAt(c.age) // by one of every majority
-		n.goOnAlone(now, h, !seenLive && (!h.established || c.mayMissAnEnd(now)))
+		pr.goOnAlone(now, h, !seenLive && (!h.established || c.mayMissAnEnd(now)))
 	}
 }
 
 // Forward ends a record whose latest write its successor has saved. A resume that comes to it is led to the copy: see
 // guard. While a resume could still miss that, the successor saves nothing more. Then moved is called.
-func (n *Node) Forward(now mono.Time, h, successor *Holder, moved func(), done Done) {
+func (pr *proposer) Forward(now mono.Time, h, successor *Holder, moved func(), done Done) {
 	h.forwarding, successor.inUse = true, successor.inUse || h.inUse
 	h.successor, h.moved, successor.former = successor, moved, h
-	n.handOverIfSafe(now, h)
+	pr.handOverIfSafe(now, h)
 	var way Value
-	if h.mayHaveEnded || n.stranded(now, h) {
+	if h.mayHaveEnded || pr.stranded(now, h) {
 		way.Data = slices.Clone(guard)
 	}
 	way.Data = successor.cell.Append(pack.Writer(way.Data).Fixed(successor.key[:]))
-	h.endedAt = n.newTicket(now)
-	n.endWith(now, h, way, done)
+	h.endedAt = pr.tickets.next(now)
+	pr.endWith(now, h, way, done)
 }
 
 // handOverIfSafe does not wait for the tombstone of a record that is not exposed. Its waiting operations succeed by the copy.
-func (n *Node) handOverIfSafe(now mono.Time, h *Holder) {
-	awaited := func(member cluster.RelayID) bool { return !n.gone(now, member) && (n.present(member) || !h.unsaved()) }
-	if h.successor == nil || n.exposed(h, awaited) || n.leavesLastCopies(h) && !n.retire(now, h) {
+func (pr *proposer) handOverIfSafe(now mono.Time, h *Holder) {
+	awaited := func(member cluster.RelayID) bool {
+		return !pr.gone(now, member) && (pr.roster.present(member) || !h.unsaved())
+	}
+	if h.successor == nil || pr.exposed(h, awaited) || pr.leavesLastCopies(h) && !pr.retire(now, h) {
 		return
 	}
-	if n.exposed(h, n.stays) {
+	if pr.exposed(h, pr.roster.stays) {
 		h.heir = h.successor
-		n.setBit(retiredKey(h.key))
+		pr.endings.setBit(retiredKey(h.key))
 	}
-	n.release(h, ErrEnded)
+	pr.release(h, ErrEnded)
 	for len(h.operations) > 0 {
 		h.finish(h.operations[0].value, h.operations[0].err)
 	}
@@ -154,27 +151,27 @@ func (n *Node) handOverIfSafe(now mono.Time, h *Holder) {
 
 // noteHarmless takes a member's answer to a holder that is being forwarded.
 // One that has just started gets a Timeout to recover.
-func (n *Node) noteHarmless(now mono.Time, h *Holder, p *peer, m *message) {
-	unable := m.unsure && (h.inherits || now.Sub(n.timeOf(p.bootSeen)) >= Timeout)
+func (pr *proposer) noteHarmless(now mono.Time, h *Holder, p *peer, m *message) {
+	unable := m.unsure && (h.inherits || now.Sub(pr.tickets.timeOf(p.bootSeen)) >= Timeout)
 	if h.successor != nil && m.ticket >= h.endedAt && (unable || m.counts && m.kind == kindAccepted) {
 		h.harmless |= 1 << slices.Index(h.cell.Members(), p.id)
-		n.driveBy(now)
+		pr.timer.driveBy(now)
 	}
 }
 
 // release lets a holder's successor go on if the former record has ended, and else closes it too.
-func (n *Node) release(h *Holder, why error) {
+func (pr *proposer) release(h *Holder, why error) {
 	successor := h.successor
 	if successor == nil {
 		return
 	}
 	h.successor, successor.former = nil, nil
 	if !errors.Is(why, ErrEnded) {
-		n.close(successor, why)
+		pr.close(successor, why)
 	} else if successor.closed == nil {
 		h.moved()
-		n.supersedeEarlier(successor)
-		n.driveBy(0)
+		pr.supersedeEarlier(successor)
+		pr.timer.driveBy(0)
 	}
 }
 
@@ -190,36 +187,36 @@ func (e *entry) hasWay() bool { return e.ended && len(e.value.Data) > 0 && !e.la
 func (e *entry) forwards() bool { return e.hasWay() && !bytes.HasPrefix(e.value.Data, guard) }
 
 // led reports whether a resume has come upon the way to a copy of its record, and may take it.
-func (n *Node) led(h *Holder) bool {
+func (pr *proposer) led(h *Holder) bool {
 	c := h.claim
-	return c.held == (epoch{}) && c.best.hasWay() && (n.wayHolds(h) || h.attended() && h.selfSufficient()) && !h.forwarding
+	return c.held == (epoch{}) && c.best.hasWay() && (pr.wayHolds(h) || h.attended() && h.selfSufficient()) && !h.forwarding
 }
 
 // wayHolds reports whether a way has no guard, and no majority that is unheard can have gone on with the record instead.
-func (n *Node) wayHolds(h *Holder) bool {
+func (pr *proposer) wayHolds(h *Holder) bool {
 	unheard := h.cell.count(func(member cluster.RelayID) bool {
-		return n.stays(member) && h.claim.heard&(1<<slices.Index(h.cell.Members(), member)) == 0
+		return pr.roster.stays(member) && h.claim.heard&(1<<slices.Index(h.cell.Members(), member)) == 0
 	})
 	return h.claim.best.forwards() && unheard < h.cell.majority()
 }
 
 // follow has a resume claim the copy that its record was handed over to.
-func (n *Node) follow(now mono.Time, h *Holder) {
+func (pr *proposer) follow(now mono.Time, h *Holder) {
 	r := pack.NewReader(bytes.TrimPrefix(h.claim.best.value.Data, guard))
 	key, cell := readKey(&r), ReadCell(&r)
 	if !r.OK() {
-		n.close(h, ErrEnded)
+		pr.close(h, ErrEnded)
 		return
 	}
-	if !n.wayHolds(h) {
+	if !pr.wayHolds(h) {
 		h.AtLeast(h.entry.value.Rank)
 	}
 	if h.seated {
-		n.holders.remove(h.key)
+		pr.holders.remove(h.key)
 	}
 	h.key, h.cell, h.seated = key, cell, false
-	h.entry.epoch, h.claim, h.round = n.outbid(epoch{counter: h.entry.epoch.counter}), &claim{began: now, confirmed: h.claim.confirmed}, round{}
-	n.ask(now, h)
+	h.entry.epoch, h.claim, h.round = pr.outbid(epoch{counter: h.entry.epoch.counter}), &claim{began: now, confirmed: h.claim.confirmed}, round{}
+	pr.ask(now, h)
 	h.events.Followed(key, cell)
-	n.seatClaim(now, h)
+	pr.seatClaim(now, h)
 }

@@ -3,8 +3,8 @@
 //
 // Each record is a Paxos register in a Cell. Its holder writes under an epoch, and a write is done
 // when a majority has it on disk. A new holder first has a majority promise a higher epoch, which
-// fences the old one and reveals the newest write. A Node plays both parts: holder (holder.go) and
-// member (member.go).
+// fences the old one and reveals the newest write. A Node plays both parts: its proposer has the holders (holder.go),
+// and its acceptor is the member (member.go). The acceptor knows nothing of the proposer.
 //
 // Disks are not trusted to be current, so a member counts only once it has merged from others
 // (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
@@ -14,7 +14,6 @@
 package quorum
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -54,118 +53,36 @@ type Config struct {
 
 // Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.
 type Node struct {
-	config   Config
-	cell     Cell          // for the records created here
-	standIn  Cell          // for them instead, unless it is empty; see outage.go
-	nextCell Cell          // which the layout gives; see changeCell
-	cells    []Cell        // all of the layout's that have this relay
-	loaded   map[Cell]bool // those of the records that were on the disk
-	started  mono.Time
-	boot     uint32
-	partial  bool // it started with no log, and may still lack records that it had
-	doubting bool // it may have a doubt about some record
-	doubts   bool // and about one that can yet be vouched for
-	canSave  bool
-	unableAt mono.Time // when it last could not
-	refill   refill
-	sources  map[cluster.RelayID]bool // see sources.go
-	unmerged map[cluster.RelayID]bool // those of them that were taken on the word of others
+	*common
+	*proposer
+	*acceptor
+	*endings
+	*leaver
 
-	watched *cluster.Layout               // the one that absent is of
-	absent  map[cluster.RelayID]mono.Time // see watchCluster
-	cutAt   mono.Time                     // the start, or when a relay was last absent
-	horizon age                           // see forget.go
-	sweptAt age
-
-	ticketZero, lastTicket ticket
-	ageZero                mono.Time // when the age was zero, had it never stopped
-	ageStops               mono.Time
-	inTouchUntil           mono.Time // with most of its cell, whether or not that can save
-	stopped                age       // how long it has stood still, less the leaps since
-	wentOn                 mono.Time // when it last went on after that, or came back in touch
-	skipped                age       // in all, since the start
-	disturbed              mono.Time // the start, or the latest start of a recovery served here
-
-	peers    []*peer // in order of first contact
-	peerByID map[cluster.RelayID]*peer
-	packet   []byte // the last one sent, for its room
-	loopback outbox // the messages from this relay to itself that are being handled
-
-	holders table[Holder]
-	active  []*Holder // those that are waiting for their cell
-	replica table[replica]
-	disk    disk
-
-	ended     endedKeys
-	endedGrew bool    // since heedNewBits
-	listeners []*peer // see gossip.go
-	draining  bool
-
-	handOff    *handOff // nil unless it is leaving
-	lastCopies table[[]*lastCopy]
-	lastLoaded *lastCopy // whose value is the log's next note
-
-	lastDrive, nextDrive, nextSweep, doubtsAt, pledgesAt, pingAt mono.Time
-
-	// Tests break the protocol through these, to show that their checks notice.
-	votesNeeded    func(*Cell) int
-	sourcesNeeded  func(*Cell) int
-	vouchersNeeded func(*Cell) int
+	packet    []byte // the last one sent, for its room
+	loopback  outbox // the messages from this relay to itself that are being handled
+	nextSweep mono.Time
 }
 
 // New starts a node from the Data of the commits on its disk, oldest first. Give it none from a log that
 // is known to be a copy or damaged.
 func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
+	boot, ticketZero := config.Random.Uint32()|1, ticket(config.Random.Uint64()>>1)
+	c := &common{config: &config, tickets: ticketSource{zero: ticketZero}, roster: roster{config: &config, cutAt: now}}
+	a := newAcceptor(now, c, boot)
+	c.peers = peerSet{config: &config, byID: map[cluster.RelayID]*peer{}, asSelf: func(now mono.Time, p *peer) {
+		p.self, p.boot, p.bootSeen, p.ageZero = true, boot, c.tickets.next(now), a.ageZero
+	}}
 	n := &Node{
-		config:         config,
-		cell:           CellOf(config.Layout, config.Self),
-		boot:           config.Random.Uint32() | 1,
-		ticketZero:     ticket(config.Random.Uint64() >> 1),
-		ageZero:        now,
-		ageStops:       now.Add(reachSpan),
-		inTouchUntil:   now.Add(reachSpan),
-		started:        now,
-		cutAt:          now,
-		sources:        map[cluster.RelayID]bool{},
-		unmerged:       map[cluster.RelayID]bool{},
-		loaded:         map[Cell]bool{},
-		disturbed:      now,
-		peerByID:       map[cluster.RelayID]*peer{},
-		nextSweep:      now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
-		votesNeeded:    (*Cell).majority,
-		sourcesNeeded:  (*Cell).mergeSources,
-		vouchersNeeded: (*Cell).Witnesses,
+		common: c, acceptor: a, endings: a.endings,
+		proposer:  &proposer{common: c, acceptor: a, endings: a.endings, votesNeeded: (*Cell).majority},
+		leaver:    &leaver{common: c, acceptor: a, endings: a.endings, lastCopies: a.lastCopies},
+		nextSweep: now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
 	}
-	if n.cell.size == 0 {
-		return nil, errors.New("this relay is not in the cluster")
-	}
-	if err := n.load(now, saved); err != nil {
+	if err := a.start(now, saved); err != nil {
 		return nil, err
 	}
-	n.Reload(now, config.Layout)
-	if len(n.sources) == 0 && !n.partial { // a whole log of a release that listed none
-		for _, p := range n.peers {
-			n.sources[p.id] = true
-		}
-	}
-	n.sources[config.Self] = true
-	n.resolveAll(now)
 	return n, nil
-}
-
-// Cell returns the cell that records created here live in.
-func (n *Node) Cell() Cell {
-	if n.heard(&n.standIn) >= n.standIn.majority() {
-		return n.standIn
-	}
-	return n.cell
-}
-
-func (n *Node) heard(cell *Cell) int {
-	return cell.count(func(member cluster.RelayID) bool {
-		p := n.peerByID[member]
-		return p != nil && p.bootSeen != 0
-	})
 }
 
 // Size returns how many records this relay holds for clients, and how many it stores as a member.
@@ -177,7 +94,7 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 	if err != nil {
 		return err
 	}
-	p := n.peer(now, from)
+	p := n.peers.get(now, from)
 	if n.mustWait(now, p, &h) {
 		return nil
 	}
@@ -189,18 +106,18 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 
 // Undeliverable says that a datagram was dropped because no path leads to its relay.
 func (n *Node) Undeliverable(now mono.Time, to cluster.RelayID) {
-	if p := n.peerByID[to]; p != nil {
+	if p := n.peers.byID[to]; p != nil {
 		p.cutOffAt = now
-		n.driveBy(now)
+		n.timer.driveBy(now)
 	}
-	if n.config.Reaches != nil && n.present(to) && n.stays(to) {
+	if n.config.Reaches != nil && n.roster.present(to) && n.roster.stays(to) {
 		n.pingAt = now
 	}
 }
 
 func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 	if p.boot != h.boot {
-		p.boot, p.bootSeen, p.skipped = h.boot, n.newTicket(now), 0
+		p.boot, p.bootSeen, p.skipped = h.boot, n.tickets.next(now), 0
 		n.hurryMerge(now, p)
 		n.restartGossip(p)
 		if h.partial {
@@ -208,8 +125,8 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 		}
 	}
 	p.ageZero, p.unanswered, p.cutOffAt, p.failing = now.Add(-h.age.duration()), 0, 0, h.failing
-	if p.merge != nil {
-		n.followAge(now, p, h)
+	if p.merge != nil && n.acceptor.followAge(now, p, h).duration() > renewAfter {
+		n.renewAll(now) // their leases may have run out with the leap, also those of writes that are under way
 	}
 	p.heardAt = now
 	list, _ := tagged.Parse(body)
@@ -218,8 +135,8 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 		if err := m.read(item); err != nil {
 			return err
 		}
-		if (m.kind == kindPong || m.kind == kindPage) && n.issued(m.ticket, p.pulledAt) {
-			p.running, p.answeredAt = h.boot, max(p.answeredAt, n.timeOf(m.ticket))
+		if (m.kind == kindPong || m.kind == kindPage) && n.tickets.issued(m.ticket, p.pulledAt) {
+			p.running, p.answeredAt = h.boot, max(p.answeredAt, n.tickets.timeOf(m.ticket))
 		}
 		n.handle(now, p, h, &m)
 	}
@@ -264,7 +181,9 @@ func (n *Node) handle(now mono.Time, p *peer, h *header, m *message) {
 // Poll sends and saves what is due, and returns when to call it again.
 func (n *Node) Poll(now mono.Time) mono.Time {
 	if now >= n.pingAt {
-		n.watchCluster(now)
+		if n.roster.watch(now) {
+			n.chooseListeners(now)
+		}
 		n.chooseStandIn(now)
 		n.supersedeInACut()
 		n.heedNewBits()
@@ -276,33 +195,28 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.renew(now)
 		n.forget(now)
 		n.forgetPeers(now)
-		for _, p := range n.peers {
+		for _, p := range n.peers.all {
 			p.trim()
 		}
 		n.active = slices.Clone(n.active)
 	}
-	if now >= n.nextDrive {
-		n.lastDrive, n.nextDrive = now, mono.Never
-		n.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now), n.drivePledges(now)))
+	if now >= n.timer.nextDrive {
+		n.timer.lastDrive, n.timer.nextDrive = now, mono.Never
+		n.timer.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now), n.drivePledges(now)))
 	}
 	gossipAt := n.driveGossip(now)
 	n.flush(now)
-	return min(n.commit(now), n.nextDrive, n.nextSweep, pingAt, gossipAt)
-}
-
-// driveBy has requests and deadlines looked at by then, or as soon after as batching allows.
-func (n *Node) driveBy(then mono.Time) {
-	n.nextDrive = min(n.nextDrive, max(then, n.lastDrive.Add(sendInterval)))
+	return min(n.commit(now), n.timer.nextDrive, n.nextSweep, pingAt, gossipAt)
 }
 
 func (n *Node) flush(now mono.Time) {
-	for self := n.peer(now, n.config.Self); len(self.outbox.ends) > 0; {
+	for self := n.peers.get(now, n.config.Self); len(self.outbox.ends) > 0; {
 		h := n.headerFor(now, self)
 		n.loopback, self.outbox = self.outbox, n.loopback
 		_ = n.deliver(now, self, &h, n.loopback.data) // what was just encoded parses
 		n.loopback.reset()
 	}
-	for _, p := range n.peers {
+	for _, p := range n.peers.all {
 		for body := range p.outbox.bodies {
 			n.sendBody(p, n.headerFor(now, p), body)
 		}
@@ -317,29 +231,24 @@ func (n *Node) headerFor(now mono.Time, p *peer) header {
 	}
 }
 
-func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {
-	p := n.peerByID[id]
-	if p == nil {
-		p = &peer{id: id, self: id == n.config.Self, ageZero: now}
-		if p.self {
-			p.boot, p.bootSeen, p.ageZero = n.boot, n.newTicket(now), n.ageZero
-		}
-		n.peerByID[id] = p
-		n.peers = append(n.peers, p)
+func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
+	switch m.kind {
+	case kindHandOff:
+		n.onHandOff(now, p, h, m)
+	case kindHandedOff:
+		n.onHandedOff(now, p, m)
+	case kindSeek:
+		n.acceptor.lastCopies.onSeek(p, m)
+	case kindLastCopy:
+		n.onLastCopy(now, h, m)
+	case kindRetrieve:
+		n.onRetrieve(p, m)
+	case kindRetrieved:
+		n.onRetrieved(now, p, h, m)
+	case kindRetire:
+		n.onRetire(now, p, m)
+	case kindRetired:
+		n.onRetired(now, p, m)
+	default:
 	}
-	return p
-}
-
-func (n *Node) ticketAt(t mono.Time) ticket { return n.ticketZero + ticket(max(t, 0)) }
-
-func (n *Node) timeOf(t ticket) mono.Time { return mono.Time(t - n.ticketZero) }
-
-func (n *Node) newTicket(now mono.Time) ticket {
-	n.lastTicket = max(n.lastTicket+1, n.ticketAt(now))
-	return n.lastTicket
-}
-
-// issued reports whether t is one of this process's tickets, and not before since.
-func (n *Node) issued(t, since ticket) bool {
-	return t >= max(since, n.ticketZero) && t <= n.lastTicket
 }

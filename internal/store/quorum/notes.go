@@ -27,65 +27,65 @@ func newNote(kind uint64, key Key, cell Cell, data []byte) record {
 	return record{key: key, cell: cell, entry: entry{value: Value{kind, data}}}
 }
 
-func (n *Node) noteCell() (cell Cell) {
-	cell.add(n.config.Self)
+func (c *common) noteCell() (cell Cell) {
+	cell.add(c.config.Self)
 	return cell
 }
 
 func (e *entry) isNote() bool { return e.version == 0 && !e.ended && len(e.value.Data) > 0 }
 
 // notes returns those of a commit. Only a snapshot has all blocks, and the sources.
-func (n *Node) notes(now mono.Time, snapshot bool) (notes []record) {
-	if n.keepsDormant(now) {
-		notes = append(notes, newNote(noteHorizon, noteKey, n.noteCell(), pack.Writer{}.Uint(uint64(n.horizon))))
+func (a *acceptor) notes(now mono.Time, snapshot bool) (notes []record) {
+	if a.keepsDormant(now) {
+		notes = append(notes, newNote(noteHorizon, noteKey, a.noteCell(), pack.Writer{}.Uint(uint64(a.horizon))))
 	}
-	blocks := slices.Values(n.disk.blocks)
+	blocks := slices.Values(a.disk.blocks)
 	if snapshot {
-		blocks = n.ended.all()
+		blocks = a.endings.keys.all()
 	}
 	for b := range blocks {
-		notes = append(notes, b.note(n.noteCell()))
+		notes = append(notes, b.note(a.noteCell()))
 	}
-	notes = append(notes, n.lastCopyNotes(snapshot)...)
+	notes = append(notes, a.lastCopies.notes(snapshot)...)
 	if !snapshot {
 		return notes
 	}
-	return slices.Concat(notes, n.listNotes(noteSources, n.sources), n.listNotes(noteUnmerged, n.unmerged))
+	return slices.Concat(notes, a.listNotes(noteSources, a.sources), a.listNotes(noteUnmerged, a.unmerged))
 }
 
-func (n *Node) listNotes(kind uint64, relays map[cluster.RelayID]bool) (notes []record) {
+func (a *acceptor) listNotes(kind uint64, relays map[cluster.RelayID]bool) (notes []record) {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(relays)), MaxValue/4) {
-		notes = append(notes, newNote(kind, noteKey, n.noteCell(), appendIDs(nil, ids)))
+		notes = append(notes, newNote(kind, noteKey, a.noteCell(), appendIDs(nil, ids)))
 	}
 	return notes
 }
 
 // loadNote takes a note from the log, and returns the horizon of its commit, given what that was taken to be.
-func (n *Node) loadNote(note *record, horizon age) (age, error) {
+func (a *acceptor) loadNote(note *record, horizon age) (age, error) {
 	r := pack.NewReader(note.entry.value.Data)
 	switch note.entry.value.Rank {
 	case noteEnded:
-		n.ended.merge(readBlock(note, &r))
+		a.endings.keys.merge(readBlock(note, &r))
 	case noteHorizon:
 		horizon = age(r.UintUpTo(maxAge))
 	case noteSources:
 		for id := range readIDs(r.Rest()) {
-			n.sources[id] = true
+			a.sources[id] = true
 		}
 	case noteUnmerged:
 		for id := range readIDs(r.Rest()) {
-			n.unmerged[id] = true
+			a.unmerged[id] = true
 		}
 	case noteLastCopy, noteLastValue:
-		n.loadLastCopy(note, &r)
+		a.lastCopies.load(note, &r)
 	}
 	return horizon, r.Err()
 }
 
 // takeNote merges another relay's block.
-func (n *Node) takeNote(from *peer, note *record) {
+func (e *endings) takeNote(from *peer, note *record) {
 	r := pack.NewReader(note.entry.value.Data)
 	if b := readBlock(note, &r); note.entry.value.Rank == noteEnded && r.OK() {
-		n.takeBlock(from, b)
+		e.takeBlock(from, b)
 	}
 }

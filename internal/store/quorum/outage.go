@@ -26,16 +26,16 @@ const (
 )
 
 // CellForCopies is Cell for a record that moves. That one moves again with a client that goes home to another region.
-func (n *Node) CellForCopies() Cell {
-	cell := n.Cell()
+func (a *acceptor) CellForCopies() Cell {
+	cell := a.Cell()
 	cell.Membership = max(cell.Membership, copyEpoch)
 	return cell
 }
 
 // leftAbroad reports whether a cell is that of a copy that another region has made.
-func (n *Node) leftAbroad(cell *Cell) bool {
-	maker, _ := n.config.Layout.Find(cell.members[0])
-	self, _ := n.config.Layout.Find(n.config.Self)
+func (r *roster) leftAbroad(cell *Cell) bool {
+	maker, _ := r.config.Layout.Find(cell.members[0])
+	self, _ := r.config.Layout.Find(r.config.Self)
 	return cell.Membership == copyEpoch && maker.Region != self.Region
 }
 
@@ -43,60 +43,56 @@ func (c *Cell) standsIn() bool { return c.Membership == standInEpoch }
 
 // chooseStandIn looks in the nearest regions first. It joins no two regions in a new cell, since their ages may differ.
 // A relay that has just started gives its own cell time to appear.
-func (n *Node) chooseStandIn(now mono.Time) {
-	n.standIn = Cell{}
-	if n.mostPresent(&n.cell) || now.Sub(n.started) < reachSpan {
+func (a *acceptor) chooseStandIn(now mono.Time) {
+	a.standIn = Cell{}
+	if a.roster.mostPresent(&a.cell) || now.Sub(a.started) < reachSpan {
 		return
 	}
-	layout := n.config.Layout
-	self, _ := layout.Find(n.config.Self)
+	layout := a.config.Layout
+	self, _ := layout.Find(a.config.Self)
 	for _, region := range layout.Nearest(self.Region) {
-		present := cluster.Spread(cluster.ActiveOf(n.presentIn(layout.Regions[region])), self.ID)
+		present := cluster.Spread(cluster.ActiveOf(a.roster.presentIn(layout.Regions[region])), self.ID)
 		if len(present) == 0 {
 			continue
 		}
 		cell := CellOf(layout, present[0].ID)
-		if !n.mostPresent(&cell) {
+		if !a.roster.mostPresent(&cell) {
 			cell = Cell{}
 			cell.fill(present, MaxCell)
 		}
 		if cell.size > 1 {
-			n.standIn, n.standIn.Membership = cell, standInEpoch
+			a.standIn, a.standIn.Membership = cell, standInEpoch
 			break
 		}
 	}
-	if n.standIn.has(self.ID) {
-		n.join(now, &n.standIn)
+	if a.standIn.has(self.ID) {
+		a.join(now, &a.standIn)
 	}
-}
-
-func (n *Node) mostPresent(cell *Cell) bool {
-	return cell.count(func(member cluster.RelayID) bool { return n.present(member) && n.stays(member) }) >= cell.majority()
 }
 
 // gone reports whether holders do without a relay. One that cannot save, or has only just begun to, gives up no absent one.
-func (n *Node) gone(now mono.Time, relay cluster.RelayID) bool {
-	if since, absent := n.absent[relay]; absent && n.canSave && now.Sub(since) >= giveUpAfter && now.Sub(n.unableAt) >= reachSpan {
+func (pr *proposer) gone(now mono.Time, relay cluster.RelayID) bool {
+	if since, absent := pr.roster.absent[relay]; absent && pr.acceptor.canSave && now.Sub(since) >= giveUpAfter && now.Sub(pr.acceptor.unableAt) >= reachSpan {
 		return true
 	}
-	return !n.stays(relay)
+	return !pr.roster.stays(relay)
 }
 
-func (n *Node) goneFrom(now mono.Time, cell *Cell) int {
-	return cell.count(func(member cluster.RelayID) bool { return n.gone(now, member) })
+func (pr *proposer) goneFrom(now mono.Time, cell *Cell) int {
+	return cell.count(func(member cluster.RelayID) bool { return pr.gone(now, member) })
 }
 
 // unsaved reports whether the holder has created its record, and has had nothing acknowledged.
 func (h *Holder) unsaved() bool { return h.born != 0 && !h.established }
 
 // stranded reports whether a holder needs a cell in reach. One that has nothing to lose does not wait for giveUpAfter.
-func (n *Node) stranded(now mono.Time, h *Holder) bool {
-	if len(n.absent) == 0 {
+func (pr *proposer) stranded(now mono.Time, h *Holder) bool {
+	if len(pr.roster.absent) == 0 {
 		return false
 	}
-	gone := n.goneFrom(now, &h.cell)
+	gone := pr.goneFrom(now, &h.cell)
 	stuck := h.active && now.Sub(max(h.round.waitsSince, h.confirmed)) >= giveUpAfter // the rest may be unable to recover
-	return gone >= h.cell.Witnesses() || gone > 0 && stuck || h.unsaved() && !n.mostPresent(&h.cell) && n.Cell() != h.cell
+	return gone >= h.cell.Witnesses() || gone > 0 && stuck || h.unsaved() && !pr.roster.mostPresent(&h.cell) && pr.acceptor.Cell() != h.cell
 }
 
 // retiredKey is the one whose ended bit says that a record has been copied behind its cell's back.
@@ -105,4 +101,4 @@ func retiredKey(key Key) Key {
 	return key
 }
 
-func (n *Node) retired(h *Holder) bool { return n.ended.has(retiredKey(h.key)) }
+func (e *endings) retired(h *Holder) bool { return e.keys.has(retiredKey(h.key)) }

@@ -139,3 +139,39 @@ func (r *retry) next(p *peer) mono.Time {
 	}
 	return r.due
 }
+
+// peerSet has the relays that this one has dealt with, and itself.
+type peerSet struct {
+	config *Config
+	all    []*peer // in order of first contact
+	byID   map[cluster.RelayID]*peer
+	asSelf func(mono.Time, *peer) // fills in this relay's own
+}
+
+func (s *peerSet) get(now mono.Time, id cluster.RelayID) *peer {
+	p := s.byID[id]
+	if p == nil {
+		p = &peer{id: id, ageZero: now}
+		if id == s.config.Self {
+			s.asSelf(now, p)
+		}
+		s.byID[id] = p
+		s.all = append(s.all, p)
+	}
+	return p
+}
+
+func (s *peerSet) heard(cell *Cell) int {
+	return cell.count(func(member cluster.RelayID) bool {
+		p := s.byID[member]
+		return p != nil && p.bootSeen != 0
+	})
+}
+
+// mostOf reports whether a majority of a cell is in reach, and passes a test.
+func (s *peerSet) mostOf(now mono.Time, cell Cell, test func(*peer) bool) bool {
+	return cell.count(func(member cluster.RelayID) bool {
+		p := s.get(now, member)
+		return (member == s.config.Self || p.inReach(now)) && test(p)
+	}) >= cell.majority()
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -26,27 +25,19 @@ func (p *peer) inReach(now mono.Time) bool {
 	return p.answeredAt != 0 && now.Sub(p.answeredAt) < reachSpan
 }
 
-// mostOf reports whether a majority of a cell is in reach, and passes a test.
-func (n *Node) mostOf(now mono.Time, cell Cell, test func(*peer) bool) bool {
-	return cell.count(func(member cluster.RelayID) bool {
-		p := n.peer(now, member)
-		return (member == n.config.Self || p.inReach(now)) && test(p)
-	}) >= cell.majority()
-}
-
-func (n *Node) running(now mono.Time) bool {
-	return n.mostOf(now, n.Cell(), func(*peer) bool { return true })
+func (a *acceptor) running(now mono.Time) bool {
+	return a.peers.mostOf(now, a.Cell(), func(*peer) bool { return true })
 }
 
 // longCutOff reports whether a holder has no majority without members that have left requests or pings unanswered
 // for a reachSpan, and to which no path has led since its oldest operation began.
-func (n *Node) longCutOff(now mono.Time, h *Holder) bool {
+func (pr *proposer) longCutOff(now mono.Time, h *Holder) bool {
 	gone := 0
 	for _, member := range h.cell.Members() {
-		p := n.peer(now, member)
+		p := pr.peers.get(now, member)
 		silentSince := p.unanswered
-		if n.cell.has(member) {
-			silentSince = max(p.heardAt, n.started)
+		if pr.acceptor.cell.has(member) {
+			silentSince = max(p.heardAt, pr.acceptor.started)
 		}
 		if p.cutOffAt >= h.operations[0].began && silentSince != 0 && now.Sub(silentSince) >= reachSpan {
 			gone++
@@ -56,49 +47,49 @@ func (n *Node) longCutOff(now mono.Time, h *Holder) bool {
 }
 
 // CanSave reports whether, at the last Poll, a majority of Cell was in reach and had working disks.
-func (n *Node) CanSave() bool { return n.canSave }
+func (a *acceptor) CanSave() bool { return a.canSave }
 
 // Refilled reports whether the relay has saved what it has missed or lost before its start.
-func (n *Node) Refilled() bool { return n.refill.commit != 0 && n.disk.saved >= n.refill.commit }
+func (a *acceptor) Refilled() bool { return a.refill.commit != 0 && a.disk.saved >= a.refill.commit }
 
 // Ready reports whether the relay is Refilled and CanSave.
-func (n *Node) Ready() bool { return n.Refilled() && n.CanSave() }
+func (a *acceptor) Ready() bool { return a.Refilled() && a.CanSave() }
 
 // watchCell keeps track of who is in reach, and returns when it must next be called.
-func (n *Node) watchCell(now mono.Time) mono.Time {
-	if now >= n.pingAt {
-		n.pingAt = now.Add(pingInterval)
-		others := slices.DeleteFunc(slices.Clone(n.standIn.Members()), n.cell.has)
-		for _, member := range slices.Concat(n.cell.Members(), others) {
-			if p := n.peer(now, member); member != n.config.Self && now.Sub(p.answeredAt) >= quietSpan {
-				p.outbox.add(&message{kind: kindPing, ticket: n.newTicket(now)})
+func (a *acceptor) watchCell(now mono.Time) mono.Time {
+	if now >= a.pingAt {
+		a.pingAt = now.Add(pingInterval)
+		others := slices.DeleteFunc(slices.Clone(a.standIn.Members()), a.cell.has)
+		for _, member := range slices.Concat(a.cell.Members(), others) {
+			if p := a.peers.get(now, member); member != a.config.Self && now.Sub(p.answeredAt) >= quietSpan {
+				p.outbox.add(&message{kind: kindPing, ticket: a.tickets.next(now)})
 			}
 		}
 	}
-	n.peerByID[n.config.Self].failing = n.disk.failing(now)
-	n.canSave = n.mostOf(now, n.Cell(), func(p *peer) bool { return !p.failing })
-	if !n.canSave {
-		n.unableAt = now
+	a.peers.byID[a.config.Self].failing = a.disk.failing(now)
+	a.canSave = a.peers.mostOf(now, a.Cell(), func(p *peer) bool { return !p.failing })
+	if !a.canSave {
+		a.unableAt = now
 	}
-	n.keepAging(now)
-	if n.refill.commit == 0 && n.running(now) {
-		if n.refill.since == 0 {
-			n.refill.since = now
+	a.keepAging(now)
+	if a.refill.commit == 0 && a.running(now) {
+		if a.refill.since == 0 {
+			a.refill.since = now
 		}
-		if n.mergedAllInReach(now) {
-			n.refill.commit = n.disk.covering()
-			if n.disk.compact { // the log may still have the mark of a partial one
-				n.refill.commit = n.disk.started + 1
+		if a.mergedAllInReach(now) {
+			a.refill.commit = a.disk.covering()
+			if a.disk.compact { // the log may still have the mark of a partial one
+				a.refill.commit = a.disk.started + 1
 			}
 		}
 	}
-	return n.pingAt
+	return a.pingAt
 }
 
 // mergedAllInReach gives the members that are needed, and have not answered yet, a quietSpan to do so.
-func (n *Node) mergedAllInReach(now mono.Time) bool {
-	firstStart := n.partial && n.replica.size == 0
-	for _, p := range n.peers {
+func (a *acceptor) mergedAllInReach(now mono.Time) bool {
+	firstStart := a.partial && a.replica.size == 0
+	for _, p := range a.peers.all {
 		switch m := p.merge; {
 		case m == nil:
 		case len(m.lanes) == 0:
@@ -107,9 +98,9 @@ func (n *Node) mergedAllInReach(now mono.Time) bool {
 			return false
 		}
 	}
-	wanting := n.partial || slices.ContainsFunc(n.cells, func(cell Cell) bool { return !n.recovered(&cell) })
-	if wanting && !firstStart && now.Sub(n.refill.since) < quietSpan {
+	wanting := a.partial || slices.ContainsFunc(a.cells, func(cell Cell) bool { return !a.recovered(&cell) })
+	if wanting && !firstStart && now.Sub(a.refill.since) < quietSpan {
 		return false
 	}
-	return !n.doubts
+	return !a.doubts
 }

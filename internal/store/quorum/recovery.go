@@ -42,25 +42,25 @@ func laneOf(key Key) byte { return key[0] / laneWidth }
 
 // join starts pulling from those members of a cell of ours that are new. A cell may be of an
 // earlier membership, and so not in the layout.
-func (n *Node) join(now mono.Time, cell *Cell) {
+func (a *acceptor) join(now mono.Time, cell *Cell) {
 	for _, member := range cell.Members() {
-		if member == n.config.Self {
+		if member == a.config.Self {
 			continue
 		}
-		if p := n.peer(now, member); p.merge == nil {
-			n.startMerge(now, p)
+		if p := a.peers.get(now, member); p.merge == nil {
+			a.startMerge(now, p)
 		}
 	}
-	n.peer(now, n.config.Self)
+	a.peers.get(now, a.config.Self)
 }
 
-func (n *Node) startMerge(now mono.Time, p *peer) {
-	p.merge = n.newMerge(now)
-	n.driveBy(now)
+func (a *acceptor) startMerge(now mono.Time, p *peer) {
+	p.merge = a.newMerge(now)
+	a.timer.driveBy(now)
 }
 
-func (n *Node) newMerge(now mono.Time) *merge {
-	m, since := &merge{lanes: make([]lane, lanes)}, n.newTicket(now)
+func (a *acceptor) newMerge(now mono.Time) *merge {
+	m, since := &merge{lanes: make([]lane, lanes)}, a.tickets.next(now)
 	for i := range m.lanes {
 		m.lanes[i] = lane{next: Key{byte(i * laneWidth)}, since: since}
 	}
@@ -68,7 +68,7 @@ func (n *Node) newMerge(now mono.Time) *merge {
 }
 
 // hurryMerge asks a peer that has just started at once, however long it has been silent.
-func (n *Node) hurryMerge(now mono.Time, p *peer) {
+func (a *acceptor) hurryMerge(now mono.Time, p *peer) {
 	if p.merge == nil || p.unanswered == 0 || now.Sub(p.unanswered) < maxTimeout {
 		return
 	}
@@ -76,64 +76,64 @@ func (n *Node) hurryMerge(now mono.Time, p *peer) {
 	for i := range p.merge.lanes {
 		p.merge.lanes[i].retry = retry{}
 	}
-	n.driveBy(now)
+	a.timer.driveBy(now)
 }
 
 func (p *peer) merged() bool { return p.merge != nil && len(p.merge.lanes) == 0 }
 
-func (n *Node) recovered(cell *Cell) bool {
+func (a *acceptor) recovered(cell *Cell) bool {
 	merged := 0
 	for _, member := range cell.Members() {
-		if n.peerByID[member].merged() {
+		if a.peers.byID[member].merged() {
 			merged++
 		}
 	}
-	return merged >= n.sourcesNeeded(cell)
+	return merged >= a.sourcesNeeded(cell)
 }
 
 // Recovered reports whether all that every fellow member holds has been merged and saved.
-func (n *Node) Recovered() bool {
-	for _, p := range n.peers {
-		if p.merge != nil && (len(p.merge.lanes) > 0 || p.merge.commit > n.disk.saved) {
+func (a *acceptor) Recovered() bool {
+	for _, p := range a.peers.all {
+		if p.merge != nil && (len(p.merge.lanes) > 0 || p.merge.commit > a.disk.saved) {
 			return false
 		}
 	}
-	return n.disk.saved > 0 && !n.partial
+	return a.disk.saved > 0 && !a.partial
 }
 
-func (n *Node) driveMerges(now mono.Time) mono.Time {
+func (a *acceptor) driveMerges(now mono.Time) mono.Time {
 	next := mono.Never
-	for _, p := range n.peers {
+	for _, p := range a.peers.all {
 		if p.merge == nil {
 			continue
 		}
 		for i := range p.merge.lanes {
-			next = min(next, n.pull(now, p, &p.merge.lanes[i]))
+			next = min(next, a.pull(now, p, &p.merge.lanes[i]))
 		}
 	}
 	return next
 }
 
 // pull asks for a lane's next page if that is due, and returns when it will be again.
-func (n *Node) pull(now mono.Time, p *peer, l *lane) mono.Time {
+func (a *acceptor) pull(now mono.Time, p *peer, l *lane) mono.Time {
 	if l.retry.ready(now, p) {
-		p.outbox.add(&message{kind: kindPull, key: l.next, ticket: n.newTicket(now), digest: n.ended.digests[laneOf(l.next)]})
+		p.outbox.add(&message{kind: kindPull, key: l.next, ticket: a.tickets.next(now), digest: a.endings.keys.digests[laneOf(l.next)]})
 	}
 	return l.retry.next(p)
 }
 
 // onPull answers whether or not this relay has recovered itself; else a cold start would never end.
-func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
+func (a *acceptor) onPull(now mono.Time, p *peer, h *header, m *message) {
 	if p.pulledBy != h.boot {
 		// What p acknowledged before its restart may reach us only after this page has left. Then it
 		// has lost a write that it was counted for, so holders must ask it again: see onAnswer.
-		p.pulledBy, p.pulledAt, n.disturbed = h.boot, n.newTicket(now), now
+		p.pulledBy, p.pulledAt, a.disturbed = h.boot, a.tickets.next(now), now
 		p.running = 0
-		n.reviewPledges(now)
+		a.reviewPledges(now)
 		p.outbox.add(&message{kind: kindPing, ticket: p.pulledAt})
 	}
-	page := message{kind: kindPage, key: m.key, ticket: m.ticket, lag: n.lag(now), sources: n.sourcesFor(p)}
-	page.fill(n.copiesFor(p, m.key, m.digest))
+	page := message{kind: kindPage, key: m.key, ticket: m.ticket, lag: a.lag(now), sources: a.sourcesFor(p)}
+	page.fill(a.copiesFor(p, m.key, m.digest))
 	p.outbox.add(&page)
 }
 
@@ -153,8 +153,8 @@ func (m *message) fill(copies []message) {
 
 // copiesFor lists the records that p shares, in order from start: the rest of its lane, or more than fill a page.
 // The lane's blocks are among them, unless p's have the same digest.
-func (n *Node) copiesFor(p *peer, start Key, digest uint64) (copies []message) {
-	for rep := range n.replica.from(start) {
+func (a *acceptor) copiesFor(p *peer, start Key, digest uint64) (copies []message) {
+	for rep := range a.replica.from(start) {
 		if laneOf(rep.key) != laneOf(start) || len(copies) > maxCopies {
 			break
 		}
@@ -164,11 +164,11 @@ func (n *Node) copiesFor(p *peer, start Key, digest uint64) (copies []message) {
 		}
 	}
 	records := len(copies)
-	for b := range n.ended.from(start) {
-		if laneOf(b.key) != laneOf(start) || len(copies)-records > maxCopies || digest == n.ended.digests[laneOf(start)] {
+	for b := range a.endings.keys.from(start) {
+		if laneOf(b.key) != laneOf(start) || len(copies)-records > maxCopies || digest == a.endings.keys.digests[laneOf(start)] {
 			break
 		}
-		copies = append(copies, n.copyOfBlock(b))
+		copies = append(copies, a.endings.copyOfBlock(b))
 	}
 	sortByKey(copies)
 	return copies
@@ -179,23 +179,23 @@ func sortByKey(copies []message) {
 }
 
 // laneFor returns the index of the lane that awaits a page, or -1.
-func (n *Node) laneFor(m *merge, page *message) int {
-	return slices.IndexFunc(m.lanes, func(l lane) bool { return laneOf(l.next) == laneOf(page.key) && n.issued(page.ticket, l.since) })
+func (a *acceptor) laneFor(m *merge, page *message) int {
+	return slices.IndexFunc(m.lanes, func(l lane) bool { return laneOf(l.next) == laneOf(page.key) && a.tickets.issued(page.ticket, l.since) })
 }
 
-func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
+func (a *acceptor) onPage(now mono.Time, p *peer, h *header, m *message) {
 	if p.merge == nil {
 		return
 	}
-	i := n.laneFor(p.merge, m)
+	i := a.laneFor(p.merge, m)
 	if i < 0 {
 		return
 	}
 	current := &p.merge.lanes[i]
-	p.measure(now.Sub(n.timeOf(m.ticket)))
-	n.horizon = max(n.horizon, horizonOf(h, m)) // what it has forgotten, this relay may have lost
+	p.measure(now.Sub(a.tickets.timeOf(m.ticket)))
+	a.horizon = max(a.horizon, horizonOf(h, m)) // what it has forgotten, this relay may have lost
 	for j := range m.copies {
-		if rep := n.takeCopy(now, p, &m.copies[j]); rep != nil && m.copies[j].pledged {
+		if rep := a.takeCopy(now, p, &m.copies[j]); rep != nil && m.copies[j].pledged {
 			rep.restore(p)
 		}
 	}
@@ -204,12 +204,12 @@ func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 	if m.last {
 		p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
 	} else {
-		*current = lane{next: m.key, since: n.newTicket(now)}
-		n.driveBy(n.pull(now, p, current))
+		*current = lane{next: m.key, since: a.tickets.next(now)}
+		a.timer.driveBy(a.pull(now, p, current))
 	}
 	if len(p.merge.lanes) == 0 {
-		n.resolveAll(now)
-		n.reviewPledges(now)
+		a.resolveAll(now)
+		a.reviewPledges(now)
 	}
-	p.merge.commit = n.disk.covering()
+	p.merge.commit = a.disk.covering()
 }

@@ -19,52 +19,52 @@ type retirement struct {
 }
 
 // leavesLastCopies reports whether a resume could take the record from those, without meeting its tombstone.
-func (n *Node) leavesLastCopies(h *Holder) bool {
-	heard := func(member cluster.RelayID) bool { return n.stays(member) || n.departed(member) }
-	return h.cell.count(n.departed) > 0 && (h.lost || n.exposed(h, heard))
+func (pr *proposer) leavesLastCopies(h *Holder) bool {
+	heard := func(member cluster.RelayID) bool { return pr.roster.stays(member) || pr.roster.departed(member) }
+	return h.cell.count(pr.roster.departed) > 0 && (h.lost || pr.exposed(h, heard))
 }
 
 // retire reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.
-func (n *Node) retire(now mono.Time, h *Holder) bool {
+func (pr *proposer) retire(now mono.Time, h *Holder) bool {
 	if h.retirement == nil {
 		h.retirement = &retirement{now, map[cluster.RelayID]retry{}, map[cluster.RelayID]bool{}}
-		n.setBit(retiredKey(h.key))
+		pr.endings.setBit(retiredKey(h.key))
 	}
 	all := true
-	for _, relay := range n.config.Layout.Relays() {
-		if h.retirement.told[relay.ID] || !n.present(relay.ID) {
+	for _, relay := range pr.config.Layout.Relays() {
+		if h.retirement.told[relay.ID] || !pr.roster.present(relay.ID) {
 			continue
 		}
-		p, again := n.peer(now, relay.ID), h.retirement.retries[relay.ID]
+		p, again := pr.peers.get(now, relay.ID), h.retirement.retries[relay.ID]
 		if again.ready(now, p) {
-			p.outbox.add(&message{kind: kindRetire, key: h.key, cell: h.cell, entry: h.entry, ticket: n.newTicket(now)})
+			p.outbox.add(&message{kind: kindRetire, key: h.key, cell: h.cell, entry: h.entry, ticket: pr.tickets.next(now)})
 		}
 		all, h.retirement.retries[relay.ID] = false, again
-		n.driveBy(again.next(p))
+		pr.timer.driveBy(again.next(p))
 	}
 	return all || now.Sub(h.retirement.began) >= giveUpAfter
 }
 
-func (n *Node) onRetire(now mono.Time, p *peer, m *message) {
-	n.setBit(retiredKey(m.key))
+func (a *acceptor) onRetire(now mono.Time, p *peer, m *message) {
+	a.endings.setBit(retiredKey(m.key))
 	m.entry.expires = 0
-	for _, last := range n.currentCopies(m.key) {
+	for _, last := range a.lastCopies.current(m.key) {
 		if m.entry.newerThan(&last.entry) {
 			last.entry.absorb(&m.entry)
-			n.disk.lastCopies = append(n.disk.lastCopies, last)
+			a.disk.lastCopies = append(a.disk.lastCopies, last)
 		}
 	}
-	if answer := (&message{kind: kindRetired, key: m.key, ticket: m.ticket}); n.disk.failing(now) {
+	if answer := (&message{kind: kindRetired, key: m.key, ticket: m.ticket}); a.disk.failing(now) {
 		p.outbox.add(answer)
 	} else {
-		n.disk.whenSaved(p, answer)
+		a.disk.whenSaved(p, answer)
 	}
 }
 
-func (n *Node) onRetired(now mono.Time, p *peer, m *message) {
-	if h := n.holders.get(m.key); h != nil && h.retirement != nil && n.issued(m.ticket, h.endedAt) {
+func (pr *proposer) onRetired(now mono.Time, p *peer, m *message) {
+	if h := pr.holders.get(m.key); h != nil && h.retirement != nil && pr.tickets.issued(m.ticket, h.endedAt) {
 		h.retirement.told[p.id] = true
-		n.driveBy(now)
+		pr.timer.driveBy(now)
 	}
 }
 

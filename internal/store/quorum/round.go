@@ -40,35 +40,35 @@ func (r *round) reached(members int) ticket {
 }
 
 // ask has the holder's present state sent to its cell.
-func (n *Node) ask(now mono.Time, h *Holder) {
-	h.round.since = n.newTicket(now)
+func (pr *proposer) ask(now mono.Time, h *Holder) {
+	h.round.since = pr.tickets.next(now)
 	if h.round.began == 0 {
 		h.round.began = h.round.since
 	}
 	if !h.active {
 		h.active, h.round.waitsSince = true, now
-		n.active = append(n.active, h)
+		pr.active = append(pr.active, h)
 	}
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
 func (h *Holder) resting(votes int) bool {
 	return h.claim == nil && h.round.reached(votes) >= h.round.since
 }
 
-func (n *Node) driveHolders(now mono.Time) mono.Time {
+func (pr *proposer) driveHolders(now mono.Time) mono.Time {
 	next := mono.Never
-	n.active = slices.DeleteFunc(n.active, func(h *Holder) bool {
-		if h.closed != nil || h.resting(n.votesNeeded(&h.cell)) {
+	pr.active = slices.DeleteFunc(pr.active, func(h *Holder) bool {
+		if h.closed != nil || h.resting(pr.votesNeeded(&h.cell)) {
 			h.active = false
 			if h.detached {
-				n.close(h, ErrNoQuorum)
+				pr.close(h, ErrNoQuorum)
 			}
 			return true
 		}
-		next = min(next, n.expire(now, h))
+		next = min(next, pr.expire(now, h))
 		if h.closed == nil && h.seated && !h.lost && h.former == nil {
-			next = min(next, n.request(now, h))
+			next = min(next, pr.request(now, h))
 		}
 		return false
 	})
@@ -76,41 +76,41 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 }
 
 // expire does what is due by the clock, and returns when more will be.
-func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
-	n.handOverIfSafe(now, h)
-	n.contest(now, h)
-	if h.claim != nil && h.claim.postponed && h.round.reached(n.votesNeeded(&h.cell)) != 0 {
-		n.adopt(now, h)
+func (pr *proposer) expire(now mono.Time, h *Holder) mono.Time {
+	pr.handOverIfSafe(now, h)
+	pr.contest(now, h)
+	if h.claim != nil && h.claim.postponed && h.round.reached(pr.votesNeeded(&h.cell)) != 0 {
+		pr.adopt(now, h)
 	}
-	seekAt := n.inherit(now, h)
-	n.abandon(now, h)
-	next := min(seekAt, n.reclaim(now, h), n.settleOverdue(now, h), now.Add(maxTimeout))
+	seekAt := pr.inherit(now, h)
+	pr.abandon(now, h)
+	next := min(seekAt, pr.reclaim(now, h), pr.settleOverdue(now, h), now.Add(maxTimeout))
 	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
 	// would revive it, so the holder reads first.
 	lapsed := now.Sub(h.confirmed) > Lease || h.heir != nil && h.heir.closed != nil
 	if lapsed && len(h.operations) == 0 && (h.detached || h.leaving) && !h.awaited() {
-		n.close(h, ErrNoQuorum)
+		pr.close(h, ErrNoQuorum)
 	} else if lapsed && h.claim == nil && !h.lost {
-		n.startClaim(now, h)
+		pr.startClaim(now, h)
 	}
 	if h.claim != nil && h.closed == nil {
 		if guess := h.claim.began.Add(guessAfter); now < guess {
 			return min(next, guess)
 		}
 		h.offer()
-		if n.led(h) { // the former cell may have no majority any more
-			n.follow(now, h)
+		if pr.led(h) { // the former cell may have no majority any more
+			pr.follow(now, h)
 		}
 	}
 	return next
 }
 
 // settleOverdue finishes the operations that can wait for a majority no longer, and returns when the next cannot.
-func (n *Node) settleOverdue(now mono.Time, h *Holder) mono.Time {
+func (pr *proposer) settleOverdue(now mono.Time, h *Holder) mono.Time {
 	for len(h.operations) > 0 {
 		op := &h.operations[0]
-		due := op.began.Add(n.patience(now, h))
-		value, known := n.readAlone(h, op)
+		due := op.began.Add(pr.patience(now, h))
+		value, known := pr.readAlone(h, op)
 		if known {
 			due = min(due, op.began.Add(aloneAfter))
 		}
@@ -130,14 +130,14 @@ func (n *Node) settleOverdue(now mono.Time, h *Holder) mono.Time {
 // readAlone gives the outcome of a read in a cell of two with one member out. Both have every acknowledged write, so
 // the last value that they are known to share is that one, or a later one. A value that the other may lack is never
 // given, since the other could answer the next resume.
-func (n *Node) readAlone(h *Holder, op *operation) (value Value, known bool) {
-	if h.cell.size != 2 || op.verb != read || n.retired(h) || op.err != nil || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
+func (pr *proposer) readAlone(h *Holder, op *operation) (value Value, known bool) {
+	if h.cell.size != 2 || op.verb != read || pr.endings.retired(h) || op.err != nil || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
 		return Value{}, false
 	}
 	if h.established {
 		return h.saved, true
 	}
-	rep := n.replica.get(h.key)
+	rep := pr.acceptor.replica.get(h.key)
 	if c := h.claim; rep == nil || rep.shared == nil || h.born != 0 || c != nil && !c.best.liveAt(c.age) {
 		return Value{}, false
 	}
@@ -145,9 +145,9 @@ func (n *Node) readAlone(h *Holder, op *operation) (value Value, known bool) {
 }
 
 // request sends what is due to the members that have not answered, and returns when more will be.
-func (n *Node) request(now mono.Time, h *Holder) mono.Time {
+func (pr *proposer) request(now mono.Time, h *Holder) mono.Time {
 	next, wanted := mono.Never, max(h.round.since, h.round.floor)
-	spared, until := n.spared(now, h)
+	spared, until := pr.spared(now, h)
 	if spared != 0 {
 		next = until
 	}
@@ -156,20 +156,20 @@ func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 		if vote.answered >= wanted || spared&(1<<i) != 0 {
 			continue
 		}
-		p := n.peer(now, member)
+		p := pr.peers.get(now, member)
 		if vote.sent < wanted {
 			vote.retry = retry{}
 		}
 		if vote.retry.ready(now, p) {
-			vote.sent = n.newTicket(now)
+			vote.sent = pr.tickets.next(now)
 			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, promised: h.entry.epoch, able: true}
 			if h.claim != nil || h.decided {
 				m.name, m.last = h.name, h.decided
 			}
 			if h.claim == nil {
 				m.kind, m.promised, m.entry, m.fresh = kindAccept, epoch{}, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
-				m.claimed = !h.cell.has(n.config.Self) && p.bootSeen < h.round.began
-				m.entry.expires = n.ageOfPeer(now, p) + ageOf(Lease)
+				m.claimed = !h.cell.has(pr.config.Self) && p.bootSeen < h.round.began
+				m.entry.expires = pr.ageOfPeer(now, p) + ageOf(Lease)
 			}
 			p.outbox.add(&m)
 		}
@@ -179,20 +179,20 @@ func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 }
 
 // ageOfPeer estimates a peer's age. A fellow member's is at least ours, once it has our packet.
-func (n *Node) ageOfPeer(now mono.Time, p *peer) age {
-	if p.merge != nil || p.id == n.config.Self {
-		return n.age(now)
+func (pr *proposer) ageOfPeer(now mono.Time, p *peer) age {
+	if p.merge != nil || p.id == pr.config.Self {
+		return pr.acceptor.age(now)
 	}
 	return p.ageAt(now)
 }
 
-func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
-	if !n.issued(m.ticket, 0) {
+func (pr *proposer) onAnswer(now mono.Time, p *peer, from *header, m *message) {
+	if !pr.tickets.issued(m.ticket, 0) {
 		return
 	}
-	p.measure(now.Sub(n.timeOf(m.ticket)))
-	p.answeredAt = max(p.answeredAt, n.timeOf(m.ticket))
-	h := n.holders.get(m.key)
+	p.measure(now.Sub(pr.tickets.timeOf(m.ticket)))
+	p.answeredAt = max(p.answeredAt, pr.tickets.timeOf(m.ticket))
+	h := pr.holders.get(m.key)
 	if h == nil || !h.active || m.ticket < h.round.began || (m.kind == kindPromised) != (h.claim != nil) {
 		return
 	}
@@ -201,13 +201,13 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		return
 	}
 	if h.cell.size == 2 {
-		n.noteShared(n.replica.get(m.key), p, &m.entry)
+		pr.acceptor.noteShared(pr.acceptor.replica.get(m.key), p, &m.entry)
 	}
-	n.noteHarmless(now, h, p, m)
+	pr.noteHarmless(now, h, p, m)
 	if m.last {
-		n.setBit(h.name)
+		pr.endings.setBit(h.name)
 	}
-	n.heedBits(h)
+	pr.heedBits(h)
 	if h.closed != nil {
 		return
 	}
@@ -225,7 +225,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		c.inherited.notePromise(member, m)
 		c.best.absorb(&m.entry)
 		c.age, c.horizon = max(c.age, from.age), max(c.horizon, horizonOf(from, m))
-		n.driveBy(c.began.Add(guessAfter))
+		pr.timer.driveBy(c.began.Add(guessAfter))
 	}
 	if !m.counts {
 		return
@@ -233,10 +233,10 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 	// A member that answered, restarted, and recovered from p before p had the request, has forgotten
 	// it. So only requests count that were sent after p last served a recovery. Halving allows for
 	// clocks that run at different rates.
-	if floor := n.ticketAt(now.Add(-from.settled.duration() / 2)); floor > h.round.floor {
+	if floor := pr.tickets.at(now.Add(-from.settled.duration() / 2)); floor > h.round.floor {
 		h.round.floor = floor
 		if floor > h.round.since {
-			n.driveBy(now)
+			pr.timer.driveBy(now)
 		}
 	}
 	vote := &h.round.votes[member]
@@ -245,22 +245,22 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		h.claim.promises[member].absorb(&m.entry)
 	}
 	vote.answered = max(vote.answered, m.ticket)
-	if reached := h.round.reached(n.votesNeeded(&h.cell)); reached != 0 {
-		n.confirm(now, h, reached)
+	if reached := h.round.reached(pr.votesNeeded(&h.cell)); reached != 0 {
+		pr.confirm(now, h, reached)
 	} else if h.cell.size == 2 && len(h.operations) > 0 {
-		n.driveBy(h.operations[0].began.Add(aloneAfter))
+		pr.timer.driveBy(h.operations[0].began.Add(aloneAfter))
 	}
 }
 
 // confirm acts on a majority's answers to requests from reached on.
-func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
-	h.confirmed = max(h.confirmed, n.timeOf(reached))
+func (pr *proposer) confirm(now mono.Time, h *Holder, reached ticket) {
+	h.confirmed = max(h.confirmed, pr.tickets.timeOf(reached))
 	if h.claim != nil {
-		n.adopt(now, h)
+		pr.adopt(now, h)
 		return
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached && (!h.undecided() || !h.operations[0].tellsEnd()) {
-		n.noteSaved(h, h.operations[0].value)
+		pr.noteSaved(h, h.operations[0].value)
 		h.finish(h.saved, h.operations[0].err)
 	}
 	if reached < h.round.since {
@@ -268,23 +268,23 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 	}
 	switch {
 	case h.undecided():
-		n.decide(now, h)
+		pr.decide(now, h)
 	case h.entry.ended:
-		n.close(h, ErrEnded)
+		pr.close(h, ErrEnded)
 	default:
-		n.noteSaved(h, h.entry.value)
+		pr.noteSaved(h, h.entry.value)
 	}
-	n.driveBy(now)
+	pr.timer.driveBy(now)
 }
 
-func (n *Node) noteSaved(h *Holder, value Value) {
+func (pr *proposer) noteSaved(h *Holder, value Value) {
 	h.saved, h.established = value, true
 	h.AtLeast(value.Rank)
 	if h.outdates != 0 {
-		n.setBit(outdatedKey(h.key, h.outdates))
+		pr.endings.setBit(outdatedKey(h.key, h.outdates))
 		h.outdates = 0
 	}
 	if h.cell.size == 2 {
-		n.replica.get(h.key).share(value)
+		pr.acceptor.replica.get(h.key).share(value)
 	}
 }

@@ -360,7 +360,7 @@ func TestSimulationCatchesSabotage(t *testing.T) {
 		"no quorum":               func(n *Node) { n.votesNeeded = func(*Cell) int { return 1 } },
 		"counts before its merge": func(n *Node) { n.sourcesNeeded = func(*Cell) int { return 0 } },
 		"no recovery merge": func(n *Node) {
-			for _, p := range n.peers {
+			for _, p := range n.peers.all {
 				p.merge = &merge{}
 			}
 		},

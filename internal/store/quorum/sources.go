@@ -13,19 +13,19 @@ import (
 // Others can vouch for a relay only in the cells of the layout, since they know of no stand-in that they are not in.
 
 // mayHaveLost reports whether this member may once have had a record of a cell that it now lacks.
-func (n *Node) mayHaveLost(cell *Cell) bool {
-	return n.partial || slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool { return !n.sources[member] || cell.standsIn() && n.unmerged[member] })
+func (a *acceptor) mayHaveLost(cell *Cell) bool {
+	return a.partial || slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool { return !a.sources[member] || cell.standsIn() && a.unmerged[member] })
 }
 
 // sourcesFor lists the sources in the cells that a peer shares. A partial relay vouches for nothing, and lists none.
-func (n *Node) sourcesFor(p *peer) []cluster.RelayID {
-	if n.partial {
+func (a *acceptor) sourcesFor(p *peer) []cluster.RelayID {
+	if a.partial {
 		return nil
 	}
-	listed := []cluster.RelayID{n.config.Self}
-	for i := range n.cells {
-		for _, member := range n.cells[i].Members() {
-			if n.cells[i].has(p.id) && n.sources[member] && !slices.Contains(listed, member) {
+	listed := []cluster.RelayID{a.config.Self}
+	for i := range a.cells {
+		for _, member := range a.cells[i].Members() {
+			if a.cells[i].has(p.id) && a.sources[member] && !slices.Contains(listed, member) {
 				listed = append(listed, member)
 			}
 		}
@@ -44,13 +44,13 @@ func (m *merge) noteSources(listed []cluster.RelayID) {
 }
 
 // informed gives a bit for each voucher that had all of a cell among its sources.
-func (n *Node) informed(cell *Cell) uint8 {
+func (a *acceptor) informed(cell *Cell) uint8 {
 	if cell.standsIn() {
 		return 0
 	}
-	members, _ := n.vouchers(cell)
+	members, _ := a.vouchers(cell)
 	for i, member := range cell.Members() {
-		m := n.peerByID[member].merge
+		m := a.peers.byID[member].merge
 		if m != nil && m.sources != nil && slices.ContainsFunc(cell.Members(), func(id cluster.RelayID) bool { return !slices.Contains(m.sources, id) }) {
 			members &^= 1 << i
 		}
@@ -59,20 +59,20 @@ func (n *Node) informed(cell *Cell) uint8 {
 }
 
 // addSources takes the fellow members that have been merged, or vouched for in every cell, once none of their records is in doubt.
-func (n *Node) addSources(inDoubt map[cluster.RelayID]bool) {
-	for _, p := range n.peers {
+func (a *acceptor) addSources(inDoubt map[cluster.RelayID]bool) {
+	for _, p := range a.peers.all {
 		switch {
 		case inDoubt[p.id]:
-		case p.merged() && (!n.sources[p.id] || n.unmerged[p.id]):
-			n.sources[p.id], n.disk.compact = true, true
-			delete(n.unmerged, p.id)
-		case !n.sources[p.id] && n.vouchedFor(p):
-			n.sources[p.id], n.unmerged[p.id], n.disk.compact = true, true, true
+		case p.merged() && (!a.sources[p.id] || a.unmerged[p.id]):
+			a.sources[p.id], a.disk.compact = true, true
+			delete(a.unmerged, p.id)
+		case !a.sources[p.id] && a.vouchedFor(p):
+			a.sources[p.id], a.unmerged[p.id], a.disk.compact = true, true, true
 		}
 	}
 }
 
-func (n *Node) vouchedFor(p *peer) bool {
-	shared := slices.DeleteFunc(slices.Clone(n.cells), func(cell Cell) bool { return !cell.has(p.id) })
-	return len(shared) > 0 && !slices.ContainsFunc(shared, func(cell Cell) bool { return bits.OnesCount8(n.informed(&cell)) < n.vouchersNeeded(&cell) })
+func (a *acceptor) vouchedFor(p *peer) bool {
+	shared := slices.DeleteFunc(slices.Clone(a.cells), func(cell Cell) bool { return !cell.has(p.id) })
+	return len(shared) > 0 && !slices.ContainsFunc(shared, func(cell Cell) bool { return bits.OnesCount8(a.informed(&cell)) < a.vouchersNeeded(&cell) })
 }

@@ -9,11 +9,11 @@ import "encoding/binary"
 const maxSuperseded = 64
 
 // Name tells a holder the key that all copies of its record share, and how many holders those have had, itself included.
-func (n *Node) Name(h *Holder, name Key, incarnation uint32) {
+func (pr *proposer) Name(h *Holder, name Key, incarnation uint32) {
 	h.name, h.incarnation = name, incarnation
-	n.heedBits(h)
-	if h.claim != nil && n.superseded(name, incarnation-1) { // its client has had a later token than the one that it shows
-		n.close(h, ErrSuperseded)
+	pr.heedBits(h)
+	if h.claim != nil && pr.endings.superseded(name, incarnation-1) { // its client has had a later token than the one that it shows
+		pr.close(h, ErrSuperseded)
 	}
 }
 
@@ -23,21 +23,21 @@ func supersededKey(name Key, incarnation uint32) Key {
 	return name
 }
 
-func (n *Node) superseded(name Key, incarnation uint32) bool {
-	return incarnation > 0 && n.ended.has(supersededKey(name, incarnation))
+func (e *endings) superseded(name Key, incarnation uint32) bool {
+	return incarnation > 0 && e.keys.has(supersededKey(name, incarnation))
 }
 
-func (n *Node) supersedeEarlier(h *Holder) {
-	for back := uint32(1); h.inUse && back < min(h.incarnation, maxSuperseded) && !n.superseded(h.name, h.incarnation-back); back++ {
-		n.setBit(supersededKey(h.name, h.incarnation-back))
+func (pr *proposer) supersedeEarlier(h *Holder) {
+	for back := uint32(1); h.inUse && back < min(h.incarnation, maxSuperseded) && !pr.endings.superseded(h.name, h.incarnation-back); back++ {
+		pr.endings.setBit(supersededKey(h.name, h.incarnation-back))
 	}
 }
 
 // supersedeInACut does so for all, while enough relays are absent to make a cell of their own.
-func (n *Node) supersedeInACut() {
-	if len(n.absent) > 1 {
-		for h := range n.holders.all() {
-			n.supersedeEarlier(h)
+func (pr *proposer) supersedeInACut() {
+	if len(pr.roster.absent) > 1 {
+		for h := range pr.holders.all() {
+			pr.supersedeEarlier(h)
 		}
 	}
 }

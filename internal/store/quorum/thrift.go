@@ -16,18 +16,18 @@ const slowSpan = time.Second
 
 // spared gives a bit for each member that need not be sent a holder's write yet, and when that ends. A cell of
 // three spares nobody: after two crashes its last member's copy is what a resume plays.
-func (n *Node) spared(now mono.Time, h *Holder) (members uint8, until mono.Time) {
+func (pr *proposer) spared(now mono.Time, h *Holder) (members uint8, until mono.Time) {
 	if h.cell.size <= minCell || !h.established || h.claim != nil || h.entry.ended || len(h.operations) == 0 {
 		return 0, 0
 	}
 	var chosen uint8
-	needed, stale := n.votesNeeded(&h.cell), n.ticketAt(now.Add(-renewAfter))
-	if h.cell.has(n.config.Self) {
+	needed, stale := pr.votesNeeded(&h.cell), pr.tickets.at(now.Add(-renewAfter))
+	if h.cell.has(pr.config.Self) {
 		needed--
 	}
 	for i, member := range h.cell.Members() {
-		switch p := n.peer(now, member); {
-		case member == n.config.Self:
+		switch p := pr.peers.get(now, member); {
+		case member == pr.config.Self:
 		case needed > 0 && now >= p.slowUntil:
 			needed, chosen, until = needed-1, chosen|1<<i, max(until, h.round.waitsSince.Add(sendInterval+p.timeout(0)))
 		case h.round.votes[i].sent > stale:
@@ -38,8 +38,8 @@ func (n *Node) spared(now mono.Time, h *Holder) (members uint8, until mono.Time)
 		return members, until
 	}
 	for i, member := range h.cell.Members() {
-		if needed == 0 && chosen&(1<<i) != 0 && n.timeOf(h.round.votes[i].answered) < h.round.waitsSince {
-			n.peer(now, member).slowUntil = now.Add(slowSpan)
+		if needed == 0 && chosen&(1<<i) != 0 && pr.tickets.timeOf(h.round.votes[i].answered) < h.round.waitsSince {
+			pr.peers.get(now, member).slowUntil = now.Add(slowSpan)
 		}
 	}
 	return 0, 0

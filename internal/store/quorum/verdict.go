@@ -46,31 +46,31 @@ func (c *claim) dormant() bool {
 }
 
 // judge acts on what a majority has shown, as the table has it.
-func (n *Node) judge(now mono.Time, h *Holder) {
+func (pr *proposer) judge(now mono.Time, h *Holder) {
 	c := h.claim
-	found := (c.best.liveAt(c.age) || c.dormant() && h.attended()) && !n.retired(h)
+	found := (c.best.liveAt(c.age) || c.dormant() && h.attended()) && !pr.endings.retired(h)
 	c.postponed = false
 	switch {
 	case c.best.final():
-		n.bury(now, h, Value{}, ErrEnded)
+		pr.bury(now, h, Value{}, ErrEnded)
 	case found && c.best.value.Rank >= h.floor:
-		n.endClaim(now, h, c.value(), nil)
+		pr.endClaim(now, h, c.value(), nil)
 	case h.entry.ended || !found && !h.attended():
-		n.lapse(now, h, c.best.void())
+		pr.lapse(now, h, c.best.void())
 	case found && h.selfSufficient():
-		n.endClaim(now, h, h.entry.value, nil)
+		pr.endClaim(now, h, h.entry.value, nil)
 	case h.selfSufficient():
-		n.goOnAlone(now, h, true)
+		pr.goOnAlone(now, h, true)
 	case !h.inUse || now.Sub(c.began) < restateSpan:
 		c.postponed = true
-		n.driveBy(now)
+		pr.timer.driveBy(now)
 	default:
-		n.lapse(now, h, true)
+		pr.lapse(now, h, true)
 	}
 }
 
 // lapse ends a claim that cannot go on. It leaves the way to a copy as it is.
-func (n *Node) lapse(now mono.Time, h *Holder, lost bool) {
+func (pr *proposer) lapse(now mono.Time, h *Holder, lost bool) {
 	last, why := Value{Data: guard}, ErrEnded
 	if h.claim.best.hasWay() {
 		last = h.claim.value()
@@ -78,29 +78,29 @@ func (n *Node) lapse(now mono.Time, h *Holder, lost bool) {
 	if lost {
 		why = ErrLost
 	}
-	n.bury(now, h, last, why)
+	pr.bury(now, h, last, why)
 }
 
 // bury ends a claim with a tombstone: the holder's own, if it has one.
-func (n *Node) bury(now mono.Time, h *Holder, last Value, why error) {
+func (pr *proposer) bury(now mono.Time, h *Holder, last Value, why error) {
 	if !h.entry.ended {
 		h.entry.ended, h.entry.value = true, last
 	}
-	n.endClaim(now, h, Value{}, why)
+	pr.endClaim(now, h, Value{}, why)
 }
 
 // goOnAlone ends a claim whose record is of no more use, and has the holder's value copied. The record itself is not
 // written again: the holder may have been fenced on disks that are lost, and only its own client must find the copy.
-func (n *Node) goOnAlone(now mono.Time, h *Holder, mayHaveEnded bool) {
+func (pr *proposer) goOnAlone(now mono.Time, h *Holder, mayHaveEnded bool) {
 	c, value := h.claim, h.entry.value
 	if !c.best.ended && c.best.value.Rank > value.Rank {
 		value = c.value()
 	}
-	n.goOnFrom(now, h, value, mayHaveEnded)
+	pr.goOnFrom(now, h, value, mayHaveEnded)
 }
 
-func (n *Node) goOnFrom(now mono.Time, h *Holder, value Value, mayHaveEnded bool) {
+func (pr *proposer) goOnFrom(now mono.Time, h *Holder, value Value, mayHaveEnded bool) {
 	h.abandoned = !h.claim.best.void()
-	n.endClaim(now, h, value, nil)
+	pr.endClaim(now, h, value, nil)
 	h.lose(mayHaveEnded)
 }
