@@ -26,33 +26,33 @@ func (m *Mesh) SendDatagram(now mono.Time, to cluster.RelayID, payload []byte) {
 }
 
 // SendBulk is SendDatagram for a payload that waits behind media at each trunk.
-func (m *Mesh) SendBulk(now mono.Time, to cluster.RelayID, payload []byte) {
-	m.route(now, m.self.ID, to, wire.MaxPathHops|bulkBit, payload)
+func (rt *router) SendBulk(now mono.Time, to cluster.RelayID, payload []byte) {
+	rt.route(now, rt.self.ID, to, wire.MaxPathHops|bulkBit, payload)
 }
 
-func (m *Mesh) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, payload []byte) {
-	if to == m.self.ID {
-		m.config.Datagram(from, payload)
-	} else if next := m.NextHop(m.Relay(to)); next != nil && hopsLeft&^bulkBit > 0 {
-		m.routed = m.routed[:0].Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1).Fixed(payload)
+func (rt *router) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, payload []byte) {
+	if to == rt.self.ID {
+		rt.config.Datagram(from, payload)
+	} else if next := rt.NextHop(rt.Relay(to)); next != nil && hopsLeft&^bulkBit > 0 {
+		rt.routed = rt.routed[:0].Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1).Fixed(payload)
 		if hopsLeft&bulkBit != 0 {
-			next.Link.SendBulk(now, m.routed)
+			next.Link.SendBulk(now, rt.routed)
 		} else {
-			next.Link.SendDatagram(now, m.routed)
+			next.Link.SendDatagram(now, rt.routed)
 		}
 	}
 }
 
 // InReach lists the relays to which there is a path, this one included, in the order of the layout.
 // Its neighbours are those of them whose path passes through no third region.
-func (m *Mesh) InReach() (all, neighbours []cluster.Relay) {
-	for _, listed := range m.config.Layout.Relays() {
-		relay := m.Relay(listed.ID)
-		if !m.Reachable(relay) {
+func (rt *router) InReach() (all, neighbours []cluster.Relay) {
+	for _, listed := range rt.config.Layout.Relays() {
+		relay := rt.Relay(listed.ID)
+		if !rt.Reachable(relay) {
 			continue
 		}
 		all = append(all, listed)
-		if relay.Region == m.self.Region || m.pathTo(relay).exit == relay.Region {
+		if relay.Region == rt.self.Region || rt.pathTo(relay).exit == relay.Region {
 			neighbours = append(neighbours, listed)
 		}
 	}

@@ -31,38 +31,38 @@ const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
 const refusalLife = 3 * time.Second
 
 // dead returns the relays of a region that are known to be down, and not merely out of reach.
-func (m *Mesh) dead(region int) (dead places) {
-	if region == m.self.Region {
-		return m.detector.refusing
+func (st *standing) dead(region int) (dead places) {
+	if region == st.self.Region {
+		return st.health.detector.refusing
 	}
-	for _, s := range m.routes.stops {
-		if s.Region == region && m.Reachable(s.Relay) {
+	for _, s := range st.router.routes.stops {
+		if s.Region == region && st.router.Reachable(s.Relay) {
 			dead |= s.dead
 		}
 	}
 	return dead
 }
 
-func (m *Mesh) findRefusing(now mono.Time) {
+func (h *health) findRefusing(now mono.Time) {
 	var refusing places
-	for _, relay := range m.roster.regions[m.self.Region] {
+	for _, relay := range h.roster.regions[h.self.Region] {
 		if now < relay.refusedUntil {
 			refusing |= relay.only()
 		}
 	}
-	m.changed, m.detector.refusing = m.changed || refusing != m.detector.refusing, refusing
+	h.changed, h.detector.refusing = h.changed || refusing != h.detector.refusing, refusing
 }
 
 // watchGateways has the relays that a gateway feeds ask after it often. What reaches it between its death and the
 // news may have been read, so each stream with a packet in that time takes a keyframe.
-func (m *Mesh) watchGateways(now mono.Time) {
-	every := max(leastWatch, watchPerRelay*time.Duration(m.part.count()))
-	for _, peer := range m.peers {
+func (h *health) watchGateways(now mono.Time) {
+	every := max(leastWatch, watchPerRelay*time.Duration(h.part.count()))
+	for _, peer := range h.peers {
 		peer.Link.Watch(0)
-		if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
+		if slices.ContainsFunc(h.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
 			peer.Link.Watch(every)
 		}
-		peer.Link.Mind(now, m.inherits(peer) && m.statusOf(peer.Relay).busy)
+		peer.Link.Mind(now, h.inherits(peer) && h.statusOf(peer.Relay).busy)
 	}
 }
 
@@ -113,8 +113,8 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 }
 
 // returnTickets gives back those of the packets that an ended link's peer cannot have had.
-func (m *Mesh) returnTickets(peer *Peer) {
+func (lk *linker) returnTickets(peer *Peer) {
 	for header := range peer.Link.Unread() {
-		m.upper.Returned(&header, peer.Ticket().Or(Tickets{Regions: RegionSet(header.Regions)}))
+		lk.upper.Returned(&header, peer.Ticket().Or(Tickets{Regions: RegionSet(header.Regions)}))
 	}
 }

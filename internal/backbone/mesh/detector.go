@@ -8,6 +8,13 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
+// health judges this relay's fitness, and that of its gateways.
+type health struct {
+	*view
+	detector     detector
+	shuttingDown bool
+}
+
 // faults is a set of things that a relay finds wrong with itself.
 type faults uint8
 
@@ -76,21 +83,21 @@ type detector struct {
 }
 
 // detect begins a turn that comes so long after the last.
-func (m *Mesh) detect(now mono.Time, gap time.Duration) {
-	d := &m.detector
+func (h *health) detect(now mono.Time, gap time.Duration) {
+	d := &h.detector
 	if gap > link.LeastStop {
 		d.stoppedAt = now
 	}
-	m.watchWaits(now)
-	m.stretchLinks(now, now) // new links too
-	d.stutter.follow(now, gap, m.peers)
-	d.silence.follow(now, gap, m.peers)
+	h.watchWaits(now)
+	h.stretchLinks(now, now) // new links too
+	d.stutter.follow(now, gap, h.peers)
+	d.silence.follow(now, gap, h.peers)
 	d.arrears.lasting(now, d.stutter.halts)
-	m.surveyLinks(now)
-	if found := d.findFaults(now, len(m.roster.byID) > 1); found != d.faults {
+	h.surveyLinks(now)
+	if found := d.findFaults(now, len(h.roster.byID) > 1); found != d.faults {
 		changed := found ^ d.faults
-		d.faults, m.changed = found, m.changed || changed.any(yieldsTrunks|repelsTrees)
-		m.logFaults(changed)
+		d.faults, h.changed = found, h.changed || changed.any(yieldsTrunks|repelsTrees)
+		h.logFaults(changed)
 	}
 }
 
@@ -112,14 +119,14 @@ func (d *detector) findFaults(now mono.Time, others bool) (found faults) {
 	return found
 }
 
-func (m *Mesh) logFaults(changed faults) {
+func (h *health) logFaults(changed faults) {
 	for _, words := range faultWords {
 		switch {
 		case !changed.any(words.fault):
-		case m.detector.faults.any(words.fault):
-			m.config.Log.Warn(words.begins, "fault", words.kind, "evidence", m.detector.evidence(words.fault))
-		case words.fault != greyTrunks || !m.detector.faults.any(greyLinks):
-			m.config.Log.Info(words.ends, "fault", words.kind)
+		case h.detector.faults.any(words.fault):
+			h.config.Log.Warn(words.begins, "fault", words.kind, "evidence", h.detector.evidence(words.fault))
+		case words.fault != greyTrunks || !h.detector.faults.any(greyLinks):
+			h.config.Log.Info(words.ends, "fault", words.kind)
 		}
 	}
 }
@@ -138,10 +145,10 @@ func (d *detector) evidence(fault faults) string {
 }
 
 // Fault is the gravest thing that this relay finds wrong with itself, or zero.
-func (m *Mesh) Fault() inspect.Fault {
+func (h *health) Fault() inspect.Fault {
 	for _, words := range faultWords {
-		if m.detector.faults.any(words.fault) {
-			return inspect.Fault{Kind: words.kind, Evidence: m.detector.evidence(words.fault)}
+		if h.detector.faults.any(words.fault) {
+			return inspect.Fault{Kind: words.kind, Evidence: h.detector.evidence(words.fault)}
 		}
 	}
 	return inspect.Fault{}

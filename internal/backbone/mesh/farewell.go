@@ -20,17 +20,17 @@ type farewell struct {
 }
 
 // repeatCloses sends those that are due, and returns when the next is.
-func (m *Mesh) repeatCloses(now mono.Time) mono.Time {
-	for i := range m.farewells {
-		if f := &m.farewells[i]; now >= f.due {
+func (lk *linker) repeatCloses(now mono.Time) mono.Time {
+	for i := range lk.farewells {
+		if f := &lk.farewells[i]; now >= f.due {
 			f.link.Close(now)
 			f.wait *= 2
 			f.due = now.Add(f.wait)
 		}
 	}
-	m.farewells = slices.DeleteFunc(m.farewells, func(f farewell) bool { return f.wait > lastRepeat })
+	lk.farewells = slices.DeleteFunc(lk.farewells, func(f farewell) bool { return f.wait > lastRepeat })
 	next := mono.Never
-	for _, f := range m.farewells {
+	for _, f := range lk.farewells {
 		next = min(next, f.due)
 	}
 	return next

@@ -27,6 +27,14 @@ const (
 	forwarders = 2
 )
 
+// flooder writes this relay's records of link state, and passes on the others'.
+type flooder struct {
+	*view
+	router   *router
+	health   *health
+	numbered int // the records that there have ever been
+}
+
 type recordKey struct {
 	kind   byte
 	origin *Relay
@@ -100,9 +108,9 @@ type trunkEnd struct {
 }
 
 // statusOf returns what a relay of this region reports.
-func (m *Mesh) statusOf(relay *Relay) status {
-	if relay == m.self {
-		return m.ownStatus()
+func (h *health) statusOf(relay *Relay) status {
+	if relay == h.self {
+		return h.ownStatus()
 	}
 	switch record := relay.report; {
 	case record == nil:
@@ -114,15 +122,15 @@ func (m *Mesh) statusOf(relay *Relay) status {
 }
 
 // doubt sets a relay's crossings aside until it reports again.
-func (m *Mesh) doubt(relay *Relay) {
+func (v *view) doubt(relay *Relay) {
 	if record := relay.report; record != nil {
 		record.status.doubted = true
 	}
 }
 
-func (m *Mesh) ownStatus() status {
-	own := status{draining: m.Draining(), grey: m.detector.survey.probation.fault == greyLinks, busy: m.busy(), accused: m.detector.accused}
-	for _, peer := range m.peers {
+func (h *health) ownStatus() status {
+	own := status{draining: h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
+	for _, peer := range h.peers {
 		if peer.greeted {
 			theirs := &peer.theirs
 			if peer.carrying && peer.OnTrunk() {
@@ -141,85 +149,85 @@ func (m *Mesh) ownStatus() status {
 }
 
 // originate publishes this relay's status and advert, if they have changed or are due.
-func (m *Mesh) originate(now mono.Time) {
-	m.publish(now, kindStatus, m.writeStatus(m.ownStatus()), statusRefresh)
+func (fl *flooder) originate(now mono.Time) {
+	fl.publish(now, kindStatus, fl.writeStatus(fl.health.ownStatus()), statusRefresh)
 
 	var own advert
-	for _, t := range m.trunks {
+	for _, t := range fl.trunks {
 		if t.chosen == nil {
 			continue
 		}
 		t.chosen.Link.SetCap(t.cost.stated.Cap)
-		if delay := t.cost.advertised(now, measuredDelay(t.chosen.Link), m.detector.faults.any(repelsTrees)); delay > 0 {
-			if m.shuttingDown && m.part == m.self.only() && t.cost.bypassed { // nobody can take it over, so even one that flaps is better
+		if delay := t.cost.advertised(now, measuredDelay(t.chosen.Link), fl.health.detector.faults.any(repelsTrees)); delay > 0 {
+			if fl.health.shuttingDown && fl.part == fl.self.only() && t.cost.bypassed { // nobody can take it over, so even one that flaps is better
 				delay += 2 * flapCost
 			}
 			end := trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay, t.cost.stated.Cost, t.cost.loss.lossy, t.cost.bars}
-			own.part, own.ends, own.terminal, own.dead = m.part, append(own.ends, end), t.cost.terminal, m.detector.refusing
+			own.part, own.ends, own.terminal, own.dead = fl.part, append(own.ends, end), t.cost.terminal, fl.health.detector.refusing
 		}
 	}
-	if len(own.ends) > 0 || m.records.Get(recordKey{kindAdvert, m.self}) != nil {
-		refresh := max(leastAdvertRefresh, advertRefreshPerTrunk*time.Duration(len(m.config.Layout.Trunks)))
-		m.publish(now, kindAdvert, m.writeAdvert(own), refresh)
+	if len(own.ends) > 0 || fl.records.Get(recordKey{kindAdvert, fl.self}) != nil {
+		refresh := max(leastAdvertRefresh, advertRefreshPerTrunk*time.Duration(len(fl.config.Layout.Trunks)))
+		fl.publish(now, kindAdvert, fl.writeAdvert(own), refresh)
 	}
 }
 
-func (m *Mesh) publish(now mono.Time, kind byte, body []byte, refresh time.Duration) {
-	key := recordKey{kind, m.self}
+func (fl *flooder) publish(now mono.Time, kind byte, body []byte, refresh time.Duration) {
+	key := recordKey{kind, fl.self}
 	var last uint64
-	if old := m.records.Get(key); old != nil {
+	if old := fl.records.Get(key); old != nil {
 		if bytes.Equal(old.body, body) && now.Sub(old.at) < refresh {
 			return
 		}
 		last = old.version
 	}
-	m.store(now, key, &record{version: m.Version(now, last), body: body, at: now})
+	fl.store(now, key, &record{version: fl.Version(now, last), body: body, at: now})
 }
 
-func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, message []byte) {
+func (fl *flooder) receiveRecord(now mono.Time, from *Peer, kind byte, message []byte) {
 	f, _ := tagged.Parse(message)
-	key, version := recordKey{kind, m.Relay(cluster.RelayID(f.Uint32(recordOrigin)))}, f.Uint(recordVersion)
-	if key.origin == nil || kind == kindStatus && key.origin.Region != m.self.Region {
+	key, version := recordKey{kind, fl.Relay(cluster.RelayID(f.Uint32(recordOrigin)))}, f.Uint(recordVersion)
+	if key.origin == nil || kind == kindStatus && key.origin.Region != fl.self.Region {
 		return
 	}
 	// A record of this relay's own, from before a restart, is kept with no time, so it is outbid at once.
-	switch old := m.records.Get(key); {
+	switch old := fl.records.Get(key); {
 	case old == nil || version > old.version:
-		m.store(now, key, &record{version: version, body: slices.Clone(f.Bytes(recordBody)), via: from})
-		m.changed = m.changed || key.origin == m.self
+		fl.store(now, key, &record{version: version, body: slices.Clone(f.Bytes(recordBody)), via: from})
+		fl.changed = fl.changed || key.origin == fl.self
 	case version == old.version && old.status.doubted && from.Relay == key.origin:
-		old.status.doubted, m.changed = false, true
+		old.status.doubted, fl.changed = false, true
 	}
-	if kept := m.records.Get(key); kept != nil {
+	if kept := fl.records.Get(key); kept != nil {
 		from.noteTold(kept, version)
 	}
 }
 
 // parse reads a record's body, and reports whether that is well formed.
-func (m *Mesh) parse(key recordKey, fresh *record) bool {
+func (fl *flooder) parse(key recordKey, fresh *record) bool {
 	f, ok := tagged.Parse(fresh.body)
 	if key.kind == kindStatus {
-		fresh.status = m.readStatus(key.origin.Region, &f)
+		fresh.status = fl.readStatus(key.origin.Region, &f)
 	} else {
-		fresh.advert = m.readAdvert(key.origin.Region, &f)
+		fresh.advert = fl.readAdvert(key.origin.Region, &f)
 	}
 	return ok
 }
 
-func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
-	if !m.parse(key, fresh) {
+func (fl *flooder) store(now mono.Time, key recordKey, fresh *record) {
+	if !fl.parse(key, fresh) {
 		return
 	}
-	old := m.records.Get(key)
+	old := fl.records.Get(key)
 	if old != nil {
 		fresh.number = old.number
 	} else {
-		fresh.number, m.numbered = m.numbered, m.numbered+1
+		fresh.number, fl.numbered = fl.numbered, fl.numbered+1
 	}
 	if old == nil || old.status.doubted || !bytes.Equal(old.body, fresh.body) {
-		fresh.changed, m.changed = fresh.version, true
+		fresh.changed, fl.changed = fresh.version, true
 		if key.kind == kindAdvert {
-			m.routes.reconsider(now)
+			fl.router.routes.reconsider(now)
 		}
 	} else {
 		fresh.changed = old.changed
@@ -228,7 +236,7 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	if key.kind == kindStatus {
 		key.origin.report = fresh
 	}
-	m.records.Set(key, fresh)
+	fl.records.Set(key, fresh)
 }
 
 // toldOf is the version of a record that a neighbour has. Each change of links asks that of all pairs of the two.
@@ -255,8 +263,8 @@ func (p *Peer) shares(key recordKey) bool {
 
 // spread sends each neighbour the records that it lacks and will not get from another.
 // Unless links or statuses have changed, only new records can be lacking.
-func (m *Mesh) spread(now mono.Time, changed bool) {
-	for key, record := range m.records.All() {
+func (fl *flooder) spread(now mono.Time, changed bool) {
+	for key, record := range fl.records.All() {
 		if record.spread && !changed {
 			continue
 		}
@@ -264,14 +272,14 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 		record.spread = true
 		var covered places
 		if via := record.via; via != nil && via.carrying && via.trunk == nil {
-			covered = m.statusOf(via.Relay).hears
+			covered = fl.health.statusOf(via.Relay).hears
 		}
 		young := now.Sub(record.came) < deliveredAfter
-		for _, peer := range m.peers {
+		for _, peer := range fl.peers {
 			if !peer.shares(key) {
 				continue
 			}
-			if key.kind == kindStatus && !m.passesOn(now, key.origin, peer.Relay) {
+			if key.kind == kindStatus && !fl.passesOn(now, key.origin, peer.Relay) {
 				record.spread = record.spread && !young
 				continue
 			}
@@ -297,22 +305,22 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 // passesOn reports whether this relay is to send a status to a neighbour. If all did whenever its origin lacks that link, a region
 // that had lost its links would lose them again to that work. So a few of those that hear both do. If there are none, all
 // do, but only once the status has stood for a tick.
-func (m *Mesh) passesOn(now mono.Time, origin, to *Relay) bool {
-	if origin == m.self || origin == to {
+func (fl *flooder) passesOn(now mono.Time, origin, to *Relay) bool {
+	if origin == fl.self || origin == to {
 		return true
 	}
-	if m.Hears(origin, to) {
+	if fl.Hears(origin, to) {
 		return false
 	}
-	between := origin.report.status.hears & m.statusOf(to).hears
+	between := origin.report.status.hears & fl.health.statusOf(to).hears
 	if between == 0 {
 		return now.Sub(origin.report.came) >= tick
 	}
-	byName := m.roster.regions[m.self.Region]
+	byName := fl.roster.regions[fl.self.Region]
 	first, ahead := slices.Index(byName, origin), 0
 	for i := 0; i < len(byName) && ahead < forwarders; i++ {
 		if relay := byName[(first+i)%len(byName)]; between.has(relay) {
-			if relay == m.self {
+			if relay == fl.self {
 				return true
 			}
 			ahead++

@@ -31,6 +31,18 @@ const inheritSpan = time.Second
 // link that has measured it by thinSpan, since such a trunk loses links.
 const thinRate, thinSpan = 1000 * units.Kbps, 5 * time.Second
 
+// gateways chooses the pair of relays that carries each trunk, and those that stand by.
+type gateways struct {
+	*view
+	router *router
+	health *health
+	linker *linker
+
+	reach   reach // of the part
+	warm    bool
+	unknown bool // see shunned
+}
+
 type trunk struct {
 	election
 	turn       uint64            // of this relay's zone
@@ -59,57 +71,34 @@ type trunk struct {
 }
 
 // rank orders the relays at both ends of a trunk.
-func (m *Mesh) rank(t *trunk, dealt deal) {
-	near, far, names := m.self.Region, t.far, m.roster.names
-	t.leads, t.byName, t.rank = names[near] < names[far], m.roster.regions[far], map[*Relay]uint64{}
+func (v *view) rank(t *trunk, dealt deal) {
+	near, far, names := v.self.Region, t.far, v.roster.names
+	t.leads, t.byName, t.rank = names[near] < names[far], v.roster.regions[far], map[*Relay]uint64{}
 	// A rendezvous hash spreads a region's trunks over its relays.
 	for _, ends := range [][2]int{{near, far}, {far, near}} {
-		for _, relay := range m.roster.regions[ends[0]] {
+		for _, relay := range v.roster.regions[ends[0]] {
 			hash := sha256.Sum256(pack.Writer(nil).Text(relay.Name).Text(names[ends[1]]))
 			t.rank[relay] = binary.BigEndian.Uint64(hash[:])
 		}
 	}
 	ranked := func(region, across int) []*Relay {
-		return slices.SortedFunc(slices.Values(m.roster.regions[region]), func(a, b *Relay) int {
+		return slices.SortedFunc(slices.Values(v.roster.regions[region]), func(a, b *Relay) int {
 			return cmp.Or(cmp.Compare(dealt.turn(a, across), dealt.turn(b, across)), cmp.Compare(t.rank[a], t.rank[b]))
 		})
 	}
-	t.nearRanked, t.ranked, t.turn = ranked(near, far), ranked(far, near), dealt.turn(m.self, far)
-}
-
-func (m *Mesh) trunkTo(region int) *trunk {
-	for _, t := range m.trunks {
-		if t.far == region {
-			return t
-		}
-	}
-	return nil
-}
-
-func (m *Mesh) activate(now mono.Time, peer *Peer) {
-	if !peer.mine.offer || peer.mine.retired || peer.carrying {
-		return
-	}
-	if peer.theirs.offer {
-		if t := peer.trunk; t != nil && !t.legacy.Measured && t.limitAt != 0 && now.Sub(t.limitAt) < inheritSpan {
-			peer.Link.Succeed(now, t.limit)
-		}
-		m.carry(now, peer)
-	} else if peer.theirs.holds {
-		m.introduce(now, peer)
-	}
+	t.nearRanked, t.ranked, t.turn = ranked(near, far), ranked(far, near), dealt.turn(v.self, far)
 }
 
 // choose sets the peer that this relay offers the trunk to. It returns the one that the best pair names, if that pair is this relay's.
-func (m *Mesh) choose(now mono.Time, t *trunk, best *pair, outranked bool) (preferred *Peer) {
-	if best != nil && best.near == m.self {
-		preferred = m.peerOf(best.far)
+func (gw *gateways) choose(now mono.Time, t *trunk, best *pair, outranked bool) (preferred *Peer) {
+	if best != nil && best.near == gw.self {
+		preferred = gw.peerOf(best.far)
 	}
 	t.chosen = preferred
 	if outranked {
 		t.chosen = nil
 	} else {
-		t.chosen = cmp.Or(m.leaver(now, t, best), preferred)
+		t.chosen = cmp.Or(gw.leaver(now, t, best), preferred)
 	}
 	if t.chosen != nil && t.chosen.theirs.yields {
 		t.chosen = nil // an advert would make the far part's last one seem true
@@ -118,61 +107,51 @@ func (m *Mesh) choose(now mono.Time, t *trunk, best *pair, outranked bool) (pref
 }
 
 // elect makes and withdraws this relay's offer on one trunk.
-func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
+func (gw *gateways) elect(now mono.Time, t *trunk, outranked bool) {
 	best := t.best()
-	outranked = outranked || m.hasGreaterTwin(t, best)
-	preferred := m.choose(now, t, best, outranked)
-	heard, _ := m.links(now, m.self.Region)
+	outranked = outranked || gw.router.hasGreaterTwin(t, best)
+	preferred := gw.choose(now, t, best, outranked)
+	heard, _ := gw.links(now, gw.self.Region)
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
 	t.noteHope(now, best != nil && !outranked && !best.farYields)
-	kept := m.standbyLinks(t)
-	for _, peer := range slices.Clone(m.peers) {
+	kept := gw.standbyLinks(t)
+	for _, peer := range slices.Clone(gw.peers) {
 		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
 		peer.Link.SetThin(now < t.thinUntil)
-		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.Draining(), yields: outranked, unheard: m.part&^m.self.only()&^heard | m.detector.suspects}
+		mine := greeting{claimant: claimant{gw.part, gw.reach}, holds: true, draining: gw.health.Draining(), yields: outranked, unheard: gw.part&^gw.self.only()&^heard | gw.health.detector.suspects}
 		mine.turn = t.turn
-		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
+		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !gw.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		if !t.merging {
-			peer.joins = uint64(m.part.count() + peer.theirs.part.count())
+			peer.joins = uint64(gw.part.count() + peer.theirs.part.count())
 		}
-		if peer.greeted && peer.theirs.part != m.roster.whole(t.far) {
-			mine.unlinked = m.unlinked(now)
+		if peer.greeted && peer.theirs.part != gw.roster.whole(t.far) {
+			mine.unlinked = gw.unlinked(now)
 		}
 		mine.others, mine.spurns = t.rivalsOf(peer, best)
 		if mine != peer.mine && (!withdrawn || mine.spurns) {
 			mine.offer = mine.offer || withdrawn // only the close takes it back
-			peer.mine, m.changed = mine, true
-			m.sendGreeting(peer)
-			m.activate(now, peer)
+			peer.mine, gw.changed = mine, true
+			gw.sendGreeting(peer)
+			gw.linker.activate(now, peer)
 		}
 		if withdrawn {
-			m.withdraw(now, peer, mine.spurns)
+			gw.linker.withdraw(now, peer, mine.spurns)
 		}
 	}
-}
-
-// withdraw takes an offer back. A part that is spurned is told so first, or it would keep its other trunks until it had dialled again.
-func (m *Mesh) withdraw(now mono.Time, peer *Peer, spurned bool) {
-	if spurned {
-		peer.Link.SetThin(false)
-		peer.Link.Flush(now)
-	}
-	m.hangUp(now, peer)
-	m.farewells = append(m.farewells, farewell{peer.Link, firstRepeat, now.Add(firstRepeat)})
 }
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.
-func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
+func (gw *gateways) gatherPairs(now mono.Time, t *trunk) {
 	wasUp, previous := len(t.pairs) > 0, t.gateway
 	before := slices.Clone(t.pairs)
 	t.pairs, t.gateway, t.legacy = t.pairs[:0], nil, congestion.Legacy{}
-	for near := range m.roster.each(m.self.Region, m.part) {
-		status := m.statusOf(near)
+	for near := range gw.roster.each(gw.self.Region, gw.part) {
+		status := gw.health.statusOf(near)
 		for _, c := range status.crossings {
 			if c.far.Region != t.far {
 				continue
@@ -185,17 +164,17 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 		}
 	}
 	var suspected bool
-	t.pairs, suspected = withoutSuspect(t.pairs, m.detector.suspects)
-	m.noteActive(now, t)
+	t.pairs, suspected = withoutSuspect(t.pairs, gw.health.detector.suspects)
+	gw.noteActive(now, t)
 	for i := range t.pairs { // a far relay's links bring the news one by one
 		p := &t.pairs[i]
 		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
 		p.survives = (p.near == t.lastEnd || p.far == t.farGateway) && (suspected || now.Sub(t.goneAt) < inheritSpan)
 	}
-	if suspected || previous != nil && !m.part.has(previous) {
+	if suspected || previous != nil && !gw.part.has(previous) {
 		t.lostAt = now
 	}
-	if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.farPart != m.roster.whole(t.far) }) {
+	if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.farPart != gw.roster.whole(t.far) }) {
 		t.farWholeAt = now
 	}
 	if wasUp && len(t.pairs) == 0 {
@@ -208,7 +187,7 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 }
 
 // noteActive finds the gateways, and what their link has measured.
-func (m *Mesh) noteActive(now mono.Time, t *trunk) {
+func (v *view) noteActive(now mono.Time, t *trunk) {
 	for _, p := range t.pairs {
 		if p.weight() == 0 {
 			continue
@@ -222,7 +201,7 @@ func (m *Mesh) noteActive(now mono.Time, t *trunk) {
 		if p.wide {
 			t.wideAt, t.limitAt, t.thinUntil = now, 0, 0
 		}
-		if t.gateway != m.self {
+		if t.gateway != v.self {
 			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far
 		}
 	}

@@ -44,42 +44,42 @@ const (
 	greetingTurn
 )
 
-func (m *Mesh) sendGreeting(peer *Peer) {
-	g, here := &peer.mine, m.self.Region
+func (v *view) sendGreeting(peer *Peer) {
+	g, here := &peer.mine, v.self.Region
 	peer.Link.SendMessage(tagged.Writer{kindGreeting}.
-		Bytes(greetingPart, m.roster.write(here, g.part)).Uint(greetingReach, uint64(g.reach)).
+		Bytes(greetingPart, v.roster.write(here, g.part)).Uint(greetingReach, uint64(g.reach)).
 		Bool(greetingDraining, g.draining).Bool(greetingKeep, g.keep).Bool(greetingOffer, g.offer).
-		Bytes(greetingUnheard, m.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
-		Bytes(greetingOthersPart, m.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
+		Bytes(greetingUnheard, v.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
+		Bytes(greetingOthersPart, v.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
 		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired).Bool(greetingHolds, g.holds).
-		Bytes(greetingUnlinked, m.roster.writeRegions(g.unlinked)).Uint(greetingTurn, g.turn), link.Urgent)
+		Bytes(greetingUnlinked, v.roster.writeRegions(g.unlinked)).Uint(greetingTurn, g.turn), link.Urgent)
 }
 
-func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
-	if theirs, ok := m.parseGreeting(peer, message); ok {
-		peer.theirs, peer.greeting, peer.greeted, m.changed = theirs, slices.Clone(message), true, true
-		if theirs.spurns && m.losesTo(theirs.others) {
+func (gw *gateways) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
+	if theirs, ok := gw.parseGreeting(peer, message); ok {
+		peer.theirs, peer.greeting, peer.greeted, gw.changed = theirs, slices.Clone(message), true, true
+		if theirs.spurns && gw.losesTo(theirs.others) {
 			peer.trunk.spurns = true
-			m.giveWay(now) // the link may close before the part is next looked at
+			gw.giveWay(now) // the link may close before the part is next looked at
 		}
-		m.activate(now, peer)
+		gw.linker.activate(now, peer)
 	}
 }
 
-func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
+func (v *view) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 	f, ok := tagged.Parse(message)
 	return greeting{
-		claimant: claimant{m.roster.read(peer.Region, f.Bytes(greetingPart)), reach(f.Uint(greetingReach))},
+		claimant: claimant{v.roster.read(peer.Region, f.Bytes(greetingPart)), reach(f.Uint(greetingReach))},
 		draining: f.Bool(greetingDraining),
 		keep:     f.Bool(greetingKeep),
 		offer:    f.Bool(greetingOffer),
-		unheard:  m.roster.read(peer.Region, f.Bytes(greetingUnheard)),
+		unheard:  v.roster.read(peer.Region, f.Bytes(greetingUnheard)),
 		yields:   f.Bool(greetingYields),
-		others:   claimant{m.roster.read(m.self.Region, f.Bytes(greetingOthersPart)), reach(f.Uint(greetingOthersReach))},
+		others:   claimant{v.roster.read(v.self.Region, f.Bytes(greetingOthersPart)), reach(f.Uint(greetingOthersReach))},
 		spurns:   f.Bool(greetingSpurns),
 		retired:  f.Bool(greetingRetired),
 		holds:    f.Bool(greetingHolds),
-		unlinked: m.roster.readRegions(f.Bytes(greetingUnlinked)),
+		unlinked: v.roster.readRegions(f.Bytes(greetingUnlinked)),
 		turn:     f.Uint(greetingTurn),
 	}, ok
 }

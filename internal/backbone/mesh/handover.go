@@ -20,13 +20,13 @@ func (p *Peer) partingStep() time.Duration { return 3*p.Link.RTT() + 200*time.Mi
 func (p *Peer) Retired() bool { return p.mine.retired }
 
 // leaver returns this relay's active link on a trunk during the first step, and then retires it.
-func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
-	i := slices.IndexFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
-	if i < 0 || m.detector.faults.any(yieldsTrunks) { // a faulty gateway would only hold the next pair up, so it just closes its link
+func (gw *gateways) leaver(now mono.Time, t *trunk, best *pair) *Peer {
+	i := slices.IndexFunc(gw.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
+	if i < 0 || gw.health.detector.faults.any(yieldsTrunks) { // a faulty gateway would only hold the next pair up, so it just closes its link
 		return nil
 	}
-	peer := m.peers[i]
-	draining := slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self && p.far == peer.Relay && p.draining })
+	peer := gw.peers[i]
+	draining := slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == gw.self && p.far == peer.Relay && p.draining })
 	if replaced := draining && best != nil && peer != t.chosen; !replaced && !peer.theirs.retired {
 		peer.stepEnds = 0
 		return nil
@@ -35,23 +35,23 @@ func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 	if now < peer.stepEnds && !peer.theirs.retired {
 		return peer
 	}
-	m.retire(now, peer)
+	gw.linker.retire(now, peer)
 	return nil
 }
 
-func (m *Mesh) retire(now mono.Time, peer *Peer) {
-	peer.mine.retired, peer.carrying, m.changed = true, false, true
+func (lk *linker) retire(now mono.Time, peer *Peer) {
+	peer.mine.retired, peer.carrying, lk.changed = true, false, true
 	peer.legacy, peer.stepEnds = peer.Link.Retire(), now.Add(peer.partingStep())
-	m.sendGreeting(peer)
-	m.config.Log.Info("trunk handed over", "peer", peer.Name)
-	m.upper.PeerRetired(now, peer)
+	lk.sendGreeting(peer)
+	lk.config.Log.Info("trunk handed over", "peer", peer.Name)
+	lk.upper.PeerRetired(now, peer)
 }
 
 // Drain makes this relay give its trunks to others, where there are any.
-func (m *Mesh) Drain() { m.shuttingDown, m.changed = true, true }
+func (h *health) Drain() { h.shuttingDown, h.changed = true, true }
 
 // Draining reports whether Drain has been called, or the relay yields its trunks for a fault.
-func (m *Mesh) Draining() bool { return m.shuttingDown || m.detector.faults.any(yieldsTrunks) }
+func (h *health) Draining() bool { return h.shuttingDown || h.detector.faults.any(yieldsTrunks) }
 
 // Drained reports whether no trunk is left that another relay could take over. A region's last relay
 // keeps its trunks until a neighbour that its exit will cut off has had the time to say so.

@@ -100,18 +100,18 @@ func (m *Mesh) reacquaint(peer *Peer) {
 	}
 }
 
-func (m *Mesh) translate(peer *Peer) {
+func (v *view) translate(peer *Peer) {
 	if peer.idTable == nil {
 		return
 	}
 	var g idMapping
 	for theirs, name := range peer.idTable.regions {
-		if mine := slices.Index(m.roster.regionOwners, name); mine >= 0 && name != "" {
+		if mine := slices.Index(v.roster.regionOwners, name); mine >= 0 && name != "" {
 			g.known.Regions, g.regions[theirs], g.differs = g.known.Regions|onlyRegion(theirs), uint8(mine), g.differs || mine != theirs
 		}
 	}
 	for theirs, id := range peer.idTable.relays {
-		if mine := slices.Index(m.roster.placeOwners[m.self.Region], id); mine >= 0 && id != 0 {
+		if mine := slices.Index(v.roster.placeOwners[v.self.Region], id); mine >= 0 && id != 0 {
 			g.known.Relays, g.places[theirs], g.differs = g.known.Relays|1<<theirs, uint8(mine), g.differs || mine != theirs
 		}
 	}

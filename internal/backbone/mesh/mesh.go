@@ -6,16 +6,12 @@ package mesh
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/wire"
-	"trunkline/internal/base/ordered"
-	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 const (
@@ -76,65 +72,28 @@ type Upper interface {
 
 // Mesh is the state machine. After any input, call Settle and then Flush.
 type Mesh struct {
-	config  Config
-	upper   Upper
-	roster  roster
-	digest  uint32 // of the layout
-	self    *Relay
-	process uint64   // see bury
-	notices [][]byte // of deaths, in the packet that is being received
-	scratch link.Scratch
-	routed  pack.Writer   // the last datagram, for its room
-	unread  time.Duration // how long the packet that is being received lay in the socket
+	*view
+	*router
+	*health
+	*standing
+	*warnings
+	*flooder
+	*linker
+	*gateways
 
-	peers     []*Peer
-	farewells []farewell
-	byLinkID  map[uint16]*Peer
-	halves    map[cluster.RelayID]*link.Half // ready for the next handshake
-
-	records  ordered.Map[recordKey, *record]
-	numbered int    // the records that there have ever been
-	part     places // the relays of this region that can be reached inside it, this one included
-	trunks   []*trunk
-	routes   routes
-
-	detector     detector
-	shuttingDown bool
-	reclaiming   reclaiming
-
-	awake      mono.Time // since when this relay has been running without a pause
-	warm       bool
-	lastSettle mono.Time
+	process    uint64   // see bury
+	notices    [][]byte // of deaths, in the packet that is being received
+	scratch    link.Scratch
+	unread     time.Duration // how long the packet that is being received lay in the socket
+	reclaiming reclaiming
 	lastStayed mono.Time // the last settling before it began to drain
 	nextTick   mono.Time
-	changed    bool      // links or records, since the last Settle
-	connected  []int     // the regions that trunks join to this one, itself included
-	whole      bool      // every relay of those can be reached
-	cut        bool      // one cannot, and may be running
-	greatest   bool      // no other company of relays can be greater
-	minority   mono.Time // since when too few can, or zero
-	warned     mono.Time
-	strangerAt mono.Time // see warnOfStranger
-	foreign    map[cluster.RelayID]foreignHello
-	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
-	unknown    bool      // see shunned
-
-	company        protocol.Company
-	grewAt         mono.Time // when that last gained a region
-	shrankAt       mono.Time // and lost a relay
-	reach          reach     // of the part
-	partSince      mono.Time
-	outrankedUntil mono.Time // it lapses when the part changes
 }
 
 // New returns the mesh of a relay that has just started.
 func New(now mono.Time, config Config, upper Upper) *Mesh {
-	m := &Mesh{
-		config: config, upper: upper, process: config.Random.Uint64() | 1,
-		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]*link.Half{},
-		foreign: map[cluster.RelayID]foreignHello{},
-		awake:   now, lastSettle: now, changed: true,
-	}
+	m := assemble(&view{config: config, upper: upper, awake: now, lastSettle: now, changed: true})
+	m.process = config.Random.Uint64() | 1
 	m.roster.load(config.Layout)
 	m.self = m.roster.byID[config.Self]
 	m.part = m.self.only()
@@ -143,18 +102,14 @@ func New(now mono.Time, config Config, upper Upper) *Mesh {
 	return m
 }
 
-// Self is this relay.
-func (m *Mesh) Self() *Relay { return m.self }
-
-// Relay returns a relay of the cluster, or nil.
-func (m *Mesh) Relay(id cluster.RelayID) *Relay { return m.roster.byID[id] }
-
-// RegionName names the region with this number.
-func (m *Mesh) RegionName(region int) string { return m.roster.names[region] }
-
-// Version returns a version above last. One from after a restart is above those from before, if the clock is right.
-func (m *Mesh) Version(now mono.Time, last uint64) uint64 {
-	return max(last+1, uint64(max(0, now.Add(m.config.WallOffset)))/uint64(time.Millisecond))
+func assemble(v *view) *Mesh {
+	m := &Mesh{view: v, router: &router{view: v}, health: &health{view: v}}
+	m.standing = &standing{view: v, router: m.router, health: m.health}
+	m.warnings = &warnings{view: v, router: m.router, foreign: map[cluster.RelayID]foreignHello{}}
+	m.flooder = &flooder{view: v, router: m.router, health: m.health}
+	m.linker = &linker{view: v, receiver: m, byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]*link.Half{}}
+	m.gateways = &gateways{view: v, router: m.router, health: m.health, linker: m.linker}
+	return m
 }
 
 // Receive takes a packet from the link socket, and may change it. arrived is when the system got it.
@@ -270,19 +225,4 @@ func (m *Mesh) Flush(now mono.Time) mono.Time {
 		deadline = min(deadline, peer.Link.Deadline())
 	}
 	return deadline
-}
-
-func (m *Mesh) leaveTrunks(now mono.Time) {
-	for _, peer := range slices.Clone(m.peers) {
-		if peer.OnTrunk() {
-			m.hangUp(now, peer)
-		}
-	}
-}
-
-// Close ends every link, so that the neighbours need not wait out their leases.
-func (m *Mesh) Close(now mono.Time) {
-	for len(m.peers) > 0 {
-		m.hangUp(now, m.peers[0])
-	}
 }

@@ -52,17 +52,17 @@ func (s *stop) disownedBy(other stop) bool {
 }
 
 // findPaths takes stock of the adverts.
-func (m *Mesh) findPaths() {
-	r := &m.routes
+func (rt *router) findPaths() {
+	r := &rt.routes
 	r.due, r.stops, r.bars, r.lossy = mono.Never, nil, nil, false
-	for key, record := range m.records.All() {
+	for key, record := range rt.records.All() {
 		if len(record.advert.ends) == 0 {
 			continue
 		}
 		s := stop{Relay: key.origin, advert: &record.advert, path: path{exit: -1}, passed: 1 << key.origin.Region}
-		s.reached = s.Region == m.self.Region && m.part.has(s.Relay)
+		s.reached = s.Region == rt.self.Region && rt.part.has(s.Relay)
 		for i, end := range s.ends {
-			if t := m.trunkTo(end.far.Region); s.reached && s.Relay != m.self && t != nil && t.chosen == nil {
+			if t := rt.trunkTo(end.far.Region); s.reached && s.Relay != rt.self && t != nil && t.chosen == nil {
 				t.cost.inherit(&s.ends[i])
 			}
 			r.bars, r.lossy = append(r.bars, end.bars.Full, end.bars.Base), r.lossy || end.lossy
@@ -74,14 +74,14 @@ func (m *Mesh) findPaths() {
 	slices.SortFunc(r.stops, func(a, b stop) int { return cmp.Compare(a.ID, b.ID) })
 	slices.Sort(r.bars)
 	r.bars = slices.Compact(r.bars)
-	r.paths = m.search(usualToll, nil)
+	r.paths = rt.search(usualToll, nil)
 }
 
 // search is Dijkstra's, over the adverts. Every relay of a part gets the same answer,
 // so a source enters a region by one trunk. Equal paths go to the first trunk with the lowest name.
 // With explain, it notes each path's trouble, and goes even where transit is refused.
-func (m *Mesh) search(toll func(passage) time.Duration, explain func(passage) *inspect.Avoided) (found atlas) {
-	stops := slices.Clone(m.routes.stops)
+func (rt *router) search(toll func(passage) time.Duration, explain func(passage) *inspect.Avoided) (found atlas) {
+	stops := slices.Clone(rt.routes.stops)
 	for {
 		var from *stop
 		for i := range stops {
@@ -98,7 +98,7 @@ func (m *Mesh) search(toll func(passage) time.Duration, explain func(passage) *i
 			found[from.Region] = append(found[from.Region], from.path)
 		}
 		for i := range stops {
-			from.relax(&stops[i], &m.roster, toll, explain)
+			from.relax(&stops[i], &rt.roster, toll, explain)
 		}
 	}
 }

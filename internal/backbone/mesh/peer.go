@@ -1,9 +1,7 @@
 package mesh
 
 import (
-	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"trunkline/internal/backbone/link"
@@ -64,27 +62,6 @@ func (p *Peer) OnTrunk() bool { return p.trunk != nil }
 // Active reports whether the other end, too, has taken the link to carry media.
 func (p *Peer) Active() bool { return p.carrying }
 
-func (m *Mesh) peerOf(relay *Relay) *Peer {
-	for _, peer := range m.peers {
-		if peer.Relay == relay {
-			return peer
-		}
-	}
-	return nil
-}
-
-func (m *Mesh) half(relay *Relay) *link.Half {
-	for m.halves[relay.ID] == nil || m.byLinkID[m.halves[relay.ID].LinkID] != nil {
-		m.halves[relay.ID] = link.NewHalf(m.config.Random)
-	}
-	return m.halves[relay.ID]
-}
-
-// forgetEnded forgets the links that have ended, and linger no longer.
-func (m *Mesh) forgetEnded(now mono.Time) {
-	maps.DeleteFunc(m.byLinkID, func(_ uint16, p *Peer) bool { return p.ended && !p.Link.Lingers(now) })
-}
-
 func (m *Mesh) dial(now mono.Time) {
 	for _, relay := range m.roster.regions[m.self.Region] {
 		if relay != m.self && m.peerOf(relay) == nil {
@@ -95,10 +72,6 @@ func (m *Mesh) dial(now mono.Time) {
 		m.tendStandbys(now, t)
 		m.spreadIdle(now, t)
 	}
-}
-
-func (m *Mesh) open(relay *Relay) {
-	m.config.Transmit(relay.ID, link.Open(m.config.Keys[0], m.self.ID, relay.ID, m.half(relay), m.config.Keys...))
 }
 
 func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
@@ -140,77 +113,11 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 	m.changed = m.changed || t != nil // so that the greeting goes with the confirm
 }
 
-func (m *Mesh) carry(now mono.Time, peer *Peer) {
-	peer.carrying, m.changed = true, true
-	if peer.trunk != nil {
-		if peer.trunk.legacy.Measured {
-			peer.Link.Succeed(now, peer.trunk.legacy)
-		} else if now.Sub(peer.trunk.wideAt) < inheritSpan {
-			peer.Link.Inherit(now)
-		}
-		m.config.Log.Info("trunk taken", "peer", peer.Name)
-	}
-	m.introduce(now, peer)
-	if peer.trunk != nil {
-		peer.trunk.goneAt = 0 // whoever follows this link follows a living gateway
-	}
-}
-
-func (m *Mesh) introduce(now mono.Time, peer *Peer) {
-	if peer.known {
-		return
-	}
-	peer.known = true
-	if peer.OnTrunk() && now.Sub(peer.trunk.goneAt) > inheritSpan { // the last link may carry until its far end has heard of the close
-		peer.heldUntil = now.Add(max(peer.Link.LeastRTT(), 2*peer.trunk.cost.delay)) // a new link has measured nothing
-	}
-	m.upper.PeerUp(now, peer)
-}
-
-// release hands on the messages that were held, once that is due.
-func (m *Mesh) release(now mono.Time, peer *Peer) {
-	if peer.known && now >= peer.heldUntil {
-		for _, message := range peer.held {
-			m.upper.Message(now, peer, message)
-		}
-		peer.held = nil
-	}
-}
-
 // readOn comes before each packet. A relay that wakes from a stop takes the media in its socket, unless that is too late to play.
 func (p *Peer) readOn(now mono.Time) {
 	if !p.ended && !p.Link.Alive(now) && p.ranOut == 0 && p.mesh.unread < wire.MaxLate {
 		p.ranOut = p.Link.LastHeard()
 		p.Link.ReadOn(now)
-	}
-}
-
-func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
-	peer.Link.Close(now)
-	m.remove(now, peer)
-}
-
-func (m *Mesh) remove(now mono.Time, peer *Peer) {
-	m.peers = slices.DeleteFunc(m.peers, func(p *Peer) bool { return p == peer })
-	peer.ended = true
-	if peer.mine.offer || peer.Link.Lingers(now) {
-		peer.Link.Linger()
-	} else {
-		delete(m.byLinkID, peer.linkID)
-	}
-	m.changed = true
-	if peer.carrying {
-		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(cmp.Or(peer.ranOut, peer.Link.LastHeard())))
-	}
-	m.disown(now, peer)
-}
-
-// disown ends what a link stood for in the Upper layer.
-func (m *Mesh) disown(now mono.Time, peer *Peer) {
-	if peer.known {
-		peer.known, peer.carrying = false, false
-		m.returnTickets(peer)
-		m.upper.PeerDown(now, peer)
 	}
 }
 

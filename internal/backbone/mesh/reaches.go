@@ -3,7 +3,7 @@ package mesh
 import "trunkline/internal/config/cluster"
 
 // Reaches is Reachable for an id, which may be of no relay.
-func (m *Mesh) Reaches(id cluster.RelayID) bool {
-	relay := m.Relay(id)
-	return relay != nil && m.Reachable(relay)
+func (rt *router) Reaches(id cluster.RelayID) bool {
+	relay := rt.Relay(id)
+	return relay != nil && rt.Reachable(relay)
 }

@@ -63,32 +63,32 @@ const (
 	farTurns
 )
 
-func (m *Mesh) writeStatus(own status) []byte {
-	here := m.self.Region
-	w := tagged.Writer(nil).Bytes(statusHears, m.roster.write(here, own.hears)).
-		Bytes(statusUnheard, m.roster.write(here, m.roster.whole(here)&^own.hears&^m.self.only())).Bool(statusDraining, own.draining).
-		Bytes(statusAccused, m.roster.write(here, own.accused)).Bool(statusBusy, own.busy).Bool(statusGrey, own.grey)
+func (v *view) writeStatus(own status) []byte {
+	here := v.self.Region
+	w := tagged.Writer(nil).Bytes(statusHears, v.roster.write(here, own.hears)).
+		Bytes(statusUnheard, v.roster.write(here, v.roster.whole(here)&^own.hears&^v.self.only())).Bool(statusDraining, own.draining).
+		Bytes(statusAccused, v.roster.write(here, own.accused)).Bool(statusBusy, own.busy).Bool(statusGrey, own.grey)
 	for _, c := range own.crossings {
-		w = w.Item(statusCrossing, m.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
+		w = w.Item(statusCrossing, v.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
-			Bytes(farOthersPart, m.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
+			Bytes(farOthersPart, v.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
 			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide).Bool(farRetired, c.retired).
 			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)).
-			Bool(farOpen, c.legacy.Open).Bytes(farUnlinked, m.roster.writeRegions(c.farUnlinked)).Bool(farYields, c.farYields).Uint(farTurns, c.turns))
+			Bool(farOpen, c.legacy.Open).Bytes(farUnlinked, v.roster.writeRegions(c.farUnlinked)).Bool(farYields, c.farYields).Uint(farTurns, c.turns))
 	}
 	return w
 }
 
-func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
-	read := status{hears: m.roster.read(region, f.Bytes(statusHears)), draining: f.Bool(statusDraining), grey: f.Bool(statusGrey)}
-	read.knows = read.hears | m.roster.read(region, f.Bytes(statusUnheard))
-	read.accused, read.busy = m.roster.read(region, f.Bytes(statusAccused)), f.Bool(statusBusy)
+func (v *view) readStatus(region int, f *tagged.Fields) status {
+	read := status{hears: v.roster.read(region, f.Bytes(statusHears)), draining: f.Bool(statusDraining), grey: f.Bool(statusGrey)}
+	read.knows = read.hears | v.roster.read(region, f.Bytes(statusUnheard))
+	read.accused, read.busy = v.roster.read(region, f.Bytes(statusAccused)), f.Bool(statusBusy)
 	for c := range f.Messages(statusCrossing) {
-		if far, part := m.readFar(&c); far != nil {
+		if far, part := v.readFar(&c); far != nil {
 			read.crossings = append(read.crossings, crossing{
-				far: far, farPart: part, farReach: reach(c.Uint(farReach)), farUnlinked: m.roster.readRegions(c.Bytes(farUnlinked)),
+				far: far, farPart: part, farReach: reach(c.Uint(farReach)), farUnlinked: v.roster.readRegions(c.Bytes(farUnlinked)),
 				farYields: c.Bool(farYields), farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
-				others:  claimant{m.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
+				others:  claimant{v.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
 				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired), turns: c.Uint(farTurns),
 				legacy: congestion.Legacy{
 					Measured: c.Bool(farMeasured), Capacity: units.Rate(min(c.Uint(farCapacity), uint64(units.Unlimited))),
@@ -100,21 +100,21 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 	return read
 }
 
-func (m *Mesh) writeAdvert(own advert) []byte {
-	w := tagged.Writer(nil).Bytes(advertPart, m.roster.write(m.self.Region, own.part)).Bool(advertTerminal, own.terminal).
-		Bytes(advertDead, m.roster.write(m.self.Region, own.dead))
+func (v *view) writeAdvert(own advert) []byte {
+	w := tagged.Writer(nil).Bytes(advertPart, v.roster.write(v.self.Region, own.part)).Bool(advertTerminal, own.terminal).
+		Bytes(advertDead, v.roster.write(v.self.Region, own.dead))
 	for _, end := range own.ends {
-		w = w.Item(advertEnd, m.writeFar(end.far, end.farPart).Uint(farDelay, uint64(end.delay/time.Microsecond)).
+		w = w.Item(advertEnd, v.writeFar(end.far, end.farPart).Uint(farDelay, uint64(end.delay/time.Microsecond)).
 			Uint(farPrice, uint64(end.price/time.Microsecond)).Bool(farLossy, end.lossy).
 			Uint(farFullBar, uint64(end.bars.Full)).Uint(farBaseBar, uint64(end.bars.Base)))
 	}
 	return w
 }
 
-func (m *Mesh) readAdvert(region int, f *tagged.Fields) advert {
-	read := advert{part: m.roster.read(region, f.Bytes(advertPart)), terminal: f.Bool(advertTerminal), dead: m.roster.read(region, f.Bytes(advertDead))}
+func (v *view) readAdvert(region int, f *tagged.Fields) advert {
+	read := advert{part: v.roster.read(region, f.Bytes(advertPart)), terminal: f.Bool(advertTerminal), dead: v.roster.read(region, f.Bytes(advertDead))}
 	for end := range f.Messages(advertEnd) {
-		if far, part := m.readFar(&end); far != nil {
+		if far, part := v.readFar(&end); far != nil {
 			read.ends = append(read.ends, trunkEnd{
 				far: far, farPart: part, delay: microseconds(&end, farDelay), price: microseconds(&end, farPrice),
 				lossy: end.Bool(farLossy), bars: Bars{Full: Lot(end.Uint(farFullBar)), Base: Lot(end.Uint(farBaseBar))},
@@ -128,15 +128,15 @@ func microseconds(f *tagged.Fields, tag tagged.Tag) time.Duration {
 	return time.Duration(uint32(f.Uint(tag))) * time.Microsecond
 }
 
-func (m *Mesh) writeFar(far *Relay, part places) tagged.Writer {
-	return tagged.Writer(nil).Uint32(farRelay, uint32(far.ID)).Bytes(farPart, m.roster.write(far.Region, part))
+func (v *view) writeFar(far *Relay, part places) tagged.Writer {
+	return tagged.Writer(nil).Uint32(farRelay, uint32(far.ID)).Bytes(farPart, v.roster.write(far.Region, part))
 }
 
 // readFar returns a nil relay if it is not known.
-func (m *Mesh) readFar(f *tagged.Fields) (*Relay, places) {
-	far := m.Relay(cluster.RelayID(f.Uint32(farRelay)))
+func (v *view) readFar(f *tagged.Fields) (*Relay, places) {
+	far := v.Relay(cluster.RelayID(f.Uint32(farRelay)))
 	if far == nil {
 		return nil, 0
 	}
-	return far, m.roster.read(far.Region, f.Bytes(farPart))
+	return far, v.roster.read(far.Region, f.Bytes(farPart))
 }

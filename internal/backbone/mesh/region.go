@@ -1,13 +1,13 @@
 package mesh
 
 // InMajority reports whether this relay's part is the greater part of its region. At most one part is.
-func (m *Mesh) InMajority() bool {
-	return m.part.beats(m.roster.whole(m.self.Region)&^m.part, m.roster.regions[m.self.Region])
+func (v *view) InMajority() bool {
+	return v.part.beats(v.roster.whole(v.self.Region)&^v.part, v.roster.regions[v.self.Region])
 }
 
 // Listed is the regions of the cluster file.
-func (m *Mesh) Listed() (regions RegionSet) {
-	for number, name := range m.roster.names {
+func (v *view) Listed() (regions RegionSet) {
+	for number, name := range v.roster.names {
 		if name != "" {
 			regions |= onlyRegion(number)
 		}
@@ -16,4 +16,4 @@ func (m *Mesh) Listed() (regions RegionSet) {
 }
 
 // Sole reports whether the cluster file has no other relay in this region.
-func (m *Mesh) Sole() bool { return len(m.roster.regions[m.self.Region]) == 1 }
+func (v *view) Sole() bool { return len(v.roster.regions[v.self.Region]) == 1 }

@@ -87,9 +87,9 @@ func (m *Mesh) loadLayout(layout *cluster.Layout) {
 
 // shunned reports whether a relay of this part does not have this one in its file. That relay cannot
 // see this one's trunks, and would open second links on them.
-func (m *Mesh) shunned() bool {
-	for relay := range m.roster.each(m.self.Region, m.part&^m.self.only()) {
-		if record := m.records.Get(recordKey{kindStatus, relay}); record != nil && !record.status.knows.has(m.self) {
+func (v *view) shunned() bool {
+	for relay := range v.roster.each(v.self.Region, v.part&^v.self.only()) {
+		if record := v.records.Get(recordKey{kindStatus, relay}); record != nil && !record.status.knows.has(v.self) {
 			return true
 		}
 	}

@@ -6,12 +6,20 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/pack"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 
 // pathDelay lets the adverts of one event arrive before paths are found again.
 const pathDelay = 20 * time.Millisecond
+
+// router finds the way to each relay.
+type router struct {
+	*view
+	routes routes
+	routed pack.Writer // the last datagram, for its room
+}
 
 // routes leads each relay along the least cost to every other. Following it from all relays to a
 // source's home gives that source's tree, unless a trunk bars the source: see Tree.
@@ -45,17 +53,17 @@ func (r *routes) reconsider(now mono.Time) { r.due = min(r.due, now.Add(pathDela
 
 // NextHop returns the link that leads towards a relay. It is nil for this relay, for one that
 // cannot be reached, and at a trunk's next gateway until it has made its offer.
-func (m *Mesh) NextHop(to *Relay) *Peer { return m.nextHop(&m.routes.paths, to) }
+func (rt *router) NextHop(to *Relay) *Peer { return rt.nextHop(&rt.routes.paths, to) }
 
-func (m *Mesh) nextHop(paths *atlas, to *Relay) *Peer {
+func (rt *router) nextHop(paths *atlas, to *Relay) *Peer {
 	if to == nil || to.gone {
 		return nil
 	}
 	var next *Peer
-	if to.Region == m.self.Region {
-		next = m.routes.local[to.Place]
+	if to.Region == rt.self.Region {
+		next = rt.routes.local[to.Place]
 	} else if path := paths.to(to); path != nil {
-		next = m.routes.exits[path.exit]
+		next = rt.routes.exits[path.exit]
 	}
 	if next == nil || !next.known || next.mine.retired {
 		return nil
@@ -64,29 +72,29 @@ func (m *Mesh) nextHop(paths *atlas, to *Relay) *Peer {
 }
 
 // LeadsTo reports whether peer is the next hop to some part of another region.
-func (m *Mesh) LeadsTo(peer *Peer, region int) bool {
-	return slices.ContainsFunc(m.routes.paths[region], func(p path) bool { return m.routes.exits[p.exit] == peer })
+func (rt *router) LeadsTo(peer *Peer, region int) bool {
+	return slices.ContainsFunc(rt.routes.paths[region], func(p path) bool { return rt.routes.exits[p.exit] == peer })
 }
 
 // Reachable reports whether there is a path to a relay.
-func (m *Mesh) Reachable(relay *Relay) bool {
-	if relay.Region == m.self.Region {
-		return m.part.has(relay) && !relay.gone
+func (rt *router) Reachable(relay *Relay) bool {
+	if relay.Region == rt.self.Region {
+		return rt.part.has(relay) && !relay.gone
 	}
-	return m.pathTo(relay) != nil
+	return rt.pathTo(relay) != nil
 }
 
 // Delay is about how long a packet from a relay takes, or zero inside the region and with no path.
-func (m *Mesh) Delay(from *Relay) time.Duration {
-	if path := m.pathTo(from); path != nil {
+func (rt *router) Delay(from *Relay) time.Duration {
+	if path := rt.pathTo(from); path != nil {
 		return path.delay
 	}
 	return 0
 }
 
 // Farthest is at least the longest round trip to a relay in reach.
-func (m *Mesh) Farthest() (roundTrip time.Duration) {
-	for _, paths := range m.routes.paths {
+func (rt *router) Farthest() (roundTrip time.Duration) {
+	for _, paths := range rt.routes.paths {
 		for _, path := range paths {
 			roundTrip = max(roundTrip, path.roundTrip)
 		}
@@ -95,14 +103,14 @@ func (m *Mesh) Farthest() (roundTrip time.Duration) {
 }
 
 // Hears reports whether a and b are other relays of this region, and a says that it has a link to b.
-func (m *Mesh) Hears(a, b *Relay) bool {
+func (v *view) Hears(a, b *Relay) bool {
 	return a.report != nil && b.Region == a.Region && a.report.status.hears.has(b)
 }
 
 // HearsItsPart reports whether this relay has a link of its own to each that it reaches in its region.
-func (m *Mesh) HearsItsPart() bool { return m.part&^m.ownStatus().hears == m.self.only() }
+func (h *health) HearsItsPart() bool { return h.part&^h.ownStatus().hears == h.self.only() }
 
-func (m *Mesh) pathTo(relay *Relay) *path { return m.routes.paths.to(relay) }
+func (rt *router) pathTo(relay *Relay) *path { return rt.routes.paths.to(relay) }
 
 func (a *atlas) to(relay *Relay) *path {
 	paths := a[relay.Region]
@@ -120,7 +128,7 @@ func (m *Mesh) findPart(now mono.Time) {
 	part := m.self.only()
 	for queue := []*Relay{m.self}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
-		for to := range m.roster.each(m.self.Region, m.statusOf(from).hears&^part) {
+		for to := range m.roster.each(m.self.Region, m.health.statusOf(from).hears&^part) {
 			if m.Hears(to, from) {
 				part, queue = part|to.only(), append(queue, to)
 				m.routes.first[to.Place] = cmp.Or(m.routes.first[from.Place], to)
@@ -143,46 +151,46 @@ func (m *Mesh) findPart(now mono.Time) {
 	m.routes.reconsider(now)
 }
 
-func (m *Mesh) findHops() {
-	for place, first := range m.routes.first {
-		m.routes.local[place] = nil
+func (rt *router) findHops() {
+	for place, first := range rt.routes.first {
+		rt.routes.local[place] = nil
 		if first != nil {
-			m.routes.local[place] = m.peerOf(first)
+			rt.routes.local[place] = rt.peerOf(first)
 		}
 	}
 	// A trunk that only others have in their files is found by its advert.
-	clear(m.routes.exits[:])
-	for near := range m.roster.each(m.self.Region, m.part) {
-		if record := m.records.Get(recordKey{kindAdvert, near}); record != nil {
+	clear(rt.routes.exits[:])
+	for near := range rt.roster.each(rt.self.Region, rt.part) {
+		if record := rt.records.Get(recordKey{kindAdvert, near}); record != nil {
 			for _, end := range record.advert.ends {
-				m.routes.exits[end.far.Region] = m.routes.local[near.Place]
+				rt.routes.exits[end.far.Region] = rt.routes.local[near.Place]
 			}
 		}
 	}
-	for _, t := range m.trunks {
+	for _, t := range rt.trunks {
 		near := t.gateway
 		if best := t.best(); near == nil && best != nil { // demand and tickets go to the next gateway at once
 			near = best.near
 		}
 		switch near {
 		case nil:
-			m.routes.exits[t.far] = nil
-		case m.self:
-			m.routes.exits[t.far] = t.chosen
+			rt.routes.exits[t.far] = nil
+		case rt.self:
+			rt.routes.exits[t.far] = t.chosen
 		default:
-			m.routes.exits[t.far] = m.routes.local[near.Place]
+			rt.routes.exits[t.far] = rt.routes.local[near.Place]
 		}
 	}
 }
 
 // findWays gives each region and relay to the link that leads there.
-func (m *Mesh) findWays() {
-	clear(m.routes.trees)
-	ways := m.waysOf(&m.routes.paths)
-	for _, peer := range m.peers {
+func (rt *router) findWays() {
+	clear(rt.routes.trees)
+	ways := rt.waysOf(&rt.routes.paths)
+	for _, peer := range rt.peers {
 		peer.Ways = Tickets{Regions: ways[peer]}
 	}
-	for place, peer := range m.routes.local {
+	for place, peer := range rt.routes.local {
 		if peer != nil {
 			peer.Ways.Relays |= 1 << place
 		}
@@ -190,14 +198,14 @@ func (m *Mesh) findWays() {
 }
 
 // waysOf returns the regions that each link leads to. Of a split region, the greatest part counts.
-func (m *Mesh) waysOf(all *atlas) map[*Peer]RegionSet {
+func (rt *router) waysOf(all *atlas) map[*Peer]RegionSet {
 	ways := map[*Peer]RegionSet{}
 	for region, paths := range all {
 		if len(paths) == 0 {
 			continue
 		}
 		exit := slices.MaxFunc(paths, func(a, b path) int { return cmp.Compare(a.part.count(), b.part.count()) }).exit
-		ways[m.routes.exits[exit]] |= onlyRegion(region)
+		ways[rt.routes.exits[exit]] |= onlyRegion(region)
 	}
 	return ways
 }

@@ -3,9 +3,9 @@ package mesh
 import "trunkline/internal/sys/mono"
 
 // SendBy is the earliest link.Link.SendBy.
-func (m *Mesh) SendBy() mono.Time {
+func (v *view) SendBy() mono.Time {
 	by := mono.Never
-	for _, peer := range m.peers {
+	for _, peer := range v.peers {
 		by = min(by, peer.Link.SendBy())
 	}
 	return by

@@ -59,39 +59,39 @@ func (t *trunk) noteReached(now mono.Time) {
 }
 
 // unlinked returns the neighbouring regions that this part has had the time to dial, and has no link with.
-func (m *Mesh) unlinked(now mono.Time) (regions RegionSet) {
-	for _, t := range m.trunks {
-		if t.reached == 0 && now.Sub(m.partSince) >= t.dialTime() {
+func (v *view) unlinked(now mono.Time) (regions RegionSet) {
+	for _, t := range v.trunks {
+		if t.reached == 0 && now.Sub(v.partSince) >= t.dialTime() {
 			regions |= onlyRegion(t.far)
 		}
 	}
 	return regions
 }
 
-func (m *Mesh) ownReach(now mono.Time) (total reach) {
-	dialling := slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now.Sub(m.partSince) < t.dialTime() })
-	if dialling || m.part == m.roster.whole(m.self.Region) {
+func (v *view) ownReach(now mono.Time) (total reach) {
+	dialling := slices.ContainsFunc(v.trunks, func(t *trunk) bool { return now.Sub(v.partSince) < t.dialTime() })
+	if dialling || v.part == v.roster.whole(v.self.Region) {
 		return 0
 	}
 	count := func(region int, set places) {
-		for i, relay := range m.roster.regions[region] {
+		for i, relay := range v.roster.regions[region] {
 			if set.has(relay) {
 				// Squares favour low names, and keep {a-1, b-2} from a tie with {a-2, b-1}.
-				rank := reach(m.roster.namedFrom[region] - i)
+				rank := reach(v.roster.namedFrom[region] - i)
 				total += reachRelay + rank*rank
 			}
 		}
 	}
-	count(m.self.Region, m.part)
+	count(v.self.Region, v.part)
 	var behind RegionSet
-	open := m.roster.adjacent
-	for _, t := range m.trunks {
+	open := v.roster.adjacent
+	for _, t := range v.trunks {
 		open.cut(t.far, t.unlinked)
 	}
-	for _, t := range m.trunks {
+	for _, t := range v.trunks {
 		count(t.far, t.reached)
 		if t.reached != 0 {
-			behind |= open.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
+			behind |= open.joined(t.far, AllRegions&^onlyRegion(v.self.Region))
 		}
 	}
 	return total + reach(behind.count())*reachRegion
@@ -110,41 +110,41 @@ func (t *trunk) rivalsOf(peer *Peer, best *pair) (others claimant, favoured bool
 
 // outranked reports whether the far side of some trunk favours another part of this region. Then
 // this part gives up all trunks, so that its clients move there.
-func (m *Mesh) outranked(now mono.Time) bool {
+func (gw *gateways) outranked(now mono.Time) bool {
 	var beaten, winning bool
-	for _, t := range m.trunks {
+	for _, t := range gw.trunks {
 		spurns := false
 		for _, p := range t.pairs {
-			if p.others.part == 0 || p.others.part&m.part != 0 {
+			if p.others.part == 0 || p.others.part&gw.part != 0 {
 				continue
 			}
-			loses := m.losesTo(p.others)
+			loses := gw.losesTo(p.others)
 			spurns, winning = spurns || loses && p.spurned, winning || !loses && !p.spurned
 		}
-		if t.spurns && !spurns && len(t.pairs) > 0 && m.outrankedUntil != 0 {
-			m.outrankedUntil = min(m.outrankedUntil, now.Add(relentSpan))
+		if t.spurns && !spurns && len(t.pairs) > 0 && gw.outrankedUntil != 0 {
+			gw.outrankedUntil = min(gw.outrankedUntil, now.Add(relentSpan))
 		}
 		t.spurnsNow = spurns
 		t.spurns, beaten = spurns || t.spurns && len(t.pairs) == 0, beaten || spurns
 	}
 	if beaten {
-		m.giveWay(now)
-	} else if m.outrankedUntil != 0 && (winning || now >= m.outrankedUntil) {
-		m.outrankedUntil, m.changed = 0, true
+		gw.giveWay(now)
+	} else if gw.outrankedUntil != 0 && (winning || now >= gw.outrankedUntil) {
+		gw.outrankedUntil, gw.changed = 0, true
 	}
-	return m.outrankedUntil != 0
+	return gw.outrankedUntil != 0
 }
 
-func (m *Mesh) losesTo(other claimant) bool {
-	return other.part&m.part == 0 && other.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
+func (gw *gateways) losesTo(other claimant) bool {
+	return other.part&gw.part == 0 && other.beats(claimant{gw.part, gw.reach}, gw.roster.regions[gw.self.Region])
 }
 
-func (m *Mesh) giveWay(now mono.Time) {
-	if m.outrankedUntil == 0 {
-		m.changed = true
-		m.config.Log.Info("the region is split, and another part gets its trunks")
+func (gw *gateways) giveWay(now mono.Time) {
+	if gw.outrankedUntil == 0 {
+		gw.changed = true
+		gw.config.Log.Info("the region is split, and another part gets its trunks")
 	}
-	m.outrankedUntil = now.Add(outrankedSpan)
+	gw.outrankedUntil = now.Add(outrankedSpan)
 }
 
 // noteMerging suspends the choice between far parts while they may be one again. As a split heals, the two
@@ -165,42 +165,42 @@ func (t *trunk) noteGrowth(now mono.Time) {
 
 // mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
 // other two parts may have a link too, and it takes a dial, on this trunk or another, to learn which pair is to give way.
-func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
-	heard, _ := m.links(now, m.self.Region) // the leases of one cut do not end together
-	t, near, far := peer.trunk, m.part&(heard|m.self.only()), peer.theirs.part&^peer.theirs.unheard
-	if near == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
+func (gw *gateways) mustWait(now mono.Time, peer *Peer) bool {
+	heard, _ := gw.links(now, gw.self.Region) // the leases of one cut do not end together
+	t, near, far := peer.trunk, gw.part&(heard|gw.self.only()), peer.theirs.part&^peer.theirs.unheard
+	if near == gw.roster.whole(gw.self.Region) || far == gw.roster.whole(t.far) {
 		peer.doubtedAt = 0
 		return false
 	}
 	peer.doubtedAt = cmp.Or(peer.doubtedAt, now)
 	mayCarryOn := t.farGateway != nil && !far.has(t.farGateway) && now.Sub(t.lostAt) < meetCluster
-	if !mayCarryOn && 2*(near.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
+	if !mayCarryOn && 2*(near.count()+far.count()) > len(gw.roster.regions[gw.self.Region])+len(t.ranked) {
 		return false
 	}
-	since := now.Sub(min(m.partSince, t.farWholeAt))
-	if m.part == m.roster.whole(m.self.Region) {
+	since := now.Sub(min(gw.partSince, t.farWholeAt))
+	if gw.part == gw.roster.whole(gw.self.Region) {
 		since = now.Sub(t.farWholeAt)
 		if since == 0 && now.Sub(peer.doubtedAt) > link.Lease { // both regions are whole, by way of relays that hear both sides
 			return false
 		}
 	}
 	// Both ends wait, since the far one may have offered before it knew how many are cut off.
-	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return since < t.dialTime() })
+	return slices.ContainsFunc(gw.trunks, func(t *trunk) bool { return since < t.dialTime() })
 }
 
 // otherParts returns the other parts of this region that are joined to this one through other regions,
 // and whether one of them is greater. No far side need have links with both.
-func (m *Mesh) otherParts() (all places, greater bool) {
-	if m.part == m.roster.whole(m.self.Region) {
+func (rt *router) otherParts() (all places, greater bool) {
+	if rt.part == rt.roster.whole(rt.self.Region) {
 		return 0, false
 	}
-	for _, t := range m.trunks {
+	for _, t := range rt.trunks {
 		for _, p := range t.pairs {
 			all |= p.others.part
 		}
 		for _, far := range t.ranked {
-			if near, _ := m.otherLink(far); near != 0 {
-				all, greater = all|near, greater || near.beats(m.part, m.roster.regions[m.self.Region])
+			if near, _ := rt.otherLink(far); near != 0 {
+				all, greater = all|near, greater || near.beats(rt.part, rt.roster.regions[rt.self.Region])
 			}
 		}
 	}

@@ -21,64 +21,50 @@ const (
 
 // isCandidate reports whether this relay is among the best of its part that can reach the far side.
 // It leaves out the relays of absent.
-func (m *Mesh) isCandidate(t *trunk, absent places) bool {
-	better := t.linked() &^ m.self.only()
-	if !m.Draining() {
-		better &= t.ahead(m.self)
+func (gw *gateways) isCandidate(t *trunk, absent places) bool {
+	better := t.linked() &^ gw.self.only()
+	if !gw.health.Draining() {
+		better &= t.ahead(gw.self)
 	}
-	watched := m.detector.faults.any(greyTrunks) // only its links can show that it has healed
-	return m.warm && !m.unknown && (watched || (better&^absent).count() < standbys)
+	watched := gw.health.detector.faults.any(greyTrunks) // only its links can show that it has healed
+	return gw.warm && !gw.unknown && (watched || (better&^absent).count() < standbys)
 }
 
 // standbyLinks returns this relay's best links across a trunk, if it should keep any.
-func (m *Mesh) standbyLinks(t *trunk) []*Peer {
-	if !m.isCandidate(t, 0) {
+func (gw *gateways) standbyLinks(t *trunk) []*Peer {
+	if !gw.isCandidate(t, 0) {
 		return nil
 	}
-	return m.bestLinks(t, 0)
+	return gw.bestLinks(t, 0)
 }
 
-func (m *Mesh) bestLinks(t *trunk, absent places) (best []*Peer) {
+func (v *view) bestLinks(t *trunk, absent places) (best []*Peer) {
 	for _, relay := range succession(t.ranked, t.farGateway) {
-		if peer := m.peerOf(relay); peer != nil && !peer.theirs.draining && !absent.has(relay) && len(best) < standbys {
+		if peer := v.peerOf(relay); peer != nil && !peer.theirs.draining && !absent.has(relay) && len(best) < standbys {
 			best = append(best, peer)
 		}
 	}
 	return best
 }
 
-// links returns the relays of a region that this one has links with: those that it hears, and those whose link may be about to end.
-func (m *Mesh) links(now mono.Time, region int) (heard, quiet places) {
-	for _, peer := range m.peers {
-		switch {
-		case peer.Region != region:
-		case peer.Link.Quiet(now): // so others are dialled already
-			quiet |= peer.only()
-		default:
-			heard |= peer.only()
-		}
-	}
-	return heard, quiet
-}
-
 // tendStandbys closes spare links, and dials one far relay that would make a better standby.
-func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
-	for _, peer := range slices.Clone(m.peers) {
+func (gw *gateways) tendStandbys(now mono.Time, t *trunk) {
+	for _, peer := range slices.Clone(gw.peers) {
 		if peer.trunk == t && !peer.mine.retired && !peer.mine.keep && !peer.theirs.keep && now.Sub(peer.since) > spareLife {
-			m.hangUp(now, peer)
+			gw.linker.hangUp(now, peer)
 		}
 	}
-	_, quiet := m.links(now, m.self.Region)
-	if !m.isCandidate(t, quiet) {
+	_, quiet := gw.links(now, gw.self.Region)
+	if !gw.isCandidate(t, quiet) {
 		t.shortAt = 0
 		return
 	}
 	t.shortAt = cmp.Or(t.shortAt, now)
-	if now.Sub(t.shortAt) < firstDial && m.othersDialFirst(t, quiet) {
+	if now.Sub(t.shortAt) < firstDial && gw.othersDialFirst(t, quiet) {
 		return
 	}
-	_, farQuiet := m.links(now, t.far)
-	wanted := m.wanted(t, farQuiet)
+	_, farQuiet := gw.links(now, t.far)
+	wanted := gw.wanted(t, farQuiet)
 	if len(wanted) == 0 {
 		t.dialled = 0
 		return
@@ -86,18 +72,18 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 	if now < t.thinUntil && t.gateway != nil && now.Sub(t.dialledAt) < thinDialGap {
 		return
 	}
-	m.open(wanted[t.dialled%len(wanted)])
+	gw.linker.open(wanted[t.dialled%len(wanted)])
 	t.dialled, t.dialledAt = t.dialled+1, now
 }
 
 // othersDialFirst keeps a whole region from dialling for one standby's place, while the trunk still has a link.
-func (m *Mesh) othersDialFirst(t *trunk, absent places) bool {
-	if t.linked()&^absent == 0 || slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self }) {
+func (gw *gateways) othersDialFirst(t *trunk, absent places) bool {
+	if t.linked()&^absent == 0 || slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == gw.self }) {
 		return false
 	}
 	better := 0
-	for relay := range m.roster.each(m.self.Region, t.ahead(m.self)&m.part&^absent) {
-		if !m.statusOf(relay).draining {
+	for relay := range gw.roster.each(gw.self.Region, t.ahead(gw.self)&gw.part&^absent) {
+		if !gw.health.statusOf(relay).draining {
 			better++
 		}
 	}
@@ -105,21 +91,21 @@ func (m *Mesh) othersDialFirst(t *trunk, absent places) bool {
 }
 
 // wanted lists the far relays that are worth a dial, best first.
-func (m *Mesh) wanted(t *trunk, quiet places) (wanted []*Relay) {
-	kept := m.bestLinks(t, quiet)
+func (v *view) wanted(t *trunk, quiet places) (wanted []*Relay) {
+	kept := v.bestLinks(t, quiet)
 	for _, relay := range succession(t.ranked, t.farGateway) {
 		if len(kept) == standbys && relay == kept[standbys-1].Relay {
 			break
 		}
 		alive := len(kept) == 0 || kept[0].theirs.part.has(relay)
-		if alive && m.peerOf(relay) == nil {
+		if alive && v.peerOf(relay) == nil {
 			wanted = append(wanted, relay)
 		}
 	}
 	// Half of the far region or less may be the lesser part of a split, and then the rest has the say.
 	if best := t.best(); best != nil && 2*best.farPart.count() <= len(t.ranked) {
 		for _, relay := range t.ranked {
-			if !best.farPart.has(relay) && m.peerOf(relay) == nil && !slices.Contains(wanted, relay) {
+			if !best.farPart.has(relay) && v.peerOf(relay) == nil && !slices.Contains(wanted, relay) {
 				wanted = append(wanted, relay)
 			}
 		}

@@ -71,18 +71,18 @@ func (s *stutter) tolerance() time.Duration {
 }
 
 // SetHalting says whether a CPU quota may stop the relay at any moment. Its links then bear with longer silences.
-func (m *Mesh) SetHalting(now mono.Time, halts bool) {
-	m.detector.stutter.halts = halts
-	m.stretchLinks(now, now)
+func (h *health) SetHalting(now mono.Time, halts bool) {
+	h.detector.stutter.halts = halts
+	h.stretchLinks(now, now)
 }
 
 // SetContended says whether the relay halts for want of a core, and not for a quota. Its waits are known, so they excuse no other stop.
-func (m *Mesh) SetContended(contended bool) { m.detector.stutter.contended = contended }
+func (h *health) SetContended(contended bool) { h.detector.stutter.contended = contended }
 
 // noteArrival takes a packet that a link has accepted. One that came in the midst of a stop shows that the stop was not the peer's too.
-func (m *Mesh) noteArrival(now, arrived mono.Time, from *Peer) {
-	if arrived.Sub(m.lastSettle) >= stopGap/2 && now.Sub(arrived) >= tick/2 && !from.OnTrunk() {
-		m.detector.stutter.outrun = true
+func (h *health) noteArrival(now, arrived mono.Time, from *Peer) {
+	if arrived.Sub(h.lastSettle) >= stopGap/2 && now.Sub(arrived) >= tick/2 && !from.OnTrunk() {
+		h.detector.stutter.outrun = true
 	}
 }
 

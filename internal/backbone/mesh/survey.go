@@ -24,26 +24,26 @@ type survey struct {
 }
 
 // surveyLinks measures every link, tells the neighbours of those in doubt, and counts their votes.
-func (m *Mesh) surveyLinks(now mono.Time) {
-	s := &m.detector.survey
+func (h *health) surveyLinks(now mono.Time) {
+	s := &h.detector.survey
 	if now < s.dueAt {
 		return
 	}
 	s.dueAt = now - now%mono.Time(round) + mono.Time(round)
-	m.sampleLinks(now)
+	h.sampleLinks(now)
 	share := 1.0
 	if s.probation.fault != 0 {
 		share = 0.5 // so that a fault near the limits does not come and go
 	}
 	var region, trunks votes
-	for _, p := range m.peers {
+	for _, p := range h.peers {
 		switch {
 		case p.gauge.rtt == 0:
 		case !p.OnTrunk():
-			m.compare(p)
+			h.compare(p)
 			region.add(&p.gauge, quality{}, share)
 		case now >= p.trunk.thinUntil: // a thin trunk has no room for readings
-			m.compare(p)
+			h.compare(p)
 			if p.gauge.theirs.usual.rtt != 0 {
 				trunks.add(&p.gauge, p.gauge.theirs.usual, share)
 			} else if p.gauge.theirsAt == 0 {
@@ -59,23 +59,23 @@ func (m *Mesh) surveyLinks(now mono.Time) {
 		found, links = greyLinks, region.against
 	}
 	s.probation.follow(now, found, links)
-	grey, fit := m.sortPart()
+	grey, fit := h.sortPart()
 	s.lan.follow(region, grey != 0)
 	if s.probation.fault != greyLinks {
 		s.replaced = false
-	} else if !s.replaced || now.Sub(m.partSince) >= redialSpan { // a grey relay loses neighbours for moments
-		s.replaced = mayLeave(m.self, grey, fit, m.roster.regions[m.self.Region])
+	} else if !s.replaced || now.Sub(h.partSince) >= redialSpan { // a grey relay loses neighbours for moments
+		s.replaced = mayLeave(h.self, grey, fit, h.roster.regions[h.self.Region])
 	}
 }
 
 // sampleLinks ends a round in each gauge. One in which the relay stood still, or its socket overflowed, says nothing of any path.
-func (m *Mesh) sampleLinks(now mono.Time) {
-	s, starved := &m.detector.survey, now.Sub(m.detector.silence.ranFrom) < round
-	if m.config.Dropped != nil {
-		dropped := m.config.Dropped()
+func (h *health) sampleLinks(now mono.Time) {
+	s, starved := &h.detector.survey, now.Sub(h.detector.silence.ranFrom) < round
+	if h.config.Dropped != nil {
+		dropped := h.config.Dropped()
 		s.dropped, starved = dropped, starved || dropped != s.dropped
 	}
-	for _, p := range m.peers {
+	for _, p := range h.peers {
 		sample := p.Link.TakeSample()
 		if starved {
 			sample = link.Sample{}
@@ -85,29 +85,29 @@ func (m *Mesh) sampleLinks(now mono.Time) {
 }
 
 // compare sends a neighbour a reading, if either end doubts their link.
-func (m *Mesh) compare(p *Peer) {
+func (h *health) compare(p *Peer) {
 	g := &p.gauge
 	mine := reading{loss: g.loss, sure: g.sure, path: g.proved()}
 	if p.OnTrunk() {
-		mine.usual = m.usualBeside(p)
+		mine.usual = h.usualBeside(p)
 		mine.doubts = g.sure >= greyLoss || mine.usual.rtt != 0 && quality{rtt: g.rtt}.exceeds(mine.usual, 0.5)
 	} else {
 		mine.doubts = quality{g.loss, g.rtt}.exceeds(quality{}, 0.5)
 		p.Link.Quicken(0)
 		if g.seen().loss >= greyLoss/2 {
-			p.Link.Quicken(max(leastQuick, quickPerRelay*time.Duration(m.part.count())))
+			p.Link.Quicken(max(leastQuick, quickPerRelay*time.Duration(h.part.count())))
 		}
 	}
 	if mine.doubts || g.theirs.doubts {
-		mine.usual = m.usualBeside(p)
+		mine.usual = h.usualBeside(p)
 		p.Link.SendMessage(mine.marshal(), link.Lazy)
 	}
 }
 
 // usualBeside is the quality of this relay's other links into a neighbour's region.
-func (m *Mesh) usualBeside(p *Peer) quality {
+func (h *health) usualBeside(p *Peer) quality {
 	others := make([]quality, 0, standbys*4)
-	for _, other := range m.peers {
+	for _, other := range h.peers {
 		if other != p && other.Region == p.Region && other.gauge.rtt != 0 {
 			others = append(others, other.gauge.seen())
 		}
@@ -116,9 +116,9 @@ func (m *Mesh) usualBeside(p *Peer) quality {
 }
 
 // sortPart returns the relays of the part that say that they are grey, and those that could take their clients.
-func (m *Mesh) sortPart() (grey, fit places) {
-	for relay := range m.roster.each(m.self.Region, m.part) {
-		if status := m.statusOf(relay); status.grey {
+func (h *health) sortPart() (grey, fit places) {
+	for relay := range h.roster.each(h.self.Region, h.part) {
+		if status := h.statusOf(relay); status.grey {
 			grey |= relay.only()
 		} else if !status.draining {
 			fit |= relay.only()

@@ -31,8 +31,8 @@ func (t Tickets) Has(u Tickets) bool { return t.And(u) == u }
 
 // Issue returns the tickets of a packet that starts at this relay. They include the numbers
 // that stand for nobody yet, so a region or relay that is added later finds its own.
-func (m *Mesh) Issue() Tickets {
-	return Tickets{AllRegions &^ onlyRegion(m.self.Region), ^uint64(m.self.only())}
+func (v *view) Issue() Tickets {
+	return Tickets{AllRegions &^ onlyRegion(v.self.Region), ^uint64(v.self.only())}
 }
 
 // Ticket is the one that a packet spends on this link.

@@ -67,8 +67,8 @@ type treeKey struct {
 }
 
 // Tree returns the routes of a source.
-func (m *Mesh) Tree(lot Lot, speaks bool) *Tree {
-	r := &m.routes
+func (rt *router) Tree(lot Lot, speaks bool) *Tree {
+	r := &rt.routes
 	i, _ := slices.BinarySearch(r.bars, lot)
 	if i == len(r.bars) {
 		return nil
@@ -76,33 +76,33 @@ func (m *Mesh) Tree(lot Lot, speaks bool) *Tree {
 	key := treeKey{r.bars[i], speaks && slices.Contains(r.bars, TopLot)}
 	if r.trees[key] == nil {
 		along := func(end func(passage) *trunkEnd) atlas {
-			return m.search(func(p passage) time.Duration { return usualToll(p) + end(p).bars.toll(key) }, nil)
+			return rt.search(func(p passage) time.Duration { return usualToll(p) + end(p).bars.toll(key) }, nil)
 		}
 		if r.trees == nil {
 			r.trees = map[treeKey]*Tree{}
 		}
 		onwards := along(func(p passage) *trunkEnd { return p.out })
-		r.trees[key] = &Tree{key, along(func(p passage) *trunkEnd { return p.back }), m.waysOf(&onwards)}
+		r.trees[key] = &Tree{key, along(func(p passage) *trunkEnd { return p.back }), rt.waysOf(&onwards)}
 	}
 	return r.trees[key]
 }
 
 // Troubled reports whether a tree may be leaving a trunk that will not make up for what it has lost or shed.
-func (m *Mesh) Troubled(tree *Tree) bool { return tree != nil || m.routes.lossy }
+func (rt *router) Troubled(tree *Tree) bool { return tree != nil || rt.routes.lossy }
 
 // Parent is NextHop in a tree.
-func (m *Mesh) Parent(tree *Tree, home *Relay) *Peer { return m.nextHop(m.towards(tree), home) }
+func (rt *router) Parent(tree *Tree, home *Relay) *Peer { return rt.nextHop(rt.towards(tree), home) }
 
-func (m *Mesh) towards(tree *Tree) *atlas {
+func (rt *router) towards(tree *Tree) *atlas {
 	if tree == nil {
-		return &m.routes.paths
+		return &rt.routes.paths
 	}
 	return &tree.towards
 }
 
 // RoundTrip is at least how long a demand takes to reach a home in a tree, and its media to come back. It is zero with no path.
-func (m *Mesh) RoundTrip(tree *Tree, home *Relay) time.Duration {
-	if path := m.towards(tree).to(home); path != nil {
+func (rt *router) RoundTrip(tree *Tree, home *Relay) time.Duration {
+	if path := rt.towards(tree).to(home); path != nil {
 		return path.roundTrip
 	}
 	return 0
@@ -129,14 +129,14 @@ func (p *Peer) Cause() inspect.Cause {
 }
 
 // Avoids says why a tree does not bring a source here along the least delay. It is nil if it does.
-func (m *Mesh) Avoids(tree *Tree, home *Relay) *inspect.Avoided {
-	shortest := m.search(func(passage) time.Duration { return 0 }, func(p passage) *inspect.Avoided {
+func (rt *router) Avoids(tree *Tree, home *Relay) *inspect.Avoided {
+	shortest := rt.search(func(passage) time.Duration { return 0 }, func(p passage) *inspect.Avoided {
 		if cause := p.cause(tree); cause != "" {
-			return &inspect.Avoided{From: m.RegionName(p.to.Region), To: m.RegionName(p.from.Region), Cause: cause}
+			return &inspect.Avoided{From: rt.RegionName(p.to.Region), To: rt.RegionName(p.from.Region), Cause: cause}
 		}
 		return nil
 	})
-	if best, is := shortest.to(home), m.towards(tree).to(home); best != nil && is != nil && (best.exit != is.exit || best.delay != is.delay) {
+	if best, is := shortest.to(home), rt.towards(tree).to(home); best != nil && is != nil && (best.exit != is.exit || best.delay != is.delay) {
 		return best.trouble
 	}
 	return nil

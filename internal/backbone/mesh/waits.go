@@ -17,23 +17,23 @@ type waits struct {
 }
 
 // watchWaits comes before any link is judged. A wait stretches the links as of its start, since it is no news of their peers.
-func (m *Mesh) watchWaits(now mono.Time) {
-	w := &m.detector.stutter.waits
-	if m.config.Queued == nil || now == w.ranAt {
+func (h *health) watchWaits(now mono.Time) {
+	w := &h.detector.stutter.waits
+	if h.config.Queued == nil || now == w.ranAt {
 		return
 	}
-	ranAt, queued := w.ranAt, m.config.Queued()
+	ranAt, queued := w.ranAt, h.config.Queued()
 	wait := min(now.Sub(ranAt), queued-w.queued)
 	w.ranAt, w.queued = now, queued
 	if ranAt != 0 && wait >= stopGap {
 		w.until = now.Add(waitSpan)
-		m.stretchLinks(ranAt, now)
+		h.stretchLinks(ranAt, now)
 	}
 }
 
 // stretchLinks gives the links that were alive at an instant the lease that the relay needs now.
-func (m *Mesh) stretchLinks(alive, now mono.Time) {
-	for _, p := range m.peers {
-		p.Link.SetHalting(alive, m.detector.stutter.halts || now < m.detector.stutter.waits.until)
+func (h *health) stretchLinks(alive, now mono.Time) {
+	for _, p := range h.peers {
+		p.Link.SetHalting(alive, h.detector.stutter.halts || now < h.detector.stutter.waits.until)
 	}
 }

@@ -69,14 +69,14 @@ func (p *Peer) turns() uint64 {
 }
 
 // spreadIdle gives up an idle trunk that is dealt to another pair. Whoever starts first would otherwise keep all of a region's trunks.
-func (m *Mesh) spreadIdle(now mono.Time, t *trunk) {
+func (gw *gateways) spreadIdle(now mono.Time, t *trunk) {
 	own := t.chosen
 	if !t.leads || own == nil || !own.carrying || own.turns() <= 2*firstTurn || own.busy(now) {
 		return
 	}
-	whole := m.part == m.roster.whole(m.self.Region) && own.theirs.part == m.roster.whole(t.far)
+	whole := gw.part == gw.roster.whole(gw.self.Region) && own.theirs.part == gw.roster.whole(t.far)
 	if whole && t.hasFirstChoice() {
-		m.config.Log.Info("an idle trunk moves to the zones that it is dealt to", "peer", own.Name)
-		m.withdraw(now, own, false)
+		gw.config.Log.Info("an idle trunk moves to the zones that it is dealt to", "peer", own.Name)
+		gw.linker.withdraw(now, own, false)
 	}
 }

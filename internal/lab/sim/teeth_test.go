@@ -81,9 +81,9 @@ var mutants = []struct {
 	}},
 	{"a relay listens on when a peer rejoins", "rejoin", audit.Resume3s, []edit{
 		// It is deaf to media only. The clients of one that hears nothing move away in time.
-		{"backbone/mesh/mesh.go", "type Mesh struct {", "type Mesh struct { deafUntil mono.Time"},
+		{"backbone/mesh/view.go", "type view struct {", "type view struct { deafUntil mono.Time"},
 		{"backbone/mesh/mesh.go", "arrived mono.Time, packet []byte) {", "arrived mono.Time, packet []byte) { if prefix, _ := wire.ParsePrefix(packet); now < m.deafUntil && (prefix.Type == wire.Media || prefix.Type == wire.Parity) { return }"},
-		{"backbone/mesh/peer.go", "m.upper.PeerUp(now, peer)", "m.upper.PeerUp(now, peer); if !peer.OnTrunk() && m.deafUntil == 0 && now.Sub(m.awake) > 6e9 { m.deafUntil = now.Add(5e9) }"},
+		{"backbone/mesh/linker.go", "lk.upper.PeerUp(now, peer)", "lk.upper.PeerUp(now, peer); if !peer.OnTrunk() && lk.deafUntil == 0 && now.Sub(lk.awake) > 6e9 { lk.deafUntil = now.Add(5e9) }"},
 	}},
 	{"parity is rationed, and does not follow every packet", "rejoin", audit.OneCopy, []edit{
 		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
