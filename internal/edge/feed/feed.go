@@ -16,6 +16,9 @@ import (
 // a second, and a margin for the jitter of the sender's last mile.
 const KeyframeInterval = 1080 * time.Millisecond
 
+// OverlapSpan is how long a client that moves relies on its last relay: a wait at the gate, and a keyframe's round trip.
+const OverlapSpan = KeyframeInterval + 200*time.Millisecond
+
 // CacheSpan is how long relays keep packets and frames. It is longer than KeyframeInterval, so
 // either the cache has a keyframe or the sender can be asked for one.
 const CacheSpan = 1300 * time.Millisecond

@@ -13,9 +13,6 @@ import (
 // marks, and plays each stream up to the first keyframe beyond its mark. The new relay starts at
 // that keyframe. So the picture runs on however long the keyframe takes, and no packet is sent twice.
 
-// overlapSpan is how long the last relay is relied on: a wait at the gate, and a keyframe's round trip.
-const overlapSpan = feed.KeyframeInterval + 200*time.Millisecond
-
 // longestHold is how long a connected client's media waits for a TakeOver, which may have been refused.
 const longestHold = 2 * time.Second
 
@@ -84,7 +81,7 @@ func (s *slot) firstFallbackAt() mono.Time {
 	case s.playsElsewhere(protocol.Low): // it ends there at its next keyframe
 		return s.assignedAt
 	case s.playsElsewhere(s.target):
-		return s.assignedAt.Add(overlapSpan)
+		return s.assignedAt.Add(feed.OverlapSpan)
 	}
 	return max(s.frameAt, s.assignedAt).Add(blankFor)
 }

@@ -245,7 +245,7 @@ func (c *Conn) sweep() mono.Time {
 	}
 	switch {
 	case c.session != nil:
-		return min(next, c.endMove(), c.session.sweep())
+		return min(next, c.endMove(), c.session.sendAway(), c.session.sweep())
 	case c.reservedBy != nil:
 		return min(next, c.keepReserved())
 	case now < joinBy:

@@ -40,6 +40,9 @@ func (c *Conn) join(r request) *refusal {
 		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}, withheld: withheld{lasts: m.ResumesAtUnmute},
 		viewed: len(agreed.Slots) == 0 && m.Saved == 0, // it has no view to state
 	}
+	if m.Overlap {
+		s.noteOverlap()
+	}
 	if why := s.checkJoin(m, agreed); why != nil {
 		return why
 	}

@@ -156,31 +156,12 @@ func (n *Node) Retry(now mono.Time) {
 	}
 }
 
-// Drain refuses joins from now on, and asks every client to move.
-func (n *Node) Drain() {
-	if !n.draining {
-		n.draining = true
-		n.moveAll(refusedDraining)
-		if count := n.Encoders(); count > 0 {
-			n.config.Log.Warn("this drain will end WHIP sessions, which cannot move", "encoders", count)
-		}
-	}
-}
-
-// Drained reports whether the last client of a draining relay has gone.
-func (n *Node) Drained() bool { return n.draining && n.watchers+n.senders == 0 }
-
 // Close ends every connection, and takes no more. Sessions stay resumable.
 func (n *Node) Close() {
 	n.closed = true
 	for c := range n.all() {
 		c.close(refusedDraining)
 	}
-}
-
-func (n *Node) moveAll(why *refusal) {
-	n.closeReserved(why)
-	n.tellAll(n.move(why))
 }
 
 func (n *Node) move(why *refusal) *protocol.Message {

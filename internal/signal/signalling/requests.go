@@ -144,6 +144,7 @@ func (s *clientSession) takeOver(m *protocol.Message) *refusal {
 		return badRequest("more than %d marks", maxMarks)
 	}
 	s.media.TakeOver(m.Marks)
+	s.noteOverlap()
 	s.conn.ack(m.ID)
 	return nil
 }

@@ -60,6 +60,9 @@ type clientSession struct {
 	leaving                      bool
 	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain, or as asked.
 	linger, superseded bool
+	// See sendAway.
+	overlapsUntil mono.Time
+	sentAway      bool
 	// waiting are the acknowledgements that depend on the store, oldest first.
 	waiting []pendingAck
 	joinAck *protocol.Message

@@ -27,7 +27,8 @@ func (n *Node) SetStranded(now mono.Time, stranded bool) {
 	case n.draining:
 	case stranded:
 		n.evacuation = evacuation{asked: n.signalled(), endsAt: now.Add(evacuationSpan)}
-		n.moveAll(refusedStranded)
+		n.closeReserved(refusedStranded)
+		n.tellAll(n.move(refusedStranded))
 	case n.stranded:
 		n.tellAll(&protocol.Message{Type: protocol.Stay})
 	}
