@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"time"
 
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/demo"
+	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/runner"
 	"trunkline/web/console"
 )
@@ -44,5 +46,19 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 		listener.Addr(), console.Path)
 	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show, Unplanned: site.Faults()}
 	options.Fleet.OnKilled = func(name string) { go site.Killed(ctx, name) }
-	return errors.Join(err, runScenario(ctx, s, options, reportFlags{}, stdout))
+	began := time.Now()
+	result, runErr := runner.Run(ctx, s, showProgress(s, options))
+	if runErr != nil || ctx.Err() == nil && time.Since(began) < c.For { // it broke off
+		return errors.Join(err, reportFlags{}.conclude(result, runErr, stdout))
+	}
+	return errors.Join(err, concludeDemo(result, stdout))
+}
+
+// concludeDemo lets a void run succeed if it kept every promise. A demo shares its machine with browsers, and measures nothing.
+func concludeDemo(result *report.Report, stdout io.Writer) error {
+	err := reportFlags{}.conclude(result, nil, stdout)
+	if !result.Valid && result.Promises.Violations() == 0 && result.Promises[audit.OrderedOnce].Checked > 0 {
+		_, err = fmt.Fprintln(stdout, "\nThe demo broke no promise. VOID means that this machine was too busy for exact timings.")
+	}
+	return err
 }

@@ -14,7 +14,7 @@ import { failureWords } from "./words.js";
 
 const ending = {
   question: "End the meeting for everyone?",
-  consequence: "Everybody is put out, and their links stop working. This cannot be undone.",
+  consequence: "Everybody is put out, and this cannot be undone. Their links still open any recording.",
   yes: "End it for everyone",
 };
 

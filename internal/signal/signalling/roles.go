@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -188,6 +189,7 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 
 // verify lets the cluster's date overrule a clock that is behind, by which every fresh token would be too early.
 func (n *Node) verify(signed string) (token.Claims, error) {
+	signed = strings.TrimSpace(signed) // one that was saved in a file ends in a line break
 	claims, err := n.verifyAt(signed, n.date())
 	if errors.Is(err, token.ErrTooEarly) {
 		return n.verifyAt(signed, n.config.Rulings.Date())
