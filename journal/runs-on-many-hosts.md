@@ -165,3 +165,13 @@ The hosts are joined by tunnels, and [the rule for those](addresses-and-tunnels.
 
 Only `sa-east`'s zone was [outside](../docs/hosts.md#a-real-loss-of-power), since the whole zone's media would be 11 Gbps between hosts. Its two machines were cut off and lost their unsynced writes as the lab stopped the rest of the zone.
 Both relays started from those disks 36 s later, logged no error, and followed the later changes of members. The run is too broken to say more.
+
+## The climb to 100,000
+
+**The questions,** written before the runs. One machine of 32 cores is full at 12,000 attendees.
+
+1. With idle trunks paced and the log of visits trickling, does 25,000 keep every promise, and is control under 2 Mbps?
+2. If so, do 50,000 on 150 relays, and then 100,000 on 285? Which figures grow with the size?
+3. How many attendees does a core serve, beside the all-hands on the same hosts?
+
+At three relays and about 1,000 attendees a host, the steps need 28, 51 and 96 hosts. One cluster grows from each to the next.
