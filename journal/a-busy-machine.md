@@ -68,7 +68,7 @@ In [a slice](waiting-out-a-switch.md) whose relays used over 70% of their cores,
 
 | Try | Result |
 |---|---|
-| A tick for the links alone | 1.96 to 1.88 cores in that loop. Its cost is cold memory for each packet, not wakes. It is kept because [hundreds of relays on a machine](../docs/scale.md) need it. |
+| A tick for the links alone | 1.96 to 1.88 cores in that loop. Its cost is cold memory for each packet, not wakes. It is kept because [hundreds of relays on a machine](../docs/architecture.md#scale) need it. |
 | Time slices of 0.3 ms for relays | p50 207 against 180 ms |
 | A thread of its own for the links, with a short slice; also with a higher priority | p50 153 and 136 against 140 ms, and 0.4 cores more |
 | A few goroutines that write all WebSockets, instead of one for each | p50 192 against 185 ms. We had been sure that Go's run queue held the keyframe up. It was the kernel's. |

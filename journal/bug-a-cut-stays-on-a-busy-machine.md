@@ -26,4 +26,4 @@ Each is one run. At 406, cb3363e had 0.85 and 1,650 violations, so the lowering 
 
 ## The memory
 
-The largest relay of the full-size runs had 200 MB against 113. A crowded relay lets its heap grow by 160% between collections, and not by 40%, and 113 × 2.6 / 1.4 is 210. That is [meant](../docs/cpu.md#how-it-knows), and was left.
+The largest relay of the full-size runs had 200 MB against 113. A crowded relay lets its heap grow by 160% between collections, and not by 40%, and 113 × 2.6 / 1.4 is 210. That is [meant](../docs/cpu.md), and was left.

@@ -8,7 +8,7 @@ This is open.
 
 **Cause.** Three things meet:
 
-1. A trunk loses a base packet, and its gateway crashes before the repair. The packet's [ticket](../docs/safety.md) for that region is spent, so no other relay may send it. Only a keyframe mends the stream.
+1. A trunk loses a base packet, and its gateway crashes before the repair. The packet's [ticket](../internal/backbone/cascade/doc.go) for that region is spent, so no other relay may send it. Only a keyframe mends the stream.
 2. That layer has just had a keyframe, so the sender may not be asked again for 1.08 s. In the trace, the lost packet was part of that keyframe.
 3. The trunk is taken over in under 400 ms. The audit counts a packet that was lost at random as one that the relay could have had, so it sees a base layer that flows.
 

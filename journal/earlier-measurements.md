@@ -103,7 +103,7 @@ trunkline load --config cluster.yaml --attendees 60 --senders 6 --tiles 2 --page
 go test ./internal/lab/sim -run NONE -bench Scale -benchtime 1x -timeout 0   # about 10 minutes
 ```
 
-These are from [the simulator](../docs/simulator.md) of an earlier release, with the files in [`scenarios/scale`](../scenarios/scale): one meeting of 32 senders on some of
+These are from [the simulator](../docs/lab.md#the-simulator) of an earlier release, with the files in [`scenarios/scale`](../scenarios/scale): one meeting of 32 senders on some of
 `global.yaml`'s regions. Relays start within 200 ms of each other. The busiest gateway crashes, and restarts 4 s later. No run broke a promise.
 
 | Relays: regions × size | Attendees a relay | All ready, ms | Control until then, kB a relay | Control in a region, kbps a relay | On a trunk, kbps: mean, worst second | Frozen streams play again, ms: p50, max | Fan-out, Mbps |
@@ -380,7 +380,7 @@ The same tests bound flapping and padding, and check that no layer stays low tha
 
 ## Other shapes
 
-`scenarios/shapes/` changes one thing at a time in a row of three regions. These figures are from [the simulator](../docs/simulator.md), where CPU is free:
+`scenarios/shapes/` changes one thing at a time in a row of three regions. These figures are from [the simulator](../docs/lab.md#the-simulator), where CPU is free:
 `TestFigures` with `-seeds 1-3 -audience 0.4`, median of the three. A run has only 30 to 85 switches, so its p99 is about its worst switch.
 
 | Shape | Switch excess p50; p99, ms | Frozen share p99 | What the slowest switches wait for |

@@ -5,7 +5,7 @@ Notes, asides and first looks each mended one such case, and four known issues r
 Short meetings went unreported, and dates came out of order. Events also waited for every deputy, and one silent deputy ended the term.
 
 **Choice.** Each relay writes to its own [stream](streams.md) when it gains or loses a meeting's clients or a source. The reporter joins those stays into runs, and each run is two events.
-The election and the book are as before, but as a state machine, so [the simulator](../docs/simulator.md) runs them. The book now has the fold's cursors and open stays too, so facts can be trimmed once a majority has saved it.
+The election and the book are as before, but as a state machine, so [the simulator](../docs/lab.md#the-simulator) runs them. The book now has the fold's cursors and open stays too, so facts can be trimmed once a majority has saved it.
 
 | Question | Chosen | Not taken |
 |---|---|---|

@@ -28,7 +28,7 @@ The recorder is that of the fourth check. It shares no code with the product and
 | `keyframe_rate` | 16,896, of which 4,119 were messages; 1.071 s apart at least |
 | `base_last`: overlapping seconds on squeezed trunks and thin lines | 84,285; **5** |
 | `explicit_refusal` | 325,066; **20** |
-| [No backlog plays](../docs/safety.md#late-media): packets | 47 million |
+| [No backlog plays](../docs/architecture.md#one-copy): packets | 47 million |
 | [Rulings](../docs/moderation.md), and [expired tokens](../docs/protocol.md#failover) | 1,083 and 31 |
 
 ## Findings

@@ -2,7 +2,7 @@
 
 **Problem.** A relay's cost should grow only with its own region and its own meetings. Control had been measured at 58 kbps a
 relay with 48 relays and 239 with 400, but those clusters differed in the size of their regions too. And `global.yaml` with 5% of its audience
-collapsed on one machine within 5 s. [docs/scale.md](../docs/scale.md) has the figures that stand. "Before" here is `bced69d`.
+collapsed on one machine within 5 s. [docs/architecture.md#scale](../docs/architecture.md#scale) has the figures that stand. "Before" here is `bced69d`.
 
 ## What grew with the cluster
 

@@ -29,7 +29,7 @@ The first round ran seed 1 on `0679fc3`, with 132 faults. The second ran seed 3 
 | `keyframe_rate` | 13,164; 1.066 s apart at least | 13,508; 1.068 s |
 | `base_last`: seconds on squeezed trunks | 943 | 932 |
 | `explicit_refusal` | 279,258; **17** | 294,344; **42** |
-| [No backlog plays](../docs/safety.md#late-media): packets | 44 million | 45 million |
+| [No backlog plays](../docs/architecture.md#one-copy): packets | 44 million | 45 million |
 | [Rulings](../docs/moderation.md): roles, mutes and removals | 564 | 566 |
 | [Expired tokens](../docs/protocol.md#failover) | 31 | 31 |
 
@@ -51,7 +51,7 @@ Each was the recorder's mistake. The second round ran with all of these correcte
 |---|---|
 | Hundreds of resends that nobody had asked for | Pion had named them in transport-wide feedback. The lab allows that, but two pages of the manual said NACK alone, and were corrected. Each resend is now matched to a report of its own. |
 | Frames up to 3.9 s old, and once 10 s | A new source starts with a replay from its cached keyframe. Those are set apart, also when a follower gets them just before the news of the switch. |
-| `no_quorum` for a session that had left | The probe used one resume token twice and connected no media, so [it waited](../docs/sessions.md#two-resumes-with-one-token). With media it is told `ended`. |
+| `no_quorum` for a session that had left | The probe used one resume token twice and connected no media, so [it waited](../docs/protocol.md#failover). With media it is told `ended`. |
 | Copies were 59% of a trunk | The window was cut short by the restart, to a tenth of a second. |
 | `unreached` named a live relay | Its gateway had been cut off at that instant, and it had not answered in 0.7 s. The check now wants only that the cut relay is named. |
 

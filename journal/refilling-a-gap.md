@@ -37,7 +37,7 @@ The copies were 1 to 2% of a trunk's media in the 3 s. [Measurements](../docs/fi
 - **Demand hunted for the dead relay.** Its last advert still offered a path, by every trunk whose far end had not heard of the death. That false demand took the tickets of a moved sender's first keyframe, and whole regions waited 1.2 s.
 - **The quick takeover was too quick for a split.** The old link's far end was alive, and sent for one more one-way delay: 4 seeds in 1,000 broke `one_link`. Demand is now held for a round trip unless a gateway is known to be gone.
 - **Which packets were unread rests on the round trip.** We first took the dead link's own figure. A trunk whose delay fell just before the crash then brought packets into a region twice, in 7 of 200 seeds made for it. With the round trip of the notice itself it is 0 of 300.
-  This is a bound and no proof, and [the manual](../docs/safety.md#where-time-is-enough) says so.
+  This is a bound and no proof, and [the manual](../internal/backbone/cascade/doc.go) says so.
 - **On a trunk with one stream, a keyframe is quicker.** Paying takes five round trips there. But a sender that was asked within the last second cannot be asked again, so such a stream now gets both.
 
 ## What is left

@@ -31,7 +31,7 @@ Its author changed three rules after its first runs.
 
 | Change | Fair? |
 |---|---|
-| A client with its token alone restates its view at the first `no_quorum` | Yes, as [the promises](../docs/promises.md#beyond-that) say. It would also hide such a refusal after a single crash. At fd8bfcd all 116 came with two or more relays of one cell out. |
+| A client with its token alone restates its view at the first `no_quorum` | Yes, as [the promises](../docs/sessions.md#what-a-cell-survives) say. It would also hide such a refusal after a single crash. At fd8bfcd all 116 came with two or more relays of one cell out. |
 | Until it is restated, a view that was never acknowledged may play or not | Yes. `acks_survive` allows the last acknowledged view or a later one, and the join's `ack` is still checked. |
 | `source.ended` is allowed from 30 s into a lag | Yes, by [the API's rule](../docs/api.md#webhooks) for relays out of reach. It excuses every source, which is wider than needed. At fd8bfcd it excused only those of two senders behind the lag, 32 s into it. |
 

@@ -30,7 +30,7 @@ A relay that is cut off cannot refuse what it does not know. Its write then gets
 - The first merge knew only sequence numbers. A stale request with `If-Match` then beat a host's later removal, through a relay that was cut off. A conditional write now ranks as of the version that it named. `TestAConditionalWriteThatACutOffRelayTakesLosesToAllThatItDidNotSee` shows it.
 - Ranks with an exception for one caller's writes can go round in a circle: a beats b by number, b beats c by date, and c beats a. So a caller's later write takes over the rank of its earlier one, and ranks only rise.
 - Old relays drop stamps, so a bare copy of a raised ruling would look new, and be raised again without end. A bare ruling therefore overrules only a conditional one. `TestMergingEndsWithOneRulingInAnyOrder` merges 2,000 random sets, half of them among such relays.
-- A stamp held only its own caller's number, so a stranger's write hid it, and a held-up or repeated request then won. [The simulator](../docs/simulator.md) found that in its first 24 seeds. A stamp now also has the numbers of the 16 callers before, which is what fits in a datagram. Three, to fit one record of the log, failed 3 of 200 seeds. `TestAStrangersWriteDoesNotHideThatARequestIsOutOfDate` shows it.
+- A stamp held only its own caller's number, so a stranger's write hid it, and a held-up or repeated request then won. [The simulator](../docs/lab.md#the-simulator) found that in its first 24 seeds. A stamp now also has the numbers of the 16 callers before, which is what fits in a datagram. Three, to fit one record of the log, failed 3 of 200 seeds. `TestAStrangersWriteDoesNotHideThatARequestIsOutOfDate` shows it.
 - An ending set a fast clock's rulings aside in a second step, and so also an acknowledged ruling of the next meeting. The ending now carries that version itself.
 - The simulator's first check judged ten registers, mostly after an ending, and three mutants passed it. Callers now move on to new registers every 2 s.
 

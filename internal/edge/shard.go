@@ -3,7 +3,7 @@
 //
 // A Shard is a state machine for many clients. It has no clock, socket or lock: one goroutine gives
 // it events and the time, and calls Poll by the deadline that Poll returned. It meets the cascade
-// only through package feed. docs/edge.md describes the policies.
+// only through package feed. docs/media.md describes the policies.
 //
 // This package only puts the parts together. Each of these uses none that is listed above it:
 //

@@ -1,15 +1,3 @@
-// Package recording is a recording's stored format, and the rules by which its copies are made into one.
-//
-// A recording has one clock, which starts at zero. It is cut into windows of PieceSpan, and a piece holds the samples of one
-// window as their senders made them. A window in which no source was live has no piece, and is left out of what is played.
-//
-// A sample is known by its Stream and Seq, whichever relay took it down. So:
-//   - a copy only grows, by its own recorder's samples and by those that it lacks of another copy's (merge.go);
-//   - a copy has no sample twice, and a stream's samples are in the order of their Seq;
-//   - copies that have taken from each other hold the same samples. Their times can differ a little.
-//
-// Copies can disagree on the stage, at a change of speaker or beyond a cut. Both pictures are kept, and the Index
-// chooses one for each instant, which can always be decoded (cut.go).
 package recording
 
 import (

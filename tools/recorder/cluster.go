@@ -258,7 +258,7 @@ func hmacOf(key []byte, text string) []byte {
 	return h.Sum(nil)
 }
 
-// sign makes an entry or admin token for an hour, as docs/configuration.md#tokens says.
+// sign makes an entry or admin token for an hour, as docs/tokens.md says.
 func (c *cluster) sign(kind string, claims map[string]any) string {
 	claims["exp"] = time.Now().Add(time.Hour).Unix()
 	text := b64([]byte(`{"alg":"HS256","typ":"JWT"}`)) + "." + b64([]byte(asJSON(claims)))

@@ -40,7 +40,7 @@ type contents struct {
 
 func (t Take) path() string { return "/meetings/" + t.Room + "/recordings/" + t.ID }
 
-// readPiece is written from docs/recording.md#the-stored-format. It returns the pictures and sounds.
+// readPiece is written from internal/recording/doc.go. It returns the pictures and sounds.
 func readPiece(piece []byte, start T) (samples []Got) {
 	const headerLen, voiceTrack = 17, 2
 	end := headerLen + binary.BigEndian.Uint32(piece[5:])

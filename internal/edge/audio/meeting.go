@@ -1,4 +1,4 @@
-// Package audio chooses the voices that each listener hears, and writes their packets. docs/audio.md describes the policies.
+// Package audio chooses the voices that each listener hears, and writes their packets. docs/media.md describes the policies.
 //
 // A Meeting keeps the last packets of all microphones that are loud enough to matter, once for all listeners. A Listener
 // is a place in those. It puts the strongest voices into its slots, and never its own participant's. Nothing is decoded.

@@ -1,4 +1,3 @@
-// Package report holds the outcome of a run, and writes it as JSON and as a table.
 package report
 
 import (

@@ -1,7 +1,3 @@
-// Package sim runs a lab scenario on virtual time, in one goroutine. The relays are the real
-// cascade, edge, signalling and session state machines, and the clients and the checks are the lab's own. Only
-// the drivers are models: sockets, disks and the DTLS handshake. A scenario
-// always gives the same run. docs/simulator.md says how to use it.
 package sim
 
 import (

@@ -1,16 +1,3 @@
-// Package quorum replicates small records, each with one writer at a time, with no leader. It is a
-// state machine: it has no clock, socket, disk, goroutine or lock.
-//
-// Each record is a Paxos register in a Cell. Its holder writes under an epoch, and a write is done
-// when a majority has it on disk. A new holder first has a majority promise a higher epoch, which
-// fences the old one and reveals the newest write. A Node plays both parts: its proposer has the holders (holder.go),
-// and its acceptor is the member (member.go). The acceptor knows nothing of the proposer.
-//
-// Disks are not trusted to be current, so a member counts only once it has merged from others
-// (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
-// Records whose holder stops renewing them expire, and are then forgotten (forget.go). An end is not (ended.go).
-// So a holder whose client has stayed is stopped only by an end or a later holder (verdict.go),
-// and goes on in another cell if its own is out of reach (outage.go). Members that leave hand their last copies off (handoff.go).
 package quorum
 
 import (

@@ -1,0 +1,24 @@
+// Package recording is a recording's stored format, and the rules by which its copies are made into one.
+//
+// A recording has one clock, which starts at zero. It is cut into windows of PieceSpan, and a piece holds the samples of one
+// window as their senders made them. A window in which no source was live has no piece, and is left out of what is played.
+//
+// A sample is known by its Stream and Seq, whichever relay took it down. So:
+//   - a copy only grows, by its own recorder's samples and by those that it lacks of another copy's (merge.go);
+//   - a copy has no sample twice, and a stream's samples are in the order of their Seq;
+//   - copies that have taken from each other hold the same samples. Their times can differ a little.
+//
+// Copies can disagree on the stage, at a change of speaker or beyond a cut. Both pictures are kept, and the Index
+// chooses one for each instant, which can always be decoded (cut.go).
+//
+// # The stored format
+//
+// A copy is the folder recordings/ID. Its recording.json has format (1), meeting, started, state and, after the stop, end.at_ns.
+// NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
+// take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
+// A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet.
+// Pieces from the admin API have one picture for each instant and only the tracks that are played. They decode from their key_piece on.
+//
+// A bucket has PREFIX/MEETING/ID/NNNNNN-HASH.piece, by the table's hash. Its recording.json names a manifest, which lists
+// the pieces that count (summary.go).
+package recording
