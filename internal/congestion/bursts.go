@@ -8,8 +8,11 @@ import (
 const (
 	// ProofBytes is the least size of a burst that proves a rate by arriving.
 	ProofBytes = 12 << 10
-	// fastSpan is how closely twice that must arrive to show a link of over 100 Mbps.
+	// fastSpan is how closely twice that must arrive to show a link of over fastLink.
 	fastSpan = 3 * millisecond / 2
+	fastLink = 100 * units.Mbps
+	// evenGaps is two ticks of a report's clock.
+	evenGaps = millisecond / 2
 )
 
 // bursts reads the packets that leave together, as a keyframe's do, as a train that costs nothing.
@@ -85,5 +88,14 @@ func (e *Estimator) BurstRate() units.Rate { return e.bursts.proved }
 // send times, which are early when the sender is short of CPU.
 func (e *Estimator) Fast() bool { return e.bursts.fast }
 
-// Bottleneck reports whether a queue has spread bursts out to less than thinRate.
-func (e *Estimator) Bottleneck() bool { return e.bursts.spread && e.bursts.proved < thinRate }
+// Bottleneck reports whether a queue has spread bursts out to less than thinRate, or evenly.
+func (e *Estimator) Bottleneck() bool {
+	return e.bursts.spread && e.bursts.proved < thinRate || e.evenlySpaced()
+}
+
+// evenlySpaced reports whether bursts arrive at less than fastLink, and more evenly than jitter leaves them. Others may
+// share that queue, which the padding that finds a policer would overflow.
+func (e *Estimator) evenlySpaced() bool {
+	s := &e.spacing
+	return s.pairs >= 2*fewPairs && s.widest <= evenGaps && max(e.bursts.proved, s.usual.rate()) < fastLink && !e.trunk.surveyed
+}

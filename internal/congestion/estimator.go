@@ -60,6 +60,7 @@ type Estimator struct {
 
 	jitter       jitter
 	spacing      spacing
+	waits        waits
 	delay        delay
 	queue        queue
 	crossTraffic crossTraffic
@@ -90,8 +91,7 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	}
 	e.bucket.spent += bytes
 	if s := &e.sharing; s.pacer != nil {
-		s.tick.sent += bytes
-		s.pacer.Spend(now, bytes)
+		s.sent(now, packet)
 	}
 	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
@@ -124,8 +124,10 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	e.history.arrive(index, microsOf(at))
 	if packet.fate == arrived && follows && index > e.history.oldest {
 		e.spacing.add(&e.history, index)
-		if before := e.history.at(index - 1); e.Shared() && paired(before, packet) {
-			e.sharing.tick.pairs.Note(int(packet.bytes), (packet.arrival - before.arrival).duration())
+		before := e.history.at(index - 1)
+		e.noteWait(before, packet)
+		if e.Shared() {
+			notePair(&e.sharing.tick.pairs, before, packet)
 		}
 	}
 	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {

@@ -140,7 +140,7 @@ func (h *history) surge(rate units.Rate) (most int) {
 // of a policer's tokens than the burst did that lost packets.
 func (e *Estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
 	head := guess.Bytes(trainTime)
-	if e.capacity == 0 {
+	if e.capacity == 0 && !e.evenlySpaced() {
 		head = max(guess.Bytes(windowSpan.duration()/2), min(e.history.surge(guess)*3/2, usualBucket))
 	}
 	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})

@@ -32,6 +32,22 @@ type sharing struct {
 
 	from, next int64 // the first packet whose signs count, and the first of the next report
 	tick       tickCounts
+
+	sentAt, paidUntil mono.Time // the pacer's, after our last packet
+	turns             micros    // that we have had at that instant, less one
+}
+
+// sent charges a packet to the line. One that left after a neighbour's is dated a microsecond later, so that it is in no pair.
+func (s *sharing) sent(now mono.Time, packet *record) {
+	if now != s.sentAt {
+		s.turns = 0
+	} else if s.pacer.paidUntil != s.paidUntil {
+		s.turns++
+	}
+	packet.sent += s.turns
+	s.tick.sent += int(packet.bytes)
+	s.pacer.Spend(now, int(packet.bytes))
+	s.sentAt, s.paidUntil = now, s.pacer.paidUntil
 }
 
 // tickCounts is what has happened since the last Measure.
@@ -101,6 +117,7 @@ func (e *Estimator) noteSigns(r report) {
 	first := s.next
 	s.next = e.history.newest + 1
 	if first < s.from {
+		e.waits.take()
 		return
 	}
 	if wait := r.fastest.delay - e.baseline.delay; s.tick.arrived == 0 || wait < s.tick.wait {
@@ -113,11 +130,13 @@ func (e *Estimator) noteSigns(r report) {
 func (e *Estimator) Restart() {
 	s := &e.sharing
 	s.from, s.tick.arrived, s.tick.lost = e.history.next, 0, 0
+	e.waits.take()
 }
 
 // Measure adds what has happened in the span since its last call. A last mile that is not Shared keeps no count, and adds its latest window.
 func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 	u.Viewers++
+	u.Signs.Add(e.waits.take())
 	if e.Shared() {
 		t := &e.sharing.tick
 		u.Sent, u.Delivered = u.Sent+units.RateOf(t.sent, span), u.Delivered+units.RateOf(t.delivered, span)
@@ -130,6 +149,9 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 		}
 		return
 	}
+	if e.MeetsTransientQueues() {
+		u.Queuing++
+	}
 	if e.Strained(now) {
 		u.Strained++
 		if pairs := e.spacing.lineRate(); pairs != 0 {
@@ -141,6 +163,17 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 		spaced, lost := h.spaced(0, w.delivered.rate())
 		u.Delivered += rateOf(w.delivered.bytes, max(w.delivered.time, int64(windowSpan)))
 		u.Signs.Add(line.Signs{Heard: 1, Lossy: min(w.lost, 1), Loss: float64(w.lost) / float64(max(1, w.offered.count)), Spaced: spaced, SpacedLost: lost})
+		var pairs line.Pairs
+		for i := h.newest - int64(w.offered.count) + 1; i <= h.newest; i++ {
+			notePair(&pairs, h.at(i-1), h.at(i))
+		}
+		u.AddViewersPairs(pairs)
+	}
+}
+
+func notePair(pairs *line.Pairs, before, packet *record) {
+	if paired(before, packet) {
+		pairs.Note(int(packet.bytes), (packet.arrival - before.arrival).duration())
 	}
 }
 

@@ -25,6 +25,12 @@ const (
 	mostLoad = 0.95
 )
 
+// Lines is the relay's line.Table.
+type Lines interface {
+	Expect(now mono.Time, key netip.Prefix, capacity units.Rate)
+	Yield(now mono.Time, key netip.Prefix)
+}
+
 // HubConfig connects a Hub to its relay. Nothing in it but Await may block, or call the Hub.
 type HubConfig struct {
 	Name string // of the relay
@@ -32,8 +38,7 @@ type HubConfig struct {
 	Random *rand.ChaCha8
 	// Feed and Count are two taps on the cascade. Their events go to HandleFeed and HandleCount.
 	Feed, Count func(feed.Request)
-	// Expect is line.Table's.
-	Expect func(now mono.Time, key netip.Prefix, capacity units.Rate)
+	Lines       Lines
 	// Await runs start on the Hub's goroutine, and waits for its answer.
 	Await func(ctx context.Context, start func(done func(inspect.Reception))) (inspect.Reception, error)
 	Log   *slog.Logger
@@ -152,7 +157,7 @@ func (h *Hub) Linked() bool { return h.peers.Len() > 0 }
 func (h *Hub) expectViewers(now mono.Time, going *remote) {
 	capacity := going.site.line.Capacity
 	if capacity > 0 && 2*going.report.Served > int64(capacity) && !slices.ContainsFunc(going.site.boxes, (*remote).takesViewers) {
-		h.config.Expect(now, line.KeyOf(going.route.Remote()), capacity)
+		h.config.Lines.Expect(now, line.KeyOf(going.route.Remote()), capacity)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion/line"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
@@ -62,7 +63,7 @@ func (r wireRoute) Send(packet []byte) {
 // newPair has a cascade in which each meeting has seven clients, and a camera that has just sent a keyframe.
 func newPair() *pair {
 	p, log, keys, listed := &pair{now: mono.Time(time.Hour)}, slog.New(slog.DiscardHandler), []cluster.Key{{1}}, cluster.Office{Name: "branch"}
-	p.hub = NewHub(HubConfig{Random: rand.NewChaCha8([32]byte{1}), Count: func(feed.Request) {}, Log: log, Feed: func(r feed.Request) {
+	p.hub = NewHub(HubConfig{Random: rand.NewChaCha8([32]byte{1}), Count: func(feed.Request) {}, Log: log, Lines: line.NewTable(line.Config{}), Feed: func(r feed.Request) {
 		p.requests = append(p.requests, r)
 		if watch, ok := r.(feed.Watch); ok && watch.Open() {
 			p.underWay = append(p.underWay, func() { p.greet(watch.Meeting) })
@@ -229,7 +230,6 @@ func FuzzAHubTakesAnyMessage(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, batch string) {
 		p := newPair()
-		p.hub.config.Expect = func(mono.Time, netip.Prefix, units.Rate) {}
 		p.attach(shard.Attachment{Meeting: "m", Notify: func(*edge.Notice) {}})
 		p.gets("m")
 		p.box.parent.peer.link.SendMessage(append([]byte{plainBatch}, batch...), true)

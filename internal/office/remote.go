@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion/line"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 )
@@ -77,6 +78,9 @@ func (r *remote) receive(now mono.Time, m *message) {
 
 func (r *remote) takeReport(now mono.Time, fresh *Report) {
 	before := r.report
+	if before == nil && !slices.ContainsFunc(r.site.boxes, (*remote).takesViewers) {
+		r.hub.config.Lines.Yield(now, line.KeyOf(r.route.Remote()))
+	}
 	r.report, fresh.Media = fresh, fresh.Media[:min(len(fresh.Media), mostCandidates)]
 	if before == nil {
 		r.hub.config.Log.Info("an office relay has connected", "office", r.site.Name, "host", fresh.Host, "address", r.route.Remote())

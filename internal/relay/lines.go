@@ -37,7 +37,13 @@ func (l *lines) open() line.Exchange {
 	}
 }
 
-func (l *lines) expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
+func (l *lines) Yield(now mono.Time, key netip.Prefix) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.table.Yield(now, key)
+}
+
+func (l *lines) Expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.table.Expect(now, key, capacity)

@@ -48,6 +48,7 @@ type decision struct {
 	knee          units.Rate // at which it was last congested
 	pace          units.Rate // the rate, less what drains a queue
 	before        float64    // the share of spaced packets lost when the state began
+	waited        float64    // the share of bursts that waited before a test that queues have started; else zero
 	level         float64    // the rungs that a viewer gets, on average
 	load          units.Rate // at that level
 	overhead      units.Rate // what a viewer is sent beyond its rungs: sound, repair and padding
@@ -63,6 +64,7 @@ type controller struct {
 	signs                 Signs      // since they were last judged
 	loss                  float64    // the mean share
 	spaced                float64    // the same of spaced packets, until a test
+	waits                 float64    // the same of bursts that waited
 	usual                 float64    // the share of viewers that lose a packet in a Tick with no congestion
 	random                float64    // the share of packets that they lose then
 	mostUsual, mostRandom float64    // as they were at the end of the last settleSpan
@@ -78,34 +80,39 @@ func (c *controller) step(now mono.Time, u *Usage) {
 	c.version++
 	if c.since == 0 {
 		c.since, c.testEnds, c.delivered, c.spaced = now, now.Add(testSpan), u.Delivered, u.Signs.spacedLoss()
+		c.waits = u.Signs.waited()
 	}
 	c.delivered += (u.Delivered - c.delivered) / 3
 	c.follow(u)
+	if c.state.Rationed() {
+		c.widen(now, u.Pairs)
+	}
 	switch c.signs.Add(u.Signs); {
 	case !c.state.Rationed():
 		c.watch(now, u)
+	case c.state == Testing && c.waited != 0:
+		c.testQueues(now)
 	case c.state == Testing:
 		c.test(now)
 	case 2*u.Strained > u.Viewers:
 		c.state, c.since, c.before = Separate, now, c.random
 	case c.signs.Heard >= max(u.Viewers/2, 2*leastViewers):
-		c.judge(now, u.Viewers)
+		c.judge(now, u)
 	}
 	if c.state.Rationed() {
-		c.widen(now, u.Pairs)
 		c.allocate(now, &c.decision, u)
 	}
 }
 
 // judge moves a shared line's rate by the signs so far.
-func (c *controller) judge(now mono.Time, viewers int) {
-	signs := c.signs
+func (c *controller) judge(now mono.Time, u *Usage) {
+	signs, viewers := c.signs, u.Viewers
 	wait, lossy := signs.wait(), c.learn(now)
 	again := c.overflows // or else it may be the end of an outage
 	c.overflows = 3*signs.Lossy > signs.Heard && (signs.loss() > c.random+heavyLoss || c.loss > c.random+steadyLoss)
 	switch {
 	case c.overflows && (again || wait != 0):
-		c.capacity, c.loss = max(c.delivered, c.rate.Times(1-2*max(signs.loss(), c.loss))), c.random
+		c.capacity, c.loss = min(max(c.delivered, c.rate.Times(1-2*max(signs.loss(), c.loss))), u.width()), c.random
 		c.cut(now, min(c.rate, c.capacity).Times(cutShare), wait)
 	case wait != 0 && c.pace < c.rate && c.drains(now, wait):
 	case wait != 0 || lossy || c.overflows:
@@ -120,6 +127,9 @@ func (c *controller) learn(now mono.Time) (lossy bool) {
 	signs, excused := c.signs, c.usual*float64(c.signs.Heard)
 	lossy = float64(signs.Lossy) > excused+3*math.Sqrt(excused*(1-c.usual))+1+float64(signs.Heard)/50 ||
 		2*signs.Lossy > signs.Heard && signs.loss() > 2*c.random+steadyLoss
+	if c.width.limits(c.capacity) && 4*signs.Waited < signs.Bursts { // a queue drops nothing while it is empty
+		lossy = false
+	}
 	c.signs, c.loss = Signs{}, c.loss+(min(signs.loss(), c.random+heavyLoss)-c.loss)/meanTicks
 	c.capacity = max(c.capacity, min(c.delivered, c.rate))
 	if signs.wait() != 0 || lossy || 2*signs.Lossy > signs.Heard && signs.loss() > heavyLoss/2 {
@@ -170,7 +180,7 @@ func (c *controller) drains(now mono.Time, wait time.Duration) bool {
 	if c.queueAt != 0 && now.Sub(c.queueAt) < drainCheck {
 		return true
 	}
-	shrinks := c.queueAt == 0 || wait < c.queue
+	shrinks := c.queueAt == 0 || wait < c.queue-c.queue/16
 	c.queue, c.queueAt = wait, now
 	return shrinks
 }

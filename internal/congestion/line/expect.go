@@ -8,8 +8,16 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// expectSpan is how long a line that is expected to fill stays rationed with no viewer on it.
-const expectSpan = 15 * time.Second
+const (
+	// expectSpan is how long a line that is expected to fill stays rationed with no viewer on it.
+	expectSpan = 15 * time.Second
+	// yieldSpan is how long the first viewers take to move to an office relay.
+	yieldSpan = 1500 * time.Millisecond
+)
+
+// Yield has a rationed line's viewers leave room for the first streams of an office relay that has just started.
+// Their tiles wait meanwhile.
+func (t *Table) Yield(now mono.Time, key netip.Prefix) { t.entry(key).yieldsUntil = now.Add(yieldSpan) }
 
 // Expect rations a line of a known capacity before its viewers come, as they all will when their office's relay has died.
 // They start with sound and the stage.
@@ -17,10 +25,9 @@ func (t *Table) Expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
 	e := t.entry(key)
 	e.expectedUntil = now.Add(expectSpan)
 	if !e.state.Rationed() {
-		rate := capacity.Times(cutShare)
 		e.controller = controller{decision: decision{
-			version: e.version + 1, cuts: e.cuts, state: Shared, calm: true, rate: rate, capacity: capacity, knee: capacity,
-			pace: rate, level: 1, load: rate.Times(1 / stageRoom), overhead: usualOverhead,
+			version: e.version + 1, cuts: e.cuts, state: Shared, calm: true, rate: capacity, capacity: capacity, knee: capacity,
+			pace: capacity, level: 1, load: capacity.Times(1 / stageRoom), overhead: usualOverhead,
 		}}
 	}
 }

@@ -4,7 +4,9 @@
 // the same room. So each shard reports the [Usage] of its viewers at one address to the relay's [Table], the
 // relays of a region exchange the sums, and one of them decides a [Grant] for all.
 //
-//   - An address is in no table, and costs nothing, until a third of a shard's viewers there are strained.
+//   - An address is in no table, and costs nothing, until a third of a shard's viewers there are strained,
+//     or meet transient queues under a new load.
+//   - Either sign starts a test. The line stays rationed only if rationing has ended the sign.
 //   - Of the relays that have viewers on a line, the one with the lowest id decides. Every report repeats the
 //     newest decision, so the next relay goes on from it. Nothing is saved, and any datagram may be lost.
 //   - Relays that cannot hear each other, other regions and other addresses each decide for their own viewers,
@@ -69,9 +71,13 @@ type Usage struct {
 	Key netip.Prefix
 	// Strained viewers lose packets though they are lowered. On a rationed line they are those with a bottleneck of their own.
 	Viewers, Strained int
+	// Queuing viewers' packets often wait briefly for others, on a line that is not rationed. Rising says that one's load is new.
+	Queuing int
+	Rising  bool
 	// PairTime is the sum of the times that the strained viewers' lines take over PairBytes, as far as pairs of packets show.
 	PairTime        time.Duration
-	Pairs           Pairs // while it is rationed
+	Pairs           Pairs
+	Widest          units.Rate // by any one viewer's pairs, on a line that is not rationed
 	Demand          Ladder
 	Sent, Delivered units.Rate
 	// Cuts is the Grant's. The Signs are only of packets that were sent under it.
@@ -88,6 +94,8 @@ type Signs struct {
 	Loss   float64       // the sum of the shares lost
 	// Spaced packets left so long after the viewer's last that only others' traffic, or chance, can have lost them.
 	Spaced, SpacedLost int
+	// Waited counts those of the Bursts whose first packet found others' in the line.
+	Bursts, Waited int
 }
 
 // Add adds other viewers' signs.
@@ -95,9 +103,12 @@ func (s *Signs) Add(other Signs) {
 	s.Heard, s.Lossy, s.Queued = s.Heard+other.Heard, s.Lossy+other.Lossy, s.Queued+other.Queued
 	s.Wait, s.Loss = s.Wait+other.Wait, s.Loss+other.Loss
 	s.Spaced, s.SpacedLost = s.Spaced+other.Spaced, s.SpacedLost+other.SpacedLost
+	s.Bursts, s.Waited = s.Bursts+other.Bursts, s.Waited+other.Waited
 }
 
 func (s Signs) spacedLoss() float64 { return float64(s.SpacedLost) / float64(max(1, s.Spaced)) }
+
+func (s Signs) waited() float64 { return float64(s.Waited) / float64(max(1, s.Bursts)) }
 
 func (s Signs) loss() float64 { return s.Loss / float64(max(1, s.Heard)) }
 
@@ -114,7 +125,8 @@ func (s Signs) wait() time.Duration {
 func (u *Usage) add(other *Usage) {
 	u.Viewers, u.Strained = u.Viewers+other.Viewers, u.Strained+other.Strained
 	u.Sent, u.Delivered = u.Sent+other.Sent, u.Delivered+other.Delivered
-	u.PairTime += other.PairTime
+	u.Queuing, u.PairTime, u.Rising = u.Queuing+other.Queuing, u.PairTime+other.PairTime, u.Rising || other.Rising
+	u.Widest = max(u.Widest, other.Widest)
 	u.Pairs.Add(other.Pairs)
 	for rung, rate := range other.Demand {
 		u.Demand[rung] += rate
@@ -124,8 +136,8 @@ func (u *Usage) add(other *Usage) {
 	}
 }
 
-// Alarming reports whether a third of the viewers are strained.
-func (u *Usage) Alarming() bool { return u.Strained > 0 && 3*u.Strained >= u.Viewers }
+// Alarming reports whether a third of the viewers are strained, or a new load meets queues.
+func (u *Usage) Alarming() bool { return u.Rising || u.Strained > 0 && 3*u.Strained >= u.Viewers }
 
 // Grant is what one shard may send to a line. Unless it is rationed, it only asks for the shard's Usage.
 type Grant struct {

@@ -37,9 +37,28 @@ func (p *Pairs) byteTime() float64 {
 	return float64(max(1, p.Products)) / float64(max(1, p.SizeSquares))
 }
 
+// rate is that of the line.
+func (p *Pairs) rate() units.Rate { return units.Mbps.Times(min(8/p.byteTime(), million)) }
+
 // variance is that of one gap around the fit.
 func (p *Pairs) variance() float64 {
 	return max(0, float64(p.GapSquares)-p.byteTime()*float64(p.Products)) / float64(max(1, p.Count))
+}
+
+// AddViewersPairs adds those of one viewer.
+func (u *Usage) AddViewersPairs(pairs Pairs) {
+	u.Pairs.Add(pairs)
+	if pairs.Count >= leastPairs {
+		u.Widest = max(u.Widest, pairs.rate())
+	}
+}
+
+// width is the most that the line can carry by this Tick's pairs, or units.Unlimited. Jitter makes them too slow, so it is never far below what was delivered.
+func (u *Usage) width() units.Rate {
+	if u.Pairs.Count < leastPairs {
+		return units.Unlimited
+	}
+	return max(u.Pairs.rate(), u.Delivered.Times(testShare))
 }
 
 // width is what pairs have shown of a line.
@@ -47,6 +66,11 @@ type width struct {
 	steady Pairs   // since it last changed
 	sample Pairs   // since they last agreed with those
 	share  float64 // of the former width that the viewers had; zero once the rate has been cut again
+}
+
+// limits reports whether the line is not much wider than a rate, so that a queue and no policer holds it to that.
+func (w *width) limits(rate units.Rate) bool {
+	return w.steady.Count >= leastPairs && w.steady.rate().Times(testShare*testShare) < rate
 }
 
 // follow returns the former byteTime of a line that has widened, or else zero.
@@ -75,10 +99,10 @@ func (c *controller) widen(now mono.Time, pairs Pairs) {
 	if share := w.follow(pairs) * float64(c.capacity.Bytes(time.Second)) / million; share > 0.5 {
 		w.share = min(share, 1)
 	}
-	if w.share == 0 || w.steady.Count == 0 {
+	if w.share == 0 || w.steady.Count < leastPairs {
 		return
 	}
-	slowest := w.steady.byteTime() + math.Sqrt(w.steady.variance()/float64(w.steady.SizeSquares))
+	slowest := w.steady.byteTime() + 2*math.Sqrt(w.steady.variance()/float64(w.steady.SizeSquares))
 	if capacity := units.RateOf(int(w.share*million/slowest), time.Second); capacity > c.capacity {
 		c.capacity, c.knee, c.rate = capacity, capacity.Times(1/cutShare), max(c.rate, capacity)
 		c.pace, c.movedAt = c.rate, now.Add(-raiseGap)

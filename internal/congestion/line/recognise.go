@@ -24,13 +24,24 @@ func (c *controller) watch(now mono.Time, u *Usage) {
 	if c.state == Separate && (now.Sub(c.since) > separateSpan || c.loss > c.before+heavyLoss) {
 		c.state = Open
 	}
-	if c.state == Open && c.seemsShared(now, u) {
-		c.state, c.testEnds, c.before = Testing, now.Add(testSpan), c.spaced
-		c.capacity, c.allocator, c.width = max(c.delivered, u.Delivered), allocator{}, width{}
-		c.follow(u)
-		c.cut(now, c.capacity.Times(testShare), drainSpan/8)
-		c.level, c.overhead, c.calm = Rungs, usualOverhead, false
+	c.waits += (u.Signs.waited() - c.waits) / 3
+	switch width := max(u.Pairs.rate(), u.Widest.Times(widestShare)); {
+	case c.state != Open:
+	case c.seemsShared(now, u):
+		c.before, c.waited, c.capacity = c.spaced, 0, min(max(c.delivered, u.Delivered), u.width())
+		c.startTest(now, u, testShare, drainSpan/8)
+	case c.queuesTogether(u, width):
+		c.waited, c.capacity = c.waits, width
+		c.startTest(now, u, cutShare, 0)
 	}
+}
+
+// startTest rations the line to a share of its capacity, and drains a queue.
+func (c *controller) startTest(now mono.Time, u *Usage, share float64, queue time.Duration) {
+	c.state, c.testEnds, c.allocator, c.width = Testing, now.Add(testSpan), allocator{}, width{}
+	c.follow(u)
+	c.cut(now, c.capacity.Times(share), queue)
+	c.level, c.overhead, c.calm = Rungs, usualOverhead, false
 }
 
 // seemsShared reports whether many viewers are strained, and most lose packets. Weaker signs must last longer.

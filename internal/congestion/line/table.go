@@ -43,6 +43,7 @@ type entry struct {
 	shards, relays []report // by sender
 	alarmedAt      mono.Time
 	expectedUntil  mono.Time // see Expect
+	yieldsUntil    mono.Time // see Yield
 	ticks          int       // since the alarm began
 	controller
 }
@@ -91,14 +92,17 @@ func (t *Table) Exchange(now mono.Time, shard int, usage []Usage) (grants []Gran
 	t.tick(now)
 	for _, e := range t.lines {
 		if e.active(now) {
-			grants = append(grants, e.grant(uint32(t.config.Self), uint32(shard)))
+			grants = append(grants, e.grant(now, uint32(t.config.Self), uint32(shard)))
 		}
 	}
 	return grants
 }
 
-func (e *entry) grant(relay, shard uint32) Grant {
+func (e *entry) grant(now mono.Time, relay, shard uint32) Grant {
 	g := Grant{Key: e.key, State: e.state, Cuts: e.cuts, Calm: e.calm, level: e.level, overhead: e.overhead, stretch: float64(e.pace) / float64(max(1, e.load))}
+	if now < e.yieldsUntil { // half of the pace, or what the stages need
+		g.stretch /= min(max(e.level, 1), 2)
+	}
 	count := func(reports []report, own uint32) {
 		for i := range reports {
 			g.viewers += reports[i].Viewers

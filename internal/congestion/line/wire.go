@@ -42,6 +42,17 @@ const (
 	tagKnee
 	tagBefore
 	tagPairs
+	tagTransients
+)
+
+// tagTransients is a message about transient queues, with these tags.
+const (
+	tagQueuing tagged.Tag = iota + 1
+	tagRising
+	tagBursts
+	tagWaited
+	tagWaitedBefore
+	tagWidest
 )
 
 const (
@@ -56,10 +67,12 @@ func encode(u *Usage, d *decision) []byte {
 		demand = demand.Uint(uint64(rate))
 	}
 	pairs := pack.Writer(nil).Uint(u.Pairs.Count).Uint(u.Pairs.SizeSquares).Uint(u.Pairs.Products).Uint(u.Pairs.GapSquares)
+	transients := tagged.Writer(nil).Uint(tagQueuing, uint64(u.Queuing)).Bool(tagRising, u.Rising).Uint(tagWidest, uint64(u.Widest)).
+		Uint(tagBursts, uint64(u.Signs.Bursts)).Uint(tagWaited, uint64(u.Signs.Waited)).Uint(tagWaitedBefore, uint64(d.waited*million))
 	key, _ := u.Key.MarshalBinary() // it never fails
 	return tagged.Writer(nil).Item(tagLine, tagged.Writer(nil).
 		Bytes(tagKey, key).Uint(tagViewers, uint64(u.Viewers)).Uint(tagStrained, uint64(u.Strained)).Bytes(tagDemand, demand).
-		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).
+		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).Bytes(tagTransients, transients).
 		Uint(tagHeard, uint64(u.Signs.Heard)).Uint(tagLossy, uint64(u.Signs.Lossy)).Uint(tagQueued, uint64(u.Signs.Queued)).
 		Uint(tagWait, uint64(u.Signs.Wait.Microseconds())).Uint(tagLoss, uint64(u.Signs.Loss*million)).
 		Uint(tagSpaced, uint64(u.Signs.Spaced)).Uint(tagSpacedLost, uint64(u.Signs.SpacedLost)).Uint(tagPairTime, uint64(u.PairTime.Microseconds())).
@@ -94,6 +107,10 @@ func parse(payload []byte) iter.Seq2[Usage, decision] {
 				rate: rate(tagRate), capacity: rate(tagCapacity), before: float64(count(tagBefore)) / million, knee: rate(tagKnee), pace: rate(tagPace),
 				load: rate(tagLoad), overhead: rate(tagOverhead), calm: f.Bool(tagCalm),
 			}
+			transients, _ := tagged.Parse(f.Bytes(tagTransients))
+			small := func(tag tagged.Tag) int { return int(uint32(transients.Uint(tag))) }
+			u.Queuing, u.Rising, u.Signs.Bursts, u.Signs.Waited = small(tagQueuing), transients.Bool(tagRising), small(tagBursts), small(tagWaited)
+			u.Widest, d.waited = units.Rate(min(transients.Uint(tagWidest), uint64(units.Unlimited))), float64(small(tagWaitedBefore))/million
 			if u.Key.UnmarshalBinary(f.Bytes(tagKey)) == nil && demand.OK() && !yield(u, d) {
 				return
 			}

@@ -112,8 +112,8 @@ func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
 	if sub.mile.estimator.Update(now) || sub.mile.mute {
 		sub.ReviewSoon(now)
 	}
-	if sub.mile.estimator.Strained(now) {
-		sub.noteStrain()
+	if sub.mile.estimator.Strained(now) || sub.mile.estimator.MeetsTransientQueues() {
+		sub.vote()
 	}
 	sub.mile.setPace()
 	sub.wake(sub.mile.estimator.NextProbe())

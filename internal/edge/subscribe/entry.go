@@ -83,6 +83,8 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true
 	case s.Playing == media.NoLayer && key.Bytes >= max(backlog, feed.LargeFrame):
 		return true // a fresh one would hold up every viewer
+	case s.lastOnFullLine():
+		return age < longestBacklog/2
 	case key.Packets[0].Layer == protocol.Low && s.Playing == media.NoLayer && now.Sub(max(s.frameAt, s.assignedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
 	case stepsBack && s.sub.listener != nil && s.sub.listener.MatchesLips(now, s.source.Key.ID):

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -48,7 +49,7 @@ func (s *Scheduler) Tally(now mono.Time, tally *inspect.Tally) {
 		if sub == nil {
 			continue
 		}
-		tally.Rate += int64(sub.mile.estimator.SendRate(now))
+		tally.Rate += int64(sub.sendRate(now))
 		frozen := func(s *slot) bool { frozen, _ := s.state(now); return frozen }
 		if sub.conn.Link != nil && sub.handover == (handover{}) && slices.ContainsFunc(sub.showing, frozen) {
 			tally.Frozen++
@@ -60,4 +61,12 @@ func (s *Scheduler) Tally(now mono.Time, tally *inspect.Tally) {
 			}
 		}
 	}
+}
+
+// sendRate is the allocated load on a last mile that rests, since its estimator then sees few of the packets, or none.
+func (d *downlink) sendRate(now mono.Time) units.Rate {
+	if d.rested.count > 0 {
+		return d.mile.used
+	}
+	return d.mile.estimator.SendRate(now)
 }

@@ -13,6 +13,9 @@ import (
 	"trunkline/protocol"
 )
 
+// risingSpan is how long a load is new. Transient queues are no news after that, and cost the relays nothing.
+const risingSpan = 5 * time.Second
+
 // lines is a shard's viewers by address. Only those lines cost any work that are watched.
 type lines struct {
 	exchange         line.Exchange // nil if no line is ever rationed
@@ -25,12 +28,13 @@ type lines struct {
 
 // sharedLine is a shard's viewers at one address.
 type sharedLine struct {
-	grant    line.Grant
-	members  []*Subscriber // the earliest first
-	strained []*Subscriber
-	watched  bool
-	asked    bool // the relay wants its usage
-	cutAt    mono.Time
+	grant   line.Grant
+	members []*Subscriber // the earliest first
+	voters  []*Subscriber
+	watched bool
+	asked   bool // the relay wants its usage
+	cutAt   mono.Time
+	counted [2]int // the members at the last two grants, the latest first
 	lineQueue
 }
 
@@ -40,7 +44,7 @@ type lineSeat struct {
 	rungs int        // while it is rationed
 	load  units.Rate // of those
 	waits [urgencies]bool
-	voted bool // it is among the strained
+	voted bool // it is among the voters
 }
 
 // ShareLines has the viewers at one address rationed together, by the relay's line.Table.
@@ -74,7 +78,7 @@ func (sub *Subscriber) leaveLine() {
 	if l == nil {
 		return
 	}
-	for _, list := range []*[]*Subscriber{&l.members, &l.strained, &l.waiting[stageFirst], &l.waiting[stageKeyframe], &l.waiting[tilesAfter]} {
+	for _, list := range []*[]*Subscriber{&l.members, &l.voters, &l.waiting[stageFirst], &l.waiting[stageKeyframe], &l.waiting[tilesAfter]} {
 		*list = slices.DeleteFunc(*list, func(other *Subscriber) bool { return other == sub })
 	}
 	l.load, sub.mile.line = l.load-sub.mile.line.load, lineSeat{}
@@ -89,10 +93,10 @@ func (ls *lines) watch(l *sharedLine) {
 	}
 }
 
-// noteStrain follows a report that has left the last mile strained.
-func (sub *Subscriber) noteStrain() {
+// vote follows a report that has left the last mile with a sign of a shared line.
+func (sub *Subscriber) vote() {
 	if seat := &sub.mile.line; seat.sharedLine != nil && !seat.voted {
-		seat.voted, seat.strained = true, append(seat.strained, sub)
+		seat.voted, seat.voters = true, append(seat.voters, sub)
 		sub.scheduler.lines.watch(seat.sharedLine)
 	}
 }
@@ -114,12 +118,10 @@ func (ls *lines) tick(now mono.Time) {
 	span := max(now.Sub(ls.tickedAt), line.Tick/2)
 	ls.usage, ls.tickedAt, ls.tickAt = ls.usage[:0], now, line.NextTick(now)
 	for _, l := range ls.watched {
-		l.strained = slices.DeleteFunc(l.strained, func(sub *Subscriber) bool {
-			sub.mile.line.voted = sub.mile.estimator.Strained(now)
-			return !sub.mile.line.voted
-		})
-		if l.asked || (&line.Usage{Viewers: len(l.members), Strained: len(l.strained)}).Alarming() {
-			ls.usage = append(ls.usage, l.measure(now, span))
+		if votes := l.countVotes(now); l.asked || votes.Alarming() {
+			usage := l.measure(now, span)
+			usage.Rising = votes.Rising
+			ls.usage = append(ls.usage, usage)
 		}
 		l.asked = false
 	}
@@ -135,9 +137,33 @@ func (ls *lines) tick(now mono.Time) {
 		if !l.asked && l.grant.State.Rationed() {
 			l.follow(now, line.Grant{Key: l.grant.Key})
 		}
-		l.watched = l.asked || len(l.strained) > 0
+		l.watched = l.asked || len(l.voters) > 0
 		return !l.watched
 	})
+}
+
+// rising reports whether a new load meets transient queues.
+func (m *lastMile) rising(now mono.Time) bool {
+	return m.estimator.MeetsTransientQueues() && now.Sub(m.trial.began) < risingSpan && !m.estimator.Shared()
+}
+
+// countVotes drops the voters that no longer see a sign, and returns as much of the usage as tells whether it is alarming.
+func (l *sharedLine) countVotes(now mono.Time) line.Usage {
+	votes, queuing := line.Usage{Viewers: len(l.members)}, 0
+	l.voters = slices.DeleteFunc(l.voters, func(sub *Subscriber) bool {
+		e := &sub.mile.estimator
+		if e.Strained(now) {
+			votes.Strained++
+		}
+		if e.MeetsTransientQueues() {
+			queuing++
+		}
+		votes.Rising = votes.Rising || sub.mile.rising(now)
+		sub.mile.line.voted = e.Strained(now) || e.MeetsTransientQueues()
+		return !sub.mile.line.voted
+	})
+	votes.Rising = votes.Rising && 3*queuing >= votes.Viewers
+	return votes
 }
 
 func (l *sharedLine) measure(now mono.Time, span time.Duration) line.Usage {
@@ -171,7 +197,7 @@ func (l *sharedLine) follow(now mono.Time, grant line.Grant) {
 	if grant.Cuts != l.grant.Cuts {
 		l.cutAt = now
 	}
-	l.grant = grant
+	l.grant, l.counted = grant, [2]int{len(l.members), l.counted[0]}
 	for place, sub := range l.members {
 		sub.followGrant(now, place)
 	}
@@ -182,6 +208,9 @@ func (l *sharedLine) setPace() {
 	pace := units.Unlimited
 	if l.grant.State.Rationed() {
 		pace = l.grant.Pace(len(l.members), l.load)
+		if counted := max(1, l.counted[1]); counted < len(l.members) && !l.grant.BasesOnly() { // the other shards have yet to make room
+			pace = pace.Times(float64(counted) / float64(len(l.members)))
+		}
 	}
 	l.pacer.SetRate(pace)
 }

@@ -26,6 +26,9 @@ const (
 // lineStep is the least time between two rounds of a line's queue.
 const lineStep = 2 * time.Millisecond
 
+// A tile that has fallen longestBacklog behind skips to the next keyframe.
+const longestBacklog = time.Second
+
 // lineQueue is a shard's part of a line's rate, and the viewers that wait for it.
 type lineQueue struct {
 	pacer   congestion.Pacer
@@ -106,6 +109,11 @@ func (sub *Subscriber) nextOnLine(now mono.Time, standIn *slot) (next *slot, fir
 		if !sub.hasFrame(now, s) {
 			continue
 		}
+		if now.Sub(s.Frame.Ready) > longestBacklog && !s.MidFrame() && !s.Frame.Key() && s.lastOnFullLine() {
+			s.stop()
+			sub.reviewAt = now
+			continue
+		}
 		u := tilesAfter
 		if rank == 0 && s.Frame.Key() && !s.MidFrame() && (standIn != nil || !sub.mile.line.grant.Roomy()) {
 			u = stageKeyframe
@@ -117,6 +125,12 @@ func (sub *Subscriber) nextOnLine(now mono.Time, standIn *slot) (next *slot, fir
 		}
 	}
 	return next, first
+}
+
+// lastOnFullLine reports whether the slot is a tile on a line that has next to nothing to spare, so that it would not catch up.
+func (s *slot) lastOnFullLine() bool {
+	m := &s.sub.mile
+	return m.estimator.Shared() && m.line.grant.BasesOnly() && !s.stage && s.source.Kind == media.Camera
 }
 
 // standIn is the last speaker's tile while the stage has yet to show the next, if the line has room for both; or nil.

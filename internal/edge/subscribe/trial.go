@@ -28,12 +28,13 @@ type trial struct {
 	load  units.Rate
 	left  int       // bytes of media
 	at    mono.Time // when left was last topped up
+	began mono.Time // when the load was new
 	bases ratelimit.Bucket
 }
 
 func (t *trial) observe(now mono.Time, load units.Rate) {
 	if load > t.load.Times(newLoad) {
-		t.load, t.left = load, trialBytes
+		t.load, t.left, t.began = load, trialBytes, now
 	} else if t.left > 0 {
 		t.left = min(t.left+leastTrialRate.Bytes(now.Sub(t.at)), trialBytes)
 	}

@@ -33,7 +33,7 @@ func (p *process) startHub() signalling.Offices {
 	tap := func(number cascade.Tap) func(feed.Request) {
 		return func(r feed.Request) { p.requests = append(p.requests, request{tap: number, Request: r}) }
 	}
-	p.hub = office.NewHub(office.HubConfig{Random: h.newChaCha(), Feed: tap(feedTap), Count: tap(countTap), Expect: p.lines.Expect, Log: h.logger()})
+	p.hub = office.NewHub(office.HubConfig{Random: h.newChaCha(), Feed: tap(feedTap), Count: tap(countTap), Lines: p.lines, Log: h.logger()})
 	p.hub.Reload(p.now(), h.cluster.Keys(), h.cluster.Offices)
 	return hub{p.hub, p}
 }

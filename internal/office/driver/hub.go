@@ -13,7 +13,6 @@ import (
 	"github.com/coder/websocket"
 
 	"trunkline/internal/backbone"
-	"trunkline/internal/base/units"
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -32,7 +31,7 @@ type HubConfig struct {
 	Loop     *schedule.Loop // of the backbone, the media port and signalling
 	Backbone *backbone.Backbone
 	Shards   *shard.Pool
-	Expect   func(now mono.Time, key netip.Prefix, capacity units.Rate) // is line.Table's
+	Lines    office.Lines
 	Log      *slog.Logger
 }
 
@@ -61,7 +60,7 @@ func NewHub(config HubConfig) *Hub {
 		return func(request feed.Request) { opened.Send(request) }
 	}
 	h.Logic = office.NewHub(office.HubConfig{
-		Name: config.Name, Random: newRandom(), Expect: config.Expect, Log: config.Log,
+		Name: config.Name, Random: newRandom(), Lines: config.Lines, Log: config.Log,
 		Feed:  tap(func(now mono.Time, event feed.Event) { h.Logic.HandleFeed(now, event) }),
 		Count: tap(func(_ mono.Time, event feed.Event) { h.Logic.HandleCount(event) }),
 		Await: func(ctx context.Context, start func(func(inspect.Reception))) (inspect.Reception, error) {

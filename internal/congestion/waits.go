@@ -1,0 +1,50 @@
+package congestion
+
+import "trunkline/internal/congestion/line"
+
+// A frame leaves for all its viewers at once. On a line that they share, their packets wait for each other long before it
+// is full, and the queue is gone again by the next frame. A download's queue stands, and jitter shows in pairs too.
+const (
+	// briefWait is more than the viewers on a rationed line wait for each other.
+	briefWait = 3 * millisecond
+	// A last mile meets transient queues if one has ended before leastTransient of about its last waitMemory bursts.
+	leastTransient = 0.08
+	waitMemory     = 48
+)
+
+// waits follows how long the first packet of each burst has waited for others' traffic.
+type waits struct {
+	ended          float32 // the mean share that found no queue, after one that did
+	queued         bool    // the last one did
+	bursts, waited uint8   // since the last take, up to waitMemory
+}
+
+func (w *waits) take() line.Signs {
+	signs := line.Signs{Bursts: int(w.bursts), Waited: int(w.waited)}
+	w.bursts, w.waited = 0, 0
+	return signs
+}
+
+// noteWait takes a packet that has arrived right after the one before.
+func (e *Estimator) noteWait(before, packet *record) {
+	s, w := &e.spacing, &e.waits
+	if before.sent == packet.sent || before.fate != arrived || s.pairs < surePairs {
+		return
+	}
+	wait := min(packet.delay()-e.baseline.delay, packet.arrival-before.arrival)
+	queued := wait > briefWait+2*(micros(s.usual.gap)+s.widest)+e.skew
+	w.ended -= w.ended / waitMemory
+	if w.queued && !queued {
+		w.ended += 1.0 / waitMemory
+	}
+	if w.bursts == waitMemory {
+		w.bursts, w.waited = w.bursts/2, w.waited/2
+	}
+	w.queued, w.bursts = queued, w.bursts+1
+	if queued {
+		w.waited++
+	}
+}
+
+// MeetsTransientQueues reports whether packets often wait briefly for others' traffic.
+func (e *Estimator) MeetsTransientQueues() bool { return e.waits.ended >= leastTransient }
