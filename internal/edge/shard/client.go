@@ -76,7 +76,9 @@ type Client struct {
 	streams   []*stream
 	footprint prefetch.List // what a report reads
 
-	paths []udp.Path // that lead here; the port owns this
+	// The port owns these: the paths that lead here, and that of the latest check.
+	paths   []udp.Path
+	claimed udp.Path
 }
 
 // Attach admits a client, and tells it the meeting's sources, floor and count. Call it before the

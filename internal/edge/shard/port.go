@@ -27,19 +27,13 @@ type port struct {
 	byUfrag map[string]*Client
 	byPath  map[udp.Path]*Client
 	stray   func(udp.Packet) // see OnStray
-	// unproven are the latest checks. A handshake may follow its check before the client's shard has
-	// verified that and bound the path. The connection itself ignores a path that has not passed.
-	unproven [schedule.Batch]claim
-	checks   int
-}
-
-type claim struct {
-	path   udp.Path
-	client *Client
+	// unproven has the path of each client's latest check. A handshake may follow its check before the client's
+	// shard has verified that and bound the path. The connection itself ignores a path that has not passed.
+	unproven map[udp.Path]*Client
 }
 
 func newPort(l *loop) *port {
-	p := &port{loop: l, byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}}
+	p := &port{loop: l, byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}, unproven: map[udp.Path]*Client{}}
 	p.stop = l.own.Add(schedule.Task{Socket: l.pool.socket, Receive: p.dispatch, Run: func(mono.Time) mono.Time { return mono.Never }})
 	return p
 }
@@ -63,13 +57,9 @@ func (p *port) remove(c *Client) {
 		delete(p.byUfrag, c.ufrag)
 	}
 	for _, path := range c.paths {
-		p.unbind(c, path)
+		unbind(p.byPath, path, c)
 	}
-	for i := range p.unproven {
-		if p.unproven[i].client == c {
-			p.unproven[i] = claim{}
-		}
-	}
+	unbind(p.unproven, c.claimed, c)
 }
 
 // bind leads a path to a client that has proved to be at it.
@@ -84,15 +74,15 @@ func (p *port) bind(c *Client, path udp.Path) {
 		return
 	}
 	if len(c.paths) == mostPaths {
-		p.unbind(c, c.paths[0])
+		unbind(p.byPath, c.paths[0], c)
 		c.paths = slices.Delete(c.paths, 0, 1)
 	}
 	c.paths = append(c.paths, path)
 }
 
-func (p *port) unbind(c *Client, path udp.Path) {
-	if p.byPath[path] == c {
-		delete(p.byPath, path)
+func unbind(clients map[udp.Path]*Client, path udp.Path, c *Client) {
+	if clients[path] == c {
+		delete(clients, path)
 	}
 }
 
@@ -143,18 +133,13 @@ func (p *port) clientOf(packet udp.Packet) *Client {
 	if ufrag, ok := rtc.Ufrag(packet.Data); ok {
 		c := p.byUfrag[ufrag]
 		if c != nil {
-			p.unproven[p.checks%len(p.unproven)] = claim{packet.Path, c}
-			p.checks++
+			unbind(p.unproven, c.claimed, c)
+			p.unproven[packet.Path], c.claimed = c, packet.Path
 		}
 		return c
 	}
 	if c := p.byPath[packet.Path]; c != nil {
 		return c
 	}
-	for _, claim := range &p.unproven {
-		if claim.path == packet.Path {
-			return claim.client
-		}
-	}
-	return nil
+	return p.unproven[packet.Path]
 }

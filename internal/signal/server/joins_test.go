@@ -29,3 +29,17 @@ func TestOnlyPingsAndOthersRequestsPassAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestASendersJoinPassesViewersButNotItsOwnSocketsReadings(t *testing.T) {
+	var q joinQueue
+	viewer, sender := new(socket), new(socket)
+	for id, k := range []*socket{viewer, viewer, sender} {
+		join := &protocol.Message{Type: protocol.Join, ID: uint64(id), Publish: make([]protocol.Publication, id)}
+		q.push(reading{socket: k, frames: []frame{{Input: signalling.Input{Message: join}}}})
+	}
+	for _, want := range []uint64{2, 0, 1} {
+		if id := q.pop().frames[0].Message.ID; id != want {
+			t.Errorf("join %d came in the place of %d", id, want)
+		}
+	}
+}

@@ -43,7 +43,7 @@ type Server struct {
 	workers  map[*schedule.Loop]*worker
 	sockets  map[*socket]struct{}
 	readings fifo[reading]
-	joins    fifo[reading]
+	joins    joinQueue
 	tasks    fifo[func(mono.Time)]
 	closing  bool
 }

@@ -20,9 +20,9 @@ import (
 const (
 	// Batch is the most datagrams that one call of Receive gets.
 	Batch = 32
-	// mostBatches bounds one turn's reads of a socket, so that a flood cannot keep the loop from its other work.
-	mostBatches = 8
-	hurriedTick = 3 * time.Millisecond
+	// A turn stops reading a socket after leastBatches and a Slice, so that a flood cannot keep the loop from its other work.
+	leastBatches = 8
+	hurriedTick  = 3 * time.Millisecond
 	// hurriedSlice tells a few hundred clients of a new speaker in one turn, where tiles would otherwise come between.
 	hurriedSlice = 4 * time.Millisecond
 	// On a contended machine each wake costs the others too, so a tick lasts contendedWaits times the wait for a core, up to contendedTick.
@@ -222,19 +222,12 @@ func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 	}
 	l.woken = false
 	for _, task := range l.tasks {
-		for batches := 0; task.Socket != nil; batches++ {
-			if batches == mostBatches {
-				next = 0
-				break
-			}
-			packets := l.reader.Read(task.Socket)
-			if len(packets) > 0 {
-				found = true
-				task.Receive(packets)
-			}
-			if !l.reader.More() {
-				break
-			}
+		if task.Socket == nil {
+			continue
+		}
+		found = l.read(task) || found
+		if l.reader.More() {
+			next = 0
 		}
 	}
 	l.waiter.Forget() // all that has been queued so far is about to be seen
@@ -258,6 +251,23 @@ func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 		next = 0
 	}
 	return found, next
+}
+
+// read gives a task its packets, and reports whether there were any. Long slices make for long turns, in which more come.
+func (l *Loop) read(task *Task) (found bool) {
+	end := mono.Never
+	for batches := 1; ; batches++ {
+		if packets := l.reader.Read(task.Socket); len(packets) > 0 {
+			found = true
+			task.Receive(packets)
+		}
+		if batches == leastBatches {
+			end = mono.Now().Add(l.Timing().Slice)
+		}
+		if !l.reader.More() || mono.Now() >= end {
+			return found
+		}
+	}
 }
 
 func (l *Loop) runTasks(patient bool) mono.Time {
