@@ -126,7 +126,7 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	case wanted == demand{}:
 		s.prune(from)
 	case b != nil:
-		b.demand = wanted
+		b.demand, b.transferred = wanted, b.transferred&wanted.claims.Regions
 	case from.roomy:
 		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer), allowed: media.AllLayers})
 	default:
@@ -151,6 +151,9 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 			st.need.opening = s.isMicrophone() && s.entry.meeting.recorded()
 		}
 		n.serveNeeds(now, s, layer)
+	}
+	for _, b := range s.branches {
+		s.transferClaims(b)
 	}
 	s.shareWithheld()
 	n.announce(s)

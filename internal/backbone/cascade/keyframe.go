@@ -43,8 +43,8 @@ type mark struct {
 	bridged       bool // its old way still brings the stream, so what lacks a ticket here is not lost
 	needsKeyframe bool
 	keyframeAfter media.Seq
-	passed        bool // the need for a keyframe has gone on
-	aside         bool // it has gone to the branch's new parent too, so only this cache is asked
+	passed        media.Seq // the need has gone on, for a keyframe from here on; or zero
+	aside         bool      // it has gone to the branch's new parent too, so only this cache is asked
 	replayedAt    mono.Time
 }
 
@@ -117,7 +117,7 @@ func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 	if m := &b.marks[layer]; rest {
 		m.needsRest, m.had, m.bridged = true, had, f.Bool(needBridged)
 	} else {
-		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, false, f.Bool(needBridged)
+		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, 0, f.Bool(needBridged)
 	}
 	n.touch(s)
 }
@@ -174,7 +174,7 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	case m.bridged, from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It gets the gap by its old way, or is ahead of this relay, which is live.
 	default:
-		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, m.had.after, false, false
+		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, m.had.after, 0, false
 	}
 }
 
@@ -205,9 +205,9 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	}
 	if m.aside {
 		m.needsKeyframe = false
-	} else if !m.passed || st.keyframe > m.keyframeAfter {
-		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, st.keyframe)
-		st.askKeyframe(m.keyframeAfter)
+	} else if after := max(m.keyframeAfter, st.keyframe); after >= m.passed {
+		m.passed = after + 1 // the cached one will still do, should its tickets come first
+		st.askKeyframe(after)
 	}
 }
 

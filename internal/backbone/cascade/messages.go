@@ -17,6 +17,7 @@ const (
 	kindQuestion
 	kindAnswer
 	kindLodging
+	kindTransfer
 )
 
 // Whatever is about one source begins with these fields.
@@ -117,6 +118,14 @@ const (
 	needAfter
 	needMissing
 	needBridged
+)
+
+const (
+	transferIncarnation = afterKey + iota
+	transferLayer
+	transferFirst
+	transferLast
+	transferRegions
 )
 
 // A letter is a question or an answer.

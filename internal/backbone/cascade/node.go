@@ -309,6 +309,8 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveWithheld(from, &f)
 	case kindNeed:
 		n.receiveNeed(from, &f)
+	case kindTransfer:
+		n.receiveTransfer(now, from, &f)
 	case kindLodging:
 		n.receiveLodging(&f)
 	}

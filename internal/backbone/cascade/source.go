@@ -47,12 +47,13 @@ type want struct {
 type branch struct {
 	peer *neighbour
 	demand
-	ways     mesh.Tickets   // that it leads to, in the source's tree
-	allowed  media.LayerSet // by the link's capacity
-	flowing  media.LayerSet // at the last allocation
-	withheld media.LayerSet // as it was last told
-	briefed  bool           // it has been told that
-	marks    [protocol.LayerCount]mark
+	ways        mesh.Tickets   // that it leads to, in the source's tree
+	transferred mesh.RegionSet // of its claims: no packet that it has had has left these behind
+	allowed     media.LayerSet // by the link's capacity
+	flowing     media.LayerSet // at the last allocation
+	withheld    media.LayerSet // as it was last told
+	briefed     bool           // it has been told that
+	marks       [protocol.LayerCount]mark
 }
 
 func (n *Node) source(key media.SourceKey) *source {

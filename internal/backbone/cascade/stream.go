@@ -48,7 +48,8 @@ type stream struct {
 	// Of the frames that begin at next and at keyframe.
 	nextScan, keyframeScan scan
 
-	need need
+	need      need
+	transfers []transfer // the latest
 }
 
 // scan is how far a frame has been found to have no gap and no end, so that its next packet need not look again.
@@ -87,6 +88,7 @@ func (st *stream) add(arrival cached) *cached {
 	}
 	c := st.cache.Cover(int64(seq))
 	*c = arrival
+	c.tickets.Regions |= st.transferred(seq)
 	if key := st.at(st.keyframe); key != nil && key.Timestamp == c.Timestamp && !isPadding(c.Packet) {
 		st.keyframeAt = c.at
 	}
