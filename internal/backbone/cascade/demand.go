@@ -152,9 +152,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 		}
 		n.serveNeeds(now, s, layer)
 	}
-	for _, b := range s.branches {
-		s.transferClaims(b)
-	}
+	s.transferTickets()
 	s.shareWithheld()
 	n.announce(s)
 	if s.entry == nil && len(s.branches) == 0 && s.combined(nil) == (demand{}) {

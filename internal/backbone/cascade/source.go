@@ -23,7 +23,8 @@ type source struct {
 	branches []*branch
 	tree     *mesh.Tree // nil for the usual routes
 	parent   *neighbour
-	asked    demand // of the parent
+	asked    demand         // of the parent
+	returned mesh.RegionSet // the tickets that transferTickets has sent there
 	// former is the last parent, for a while. See turn.
 	former      *neighbour
 	formerAsked demand
@@ -48,7 +49,7 @@ type branch struct {
 	peer *neighbour
 	demand
 	ways        mesh.Tickets   // that it leads to, in the source's tree
-	transferred mesh.RegionSet // of its claims: no packet that it has had has left these behind
+	transferred mesh.RegionSet // the tickets that transferTickets has sent it
 	allowed     media.LayerSet // by the link's capacity
 	flowing     media.LayerSet // at the last allocation
 	withheld    media.LayerSet // as it was last told

@@ -11,9 +11,9 @@ import (
 	"trunkline/protocol"
 )
 
-// After an outage trunks come back one by one, so a keyframe often passes before the way beyond is known, and leaves
-// those regions' tickets behind. Once they are claimed, a message moves them to the copy that has gone ahead.
-// A link delivers a message at most once, so each ticket still exists once.
+// After an outage trunks come back one by one, so a keyframe often passes before the way to a region is known. That region's
+// tickets then lie in another cache than the one that it asks. So messages move them along the tree, from copy to copy: down
+// to a branch that claims them, and up where the routes now lead. A link delivers a message at most once, so each still exists once.
 
 // maxTransfers is how many a stream keeps for packets that they have overtaken.
 const maxTransfers = 8
@@ -24,35 +24,51 @@ type transfer struct {
 	regions     mesh.RegionSet
 }
 
-// transferClaims sends a branch the tickets that it claims, for the packets since the last keyframe that it has had without them.
-func (s *source) transferClaims(b *branch) {
-	if b.claims.Regions&^b.transferred == 0 || s.isMicrophone() {
-		return
+// transferTickets looks at the caches only when claims or routes have gained a region.
+func (s *source) transferTickets() {
+	var claimed mesh.RegionSet
+	for _, b := range s.branches {
+		claimed |= b.claims.Regions
+		if b.claims.Regions&^b.transferred != 0 {
+			b.transferred = s.due(b).Regions
+			s.transfer(b.peer, b.transferred)
+		}
 	}
-	b.transferred = s.due(b).Regions
-	for layer := range protocol.Layer(protocol.LayerCount) {
-		for _, g := range s.streams[layer].takeTransfers(b) {
-			b.peer.Link.SendMessage(s.message(kindTransfer).Uint(transferIncarnation, uint64(s.incarnation)).Uint(transferLayer, uint64(layer)).
-				Uint(transferFirst, uint64(g.first)).Uint(transferLast, uint64(g.last)).Uint(transferRegions, uint64(g.regions)), link.Urgent)
+	var above mesh.RegionSet
+	if s.parent != nil {
+		above = s.tree.Ways(s.parent.Peer).Regions &^ claimed
+	}
+	if above&^s.returned != 0 {
+		s.transfer(s.parent, above)
+	}
+	s.returned = above
+}
+
+// transfer gives a neighbour some regions' tickets, for its copies of the packets since each last keyframe.
+func (s *source) transfer(to *neighbour, regions mesh.RegionSet) {
+	for layer := 0; layer < len(s.streams) && !s.isMicrophone(); layer++ {
+		for _, t := range s.streams[layer].takeTickets(regions, func(c *cached) bool { return to == s.parent || c.sent.has(to) }) {
+			to.Link.SendMessage(s.message(kindTransfer).Uint(transferIncarnation, uint64(s.incarnation)).Uint(transferLayer, uint64(layer)).
+				Uint(transferFirst, uint64(t.first)).Uint(transferLast, uint64(t.last)).Uint(transferRegions, uint64(t.regions)), link.Urgent)
 		}
 	}
 }
 
-func (st *stream) takeTransfers(b *branch) (transfers []transfer) {
+func (st *stream) takeTickets(regions mesh.RegionSet, of func(*cached) bool) (runs []transfer) {
 	for seq := max(int64(st.keyframe), st.cache.First()); seq < st.cache.End(); seq++ {
 		c := st.cache.At(seq)
-		regions := c.tickets.Regions & b.transferred
-		if regions == 0 || !c.sent.has(b.peer) {
+		taken := c.tickets.Regions & regions
+		if taken == 0 || !of(c) {
 			continue
 		}
-		c.tickets.Regions &^= regions
-		if last := len(transfers) - 1; last >= 0 && transfers[last].last+1 == c.Seq && transfers[last].regions == regions {
-			transfers[last].last = c.Seq
+		c.tickets.Regions &^= taken
+		if last := len(runs) - 1; last >= 0 && runs[last].last+1 == c.Seq && runs[last].regions == taken {
+			runs[last].last = c.Seq
 		} else {
-			transfers = append(transfers, transfer{c.Seq, c.Seq, regions})
+			runs = append(runs, transfer{c.Seq, c.Seq, taken})
 		}
 	}
-	return transfers
+	return runs
 }
 
 func (n *Node) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields) {
@@ -61,17 +77,17 @@ func (n *Node) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields)
 		return
 	}
 	st := &s.streams[layer]
-	g := transfer{readSeq(f, transferFirst), readSeq(f, transferLast), mesh.RegionSet(from.Regions(uint32(f.Uint(transferRegions))))}
-	for seq := max(int64(g.first), st.cache.First()); seq < min(int64(g.last)+1, st.cache.End()); seq++ {
+	t := transfer{readSeq(f, transferFirst), readSeq(f, transferLast), mesh.RegionSet(from.Regions(uint32(f.Uint(transferRegions))))}
+	for seq := max(int64(t.first), st.cache.First()); seq < min(int64(t.last)+1, st.cache.End()); seq++ {
 		if c := st.at(media.Seq(seq)); c != nil {
-			c.tickets.Regions |= g.regions
+			c.tickets.Regions |= t.regions
 		}
 	}
-	st.transfers = append(slices.Delete(st.transfers, 0, max(0, len(st.transfers)+1-maxTransfers)), g)
+	st.transfers = append(slices.Delete(st.transfers, 0, max(0, len(st.transfers)+1-maxTransfers)), t)
 	for _, b := range s.branches {
-		b.transferred &^= g.regions
+		b.transferred &^= t.regions
 		if from := b.marks[layer].from; from != 0 && (b.carried(s.hasFloor()) & b.passes()).Has(protocol.Layer(layer)) {
-			n.replay(now, s, protocol.Layer(layer), b, max(from, g.first))
+			n.replay(now, s, protocol.Layer(layer), b, max(from, t.first))
 		}
 	}
 	n.touch(s)
@@ -79,9 +95,9 @@ func (n *Node) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields)
 
 // transferred is the tickets that have come ahead of a packet.
 func (st *stream) transferred(seq media.Seq) (regions mesh.RegionSet) {
-	for _, g := range st.transfers {
-		if g.first <= seq && seq <= g.last {
-			regions |= g.regions
+	for _, t := range st.transfers {
+		if t.first <= seq && seq <= t.last {
+			regions |= t.regions
 		}
 	}
 	return regions
