@@ -16,10 +16,10 @@ import (
 	"trunkline/protocol"
 )
 
-const narrow = 1000
+const all, narrow, narrowUp = 256, 1000, 1001
 
 // firewall stands at a lone relay's advertised UDP address. It passes the datagrams whose first byte is below a bound (RFC 7983),
-// or with the bound narrow, those of up to that size.
+// or with the bound narrow, those of up to that size. narrowUp drops, and counts as seen, only the larger ones that a client sends.
 func firewall(t *testing.T, c *relaytest.Cluster) (below, seen *atomic.Int32) {
 	below, seen = new(atomic.Int32), new(atomic.Int32)
 	front, media := relaytest.ListenUDP(t), c.Config.Relays[0].Media.Listen.AddrPort
@@ -29,8 +29,13 @@ func firewall(t *testing.T, c *relaytest.Cluster) (below, seen *atomic.Int32) {
 	carry := func(from relaytest.PacketConn, send func([]byte, netip.AddrPort)) {
 		buffer := make([]byte, 2048)
 		for size, source, err := from.ReadFromUDPAddrPort(buffer); err == nil; size, source, err = from.ReadFromUDPAddrPort(buffer) {
+			bound := below.Load()
+			if bound == narrowUp && (from != front || size <= narrow) {
+				send(buffer[:size], source)
+				continue
+			}
 			seen.Add(1)
-			if bound := below.Load(); int32(buffer[0]) < bound && (bound != narrow || size <= narrow) {
+			if int32(buffer[0]) < bound && (bound < narrow || size <= narrow) {
 				send(buffer[:size], source)
 			}
 		}
@@ -47,10 +52,9 @@ func firewall(t *testing.T, c *relaytest.Cluster) (below, seen *atomic.Int32) {
 }
 
 func TestAClientMovesOnToTCPAtWhateverStageUDPFails(t *testing.T) {
-	const all = 256
 	for name, stages := range map[string][2]int32{
 		"no UDP": {0, 0}, "only STUN": {20, 20}, "no RTP": {128, 128}, "no UDP, later": {all, 0}, "only STUN, later": {all, 20},
-		"narrow": {narrow, narrow}, "narrow, later": {all, narrow}, "open": {all, all},
+		"narrow": {narrow, narrow}, "narrow, later": {all, narrow}, "narrow upwards": {all, narrowUp}, "open": {all, all},
 	} {
 		relaytest.Run(t, name, func(t *testing.T) {
 			c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
@@ -87,6 +91,39 @@ func TestAClientMovesOnToTCPAtWhateverStageUDPFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneStalledHandshakeKeepsNoClientOnTCP(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		passes, _ := firewall(t, c)
+		passes.Store(all)
+		c.StartAll()
+		var dials atomic.Int32
+		lines := make(chan net.Conn, 3)
+		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
+			conn, err := relaytest.Dial(ctx, kind, address)
+			if dials.Add(1) <= int32(cap(lines)) {
+				lines <- conn
+			}
+			return conn, err
+		}
+		viewer, err := relaytest.Watch(relaytest.Context(t), client.Config{
+			Relays: []string{c.HTTP("east-1")}, Token: c.Token("viewer", token.Audience), HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dial}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer viewer.Close()
+		passes.Store(20)
+		_ = (<-lines).Close()
+		<-lines
+		<-lines
+		passes.Store(all)
+		if time.Sleep(10 * time.Second); dials.Load() != 3 || viewer.Relay().Name == "" {
+			t.Errorf("it is on %q, and has made %d TCP connections, where its WebSockets need 3", viewer.Relay().Name, dials.Load())
+		}
+	})
 }
 
 // translated is a connection that went through NAT64.

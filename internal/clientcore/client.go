@@ -42,6 +42,7 @@ type Client struct {
 	roundTrip   time.Duration    // to the present or last home
 	directUntil mono.Time        // it tries no office relay before then
 	routes      map[string]route // by URL, of the relays to which one has failed
+	routeProven bool             // by the last home, so a handshake that stalls is put down to loss or a busy relay
 
 	resume       string
 	again        bool // it has given a session up

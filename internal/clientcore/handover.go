@@ -33,6 +33,7 @@ func (c *Client) stepAside(advised bool, now mono.Time) (overlap bool) {
 		return c.former != nil
 	}
 	c.home, c.former = nil, &former{home: h, until: mono.Never}
+	c.routeProven = h.provesRoute()
 	h.receiver.Retire()
 	c.sender.Close()
 	if c.config.Hooks.Disconnected != nil {

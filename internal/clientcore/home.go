@@ -363,7 +363,9 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 	case now >= h.officeBy(), h.office && !h.connected && now >= h.connectBy:
 		c.leaveOffice(h, now)
 	case !h.connected && now >= h.connectBy && h.answered():
-		c.passOverRoute(h, now)
+		if !c.routeProven || h.link.Heard() == 0 {
+			c.passOverRoute(h, now)
+		}
 		c.loseHome(rtc.ErrTimeout, now)
 	case h.starved:
 		c.passOverRoute(h, now)
@@ -413,7 +415,7 @@ func (c *Client) hangUpHome(why error) {
 	if h == nil {
 		return
 	}
-	c.home = nil
+	c.home, c.routeProven = nil, h.provesRoute()
 	c.sender.Close()
 	if h.link != nil {
 		h.link.Close()

@@ -62,6 +62,11 @@ func (c *Client) passOverRoute(h *home, now mono.Time) {
 	}
 }
 
+// provesRoute reports whether a home's first route has carried media to the end.
+func (h *home) provesRoute() bool {
+	return h.connected && h.route.index == 0 && !h.starved && !h.mediaCut()
+}
+
 // flow is one direction of a route, since SRTP last got through.
 type flow struct {
 	since mono.Time // zero just after that

@@ -83,7 +83,7 @@ export class Home {
     this.#paths = new Paths(door.line, () => transport.stats(), this.#liveness.extra);
     this.door = door;
     this.transport = transport;
-    transport.counts = () => door.line.packets;
+    transport.counts = () => door.line.takeCounts();
     this.#onchange = onchange;
     if (door.hello.reason !== "overloaded") this.#noteStanding(door.hello); // from a stranded last resort the search goes on
     void door.line.ping();

@@ -32,6 +32,7 @@ export class Line {
   /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, parts: boolean, length: number, sentAt: number}>} */
   #waiting = new Map();
   #checkedAt = 0;
+  #largest = 0;
   /** The client's own name. @type {string | undefined} */
   #participant;
   /** @type {MeetingError | undefined} */
@@ -74,6 +75,13 @@ export class Line {
   /** Why the line has ended, if it has. */
   get cause() {
     return this.#cause;
+  }
+
+  /** The relay's counts, with the largest packet that it has told of since the last call. */
+  takeCounts() {
+    const largest = this.#largest;
+    this.#largest = 0;
+    return this.packets && { ...this.packets, largest };
   }
 
   /** Whether a ping is in flight. More would only put pongs ahead of notices. */
@@ -137,6 +145,7 @@ export class Line {
     this.heardAt = performance.now();
     const id = message.id ?? 0;
     if (message.type === "pong") this.packets = message.packets;
+    this.#largest = Math.max(this.#largest, message.packets?.largest ?? 0);
     if (message.type === "standing") this.#participant = message.participant;
     if (message.heartbeats) this.heartbeats = true;
     switch (message.type) {

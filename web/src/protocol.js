@@ -106,7 +106,7 @@
  * @property {import("./activity.js").Notice} [activity]
  * @property {import("./activity.js").Item} [item]
  * @property {number} [claim]
- * @property {{sent: number, received: number}} [packets]
+ * @property {{sent: number, received: number, largest?: number}} [packets]
  * @property {boolean} [heartbeats]
  * @property {string} [participant]
  * @property {Role} [role]

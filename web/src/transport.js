@@ -41,7 +41,7 @@ export class Transport {
   playout = new Playout();
   /** The client's own line is too thin for its view. */
   thin = false;
-  /** Gives the relay's latest counts of packets. @type {() => {sent: number, received: number} | undefined} */
+  /** Gives the relay's latest counts of packets. @type {() => import("./routes.js").Counts | undefined} */
   counts = () => undefined;
 
   #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });

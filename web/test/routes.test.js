@@ -52,3 +52,36 @@ test("a relay's own TURN server is wanted after a block, and for as long as only
     assert.equal(routes.next(second).wantsTURN, Boolean(relayProtocol));
   }
 });
+
+test("one stalled handshake narrows no route that has just carried media", () => {
+  const routesAfter = (blocked) => {
+    const routes = new Routes();
+    let passage = routes.next();
+    passage.look([pair(1), { dtlsState: "connected" }], undefined);
+    if (blocked) routes.passOver(passage);
+    return [1, 2, 3].map(() => {
+      passage = routes.next(passage);
+      passage.restrict(answer);
+      passage.look([pair(1)], undefined);
+      routes.passOver(passage);
+      return passage.route;
+    });
+  };
+  assert.deepEqual([routesAfter(false), routesAfter(true)], [["any", "any", "tcp"], ["any", "tcp", "any"]]);
+});
+
+test("the way up is narrow only if large packets are resent for seconds, and none comes", () => {
+  const narrow = (largest, sdp = answer) => {
+    const passage = new Passage("any");
+    passage.restrict(sdp);
+    for (let s = 0; s < 20; s++) {
+      const uplink = { type: "outbound-rtp", packetsSent: 90 * s, retransmittedPacketsSent: 20 * s, retransmittedBytesSent: 22_000 * s };
+      passage.look([pair(s, s), uplink], { sent: s, received: 50 * s, largest: largest(s) });
+    }
+    return passage.starved;
+  };
+  assert.equal(narrow(() => 1000), true);
+  assert.equal(narrow((s) => (s % 4 ? 100 : 1150)), false, "thin");
+  assert.equal(narrow(() => undefined), false, "an older relay");
+  assert.equal(narrow(() => 1000, ""), false, "no other route");
+});

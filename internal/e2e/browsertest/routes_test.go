@@ -94,6 +94,33 @@ func TestAPathThatPassesChecksAndNoMediaGivesWayToTCP(t *testing.T) {
 	}
 }
 
+func TestAPlainPlayerIsGivenTCPAfterAPathHasPassedOnlyChecks(t *testing.T) {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))
+	w.Speaker("red", "east-1").Do("meeting.takeFloor()")
+	player := w.Person()
+	var passes atomic.Pointer[rule]
+	passes.Store(new(rule(onlySTUN)))
+	firewall(w, player, &passes)
+	began := time.Now()
+	player.Do(`(async function play() {
+		const connection = new RTCPeerConnection();
+		window.meeting = { sources: [], stats: () => connection.getStats() };
+		connection.oniceconnectionstatechange = () => {
+			if (connection.iceConnectionState !== "disconnected") return;
+			connection.close();
+			void play();
+		};
+		connection.addTransceiver("video", { direction: "recvonly" });
+		await connection.setLocalDescription();
+		const headers = { "Content-Type": "application/sdp", Authorization: "Bearer " + %s };
+		const reply = await fetch(%s, { method: "POST", headers, body: connection.localDescription.sdp });
+		await connection.setRemoteDescription({ type: "answer", sdp: await reply.text() });
+	})()`, w.Token("player", token.Audience), w.URL("east-1")+"/whep/"+rig.MeetingName)
+	player.Await("[...(await meeting.stats()).values()].some(({ framesDecoded }) => framesDecoded > 0)")
+	player.Expect("tcp", transport)
+	t.Logf("it played over TCP after %v", time.Since(began))
+}
+
 func TestTURNFollowsWhereUDPPassesOnlyChecksAndTCPNothing(t *testing.T) {
 	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))
 	startTURN(w, "tcp")

@@ -2,6 +2,7 @@ package signalling
 
 import (
 	"errors"
+	"time"
 
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
@@ -13,6 +14,9 @@ import (
 	"trunkline/protocol"
 )
 
+// A guest that gives up on its handshake sooner than stalledAfter has only changed its mind.
+const stalledAfter = 3 * time.Second
+
 // GuestRequest asks for a client that has no WebSocket, as WHIP and WHEP do.
 type GuestRequest struct {
 	Meeting, Token, Offer string
@@ -20,6 +24,10 @@ type GuestRequest struct {
 	Stage *protocol.Tile
 	// Closed is called once when an admitted guest ends. It must not call the Node.
 	Closed func(why protocol.Reason)
+	// Stalled, if set, is called just before that if the guest's ICE checks got through, and its handshake did not.
+	Stalled func()
+	// PreferTCP is rtc.Answerer's.
+	PreferTCP bool
 }
 
 // Guest is a client that cannot fail over, so its session is not saved: it lives as long as its media connection.
@@ -35,6 +43,8 @@ type Guest struct {
 	standing     moderation.Standing
 	publications []protocol.Publication
 	onClosed     func(protocol.Reason)
+	onStalled    func() // nil once it has connected
+	admittedAt   mono.Time
 	media        Media
 	listing      listing
 	diary        inspect.Diary
@@ -50,7 +60,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	if why := n.checkCPU(&protocol.Message{}); why != nil {
 		return nil, why
 	}
-	g := &Guest{node: n, onClosed: request.Closed}
+	g := &Guest{node: n, onClosed: request.Closed, onStalled: request.Stalled, admittedAt: now}
 	agreed, why := g.negotiate(request)
 	if why == nil {
 		why = n.enter(g)
@@ -69,7 +79,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		Guest:     true,
 		Phase:     g.phase(),
 		Notify:    g.notice,
-		Connected: func() { n.post(func() { n.endHandshake(g) }) },
+		Connected: func() { n.post(g.connect) },
 		Lost:      n.onLost(g),
 		Troubled:  g.diary.Troubled,
 	})
@@ -78,6 +88,11 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	}
 	g.review()
 	return g, nil
+}
+
+func (g *Guest) connect() {
+	g.onStalled = nil
+	g.node.endHandshake(g)
 }
 
 func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
@@ -89,6 +104,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	}
 	standing, why := n.standingOf(g.claims)
 	answerer := n.answerer()
+	answerer.PreferTCP = request.PreferTCP
 	switch answerer.Use = rtc.WHEP; {
 	case g.claims.Meeting != request.Meeting:
 		return nil, &refusal{protocol.Forbidden, "the token is for another meeting"}
@@ -168,6 +184,9 @@ func (g *Guest) close(why *refusal) {
 	}
 	g.closed = true
 	g.node.config.Log.Debug("closing a WHIP or WHEP session", "reason", why.reason, "detail", why.detail)
+	if g.onStalled != nil && g.node.now.Sub(g.admittedAt) >= stalledAfter && g.media.Packets().Received > 0 {
+		g.onStalled()
+	}
 	g.media.Detach(true)
 	g.diary.Closed(why.reason, false)
 	g.listing.hide()

@@ -29,6 +29,7 @@ const (
 type sessions struct {
 	relay   *server.Server
 	maxBody int64
+	stalled sync.Map // the tokens of players whose last handshake stalled
 
 	mu     sync.Mutex
 	guests map[string]*server.Guest // by the random last part of the session's URL
@@ -90,6 +91,8 @@ func (s *sessions) create(w http.ResponseWriter, r *http.Request, watches bool) 
 			problem(w, http.StatusBadRequest, err.Error())
 			return
 		}
+		request.Stalled = func() { s.noteStall(request.Token) }
+		_, request.PreferTCP = s.stalled.LoadAndDelete(request.Token)
 	}
 	var ok bool
 	request.Offer, ok = s.body(w, r, sdpType)
@@ -142,6 +145,14 @@ func (s *sessions) noteEnd(id string, why protocol.Reason) {
 		time.AfterFunc(deleteWithin, func() { s.forget(id) })
 	}
 	delete(s.guests, id)
+}
+
+// noteStall has a player's next session use TCP. Behind a firewall that passes only STUN it would choose UDP again.
+func (s *sessions) noteStall(token string) {
+	const retryWithin = 10 * time.Minute
+	mark := new(byte)
+	s.stalled.Store(token, mark)
+	time.AfterFunc(retryWithin, func() { s.stalled.CompareAndDelete(token, mark) })
 }
 
 // stageOf reads ?layer= and ?source=. The default is whoever has the floor, at the best layer that fits.

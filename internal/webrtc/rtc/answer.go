@@ -34,6 +34,8 @@ type Answerer struct {
 	// One that cannot resolve a candidate ignores it (RFC 8839, section 5.1).
 	NamedUDP, NamedTCP []HostPort
 	Use                Use
+	// PreferTCP leaves UDP out of the answer, if there is TCP.
+	PreferTCP bool
 }
 
 // Answer makes slots of the offer's recvonly sections, and uplinks of those on which the client sends.

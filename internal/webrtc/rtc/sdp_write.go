@@ -105,7 +105,9 @@ func (w *sdpWriter) candidates(c Answerer) {
 			w.line("a=candidate:%d 1 %s %d %s %d typ host%s", count, transport, priority-i<<8, at.Host, at.Port, suffix)
 		}
 	}
-	list("udp", udpPriority, c.UDP, c.NamedUDP, "")
+	if !c.PreferTCP || len(c.TCP) == 0 {
+		list("udp", udpPriority, c.UDP, c.NamedUDP, "")
+	}
 	list("tcp", tcpPriority, c.TCP, c.NamedTCP, " tcptype passive")
 	w.line("a=end-of-candidates")
 }
