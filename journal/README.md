@@ -110,6 +110,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [Following the manual](following-the-manual.md) | Two walks open the manual. Following them on real processes found eight things to mend. |
 | [A Raft log that trusts no disk](an-agreed-log.md) | A voter recovers from the others under a new incarnation. Snapshots spread by gossip. |
 | [Joining and leaving](joining-and-leaving.md) | The log holds only the difference from the file. A leaver hands on its last copies of sessions. |
 | [Changing a running cluster](changing-a-running-cluster.md) | Links translate relays' numbers, sessions are copied to a new cell, and keys change in place. |
