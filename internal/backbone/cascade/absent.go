@@ -14,18 +14,16 @@ import (
 // weakestVersion loses to any other of its incarnation.
 const weakestVersion = 1
 
-func (n *Node) senderAbsent(e *entry) bool { return e.state == lost || !n.Mesh.Reachable(e.home) }
-
 // EndEarlier ends a source, if there is one, that its session has not brought to its present incarnation.
-func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, incarnation uint32) {
-	m, key := n.meeting(meeting), entryKey{id: uint32(id)}
+func (d *directory) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, incarnation uint32) {
+	m, key := d.meeting(meeting), entryKey{id: uint32(id)}
 	e := m.entries.Get(key)
 	shared := e != nil && e.Incarnation == incarnation
-	if e != nil && e.state == ended || shared && !n.senderAbsent(e) {
+	if e != nil && e.state == ended || shared && !d.senderAbsent(e) {
 		return
 	}
 	last := listing{Source: feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation}, state: ended}
-	e = n.originate(now, m, key, last)
+	e = d.originate(now, m, key, last)
 	if e == nil {
 		return
 	}
@@ -37,8 +35,8 @@ func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, i
 // Forbid has those of a participant's sources that a ruling stops expire as soon as their sender is absent. Every relay does that
 // for itself, so a home that is alive still has the last word: its next version of the entry stands.
 // It writes one at once for the others, since it may have missed a ruling that this one lifts.
-func (n *Node) Forbid(now mono.Time, meeting, participant string, stops func(kind media.Kind, host bool) bool) {
-	m := n.meetings.Get(meeting)
+func (d *directory) Forbid(now mono.Time, meeting, participant string, stops func(kind media.Kind, host bool) bool) {
+	m := d.meetings.Get(meeting)
 	if m == nil {
 		return
 	}
@@ -47,23 +45,23 @@ func (n *Node) Forbid(now mono.Time, meeting, participant string, stops func(kin
 		case !e.listsPerson() || e.state == ended || cmp.Or(e.FullName, e.Participant) != participant:
 		case e.isStopped(stops):
 			e.forbidden = e.edition()
-			n.tendEntry(now, e)
-		case e.home == n.Mesh.Self() && e.state == live:
-			n.originate(now, m, e.key, e.listing)
+			d.tendEntry(now, e)
+		case e.home == d.Mesh.Self() && e.state == live:
+			d.originate(now, m, e.key, e.listing)
 		}
 	}
 }
 
 // ForbidAll does the same to each source of a meeting that has been ended, unless its entry was written after that date.
-func (n *Node) ForbidAll(now mono.Time, meeting string, endedAt uint64) {
-	m := n.meetings.Get(meeting)
+func (d *directory) ForbidAll(now mono.Time, meeting string, endedAt uint64) {
+	m := d.meetings.Get(meeting)
 	if m == nil {
 		return
 	}
 	for _, e := range m.entries.All() {
 		if e.listsPerson() && e.state != ended && e.version <= endedAt {
 			e.forbidden = e.edition()
-			n.tendEntry(now, e)
+			d.tendEntry(now, e)
 		}
 	}
 }

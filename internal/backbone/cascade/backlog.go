@@ -47,10 +47,10 @@ func (to *neighbour) hasRoomForBacklog() bool {
 }
 
 // sendBacklog sends the entries that there is room for, if they are still owed.
-func (n *Node) sendBacklog(now mono.Time, to *neighbour) {
+func (d *directory) sendBacklog(now mono.Time, to *neighbour) {
 	for to.hasRoomForBacklog() {
 		e := to.backlog.next().leave()
-		if e.meeting.entries.Get(e.key) == e && n.isOwed(now, e, to, e.meeting.wanting(e.home.Region)) {
+		if e.meeting.entries.Get(e.key) == e && d.isOwed(now, e, to, e.meeting.wanting(e.home.Region)) {
 			to.tell(e, e.marshal(now))
 		}
 	}

@@ -13,8 +13,8 @@ const FloorLinger = floorLinger
 
 // Cache restores the order of one incarnation's packets as a Node does, for a relay that is outside the mesh.
 type Cache struct {
-	node   Node // has one tap, and no neighbour
-	source source
+	forwarder forwarder // has one tap, and no neighbour
+	source    source
 }
 
 // NewCache gives each *feed.Frames to emit.
@@ -22,8 +22,8 @@ func NewCache(listed feed.Source, emit func(feed.Event)) *Cache {
 	e := &entry{meeting: &meeting{watches: []watch{{}}}}
 	e.Source = listed
 	return &Cache{
-		node:   Node{emit: func(_ Tap, event feed.Event) { emit(event) }},
-		source: source{key: media.KeyOf(listed.Meeting, listed.ID), incarnation: listed.Incarnation, entry: e},
+		forwarder: forwarder{tables: &tables{emit: func(_ Tap, event feed.Event) { emit(event) }}},
+		source:    source{key: media.KeyOf(listed.Meeting, listed.ID), incarnation: listed.Incarnation, entry: e},
 	}
 }
 
@@ -33,11 +33,11 @@ func (c *Cache) Add(now mono.Time, header *wire.MediaHeader, payload []byte) {
 	if header.Incarnation != s.incarnation&wire.IncarnationMask {
 		return
 	}
-	packet := &c.node.packets.Take(1, 128)[0]
+	packet := &c.forwarder.packets.Take(1, 128)[0]
 	*packet = media.Packet{Header: header.Header, Payload: payload}
 	packet.Incarnation = s.incarnation
 	if s.streams[header.Layer].add(cached{Packet: packet, trail: header.Trail, at: now}) != nil {
-		c.node.assemble(now, s, header.Layer)
+		c.forwarder.assemble(now, s, header.Layer)
 	}
 }
 
@@ -52,7 +52,7 @@ func (c *Cache) Tend(now mono.Time, ask func(feed.WantKeyframe)) {
 		}
 	}
 	if s.isMicrophone() {
-		c.node.assembleSound(now, s)
+		c.forwarder.assembleSound(now, s)
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 // Delay only makes it seem younger, so each relay knows a time by which it had been made: meeting.claimedBy.
 
 // claimVersion is above the newest claim's, by at least the time that is known to lie between them.
-func (n *Node) claimVersion(m *meeting, dated mono.Time) uint64 {
+func (a *arbiter) claimVersion(m *meeting, dated mono.Time) uint64 {
 	if m.claim.at == 0 {
-		return n.Mesh.Version(dated, 0)
+		return a.Mesh.Version(dated, 0)
 	}
-	return max(n.Mesh.Version(dated, m.claim.at), m.claim.at+uint64(max(0, dated.Sub(m.claimedBy).Milliseconds())))
+	return max(a.Mesh.Version(dated, m.claim.at), m.claim.at+uint64(max(0, dated.Sub(m.claimedBy).Milliseconds())))
 }
 
 // claimAgeMs is zero unless the entry has the newest claim.
@@ -27,7 +27,7 @@ func (e *entry) claimAgeMs(now mono.Time) uint64 {
 }
 
 // noteClaimAge takes the age that an entry gave. If its claim has displaced a later one that was made here, that is made again.
-func (n *Node) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced choice) {
+func (a *arbiter) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced choice) {
 	m := fresh.meeting
 	if ageMs == 0 || m.claim != (choice{fresh.floorAt, fresh.ID}) {
 		return
@@ -36,12 +36,12 @@ func (n *Node) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced
 		m.claimedBy = made
 		for _, w := range m.watches {
 			if w.Records { // it dates pictures by the claim
-				n.emit(w.tap, m.floorEvent())
+				a.emit(w.tap, m.floorEvent())
 			}
 		}
 	}
 	if own, rival := m.ownClaim, m.claim; displaced == own.choice && displaced != rival && m.claimedBy < own.asked {
-		n.claimFloor(now, own.asked, media.KeyOf(m.name, own.source))
+		a.claimFloor(now, own.asked, media.KeyOf(m.name, own.source))
 		if m.claim != rival {
 			m.ownClaim.choice = m.claim
 		}

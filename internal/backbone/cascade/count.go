@@ -34,6 +34,13 @@ const (
 	snapshotStep = countEvery - 2*tick
 )
 
+// headCounter sums each meeting's clients over the cluster.
+type headCounter struct {
+	*tables
+	directory *directory
+	arbiter   *arbiter
+}
+
 // headCount is a relay's part in counting one meeting.
 type headCount struct {
 	total     int       // as told
@@ -50,24 +57,24 @@ type headCount struct {
 const keptSnapshots = movingRounds + 2
 
 // tendCount is called at each tick.
-func (n *Node) tendCount(now mono.Time, m *meeting) {
+func (hc *headCounter) tendCount(now mono.Time, m *meeting) {
 	h := &m.heads
-	m.tendMoves(now, n.Mesh.Apart())
+	m.tendMoves(now, hc.Mesh.Apart())
 	if now.Sub(h.since) < tick { // by then the region has said what it has
 		return
 	}
-	reached := n.stepsSince(now, h.tendedAt, m.name)
+	reached := hc.stepsSince(now, h.tendedAt, m.name)
 	h.tendedAt = now
-	if own := m.census(now); reached(reportStep) || own.isUrgent(n.reported(m, presenceEntry).census) {
-		n.report(now, m, presenceEntry, own)
+	if own := m.census(now); reached(reportStep) || own.isUrgent(hc.reported(m, presenceEntry).census) {
+		hc.report(now, m, presenceEntry, own)
 	}
 	if !reached(tallyStep) && !reached(snapshotStep) && now.Sub(h.lookedAt) < lookEvery {
 		return
 	}
 	h.lookedAt = now
-	region, all := n.sumCounts(now, m, n.reported(m, presenceEntry).census)
-	if (reached(tallyStep) || m.clients() == 0 || region.isUrgent(n.reported(m, tallyEntry).census)) && n.reportsRegion(m) {
-		n.writeTally(now, m, region)
+	region, all := hc.sumCounts(now, m, hc.reported(m, presenceEntry).census)
+	if (reached(tallyStep) || m.clients() == 0 || region.isUrgent(hc.reported(m, tallyEntry).census)) && hc.reportsRegion(m) {
+		hc.writeTally(now, m, region)
 	}
 	if reached(tallyStep) {
 		h.region = region.clients
@@ -75,18 +82,18 @@ func (n *Node) tendCount(now mono.Time, m *meeting) {
 	if reached(snapshotStep) {
 		h.snapshots = append(h.snapshots[max(0, len(h.snapshots)+1-keptSnapshots):], all.clients-region.clients+h.region)
 	}
-	_, all = n.sumCounts(now, m, m.census(now))
+	_, all = hc.sumCounts(now, m, m.census(now))
 	if total := h.estimate(now, all); total != h.total && now.Sub(h.toldAt) >= countEvery {
 		h.total, h.toldAt = total, now
-		n.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
+		hc.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
 	}
 }
 
 // stepsSince tells which steps of a meeting's rounds have come since a time. Meetings take turns, so that reports come in no burst.
-func (n *Node) stepsSince(now, since mono.Time, meeting string) func(step time.Duration) bool {
-	clock := n.Mesh.Version(now, 0) + uint64(media.KeyOf(meeting, 0).Meeting)
+func (hc *headCounter) stepsSince(now, since mono.Time, meeting string) func(step time.Duration) bool {
+	clock := hc.Mesh.Version(now, 0) + uint64(media.KeyOf(meeting, 0).Meeting)
 	into := time.Duration(clock%uint64(countEvery.Milliseconds())) * time.Millisecond
-	passed := time.Duration(n.Mesh.Version(now, 0)-n.Mesh.Version(since, 0)) * time.Millisecond
+	passed := time.Duration(hc.Mesh.Version(now, 0)-hc.Mesh.Version(since, 0)) * time.Millisecond
 	return func(step time.Duration) bool { return since == 0 || (into+countEvery-step)%countEvery < passed }
 }
 
@@ -113,15 +120,15 @@ func (h *headCount) awaits(now mono.Time, all census) bool {
 }
 
 // sumCounts adds up the reports of this region, and then those of all.
-func (n *Node) sumCounts(now mono.Time, m *meeting, own census) (region, all census) {
-	self := n.Mesh.Self()
+func (hc *headCounter) sumCounts(now mono.Time, m *meeting, own census) (region, all census) {
+	self := hc.Mesh.Self()
 	region = own
 	for key, e := range m.entries.All() {
 		if e.census == (census{}) || e.home == self {
 			continue
 		}
 		all.told = max(all.told, e.census.told)
-		switch n.noteReachOfCount(now, e); {
+		switch hc.noteReachOfCount(now, e); {
 		case e.lostAt != 0:
 		case key.kind == presenceEntry:
 			region.add(e.census)
@@ -138,21 +145,21 @@ func (n *Node) sumCounts(now mono.Time, m *meeting, own census) (region, all cen
 
 // noteReachOfCount sets a report aside once it has ended with clients away, or its home has restarted, or has been out of reach
 // and so may have. A home that was only cut off has lost this relay too, and each then reports anew.
-func (n *Node) noteReachOfCount(now mono.Time, e *entry) {
-	m, self, reachable := e.meeting, n.Mesh.Self(), n.Mesh.Reachable(e.home)
+func (hc *headCounter) noteReachOfCount(now mono.Time, e *entry) {
+	m, self, reachable := e.meeting, hc.Mesh.Self(), hc.Mesh.Reachable(e.home)
 	if (!reachable || e.state != live) && e.lostAt == 0 {
 		e.lostAt, m.heads.lossAt = now, now
 	}
 	if own := m.entries.Get(keyOf(e.key.kind, self)); reachable && e.outOfReach && own != nil && own.home == self && own.state == live {
-		n.originate(now, m, own.key, own.listing)
+		hc.directory.originate(now, m, own.key, own.listing)
 	}
 	e.outOfReach = !reachable
 }
 
 // reportsRegion reports whether this relay writes its region's tally: it does so already, or nobody
 // does and it has the lowest id of those with clients.
-func (n *Node) reportsRegion(m *meeting) bool {
-	self := n.Mesh.Self()
+func (hc *headCounter) reportsRegion(m *meeting) bool {
+	self := hc.Mesh.Self()
 	if tally := m.entries.Get(keyOf(tallyEntry, self)); tally != nil && tally.state == live && tally.lostAt == 0 {
 		return tally.home == self
 	}
@@ -165,40 +172,40 @@ func (n *Node) reportsRegion(m *meeting) bool {
 }
 
 // writeTally ends the tally if this relay has no client, since it then no longer hears of the others'.
-func (n *Node) writeTally(now mono.Time, m *meeting, region census) {
+func (hc *headCounter) writeTally(now mono.Time, m *meeting, region census) {
 	if m.clients() == 0 {
 		region = census{away: min(region.clients+region.away, anyNumber)}
 	} else if !m.heads.isNew(now) {
 		region.told = m.heads.total
 	}
-	n.report(now, m, tallyEntry, region)
+	hc.report(now, m, tallyEntry, region)
 }
 
 // reported is what the directory has of a kind from this relay.
-func (n *Node) reported(m *meeting, kind entryKind) listing {
-	if e := m.entries.Get(keyOf(kind, n.Mesh.Self())); e != nil && e.home == n.Mesh.Self() {
+func (hc *headCounter) reported(m *meeting, kind entryKind) listing {
+	if e := m.entries.Get(keyOf(kind, hc.Mesh.Self())); e != nil && e.home == hc.Mesh.Self() {
 		return e.listing
 	}
 	return listing{}
 }
 
 // report writes a count with the pin and any vacated claim, unless the directory says that already.
-func (n *Node) report(now mono.Time, m *meeting, kind entryKind, count census) {
-	key, reported := keyOf(kind, n.Mesh.Self()), n.reported(m, kind)
-	switch fresh := (listing{census: count, pin: n.countedPin(m), vacated: m.vacated()}); {
+func (hc *headCounter) report(now mono.Time, m *meeting, kind entryKind, count census) {
+	key, reported := keyOf(kind, hc.Mesh.Self()), hc.reported(m, kind)
+	switch fresh := (listing{census: count, pin: hc.arbiter.countedPin(m), vacated: m.vacated()}); {
 	case count.clients == 0 && reported.clients > 0:
-		n.originate(now, m, key, listing{state: ended, census: count})
+		hc.directory.originate(now, m, key, listing{state: ended, census: count})
 	case count.clients > 0 && fresh != reported:
-		n.originate(now, m, key, fresh)
+		hc.directory.originate(now, m, key, fresh)
 	}
 }
 
 // Listen tells the relays that serve a meeting whether this one wants to hear from them, through
 // their OnListener.
-func (n *Node) Listen(now mono.Time, meeting string, listens bool) {
+func (hc *headCounter) Listen(now mono.Time, meeting string, listens bool) {
 	says := listing{state: ended}
 	if listens {
 		says.state = live
 	}
-	n.originate(now, n.meeting(meeting), keyOf(listenerEntry, n.Mesh.Self()), says)
+	hc.directory.originate(now, hc.meeting(meeting), keyOf(listenerEntry, hc.Mesh.Self()), says)
 }

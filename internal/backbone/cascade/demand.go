@@ -80,17 +80,17 @@ func (s *source) combined(upstream *neighbour) demand {
 	return all
 }
 
-func (n *Node) want(now mono.Time, tap Tap, request feed.Want) {
-	s := n.source(media.KeyOf(request.Meeting, request.Source))
+func (fw *forwarder) want(now mono.Time, tap Tap, request feed.Want) {
+	s := fw.source(media.KeyOf(request.Meeting, request.Source))
 	if s.meeting == "" {
 		s.meeting = request.Meeting
 	}
 	if s.meeting == request.Meeting {
-		n.setWant(now, s, tap, request.Layers&media.AllLayers)
+		fw.setWant(now, s, tap, request.Layers&media.AllLayers)
 	}
 }
 
-func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet) {
+func (fw *forwarder) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet) {
 	before := s.local().layers
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.tap == tap })
 	if layers != 0 {
@@ -99,27 +99,27 @@ func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet)
 	if before != 0 && s.local().layers == 0 {
 		s.linger = now.Add(wantLinger)
 	}
-	n.touch(s)
+	fw.touch(s)
 }
 
-func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
+func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	key, wanted := readKey(f), demand{layers: readLayers(f, demandLayers), floor: readLayers(f, demandFloor)}
 	if wanted != (demand{}) {
 		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
-		wanted.claims = from.Claims(behind).And(n.Mesh.Issue()).Or(from.Ticket())
+		wanted.claims = from.Claims(behind).And(fw.Mesh.Issue()).Or(from.Ticket())
 		wanted.leaving = f.Bool(demandLeaving)
 		if f.Has(demandMeeting) {
 			wanted.aside = cluster.RelayID(f.Uint32(demandHome))
 		}
 	}
-	s := n.source(key)
-	n.touch(s)
+	s := fw.source(key)
+	fw.touch(s)
 	if s.entry == nil && f.Has(demandHome) {
-		s.saidHome = n.Mesh.Relay(cluster.RelayID(f.Uint32(demandHome)))
+		s.saidHome = fw.Mesh.Relay(cluster.RelayID(f.Uint32(demandHome)))
 	}
 	if wanted.aside != 0 {
 		s.meeting = cmp.Or(s.meeting, f.Text(demandMeeting))
-		n.follow(now, s, n.Mesh.Relay(wanted.aside))
+		fw.follow(now, s, fw.Mesh.Relay(wanted.aside))
 	}
 	from.reallocate = from.reallocate || !from.roomy
 	switch b := s.branch(from); {
@@ -135,11 +135,11 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 }
 
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
-func (n *Node) reconcile(now mono.Time, s *source) {
-	n.turn(now, s)
+func (fw *forwarder) reconcile(now mono.Time, s *source) {
+	fw.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
 	wanted, formerly := s.combined(s.parent), s.combined(s.former)
-	if s.parent != nil && s.meeting != "" && s.parent.Peer != n.Mesh.NextHop(s.home()) {
+	if s.parent != nil && s.meeting != "" && s.parent.Peer != fw.Mesh.NextHop(s.home()) {
 		wanted.aside = s.home().ID
 	}
 	formerly.aside, formerly.leaving = s.formerAsked.aside, s.parent != nil && s.former != nil && s.former.OnTrunk()
@@ -150,14 +150,14 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 			st.resume(now, s.bridged(now, st))
 			st.need.opening = s.isMicrophone() && s.entry.meeting.recorded()
 		}
-		n.serveNeeds(now, s, layer)
+		fw.serveNeeds(now, s, layer)
 	}
 	s.transferTickets()
 	s.shareWithheld()
-	n.announce(s)
+	fw.announce(s)
 	if s.entry == nil && len(s.branches) == 0 && s.combined(nil) == (demand{}) {
 		s.leaveFormer()
-		n.sources.Delete(s.key)
+		fw.sources.Delete(s.key)
 	}
 }
 
@@ -186,8 +186,8 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 }
 
 // relist acts on a changed entry.
-func (n *Node) relist(now mono.Time, s *source) {
-	n.touch(s)
+func (fw *forwarder) relist(now mono.Time, s *source) {
+	fw.touch(s)
 	s.saidHome = nil
 	s.reallocate()
 	if s.incarnation != s.entry.Incarnation {
@@ -198,33 +198,33 @@ func (n *Node) relist(now mono.Time, s *source) {
 		}
 		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
 	}
-	n.announce(s)
+	fw.announce(s)
 	early := s.early
 	s.early = nil
 	for i := range early {
 		early[i].header.Late += now.Sub(early[i].at)
-		n.receive(now, s, &early[i].header, early[i].tickets, early[i].payload)
+		fw.receive(now, s, &early[i].header, early[i].tickets, early[i].payload)
 	}
 }
 
 // announce tells the taps how a source stands, if that has changed.
-func (n *Node) announce(s *source) {
+func (fw *forwarder) announce(s *source) {
 	e := s.entry
 	if e == nil || e.backAt != 0 {
 		return
 	}
 	var fresh feed.SourceChanged
 	if e.state != ended {
-		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !n.Mesh.Reachable(e.home)}
+		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !fw.Mesh.Reachable(e.home)}
 	}
 	if fresh == s.announced {
 		return
 	}
 	s.announced = fresh
 	if e.state == ended {
-		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID, Incarnation: e.Incarnation})
+		fw.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID, Incarnation: e.Incarnation})
 	} else {
-		n.tell(e.meeting, fresh)
+		fw.tell(e.meeting, fresh)
 	}
 }
 

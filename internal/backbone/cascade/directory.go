@@ -23,6 +23,22 @@ const (
 // ResumeWithin is how long a source outlives its sender's connection.
 const ResumeWithin = entryLife
 
+// directory keeps each meeting's entries, and shares them with the relays that want them.
+type directory struct {
+	*tables
+	observer observer
+	started  uint64    // as a version
+	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
+	flooding bool
+	bearings bearings
+}
+
+// observer acts on a directory's news.
+type observer interface {
+	noteListing(mono.Time, *entry)
+	confirmReturn(*source)
+}
+
 type entryKind uint8
 
 const (
@@ -137,15 +153,8 @@ func (e *entry) outdate(fresh *entry) {
 	}
 }
 
-func (n *Node) ownEntry(key media.SourceKey) *entry {
-	if s := n.sources.Get(key); s != nil && s.entry != nil && s.entry.home == n.Mesh.Self() {
-		return s.entry
-	}
-	return nil
-}
-
-func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
-	m, key := n.meeting(described.Meeting), entryKey{id: uint32(described.ID)}
+func (d *directory) publish(now mono.Time, tap Tap, described feed.Source) {
+	m, key := d.meeting(described.Meeting), entryKey{id: uint32(described.ID)}
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
@@ -156,46 +165,46 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 			newest = max(newest, other.Since)
 		}
 		// A sender that resumes may be here before its entry is, so it gives its date back.
-		fresh.Since = min(cmp.Or(described.Since, math.MaxUint64), n.Mesh.Version(now, newest))
+		fresh.Since = min(cmp.Or(described.Since, math.MaxUint64), d.Mesh.Version(now, newest))
 	}
-	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
-	if e := n.originate(now, m, key, fresh); e != nil {
+	moved := described.Incarnation > 1 && (old == nil || old.home != d.Mesh.Self() || old.heralded)
+	if e := d.originate(now, m, key, fresh); e != nil {
 		e.tap, e.heralded = tap, moved
 	}
 }
 
-func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
-	if e := n.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended {
+func (d *directory) unpublish(now mono.Time, request feed.Unpublish) {
+	if e := d.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended {
 		last := e.listing
 		last.state = lost
 		if request.Ended {
 			last.state = ended
 		}
-		n.originate(now, e.meeting, e.key, last)
+		d.originate(now, e.meeting, e.key, last)
 	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
 		// It has ended before it sent anything here. The entry from its last home must end too.
 		last := feed.Source{Meeting: request.Meeting, ID: request.Source.ID, Incarnation: request.Incarnation}
-		n.originate(now, n.meeting(request.Meeting), entryKey{id: uint32(last.ID)}, listing{Source: last, state: ended})
+		d.originate(now, d.meeting(request.Meeting), entryKey{id: uint32(last.ID)}, listing{Source: last, state: ended})
 	}
 }
 
 // originate writes an entry of this relay's own. It returns nil if a later incarnation is known.
-func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) *entry {
+func (d *directory) originate(now mono.Time, m *meeting, key entryKey, says listing) *entry {
 	last := m.gone[key].version
 	if old := m.entries.Get(key); old != nil {
 		last = old.version
 	}
 	if !m.writes {
-		n.staleMeetings.Set(m.name, m)
+		d.staleMeetings.Set(m.name, m)
 	}
-	return n.update(now, &entry{
-		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: max(n.started, n.Mesh.Version(now, last)),
-		expires: now.Add(entryLife), born: now, flooded: n.flooding,
+	return d.update(now, &entry{
+		key: key, meeting: m, listing: says, home: d.Mesh.Self(), version: max(d.started, d.Mesh.Version(now, last)),
+		expires: now.Add(entryLife), born: now, flooded: d.flooding,
 	})
 }
 
 // update takes a version of an entry. It returns the entry, or nil if it has a newer version.
-func (n *Node) update(now mono.Time, fresh *entry) *entry {
+func (d *directory) update(now mono.Time, fresh *entry) *entry {
 	m := fresh.meeting
 	e := m.entries.Get(fresh.key)
 	last, gone := m.gone[fresh.key]
@@ -207,7 +216,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	if e == nil {
 		e = &entry{key: fresh.key, meeting: m}
 		if e.key.kind == sourceEntry {
-			s := n.source(media.KeyOf(m.name, fresh.ID))
+			s := d.source(media.KeyOf(m.name, fresh.ID))
 			if s.entry != nil {
 				return nil // two meetings' sources share a key, and the first keeps it
 			}
@@ -217,22 +226,22 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 			e.source, s.entry, s.meeting = s, e, m.name
 		}
 		m.entries.Set(e.key, e)
-		n.tended.Set(m.name, m)
+		d.tended.Set(m.name, m)
 	} else if order := fresh.compare(last); order < 0 {
 		return nil
 	} else if order == 0 {
-		n.trust(e)
+		d.trust(e)
 		if fresh.state == lost {
-			n.orphan(now, e)
+			d.orphan(now, e)
 		}
 		return e
 	}
-	e.doubt, e.lostAt, e.via = doubt{}, 0, n.Mesh.NextHop(fresh.home)
-	if fresh.state == ended || fresh.home == n.Mesh.Self() {
+	e.doubt, e.lostAt, e.via = doubt{}, 0, d.Mesh.NextHop(fresh.home)
+	if fresh.state == ended || fresh.home == d.Mesh.Self() {
 		e.backAt = 0
 	} else if gone && e.source != nil && fresh.home.ID != last.home {
 		e.backAt = now
-		n.confirmReturn(e.source)
+		d.observer.confirmReturn(e.source)
 	}
 	if e.home == nil || e.Incarnation != fresh.Incarnation {
 		e.born = fresh.born
@@ -240,53 +249,36 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	changed := e.listing != fresh.listing || e.home != fresh.home
 	e.outdate(fresh)
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
-	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == n.Mesh.Self()
+	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == d.Mesh.Self()
 	e.flooded, e.heralded = fresh.flooded, fresh.heralded
-	n.staleEntries.Set(e, struct{}{})
+	d.staleEntries.Set(e, struct{}{})
 	if changed || e.key.kind == listenerEntry { // whose home may have restarted
-		n.noteListing(now, e)
+		d.observer.noteListing(now, e)
 	}
 	return e
 }
 
-// noteListing acts on what an entry now says.
-func (n *Node) noteListing(now mono.Time, e *entry) {
-	switch m := e.meeting; e.key.kind {
-	case sourceEntry:
-		n.notePresence(e)
-		n.relist(now, e.source)
-		n.judgeFloor(now, m, e)
-	case listenerEntry:
-		if e.home != n.Mesh.Self() {
-			n.OnListener(m.name, e.home.ID, e.state == live)
-		}
-	case seatEntry:
-		n.onSeat(m.name, e.seat(), e.state == live)
-	case presenceEntry, tallyEntry, oldPinEntry:
-	}
-}
-
-func (n *Node) tendEntry(now mono.Time, e *entry) {
-	if e.home == n.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
-		n.originate(now, e.meeting, e.key, e.listing)
-	} else if e.forbidden == e.edition() && n.senderAbsent(e) || now >= e.expires {
+func (d *directory) tendEntry(now mono.Time, e *entry) {
+	if e.home == d.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
+		d.originate(now, e.meeting, e.key, e.listing)
+	} else if e.forbidden == e.edition() && d.senderAbsent(e) || now >= e.expires {
 		m := e.meeting
 		if e.source != nil && len(m.watches) > 0 {
 			m.gone[e.key] = e.edition()
 		}
-		n.dropEntry(now, e)
+		d.dropEntry(now, e)
 	}
 }
 
-func (n *Node) dropEntry(now mono.Time, e *entry) {
+func (d *directory) dropEntry(now mono.Time, e *entry) {
 	e.meeting.entries.Delete(e.key)
-	n.staleEntries.Delete(e)
+	d.staleEntries.Delete(e)
 	e.state = ended
-	n.noteListing(now, e)
+	d.observer.noteListing(now, e)
 	if e.source != nil {
 		e.source.entry = nil
 	}
-	if e.home == n.Mesh.Self() {
-		n.staleMeetings.Set(e.meeting.name, e.meeting)
+	if e.home == d.Mesh.Self() {
+		d.staleMeetings.Set(e.meeting.name, e.meeting)
 	}
 }

@@ -37,15 +37,15 @@ func (d *doubt) noteReach(now mono.Time, reachable bool) {
 
 // holdsBack reports whether a neighbour must wait for an entry. A far region may believe in a way to
 // the home that this relay knows to be cut.
-func (n *Node) holdsBack(now mono.Time, e *entry, to *neighbour) bool {
+func (d *directory) holdsBack(now mono.Time, e *entry, to *neighbour) bool {
 	cutOff := e.doubt.since != 0 && now.Sub(e.doubt.since) >= longCut
-	return e.doubt.until != 0 || cutOff && to.OnTrunk() && e.home.Region != n.Mesh.Self().Region
+	return e.doubt.until != 0 || cutOff && to.OnTrunk() && e.home.Region != d.Mesh.Self().Region
 }
 
 // trust lets an entry that was held back go on.
-func (n *Node) trust(e *entry) {
+func (d *directory) trust(e *entry) {
 	if e.doubt.until != 0 {
 		e.doubt.until = 0
-		n.staleEntries.Set(e, struct{}{})
+		d.staleEntries.Set(e, struct{}{})
 	}
 }

@@ -17,22 +17,22 @@ const (
 )
 
 // tendEncoder is called at each tick for a live encoder whose home this is.
-func (n *Node) tendEncoder(now mono.Time, e *entry) {
+func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
 	heard := e.born
 	for layer := range e.source.streams {
 		heard = max(heard, e.source.streams[layer].newestAt)
 	}
-	if yields := n.Mesh.Draining() || now.Sub(heard) > silentAfter; yields != e.yields {
+	if yields := a.Mesh.Draining() || now.Sub(heard) > silentAfter; yields != e.yields {
 		says := e.listing
 		says.yields = yields
-		n.originate(now, e.meeting, e.key, says)
+		a.directory.originate(now, e.meeting, e.key, says)
 	}
-	if !e.yields && now.Sub(e.born) >= newsLag && !n.Mesh.Stranded(now) && n.floorIsFreeFor(now, e) {
-		n.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
+	if !e.yields && now.Sub(e.born) >= newsLag && !a.Mesh.Stranded(now) && a.floorIsFreeFor(now, e) {
+		a.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
 	}
 }
 
-func (n *Node) floorIsFreeFor(now mono.Time, e *entry) bool {
+func (a *arbiter) floorIsFreeFor(now mono.Time, e *entry) bool {
 	m := e.meeting
 	holder := m.entries.Get(entryKey{id: uint32(m.floor)})
 	switch {

@@ -21,12 +21,12 @@ const (
 )
 
 // express follows the dealing of a packet that has just come.
-func (n *Node) express(now mono.Time, s *source, c *cached, takers []*branch) {
+func (fw *forwarder) express(now mono.Time, s *source, c *cached, takers []*branch) {
 	if !c.trail.Floor || c.trail.Replay || c.Kind == media.Microphone || s.entry.meeting.heads.total < expressAudience {
 		return
 	}
-	if n.isHome(s) {
-		n.spokeAt, n.midFrame = now, !c.Last
+	if fw.isHome(s) {
+		fw.spokeAt, fw.midFrame = now, !c.Last
 	}
 	st := &s.streams[c.Layer]
 	if !c.Last && c.Seq == st.newest {
@@ -45,21 +45,21 @@ func (s *source) flowsAbove(now mono.Time, b *branch, layer protocol.Layer) bool
 	return layer < protocol.High && b.carried(true).Has(protocol.High) && now.Sub(s.streams[protocol.High].newestAt) < homeSpan
 }
 
-func (n *Node) sendWakeUps() {
-	for _, to := range n.neighbours {
+func (fw *forwarder) sendWakeUps() {
+	for _, to := range fw.neighbours {
 		to.owedWakeUp = to.owedWakeUp && !to.Link.WakePeer()
 	}
 }
 
 // SendBy is the latest time for the next Advance, within a tick too, or mono.Never.
-func (n *Node) SendBy(now mono.Time) mono.Time {
-	by := n.Mesh.SendBy()
-	if n.midFrame && now.Sub(n.spokeAt) < midFrameTick {
-		by = min(by, n.spokeAt.Add(midFrameTick))
-	} else if n.spokeAt != 0 && now.Sub(n.spokeAt) < homeSpan {
+func (fw *forwarder) SendBy(now mono.Time) mono.Time {
+	by := fw.Mesh.SendBy()
+	if fw.midFrame && now.Sub(fw.spokeAt) < midFrameTick {
+		by = min(by, fw.spokeAt.Add(midFrameTick))
+	} else if fw.spokeAt != 0 && now.Sub(fw.spokeAt) < homeSpan {
 		by = min(by, now.Add(homeTick))
 	}
-	for _, to := range n.neighbours {
+	for _, to := range fw.neighbours {
 		if to.owedWakeUp {
 			by = min(by, to.Link.Deadline())
 		}

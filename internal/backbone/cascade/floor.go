@@ -17,6 +17,13 @@ import (
 // widestSkew is how far apart two clocks can be that are each as near the right time as tokens need.
 const widestSkew = 10 * time.Second
 
+// arbiter says who has each meeting's floor.
+type arbiter struct {
+	*tables
+	directory *directory
+	pins      map[string]pin // by meeting
+}
+
 // choice is a source that was chosen to speak. The newest wins, then the highest id.
 type choice struct {
 	at     uint64
@@ -32,22 +39,22 @@ type askedChoice struct {
 
 // takeFloor dates a claim when it was first asked for, however briefly it has waited, so it loses to a later one, known here or not.
 // It still beats one that is known to be earlier, whatever the clocks say.
-func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
-	e := n.ownEntry(r.Source)
+func (a *arbiter) takeFloor(now mono.Time, r feed.TakeFloor) {
+	e := a.ownEntry(r.Source)
 	if e == nil {
 		return
 	}
 	m, asked := e.meeting, cmp.Or(r.Asked, now)
 	dated, before := asked.Add(-r.Ago), m.claim
 	follows := dated > m.claimedBy || r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
-	if dated < now && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
+	if dated < now && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= a.Mesh.Version(dated, 0) {
 		return
 	}
 	if r.Claim != 0 {
-		n.restateClaim(now, dated, e, r.Claim)
+		a.restateClaim(now, dated, e, r.Claim)
 		return
 	}
-	n.claimFloor(now, dated, r.Source)
+	a.claimFloor(now, dated, r.Source)
 	if r.Ago == 0 && m.claim != before {
 		m.ownClaim = askedChoice{m.claim, asked}
 	}
@@ -55,33 +62,33 @@ func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 
 // restateClaim gives a claim the version that it had, since its client may have heard of it late and so think it younger.
 // That is the client's word, so it gets no more than a fast clock could have given it.
-func (n *Node) restateClaim(now, dated mono.Time, e *entry, version uint64) {
+func (a *arbiter) restateClaim(now, dated mono.Time, e *entry, version uint64) {
 	m := e.meeting
-	version = min(version, max(n.claimVersion(m, dated), n.Mesh.Version(dated.Add(widestSkew), 0)))
+	version = min(version, max(a.claimVersion(m, dated), a.Mesh.Version(dated.Add(widestSkew), 0)))
 	if m.claim.source == e.ID {
 		version = max(version, m.claim.at)
 	}
-	if !m.claim.after(choice{version, e.ID}) && n.writeClaim(now, e, version) {
+	if !m.claim.after(choice{version, e.ID}) && a.writeClaim(now, e, version) {
 		m.claimedBy = min(m.claimedBy, dated)
 	}
 }
 
 // claimFloor makes a claim that beats all that are known here, and any other from before dated.
-func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
-	if e := n.ownEntry(key); e != nil && n.writeClaim(now, e, n.claimVersion(e.meeting, dated)) {
+func (a *arbiter) claimFloor(now, dated mono.Time, key media.SourceKey) {
+	if e := a.ownEntry(key); e != nil && a.writeClaim(now, e, a.claimVersion(e.meeting, dated)) {
 		e.meeting.claimedBy = dated
 	}
 }
 
 // writeClaim reports whether the source may claim the floor.
-func (n *Node) writeClaim(now mono.Time, e *entry, version uint64) bool {
+func (a *arbiter) writeClaim(now mono.Time, e *entry, version uint64) bool {
 	claim := e.listing
 	claim.floorAt = version
-	return e.state == live && !n.pinnedAgainst(e) && n.originate(now, e.meeting, e.key, claim) != nil
+	return e.state == live && !a.pinnedAgainst(e) && a.directory.originate(now, e.meeting, e.key, claim) != nil
 }
 
 // judgeFloor takes a source's changed entry into account.
-func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
+func (a *arbiter) judgeFloor(now mono.Time, m *meeting, e *entry) {
 	floor := m.floor
 	if claim := (choice{e.floorAt, e.ID}); claim.at != 0 && !m.claim.after(claim) {
 		if claim != m.claim {
@@ -89,11 +96,11 @@ func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
 		}
 		m.claim, floor = claim, e.ID
 	}
-	if e.ID == floor && (e.state == ended || e.floorAt != m.claim.at && n.vacatedElsewhere(m)) {
+	if e.ID == floor && (e.state == ended || e.floorAt != m.claim.at && a.vacatedElsewhere(m)) {
 		floor = 0
 	}
-	if n.moveFloor(now, m, floor) && floor != 0 && e.home == n.Mesh.Self() {
-		n.openFloor(now, e.source)
+	if a.moveFloor(now, m, floor) && floor != 0 && e.home == a.Mesh.Self() {
+		a.openFloor(now, e.source)
 	}
 }
 
@@ -105,9 +112,9 @@ func (m *meeting) vacated() choice {
 	return m.claim
 }
 
-func (n *Node) vacatedElsewhere(m *meeting) bool {
+func (a *arbiter) vacatedElsewhere(m *meeting) bool {
 	for _, e := range m.entries.All() {
-		if e.vacated == m.claim && e.home != n.Mesh.Self() {
+		if e.vacated == m.claim && e.home != a.Mesh.Self() {
 			return true
 		}
 	}
@@ -116,36 +123,36 @@ func (n *Node) vacatedElsewhere(m *meeting) bool {
 
 // adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source whose entry here still
 // carries the claim. If the entry has lost it, the source has ended and come back unseen.
-func (n *Node) adoptVacated(now mono.Time, m *meeting, claim choice) {
+func (a *arbiter) adoptVacated(now mono.Time, m *meeting, claim choice) {
 	speaker := m.entries.Get(entryKey{id: uint32(m.floor)})
 	if claim.after(m.claim) || claim == m.claim && speaker != nil && speaker.floorAt != claim.at {
 		m.claim, m.claimedBy = claim, now
-		n.moveFloor(now, m, 0)
+		a.moveFloor(now, m, 0)
 	}
 }
 
 // rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
-func (n *Node) rejudgeFloor(now mono.Time, m *meeting) {
+func (a *arbiter) rejudgeFloor(now mono.Time, m *meeting) {
 	m.claim = choice{}
 	for _, e := range m.entries.All() {
 		if e.source != nil {
-			n.judgeFloor(now, m, e)
-		} else if e.home != n.Mesh.Self() {
-			n.adoptVacated(now, m, e.vacated)
+			a.judgeFloor(now, m, e)
+		} else if e.home != a.Mesh.Self() {
+			a.adoptVacated(now, m, e.vacated)
 		}
 	}
 }
 
-func (n *Node) moveFloor(now mono.Time, m *meeting, floor protocol.SourceID) (moved bool) {
+func (a *arbiter) moveFloor(now mono.Time, m *meeting, floor protocol.SourceID) (moved bool) {
 	if floor == m.floor {
 		return false
 	}
-	if old := n.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
+	if old := a.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
 		old.floorUntil = now.Add(floorLinger)
 	}
 	m.floor = floor
-	n.tellFloor(m)
-	for _, to := range n.neighbours {
+	a.tellFloor(m)
+	for _, to := range a.neighbours {
 		to.reallocate = to.reallocate || !to.roomy
 	}
 	return true

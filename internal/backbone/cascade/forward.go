@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -19,6 +20,24 @@ const (
 // A packet that overtakenBy later ones have passed has waited for a repair, and is holding them up. For a stage's, one is enough.
 const overtakenBy = 2
 
+// forwarder sends demand up each source's tree, and packets down it.
+type forwarder struct {
+	*tables
+	directory    *directory
+	unaffordable media.LayerSet // for want of CPU
+
+	// When a large meeting's speaker last sent this relay a packet, and whether more of its frame is to come.
+	spokeAt  mono.Time
+	midFrame bool
+
+	packets  media.Slab[media.Packet]
+	pointers media.Slab[*media.Packet]
+	frames   media.Slab[media.Frame]
+	wants    []congestion.Want
+	granted  []grant
+	takers   []*branch
+}
+
 type earlyPacket struct {
 	header  wire.MediaHeader
 	tickets mesh.Tickets
@@ -27,11 +46,11 @@ type earlyPacket struct {
 }
 
 // ingest takes a packet from a sender whose home this is.
-func (n *Node) ingest(now mono.Time, packet *media.Packet) {
-	if e := n.ownEntry(packet.Source); e != nil && e.Incarnation == packet.Incarnation && len(packet.Payload) <= media.MaxPayload {
+func (fw *forwarder) ingest(now mono.Time, packet *media.Packet) {
+	if e := fw.ownEntry(packet.Source); e != nil && e.Incarnation == packet.Incarnation && len(packet.Payload) <= media.MaxPayload {
 		s := e.source
 		trail := wire.Trail{Floor: s.hasFloor() || now < max(s.floorUntil, s.expectedUntil), Late: max(0, now.Sub(packet.Arrived))}
-		n.accept(now, s, cached{Packet: packet, trail: trail, tickets: n.Mesh.Issue(), at: now})
+		fw.accept(now, s, cached{Packet: packet, trail: trail, tickets: fw.Mesh.Issue(), at: now})
 	}
 }
 
@@ -41,21 +60,21 @@ func (u *upper) Media(now mono.Time, header *wire.MediaHeader, tickets mesh.Tick
 	}
 }
 
-func (n *Node) receive(now mono.Time, s *source, header *wire.MediaHeader, tickets mesh.Tickets, payload []byte) {
+func (fw *forwarder) receive(now mono.Time, s *source, header *wire.MediaHeader, tickets mesh.Tickets, payload []byte) {
 	if s.entry == nil || header.Incarnation != s.incarnation&wire.IncarnationMask {
 		if len(s.early) < maxEarly {
 			s.early = append(s.early, earlyPacket{*header, tickets, payload, now})
 		}
 		return
 	}
-	packet := &n.packets.Take(1, 128)[0]
+	packet := &fw.packets.Take(1, 128)[0]
 	*packet = media.Packet{Header: header.Header, Payload: payload}
 	packet.Incarnation = s.incarnation
-	n.accept(now, s, cached{Packet: packet, trail: header.Trail, tickets: tickets, at: now})
+	fw.accept(now, s, cached{Packet: packet, trail: header.Trail, tickets: tickets, at: now})
 }
 
 // accept forwards a packet at once, in whatever order it came, unless it is too late to be of use.
-func (n *Node) accept(now mono.Time, s *source, arrival cached) {
+func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 	if arrival.trail.Late > wire.MaxLate {
 		return
 	}
@@ -64,7 +83,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 	if c == nil {
 		return
 	}
-	takers := n.takers[:0]
+	takers := fw.takers[:0]
 	for _, b := range s.branches {
 		if !b.takes(c) {
 			continue
@@ -77,15 +96,15 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 			b.peer.Link.Hurry()
 		}
 	}
-	n.deal(now, c, takers)
-	n.express(now, s, c, takers)
+	fw.deal(now, c, takers)
+	fw.express(now, s, c, takers)
 	clear(takers)
-	n.takers = takers
+	fw.takers = takers
 	if c.First && c.Key && c.Kind != media.Microphone {
-		n.touch(s)
+		fw.touch(s)
 	}
 	if len(s.entry.meeting.watches) > 0 {
-		n.assemble(now, s, c.Layer)
+		fw.assemble(now, s, c.Layer)
 	}
 }
 

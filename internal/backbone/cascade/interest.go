@@ -49,12 +49,12 @@ func (m *meeting) interestOf(peer *neighbour) interest {
 	return interest{peer: peer}
 }
 
-func (n *Node) setInterest(m *meeting, fresh interest) {
+func (d *directory) setInterest(m *meeting, fresh interest) {
 	m.interests = slices.DeleteFunc(m.interests, func(i interest) bool { return i.peer == fresh.peer })
 	if fresh.mine != (statement{}) || fresh.asSaid != (statement{}) {
 		m.interests = append(m.interests, fresh)
 	} else if len(m.interests) == 0 {
-		n.tended.Set(m.name, m) // so that it is forgotten
+		d.tended.Set(m.name, m) // so that it is forgotten
 	}
 }
 
@@ -69,40 +69,40 @@ func (m *meeting) wanting(region int) (peers peerSet) {
 }
 
 // wantAWhile stands in for a neighbour that is about to ask for the entries from some regions.
-func (n *Node) wantAWhile(now mono.Time, m *meeting, regions mesh.RegionSet) {
+func (d *directory) wantAWhile(now mono.Time, m *meeting, regions mesh.RegionSet) {
 	m.orphaned, m.orphanedUntil, m.regions = m.orphaned|regions, now.Add(orphanSpan), m.regions|regions
-	n.tended.Set(m.name, m)
-	n.staleMeetings.Set(m.name, m)
+	d.tended.Set(m.name, m)
+	d.staleMeetings.Set(m.name, m)
 }
 
 // forgetInterest ends what a dead link stood for.
-func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
+func (d *directory) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
 	if lost := m.interestOf(peer); lost != (interest{peer: peer}) {
-		if regions := n.passedOn(lost); regions != 0 {
-			n.wantAWhile(now, m, regions)
+		if regions := d.passedOn(lost); regions != 0 {
+			d.wantAWhile(now, m, regions)
 		}
-		n.setInterest(m, interest{peer: peer})
-		n.staleMeetings.Set(m.name, m)
+		d.setInterest(m, interest{peer: peer})
+		d.staleMeetings.Set(m.name, m)
 	}
 	for _, e := range m.entries.All() {
 		e.untell(peer)
 	}
 }
 
-func (n *Node) receiveInterest(now mono.Time, from *neighbour, f *tagged.Fields) {
+func (d *directory) receiveInterest(now mono.Time, from *neighbour, f *tagged.Fields) {
 	regions := func(tag tagged.Tag) mesh.RegionSet { return mesh.RegionSet(f.Uint(tag)) }
-	m := n.meeting(f.Text(interestMeeting))
+	m := d.meeting(f.Text(interestMeeting))
 	changed := m.interestOf(from)
 	changed.asSaid = statement{regions(interestRegions), f.Bool(interestWrites), regions(interestSearched), regions(interestAnswered), regions(interestFound)}
-	n.noteInterest(now, m, changed)
+	d.noteInterest(now, m, changed)
 }
 
-func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
+func (d *directory) noteInterest(now mono.Time, m *meeting, changed interest) {
 	before := changed.theirs
 	changed.theirs = changed.asSaid.translated(changed.peer)
 	if changed.theirs.question()&^before.question() != 0 {
 		changed.askedAt = now
-		n.tended.Set(m.name, m)
+		d.tended.Set(m.name, m)
 	}
 	m.found |= changed.theirs.found
 	// It may have dropped the entries that it no longer wants, or that it was sent unasked.
@@ -110,20 +110,20 @@ func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
 		if (before.regions ^ changed.theirs.regions).Has(e.home.Region) {
 			e.untell(changed.peer)
 			if before.regions.Has(e.home.Region) && e.source != nil && e.source.branch(changed.peer) != nil {
-				n.wantAWhile(now, m, 1<<e.home.Region) // it has a new way, and this one is still to bring the last packets
+				d.wantAWhile(now, m, 1<<e.home.Region) // it has a new way, and this one is still to bring the last packets
 			}
 		}
 	}
-	n.setInterest(m, changed)
-	n.staleMeetings.Set(m.name, m)
+	d.setInterest(m, changed)
+	d.staleMeetings.Set(m.name, m)
 }
 
 // findLeads notes which regions each neighbour is the next hop to, and reports whether that has changed.
-func (n *Node) findLeads() (changed bool) {
-	for _, to := range n.neighbours {
+func (d *directory) findLeads() (changed bool) {
+	for _, to := range d.neighbours {
 		var leads mesh.RegionSet
 		for region := range wire.MaxRegions {
-			if n.Mesh.LeadsTo(to.Peer, region) {
+			if d.Mesh.LeadsTo(to.Peer, region) {
 				leads |= 1 << region
 			}
 		}
@@ -133,18 +133,18 @@ func (n *Node) findLeads() (changed bool) {
 }
 
 // shareInterest passes the combined interest on, and has every entry looked at again.
-func (n *Node) shareInterest(now mono.Time, m *meeting) {
-	n.noteWriting(now, m)
-	m.regions = n.wantedBesides(m, nil)
+func (d *directory) shareInterest(now mono.Time, m *meeting) {
+	d.noteWriting(now, m)
+	m.regions = d.wantedBesides(m, nil)
 	if len(m.watches) > 0 {
 		m.regions = mesh.AllRegions
 	}
-	own := mesh.RegionSet(1) << n.Mesh.Self().Region
-	for _, to := range n.neighbours {
+	own := mesh.RegionSet(1) << d.Mesh.Self().Region
+	for _, to := range d.neighbours {
 		changed := m.interestOf(to)
-		mine := statement{writes: m.writes && !to.OnTrunk(), answered: n.answer(now, m, changed)}
+		mine := statement{writes: m.writes && !to.OnTrunk(), answered: d.answer(now, m, changed)}
 		if to.leads != 0 {
-			mine.regions = n.wantedBesides(m, to) & to.leads
+			mine.regions = d.wantedBesides(m, to) & to.leads
 		}
 		if !to.OnTrunk() && (len(m.watches) > 0 || changed.theirs.writes) {
 			mine.regions |= m.regions & own
@@ -156,57 +156,57 @@ func (n *Node) shareInterest(now mono.Time, m *meeting) {
 			mine.found = m.found
 		}
 		if mine != changed.mine {
-			n.state(m, changed, mine)
+			d.state(m, changed, mine)
 		}
 	}
 	for _, e := range m.entries.All() {
-		if n.keeps(m, e) {
-			n.staleEntries.Set(e, struct{}{})
+		if d.keeps(m, e) {
+			d.staleEntries.Set(e, struct{}{})
 		} else {
-			n.dropEntry(now, e)
+			d.dropEntry(now, e)
 		}
 	}
 }
 
-func (n *Node) noteWriting(now mono.Time, m *meeting) {
+func (d *directory) noteWriting(now mono.Time, m *meeting) {
 	wrote := m.writes
 	m.writes = len(m.watches) > 0
 	for _, e := range m.entries.All() {
-		m.writes = m.writes || e.home == n.Mesh.Self()
+		m.writes = m.writes || e.home == d.Mesh.Self()
 	}
 	if m.writes && !wrote {
-		n.beginSearch(now, m)
+		d.beginSearch(now, m)
 	}
 }
 
 // state tells a neighbour this relay's interest.
-func (n *Node) state(m *meeting, with interest, mine statement) {
+func (d *directory) state(m *meeting, with interest, mine statement) {
 	gains := mine.regions&^with.mine.regions != 0 || mine.found&^with.mine.found != 0 || mine.writes && !with.mine.writes
 	message := tagged.Writer{kindInterest}.Text(interestMeeting, m.name).Uint(interestRegions, uint64(mine.regions)).Bool(interestWrites, mine.writes).
 		Uint(interestSearched, uint64(mine.searched)).Uint(interestAnswered, uint64(mine.answered)).Uint(interestFound, uint64(mine.found))
 	with.peer.Link.SendMessage(message, link.Urgency(gains))
 	with.mine = mine
-	n.setInterest(m, with)
+	d.setInterest(m, with)
 }
 
 // wantedBesides is the interest of the taps and of all neighbours but one.
-func (n *Node) wantedBesides(m *meeting, peer *neighbour) mesh.RegionSet {
+func (d *directory) wantedBesides(m *meeting, peer *neighbour) mesh.RegionSet {
 	regions := m.orphaned
 	if m.writes {
 		regions |= m.found | mesh.AllRegions&^m.searched
 	}
 	for _, i := range m.interests {
 		if i.peer != peer {
-			regions |= n.passedOn(i)
+			regions |= d.passedOn(i)
 		}
 	}
 	return regions
 }
 
 // passedOn is what this relay wants for a neighbour's sake. One of this region gets its entries from their homes.
-func (n *Node) passedOn(i interest) mesh.RegionSet {
+func (d *directory) passedOn(i interest) mesh.RegionSet {
 	if i.peer.OnTrunk() {
 		return i.theirs.regions
 	}
-	return i.theirs.regions &^ (1 << n.Mesh.Self().Region)
+	return i.theirs.regions &^ (1 << d.Mesh.Self().Region)
 }

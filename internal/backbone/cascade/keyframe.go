@@ -71,20 +71,20 @@ func (st *stream) reask(now mono.Time) {
 	st.need.askedAt = 0
 }
 
-func (n *Node) wantKeyframe(now mono.Time, request feed.WantKeyframe) {
-	if s := n.sources.Get(request.Source); s != nil && s.incarnation == request.Incarnation && request.Layer < protocol.LayerCount {
-		n.needKeyframe(now, s, request.Layer, request.After)
+func (fw *forwarder) wantKeyframe(now mono.Time, request feed.WantKeyframe) {
+	if s := fw.sources.Get(request.Source); s != nil && s.incarnation == request.Incarnation && request.Layer < protocol.LayerCount {
+		fw.needKeyframe(now, s, request.Layer, request.After)
 	}
 }
 
 // needKeyframe asks on behalf of the taps, unless a keyframe that will do has just come or begun to.
-func (n *Node) needKeyframe(now mono.Time, s *source, layer protocol.Layer, after media.Seq) {
+func (fw *forwarder) needKeyframe(now mono.Time, s *source, layer protocol.Layer, after media.Seq) {
 	st := &s.streams[layer]
 	if key := st.at(st.keyframe); key != nil && key.Seq > after && now.Sub(st.keyframeAt) < repairWait {
 		return
 	}
 	st.askKeyframe(after)
-	n.touch(s)
+	fw.touch(s)
 }
 
 // lacksStandIn reports whether a watched layer has paused while the base layer comes but makes no frames, for want
@@ -100,8 +100,8 @@ func (s *source) lacksStandIn() bool {
 	return false
 }
 
-func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
-	s := n.sources.Get(readKey(f))
+func (fw *forwarder) receiveNeed(from *neighbour, f *tagged.Fields) {
+	s := fw.sources.Get(readKey(f))
 	incarnation, layer, rest, after := uint32(f.Uint(needIncarnation)), protocol.Layer(f.Uint(needLayer)), f.Bool(needRest), readSeq(f, needAfter)
 	had := position{after, f.Uint(needMissing)}
 	if s != nil && s.entry == nil && s.incarnation == 0 {
@@ -119,14 +119,14 @@ func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 	} else {
 		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, 0, f.Bool(needBridged)
 	}
-	n.touch(s)
+	fw.touch(s)
 }
 
 // serveNeeds answers the branches from the cache, and passes on what is left.
-func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
+func (fw *forwarder) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if s.isMicrophone() {
 		if layer == protocol.Low {
-			n.serveOpening(now, s)
+			fw.serveOpening(now, s)
 		}
 		return
 	}
@@ -139,22 +139,22 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 			m.needsRest, m.needsKeyframe = false, false
 		}
 		if m.needsRest && b.peer != s.parent { // or one of the two has an old route: the need stands until that is settled
-			n.serveRest(now, s, layer, b)
+			fw.serveRest(now, s, layer, b)
 		}
 		if m.needsKeyframe {
-			n.serveKeyframe(now, s, layer, b)
+			fw.serveKeyframe(now, s, layer, b)
 		}
 	}
-	n.passNeeds(now, s, layer)
+	fw.passNeeds(now, s, layer)
 }
 
-func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+func (fw *forwarder) serveRest(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
 	m.needsRest = false
 	from := m.had.after + 1
 	for i := range media.Seq(bits.Len64(m.had.missing)) {
 		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
-			n.replayOne(now, s, b, c)
+			fw.replayOne(now, s, b, c)
 		}
 	}
 	if st.at(st.keyframe) != nil {
@@ -166,8 +166,8 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	spent := first != nil && !s.reaches(first, b) && !m.bridged
 	switch {
 	case covered && from > st.newest:
-	case from > st.forgot && !spent && (covered || !n.isHome(s)):
-		n.replay(now, s, layer, b, from)
+	case from > st.forgot && !spent && (covered || !fw.isHome(s)):
+		fw.replay(now, s, layer, b, from)
 		if !covered {
 			st.askRest(m.had, m.bridged)
 		}
@@ -188,7 +188,7 @@ func (st *stream) firstFrom(seq media.Seq) *cached {
 	return nil
 }
 
-func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+func (fw *forwarder) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
 	key := st.at(st.keyframe)
 	if key != nil && key.Seq > m.keyframeAfter {
@@ -199,7 +199,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 			if !onItsWay {
 				m.replayedAt = now
 			}
-			n.replay(now, s, layer, b, key.Seq)
+			fw.replay(now, s, layer, b, key.Seq)
 			return
 		}
 	}
@@ -212,26 +212,24 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 }
 
 // replay sends a branch what the cache has from a Seq on, and has not sent it yet.
-func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch, from media.Seq) {
+func (fw *forwarder) replay(now mono.Time, s *source, layer protocol.Layer, b *branch, from media.Seq) {
 	st := &s.streams[layer]
 	for seq := max(from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
 		if c := st.at(seq); c != nil {
-			n.replayOne(now, s, b, c)
+			fw.replayOne(now, s, b, c)
 		}
 	}
 }
 
-func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
+func (fw *forwarder) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 	trail := c.trail
 	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
-	n.send(now, b.peer, c, trail, s.due(b).Or(b.ways))
+	fw.send(now, b.peer, c, trail, s.due(b).Or(b.ways))
 }
 
-func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }
-
-func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
+func (fw *forwarder) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	st := &s.streams[layer]
-	need, home := &st.need, n.isHome(s)
+	need, home := &st.need, fw.isHome(s)
 	if st.keyframe > need.keyframeAfter {
 		need.keyframe = false
 	}
@@ -249,7 +247,7 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if need.keyframe && (need.keyframeAfter > need.askedAfter || now.Sub(need.askedAt) >= askAgain) {
 		need.askedAfter, need.askedAt = need.keyframeAfter, now
 		if home {
-			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
+			fw.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
 		} else {
 			ask(s.parent, false, position{after: need.keyframeAfter})
 		}

@@ -47,17 +47,6 @@ type watch struct {
 	feed.Watch
 }
 
-// meeting finds or adds a meeting, and has it tended until it is idle.
-func (n *Node) meeting(name string) *meeting {
-	m := n.meetings.Get(name)
-	if m == nil {
-		m = &meeting{name: name, gone: map[entryKey]edition{}}
-		n.meetings.Set(name, m)
-	}
-	n.tended.Set(name, m)
-	return m
-}
-
 func (m *meeting) floorLayers() (layers media.LayerSet) {
 	for _, w := range m.watches {
 		layers |= w.FloorLayers
@@ -79,12 +68,6 @@ func (m *meeting) attended() bool {
 
 func (m *meeting) recorded() bool {
 	return slices.ContainsFunc(m.watches, func(w watch) bool { return w.Records })
-}
-
-func (n *Node) tell(m *meeting, event feed.Event) {
-	for _, w := range m.watches {
-		n.emit(w.tap, event)
-	}
 }
 
 func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {

@@ -10,10 +10,8 @@ import (
 
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/congestion"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
@@ -28,8 +26,13 @@ type Tap int
 
 // Node is one relay's part of the cascade. After any input, to it or to its Mesh, call Advance.
 type Node struct {
-	// Mesh takes the packets from the link socket.
-	Mesh *mesh.Mesh
+	*tables
+	*directory
+	*arbiter
+	*headCounter
+	*forwarder
+	*inquirer
+
 	// OnListener tells when another relay starts or stops to Listen to a meeting that this one serves
 	// or carries. It must not call back.
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
@@ -37,42 +40,9 @@ type Node struct {
 	OnChange func(inspect.Change)
 	// OnOldPin tells of a pin, or with no source an unpin, that a relay of the last release holds. It must not call back.
 	OnOldPin func(meeting string, version uint64, source protocol.SourceID)
-	emit     func(Tap, feed.Event)
 	onSeat   func(meeting string, seat protocol.Seat, taken bool)
 
-	neighbours []*neighbour
-	retired    []*neighbour // are told of demand and needs, and of nothing else
-	meetings   ordered.Map[string, *meeting]
-	tended     ordered.Map[string, *meeting] // all but those that are nothing but interest
-	sources    ordered.Map[media.SourceKey, *source]
-
-	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
-	flooding bool
-	bearings bearings
-
-	unaffordable media.LayerSet // for want of CPU
-
-	// When a large meeting's speaker last sent this relay a packet, and whether more of its frame is to come.
-	spokeAt  mono.Time
-	midFrame bool
-
-	vouching  vouching
-	inquiries ordered.Map[*mesh.Relay, *inquiry]
-	started   uint64         // as a version
-	pins      map[string]pin // by meeting
-
-	// What Advance has to look at.
-	staleMeetings ordered.Map[string, *meeting]
-	staleEntries  ordered.Map[*entry, struct{}]
-	staleSources  ordered.Map[media.SourceKey, *source]
-
 	nextTick mono.Time
-	packets  media.Slab[media.Packet]
-	pointers media.Slab[*media.Packet]
-	frames   media.Slab[media.Frame]
-	wants    []congestion.Want
-	granted  []grant
-	takers   []*branch
 }
 
 // neighbour is a link that may carry media.
@@ -98,8 +68,16 @@ func (s *peerSet) remove(n *neighbour) { s.Tickets = s.Without(n.Ticket()) }
 
 // New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
-	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {}, onSeat: func(string, protocol.Seat, bool) {}}
-	n.pins, n.OnOldPin = map[string]pin{}, func(string, uint64, protocol.SourceID) {}
+	t := &tables{emit: emit}
+	n := &Node{
+		tables: t, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {},
+		OnOldPin: func(string, uint64, protocol.SourceID) {}, onSeat: func(string, protocol.Seat, bool) {},
+	}
+	n.directory = &directory{tables: t, observer: n}
+	n.arbiter = &arbiter{tables: t, directory: n.directory, pins: map[string]pin{}}
+	n.headCounter = &headCounter{tables: t, directory: n.directory, arbiter: n.arbiter}
+	n.forwarder = &forwarder{tables: t, directory: n.directory}
+	n.inquirer = &inquirer{tables: t, directory: n.directory, forwarder: n.forwarder}
 	n.Mesh = mesh.New(now, config, (*upper)(n))
 	n.started = n.Mesh.Version(now, 0) + 1 // the last process may have written in this millisecond
 	return n
@@ -186,6 +164,23 @@ func (n *Node) tick(now mono.Time) {
 	}
 }
 
+// noteListing acts on what an entry now says.
+func (n *Node) noteListing(now mono.Time, e *entry) {
+	switch m := e.meeting; e.key.kind {
+	case sourceEntry:
+		n.notePresence(e)
+		n.relist(now, e.source)
+		n.judgeFloor(now, m, e)
+	case listenerEntry:
+		if e.home != n.Mesh.Self() {
+			n.OnListener(m.name, e.home.ID, e.state == live)
+		}
+	case seatEntry:
+		n.onSeat(m.name, e.seat(), e.state == live)
+	case presenceEntry, tallyEntry, oldPinEntry:
+	}
+}
+
 // Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
 type Census struct{ Neighbours, Meetings, Entries, Sources, Branches, Packets int }
 
@@ -202,23 +197,6 @@ func (n *Node) Census() Census {
 		}
 	}
 	return census
-}
-
-func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
-	for _, candidates := range [...][]*neighbour{n.neighbours, n.retired} {
-		for _, candidate := range candidates {
-			if candidate.Peer == peer {
-				return candidate
-			}
-		}
-	}
-	return nil
-}
-
-func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
-	for name, m := range meetings.All() {
-		n.staleMeetings.Set(name, m)
-	}
 }
 
 // upper is a Node as its mesh sees it.

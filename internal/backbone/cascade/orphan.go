@@ -17,55 +17,55 @@ type inquiry struct {
 }
 
 // suspectOrphan is called whenever routes change.
-func (n *Node) suspectOrphan(now mono.Time, e *entry) {
-	if via := n.Mesh.NextHop(e.home); e.state == live && via != e.via {
+func (in *inquirer) suspectOrphan(now mono.Time, e *entry) {
+	if via := in.Mesh.NextHop(e.home); e.state == live && via != e.via {
 		e.via = via
-		n.inquiries.Set(e.home, &inquiry{changed: now})
+		in.inquiries.Set(e.home, &inquiry{changed: now})
 	}
 }
 
-func (n *Node) tendInquiries(now mono.Time) {
+func (in *inquirer) tendInquiries(now mono.Time) {
 	starts := map[*mesh.Relay]uint64{}
-	for home, q := range n.inquiries.All() {
+	for home, q := range in.inquiries.All() {
 		switch {
 		case q.started != 0:
-			n.inquiries.Delete(home)
+			in.inquiries.Delete(home)
 			starts[home] = q.started
 		case now.Sub(q.changed) > entryRenewal: // by then each live entry has been renewed
-			n.inquiries.Delete(home)
-		case q.asked == 0 || now.Sub(q.asked) >= 2*n.Mesh.Delay(home)+questionRetry:
+			in.inquiries.Delete(home)
+		case q.asked == 0 || now.Sub(q.asked) >= 2*in.Mesh.Delay(home)+questionRetry:
 			q.asked = now
-			n.post(home, n.letterOfStart(kindQuestion, home, serialOf(q.changed)))
+			in.post(home, in.letterOfStart(kindQuestion, home, serialOf(q.changed)))
 		}
 	}
 	if len(starts) == 0 {
 		return
 	}
-	for _, m := range n.tended.All() {
+	for _, m := range in.tended.All() {
 		for _, e := range m.entries.All() {
 			if e.version < starts[e.home] {
-				n.orphan(now, e)
+				in.directory.orphan(now, e)
 			}
 		}
 	}
 }
 
-func (n *Node) letterOfStart(kind byte, to *mesh.Relay, serial uint32) []byte {
-	return letterOf(kind, media.SourceKey{}, to, serial).Uint32(letterFrom, uint32(n.Mesh.Self().ID)).Uint(letterStarted, n.started)
+func (in *inquirer) letterOfStart(kind byte, to *mesh.Relay, serial uint32) []byte {
+	return letterOf(kind, media.SourceKey{}, to, serial).Uint32(letterFrom, uint32(in.Mesh.Self().ID)).Uint(letterStarted, in.directory.started)
 }
 
-func (n *Node) receiveStart(kind byte, from *mesh.Relay, serial uint32, started uint64) {
+func (in *inquirer) receiveStart(kind byte, from *mesh.Relay, serial uint32, started uint64) {
 	if kind == kindQuestion {
-		n.post(from, n.letterOfStart(kindAnswer, from, serial))
-	} else if q := n.inquiries.Get(from); q != nil && serialOf(q.changed) == serial {
+		in.post(from, in.letterOfStart(kindAnswer, from, serial))
+	} else if q := in.inquiries.Get(from); q != nil && serialOf(q.changed) == serial {
 		q.started = started
 	}
 }
 
-func (n *Node) orphan(now mono.Time, e *entry) {
-	if e.key.kind != listenerEntry && e.state == live && e.home != n.Mesh.Self() {
+func (d *directory) orphan(now mono.Time, e *entry) {
+	if e.key.kind != listenerEntry && e.state == live && e.home != d.Mesh.Self() {
 		e.state, e.told, e.current = lost, peerSet{}, peerSet{}
-		n.staleEntries.Set(e, struct{}{})
-		n.noteListing(now, e)
+		d.staleEntries.Set(e, struct{}{})
+		d.observer.noteListing(now, e)
 	}
 }

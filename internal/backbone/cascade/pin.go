@@ -31,13 +31,13 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 }
 
 // pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is one in reach, then the one that was named, then the newest.
-func (n *Node) pinned(m *meeting) (best *entry) {
-	p := n.pins[m.name]
+func (a *arbiter) pinned(m *meeting) (best *entry) {
+	p := a.pins[m.name]
 	if p.Source == 0 {
 		return nil
 	}
 	better := func(e, than *entry) bool {
-		if absent := n.senderAbsent(e); absent != n.senderAbsent(than) {
+		if absent := a.senderAbsent(e); absent != a.senderAbsent(than) {
 			return !absent
 		}
 		return than.ID != p.Source && (e.ID == p.Source || choice{e.Since, e.ID}.after(choice{than.Since, than.ID}))
@@ -51,29 +51,29 @@ func (n *Node) pinned(m *meeting) (best *entry) {
 }
 
 // pinnedAgainst reports whether another source, which is live and in reach, has been pinned.
-func (n *Node) pinnedAgainst(e *entry) bool {
-	pinned := n.pinned(e.meeting)
-	return pinned != nil && pinned != e && !n.senderAbsent(pinned)
+func (a *arbiter) pinnedAgainst(e *entry) bool {
+	pinned := a.pinned(e.meeting)
+	return pinned != nil && pinned != e && !a.senderAbsent(pinned)
 }
 
 // holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere. It tells the taps if the floor's pin has come or gone.
-func (n *Node) holdPin(now mono.Time, m *meeting) {
-	if e := n.pinned(m); e != nil && e.ID != m.floor {
-		n.claimFloor(now, now, media.KeyOf(m.name, e.ID))
+func (a *arbiter) holdPin(now mono.Time, m *meeting) {
+	if e := a.pinned(m); e != nil && e.ID != m.floor {
+		a.claimFloor(now, now, media.KeyOf(m.name, e.ID))
 	}
-	if m.floorPinned != n.floorIsPinned(m) {
-		n.tellFloor(m)
+	if m.floorPinned != a.floorIsPinned(m) {
+		a.tellFloor(m)
 	}
 }
 
-func (n *Node) floorIsPinned(m *meeting) bool {
-	e := n.pinned(m)
+func (a *arbiter) floorIsPinned(m *meeting) bool {
+	e := a.pinned(m)
 	return e != nil && e.ID == m.floor
 }
 
-func (n *Node) tellFloor(m *meeting) {
-	m.floorPinned = n.floorIsPinned(m)
-	n.tell(m, m.floorEvent())
+func (a *arbiter) tellFloor(m *meeting) {
+	m.floorPinned = a.floorIsPinned(m)
+	a.tell(m, m.floorEvent())
 }
 
 func (m *meeting) floorEvent() feed.FloorChanged {

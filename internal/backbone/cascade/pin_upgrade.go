@@ -15,17 +15,17 @@ type countedPin struct {
 	inLedger bool
 }
 
-func (n *Node) countedPin(m *meeting) countedPin {
-	p := n.pins[m.name]
+func (a *arbiter) countedPin(m *meeting) countedPin {
+	p := a.pins[m.name]
 	return countedPin{choice{p.version, p.Source}, p.version != 0}
 }
 
-func (n *Node) reportPin(now mono.Time, m *meeting) {
+func (hc *headCounter) reportPin(now mono.Time, m *meeting) {
 	if m.clients() > 0 {
-		n.report(now, m, presenceEntry, m.census(now))
-		if n.reportsRegion(m) {
-			region, _ := n.sumCounts(now, m, m.census(now))
-			n.writeTally(now, m, region)
+		hc.report(now, m, presenceEntry, m.census(now))
+		if hc.reportsRegion(m) {
+			region, _ := hc.sumCounts(now, m, m.census(now))
+			hc.writeTally(now, m, region)
 		}
 	}
 }

@@ -101,11 +101,11 @@ func barsFor(loads []load, fullRoom, baseRoom units.Rate) (bars mesh.Bars) {
 
 // loads accumulates what a trunk is asked for, and would be but for its bars. Of a source that it has never carried, it
 // takes the far side to want a tile and a speaker.
-func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
+func (fw *forwarder) loads(now mono.Time, to *neighbour) (loads []load) {
 	r, bar := &to.room, to.Bars().Full
 	known := r.barred
 	r.barred, r.away = map[media.SourceKey]demand{}, 0
-	for key, s := range n.sources.All() {
+	for key, s := range fw.sources.All() {
 		if s.entry == nil || s.entry.state != live {
 			continue
 		}
@@ -118,7 +118,7 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 			d = d.plus(known[key])
 			if d != (demand{}) {
 				r.barred[key] = d
-				n.follow(now, s, s.entry.home)
+				fw.follow(now, s, s.entry.home)
 			} else if s.entry.meeting.wanting(s.entry.home.Region).has(to) {
 				d = demand{layers: media.Only(protocol.Low), floor: media.Only(protocol.High)}
 			}
@@ -137,7 +137,7 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 }
 
 // tendBars raises a trunk's bars as soon as it sheds, and lowers them when it has had room for a while.
-func (n *Node) tendBars(now mono.Time, to *neighbour) {
+func (fw *forwarder) tendBars(now mono.Time, to *neighbour) {
 	r, bars, room := &to.room, to.Bars(), cmp.Or(to.Link.Room(), units.Unlimited)
 	short, fullRoom := r.short && room != units.Unlimited, room
 	if to.Link.Flooded() { // whatever stays would lose packets until the limit is known, and then wait behind their repair
@@ -148,7 +148,7 @@ func (n *Node) tendBars(now mono.Time, to *neighbour) {
 		r.barred, r.away = nil, 0
 		return
 	}
-	loads := n.loads(now, to)
+	loads := fw.loads(now, to)
 	fits := barsFor(loads, max(fullRoom, stepFrom(loads, bars.Full)), room)
 	if raised := (mesh.Bars{Full: max(bars.Full, fits.Full), Base: max(bars.Base, fits.Base)}); short && raised != bars {
 		if now.Sub(r.stepAt) >= stepGap {

@@ -30,19 +30,19 @@ type bearings struct {
 }
 
 // takeBearings counts a pause as time away, since no tick falls in it.
-func (n *Node) takeBearings(now mono.Time) {
-	b := &n.bearings
+func (d *directory) takeBearings(now mono.Time) {
+	b := &d.bearings
 	b.adrift = now.Sub(b.linkedAt) >= adriftAfter
-	if !n.Mesh.InMajority() {
+	if !d.Mesh.InMajority() {
 		b.outAt = now
-	} else if n.Mesh.HearsItsPart() {
+	} else if d.Mesh.HearsItsPart() {
 		b.linkedAt = now
 	}
 }
 
 // beginSearch is for a relay that begins to write.
-func (n *Node) beginSearch(now mono.Time, m *meeting) {
-	m.found |= 1 << n.Mesh.Self().Region
+func (d *directory) beginSearch(now mono.Time, m *meeting) {
+	m.found |= 1 << d.Mesh.Self().Region
 	m.searched, m.searchAt = 0, now
 	for _, i := range m.interests {
 		m.searched |= i.theirs.searched
@@ -50,19 +50,19 @@ func (n *Node) beginSearch(now mono.Time, m *meeting) {
 }
 
 // tendSearch takes the answers to this relay's search. It reports whether a neighbour has a question open.
-func (n *Node) tendSearch(now mono.Time, m *meeting) (asked bool) {
+func (d *directory) tendSearch(now mono.Time, m *meeting) (asked bool) {
 	before := m.searched
-	if n.bearings.adrift {
+	if d.bearings.adrift {
 		m.searched, m.searchAt = 0, now
 	} else if m.writes && now.Sub(m.searchAt) >= questionSpan {
 		m.searched |= m.answeredBesides(nil)
 	}
 	stale := m.writes && m.searched != before
 	for _, i := range m.interests {
-		stale, asked = stale || n.answer(now, m, i) != i.mine.answered, asked || i.theirs.question() != 0
+		stale, asked = stale || d.answer(now, m, i) != i.mine.answered, asked || i.theirs.question() != 0
 	}
 	if stale {
-		n.staleMeetings.Set(m.name, m)
+		d.staleMeetings.Set(m.name, m)
 	}
 	return asked
 }
@@ -71,14 +71,14 @@ func (n *Node) tendSearch(now mono.Time, m *meeting) (asked bool) {
 func (s statement) question() mesh.RegionSet { return s.regions &^ s.found }
 
 // answer is the regions of a neighbour's question of which m.found says all that there is to know.
-func (n *Node) answer(now mono.Time, m *meeting, i interest) mesh.RegionSet {
+func (d *directory) answer(now mono.Time, m *meeting, i interest) mesh.RegionSet {
 	question := i.theirs.question()
 	if question == 0 {
 		return 0
 	}
 	known := m.found | m.answeredBesides(i.peer)
-	if now.Sub(max(i.askedAt, n.bearings.outAt)) >= questionSpan {
-		known |= 1 << n.Mesh.Self().Region
+	if now.Sub(max(i.askedAt, d.bearings.outAt)) >= questionSpan {
+		known |= 1 << d.Mesh.Self().Region
 	}
 	if question&^known != 0 && now.Sub(i.askedAt) < answerPatience {
 		return 0
@@ -95,20 +95,20 @@ func (m *meeting) answeredBesides(peer *neighbour) (regions mesh.RegionSet) {
 	return regions
 }
 
-func (n *Node) find(m *meeting, regions mesh.RegionSet) {
+func (d *directory) find(m *meeting, regions mesh.RegionSet) {
 	if regions&^m.found != 0 {
 		m.found |= regions
-		n.staleMeetings.Set(m.name, m)
+		d.staleMeetings.Set(m.name, m)
 	}
 }
 
 // heralds reports whether an entry goes to a neighbour unasked. A sender that has moved to a new region
 // must not wait for the other regions to ask for it, so its first entry there goes the way of the search.
-func (n *Node) heralds(e *entry, to *neighbour) bool {
+func (d *directory) heralds(e *entry, to *neighbour) bool {
 	if !e.heralded {
 		return false
 	}
-	with, from := e.meeting.interestOf(to), n.Mesh.NextHop(e.home)
+	with, from := e.meeting.interestOf(to), d.Mesh.NextHop(e.home)
 	entersHere := from != nil && from.OnTrunk()
 	return to.Peer != from && (with.mine.regions&to.leads != 0 || with.theirs.writes && entersHere)
 }

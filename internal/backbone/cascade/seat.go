@@ -9,12 +9,12 @@ import (
 
 // Sit tells the relays that serve a meeting whether a session is on stage, through WatchSeats.
 // It is described as a source with no media, and its highest incarnation decides.
-func (n *Node) Sit(now mono.Time, who feed.Source, taken bool) {
+func (d *directory) Sit(now mono.Time, who feed.Source, taken bool) {
 	says := listing{Source: who, state: ended}
 	if taken {
 		says.state = live
 	}
-	n.originate(now, n.meeting(who.Meeting), entryKey{seatEntry, uint32(who.ID)}, says)
+	d.originate(now, d.meeting(who.Meeting), entryKey{seatEntry, uint32(who.ID)}, says)
 }
 
 // WatchSeats has onSeat told of the seats of the meetings that this relay serves or carries, now and at each change.

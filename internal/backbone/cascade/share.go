@@ -17,22 +17,22 @@ import (
 const cutAfter = link.LocalHeartbeat * 5 / 4
 
 // tendFlooding floods this relay's entries while it lacks a link to some relay of its part.
-func (n *Node) tendFlooding(now mono.Time) {
-	if n.Mesh.HearsItsPart() {
-		n.cutSince = 0
-	} else if n.cutSince == 0 {
-		n.cutSince = now
+func (d *directory) tendFlooding(now mono.Time) {
+	if d.Mesh.HearsItsPart() {
+		d.cutSince = 0
+	} else if d.cutSince == 0 {
+		d.cutSince = now
 	}
-	was := n.flooding
-	n.flooding = n.cutSince != 0 && now.Sub(n.cutSince) >= cutAfter
-	if was == n.flooding {
+	was := d.flooding
+	d.flooding = d.cutSince != 0 && now.Sub(d.cutSince) >= cutAfter
+	if was == d.flooding {
 		return
 	}
-	for _, m := range n.tended.All() {
+	for _, m := range d.tended.All() {
 		for _, e := range m.entries.All() {
-			if e.home == n.Mesh.Self() && e.flooded != n.flooding {
+			if e.home == d.Mesh.Self() && e.flooded != d.flooding {
 				expires := e.expires
-				n.originate(now, m, e.key, e.listing)
+				d.originate(now, m, e.key, e.listing)
 				if e.state != live { // or a link that comes and goes would keep it for ever
 					e.expires = expires
 				}
@@ -42,9 +42,9 @@ func (n *Node) tendFlooding(now mono.Time) {
 }
 
 // shareEntry sends an entry to each neighbour that should have it from this relay.
-func (n *Node) shareEntry(now mono.Time, e *entry) {
+func (d *directory) shareEntry(now mono.Time, e *entry) {
 	wanting := e.meeting.wanting(e.home.Region)
-	if e.home == n.Mesh.Self() && e.meeting.searched != 0 {
+	if e.home == d.Mesh.Self() && e.meeting.searched != 0 {
 		e.heralded = false // its region is known
 	}
 	var message tagged.Writer
@@ -54,8 +54,8 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 		}
 		return message
 	}
-	for _, to := range n.neighbours {
-		switch owed := n.isOwed(now, e, to, wanting); {
+	for _, to := range d.neighbours {
+		switch owed := d.isOwed(now, e, to, wanting); {
 		case owed && !to.Link.Backlogged():
 			to.tell(e, marshalled())
 		case owed && e.isNewsTo(to):
@@ -81,35 +81,35 @@ func (to *neighbour) tell(e *entry, message []byte) {
 	e.current.add(to)
 }
 
-func (n *Node) isOwed(now mono.Time, e *entry, to *neighbour, wanting peerSet) bool {
-	return !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to) || n.heralds(e, to)) && !n.holdsBack(now, e, to)
+func (d *directory) isOwed(now mono.Time, e *entry, to *neighbour, wanting peerSet) bool {
+	return !e.told.has(to) && to.Relay != e.home && d.owes(to, e, wanting.has(to) || d.heralds(e, to)) && !d.holdsBack(now, e, to)
 }
 
-func (n *Node) owes(to *neighbour, e *entry, wanted bool) bool {
-	switch self := n.Mesh.Self(); {
+func (d *directory) owes(to *neighbour, e *entry, wanted bool) bool {
+	switch self := d.Mesh.Self(); {
 	case to.OnTrunk() || e.home.Region != self.Region:
 		return wanted && e.key.kind != presenceEntry
 	case e.home == self:
 		return wanted || e.flooded
-	case !n.Mesh.Reachable(e.home):
+	case !d.Mesh.Reachable(e.home):
 		return wanted
 	}
-	return e.flooded && !n.Mesh.Hears(e.home, to.Relay)
+	return e.flooded && !d.Mesh.Hears(e.home, to.Relay)
 }
 
 // keeps reports whether this relay is to hold an entry of a meeting, which may be nil.
-func (n *Node) keeps(m *meeting, e *entry) bool {
-	self := n.Mesh.Self()
+func (d *directory) keeps(m *meeting, e *entry) bool {
+	self := d.Mesh.Self()
 	return e.home == self || e.flooded && e.home.Region == self.Region || m != nil && m.regions.Has(e.home.Region)
 }
 
 // dropOlder forgets what a meeting, which may be nil, has from before a version that is not kept.
-func (n *Node) dropOlder(now mono.Time, m *meeting, fresh *entry) {
+func (d *directory) dropOlder(now mono.Time, m *meeting, fresh *entry) {
 	if m == nil {
 		return
 	}
-	if old := m.entries.Get(fresh.key); old != nil && old.home != n.Mesh.Self() && fresh.compare(old.edition()) > 0 {
-		n.dropEntry(now, old)
+	if old := m.entries.Get(fresh.key); old != nil && old.home != d.Mesh.Self() && fresh.compare(old.edition()) > 0 {
+		d.dropEntry(now, old)
 	}
 }
 

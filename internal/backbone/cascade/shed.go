@@ -14,9 +14,9 @@ type grant struct {
 }
 
 // allocate decides which streams cross a trunk. Whole streams are shed, and the far side is told.
-func (n *Node) allocate(to *neighbour) {
-	n.wants, n.granted = n.wants[:0], n.granted[:0]
-	for _, s := range n.sources.All() {
+func (fw *forwarder) allocate(to *neighbour) {
+	fw.wants, fw.granted = fw.wants[:0], fw.granted[:0]
+	for _, s := range fw.sources.All() {
 		b := s.branch(to)
 		if b == nil || s.entry == nil {
 			continue
@@ -31,38 +31,38 @@ func (n *Node) allocate(to *neighbour) {
 		if s.entry.state != live || s.parent == to {
 			want.Wanted = 0
 		}
-		n.wants, n.granted = append(n.wants, want), append(n.granted, grant{s, b})
+		fw.wants, fw.granted = append(fw.wants, want), append(fw.granted, grant{s, b})
 	}
 	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
-	to.roomy, to.reallocate = to.Link.Allocate(n.wants, to.room.away), false
+	to.roomy, to.reallocate = to.Link.Allocate(fw.wants, to.room.away), false
 	shedBase := false
-	for i, g := range n.granted {
-		allowed := n.wants[i].Granted
-		shedBase = shedBase || allowed == 0 && g.branch.allowed != 0 && n.wants[i].Wanted != 0
-		g.branch.flowing = allowed & n.wants[i].Wanted
-		to.room.short = to.room.short || !to.roomy && n.wants[i].Wanted&g.source.sending()&^allowed != 0
+	for i, g := range fw.granted {
+		allowed := fw.wants[i].Granted
+		shedBase = shedBase || allowed == 0 && g.branch.allowed != 0 && fw.wants[i].Wanted != 0
+		g.branch.flowing = allowed & fw.wants[i].Wanted
+		to.room.short = to.room.short || !to.roomy && fw.wants[i].Wanted&g.source.sending()&^allowed != 0
 		if to.roomy {
 			allowed = media.AllLayers
 		}
 		g.branch.allowed = allowed
 		if g.source.withheldFrom(g.branch) != g.branch.withheld {
-			n.touch(g.source)
+			fw.touch(g.source)
 		}
 	}
 	if shedBase {
 		to.Link.ForgetShed()
 	}
-	clear(n.granted)
+	clear(fw.granted)
 }
 
 // afford leaves out of every link the layers that this relay has no CPU for.
-func (n *Node) afford(layers media.LayerSet) {
-	n.unaffordable = media.AllLayers &^ layers
-	for _, to := range n.neighbours {
-		to.unaffordable, to.reallocate = n.unaffordable, true
+func (fw *forwarder) afford(layers media.LayerSet) {
+	fw.unaffordable = media.AllLayers &^ layers
+	for _, to := range fw.neighbours {
+		to.unaffordable, to.reallocate = fw.unaffordable, true
 	}
-	for _, s := range n.sources.All() {
-		n.touch(s)
+	for _, s := range fw.sources.All() {
+		fw.touch(s)
 	}
 }
 
@@ -93,12 +93,12 @@ func (s *source) shareWithheld() {
 	}
 }
 
-func (n *Node) receiveWithheld(from *neighbour, f *tagged.Fields) {
-	s, withheld := n.sources.Get(readKey(f)), readLayers(f, withheldLayers)
+func (fw *forwarder) receiveWithheld(from *neighbour, f *tagged.Fields) {
+	s, withheld := fw.sources.Get(readKey(f)), readLayers(f, withheldLayers)
 	if s == nil || s.parent != from || s.withheld == withheld {
 		return
 	}
 	s.withheld = withheld
-	n.touch(s)
+	fw.touch(s)
 	s.reallocate()
 }

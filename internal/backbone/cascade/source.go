@@ -57,17 +57,6 @@ type branch struct {
 	marks       [protocol.LayerCount]mark
 }
 
-func (n *Node) source(key media.SourceKey) *source {
-	s := n.sources.Get(key)
-	if s == nil {
-		s = &source{key: key}
-		n.sources.Set(key, s)
-	}
-	return s
-}
-
-func (n *Node) touch(s *source) { n.staleSources.Set(s.key, s) }
-
 func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
 
 // home is where demand is to go, or nil if the source does not send.

@@ -182,9 +182,9 @@ func (s *source) frames(layer protocol.Layer) *feed.Frames {
 
 // assemble hands the taps every frame that has become whole, in order. It waits for a missing
 // packet until a later keyframe is whole, and then goes on from there.
-func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
+func (fw *forwarder) assemble(now mono.Time, s *source, layer protocol.Layer) {
 	if s.isMicrophone() {
-		n.assembleSound(now, s)
+		fw.assembleSound(now, s)
 		return
 	}
 	st := &s.streams[layer]
@@ -204,8 +204,8 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 			}
 			st.previous = 0
 		}
-		frame := &n.frames.Take(1, 32)[0]
-		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
+		frame := &fw.frames.Take(1, 32)[0]
+		*frame = media.Frame{Packets: fw.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)
@@ -216,7 +216,7 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		}
 		st.next, st.previous = end, frame.LastSeq()
 		st.keep(frame)
-		n.tell(s.entry.meeting, s.frames(layer))
+		fw.tell(s.entry.meeting, s.frames(layer))
 	}
 }
 

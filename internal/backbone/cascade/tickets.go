@@ -25,7 +25,7 @@ import (
 
 // deal sends a packet that has just come to each branch that takes it. Of two that claim a
 // ticket, the one on the route gets it, or else the newer.
-func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
+func (fw *forwarder) deal(now mono.Time, c *cached, takers []*branch) {
 	var claimed, routed mesh.Tickets
 	for _, b := range takers {
 		routed = routed.Or(b.claimed().And(b.ways))
@@ -37,12 +37,12 @@ func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 	}
 	for _, b := range slices.Backward(takers) {
 		share := b.claimed().And(b.ways).Or(b.claimed().Without(routed)).Or(b.ways.Without(claimed))
-		n.send(now, b.peer, c, c.trail, share)
+		fw.send(now, b.peer, c, c.trail, share)
 	}
 }
 
 // send is the only way by which media reaches a link. The copy gets those of share that c still holds.
-func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, share mesh.Tickets) {
+func (fw *forwarder) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, share mesh.Tickets) {
 	share = share.And(c.tickets)
 	if !share.Has(to.Ticket()) {
 		return

@@ -71,8 +71,8 @@ func (st *stream) takeTickets(regions mesh.RegionSet, of func(*cached) bool) (ru
 	return runs
 }
 
-func (n *Node) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields) {
-	s, layer := n.sources.Get(readKey(f)), f.Uint(transferLayer)
+func (fw *forwarder) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields) {
+	s, layer := fw.sources.Get(readKey(f)), f.Uint(transferLayer)
 	if s == nil || s.entry == nil || uint64(s.incarnation) != f.Uint(transferIncarnation) || layer >= protocol.LayerCount {
 		return
 	}
@@ -87,10 +87,10 @@ func (n *Node) receiveTransfer(now mono.Time, from *neighbour, f *tagged.Fields)
 	for _, b := range s.branches {
 		b.transferred &^= t.regions
 		if from := b.marks[layer].from; from != 0 && (b.carried(s.hasFloor()) & b.passes()).Has(protocol.Layer(layer)) {
-			n.replay(now, s, protocol.Layer(layer), b, max(from, t.first))
+			fw.replay(now, s, protocol.Layer(layer), b, max(from, t.first))
 		}
 	}
-	n.touch(s)
+	fw.touch(s)
 }
 
 // transferred is the tickets that have come ahead of a packet.

@@ -19,13 +19,13 @@ const (
 )
 
 // turn takes the parent that the routes now give, which may be none.
-func (n *Node) turn(now mono.Time, s *source) {
+func (fw *forwarder) turn(now mono.Time, s *source) {
 	home := s.home()
-	s.tree = n.treeOf(s)
+	s.tree = fw.treeOf(s)
 	for _, b := range s.branches {
 		b.ways = s.tree.Ways(b.peer.Peer)
 	}
-	parent := n.neighbour(n.Mesh.Parent(s.tree, home))
+	parent := fw.neighbour(fw.Mesh.Parent(s.tree, home))
 	if parent == s.parent {
 		return
 	}
@@ -33,15 +33,15 @@ func (n *Node) turn(now mono.Time, s *source) {
 		s.leaveFormer()
 		s.former, s.formerAsked, s.formerUntil = s.parent, s.asked, now.Add(formerLinger)
 	}
-	if home == nil || home == n.Mesh.Self() {
+	if home == nil || home == fw.Mesh.Self() {
 		s.leaveFormer()
 	} else if parent != nil {
-		s.formerUntil = max(s.formerUntil, now.Add(n.Mesh.RoundTrip(s.tree, home)+formerLinger/2))
+		s.formerUntil = max(s.formerUntil, now.Add(fw.Mesh.RoundTrip(s.tree, home)+formerLinger/2))
 	}
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]
 		st.reask(now)
-		if broken := s.withheld.Has(layer) || st.firstHole() != 0; broken && n.Mesh.Troubled(s.tree) {
+		if broken := s.withheld.Has(layer) || st.firstHole() != 0; broken && fw.Mesh.Troubled(s.tree) {
 			st.newestAt = min(st.newestAt, now.Add(-flowSpan)) // so it is not bridged, and gets a keyframe at once
 		}
 	}
@@ -49,24 +49,24 @@ func (n *Node) turn(now mono.Time, s *source) {
 }
 
 // treeOf goes by nothing that two relays could see differently for long, or demand could run in a circle.
-func (n *Node) treeOf(s *source) *mesh.Tree {
-	return n.Mesh.Tree(lotOf(s.key), s.entry != nil && s.entry.ahead)
+func (fw *forwarder) treeOf(s *source) *mesh.Tree {
+	return fw.Mesh.Tree(lotOf(s.key), s.entry != nil && s.entry.ahead)
 }
 
 // tendAhead has a home say whether its source takes the speaker's tree. A relay that only carries it cannot know who has the floor.
-func (n *Node) tendAhead(now mono.Time, e *entry) {
+func (fw *forwarder) tendAhead(now mono.Time, e *entry) {
 	s, says := e.source, e.listing
-	says.ahead = (s.hasFloor() || now < s.floorUntil) && n.Mesh.Tree(lotOf(s.key), true) != n.Mesh.Tree(lotOf(s.key), false)
+	says.ahead = (s.hasFloor() || now < s.floorUntil) && fw.Mesh.Tree(lotOf(s.key), true) != fw.Mesh.Tree(lotOf(s.key), false)
 	if says.ahead != e.ahead {
-		n.originate(now, e.meeting, e.key, says)
+		fw.directory.originate(now, e.meeting, e.key, says)
 	}
 }
 
 // follow keeps a source's entry coming from a home, which may be nil, though the directory may take another way than the source.
-func (n *Node) follow(now mono.Time, s *source, home *mesh.Relay) {
-	if home != nil && home != n.Mesh.Self() && s.meeting != "" {
-		if m := n.meeting(s.meeting); !m.orphaned.Has(home.Region) || m.orphanedUntil.Sub(now) < orphanSpan/2 {
-			n.wantAWhile(now, m, 1<<home.Region)
+func (fw *forwarder) follow(now mono.Time, s *source, home *mesh.Relay) {
+	if home != nil && home != fw.Mesh.Self() && s.meeting != "" {
+		if m := fw.meeting(s.meeting); !m.orphaned.Has(home.Region) || m.orphanedUntil.Sub(now) < orphanSpan/2 {
+			fw.directory.wantAWhile(now, m, 1<<home.Region)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (s *source) isMicrophone() bool { return s.entry != nil && s.entry.Kind == 
 
 // assembleSound hands the taps a microphone's packets in order, each as a frame. The next packet or
 // the next tick ends the wait for a missing one.
-func (n *Node) assembleSound(now mono.Time, s *source) {
+func (fw *forwarder) assembleSound(now mono.Time, s *source) {
 	st := &s.streams[protocol.Low]
 	for seq := max(st.next, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
 		c := st.at(seq)
@@ -36,15 +36,15 @@ func (n *Node) assembleSound(now mono.Time, s *source) {
 		if waited > soundStale {
 			continue
 		}
-		frame := &n.frames.Take(1, 32)[0]
-		*frame = media.Frame{Packets: append(n.pointers.Take(1, 256)[:0], c.Packet), Bytes: len(c.Payload), Ready: now}
-		n.tell(s.entry.meeting, &feed.Frames{Source: s.key, Incarnation: s.incarnation, Recent: []*media.Frame{frame}})
+		frame := &fw.frames.Take(1, 32)[0]
+		*frame = media.Frame{Packets: append(fw.pointers.Take(1, 256)[:0], c.Packet), Bytes: len(c.Payload), Ready: now}
+		fw.tell(s.entry.meeting, &feed.Frames{Source: s.key, Incarnation: s.incarnation, Recent: []*media.Frame{frame}})
 	}
 }
 
 // serveOpening replays a voice that has only just begun, whose first packets its home's listeners got before a recorder
 // could ask for it. No other sound is replayed, since listeners behind the same link would hear it late.
-func (n *Node) serveOpening(now mono.Time, s *source) {
+func (fw *forwarder) serveOpening(now mono.Time, s *source) {
 	st := &s.streams[protocol.Low]
 	passes := st.need.opening
 	for _, b := range s.branches {
@@ -55,13 +55,13 @@ func (n *Node) serveOpening(now mono.Time, s *source) {
 		m.needsRest = false
 		if first := st.firstFrom(0); first == nil || now.Sub(first.at) <= soundStale {
 			m.from, passes = m.had.after+1, passes || b.peer != s.parent
-			n.replay(now, s, protocol.Low, b, m.from)
+			fw.replay(now, s, protocol.Low, b, m.from)
 		}
 	}
 	st.need = need{}
 	if passes {
 		st.askRest(position{after: 1}, false) // before any Seq
-		n.passNeeds(now, s, protocol.Low)
+		fw.passNeeds(now, s, protocol.Low)
 	}
 }
 

@@ -33,6 +33,15 @@ const (
 	answerLife = 3 * time.Second
 )
 
+// inquirer puts questions to sources' homes, and answers those of other relays.
+type inquirer struct {
+	*tables
+	directory *directory
+	forwarder *forwarder
+	vouching  vouching
+	inquiries ordered.Map[*mesh.Relay, *inquiry]
+}
+
 // vouching is the questions that this relay has open, and those that it has yet to answer.
 type vouching struct {
 	open ordered.Map[media.SourceKey, *question]
@@ -65,30 +74,30 @@ type heldAnswer struct {
 // serialOf names a try. A process is not likely to have the serials of the one before it.
 func serialOf(try mono.Time) uint32 { return uint32(try / mono.Time(time.Microsecond)) }
 
-func (n *Node) askHome(request feed.AskHome) {
-	q := n.vouching.open.Get(request.Source)
+func (in *inquirer) askHome(request feed.AskHome) {
+	q := in.vouching.open.Get(request.Source)
 	if q == nil {
 		q = new(question)
-		n.vouching.open.Set(request.Source, q)
+		in.vouching.open.Set(request.Source, q)
 	}
-	q.since, q.answered, n.vouching.due = max(q.since, request.Since), false, 0
+	q.since, q.answered, in.vouching.due = max(q.since, request.Since), false, 0
 }
 
 // confirmReturn asks after a source that is back, unless nobody is left here who has seen it go.
-func (n *Node) confirmReturn(s *source) {
+func (in *inquirer) confirmReturn(s *source) {
 	if e := s.entry; len(e.meeting.watches) > 0 {
-		n.askHome(feed.AskHome{Source: s.key, Since: e.backAt})
+		in.askHome(feed.AskHome{Source: s.key, Since: e.backAt})
 	} else {
 		e.backAt = 0
-		n.touch(s)
+		in.touch(s)
 	}
 }
 
 // advanceVouching returns when it must next be called. Answers wait for it because its time was read after
 // their questions came: on an earlier reading, a relay that had stalled would make its keyframes too young.
-func (n *Node) advanceVouching(now mono.Time) mono.Time {
-	v := &n.vouching
-	defer n.holdAnswers(now)
+func (in *inquirer) advanceVouching(now mono.Time) mono.Time {
+	v := &in.vouching
+	defer in.holdAnswers(now)
 	if v.open.Len() == 0 {
 		return mono.Never
 	}
@@ -97,7 +106,7 @@ func (n *Node) advanceVouching(now mono.Time) mono.Time {
 	}
 	v.due = now.Add(questionPace)
 	for key, q := range v.open.All() {
-		switch s := n.sources.Get(key); {
+		switch s := in.sources.Get(key); {
 		case s == nil || s.entry == nil || s.entry.state == ended || len(s.entry.meeting.watches) == 0:
 			v.open.Delete(key)
 		case q.answered:
@@ -106,39 +115,39 @@ func (n *Node) advanceVouching(now mono.Time) mono.Time {
 			}
 		case s.entry.state == lost || now < q.since:
 		default:
-			n.tryQuestion(now, s, q)
+			in.tryQuestion(now, s, q)
 		}
 	}
 	return v.due
 }
 
-func (n *Node) holdAnswers(now mono.Time) {
-	v := &n.vouching
+func (in *inquirer) holdAnswers(now mono.Time) {
+	v := &in.vouching
 	for len(v.held) > 0 && now.Sub(v.held[0].since) > answerLife {
 		v.held = v.held[1:]
 	}
 	for _, owed := range v.owed {
-		if e := n.ownEntry(owed.source); e != nil && e.state == live {
+		if e := in.ownEntry(owed.source); e != nil && e.state == live {
 			v.held = append(v.held, heldAnswer{owed, e.source.appendStanding(now, letterOf(kindAnswer, owed.source, owed.to, owed.serial)), now})
-			n.emit(e.tap, feed.SenderDoubted{Source: owed.source, Incarnation: e.Incarnation, Since: now})
+			in.emit(e.tap, feed.SenderDoubted{Source: owed.source, Incarnation: e.Incarnation, Since: now})
 		}
 	}
 	v.owed = nil
 }
 
-func (n *Node) releaseAnswers(heard feed.SenderHeard) {
+func (in *inquirer) releaseAnswers(heard feed.SenderHeard) {
 	released := func(held heldAnswer) bool { return held.source == heard.Source && held.since <= heard.At }
-	for _, held := range n.vouching.held {
+	for _, held := range in.vouching.held {
 		if released(held) {
-			n.post(held.to, held.letter)
+			in.post(held.to, held.letter)
 		}
 	}
-	n.vouching.held = slices.DeleteFunc(n.vouching.held, released)
+	in.vouching.held = slices.DeleteFunc(in.vouching.held, released)
 }
 
-func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
+func (in *inquirer) tryQuestion(now mono.Time, s *source, q *question) {
 	home := s.entry.home
-	via, delay := n.neighbour(n.Mesh.NextHop(home)), n.Mesh.Delay(home)
+	via, delay := in.neighbour(in.Mesh.NextHop(home)), in.Mesh.Delay(home)
 	if len(q.tries) > 0 && via == q.via && s.incarnation == q.incarnation {
 		last, wait := q.tries[len(q.tries)-1], 2*delay+questionRetry
 		if last < q.since {
@@ -149,9 +158,9 @@ func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
 		}
 	}
 	q.via, q.incarnation = via, s.incarnation
-	if via != nil || home == n.Mesh.Self() {
+	if via != nil || home == in.Mesh.Self() {
 		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
-		n.post(home, letterOf(kindQuestion, s.key, home, serialOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
+		in.post(home, letterOf(kindQuestion, s.key, home, serialOf(now)).Uint32(letterFrom, uint32(in.Mesh.Self().ID)))
 	}
 }
 
@@ -167,35 +176,35 @@ func letterOf(kind byte, key media.SourceKey, to *mesh.Relay, serial uint32) tag
 	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, key).Uint32(letterTo, uint32(to.ID)).Uint32(letterSerial, serial)
 }
 
-func (n *Node) post(to *mesh.Relay, letter []byte) {
-	if to == n.Mesh.Self() {
-		n.receiveLetter(letter)
-	} else if next := n.Mesh.NextHop(to); next != nil && letter[1] > 0 {
+func (in *inquirer) post(to *mesh.Relay, letter []byte) {
+	if to == in.Mesh.Self() {
+		in.receiveLetter(letter)
+	} else if next := in.Mesh.NextHop(to); next != nil && letter[1] > 0 {
 		letter[1]--
 		next.Link.SendMessage(letter, link.Urgent)
 	}
 }
 
-func (n *Node) receiveLetter(letter []byte) {
+func (in *inquirer) receiveLetter(letter []byte) {
 	f, _ := tagged.Parse(letter[min(2, len(letter)):])
-	kind, to, key, serial := letter[0], n.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterSerial)
-	switch from := n.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); {
+	kind, to, key, serial := letter[0], in.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterSerial)
+	switch from := in.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); {
 	case to == nil:
-	case to != n.Mesh.Self():
-		n.post(to, slices.Clone(letter))
+	case to != in.Mesh.Self():
+		in.post(to, slices.Clone(letter))
 	case from != nil && f.Uint(letterStarted) != 0:
-		n.receiveStart(kind, from, serial, f.Uint(letterStarted))
+		in.receiveStart(kind, from, serial, f.Uint(letterStarted))
 	case kind == kindQuestion:
 		if from != nil {
-			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, serial})
+			in.vouching.owed = append(in.vouching.owed, owedAnswer{from, key, serial})
 		}
 	default:
-		s, q := n.sources.Get(key), n.vouching.open.Get(key)
+		s, q := in.sources.Get(key), in.vouching.open.Get(key)
 		if s == nil || q == nil {
 			return
 		}
 		if i := slices.IndexFunc(q.tries, func(try mono.Time) bool { return serialOf(try) == serial }); i >= 0 {
-			n.vouch(s, q, q.tries[i], &f)
+			in.vouch(s, q, q.tries[i], &f)
 		}
 	}
 }
@@ -224,8 +233,8 @@ func (s *source) appendStanding(now mono.Time, w tagged.Writer) tagged.Writer {
 }
 
 // vouch passes on a standing that its home gave after asked.
-func (n *Node) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) {
-	event, incarnation := feed.Vouched{Source: s.key, Asked: asked, Cut: n.Mesh.MayBeCut()}, uint32(f.Uint(letterIncarnation))
+func (in *inquirer) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) {
+	event, incarnation := feed.Vouched{Source: s.key, Asked: asked, Cut: in.Mesh.MayBeCut()}, uint32(f.Uint(letterIncarnation))
 	standings := slices.Collect(f.Messages(letterStanding))
 	for layer, standing := range standings[:min(len(standings), protocol.LayerCount)] {
 		newest := readSeq(&standing, standingNewest)
@@ -238,7 +247,7 @@ func (n *Node) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) 
 		return
 	}
 	s.entry.backAt = 0
-	n.announce(s)
-	n.tell(s.entry.meeting, event)
+	in.forwarder.announce(s)
+	in.tell(s.entry.meeting, event)
 	q.answered = q.answered || asked >= q.since
 }

@@ -25,7 +25,7 @@ var mutants = []struct {
 		{"backbone/cascade/tickets.go", "c.tickets = c.tickets.Without(share)", ""},
 	}},
 	{"a copy gets only its own share of the tickets", "both-gateways", sim.EntersOnce, []edit{
-		{"backbone/cascade/tickets.go", "share.Without(to.Ticket())", "n.Mesh.Issue().Without(to.Ticket())"},
+		{"backbone/cascade/tickets.go", "share.Without(to.Ticket())", "fw.Mesh.Issue().Without(to.Ticket())"},
 	}},
 	{"a hop needs a ticket", "ring", audit.NoLoops, []edit{
 		{"backbone/cascade/tickets.go", "!share.Has(to.Ticket())", "c.sent.has(to)"},
