@@ -53,6 +53,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Field trials](field-trials.md) | The README, HTTP/2 and upgrades hold in real browsers. A dead relay costs no client its UDP, and a Go join waits out a fetch of keys. |
 | [Fan-out](edge-fan-out.md) | A slot is a position in a shared cache, and packets are padded so that many share a send. |
 | [Splitting the edge](splitting-the-edge.md) | Publishing, subscribing, sound and notices are packages of their own, and 419 runs prove that no packet changed. |
+| [Splitting three nodes](splitting-three-nodes.md) | The quorum, the mesh and the cascade are made of parts that name what they use. |
 | [Starting a slot](edge-starting-a-slot.md) | Replay from the cache when that beats a new keyframe, and let the base layer stand in. |
 | [Asking the home](asking-the-home.md) | After a client moves, the sender's relay says which sources and packets are new. |
 | [Ranking layers](ranking-layers.md) | Start in the offer's order, and correct it by the sizes of the pictures. |

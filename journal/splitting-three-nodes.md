@@ -20,4 +20,4 @@ Two became return values, and the third a field. The cascade's directory tells o
 
 **Check.** Sixty seeds of the simulator gave the same trace of packet times and lengths, and as many steps, before and after each move.
 
-**Left.** The quorum's acceptor and proposer still have over 60 methods each. `clientcore.Client`, `congestion.Estimator` and `link.Link` have about 100 or more, and were not split.
+**Left.** The quorum's acceptor and proposer still have 81 and 70 methods. `clientcore.Client`, `congestion.Estimator` and `link.Link` have about 100 or more, and were not split.
