@@ -199,6 +199,8 @@ type Message struct {
 type Packets struct {
 	Sent     uint32 `json:"sent"`
 	Received uint32 `json:"received"`
+	// Largest is the size of the largest SRTP packet that has come since the last Pong.
+	Largest uint32 `json:"largest,omitempty"`
 }
 
 // View is all that one attendee wants to see. The relay puts each source into one of the

@@ -67,6 +67,7 @@ func TestAPathThatPassesChecksAndNoMediaGivesWayToTCP(t *testing.T) {
 		"narrow":                {passes: narrow},
 		"narrow, later":         {passes: narrow, late: true},
 		"narrow for its sender": {passes: narrow, late: true, sends: true},
+		"narrow upwards":        {passes: func(datagram []byte, down bool) bool { return down || narrow(datagram, down) }, late: true, sends: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))

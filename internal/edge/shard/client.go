@@ -65,6 +65,7 @@ type Client struct {
 	guest bool
 	// Datagrams of the media connection so far.
 	sent, received atomic.Uint32
+	largest        atomic.Uint32 // as in protocol.Packets
 
 	// The loop's goroutine owns the rest.
 	conn      *rtc.Conn // nil once detached
@@ -164,7 +165,7 @@ func (c *Client) Loop() *schedule.Loop { return c.loop.runner.Load() }
 
 // Packets counts those that were sent to the client and that came from it.
 func (c *Client) Packets() protocol.Packets {
-	return protocol.Packets{Sent: c.sent.Load(), Received: c.received.Load()}
+	return protocol.Packets{Sent: c.sent.Load(), Received: c.received.Load(), Largest: c.largest.Swap(0)}
 }
 
 // Detach ends the client. ended says that its sources will not resume elsewhere.
@@ -260,6 +261,9 @@ func (c *Client) receive(packet udp.Packet) {
 	}
 	switch kind {
 	case rtc.RTP:
+		if size := uint32(len(packet.Data)); size > c.largest.Load() {
+			c.largest.Store(size)
+		}
 		c.edge.ReceiveRTP(packet.At, plain)
 	case rtc.RTCP:
 		c.edge.ReceiveRTCP(c.loop.now, plain)
