@@ -113,6 +113,11 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 	}
 }
 
+// Fetches is stream.Fetches for a datagram of a Node's.
+func Fetches(datagram []byte) bool {
+	return len(datagram) > 0 && datagram[0] == kindStream && stream.Fetches(datagram[1:])
+}
+
 // Saved gives the outcome of Config.Save.
 func (n *Node) Saved(now mono.Time, err error) { n.streams.Saved(now, err) }
 

@@ -14,7 +14,10 @@ import (
 // openActivity needs the backbone. Start the service once signalling runs.
 func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 	opened, err := service.Open(activity.Config{
-		Self: cluster.IDOf(self.Name), Send: r.bulkSender(activityChannel),
+		Self: cluster.IDOf(self.Name),
+		Send: func(to cluster.RelayID, payload []byte) {
+			r.backbone.Load().SendBulkSoon(to, append([]byte{byte(activityChannel)}, payload...))
+		},
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
 		Reach:   r.reachOnceCurrent,

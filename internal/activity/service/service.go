@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"trunkline/internal/activity"
 	"trunkline/internal/config/cluster"
@@ -24,6 +25,8 @@ const (
 	logPath = "activity/streams.log"
 	// maxInbox bounds the datagrams that wait for a turn.
 	maxInbox = 8192
+	// To wake costs more than most inputs, so they gather for pace after each turn. Only a fetch, the disk and a Call do not wait.
+	pace = 40 * time.Millisecond
 )
 
 // ErrClosed is the outcome of a Call on a relay that is stopping.
@@ -34,8 +37,9 @@ type Service struct {
 	node   *activity.Node // only the runner's turns use it
 	runner *persist.Runner
 
-	mu    sync.Mutex
-	inbox []func(mono.Time, *activity.Node)
+	mu        sync.Mutex
+	inbox     []func(mono.Time, *activity.Node)
+	restUntil mono.Time
 }
 
 // Open reads the log in a data directory. It fills in config's Save and Random.
@@ -50,7 +54,7 @@ func Open(config activity.Config, dir string, logger *slog.Logger) (*Service, er
 	s := new(Service)
 	s.runner = persist.New(persist.Config{
 		Log: log, Logger: logger, Contents: "chat, questions and votes", Turn: s.turn,
-		Saved: func(err error) { s.Do(func(now mono.Time, n *activity.Node) { n.Saved(now, err) }) },
+		Saved: func(err error) { s.doNow(func(now mono.Time, n *activity.Node) { n.Saved(now, err) }) },
 	})
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	config.Save = func(frame []byte, snapshot bool) { s.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) }
@@ -64,15 +68,22 @@ func (s *Service) Start() { s.runner.Start() }
 // Do runs a task in the next turn, after those before it. It does not block.
 func (s *Service) Do(task func(mono.Time, *activity.Node)) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.inbox = append(s.inbox, task)
-	s.mu.Unlock()
+	if len(s.inbox) == 1 {
+		s.runner.WakeAt(s.restUntil)
+	}
+}
+
+func (s *Service) doNow(task func(mono.Time, *activity.Node)) {
+	s.Do(task)
 	s.runner.Wake()
 }
 
 // Call runs a task, and waits for the result that it gives to done, then or later.
 func Call[T any](ctx context.Context, s *Service, task func(now mono.Time, n *activity.Node, done func(T))) (result T, err error) {
 	results := make(chan T, 1)
-	s.Do(func(now mono.Time, n *activity.Node) { task(now, n, func(result T) { results <- result }) })
+	s.doNow(func(now mono.Time, n *activity.Node) { task(now, n, func(result T) { results <- result }) })
 	select {
 	case result = <-results:
 	case <-ctx.Done():
@@ -92,18 +103,21 @@ func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
 		payload = slices.Clone(payload)
 		s.Do(func(now mono.Time, n *activity.Node) { n.Receive(now, from, payload) })
 	}
+	if activity.Fetches(payload) {
+		s.runner.Wake()
+	}
 }
 
 func (s *Service) turn() mono.Time {
 	s.mu.Lock()
-	tasks := s.inbox
-	s.inbox = nil
+	now, tasks := mono.Now(), s.inbox
+	s.inbox, s.restUntil = nil, now.Add(pace)
+	s.runner.WakeAt(mono.Never)
 	s.mu.Unlock()
-	now := mono.Now()
 	for _, task := range tasks {
 		task(now, s.node)
 	}
-	return s.node.Advance(now)
+	return max(s.node.Advance(now), now.Add(pace))
 }
 
 // Close stops it. All that has been acknowledged is on disk.

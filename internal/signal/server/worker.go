@@ -3,6 +3,7 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/polledws"
@@ -118,10 +119,19 @@ func (w *worker) deadline() mono.Time {
 	next := mono.Never
 	for _, queue := range [...]*fifo[visit]{&w.urgent, &w.waiting, &w.quiet} {
 		if !queue.empty() {
-			next = min(next, queue.peek().at)
+			next = min(next, w.dueAt(queue))
 		}
 	}
 	return next
+}
+
+// dueAt is when a queue's first is served. What may wait also sits out a change of speaker, though not a long storm.
+func (w *worker) dueAt(queue *fifo[visit]) mono.Time {
+	at := queue.peek().at
+	if queue == &w.waiting {
+		return max(at, min(w.loop.HurriedUntil(), at.Add(time.Duration(w.patience.Load()))))
+	}
+	return at
 }
 
 func (w *worker) serveDue(queue *fifo[visit], do func(*socket, mono.Time)) {
@@ -130,7 +140,7 @@ func (w *worker) serveDue(queue *fifo[visit], do func(*socket, mono.Time)) {
 
 func (w *worker) serveOne(queue *fifo[visit], now mono.Time, do func(*socket, mono.Time)) bool {
 	w.mu.Lock()
-	if queue.empty() || now < queue.peek().at {
+	if queue.empty() || now < w.dueAt(queue) {
 		w.mu.Unlock()
 		return false
 	}

@@ -35,11 +35,14 @@ type Runner struct {
 	writer     *Writer
 	running    sync.WaitGroup
 	close      func() error
+	alarm      *time.Timer // of WakeAt
 }
 
 // New returns a Runner that does nothing until Start.
 func New(config Config) *Runner {
 	k := &Runner{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	k.alarm = time.NewTimer(0)
+	k.alarm.Stop()
 	k.writer = StartWriter(config.Log, config.Logger, config.Contents, config.Saved)
 	k.close = sync.OnceValue(func() error {
 		close(k.stop)
@@ -62,6 +65,9 @@ func (k *Runner) Wake() {
 	}
 }
 
+// WakeAt asks for a turn at an instant, in place of the last that it asked for.
+func (k *Runner) WakeAt(at mono.Time) { k.alarm.Reset(at.Sub(mono.Now())) }
+
 // Save writes a commit to the log. Call it during a turn, and not again until Saved.
 func (k *Runner) Save(commit quorum.Commit) { k.writer.Save(commit) }
 
@@ -80,6 +86,7 @@ func (k *Runner) run() {
 			return
 		case <-k.wake:
 		case <-timer.C:
+		case <-k.alarm.C:
 		}
 		next := k.config.Turn()
 		timer.Reset(next.Sub(mono.Now()))

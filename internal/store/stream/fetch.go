@@ -18,6 +18,11 @@ const (
 	spanCost = 32
 )
 
+// Fetches reports whether a datagram is a request or its reply. The time that those wait bounds how fast a node catches up.
+func Fetches(datagram []byte) bool {
+	return len(datagram) > 0 && (datagram[0] == kindRequest || datagram[0] == kindReply)
+}
+
 type request struct {
 	id     uint64
 	sentAt mono.Time

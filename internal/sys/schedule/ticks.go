@@ -35,6 +35,9 @@ func (t *Ticks) SetTiming(timing Timing) { t.timing = timing }
 // Hurry shortens the ticks and lengthens the slices until an instant, unless CPU is scarce. Of a Loop's, only a task may call it.
 func (t *Ticks) Hurry(until mono.Time) { t.hurryUntil = max(t.hurryUntil, until) }
 
+// HurriedUntil is the latest instant that Hurry has been given. Of a Loop's, only a task may call it.
+func (t *Ticks) HurriedUntil() mono.Time { return t.hurryUntil }
+
 // Woken says that a packet has come to a socket's WakeUp.
 func (t *Ticks) Woken() { t.wakeUps++ }
 
