@@ -28,7 +28,7 @@ events: [{at: 3s, drain: east-5, restart_after: 4s}, {at: 3400ms, drain: east-6,
 		}
 		if gaps := result.Clients.DrainGapDisplaced; gaps.Max == nil {
 			t.Errorf("seed %d: a picture never plays again", seed)
-		} else if *gaps.Max > 500 {
+		} else if *gaps.Max > 300 {
 			t.Errorf("seed %d: a gap of %.0f ms", seed, *gaps.Max)
 		}
 	}
