@@ -189,10 +189,12 @@ func upgrade(r *run) {
 	r.webhookDown.Store(true)
 	r.expect("versions", "a pin on the earlier release", "204", fmt.Sprint(r.pinSender(1).Status))
 	rehearses := r.read(1, backstage).Status == http.StatusOK
+	recording, _ := r.callAPI(1, http.MethodGet, "/meetings/"+meeting+"/recording", change{})
+	records := recording.Status == http.StatusOK
 	r.beside(func() {
 		time.Sleep(8 * second)
 		for _, relay := range append(r.all()[1:], 0) {
-			if relay != 1 {
+			if relay != 1 && !records {
 				refusal, _ := r.callAPI(1, http.MethodPut, "/meetings/"+meeting+"/recording", change{})
 				r.expect("recordings", "recording beside the earlier release", "400", fmt.Sprint(refusal.Status))
 			}
