@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/notice"
@@ -23,6 +25,8 @@ type Session struct {
 	// each stream without one then starts at a keyframe from after the move.
 	Resumed bool
 	Marks   []protocol.Mark
+	// Waited is how long its join has lain at this relay. The move was at least that long ago.
+	Waited time.Duration
 	// Overlap holds its media back until TakeOver.
 	Overlap bool
 	// Encoder says that it cannot ask for the floor.

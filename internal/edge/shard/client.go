@@ -34,7 +34,8 @@ type Attachment struct {
 	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
 	Resumed bool
 	Marks   []protocol.Mark
-	// Gone and Overlap are edge.Session's.
+	// Waited, Gone and Overlap are edge.Session's.
+	Waited  time.Duration
 	Gone    []protocol.SourceID
 	Overlap bool
 	// UnaskedMs, GoneIn and StoodMs are the Join's.

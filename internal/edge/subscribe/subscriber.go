@@ -50,6 +50,8 @@
 package subscribe
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/audio"
@@ -88,6 +90,8 @@ type Config struct {
 	// Moved says that it comes from another relay, with Marks. Overlap holds its media back until TakeOver.
 	Moved, Overlap bool
 	Marks          []protocol.Mark
+	// Waited is the least time since that move.
+	Waited time.Duration
 	// StoodMs is the Join's.
 	StoodMs map[protocol.SourceID]uint32
 	// Troubled, if set, is an inspect.Diary's.
@@ -144,7 +148,8 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	m.subscribers = append(m.subscribers, sub)
 	if config.Moved {
 		sub.arrivedAt = now
-		sub.TakeMarks(now, config.Marks)
+		sub.cursors.Move(now.Add(-config.Waited), config.Marks)
+		m.NoteMove(now)
 	}
 	sub.takeStood(now, config.StoodMs)
 

@@ -86,8 +86,11 @@ func overrules(in signalling.Input) bool { return slices.Contains(overruling, in
 
 // receive passes a message on, unless it has to wait for release. A ping waits for nothing.
 func (k *socket) receive(now, readAt mono.Time, in signalling.Input) {
-	if in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in)) {
+	waits := in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in))
+	if waits || in.Message.Type == protocol.Join {
 		in.ReadAt = readAt
+	}
+	if waits {
 		k.ahead = append(k.ahead, in)
 		return
 	}

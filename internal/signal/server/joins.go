@@ -19,6 +19,8 @@ func (f frame) is(kind protocol.Type) bool { return f.Message != nil && f.Messag
 
 func isJoin(f frame) bool { return f.is(protocol.Join) }
 
+func isPing(f frame) bool { return f.is(protocol.Ping) }
+
 func isSendersJoin(f frame) bool { return isJoin(f) && len(f.Message.Publish) > 0 }
 
 // joinQueue holds each socket's readings in order.
@@ -45,14 +47,26 @@ func (q *joinQueue) pop() reading {
 	return r
 }
 
-// queueJoin takes a reading that has a join, or that must follow one.
+// queueJoin takes a reading that has a join, or that must follow one. It leaves the pings, which may have come in the same read.
 func (s *Server) queueJoin(r reading) bool {
-	onlyPings := r.err == nil && !slices.ContainsFunc(r.frames, func(f frame) bool { return !f.is(protocol.Ping) })
+	onlyPings := r.err == nil && !slices.ContainsFunc(r.frames, func(f frame) bool { return !isPing(f) })
 	if onlyPings || r.socket.amongJoins == 0 && !slices.ContainsFunc(r.frames, isJoin) {
 		return false
 	}
+	r.frames = slices.DeleteFunc(slices.Clone(r.frames), isPing)
 	s.joins.push(r)
 	return true
+}
+
+// takeJoins takes only one while sockets are unread, since a sender's join or a ping may be among those.
+func (s *Server) takeJoins() {
+	switch {
+	case s.joins.empty():
+	case len(s.first.readable) > 0:
+		s.joinOne(mono.Now())
+	default:
+		forSlice(s.first.loop, s.joinOne)
+	}
 }
 
 func (s *Server) joinOne(now mono.Time) bool {

@@ -43,3 +43,13 @@ func TestASendersJoinPassesViewersButNotItsOwnSocketsReadings(t *testing.T) {
 		}
 	}
 }
+
+func TestAPingThatIsReadWithAJoinDoesNotQueue(t *testing.T) {
+	s, r := new(Server), reading{socket: new(socket)}
+	for _, kind := range []protocol.Type{protocol.Join, protocol.Ping} {
+		r.frames = append(r.frames, frame{Input: signalling.Input{Message: &protocol.Message{Type: kind}}})
+	}
+	if !s.queueJoin(r) || len(s.joins.pop().frames) != 1 || !isPing(r.frames[1]) {
+		t.Error("the ping waits, or is lost")
+	}
+}

@@ -54,9 +54,7 @@ func (s *Server) run(now mono.Time) mono.Time {
 	if !s.readings.empty() {
 		forSlice(w.loop, s.handleOne)
 	}
-	if !s.joins.empty() {
-		forSlice(w.loop, s.joinOne)
-	}
+	s.takeJoins()
 	if !s.tasks.empty() {
 		forSlice(w.loop, s.runTask)
 	}

@@ -59,7 +59,13 @@ func (s *Server) leave(r reading) {
 
 // handleOne gives the Node the oldest reading, unless that must take its turn among the joins.
 func (s *Server) handleOne(now mono.Time) bool {
-	if r := s.readings.pop(); !s.queueJoin(r) {
+	if r := s.readings.pop(); s.queueJoin(r) {
+		for _, f := range r.frames {
+			if isPing(f) {
+				r.socket.receive(now, r.at, f.Input)
+			}
+		}
+	} else {
 		s.handle(now, r)
 	}
 	return !s.readings.empty()
