@@ -173,7 +173,8 @@ func (l *sharedLine) measure(now mono.Time, span time.Duration) line.Usage {
 		sub.mile.estimator.EndTick(l.grant.Calm)
 		for rank, s := range sub.showing {
 			var below units.Rate
-			for layer, served := protocol.Low, s.served(); layer < protocol.LayerCount; layer++ {
+			// A picture that waits for CPU keeps its rung, or other relays would send higher layers in its place.
+			for layer, served := protocol.Low, s.served()|s.offered()&media.Only(protocol.Low); layer < protocol.LayerCount; layer++ {
 				if served.Has(layer) {
 					cost := max(below, s.cost(layer))
 					usage.Demand[rungOf(rank, layer, served)] += cost - below

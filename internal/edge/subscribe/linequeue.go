@@ -110,6 +110,7 @@ func (sub *Subscriber) nextOnLine(now mono.Time, standIn *slot) (next *slot, fir
 			continue
 		}
 		if now.Sub(s.Frame.Ready) > longestBacklog && !s.MidFrame() && !s.Frame.Key() && s.lastOnFullLine() {
+			s.shortfall.NoteBreak(now, s.frameAt, s.sentAt)
 			s.stop()
 			sub.reviewAt = now
 			continue
