@@ -28,7 +28,7 @@ const (
 	fullClients = 230
 	fullLoad    = 0.5
 	// A contended machine shares its cores by thread. So a relay that has taken a neighbour's clients starts shards though no core is free.
-	overfullClients = fullClients * 3 / 2
+	overfull = 1.5
 )
 
 const (
@@ -58,6 +58,8 @@ type Config struct {
 	Tap func(deliver func([]feed.Event)) Tap
 	// Shards is the most goroutines that forward media. Zero means one for each core.
 	Shards int
+	// ShardClients, unless zero, is how many clients fill a shard. Fewer cost more wakes, and get a keyframe sooner.
+	ShardClients int
 	// Lines, if set, gives each shard its edge.Config.Lines.
 	Lines func() line.Exchange
 	// MaxSources is edge.Config's.
@@ -119,14 +121,15 @@ func (p *Pool) Shards() int {
 func (p *Pool) place() *loop {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	full := float64(cmp.Or(p.config.ShardClients, fullClients))
 	fullness := func(l *loop) float64 {
 		if l.control {
 			return math.Inf(1)
 		}
-		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
+		return max(float64(l.clients.Load())/full, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
-	hasCore := p.economy.limit == 0 && (p.governor.HasCore() || best.clients.Load() >= overfullClients) || p.economy.limit > fullLoad*float64(len(p.loops))
+	hasCore := p.economy.limit == 0 && (p.governor.HasCore() || float64(best.clients.Load()) >= overfull*full) || p.economy.limit > fullLoad*float64(len(p.loops))
 	if fullness(best) >= 1 && hasCore && len(p.loops) < p.config.Shards && !p.closed {
 		if p.wantsControl() {
 			p.controlled = true

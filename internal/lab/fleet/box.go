@@ -55,7 +55,7 @@ func (f *Fleet) prepareBoxes() error {
 		}
 		path, addresses := filepath.Join(f.dir, stated.Name+".credential"), ports.Box{Media: reserved.Clients, NAT: reserved.Link.Port()}
 		f.BoxPorts, f.Boxes = append(f.BoxPorts, addresses), append(f.Boxes, &Relay{
-			Name: stated.Name, fleet: f, ports: reserved, moreThreads: 2 * s.Staff(stated.Office) / attendeesPerThread,
+			Name: stated.Name, fleet: f, ports: reserved, moreThreads: s.Staff(stated.Office) / driver.ShardViewers,
 			arguments: []string{"office", "run", "--credential", path, "--name", stated.Name, "--listen", addresses.Media.String()},
 		})
 		credential.URLs = []string{fmt.Sprintf("http://%s/%s", listener.Addr(), stated.Name)}

@@ -41,6 +41,9 @@ type BoxConfig struct {
 	Log       *slog.Logger
 }
 
+// ShardViewers is how many viewers a box serves on each core, while it has cores. A short fan-out makes up for its extra hop.
+const ShardViewers = 100
+
 // Box is a running office relay.
 type Box struct {
 	task
@@ -88,7 +91,7 @@ func StartBox(config BoxConfig) (*Box, error) {
 	b.machine, b.writer = b.logic, udp.NewWriter()
 	b.remove = b.loop.Add(schedule.Task{Run: b.turn})
 	shards, err := shard.Start(shard.Config{
-		Loop: b.loop, Listen: config.Listen, Identity: identity, Tap: b.openTap, Log: config.Log,
+		Loop: b.loop, Listen: config.Listen, Identity: identity, Tap: b.openTap, ShardClients: ShardViewers, Log: config.Log,
 		OnQuota: func(cores float64, _ bool) { b.halting.Store(cores > 0) },
 	})
 	if err != nil {
