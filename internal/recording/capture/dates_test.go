@@ -2,8 +2,10 @@ package capture
 
 import (
 	"encoding/binary"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
@@ -146,4 +148,18 @@ func TestAShortTurnIsTakenWhileABetterLayerIsAwaited(t *testing.T) {
 	if got := s.shown(t, 2); got != 240*ms {
 		t.Errorf("it has %v of the turn", got)
 	}
+}
+
+// A frame keeps alive the blocks of memory that it shares with other streams.
+func TestNoFrameOfAFormerSpeakerIsKept(t *testing.T) {
+	s := newStudio()
+	last := weak.Make(s.recent[[2]int{1, 0}][0])
+	clear(s.recent)
+	s.floor(2)
+	s.play(time.Second, 2)
+	runtime.GC()
+	if last.Value() != nil {
+		t.Error("it is still in memory")
+	}
+	s.Close()
 }

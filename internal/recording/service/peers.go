@@ -26,6 +26,12 @@ type peer struct {
 	suspected           bool // of having a copy that status does not show
 }
 
+// age is that of its status, give or take the doubt.
+func (p *peer) age(now time.Time) (age, doubt time.Duration) {
+	half := p.answeredAt.Sub(p.askedAt) / 2
+	return now.Sub(p.answeredAt) + half, max(0, half-p.delay)
+}
+
 func (j *job) peer(id cluster.RelayID) *peer {
 	if j.peers[id] == nil {
 		j.peers[id] = new(peer)

@@ -84,9 +84,8 @@ func (j *job) steer(reach *reach) {
 			senior = p
 		}
 	}
-	age := (time.Since(senior.askedAt) + time.Since(senior.answeredAt)) / 2
-	doubt := max(0, senior.answeredAt.Sub(senior.askedAt)/2-senior.delay) + leeway
-	if senior.Running > 0 && senior.Running+age > time.Since(r.began) && (senior.Clock+age-r.clock()).Abs() > doubt {
+	age, doubt := senior.age(time.Now())
+	if senior.Running > 0 && senior.Running+age > time.Since(r.began) && (senior.Clock+age-r.clock()).Abs() > doubt+leeway {
 		r.setClock(senior.Clock + age)
 	}
 }
