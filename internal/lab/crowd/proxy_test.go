@@ -9,7 +9,6 @@ import (
 	"trunkline/internal/base/pack"
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/hosts/hoststest"
 	"trunkline/internal/lab/mediaproxy"
 	"trunkline/internal/sys/mono"
@@ -49,17 +48,20 @@ func throughProxy(t *testing.T, sent [][]byte) (flow *mediaproxy.Flow, wrapped [
 		must(err)
 		return buffer[:size], sender
 	}
-	addresses := hoststest.Addresses(t, 3)
-	relay, client := listen(addresses[1]), listen(addresses[2])
-	proxy, err := mediaproxy.Start(hosts.Members{Addresses: addresses[:1]}, []uint16{addresses[1].Port()})
-	must(err)
-	flow = mediaproxy.NewFlow(addresses[1].Port())
-	_, standIn := pass(client, flow.Wrap([]byte("hello")), addresses[0], relay)
+	groups, addresses := hoststest.Join(t, 2), hoststest.Addresses(t, 2)
+	relay, client := listen(addresses[0]), listen(addresses[1])
+	var proxies [2]*mediaproxy.Proxy
+	hoststest.Each(t, 2, func(host int) (err error) {
+		proxies[host], err = mediaproxy.Start(t.Context(), groups[host], []uint16{addresses[0].Port()})
+		return err
+	})
+	flow = mediaproxy.NewFlow(1, addresses[0].Port())
+	_, standIn := pass(client, flow.Wrap([]byte("hello")), groups[0].Addresses[0], relay)
 	for _, datagram := range sent {
 		packet, _ := pass(relay, datagram, standIn, client)
 		wrapped = append(wrapped, packet)
 	}
-	must(proxy.Close())
+	hoststest.Each(t, 2, func(host int) error { return proxies[host].Close() })
 	return flow, wrapped
 }
 

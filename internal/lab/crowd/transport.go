@@ -120,7 +120,7 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 	}
 	c.socket, c.path = socket, udp.Path{Remote: remote}
 	if proxy := t.loop.proxyFor(c.Relay, remote); proxy.IsValid() && !t.sends {
-		c.path.Remote, c.flow = proxy, mediaproxy.NewFlow(remote.Port())
+		c.path.Remote, c.flow = proxy, mediaproxy.NewFlow(t.loop.Placement.Self, remote.Port())
 	}
 	if err := t.watchMedia(c); err != nil {
 		t.loop.fail(t.person.Name, err)

@@ -78,5 +78,8 @@ func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 
 // foreign reports whether a datagram is from none of the relays, such as one of another lab whose client last had the port.
 func (v *venue) foreign(c *call, from netip.AddrPort) bool {
+	if c.flow != nil && from.Port() == v.Hosts[v.Placement.Self].Port() {
+		return false
+	}
 	return from.Port() != c.path.Remote.Port() && len(v.MediaPorts) > 0 && !slices.Contains(v.MediaPorts, from.Port())
 }

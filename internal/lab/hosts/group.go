@@ -36,6 +36,7 @@ const (
 	forClock
 	ForSightings
 	ForPackets
+	ForMedia
 )
 
 // Members names the hosts of a run. The zero value is one host, on loopback.

@@ -13,19 +13,21 @@ const notWebRTC = 0xff << 24
 // Flow is a client's end of one connection through a Proxy. A nil Flow is a direct connection.
 type Flow struct {
 	id           uint32
-	port         uint16
+	host, port   uint16
 	last, handed uint64
 }
 
-// NewFlow leads to a relay's media port.
-func NewFlow(port uint16) *Flow { return &Flow{id: notWebRTC | rand.Uint32(), port: port} }
+// NewFlow leads from a host to a relay's media port.
+func NewFlow(host int, port uint16) *Flow {
+	return &Flow{id: notWebRTC | rand.Uint32(), host: uint16(host), port: port}
+}
 
 // Wrap returns what to send for a datagram.
 func (f *Flow) Wrap(datagram []byte) []byte {
 	if f == nil {
 		return datagram
 	}
-	return pack.Writer(nil).Uint32(f.id).Uint16(f.port).Fixed(datagram)
+	return pack.Writer(nil).Uint32(f.id).Uint16(f.host).Uint16(f.port).Fixed(datagram)
 }
 
 // Unwrap returns the relay's datagram, and when it left by the clock of the relay's host. It reports false of one

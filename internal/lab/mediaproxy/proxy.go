@@ -6,9 +6,11 @@
 package mediaproxy
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +36,9 @@ type Proxy struct {
 	writer  *udp.Writer
 	flows   map[flowKey]*standIn
 	sockets map[int]*standIn // by descriptor
+	pipes   map[int]*pipe    // by host
+	piping  sync.WaitGroup
+	scratch pack.Writer
 	closing atomic.Bool
 	done    chan error
 }
@@ -47,13 +52,25 @@ type flowKey struct {
 type standIn struct {
 	flowKey
 	socket  *udp.Socket
+	pipe    *pipe
 	passed  uint64
 	heardAt mono.Time
 }
 
-// Start listens on UDP at this host's address. It passes datagrams on only from the other hosts, and to these ports of its own.
-func Start(members hosts.Members, ports []uint16) (*Proxy, error) {
-	outside, err := udp.Listen(members.Addresses[members.Self], udp.Options{NoOffload: true}) // the hosts may be joined by tunnels
+// Start is called on every host, and listens on UDP at its address. It passes datagrams on only from the others, and to these ports of its own.
+func Start(ctx context.Context, group *hosts.Group, ports []uint16) (*Proxy, error) {
+	pipes := map[int]*pipe{}
+	for host := range group.Count() {
+		if host == group.Self {
+			continue
+		}
+		conn, err := group.Connect(ctx, host, hosts.ForMedia)
+		if err != nil {
+			return nil, err
+		}
+		pipes[host] = &pipe{conn: conn, batches: make(chan []byte, mostBatches)}
+	}
+	outside, err := udp.Listen(group.Addresses[group.Self], udp.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +79,12 @@ func Start(members hosts.Members, ports []uint16) (*Proxy, error) {
 		return nil, errors.Join(err, outside.Close())
 	}
 	p := &Proxy{
-		members: members, ports: ports, outside: outside, waiter: waiter, reader: udp.NewReader(readBatch), writer: udp.NewWriter(),
+		members: group.Members, pipes: pipes, ports: ports, outside: outside, waiter: waiter, reader: udp.NewReader(readBatch), writer: udp.NewWriter(),
 		flows: map[flowKey]*standIn{}, sockets: map[int]*standIn{}, done: make(chan error, 1),
+	}
+	for _, pipe := range pipes {
+		p.piping.Go(pipe.write)
+		p.piping.Go(func() { pipe.deliver(outside, group.Address()) })
 	}
 	go func() { p.done <- p.run() }()
 	return p, nil
@@ -75,6 +96,11 @@ func (p *Proxy) Close() error {
 	p.waiter.Wake()
 	err := <-p.done
 	p.expire(mono.Never)
+	for _, pipe := range p.pipes {
+		_ = pipe.conn.Close() // the group may have done so
+		close(pipe.batches)
+	}
+	p.piping.Wait()
 	return errors.Join(err, p.outside.Close(), p.waiter.Close())
 }
 
@@ -89,6 +115,9 @@ func (p *Proxy) run() error {
 			}
 		}
 		p.writer.Flush()
+		for _, pipe := range p.pipes {
+			pipe.flush()
+		}
 		if now := mono.Now(); now >= expireAt {
 			p.expire(now.Add(-idleAfter))
 			expireAt = now.Add(idleAfter)
@@ -100,16 +129,16 @@ func (p *Proxy) run() error {
 func (p *Proxy) passUp() error {
 	for _, packet := range p.reader.Read(p.outside) {
 		r := pack.NewReader(packet.Data)
-		key, port := flowKey{packet.Remote, r.Uint32()}, r.Uint16()
+		key, pipe, port := flowKey{packet.Remote, r.Uint32()}, p.pipes[int(r.Uint16())], r.Uint16()
 		isHost := slices.ContainsFunc(p.members.Addresses, func(host netip.AddrPort) bool { return host.Addr() == key.client.Addr() })
-		if !r.OK() || !isHost || !slices.Contains(p.ports, port) {
+		if !r.OK() || !isHost || pipe == nil || !slices.Contains(p.ports, port) {
 			continue
 		}
 		s, err := p.standInFor(key)
 		if err != nil {
 			return err
 		}
-		s.heardAt = packet.At
+		s.heardAt, s.pipe = packet.At, pipe
 		p.writer.Send(s.socket, udp.Path{Remote: netip.AddrPortFrom(p.members.Address(), port)}, r.Rest())
 	}
 	return nil
@@ -134,8 +163,8 @@ func (p *Proxy) passDown(s *standIn) {
 	drops := s.socket.Drops()
 	for _, packet := range packets {
 		s.passed++
-		wrapped := pack.Writer(p.writer.Buffer()).Uint32(s.id).Uint(s.passed + drops).Int(int64(packet.At)).Fixed(packet.Data)
-		p.writer.Send(p.outside, udp.Path{Remote: s.client}, wrapped)
+		p.scratch = p.scratch[:0].Uint32(s.id).Uint(s.passed + drops).Int(int64(packet.At)).Fixed(packet.Data)
+		s.pipe.add(s.client.Port(), p.scratch)
 	}
 }
 
