@@ -118,6 +118,9 @@ func Fetches(datagram []byte) bool {
 	return len(datagram) > 0 && datagram[0] == kindStream && stream.Fetches(datagram[1:])
 }
 
+// Fetching is stream.Node's.
+func (n *Node) Fetching() bool { return n.streams.Fetching() }
+
 // Saved gives the outcome of Config.Save.
 func (n *Node) Saved(now mono.Time, err error) { n.streams.Saved(now, err) }
 

@@ -14,10 +14,8 @@ import (
 // openActivity needs the backbone. Start the service once signalling runs.
 func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 	opened, err := service.Open(activity.Config{
-		Self: cluster.IDOf(self.Name),
-		Send: func(to cluster.RelayID, payload []byte) {
-			r.backbone.Load().SendBulkSoon(to, append([]byte{byte(activityChannel)}, payload...))
-		},
+		Self:    cluster.IDOf(self.Name),
+		Send:    r.sendActivity,
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
 		Reach:   r.reachOnceCurrent,
@@ -27,6 +25,14 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 	}
 	r.activity.Store(opened)
 	return opened, nil
+}
+
+func (r *Relay) sendActivity(to cluster.RelayID, payload []byte) {
+	send := r.backbone.Load().SendBulkSoon
+	if activity.Fetches(payload) {
+		send = r.backbone.Load().SendBulk
+	}
+	send(to, append([]byte{byte(activityChannel)}, payload...))
 }
 
 // reachOnceCurrent gives nothing until the relay has its links, and the cluster's rulings and date.

@@ -117,7 +117,11 @@ func (s *Service) turn() mono.Time {
 	for _, task := range tasks {
 		task(now, s.node)
 	}
-	return max(s.node.Advance(now), now.Add(pace))
+	next := s.node.Advance(now)
+	if s.node.Fetching() {
+		return next
+	}
+	return max(next, now.Add(pace))
 }
 
 // Close stops it. All that has been acknowledged is on disk.

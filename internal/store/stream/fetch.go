@@ -23,6 +23,9 @@ func Fetches(datagram []byte) bool {
 	return len(datagram) > 0 && (datagram[0] == kindRequest || datagram[0] == kindReply)
 }
 
+// Fetching reports whether the node has more to ask for.
+func (n *Node) Fetching() bool { return n.wanted.Len() > 0 }
+
 type request struct {
 	id     uint64
 	sentAt mono.Time
