@@ -153,3 +153,15 @@ func TestALongBurstCostsLayersOnlyIfItIsVeryLate(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBadBurstCostsAContendedRelayNoLayer(t *testing.T) {
+	r := newRelay(0.3)
+	r.contend(0.9, func(at time.Duration) bool { return at%(10*time.Second) > 8*time.Second && at%(10*time.Second) < 8800*ms })
+	burst := r.stopped
+	r.contend(0.4, always)
+	steady := r.stopped
+	r.stopped = func(at time.Duration) bool { return burst(at) || steady(at) }
+	if r.run(30 * time.Second); !r.Contended() || r.worst < stallLength || r.least.Step() > Delay {
+		t.Errorf("it is contended: %t, up to %v late, and gives up %v", r.Contended(), r.worst, r.least.Step())
+	}
+}

@@ -21,10 +21,8 @@ const (
 	burstLength = 1600 * time.Millisecond
 	lateCut     = 0.88
 	cutEvery    = 300 * time.Millisecond
-	// A contended relay is late in fits, so their time adds up to contendedBurst, and is forgiven lateLeak times as slowly.
-	// One change of speaker is less than that, and is forgiven before the next.
-	contendedBurst = burstLength / 2
-	lateLeak       = 2
+	// A contended relay is late in fits, so their time adds up, and is forgiven lateLeak times as slowly.
+	lateLeak = 2
 	// Its idle time says nothing of the machine's. So it keeps a cut for contendedHold, and then takes back up to contendedRise a second, by how little it waits.
 	contendedHold = 4 * time.Second
 	contendedRise = 0.1
@@ -217,23 +215,19 @@ func (g *Governor) rise() {
 	g.calmFor, g.awakeFor = 0, 0
 }
 
-// cutIfLate does not wait for the cause of stops that freeze every picture.
+// cutIfLate does not wait for the cause of stops that freeze every picture, unless that is known to be contention.
 func (g *Governor) cutIfLate(late time.Duration) {
-	if g.span.stop > 0 && late >= stallLength && g.lateFor > burstLength/3 && g.dealt() > baseLayers+rounding {
+	if !g.Contended() && g.span.stop > 0 && late >= stallLength && g.lateFor > burstLength/3 && g.dealt() > baseLayers+rounding {
 		g.deal(baseLayers)
 		g.cutAt = g.last.at
 	}
-	burst := burstLength
-	if g.Contended() {
-		burst = contendedBurst
-	}
-	if g.lateFor > burst/2 {
+	if g.lateFor > burstLength/4 {
 		g.behindAt = g.last.at
 	}
-	if g.lateFor > burst {
+	if g.lateFor > burstLength {
 		before := g.dealt()
 		g.deal(before * lateCut)
-		g.need, g.lateFor, g.cutAt = g.need*float64(before/g.dealt()), burst-cutEvery, g.last.at
+		g.need, g.lateFor, g.cutAt = g.need*float64(before/g.dealt()), burstLength-cutEvery, g.last.at
 	}
 }
 
