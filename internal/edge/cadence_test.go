@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 func TestManyClientsAreFlushedTogetherAsEverySecondFrameComes(t *testing.T) {
@@ -28,5 +29,50 @@ func TestManyClientsAreFlushedTogetherAsEverySecondFrameComes(t *testing.T) {
 	}
 	if len(flushes) < 29 || len(flushes) > 31 {
 		t.Errorf("60 frames left at %d instants", len(flushes))
+	}
+}
+
+func newPackedWorld(t *testing.T) (*world, *viewer) {
+	w := newWorld(t)
+	w.addCameras(3)
+	w.shard.SetPacked(true)
+	v := w.addViewer(viewerSession(3), netem.Shape{})
+	v.watch(1, 2, 3)
+	w.run(6 * time.Second)
+	return w, v
+}
+
+func TestALateShardSendsOneFrameOfEachPictureAndThenTheRest(t *testing.T) {
+	w, v := newPackedWorld(t)
+	w.stalled = w.now.Add(180 * ms)
+	w.run(time.Second)
+	for id := range protocol.SourceID(3) {
+		frames := v.frames(id+1, w.stalled)
+		if first, second := frames[0].at.Sub(w.stalled), frames[1].at.Sub(w.stalled); first > ms || second == first {
+			t.Errorf("source %d had frames %v and %v after the stall", id+1, first, second)
+		}
+		for _, p := range frames {
+			if p.captured < w.stalled && p.at.Sub(w.stalled) > frameHold+ms {
+				t.Errorf("source %d still had a backlog %v after the stall", id+1, p.at.Sub(w.stalled))
+			}
+		}
+	}
+}
+
+func TestAShardThatIsAlwaysLateFallsNoFurtherBehind(t *testing.T) {
+	w, v := newPackedWorld(t)
+	start := w.now
+	for range 40 {
+		w.stalled = w.now.Add(149 * ms)
+		w.run(150 * ms)
+	}
+	frames := v.frames(1, start)
+	for _, p := range frames {
+		if p.at.Sub(p.captured) > 500*ms {
+			t.Fatalf("a frame of the stage waited %v", p.at.Sub(p.captured))
+		}
+	}
+	if len(frames) < 165 {
+		t.Errorf("%d of 180 frames were sent", len(frames))
 	}
 }

@@ -132,6 +132,9 @@ type timer struct {
 	scheduler *Scheduler
 	place     int32
 	reviewAt  mono.Time
+
+	brief      bool      // of the flush under way
+	caughtUpAt mono.Time // its last flush that left no frame for brevity
 }
 
 func (t *timer) wake(at mono.Time) {

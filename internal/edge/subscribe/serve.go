@@ -47,11 +47,13 @@ func (sub *Subscriber) serve(now mono.Time) mono.Time {
 	sub.mile.resting = sub.mayRest(now)
 	sub.noteOpening(now)
 	due := sub.dueSlots(now)
+	sub.beginBrief(now)
 	rest, held := due, false
 	if sub.onTrial() {
 		rest, held = sub.sendOnTrial(now, due)
 	}
 	cutShort := sub.sendFrames(now, rest)
+	backlogAt := sub.endBrief(now)
 	sub.mile.pacer.SetBacklog(cutShort && sub.mile.thin())
 	if now >= sub.reviewAt {
 		sub.review(now)
@@ -61,7 +63,7 @@ func (sub *Subscriber) serve(now mono.Time) mono.Time {
 	} else {
 		sub.askKeyframes(now, due)
 	}
-	next := min(sub.sendPadding(now, due), sub.reviewAt.Add(reviewSlack))
+	next := min(sub.sendPadding(now, due), sub.reviewAt.Add(reviewSlack), backlogAt)
 	sub.noteOpening(now)
 	left := len(due) < len(sub.showing)
 	if !left && !cutShort {

@@ -69,7 +69,7 @@ func (src *Source) share(st *stream, frame *media.Frame) {
 
 // gatherShared adds the shared frames that a slot can simply go on with to the batch. It leaves all as gatherFrame would.
 func (sub *Subscriber) gatherShared(now mono.Time, s *slot, b *batch) {
-	if s.Playing != s.target || !s.Steady() || s.trickles || s.packets == 0 || sub.clogged || !sub.mile.opening.over {
+	if s.Playing != s.target || !s.Steady() || s.packets == 0 || sub.clogged || !sub.mile.opening.over {
 		return
 	}
 	frames := &s.source.streams[s.Playing].shared
@@ -78,7 +78,7 @@ func (sub *Subscriber) gatherShared(now mono.Time, s *slot, b *batch) {
 		if f.previous != s.Last {
 			continue
 		}
-		if !sub.mile.clearFor(now, int(f.octets)+len(f.parcels)*mostHeaders) {
+		if s.hasHadItsFrame(now) || !sub.mile.clearFor(now, int(f.octets)+len(f.parcels)*mostHeaders) {
 			return
 		}
 		s.Last, s.frameAt, s.fallback, s.parting, s.Flat = f.last, now, false, false, false

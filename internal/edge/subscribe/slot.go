@@ -177,7 +177,7 @@ func (s *slot) beginNext(now mono.Time) bool {
 	if s.target == media.NoLayer && !s.parting {
 		s.stop()
 	}
-	if s.trickles && s.sentAt == now {
+	if s.hasHadItsFrame(now) {
 		return false
 	}
 	if s.target != s.Playing && s.target != media.NoLayer && s.start(now, s.target) || s.playOn(now) {

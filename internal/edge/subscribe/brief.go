@@ -1,0 +1,36 @@
+package subscribe
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+)
+
+// A shard that falls behind has more to send to each client, so its next sweep would be longer still, and freeze every picture.
+// So a client that goes first gets a brief flush, of one frame for each slot. Its backlog waits until nobody needs to go first.
+
+// briefFor bounds the delay that this adds. After so long behind, a client is sent all that there is.
+const briefFor = 400 * time.Millisecond
+
+// beginBrief decides whether this flush is brief. A limited last mile has its pacer for that, and a relay that is giving layers up needs the fewest sends.
+func (sub *Subscriber) beginBrief(now mono.Time) {
+	sub.brief = sub.scheduler.stageOnly && !sub.cadence.short && !sub.mile.limited && now.Sub(sub.caughtUpAt) < briefFor
+}
+
+// hasHadItsFrame reports whether the slot may begin no other in this flush.
+func (s *slot) hasHadItsFrame(now mono.Time) bool {
+	return s.sentAt == now && (s.trickles || s.sub.brief)
+}
+
+// endBrief follows a flush's frames, and returns when those that it has left are due.
+func (sub *Subscriber) endBrief(now mono.Time) mono.Time {
+	left := sub.brief && slices.ContainsFunc(sub.showing, func(s *slot) bool { return s.Playing != media.NoLayer && s.stream().Newest > s.Last })
+	sub.brief = false
+	if left {
+		return now.Add(frameHold)
+	}
+	sub.caughtUpAt = now
+	return mono.Never
+}
