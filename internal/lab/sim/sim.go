@@ -27,9 +27,6 @@ const (
 	// readyLimit bounds the wait for a cluster to come up, and joinLimit that for the first joins after the last is due.
 	readyLimit = 10 * time.Second
 	joinLimit  = 30 * time.Second
-	// emptyLimit is how long relays may hold anything of meetings that are over. It covers the
-	// life of a directory entry, after a client's last try to leave.
-	emptyLimit = 35 * time.Second
 )
 
 // Options say how to run a scenario.
@@ -142,11 +139,7 @@ func (w *world) play() error {
 	w.result.Promises.Merge(promises)
 
 	w.board.finish()
-	w.await(emptyLimit, time.Second, func() bool { return w.leftovers() == "" })
-	w.result.Promises[NothingLeft].Checked++
-	if left := w.leftovers(); left != "" {
-		w.violate(NothingLeft, "%v after everybody left, %s", emptyLimit, left)
-	}
+	w.checkNothingLeft()
 	if w.Webhooks {
 		w.application.finish()
 	}
@@ -189,21 +182,6 @@ func (w *world) ready() bool {
 		}
 	}
 	return true
-}
-
-// leftovers names a running relay that holds something of a meeting, or is empty.
-func (w *world) leftovers() string {
-	for _, h := range w.hosts {
-		if !h.running() {
-			continue
-		}
-		census := h.process.cascade.Census()
-		held, _ := h.process.sessions.Size()
-		if census.Meetings+census.Sources+census.Branches+census.Packets+held > 0 {
-			return fmt.Sprintf("%s has %+v and holds %d sessions", h.Name, census, held)
-		}
-	}
-	return ""
 }
 
 // event is something that is due at an instant.
