@@ -183,10 +183,14 @@ func (c *Client) advanceSearch(now mono.Time) {
 		c.dial(relay, inTurn, now)
 		s.nearSilent = s.nearSilent || c.established && !c.served() && c.isNearSilent()
 		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
-		if _, more := c.nextToDial(); !more && !s.metStranded {
+		_, more := c.nextToDial()
+		if !more && !s.metStranded {
 			wait = roundGrace
 		}
-		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
+		if !more || !c.suspectsOutage() {
+			wait += helloTrips * c.roundTrip
+		}
+		s.nextDial = now.Add(wait)
 		switch far := !c.relays.isNear(relay); {
 		case !c.established, far && relay == c.relays.fallback: // this is the relay wanted, and its round trip is unknown
 			s.nextDial = now.Add(roundGrace)
@@ -217,6 +221,13 @@ func (c *Client) nextToDial() (protocol.Relay, bool) {
 func (c *Client) hasUntried() bool {
 	next, more := c.relays.best(c.search.tried, c.search.left, nil)
 	return more && next.URL != c.search.left
+}
+
+// suspectsOutage reports whether a second relay has had its time and is as silent as the home. On a slow line
+// there is no time to wait for each of the next few in turn, so their Hellos race.
+func (c *Client) suspectsOutage() bool {
+	pending := len(c.search.attempts)
+	return c.established && !c.served() && 1 < pending && pending < freeRivals
 }
 
 // isNearSilent reports whether freeRivals of the nearest region are silent, counting the home that was lost.

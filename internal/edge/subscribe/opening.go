@@ -41,6 +41,6 @@ func (sub *Subscriber) noteReported(now mono.Time, number uint16) {
 
 // opensWithBase reports whether a slot plays its base layer in place of its target, and starts that if the cache has it.
 func (s *slot) opensWithBase(now mono.Time) bool {
-	return !s.sub.mile.opening.over && s.source.Kind == media.Camera && s.target != protocol.Low && s.target != media.NoLayer &&
+	return !s.sub.mile.opening.over && s.source.Kind == media.Camera && s.target != protocol.Low && s.target != media.NoLayer && !s.cursor[s.target].Known(now) &&
 		(s.Playing == protocol.Low || s.Playing == media.NoLayer && s.served().Has(protocol.Low) && s.start(now, protocol.Low))
 }

@@ -144,7 +144,7 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	}
 	sub.preroll = newSlot(sub, 0, Track{})
 	sub.troubles.tell, sub.handover.held = config.Troubled, config.Overlap
-	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Moved || sub.wire.transportCC == 0
+	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Overlap || sub.wire.transportCC == 0
 	m.subscribers = append(m.subscribers, sub)
 	if config.Moved {
 		sub.arrivedAt = now
