@@ -1,6 +1,8 @@
 package server
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +22,8 @@ func (f frame) is(kind protocol.Type) bool { return f.Message != nil && f.Messag
 func isJoin(f frame) bool { return f.is(protocol.Join) }
 
 func isPing(f frame) bool { return f.is(protocol.Ping) }
+
+func isReserve(f frame) bool { return f.is(protocol.Reserve) }
 
 func isSendersJoin(f frame) bool { return isJoin(f) && len(f.Message.Publish) > 0 }
 
@@ -58,17 +62,6 @@ func (s *Server) queueJoin(r reading) bool {
 	return true
 }
 
-// takeJoins takes only one while sockets are unread, since a sender's join or a ping may be among those.
-func (s *Server) takeJoins() {
-	switch {
-	case s.joins.empty():
-	case len(s.first.readable) > 0:
-		s.joinOne(mono.Now())
-	default:
-		forSlice(s.first.loop, s.joinOne)
-	}
-}
-
 func (s *Server) joinOne(now mono.Time) bool {
 	r := s.joins.pop()
 	if r.socket.Gone() {
@@ -79,4 +72,12 @@ func (s *Server) joinOne(now mono.Time) bool {
 	}
 	s.handle(now, r)
 	return !s.joins.empty()
+}
+
+// spreadSpare gives a reserved socket to any worker but the first, so that a rush of joins is read and decoded on every core.
+func (s *Server) spreadSpare(k *socket) {
+	others := slices.DeleteFunc(slices.Collect(maps.Values(s.workers)), func(w *worker) bool { return w == s.first })
+	if len(others) > 0 {
+		s.first.serve(k, mono.Now(), func(k *socket, _ mono.Time) { k.moveTo(others[rand.IntN(len(others))]) })
+	}
 }

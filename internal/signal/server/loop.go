@@ -54,7 +54,9 @@ func (s *Server) run(now mono.Time) mono.Time {
 	if !s.readings.empty() {
 		forSlice(w.loop, s.handleOne)
 	}
-	s.takeJoins()
+	if !s.joins.empty() {
+		forSlice(w.loop, s.joinOne)
+	}
 	if !s.tasks.empty() {
 		forSlice(w.loop, s.runTask)
 	}

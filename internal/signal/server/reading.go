@@ -84,6 +84,9 @@ func (s *Server) handle(now mono.Time, r reading) {
 		}
 	}
 	k.release(now, r.gone(), r.stale)
+	if slices.ContainsFunc(r.frames, isReserve) {
+		s.spreadSpare(k)
+	}
 	if r.gone() {
 		delete(s.sockets, k)
 		k.conn.Disconnected()

@@ -176,9 +176,12 @@ func (k *socket) move() {
 		return
 	}
 	to, err := k.server.workerOn(k.media.Loop())
-	if err != nil || to == k.worker { // it is served as well where it is, only later
-		return
+	if err == nil && to != k.worker { // or it is served as well where it is, only later
+		k.moveTo(to)
 	}
+}
+
+func (k *socket) moveTo(to *worker) {
 	k.worker.unwatch(k)
 	k.worker, k.urgent, k.waiting = to, false, false
 	k.writeSoon()
