@@ -110,3 +110,13 @@ func TestAClientWhoseFirstRelayWasDownGoesThereLater(t *testing.T) {
 		w.wantHome(41*time.Second, "east-1")
 	})
 }
+
+func TestASlowLineWaitsOnlyForTheFirstOfItsSilentNeighbours(t *testing.T) {
+	const roundTrip = 150 * time.Millisecond
+	simulate(t, largeEast, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.client.roundTrip = roundTrip
+		w.inEast(func(r *fakeRelay) { r.paused = true })
+		w.wantHome(pingAfter+pongPatience+pongTrips*roundTrip+freeRivals*stagger+(helloTrips+1)*roundTrip, "west")
+	})
+}

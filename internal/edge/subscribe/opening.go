@@ -8,7 +8,7 @@ import (
 
 // A newcomer's keyframes and replays would be several times what a thin line's queue holds, and their repair would take
 // a second. So its first flight is the base layers, which give every slot a picture and measure the line.
-// Higher layers follow once the client has reported that.
+// Higher layers follow once the client has reported that. A client that has moved skips this only for a layer that its marks show.
 
 // opening is that first flight.
 type opening struct {
@@ -41,6 +41,6 @@ func (sub *Subscriber) noteReported(now mono.Time, number uint16) {
 
 // opensWithBase reports whether a slot plays its base layer in place of its target, and starts that if the cache has it.
 func (s *slot) opensWithBase(now mono.Time) bool {
-	return !s.sub.mile.opening.over && s.source.Kind == media.Camera && s.target != protocol.Low && s.target != media.NoLayer && !s.cursor[s.target].Known(now) &&
-		(s.Playing == protocol.Low || s.Playing == media.NoLayer && s.served().Has(protocol.Low) && s.start(now, protocol.Low))
+	return !s.sub.mile.opening.over && s.source.Kind == media.Camera && s.target != protocol.Low && s.target != media.NoLayer &&
+		!s.cursor[s.target].Known(now) && (s.Playing == protocol.Low || s.Playing == media.NoLayer && s.served().Has(protocol.Low) && s.start(now, protocol.Low))
 }

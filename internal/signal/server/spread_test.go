@@ -1,0 +1,47 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/coder/websocket"
+
+	"trunkline/internal/sys/polledws"
+	"trunkline/internal/sys/schedule"
+)
+
+func TestASpareIsReadByAnotherWorkerThanTheFirst(t *testing.T) {
+	s, wires := &Server{workers: map[*schedule.Loop]*worker{}}, make(chan *polledws.ServerConn, 1)
+	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wire, _ := polledws.Accept(w, r, polledws.ReadSize) // the dial fails too
+		wires <- wire
+	}))
+	door.Listener = polledws.Listen(door.Listener)
+	door.Start()
+	defer door.Close()
+	client, _, err := websocket.Dial(t.Context(), door.URL, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.CloseNow()
+	k := &socket{server: s, wire: <-wires}
+	defer k.wire.Close()
+	for workers := 1; workers <= 2; workers++ {
+		loop, err := schedule.Start()
+		if err == nil {
+			t.Cleanup(loop.Stop)
+			s.workers[loop], err = s.newWorker(loop)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.first == nil {
+			s.first, k.worker = s.workers[loop], s.workers[loop]
+		}
+		s.spreadSpare(k)
+		if k.worker != s.workers[loop] || workers == 2 && k.worker.sockets[k.wire.Descriptor()] != k {
+			t.Errorf("with %d workers, the last does not read the spare", workers)
+		}
+	}
+}
