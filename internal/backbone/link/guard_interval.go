@@ -42,6 +42,15 @@ func (h *guardInterval) spend(now mono.Time, bytes int) {
 	}
 }
 
+// soonerOfBases returns the replays in place of a line, if their silence is over first. Live packets can be waiting
+// for theirs all the time, on a trunk with room to spare.
+func (l *Link) soonerOfBases(line *window.Window[queued]) *window.Window[queued] {
+	if replays := &l.queue[classBaseReplay]; replays.Len() > 0 && l.guardIntervalEnds(replays) < l.guardIntervalEnds(line) {
+		return replays
+	}
+	return line
+}
+
 // guardIntervalEnds is when the first item of a line, which may be nil, has had the silence that it needs.
 func (l *Link) guardIntervalEnds(line *window.Window[queued]) mono.Time {
 	h := &l.guardInterval

@@ -135,7 +135,7 @@ func (l *Link) queueDue() mono.Time {
 	if line == nil {
 		return mono.Never
 	}
-	return max(l.pacer.Next(), l.guardIntervalEnds(line))
+	return max(l.pacer.Next(), l.guardIntervalEnds(l.soonerOfBases(line)))
 }
 
 // longest is the size of the longest payload that waits.
@@ -156,6 +156,9 @@ func (l *Link) flushMedia(now mono.Time) {
 	var behindBase, inGuardInterval bool
 	for l.pacer.Ready(now) {
 		line := l.next(classAudio)
+		if now < l.guardIntervalEnds(line) {
+			line = l.soonerOfBases(line)
+		}
 		if now < l.guardIntervalEnds(line) {
 			if !behindBase && !l.speakerPassesGuardInterval(now, line) {
 				inGuardInterval = true
