@@ -19,3 +19,18 @@ We guessed that the move had shut the new speaker's keyframe gate. It had not: h
 **Tests.** Seeds 2 to 5 hold the limit. `TestADrainBesideAChangeOfSpeakerLeavesNoGap` is expected to fail, and tries seeds until one does.
 
 With the speaker's frames off the slow tick it showed in one of 36 seeds, and later in 5 of 330.
+
+## One cause, fixed: a moved sender's keyframe waited on an idle trunk
+
+We traced every gap of the whole run, also of those who stay. They began at a drain, in the other region, and ended at a keyframe.
+We first blamed the trunk's 1% loss, but they stayed with none.
+
+A sender that moves starts with a replayed keyframe. Replays yield to live base packets for 250 ms, and some live packet was always waiting for [its silence](bug-policer-begins-unseen.md).
+Now a replay goes first if its own silence is over sooner. `TestABaseLayersReplayWaitsNoLongerForSilenceThanALivePacket` failed before.
+
+| Seeds with any gap over 300 ms | Before | After |
+|---|---|---|
+| With no loss on the trunk | 22 of 30 | 8 of 30 |
+| With 1%, where "before" also lacks some other changes | 51 of 75 | 23 of 75 |
+
+The rest is open. In one of the 75 a viewer moved as asked to a relay that had just started, in the middle of a keyframe, and one tile stood for 1,272 ms. That is not traced.

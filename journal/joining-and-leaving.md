@@ -42,7 +42,7 @@ Telling only the heirs would be cheaper, but nobody knows them all: they leave t
 
 ### A name that leaves twice
 
-The roster has one boot for each name, so a second leave voided the first copies. A rolling restart after a scale-in does that.
+The roster has one boot for each name, so a second leave voided the first copies. A rolling restart after a scale-in does that. Every leaver [now pulls](bug-too-few-last-copies-after-a-restart.md) what it lacks.
 
 | Option | Verdict |
 |---|---|
@@ -82,5 +82,21 @@ Each is one run on three cores, unless it says more. None refused a join or a ch
 | Its first two rounds at full size, in the simulator, three seeds | Held | 306 ms |
 | The all-hands with outages and a change of size, at 0.005, in the simulator | Held | 464 ms |
 
-The longest real gap is not traced. It is as long as one wait at the keyframe gate, and no round has more freezes than the time between rounds.
+The longest real gap is as long as one wait at the keyframe gate: see [below](#clients-that-move-twice).
 `TestAClusterGrowsAndShrinksBesideAFault -scaling 30` loses no ruling, post or event. In seed 2 a relay is paused within 3 s of the drains, and tiles are back 3.4 s after those.
+
+## Clients that move twice
+
+We suspected gateways that leave together, but no trunk changed hands in the traced run. Relays that stop together begin to drain a few hundred milliseconds apart, so a client can move to one that drains next.
+It has room for two relays. Its second join dropped the first relay, which still played the streams that had had no keyframe yet.
+With the 14 signals spread over 1.5 s, all 430 gaps over 400 ms in 30 simulated seeds were of clients that had just moved twice.
+
+| Option | Verdict |
+|---|---|
+| A relay refuses joins from its signal on | Not built. It does nothing for a signal that comes a second later. |
+| The client puts its second move off | Not built. Every client would need it. |
+| A draining relay asks a client to move only once its overlap is over | **Chosen.** That drain takes up to 1.3 s longer, within the same limit. |
+
+Simulated seeds with a gap over 500 ms fell from 24 of 30 to 0 of 12, and the longest from 1,117 to 363 ms.
+
+**Left.** When all nine listed relays of three regions drain within 400 ms, with every sender and gateway, 6 of 9 simulated seeds have a gap of 0.7 to 1.1 s. That is not traced.
