@@ -47,6 +47,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [Failover by named states](failover-by-named-states.md) | Both clients have the same states and replay the same transcripts, which showed six faults. |
 | [Paths that fail late](paths-that-fail-late.md) | ICE responses are as large as media, and a client narrows its candidates when only checks pass. Quiet clients are asked for consent. |
 | [Addresses and tunnels](addresses-and-tunnels.md) | A relay watches its host's addresses and its own names. It sends singly through a device with no checksum offload. |
 | [Serving the page](serving-the-page.md) | The relay bundles the page at its first request, and checks the token on the same connection. |

@@ -55,7 +55,7 @@ func (c *Client) weighLastResort(from attempt) bool {
 	}
 	s.lastResort = true
 	if s.metStrandedNear && !near {
-		s.tried = []string{from.relay.URL}
+		s.tried, s.knockAt = []string{from.relay.URL}, 0
 		return false
 	}
 	return true

@@ -57,7 +57,6 @@ type search struct {
 	nextDial    mono.Time
 	choosyUntil mono.Time
 	second      protocol.Relay // the best that has been put off until then
-	knockAt     mono.Time      // zero until a far relay has been dialled
 	failure     error          // the last of any kind
 	placement   placement
 }
@@ -67,8 +66,8 @@ type round struct {
 	retrying bool // an earlier one has failed
 	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
 	lastResort bool
-	// nearSilent says that the nearest region has left its dials unanswered. For the rest of the round it only gets knocks.
-	nearSilent bool
+	// knockAt is zero until the nearest region has failed, or left its dials unanswered. From then on the others come first.
+	knockAt mono.Time
 
 	left      string   // the URL of the last home
 	tried     []string // URLs
@@ -181,7 +180,6 @@ func (c *Client) advanceSearch(now mono.Time) {
 			continue
 		}
 		c.dial(relay, inTurn, now)
-		s.nearSilent = s.nearSilent || c.established && !c.served() && c.isNearSilent()
 		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
 		_, more := c.nextToDial()
 		if !more && !s.metStranded {
@@ -194,7 +192,7 @@ func (c *Client) advanceSearch(now mono.Time) {
 		switch far := !c.relays.isNear(relay); {
 		case !c.established, far && relay == c.relays.fallback: // this is the relay wanted, and its round trip is unknown
 			s.nextDial = now.Add(roundGrace)
-		case far && !c.served() && s.knockAt == 0:
+		case s.knockAt == 0 && !c.served() && (far || c.isNearSilent()):
 			s.knockAt = now.Add(knockEvery)
 		}
 	}
@@ -211,7 +209,7 @@ func (c *Client) nextToDial() (protocol.Relay, bool) {
 		return c.relays.bestOf(inside(c.home.relay.Region), s.tried)
 	}
 	var favours favour
-	if s.nearSilent {
+	if s.knockAt != 0 {
 		favours = outside(c.relays.near())
 	}
 	return c.relays.best(s.tried, s.left, favours)
