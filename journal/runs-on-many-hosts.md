@@ -175,3 +175,5 @@ Both relays started from those disks 36 s later, logged no error, and followed t
 3. How many attendees does a core serve, beside the all-hands on the same hosts?
 
 At three relays and about 1,000 attendees a host, the steps need 28, 51 and 96 hosts. One cluster grows from each to the next.
+
+The first run of 50,000 was void, and left a fourth: with the lab's media between hosts on TCP, and the worst hosts left out, does the same seed keep every promise? It gets one run, and the climb ends if that breaks one.
