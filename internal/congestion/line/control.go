@@ -180,13 +180,13 @@ func (c *controller) drains(now mono.Time, wait time.Duration) bool {
 	if c.queueAt != 0 && now.Sub(c.queueAt) < drainCheck {
 		return true
 	}
-	shrinks := c.queueAt == 0 || wait < c.queue-c.queue/16
+	shrinks := c.queueAt == 0 || wait < c.queue
 	c.queue, c.queueAt = wait, now
 	return shrinks
 }
 
 func (c *controller) cut(now mono.Time, rate units.Rate, wait time.Duration) {
-	c.cuts, c.width.share = c.cuts+1, 0
+	c.cuts, c.width.share, c.width.inherited = c.cuts+1, 0, false
 	c.rate = max(rate, leastViewers*usualOverhead)
 	c.knee = c.rate.Times(1 / cutShare)
 	c.pace = c.rate.Times(1 - min(wait.Seconds()/drainSpan.Seconds(), mostDrain))

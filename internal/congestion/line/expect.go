@@ -25,7 +25,7 @@ func (t *Table) Expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
 	e := t.entry(key)
 	e.expectedUntil = now.Add(expectSpan)
 	if !e.state.Rationed() {
-		e.controller = controller{decision: decision{
+		e.controller = controller{width: width{inherited: true}, decision: decision{
 			version: e.version + 1, cuts: e.cuts, state: Shared, calm: true, rate: capacity, capacity: capacity, knee: capacity,
 			pace: capacity, level: 1, load: capacity.Times(1 / stageRoom), overhead: usualOverhead,
 		}}

@@ -14,6 +14,7 @@
 package line
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -152,6 +153,7 @@ type Grant struct {
 	first, viewers int // the shard's first viewer's place among all
 	overhead       units.Rate
 	stretch        float64
+	pace           units.Rate // zero unless the shard has reported
 }
 
 // Rungs is how many the shard's viewer at a place gets. Those at lower places get a rung first.
@@ -168,6 +170,21 @@ func (g *Grant) Roomy() bool { return g.level >= 2*keepShare }
 // Pace is the part of the line for so many viewers, whose rungs add up to a load.
 func (g *Grant) Pace(viewers int, load units.Rate) units.Rate {
 	return (load + units.Rate(viewers)*g.overhead).Times(g.stretch) + leastPace
+}
+
+// ShardPace is Pace for all of the shard's viewers. Once it has reported, newcomers share that until the others have made room.
+func (g *Grant) ShardPace(viewers int, load units.Rate) units.Rate {
+	return cmp.Or(g.pace, g.Pace(viewers, load))
+}
+
+// loadOf is that of a report's viewers, of whom the first is at a place.
+func (g *Grant) loadOf(u *Usage, first int) units.Rate {
+	load := units.Rate(u.Viewers) * g.overhead
+	for rung, rate := range u.Demand {
+		takers := (g.level-float64(rung))*float64(g.viewers) - float64(first)
+		load += rate.Times(min(max(takers/float64(max(1, u.Viewers)), 0), 1))
+	}
+	return load
 }
 
 // leastPace keeps a pacer moving, whatever was measured.

@@ -206,3 +206,19 @@ func FuzzNoDatagramStopsATable(f *testing.F) {
 		r.run(3 * time.Second)
 	})
 }
+
+func TestThePacesAddUpToTheLinesWhileViewersRushIn(t *testing.T) {
+	r := newRegion(30, 50*units.Mbps)
+	r.run(5 * time.Second)
+	for range 10 {
+		r.viewers += 6
+		var sum units.Rate
+		for i := range r.grants {
+			sum += r.grants[i].ShardPace(r.viewers, r.load(i)-units.Rate(r.viewers)*usualOverhead)
+		}
+		if pace := r.tables[0].lines[0].pace; sum > pace.Times(1.07) || sum < pace.Times(0.85) {
+			t.Errorf("with %d viewers on each relay they add up to %v of %v", r.viewers, sum, pace)
+		}
+		r.run(Tick)
+	}
+}

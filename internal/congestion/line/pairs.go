@@ -63,9 +63,10 @@ func (u *Usage) width() units.Rate {
 
 // width is what pairs have shown of a line.
 type width struct {
-	steady Pairs   // since it last changed
-	sample Pairs   // since they last agreed with those
-	share  float64 // of the former width that the viewers had; zero once the rate has been cut again
+	steady    Pairs   // since it last changed
+	sample    Pairs   // since they last agreed with those
+	share     float64 // of the former width that the viewers had; zero once the rate has been cut again
+	inherited bool    // the capacity is a link's lower bound, and pairs have yet to be heard
 }
 
 // limits reports whether the line is not much wider than a rate, so that a queue and no policer holds it to that.
@@ -98,6 +99,9 @@ func (c *controller) widen(now mono.Time, pairs Pairs) {
 	w := &c.width
 	if share := w.follow(pairs) * float64(c.capacity.Bytes(time.Second)) / million; share > 0.5 {
 		w.share = min(share, 1)
+	}
+	if w.inherited && w.limits(c.capacity) {
+		w.inherited, w.share = false, 1
 	}
 	if w.share == 0 || w.steady.Count < leastPairs {
 		return

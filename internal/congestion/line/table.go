@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -70,7 +71,7 @@ func (e *entry) file(reports []report, r report) []report {
 	if r.Alarming() || e.state.Rationed() { // so the end of a ration is told for a while too
 		e.alarmedAt = r.at
 	}
-	i, found := slices.BinarySearchFunc(reports, r.from, func(r report, from uint32) int { return cmp.Compare(r.from, from) })
+	i, found := findReport(reports, r.from)
 	if !found {
 		return slices.Insert(reports, i, r)
 	}
@@ -98,22 +99,40 @@ func (t *Table) Exchange(now mono.Time, shard int, usage []Usage) (grants []Gran
 	return grants
 }
 
+// grant divides the pace by the latest reports, so that the shards' parts add up to it however their loads change.
 func (e *entry) grant(now mono.Time, relay, shard uint32) Grant {
-	g := Grant{Key: e.key, State: e.state, Cuts: e.cuts, Calm: e.calm, level: e.level, overhead: e.overhead, stretch: float64(e.pace) / float64(max(1, e.load))}
+	g := Grant{Key: e.key, State: e.state, Cuts: e.cuts, Calm: e.calm, level: e.level, overhead: e.overhead}
+	earlier, _ := findReport(e.relays, relay)
+	inOrder := [...][]report{e.relays[:earlier], e.shards, e.relays[earlier:]}
+	for _, reports := range inOrder {
+		g.viewers += viewersOf(reports)
+	}
+	place, load := 0, units.Rate(0)
+	for _, reports := range inOrder {
+		for i := range reports {
+			place, load = place+reports[i].Viewers, load+g.loadOf(&reports[i].Usage, place)
+		}
+	}
+	own, reported := findReport(e.shards, shard)
+	g.first, g.stretch = viewersOf(e.relays[:earlier])+viewersOf(e.shards[:own]), float64(e.pace)/float64(max(1, e.load, load))
 	if now < e.yieldsUntil { // half of the pace, or what the stages need
 		g.stretch /= min(max(e.level, 1), 2)
 	}
-	count := func(reports []report, own uint32) {
-		for i := range reports {
-			g.viewers += reports[i].Viewers
-			if reports[i].from < own {
-				g.first += reports[i].Viewers
-			}
-		}
+	if reported {
+		g.pace = g.loadOf(&e.shards[own].Usage, g.first).Times(g.stretch) + leastPace
 	}
-	count(e.relays, relay)
-	count(e.shards, shard)
 	return g
+}
+
+func viewersOf(reports []report) (viewers int) {
+	for i := range reports {
+		viewers += reports[i].Viewers
+	}
+	return viewers
+}
+
+func findReport(reports []report, from uint32) (i int, found bool) {
+	return slices.BinarySearchFunc(reports, from, func(r report, from uint32) int { return cmp.Compare(r.from, from) })
 }
 
 // Receive takes what another relay gave to Config.Send.

@@ -21,7 +21,8 @@ const (
 // queuesTogether reports whether a third of the viewers meet transient queues, and a line of a width could be carrying them all.
 func (c *controller) queuesTogether(u *Usage, width units.Rate) bool {
 	untested := c.waited == 0
-	return untested && c.waits > leastWaited && u.Queuing >= 2 && 3*u.Queuing >= u.Viewers && u.Pairs.Count >= 4*leastPairs &&
+	full := c.waits > 0.5 && u.Delivered > width.Times(testShare) // in a rush the queue soon stands, so fewer will do
+	return untested && c.waits > leastWaited && u.Queuing >= 2 && (full || 3*u.Queuing >= u.Viewers) && u.Pairs.Count >= 4*leastPairs &&
 		width < mostWidth && u.Delivered > width.Times(leastLoad) && u.Delivered.Times(widestShare) < width
 }
 
@@ -33,7 +34,9 @@ func (c *controller) testQueues(now mono.Time) {
 		c.usual, c.random, c.loss = 0, 0, 0
 	case now >= c.testEnds:
 		c.state, c.since = Open, now
-	case enough: // a queue from before the test may have been draining
+	case enough && c.signs.wait() != 0: // a queue from before the test must drain first
+		c.cut(now, c.rate, 2*c.signs.wait())
+	case enough:
 		c.signs = Signs{}
 	}
 }

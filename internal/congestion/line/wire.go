@@ -138,11 +138,11 @@ func (t *Table) newOutbox() outbox {
 	return out
 }
 
-// report tells those that have viewers on a line, and now and then the others.
+// report tells those that have viewers on a line, and the others now and then, or during a test.
 func (o *outbox) report(e *entry, own *Usage) {
 	item := encode(own, &e.decision)
 	for i, to := range o.neighbours {
-		if e.ticks%announceTicks != 0 && !slices.ContainsFunc(e.relays, func(r report) bool { return r.from == uint32(to) }) {
+		if e.ticks%announceTicks != 0 && e.state != Testing && !slices.ContainsFunc(e.relays, func(r report) bool { return r.from == uint32(to) }) {
 			continue
 		}
 		if len(o.datagrams[i])+len(item) > mostPayload {

@@ -34,7 +34,6 @@ type sharedLine struct {
 	watched bool
 	asked   bool // the relay wants its usage
 	cutAt   mono.Time
-	counted [2]int // the members at the last two grants, the latest first
 	lineQueue
 }
 
@@ -198,7 +197,7 @@ func (l *sharedLine) follow(now mono.Time, grant line.Grant) {
 	if grant.Cuts != l.grant.Cuts {
 		l.cutAt = now
 	}
-	l.grant, l.counted = grant, [2]int{len(l.members), l.counted[0]}
+	l.grant = grant
 	for place, sub := range l.members {
 		sub.followGrant(now, place)
 	}
@@ -208,10 +207,7 @@ func (l *sharedLine) follow(now mono.Time, grant line.Grant) {
 func (l *sharedLine) setPace() {
 	pace := units.Unlimited
 	if l.grant.State.Rationed() {
-		pace = l.grant.Pace(len(l.members), l.load)
-		if counted := max(1, l.counted[1]); counted < len(l.members) && !l.grant.BasesOnly() { // the other shards have yet to make room
-			pace = pace.Times(float64(counted) / float64(len(l.members)))
-		}
+		pace = l.grant.ShardPace(len(l.members), l.load)
 	}
 	l.pacer.SetRate(pace)
 }
