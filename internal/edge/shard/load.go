@@ -118,7 +118,9 @@ func (e economy) flushes() time.Duration {
 	switch {
 	case e.stutters && e.limit == 0:
 		return 0
-	case !e.oneThread() || e.contended:
+	case e.contended: // as long as signalling gets
+		return e.timing().Slice
+	case !e.oneThread():
 		return mostFlushes
 	}
 	return min(mostFlushes, time.Duration(e.limit*flushShare*float64(shortTick))) / time.Duration(e.loops)

@@ -9,14 +9,15 @@ import (
 )
 
 // A shard that falls behind has more to send to each client, so its next sweep would be longer still, and freeze every picture.
-// So a client that goes first gets a brief flush, of one frame for each slot. Its backlog waits until nobody needs to go first.
+// So a flush that is late, or brings a new stage, is brief: one frame for each slot. The backlog waits for one that is on time.
 
 // briefFor bounds the delay that this adds. After so long behind, a client is sent all that there is.
 const briefFor = 400 * time.Millisecond
 
 // beginBrief decides whether this flush is brief. A limited last mile has its pacer for that, and a relay that is giving layers up needs the fewest sends.
 func (sub *Subscriber) beginBrief(now mono.Time) {
-	sub.brief = sub.scheduler.stageOnly && !sub.cadence.short && !sub.mile.limited && now.Sub(sub.caughtUpAt) < briefFor
+	late := sub.cadence.pressed && now.Sub(sub.scheduler.wakes[sub.place]) > frameHold
+	sub.brief = (late || sub.scheduler.urgent) && !sub.cadence.short && !sub.mile.limited && now.Sub(sub.caughtUpAt) < briefFor
 }
 
 // hasHadItsFrame reports whether the slot may begin no other in this flush.

@@ -13,12 +13,10 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
-// In a shard that is late, a client goes first once it has waited for stageDue. Such a flush, or one for a new stage, takes
-// along the tiles that have waited for tilesDue, since the next could come after a freeze. A relay that is giving layers
-// up cannot keep all pictures moving, so it favours the stages for up to tilesOverdue.
+// In a shard that is late, a client goes first once it has waited for stageDue. A relay that is giving layers up cannot
+// keep all pictures moving, so such a flush, or one for a new stage, then leaves the tiles out for up to tilesOverdue.
 const (
 	stageDue     = 3 * frameHold
-	tilesDue     = frameHold
 	tilesOverdue = 7 * frameHold
 )
 
@@ -88,7 +86,7 @@ func (s *Scheduler) FlushForSound(now mono.Time, places []int32) {
 	}
 }
 
-// flushFirst has a client's stage served before anybody's tiles. With many clients, a change of speaker brings more work than one turn holds.
+// flushFirst has a client with a new stage served before the others. With many clients, a change of speaker brings more work than one turn holds.
 func (s *Scheduler) flushFirst(now mono.Time, place int32) {
 	s.wakes[place] = min(s.wakes[place], now)
 	if s.cadence.pressed {
@@ -177,11 +175,8 @@ func (sub *Subscriber) gatherSound(now mono.Time, b *batch) {
 
 // dueSlots returns the slots that a flush serves now: all of them, or only the stage.
 func (sub *Subscriber) dueSlots(now mono.Time) []*slot {
-	wait := tilesDue
-	if sub.cadence.short {
-		wait = tilesOverdue
-	}
-	if sub.scheduler.stageOnly && !sub.mile.limited && now.Sub(sub.tilesAt) < wait && len(sub.showing) > 0 && sub.showing[0].stage && sub.ration().Pictures > 1 {
+	if sub.cadence.short && sub.scheduler.urgent && !sub.mile.limited && now.Sub(sub.tilesAt) < tilesOverdue &&
+		len(sub.showing) > 0 && sub.showing[0].stage && sub.ration().Pictures > 1 {
 		return sub.showing[:1]
 	}
 	return sub.showing

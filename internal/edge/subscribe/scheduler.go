@@ -42,10 +42,10 @@ type Scheduler struct {
 	flushed     []int32         // by the last Poll
 	footprints  []prefetch.List // by place too
 
-	// first are the places of the clients whose stage is about to change. They are served before all others, and only that.
-	first     []int32
-	packed    bool // see SetPacked
-	stageOnly bool // of the flushes under way
+	// first are the places of the clients whose stage is about to change. They are served before all others.
+	first  []int32
+	packed bool // see SetPacked
+	urgent bool // the flushes under way are of those who go first
 
 	lateness time.Duration // see TakeLateness
 
@@ -91,11 +91,11 @@ func (s *Scheduler) DropFlush() { s.batch = batch{} }
 // It goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Scheduler) Poll(now mono.Time) mono.Time {
 	next, due := mono.Never, s.takeFirst(now)
-	s.stageOnly = len(due) > 0
-	if s.stageOnly {
+	s.urgent = len(due) > 0
+	if s.urgent {
 		next = now
 	}
-	for i := 0; i < len(s.wakes) && !s.stageOnly; i++ {
+	for i := 0; i < len(s.wakes) && !s.urgent; i++ {
 		s.cursor++
 		if s.cursor >= len(s.wakes) {
 			s.cursor = 0
@@ -120,7 +120,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
 		s.noteBacklog(place)
 		next = min(next, s.wakes[place])
-		if s.stageOnly { // its tiles wait on
+		if s.urgent { // its tiles may wait on
 			s.lateness = max(s.lateness, now.Sub(s.wakes[place]))
 		}
 	}
