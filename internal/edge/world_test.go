@@ -37,6 +37,7 @@ type world struct {
 	now      mono.Time
 	wakeAt   mono.Time
 	starved  time.Duration // if set, the shard gets to run only this often
+	keptFor  time.Duration // frames, if longer than feed.CacheSpan
 	stalled  mono.Time     // until then the shard does not run, though the cascade does
 	governor *shedding.Governor
 	slept    time.Duration
@@ -234,7 +235,7 @@ func (w *world) assemble(packet *media.Packet) {
 		}
 		frame := a.frame
 		frame.Ready, frame.Previous, a.last, a.frame = w.now, a.last, p.Seq, media.Frame{}
-		for a.recent = append(a.recent, &frame); w.now.Sub(a.recent[0].Ready) > feed.CacheSpan; {
+		for a.recent = append(a.recent, &frame); w.now.Sub(a.recent[0].Ready) > max(feed.CacheSpan, w.keptFor); {
 			a.recent = a.recent[1:]
 		}
 		if entry := w.directory[id.source]; !(entry.Withheld | w.stuck).Has(id.layer) && !entry.Unreachable {

@@ -128,6 +128,9 @@ func (m *Meeting) ChangeCount(now mono.Time, count int) {
 	m.TellCount(now)
 }
 
+// Count is the head count that clients were last told.
+func (m *Meeting) Count() int { return m.toldCount }
+
 // silentAfter is longer than a client that gets media goes without reporting on it.
 const silentAfter = 2 * time.Second
 

@@ -43,7 +43,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		switch {
 		case hasHad && !cursor.OriginOf(first).After(had.Origin), age > oldestEntry:
 			return nil
-		case age > feed.CacheSpan && (!frame.Key() || frame.Bytes <= backlog):
+		case age > s.source.entrySpan(now, layer) && (!frame.Key() || frame.Bytes <= backlog):
 			// Only a keyframe that outweighs all since is worth its age. A fresh one would hold up every viewer.
 			if frame.Key() {
 				return nil
@@ -85,6 +85,8 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true // a fresh one would hold up every viewer
 	case s.lastOnFullLine():
 		return age < longestBacklog/2
+	case s.Playing == media.NoLayer && s.source.renewed(now, key.Packets[0].Layer):
+		return true
 	case key.Packets[0].Layer == protocol.Low && s.Playing == media.NoLayer && now.Sub(max(s.frameAt, s.assignedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
 	case stepsBack && s.sub.listener != nil && s.sub.listener.MatchesLips(now, s.source.Key.ID):

@@ -217,6 +217,9 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	}
 	s.Switch(&s.source.streams[layer].Stream, layer, frame)
 	s.begin(now, frame, true)
+	if layer == protocol.Low {
+		s.source.meeting.noteTileStart(now)
+	}
 	s.sub.reviewAt = now // to let go of the old layer, and to say that all is well again
 	return true
 }

@@ -25,7 +25,8 @@ type Meeting struct {
 	subscribers []*Subscriber
 	sources     map[protocol.SourceID]*Source
 	// thinnings are those of each layer, as last measured of any camera.
-	thinnings [protocol.LayerCount]switching.Thinning
+	thinnings  [protocol.LayerCount]switching.Thinning
+	renewUntil mono.Time // see renew.go
 }
 
 // NewMeeting returns one with no subscribers.
@@ -114,6 +115,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	if event.Layer == protocol.Low && src.Kind == media.Camera {
 		src.prepareFallback(now)
 	}
+	src.renew(now, event.Layer)
 	due, calls := st.sendBy(now, scheduler.cadence.hold), st.calls(frame, scheduler.cadence.stage)
 	tileDue := due
 	if scheduler.shed != shedding.Nothing {

@@ -6,7 +6,7 @@
 //  1. Take (source.go). It joins its stream's cache, and the Scheduler gives each viewer of it a time for a flush.
 //     (Held: by the cadence, for a flush that is due anyway.)
 //  2. Review (review.go). Now and then a flush first chooses each slot's layer, by what the source, the last mile and the CPU allow.
-//  3. Pull (serve.go, slot.go). Each slot takes its next frames from the cache. (Held: by the last mile's pacer.)
+//  3. Pull (serve.go, slot.go). Each slot takes its next frames from the cache. (Held: by the last mile's pacer, or a brief flush.)
 //     The newest are laid out once for all their viewers (shared.go).
 //  4. Batch (batch.go). The flush's packets, and its sound, are ordered and padded into runs of one size.
 //  5. Write (packet.go). Each is numbered, remembered for a resend, and built in the link's buffer, where it is sealed.
@@ -15,6 +15,7 @@
 //
 //   - It replays from the cached keyframe if that is sooner than a fresh one, and else asks for one, once for all who wait.
 //     A replay's timestamps are squeezed together, and it leaves out the higher temporal layers.
+//     In a large meeting whose speaker keeps changing, base layers' keyframes are kept in the cache (renew.go).
 //   - The old layer or speaker plays until the new one can be decoded, if the line has room. If the view drops the new
 //     speaker's tile meanwhile, that tile becomes the stage.
 //   - While its layer does not come, the base layer plays. For a camera, that keyframe is asked for 200 ms into the pause.
