@@ -115,7 +115,7 @@ func (c *officeRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go threads.Follow(ctx, box.Loops, nil)
+	go threads.Follow(ctx, box.Loops, nil, nil)
 	if err := box.Run(ctx); err != nil {
 		return exitError{exitBadInput, err}
 	}

@@ -59,7 +59,7 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}
-	go threads.Follow(ctx, running.Loops, running.Quotas())
+	go threads.Follow(ctx, running.Loops, running.Quotas(), running.Contended)
 	go func() {
 		for range hangups {
 			if err := c.reload(running); err != nil {

@@ -342,6 +342,9 @@ func (r *Relay) Drain() {
 // Loops is how many goroutines forward media.
 func (r *Relay) Loops() int { return r.shards.Shards() }
 
+// Contended reports whether the relay waits much for a core.
+func (r *Relay) Contended() bool { return r.shards.Contended() }
+
 // Quotas brings the latest cores of shard.Config.OnQuota.
 func (r *Relay) Quotas() <-chan float64 { return r.quotas }
 

@@ -6,7 +6,7 @@ import "runtime/metrics"
 // within one, and take a quarter of the threads just when every loop needs its own. The relay collects in a lull before that.
 
 const (
-	// manyLoops is from when that matters.
+	// manyLoops is from when that matters, unless the machine is contended.
 	manyLoops = 4
 	// earlyShare is how far the heap has then grown towards its goal. Go starts between 0.7 and 0.95.
 	earlyShare = 0.6
@@ -27,7 +27,7 @@ type lulls struct {
 	cores     float64 // a recent mean
 }
 
-// due takes the cores that were used since the last call.
+// due takes the cores that were used or waited for since the last call.
 func (l *lulls) due(now heap, cores float64) bool {
 	const weight = 0.1
 	l.cores += weight * (cores - l.cores)

@@ -27,12 +27,14 @@ const (
 
 // Follow sets GOMAXPROCS until ctx ends, to at most what it is now. It keeps a thread for each loop, and one for all else.
 // quotas brings its CPU quota in cores, or zero for none. It then has no more threads than that keeps busy.
-func Follow(ctx context.Context, loops func() int, quotas <-chan float64) {
+// contended is asked only under a quota, and reports that this is really the share of a busy machine.
+func Follow(ctx context.Context, loops func() int, quotas <-chan float64, contended func() bool) {
 	most, gcPercent := runtime.GOMAXPROCS(0), debug.SetGCPercent(100)
 	debug.SetGCPercent(gcPercent)
 	ticker := time.NewTicker(measureEvery)
 	defer ticker.Stop()
 	since, used, neededAt := time.Now(), schedule.ProcessTime(), time.Now()
+	queued := schedule.QueuedTime()
 	var limit float64
 	var lull lulls
 	for ctx.Err() == nil {
@@ -50,15 +52,16 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64) {
 				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
 			}
 		case <-ticker.C:
-			now, total := time.Now(), schedule.ProcessTime()
-			cores := (total - used).Seconds() / now.Sub(since).Seconds()
-			since, used = now, total
+			now, total, waited := time.Now(), schedule.ProcessTime(), schedule.QueuedTime()
+			span := now.Sub(since).Seconds()
+			cores, awaited := (total-used).Seconds()/span, (waited-queued).Seconds()/span
+			since, used, queued = now, total, waited
 			needed := min(most, max(loops()+1, threadsFor(cores)))
 			if (limit == 0 || limit >= float64(most)) && (needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor) {
 				neededAt = now
 				runtime.GOMAXPROCS(needed)
 			}
-			if limit == 0 && loops() >= manyLoops && lull.due(readHeap(), cores) {
+			if (limit == 0 && loops() >= manyLoops || limit > 0 && contended()) && lull.due(readHeap(), cores+awaited) {
 				runtime.GC()
 			}
 		}
