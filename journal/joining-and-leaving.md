@@ -98,5 +98,6 @@ With the 14 signals spread over 1.5 s, all 430 gaps over 400 ms in 30 simulated 
 | A draining relay asks a client to move only once its overlap is over | **Chosen.** That drain takes up to 1.3 s longer, within the same limit. |
 
 Simulated seeds with a gap over 500 ms fell from 24 of 30 to 0 of 12, and the longest from 1,117 to 363 ms.
+One real run of `in-and-out.yaml` at 0.7 then had a longest gap of 387 ms, and a p99 of 333 for those who moved. It also had [a faster replay](bug-a-gap-at-a-drain.md).
 
 **Left.** When all nine listed relays of three regions drain within 400 ms, with every sender and gateway, 6 of 9 simulated seeds have a gap of 0.7 to 1.1 s. That is not traced.
