@@ -42,6 +42,15 @@ func (h *guardInterval) spend(now mono.Time, bytes int) {
 	}
 }
 
+// nextAt is next for all classes, but lets a replay pass a live packet that is waiting for its silence.
+func (l *Link) nextAt(now mono.Time) *window.Window[queued] {
+	line := l.next(classAudio)
+	if now < l.guardIntervalEnds(line) {
+		return l.soonerOfBases(line)
+	}
+	return line
+}
+
 // soonerOfBases returns the replays in place of a line, if their silence is over first. Live packets can be waiting
 // for theirs all the time, on a trunk with room to spare.
 func (l *Link) soonerOfBases(line *window.Window[queued]) *window.Window[queued] {

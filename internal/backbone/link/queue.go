@@ -155,10 +155,7 @@ func (l *Link) flushMedia(now mono.Time) {
 	}
 	var behindBase, inGuardInterval bool
 	for l.pacer.Ready(now) {
-		line := l.next(classAudio)
-		if now < l.guardIntervalEnds(line) {
-			line = l.soonerOfBases(line)
-		}
+		line := l.nextAt(now)
 		if now < l.guardIntervalEnds(line) {
 			if !behindBase && !l.speakerPassesGuardInterval(now, line) {
 				inGuardInterval = true
