@@ -54,7 +54,8 @@ func (s *Server) run(now mono.Time) mono.Time {
 	if !s.readings.empty() {
 		forSlice(w.loop, s.handleOne)
 	}
-	if !s.joins.empty() {
+	// Each worker adds to the rest of a turn, so with one slice a large relay's joins would starve.
+	for taken := 0; taken < len(s.workers) && !s.joins.empty(); taken++ {
 		forSlice(w.loop, s.joinOne)
 	}
 	if !s.tasks.empty() {
