@@ -23,11 +23,13 @@ const (
 	keepFor = 3 * time.Second
 	// A collection can take all of a small quota's period, so under a quota the heap grows rareCollections times as far between two.
 	rareCollections = 3
+	// So many goroutines are a rush of handshakes, for whose turns on few threads the loops would wait.
+	rushGoroutines = 200
 )
 
 // Follow sets GOMAXPROCS until ctx ends, to at most what it is now. It keeps a thread for each loop, and one for all else.
 // quotas brings its CPU quota in cores, or zero for none. It then has no more threads than that keeps busy.
-// contended is asked only under a quota, and reports that this is really the share of a busy machine.
+// contended is asked only under a quota, and reports that this is really the share of a busy machine. A rush may take more of that.
 func Follow(ctx context.Context, loops func() int, quotas <-chan float64, contended func() bool) {
 	most, gcPercent := runtime.GOMAXPROCS(0), debug.SetGCPercent(100)
 	debug.SetGCPercent(gcPercent)
@@ -37,8 +39,12 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64, conten
 	queued := schedule.QueuedTime()
 	var limit float64
 	var lull lulls
+	capped := func() bool {
+		return limit > 0 && limit < float64(most) && (runtime.NumGoroutine() < rushGoroutines || !contended())
+	}
 	for ctx.Err() == nil {
 		select {
+		case <-ctx.Done():
 		case next := <-quotas:
 			if next > 0 && limit == 0 {
 				debug.SetGCPercent(gcPercent * rareCollections)
@@ -48,7 +54,7 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64, conten
 				hugepages.Allow(true)
 			}
 			limit = next
-			if limit > 0 && limit < float64(most) {
+			if capped() {
 				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
 			}
 		case <-ticker.C:
@@ -57,7 +63,9 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64, conten
 			cores, awaited := (total-used).Seconds()/span, (waited-queued).Seconds()/span
 			since, used, queued = now, total, waited
 			needed := min(most, max(loops()+1, threadsFor(cores)))
-			if (limit == 0 || limit >= float64(most)) && (needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor) {
+			if capped() {
+				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
+			} else if needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor {
 				neededAt = now
 				runtime.GOMAXPROCS(needed)
 			}
