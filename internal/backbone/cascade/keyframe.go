@@ -194,16 +194,15 @@ func (fw *forwarder) serveKeyframe(now mono.Time, s *source, layer protocol.Laye
 	if key != nil && key.Seq > m.keyframeAfter {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(st.keyframeAt, m.replayedAt)) < b.peer.Link.RTT()+askAgain
-		if onItsWay || !key.sent.has(b.peer) && s.reaches(key, b) {
-			m.needsKeyframe, m.from = false, key.Seq
+		if onItsWay || key.tickets.Has(b.peer.Ticket()) {
+			m.needsKeyframe, m.from = !s.reaches(key, b), key.Seq
 			if !onItsWay {
 				m.replayedAt = now
 			}
 			fw.replay(now, s, layer, b, key.Seq)
-			return
 		}
 	}
-	if m.aside {
+	if m.aside || !m.needsKeyframe {
 		m.needsKeyframe = false
 	} else if after := max(m.keyframeAfter, st.keyframe); after >= m.passed {
 		m.passed = after + 1 // the cached one will still do, should its tickets come first
