@@ -110,6 +110,8 @@ func (g *gop) replaces(current *gop, later []*gop) bool {
 		return true
 	case own == theirs:
 		return reach(g.to, current.to+1, later, func(other *gop) bool { return other.Source == g.Source }) > current.to
+	case own == CutOff && hidden > unnoticed: // the audience saw none of it
+		return false
 	default:
 		filled := g.to - reach(current.to, g.to, later, func(other *gop) bool { return other.parts[0].vantage <= theirs })
 		return hidden <= changeSpread && filled > hidden

@@ -174,6 +174,7 @@ func TestTheStageIsChosenFromCopiesThatDisagree(t *testing.T) {
 		"a low layer only fills gaps":  {[][]Sample{shot(ada, 0, 2500*ms, 0, AtHome), shot(ada, 4*s, 6*s, 0, AtHome), shot(small, 0, 6*s, 50*ms, Abroad)}, " 1/2@0s 1/0@2.05s 1/2@4s"},
 		"home's side of a cut":         {[][]Sample{shot(ada, 0, 3*s, 0, AtHome), shot(bob, 3*s, 6*s, 0, AtHome), shot(eve, s, 5*s, 700*ms, Abroad)}, " 1/2@0s 2/2@3s"},
 		"the far side of a dark cut":   {[][]Sample{shot(ada, 0, 2*s, 0, AtHome), shot(bob, 5*s, 6*s, 0, AtHome), shot(eve, s, 5*s, 200*ms, Abroad)}, " 1/2@0s 3/2@2.2s 2/2@5s"},
+		"a freeze at home in a cut":    {[][]Sample{shot(ada, 0, 2400*ms, 0, AtHome), shot(bob, 3*s, 5*s, 0, AtHome), shot(eve, 2*s, 3*s, 100*ms, CutOff)}, " 1/2@0s 2/2@3s"},
 		"a recorder that was cut off":  {[][]Sample{shot(ada, 0, 1200*ms, 0, AtHome), shot(ada, 1200*ms, 4*s, 0, CutOff), shot(bob, s, 5*s, 400*ms, Abroad)}, " 1/2@0s 2/2@1.4s"},
 		"a picture that is dated late": {[][]Sample{shot(ada, 0, 1500*ms, 0, AtHome), shot(bob, s, 2500*ms, 490*ms, AtHome), shot(ada, 1500*ms, 1520*ms, 1500*ms, AtHome)}, " 1/2@0s 2/2@1.49s"},
 		"a screen of one picture":      {[][]Sample{shot(ada, 0, 2100*ms, 10*ms, AtHome), shot(Stream{Track: Screen, Source: 4}, 2*s, 2020*ms, 30*ms, AtHome)}, " 1/2@10ms 4/0@2.03s"},

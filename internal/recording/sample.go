@@ -35,7 +35,7 @@ type Vantage uint8
 const (
 	AtHome Vantage = iota // in the recording's region
 	Abroad
-	CutOff // from its neighbours
+	CutOff // from its neighbours, or from that region
 )
 
 // Stream is one layer of one incarnation of a source. The tracks after Voice have streams of one sample, with no Data.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/capture"
@@ -92,10 +93,11 @@ func (j *job) steer(reach *reach) {
 
 func (j *job) vantageIn(reach *reach) recording.Vantage {
 	self, _ := reach.layout.Find(j.Self)
+	atHome := func(relay cluster.Relay) bool { return reach.layout.Regions[relay.Region].Name == j.info.Region }
 	switch {
-	case j.Stranded() || len(reach.relays) == 1:
+	case j.Stranded() || len(reach.relays) == 1 || !slices.ContainsFunc(reach.relays, atHome):
 		return recording.CutOff
-	case reach.layout.Regions[self.Region].Name == j.info.Region:
+	case atHome(self):
 		return recording.AtHome
 	}
 	return recording.Abroad
