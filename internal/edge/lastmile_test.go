@@ -10,7 +10,6 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
@@ -123,13 +122,11 @@ func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 }
 
 func TestALineThatShrinksSharplyPlaysItsStage(t *testing.T) {
-	known.Bug(t, "bug-a-squeeze-passes-for-a-download", "is not playing", func(t *testing.T) {
-		for draws := range 40 {
-			if _, squeezed, _ := thinLink(t, draws); !squeezed {
-				t.Fatalf("run %d is not playing what fits, 6 s into the squeeze", draws)
-			}
+	for draws := range 40 {
+		if _, squeezed, _ := thinLink(t, draws); !squeezed {
+			t.Fatalf("run %d is not playing what fits, 6 s into the squeeze", draws)
 		}
-	})
+	}
 }
 
 func thinLink(t *testing.T, draws int) (settled, squeezed, recovered bool) {
