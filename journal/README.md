@@ -42,6 +42,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
 | [Office relays](office-relays.md) | Only media moves into an office. Its relay links to every near one, and gets a meeting only against their passes. |
 | [Shared lines](shared-lines.md) | One relay rations all of a region's viewers at an address, from their pooled reports. The estimator has one state. |
+| [Transient queues](transient-queues.md) | Viewers wait for each other long before their line is full, so it is rationed before it overflows. |
 
 ## Media to clients
 
@@ -197,7 +198,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 How each showed, who found it, its cause, its fix and its test. Those marked **Open** remain, in whole or in part: see [the known issues](../README.md#known-issues).
 
 - [The console said that all is well, while nothing played](bug-all-is-well.md)
-- [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md) **Open**
+- [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md)
 - [A few who leave a draining relay have a gap of over 300 ms](bug-a-gap-at-a-drain.md) **Open**
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
