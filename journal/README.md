@@ -15,6 +15,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Tickets](tickets.md) | Each packet has one ticket for each region. One copy then holds by proof, and not by timeouts. |
 | [Moving a tree](moving-a-tree.md) | Empty the old way before asking the new. **Overturned** by tickets. |
 | [Replay at a takeover](takeover-replay.md) | A new gateway replays the gap that its clock says is safe. **Overturned** by tickets. |
+| [A rush of resumes](a-rush-of-resumes.md) | Senders go first, and a large relay's joins must not wait for the media of those who came earlier. |
+| [Tickets that follow](tickets-that-follow.md) | After an outage a cached keyframe's tickets are sent after it. The figures of large outages. [A slow line can still be late](bug-a-slow-line-leaves-a-silent-region.md). |
 | [When a relay dies](when-a-relay-dies.md) | "Port unreachable" shows a crash at once, and gives back the tickets of what was never read. |
 | [Refilling a gap](refilling-a-gap.md) | Demand follows the heir's offer, and what crossed to a dead gateway crosses again, paid for beforehand. **Overturned in part:** [the refill was not safe](bug-refill-enters-twice.md). |
 | [A gateway that hangs](a-gateway-that-hangs.md) | The heir learns how late a gateway answers, and takes its trunks before its links end. |

@@ -47,7 +47,3 @@ So the last is connected after 1.0 to 1.4 s. A phone's round trips add 0.3 s.
 Reading every socket before any join starved it further, since those who wait go on pinging.
 
 All threads at all times were tried too. A relay then waits longer for cores, calls itself overloaded, and turns newcomers away in calm time.
-
-## Result
-
-RESULT

@@ -38,7 +38,7 @@ The aim is 2 s. These are seconds after the silence begins, from `TestScenario -
 Failover itself is over in 1.25 s. The other second is the keyframe gate: whoever is back first spends a source's request.
 In a zone's silence that is the sender's own region, while the trunks are still down. In a region's it seems to be the quickest viewers, 0.3 s ahead of the slowest.
 
-So quicker dials alone would not meet the aim. Two things might, and neither was built:
+So quicker dials alone would not meet the aim. [The cause turned out to be stranded tickets](tickets-that-follow.md). We had thought of two cures, and built neither:
 
 - Send a trunk that has just been taken the cached frames since a recent keyframe. That is a burst on a new link: see [the replay](takeover-replay.md).
 - Hold a source's first request while a trunk that carried it has no gateway. Near viewers would wait up to 0.7 s longer.

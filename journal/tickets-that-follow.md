@@ -42,7 +42,3 @@ Its worst resume is 0.9 to 1.4 s. So of the 33 frozen seconds at full size, abou
 
 **The floor of a resume.** A stream that lost a packet with its gateway needs a keyframe. If its sender was asked just before, that takes 1.08 s, a frame and the way from the sender: 1.2 to 1.4 s here.
 The same holds for a viewer with no marks, counted from its move.
-
-## Large outages on real processes
-
-ROWS

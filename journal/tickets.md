@@ -13,7 +13,7 @@ was taken to have been silent for a lease, and its heir dated packets by when it
 | **A ticket for each region**, as in BIER (RFC 8279) | **Chosen.** The whole proof is one function, `send`, that moves bits from one copy to another. |
 | Inside a region: the entry relay and a hop count, as before | Stops a cycle, but not a second arrival by another path. |
 | Inside a region: **a ticket for each relay** | **Chosen.** 64 bits do not fit the header, but the entry relay usually reaches everybody itself. They go after the payload, only on a detour. That freed a byte for the packet's lateness. |
-| Sending tickets after their packet, in a message | Not built. It would save a keyframe where a ticket is stranded in a cache. Asking the former parent too covers moves, and no ticket was found stranded in the calm time of three all-hands runs. |
+| Sending tickets after their packet, in a message | [Built later](tickets-that-follow.md), for outages. It would save a keyframe where a ticket is stranded in a cache. Asking the former parent too covers moves, and no ticket was found stranded in the calm time of three all-hands runs. |
 | A wildcard ticket for the regions that a cluster file lacks | Not built: its meaning changes with each reload, and media overtakes messages. A relay gives a number to any stranger that demand names instead. |
 
 ## What it costs

@@ -71,7 +71,7 @@ The failure names only the first relay. A throwaway build listed every holder, a
 We had guessed at former records' tombstones, but no holder was forwarding. Each was the tombstone of a leave, detached, in a cell with two of its four relays silent.
 `expire` in `quorum/round.go` tries such a write until a `Lease` of two minutes has passed since its last majority. That was 53 to 66 s old at the check.
 
-The promise allows 35 s, which covers a directory entry and not a lease. Neither limit was changed, so the full-size run still fails.
+The promise allows 35 s, which covers a directory entry and not a lease. Neither limit was changed, so the full-size run failed. **Since then** the check waits a lease longer for sessions alone, and only while a region has no majority.
 
 ## Rulings
 

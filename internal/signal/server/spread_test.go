@@ -3,9 +3,8 @@ package server
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
-
-	"github.com/coder/websocket"
 
 	"trunkline/internal/sys/polledws"
 	"trunkline/internal/sys/schedule"
@@ -20,11 +19,11 @@ func TestASpareIsReadByAnotherWorkerThanTheFirst(t *testing.T) {
 	door.Listener = polledws.Listen(door.Listener)
 	door.Start()
 	defer door.Close()
-	client, _, err := websocket.Dial(t.Context(), door.URL, nil)
+	client, err := polledws.Dial(t.Context(), netip.Addr{}, "ws://"+door.Listener.Addr().String(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.CloseNow()
+	defer client.Close()
 	k := &socket{server: s, wire: <-wires}
 	defer k.wire.Close()
 	for workers := 1; workers <= 2; workers++ {
