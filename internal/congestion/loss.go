@@ -127,14 +127,10 @@ func (h *history) endsCutBurst(last int64) bool {
 	return missing >= cutPackets && came > 0 && bytes >= ProofBytes
 }
 
-// surge is the most by which what has lately been sent ran ahead of a rate. Trains do not count: a quiet
-// link remembers them for long, and each would make the next as large.
+// surge is the most by which what has lately been sent ran ahead of a rate.
 func (h *history) surge(rate units.Rate) (most int) {
 	for i, ahead := h.oldest+1, 0; i < h.next; i++ {
-		ahead = max(0, ahead-rate.Bytes((h.at(i).sent-h.at(i-1).sent).duration()))
-		if !h.at(i).probe {
-			ahead += int(h.at(i).bytes)
-		}
+		ahead = max(0, ahead-rate.Bytes((h.at(i).sent-h.at(i-1).sent).duration())) + int(h.at(i).bytes)
 		most = max(most, ahead)
 	}
 	return most

@@ -31,8 +31,11 @@ func (r *randomLoss) follow(smoothed, pace float64) {
 	}
 }
 
-// noteRandomLoss takes the head of a train that was not cut off.
+// noteRandomLoss takes the head of a train that was not cut off. Such a trunk loses reports too, so it begins at what was reported.
 func (e *Estimator) noteRandomLoss(first, end int64) {
+	for first < end && e.history.at(first+1).fate == unreported {
+		first++
+	}
 	middle := (first + end) / 2
 	if start := e.history.delivery(first, middle); e.trunk.surveyed && start.holes >= tailHoles && start.loss >= leastRandom {
 		lost := start.loss * float64(middle-first+1)
