@@ -7,7 +7,7 @@ type follower struct{ aimed, current bool }
 // A relay that starts may have an old or empty disk, so it must not answer from a topic before.
 func (n *Node) Current(name string) bool {
 	f := n.follows[name]
-	if f == nil || f.current || !n.informed || !n.heardAll() {
+	if f == nil || f.current || !n.informed || !n.hearsOfAll() {
 		return f != nil && f.current
 	}
 	f.current = true
@@ -36,18 +36,19 @@ func (n *Node) heardAll() bool {
 	return n.place.layout != nil
 }
 
-// catchUp notes how far the node has come since its start. A first replica hears of other regions' streams
-// itself. The rest wait for a replica that has them, in case the whole region has lost its disks.
+// hearsOfAll reports whether the peers offer every stream. A first replica hears of other regions' streams itself.
+// The rest need a replica that has them, since all replicas may be new, or have lost their disks.
+func (n *Node) hearsOfAll() bool {
+	return n.heardAll() && (n.place.first == n.config.Self || n.regionIsWhole())
+}
+
+// catchUp notes how far the node has come since its start, or since it or all its peers became replicas.
 func (n *Node) catchUp() {
-	if !n.informed && n.heardAll() {
-		n.informed = n.place.first == n.config.Self
-		for _, p := range n.peers.All() {
-			n.informed = n.informed || p.whole
-		}
-		for e := n.changes.Front(); n.informed && e != nil; e = e.Next() {
-			copyIn(e).target = copyIn(e).offered()
-		}
+	informed := n.whole || n.hearsOfAll()
+	for e := n.changes.Front(); informed && !n.informed && e != nil; e = e.Next() {
+		copyIn(e).target = copyIn(e).offered()
 	}
+	n.informed = informed
 	if n.whole || !n.informed || !n.place.keeps {
 		return
 	}

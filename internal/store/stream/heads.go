@@ -179,7 +179,7 @@ func (n *Node) receiveHeads(now mono.Time, p *peer, r *pack.Reader) {
 	}
 	p.heardAt = now
 	if from <= p.version {
-		p.version, p.told, p.whole = max(p.version, to), p.told || all, p.whole || all && whole
+		p.version, p.told, p.whole = max(p.version, to), p.told || all, whole && (p.whole || all)
 	} else { // some have been lost
 		p.pollAt = min(p.pollAt, max(now, p.polledAt.Add(pollAgain)))
 	}

@@ -111,7 +111,7 @@ type Node struct {
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
 	handOver    *handOver                // nil unless it is leaving
-	// informed says that it has learned which streams there are, since its start, and whole that it has fetched them too.
+	// informed says that it knows which streams there are, and whole that it has fetched them since it became a replica.
 	informed, whole bool
 }
 

@@ -112,7 +112,7 @@ func (n *Node) choosePeers(now mono.Time) {
 	}
 	n.chooseSavers()
 	if keeps := rank < replicas; keeps != n.place.keeps {
-		n.place.keeps = keeps
+		n.place.keeps, n.informed, n.whole = keeps, false, false
 		n.reconsider()
 	}
 }
