@@ -16,6 +16,7 @@ import (
 const rulingSpread = time.Second
 
 // Matter is what a ruling decides: a topic of the ledger, for a participant's name.
+// With no name, it exempts a source from that topic for the whole recording.
 type Matter struct {
 	Name  string
 	Topic uint8
@@ -66,6 +67,9 @@ func (m Manifest) mutes() mutes {
 	}
 	spans := mutes{}
 	for who, own := range matters {
+		if slices.Contains(own, Matter{Topic: who.topic}) {
+			continue
+		}
 		var hearings []hearing
 		for _, matter := range own {
 			hearings = append(hearings, heard[matter]...)

@@ -106,7 +106,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r := &recorder{job: j, began: time.Now(), pieces: make(chan piece, backlog)}
-	r.noted = noted{map[protocol.SourceID]bool{}, map[recording.Matter]uint64{}}
+	r.noted = noted{map[sender]bool{}, map[recording.Matter]uint64{}}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
 	if !j.begins() {

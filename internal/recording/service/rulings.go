@@ -12,14 +12,20 @@ import (
 
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
-	sources map[protocol.SourceID]bool
+	sources map[sender]bool
 	rulings map[recording.Matter]uint64 // by version
+}
+
+// sender is noted again when a renewed token makes it a host.
+type sender struct {
+	source protocol.SourceID
+	host   bool
 }
 
 func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 	for _, event := range events {
-		if e, is := event.(feed.SourceChanged); is && e.Meeting == r.info.Meeting && !r.noted.sources[e.ID] {
-			r.noted.sources[e.ID] = true
+		if e, is := event.(feed.SourceChanged); is && e.Meeting == r.info.Meeting && !r.noted.sources[sender{e.ID, e.Host}] {
+			r.noted.sources[sender{e.ID, e.Host}] = true
 			kinds := []media.Kind{e.Kind}
 			if e.Voice.Screen {
 				kinds = append(kinds, media.Screen)

@@ -36,7 +36,9 @@ func (s *Store) MattersOf(meeting, name string, host bool, kinds []media.Kind) (
 		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(holder.Names(), name) })
 	}
 	topics := []ledger.Topic{ledger.Removed}
-	if !host {
+	if host {
+		matters = []recording.Matter{{Topic: uint8(ledger.OnStage)}}
+	} else {
 		topics = append(topics, ledger.OnStage)
 	}
 	for _, mute := range muteTopics {
