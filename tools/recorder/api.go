@@ -263,7 +263,7 @@ func (r *run) hostNumbers() {
 
 // laggard is a relay that lacks a change, or else any.
 func (r *run) laggard(c Call) int {
-	if len(c.Unreached) > 0 {
+	if len(c.Unreached) > 0 && !slices.Contains(c.Unreached, newRelays) {
 		return relayNumber(c.Unreached[r.pick(len(c.Unreached))])
 	}
 	return r.anyRelay()

@@ -17,6 +17,7 @@ var promises = [][2]string{
 	{"versions", "P44 P75-78"}, {"webhooks", "P62"}, {"survivors", "P79"}, {"one_session", "P81 P82"},
 	{"backstage", "P84 P85 P93"}, {"sign_in", "P87"}, {"activity", "P89-92"}, {"totals", "P94"}, {"sockets", "P97"}, {"head_count", "P98"},
 	{"members", "P100-105"}, {"recordings", "P106-111"}, {"recording_whole", "P108"}, {"watching", "P112"}, {"offices", "P115-118"}, {"attendees", "P121 P122"},
+	{"exports", "P114"}, {"feeds", "P119 P120"},
 }
 
 var maxExamples = 6
@@ -69,6 +70,7 @@ func check(rec *Record) (string, Result) {
 	c.checkActivity()
 	c.checkMembers()
 	c.checkRecordings()
+	c.checkFeeds()
 	c.checkOffices()
 	c.checkRolls()
 	c.checkAttendance()

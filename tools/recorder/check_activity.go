@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,7 +42,7 @@ func (c *checker) gatherDeeds() deeds {
 			case d == nil || l.Out || l.Conn != sent.Conn || m.ID != sent.M.ID:
 			case m.Type == "ack":
 				d.To = l.At
-				c.counts["acknowledged: "+d.Type]++
+				c.counts["acknowledged: "+d.Type+map[bool]string{true: " that overtakes"}[d.Acked != nil]]++
 				if m.Item != nil {
 					d.item = m.Item.ID
 				}
@@ -124,7 +125,7 @@ func (c *checker) follow(all deeds, p *Person) (shown map[string]Item) {
 			if news := !again && !a.Begins && !a.Older; news && overtaken[item.ID] != "" {
 				c.violate("activity", l.At, "%s is shown %s after its author's next, %s", where, item.ID, overtaken[item.ID])
 			} else if news && d.After != nil {
-				overtaken[d.After.ID] = item.ID
+				overtaken[d.After.ID], overtaken[cmp.Or(d.Acked, d.After).ID] = item.ID, item.ID
 			}
 		}
 		for _, id := range a.Gone {
@@ -198,7 +199,7 @@ func (c *checker) judgeList(all deeds, items []Item, read Span, where string, ki
 			c.violate("activity", read.From, "%s has %s twice", where, text)
 		case listed[text] == 0 && !deleted && slices.Contains(kinds, d.Item.Kind) && c.spread(d, read.From):
 			c.violate("activity", read.From, "%s lacks %s of %s, acknowledged at %s", where, asJSON(d.Item), d.by, stamp(d.To))
-		case d.After != nil && dates[d.item] != 0 && dates[d.After.ID] >= dates[d.item]:
+		case d.After != nil && dates[d.item] != 0 && max(dates[d.After.ID], dates[cmp.Or(d.Acked, d.After).ID]) >= dates[d.item]:
 			c.violate("activity", read.From, "%s lists %s before %s, which its author posted earlier", where, d.item, d.After.ID)
 		}
 	}

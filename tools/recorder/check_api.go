@@ -30,11 +30,20 @@ func (c *checker) calm(at, span T) T {
 	return at + span
 }
 
+// newRelays stands in a list of the unreached for those that its relay has yet to hear of.
+const newRelays = "(new relays)"
+
+func (c *checker) unreached(list []string, relay int, request Span) bool {
+	return slices.Contains(list, relayName(relay)) || slices.Contains(list, newRelays) && slices.ContainsFunc(c.Faults, func(f Fault) bool {
+		return f.Kind == "join" && f.hits(relay) && f.From < request.To && c.calm(f.To, rulingSpreads) > request.From
+	})
+}
+
 // standing is the highest rank that a relay must know of at an instant. A change that is only applied counts once it can have been saved.
 func (c *checker) standing(changes []Call, relay int, at T) (rank int) {
 	for _, w := range changes {
 		holds := w.To
-		if w.Applied || slices.Contains(w.Unreached, relayName(relay)) {
+		if w.Applied || c.unreached(w.Unreached, relay, w.Span) {
 			holds = c.calm(w.To, rulingSpreads)
 		}
 		if holds <= at && (w.confirmed() || w.Applied && !c.during(w.From, holds, Fault.kills)) {

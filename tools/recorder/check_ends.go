@@ -97,7 +97,7 @@ func (c *checker) checkRulings() {
 		c.counts["rulings with the reply "+r.Reply]++
 		c.counts["rulings with unreached relays"] += min(1, len(r.Unreached))
 		holds := func(relay int) T {
-			if r.Reply != "ack" || slices.Contains(r.Unreached, relayName(relay)) {
+			if r.Reply != "ack" || c.unreached(r.Unreached, relay, r.Span) {
 				return c.healed(r.To) + rulingSpreads
 			}
 			return r.To
@@ -119,7 +119,8 @@ func (c *checker) checkRulings() {
 			for i, g := range viewer.Got {
 				if int(g.Sender) == r.Person && !g.Damaged {
 					had = true
-					if leak < 0 && g.Captured > holds(p.lastRelay(g.Captured)) {
+					barred := g.Captured > holds(p.lastRelay(g.Captured)) && (r.Lifted.From == 0 || g.Captured < r.Lifted.From-inFlight)
+					if leak < 0 && (barred || viewer.Kind == edited && r.editsOut(g.Captured)) {
 						leak = i
 					}
 				}

@@ -20,10 +20,18 @@ func (t Tag) id() sampleID { return sampleID{t.Sender, t.Layer, t.Seq} }
 
 // watchers are the playbacks as people, to whom the rules for the audience apply.
 func (c *checker) watchers() (all []*Person) {
-	for _, p := range c.Playbacks {
-		all = append(all, &Person{Name: p.String(), Sender: true, Got: p.Samples})
+	for _, p := range slices.Concat(c.Playbacks, c.Films) {
+		all = append(all, &Person{Name: p.String(), Sender: true, Got: p.Samples, Kind: map[bool]string{false: edited}[p.Earlier]})
 	}
 	return all
+}
+
+// edited is the kind of a watcher from whom a mute holds beyond a cut too.
+const edited = "edited"
+
+// editsOut allows a recorder 2 s to be started on the host's side. The 3 s before an unmute may be played.
+func (r Ruling) editsOut(at T) bool {
+	return r.Reply == "ack" && at > r.To+limit && (r.Lifted.From == 0 || at < r.Lifted.From-limit)
 }
 
 func (p Playback) String() string { return fmt.Sprint("recording ", p.ID, " on ", relayName(p.Relay)) }
@@ -44,6 +52,7 @@ func (c *checker) checkRecordings() {
 			if p.Final {
 				c.judgeVoices(take, p, has)
 				c.judgeStage(take, p)
+				c.judgeFilms(p)
 			}
 			earlier = has
 		}
@@ -100,10 +109,13 @@ func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 // owed reports whether a recording must have a packet. A power cut takes the last 2.5 s.
 func (c *checker) owed(take *Take, t Tag) bool {
 	at, from := t.Captured, take.From
-	if slices.Contains(take.Unreached, relayName(c.People[t.Sender].lastRelay(at))) {
+	if c.unreached(take.Unreached, c.People[t.Sender].lastRelay(at), Span{from, from}) {
 		from = c.healed(from)
 	}
-	return at > from+second && at < take.To-second && !c.dark(at, at+2500*ms)
+	muted := slices.ContainsFunc(c.Rulings, func(r Ruling) bool {
+		return r.Person == int(t.Sender) && at > r.From && (r.Lifted.To == 0 || at < r.Lifted.To)
+	})
+	return !muted && at > from+second && at < take.To-second && !c.dark(at, at+2500*ms)
 }
 
 // judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.

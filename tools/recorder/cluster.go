@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ import (
 type cluster struct {
 	binary, dir           string
 	port, regions         int
-	webhook, tls          bool
+	webhook, tls, bucket  bool
 	joins, founded, zones bool
 	absent                [portsPerJob / 10]atomic.Bool // it has not joined, or has gone for good
 	signIn                string
@@ -109,6 +110,9 @@ func (c *cluster) begin() error {
 	if c.signIn != "" {
 		fmt.Fprintf(&y, "sign_in: {issuer: %q, client_id: recorder, id_claim: %s}\n", c.issuer(), c.signIn)
 	}
+	if c.bucket {
+		y.WriteString(c.bucketSettings())
+	}
 	if c.webhook {
 		rand.Read(c.webhookSecret[:])
 		secret := filepath.Join(c.dir, "webhook.secret")
@@ -150,6 +154,10 @@ func (c *cluster) awaitReady(relay int, patience T) error {
 
 // upgrade has a relay start as the build under test from now on.
 func (c *cluster) upgrade(relay int) { c.binaries[relay] = c.binary }
+
+func (c *cluster) mixed() bool {
+	return slices.ContainsFunc(c.members(), func(relay int) bool { return c.binaries[relay] != c.binary })
+}
 
 func (c *cluster) start(relay int) {
 	c.launch(relay, relayName(relay), c.binaries[relay], c.arguments(relay)...)

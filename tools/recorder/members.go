@@ -245,6 +245,48 @@ func troubledLeaves(r *run) {
 		})
 }
 
+// troubledHeirs has relays lose their disks, one at a time, while others hand on to them. Then leaves and drains come under a second apart.
+func troubledHeirs(r *run) {
+	inQuickTurn := func(do func(relay int), relays ...int) {
+		var steps []func()
+		for _, relay := range relays {
+			steps = append(steps, func() { do(relay) })
+		}
+		r.heels(r.between(300*ms, 900*ms), steps...)
+	}
+	handOn := func(heir int, disk string, leavers ...int) func() {
+		return func() {
+			r.heels(r.between(300*ms, 3*second), func() { r.leave(leavers...) }, func() { r.crash(heir, 50*ms, disk) })
+			r.muster()
+		}
+	}
+	r.each(r.rest, func() { r.join("empty", 3, 4, 5, 6, 7) }, handOn(3, "empty", 0, 1), r.cluster.snapshot, handOn(5, "old", 2, 4),
+		func() { r.join("empty", 0, 1, 2) }, func() { inQuickTurn(r.drain, 3, 5, 6) },
+		func() { inQuickTurn(func(relay int) { r.leave(relay) }, 3, 5, 6); r.crashed(0, r.all(), second) }, r.muster)
+}
+
+// newcomers has relays join and return, while a region whose trunks lag confirms changes that are at once read and overwritten on them.
+func newcomers(r *run) {
+	fresh := []int{0, 3, 4}
+	race := func() {
+		g, far, relay := r.freshRegister(), 2*perRegion+r.pick(firstRelays), fresh[r.pick(len(fresh))]
+		first := r.write(far, g, change{g.value(0), 1, "", "first:1"})
+		if first.confirmed() && r.write(far, g, change{g.value(1), 3, "", "other:1"}).confirmed() {
+			r.heels(0, func() { r.read(relay, g) }, func() { r.write(relay, g, change{g.value(0), 2, first.ETag, "late:1"}) })
+		}
+	}
+	churn := func() {
+		for range 2 {
+			r.join("empty", fresh...)
+			time.Sleep(2 * second)
+			r.leave(fresh...)
+		}
+	}
+	r.leave(0)
+	r.beside(func() { churn(); r.lag(400*ms, churn, trunkOf(0, 2), trunkOf(1, 2)) }, slices.Repeat([]func(){race}, 24)...)
+	r.muster()
+}
+
 // voters are those of the last roster.
 func (r *run) voters() (relays []int) {
 	r.muster()

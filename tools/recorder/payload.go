@@ -26,6 +26,8 @@ const (
 	frameHeaderLen = 10
 	tagLen         = 21
 	maxPayload     = 1150
+	opusHeader     = 0x78
+	soundLen       = 80
 )
 
 func bit(b bool, n int) byte {
@@ -54,7 +56,7 @@ func (t Tag) picture(size, temporal int, baseFrames uint8) []byte {
 	return t.seal(head, []byte{0x10 | bit(!t.key(), 0), 0, 0, 0x9d, 0x01, 0x2a, 0x40, 0x01, 0xb4, 0}, size)
 }
 
-func (t Tag) sound() []byte { return t.seal(nil, []byte{0x78}, 80) }
+func (t Tag) sound() []byte { return t.seal(nil, []byte{opusHeader}, soundLen) }
 
 func readTag(p []byte, sound bool) (Tag, bool) {
 	be, head, body := binary.BigEndian, 0, 1

@@ -120,11 +120,11 @@ var plants = []plant{
 		return r.changeResume(func(m *Message) { m.Type, m.Reason = "refused", "superseded" })
 	}},
 	{"rulings", "a removed viewer stays", func(r *Record) bool {
-		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "remove", "", "ack", slices.Index(r.People, r.viewer()), nil})
+		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "remove", "", "ack", slices.Index(r.People, r.viewer()), nil, Span{}})
 		return true
 	}},
 	{"rulings", "a mute never reaches a relay that was unreached", func(r *Record) bool {
-		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "mute", "camera", "ack", 0, []string{"a-1", "a-2", "a-3"}})
+		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "mute", "camera", "ack", 0, []string{"a-1", "a-2", "a-3"}, Span{}})
 		return true
 	}},
 	{"keeps_running", "a relay ends unasked", func(r *Record) bool { r.Died = append(r.Died, "a-1: exit status 2"); return true }},

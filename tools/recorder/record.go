@@ -43,6 +43,8 @@ type Record struct {
 	Rolls              []Roll
 	Takes              []*Take
 	Playbacks          []Playback
+	Films              []Playback // as exported
+	Feeds              []Feed
 	Events             []Event
 	Stalls             []Span // of the recorder itself, 50 ms or more
 	ProxyDrops         int    // datagrams that overflowed the proxy's own sockets
@@ -201,6 +203,7 @@ type Ruling struct {
 	Type, Kind, Reply string
 	Person            int
 	Unreached         []string
+	Lifted            Span // unless zero, the request that undid it
 }
 
 // perRegion is the number of relays in each region. A process runs or checks one record at a time.

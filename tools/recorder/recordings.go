@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -27,12 +26,14 @@ type Playback struct {
 	ID      string
 	Samples []Got
 	Final   bool
+	Earlier bool // some relay ran the earlier release
 }
 
 type contents struct {
-	State   string
-	Holders []string
-	Pieces  []struct {
+	State    string
+	Holders  []string
+	InBucket bool `json:"in_bucket"`
+	Pieces   []struct {
 		Name  string
 		Start float64 `json:"start_s"`
 	}
@@ -124,7 +125,7 @@ func (r *run) playBack(take Take, final bool) {
 	got := ""
 	for until := r.now() + 40*second; got != "200 ready" && r.now() < until+20*second; sleep(r.ctx, 500*ms) {
 		var index contents
-		p := Playback{Span: Span{From: r.now()}, Relay: r.anyRelay(), ID: take.ID, Final: final}
+		p := Playback{Span: Span{From: r.now()}, Relay: r.anyRelay(), ID: take.ID, Final: final, Earlier: r.cluster.mixed()}
 		got = fmt.Sprint(r.get(p.Relay, take.path(), &index), " ", index.State)
 		if got == "200 finishing" && r.now() > until {
 			r.expect("recordings", "the state of "+take.ID+" after 40 s", "200 ready", got)
@@ -183,31 +184,6 @@ func (r *run) briefTakes() func() {
 			r.insist(r.anyRelay(), http.MethodDelete, take.path(), change{value: "gone", rank: 1})
 		}
 	}
-}
-
-// hushed is somebody who talks, is muted, and talks on, also on another relay.
-func (r *run) hushed() {
-	s := r.guestSender(r.anyRelay(), false, false)
-	time.Sleep(2 * second)
-	if host, got := r.enter(r.anyRelay(), Message{Token: r.cluster.token(meeting, "host", "host")}); got == "ack" {
-		ruling := Ruling{Span: Span{From: r.now()}, Type: "mute", Kind: "microphone", Person: s.number}
-		ruling.Reply = host.ask(Message{Type: "mute", Kind: "microphone", Participant: s.Name})
-		ruling.To = r.now()
-		if ruling.Reply == "ack" {
-			ruling.Unreached = host.heard[len(host.heard)-1].Unreached
-		} else if strings.HasPrefix(ruling.Reply, "nothing") || host.heard[len(host.heard)-1].Type == "closed" {
-			ruling.Reply = undecided
-		}
-		r.mu.Lock()
-		r.rec.Rulings = append(r.rec.Rulings, ruling)
-		r.mu.Unlock()
-		host.close()
-	}
-	time.Sleep(second)
-	s.orders <- order{relay: r.anyRelay()}
-	time.Sleep(2 * second)
-	s.leave()
-	time.Sleep(4 * second)
 }
 
 // withRecordings records the main meeting from end to end, and the show in brief takes.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -74,12 +76,25 @@ func (r *run) takeAttendance() {
 	status, body := r.request(a.Relay, http.MethodGet, "/api/v1/meetings/"+meeting+"/report.csv", r.cluster.adminToken(), "", "")
 	var report struct{ Lacks []string }
 	r.expect("attendees", "the report and its CSV", "200 200", fmt.Sprint(r.get(a.Relay, "/meetings/"+meeting+"/report", &report), status))
-	for line := range strings.Lines(string(body)) {
-		name, _, _ := strings.Cut(line, ",")
-		a.People = append(a.People, strings.Trim(name, `"`))
-	}
-	a.Lacks = report.Lacks
+	a.People, a.Lacks = firstColumn(body), report.Lacks
 	r.rec.Attendance = append(r.rec.Attendance, a)
+}
+
+// saveReport takes attendance with the command, and excuses no missing row.
+func (r *run) saveReport() {
+	at, path := r.now(), filepath.Join(r.cluster.dir, "report")
+	_, err := r.command("report", "--meeting", meeting, path+".html", path+".csv")
+	r.expect("attendees", "trunkline report", "<nil>", fmt.Sprint(err))
+	body, _ := os.ReadFile(path + ".csv")
+	r.rec.Attendance = append(r.rec.Attendance, Attendance{At: at, People: firstColumn(body)})
+}
+
+func firstColumn(csv []byte) (cells []string) {
+	for line := range strings.Lines(string(csv)) {
+		cell, _, _ := strings.Cut(line, ",")
+		cells = append(cells, strings.Trim(cell, `"`))
+	}
+	return cells
 }
 
 // checkAttendance wants everybody once who had a connection for over 5 s. Only a report that says what it lacks may leave somebody out.

@@ -71,7 +71,7 @@ func record(o options, s scenario, dir string) (*Record, error) {
 	o.regions, perRegion = cmp.Or(s.regions, o.regions), cmp.Or(s.relays, perRegion)
 	r := &run{ctx: ctx, began: time.Now(), scenario: s, random: rand.New(rand.NewPCG(o.seed, 2)),
 		rec:     &Record{Scenario: s.name, Seed: o.seed, Regions: o.regions, PerRegion: perRegion, Webhook: s.webhook, Steady: s.steady, Joins: s.joins},
-		cluster: &cluster{binary: o.binary, dir: dir, port: o.port, regions: o.regions, webhook: s.webhook, signIn: s.signIn, tls: s.tls, joins: s.joins, founded: s.founded, zones: s.zones || s.joins}}
+		cluster: &cluster{binary: o.binary, dir: dir, port: o.port, regions: o.regions, webhook: s.webhook, signIn: s.signIn, tls: s.tls, bucket: s.bucket, joins: s.joins, founded: s.founded, zones: s.zones || s.joins}}
 	r.cluster.binaries = slices.Repeat([]string{map[bool]string{false: o.binary, true: o.earlier}[s.earlier]}, r.cluster.size())
 	receiver, err := r.serveWebhook()
 	if err != nil {
@@ -157,6 +157,12 @@ func (r *run) passFloor() {
 	random := rand.New(rand.NewPCG(r.rec.Seed, 3))
 	for ; r.ctx.Err() == nil; sleep(r.ctx, 2*time.Second) {
 		r.giveFloor(r.zipf(random, int(r.speaker.Load())))
+	}
+}
+
+func (r *run) awaitNewSpeaker() {
+	for last := r.speaker.Load(); r.speaker.Load() == last; {
+		time.Sleep(2 * ms)
 	}
 }
 

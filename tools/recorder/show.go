@@ -127,6 +127,19 @@ func minorities(r *run) {
 	}
 }
 
+// loners cuts off each of several relays alone, where posts get no ack. Their authors move on when those crash.
+// The posts come back with the kept disks. The last two relays stay dead.
+func loners(r *run) {
+	amid := func(relays []int, then func()) func() {
+		return func() {
+			r.heels(4*second, func() { r.together(relays, func(relay int) { r.split(10*second, relay)() }) }, then)
+		}
+	}
+	r.each(amid([]int{0, 1}, func() { r.crashed(0, []int{0, 1}, 4*second) }),
+		amid([]int{2, 3}, func() { r.together([]int{2, 3}, func(relay int) { r.pause(relay, 8*second) }) }),
+		amid([]int{4, 5}, func() { r.lose(4, 5) }), r.rest)
+}
+
 // twoTabs has one subject vote in a busy meeting, and seconds later in a tab beyond a cut, which has been told lower versions.
 func twoTabs(r *run) {
 	tab := func(relay int, name, role string) *talker { return r.newTalker(relay, name, role, false) }

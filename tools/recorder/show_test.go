@@ -51,6 +51,10 @@ var showPlants = []plant{
 	{"activity", "a post is listed twice", always(func(r *Record) { r.Exports[0].Items = append(r.Exports[0].Items, r.news()[0]) })},
 	{"activity", "posts are listed out of order", always(func(r *Record) { r.Exports[0].Items[0].At = 3 })},
 	{"activity", "posts are shown out of order", always(func(r *Record) { r.news()[0], r.news()[1] = r.news()[1], r.news()[0] })},
+	{"activity", "a post overtakes an acknowledged one", always(func(r *Record) {
+		second := &r.ann().Log[6].M
+		second.After, second.Acked, r.news()[0], r.news()[1] = &Place{"lost", 1}, second.After, r.news()[1], r.news()[0]
+	})},
 	{"activity", "a deleted one stays", always(func(r *Record) { r.ann().asks(6, Message{Type: "set_state", Target: "2"}) })},
 	{"activity", "an anonymous one is named", always(func(r *Record) { r.firstPost().Anonymous = true })},
 	{"activity", "a client keeps a wrong total", always(func(r *Record) { r.news()[0].Votes[0] = 0 })},

@@ -63,6 +63,8 @@ type Message struct {
 	Key              string             `json:"key,omitempty"`
 	Item             *Item              `json:"item,omitempty"`
 	After            *Place             `json:"after,omitempty"`
+	Acked            *Place             `json:"acked,omitempty"`
+	TURN             *TURN              `json:"turn,omitempty"`
 	Target           string             `json:"target,omitempty"`
 	Choice           int                `json:"choice,omitempty"`
 	State            string             `json:"state,omitempty"`
@@ -71,6 +73,11 @@ type Message struct {
 	Office           bool               `json:"office,omitempty"`
 	Recording        Recording          `json:"recording,omitzero"`
 	Count            int                `json:"count,omitempty"`
+}
+
+type TURN struct {
+	URLs                 []string
+	Username, Credential string
 }
 
 type Recording struct {
@@ -152,7 +159,8 @@ func (r *run) knock(ctx context.Context, relay int) *door {
 
 // newPeer is a stock pion peer on loopback. SRTP's replay check is off, so that it cannot hide a copy.
 // A receiver is given each packet as it is decrypted, and sends its own feedback. With none, the peer is a sender.
-func newPeer(t *tap, receive func(packet []byte)) *webrtc.PeerConnection {
+// With a TURN server it takes no other path.
+func newPeer(t *tap, receive func(packet []byte), turn ...webrtc.ICEServer) *webrtc.PeerConnection {
 	var s webrtc.SettingEngine
 	if t != nil {
 		s.SetNet(t)
@@ -160,6 +168,11 @@ func newPeer(t *tap, receive func(packet []byte)) *webrtc.PeerConnection {
 	s.SetIncludeLoopbackCandidate(true)
 	s.SetIPFilter(net.IP.IsLoopback)
 	s.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
+	var config webrtc.Configuration
+	if len(turn) > 0 {
+		config = webrtc.Configuration{ICEServers: turn, ICETransportPolicy: webrtc.ICETransportPolicyRelay}
+		s.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeTCP4})
+	}
 	s.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	s.SetICETimeouts(30*time.Second, 30*time.Second, time.Second)
 	s.SetDTLSRetransmissionInterval(100 * ms) // as a browser's; pion's own is a second
@@ -186,7 +199,7 @@ func newPeer(t *tap, receive func(packet []byte)) *webrtc.PeerConnection {
 	}
 	must(webrtc.ConfigureRTCPReports(i))
 	must(webrtc.ConfigureSimulcastExtensionHeaders(m))
-	pc, err := webrtc.NewAPI(webrtc.WithSettingEngine(s), webrtc.WithMediaEngine(m), webrtc.WithInterceptorRegistry(i)).NewPeerConnection(webrtc.Configuration{})
+	pc, err := webrtc.NewAPI(webrtc.WithSettingEngine(s), webrtc.WithMediaEngine(m), webrtc.WithInterceptorRegistry(i)).NewPeerConnection(config)
 	must(err)
 	return pc
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
@@ -53,7 +54,7 @@ type talker struct {
 	open          *Message
 	sentAs        uint64 // on this connection
 	retryAt       T
-	last          *Place
+	last, acked   *Place // its latest post, and the latest with an ack
 	version, told uint64
 	toldAt        T
 	known         []Item
@@ -112,6 +113,9 @@ func (t *talker) nextVersion() uint64 {
 
 func (t *talker) post(draw int) *Message {
 	m := &Message{Type: "post", Key: rand.Text(), After: t.last, Item: &Item{Kind: "chat", Text: rand.Text()[:10]}}
+	if t.last != t.acked {
+		m.Acked = cmp.Or(t.acked, new(Place))
+	}
 	switch {
 	case t.Name == shy:
 		m.After, m.Item.Kind, m.Item.Anonymous = nil, "question", true
@@ -161,11 +165,13 @@ func (t *talker) hear(_ *call, m *Message) {
 			}
 		}
 	case m.ID == 0 || m.ID != t.sentAs:
+	case m.Applied && m.Item != nil && !t.open.Item.Anonymous && t.random.IntN(2) == 0: // it gives up, as at a reload
+		t.last, t.open, t.sentAs = &m.Item.Place, nil, 0
 	case m.Reason == "no_quorum" || m.Reason == "rate_limited" || m.Reason == "timed_out":
 		t.sentAs, t.retryAt = 0, t.run.now()+300*ms
 	default:
 		if m.Type == "ack" && m.Item != nil && !t.open.Item.Anonymous {
-			t.last = &m.Item.Place
+			t.last, t.acked = &m.Item.Place, &m.Item.Place
 		}
 		t.open, t.sentAs = nil, 0
 	}

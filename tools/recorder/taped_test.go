@@ -25,6 +25,8 @@ func tapedRecord() *Record {
 	for _, final := range []bool{false, true} {
 		r.Playbacks = append(r.Playbacks, Playback{ID: "r", Final: final, Samples: slices.DeleteFunc(slices.Clone(v.Got), func(g Got) bool { return g.Layer < 2 })})
 	}
+	r.Films = []Playback{{ID: "r", Samples: slices.Clone(r.taped())}}
+	r.Feeds = []Feed{{Span: Span{0, 6 * second}, Frames: []T{2 * second, 4 * second}}}
 	r.Events = append(r.Events, Event{ID: "r", Type: "recording.ready", Recording: Recording{"r"}, Signed: true, Taken: true})
 	r.Faults = []Fault{{Span: Span{20 * second, 21 * second}, Kind: "drain", Relays: []int{8}, ForGood: true}, {Span: Span{25 * second, 25 * second}, Kind: "revocation"}}
 	for relay := range 2 {
@@ -75,6 +77,17 @@ var tapedPlants = []plant{
 		r.Rulings = []Ruling{{Span: Span{r.End, r.End}, Type: "mute", Reply: "ack"}}
 		r.taped()[1].Captured = r.End + second
 	})},
+	{"rulings", "a voice that was muted beyond a cut is exported", always(func(r *Record) {
+		r.Rulings = []Ruling{{Span: Span{r.End, r.End}, Type: "mute", Reply: "ack", Unreached: []string{relayName(r.People[0].lastRelay(r.End))}}}
+		r.Films[0].Samples[1].Captured = r.End + 4*second
+	})},
+	{"recording_whole", "a voice stays out after its unmute", func(r *Record) bool {
+		r.Rulings = []Ruling{{Type: "mute", Reply: "ack", Lifted: Span{ms, 2 * ms}}}
+		return gap(voice, 2*second)(r)
+	}},
+	{"versions", "a relay that is not new is excused as one", always(func(r *Record) { r.Calls[0].Unreached = []string{newRelays} })},
+	{"exports", "it lacks the last pictures", always(func(r *Record) { r.Films[0].Samples = r.Films[0].Samples[:100] })},
+	{"feeds", "it stands for 4 s", always(func(r *Record) { r.Feeds[0].Frames = r.Feeds[0].Frames[1:] })},
 	{"watching", "a removed person watches", always(func(r *Record) { r.Probes = []Probe{{Promise: "watching", Want: "false", Got: "true"}} })},
 	{"offices", "a speaker is sent to the office", always(func(r *Record) { r.People[0].Conns[0].Office = true })},
 	{"offices", "a revoked office plays on", always(func(r *Record) { r.follower().Conns[1].Office = true })},

@@ -3,17 +3,15 @@ package main
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"time"
 )
 
-// certify writes a certificate for loopback and its key to one file, and has this process trust it alone.
+// certify writes a certificate for loopback and its key to one file, and has this process and its children trust it.
 func certify(path string) {
 	public, private, err := ed25519.GenerateKey(nil)
 	must(err)
@@ -22,8 +20,7 @@ func certify(path string) {
 	must(err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
 	must(err)
-	certificate, roots := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), x509.NewCertPool()
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed})
 	must(os.WriteFile(path, slices.Concat(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
-	roots.AppendCertsFromPEM(certificate)
-	http.DefaultTransport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+	must(os.Setenv("SSL_CERT_FILE", path))
 }

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// film exports a recording with the command. Nothing but mixed voices is transcoded, so it finds the tags in the file's bytes.
+func (r *run) film(take Take) {
+	path := filepath.Join(r.cluster.dir, guestName()+".webm")
+	defer os.Remove(path)
+	f := Playback{Span: Span{From: r.now()}, ID: take.ID, Earlier: r.cluster.mixed()}
+	_, err := r.command("recording", "export", "--meeting", take.Room, "--recording", take.ID, path)
+	r.expect("exports", "trunkline recording export", "<nil>", fmt.Sprint(err))
+	file, _ := os.ReadFile(path)
+	for i := range file {
+		if tag, found := tagAt(file[i:]); found && tag.last() {
+			f.Samples = append(f.Samples, Got{Tag: tag})
+		}
+	}
+	r.rec.Films = append(r.rec.Films, f)
+}
+
+// tagAt reads the packet that some bytes begin with. A picture's ends where its checksum fits.
+func tagAt(data []byte) (Tag, bool) {
+	if len(data) >= soundLen && data[0] == opusHeader {
+		return readTag(data[:soundLen], true)
+	}
+	if len(data) < frameHeaderLen || !bytes.Equal(data[3:6], []byte{0x9d, 0x01, 0x2a}) {
+		return Tag{}, false
+	}
+	packet := append(make([]byte, 4), data[:min(len(data), maxPayload)]...)
+	for n := range packet {
+		if tag, found := readTag(packet[:n+1], false); found {
+			return tag, true
+		}
+	}
+	return Tag{}, false
+}
+
+func pictures(samples []Got) (ids []sampleID) {
+	for _, g := range samples {
+		if g.Layer != voice {
+			ids = append(ids, g.id())
+		}
+	}
+	return ids
+}
+
+// judgeFilms wants an export to have the pictures that are played, in their order.
+func (c *checker) judgeFilms(p Playback) {
+	for _, f := range c.Films {
+		if f.ID != p.ID || f.Earlier {
+			continue
+		}
+		got, want := pictures(f.Samples), pictures(p.Samples)
+		c.Checked["exports"] += len(want)
+		c.counts["exported sounds that are not mixed"] += len(f.Samples) - len(got)
+		if len(want) == 0 || !slices.Equal(got, want) {
+			c.violate("exports", f.From, "the export's %d pictures are not the %d of %s", len(got), len(want), p)
+		}
+	}
+}
