@@ -28,8 +28,28 @@ Each generation of a meeting is a topic of [streams](streams.md). A relay writes
 On four real relays with about 140 attendees each, profiles put activity at about 13% more CPU: 5% for writes to clients, 2% each for syncs and for folding, and the rest for datagrams, the collector and wakes.
 So batches went from 0.3 to 0.4 s, and all relays commit votes at the same instants, to share the keepers' syncs. The machine was too busy to measure what each gained, or the wait at a switch.
 
+## Fewer wakes
+
+Activity added [19% to the relays' CPU](the-whole-cost-of-a-relay.md#where-activitys-cpu-goes), much of it in wakes. Now its inputs gather for 40 ms after each turn, its outputs wait for the loop's tick, and its writes to clients sit out a change of speaker.
+**It adds 12%, so the aim of 10% is still missed.** The three were measured only together, in one run each: `harborline-sound.yaml` at `--audience 0.5`, seed 81, for 20 s on 32 cores.
+
+| | No activity | 46694c67 | 8fa34ca5 |
+|---|---|---|---|
+| Relays' cores | 8.90 | 10.65 | 9.94 |
+| Switch excess p50; p99, ms | 69; 262 | 88; 312 | 82; 245 |
+| A line at p99, ms | | 848 | 856 |
+| A vote's or post's ack at p50, ms | | 196 | 250 |
+
+| Tried | Outcome |
+|---|---|
+| Everything waits for the next turn | A fetch's window took the waits for a queue, and its timers came late. A relay with an empty disk lacked the history after 20 s, which broke `messages_survive`. Fetches now wait for nothing. |
+| Votes in batches of 800 ms | An author who waits for each ack got too little done in `TestAllAgreeOnWhatWasAcknowledgedAfterRandomFaults`. Dropped, unmeasured. |
+| Turns on the relay's loop | Not built. A rebuild or an export of a large board would hold media up. |
+
 ## What is left
 
+- A poll's votes still grow with the audience. By the figures above, 80% voting in 10 s would pass 500 kbps at about 30,000 people.
+- A region has caught up about 2.5 s after a cut of 10 s. With a compiler on the same three cores, two runs took over the promised 5 s.
 - If a post stays beyond a cut, its author's next ones wait 5 minutes, and can then be shown before it. At first that wait held always, and a lone relay that lost its disk silenced everybody who had written.
   With all relays in reach it is now a minute, or 5 s in one region.
 - Activity goes behind media. On a trunk of 1 Mbps that media fills, a line's p99 was 4 s in the simulator.

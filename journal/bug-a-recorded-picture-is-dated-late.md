@@ -28,7 +28,7 @@ Pictures that fill a short hole keep their dates. Spacing them by sequence numbe
 | `recorders.yaml`, `--audience 0.4` | Runs | Sound from picture, p99 |
 |---|---|---|
 | Before | 6 | 14 to 45 ms |
-| After | 6 | 12 to 18 ms |
+| After | 7 | 7 to 18 ms |
 
 The same trace showed 200 ms of a turn lacking, which had ended while the recorder still waited to take it. It now takes what it has when the floor moves on.
 One overloaded run of the show lacked 280 ms, at the instant where another run of that seed had the first keyframe of a recorder beyond the cut. Such a keyframe could hide 500 ms to fill a freeze.

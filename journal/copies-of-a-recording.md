@@ -59,7 +59,7 @@ On virtual time a recorder's heap grew by 8 kB a minute over 20 minutes, which i
 `harborline-show.yaml` was run with 17 relays and under 1% of its audience, since 48 do not fit three cores. Its trunk overhead was 1.30 to 1.36. How much of that is the recording's was not measured.
 
 In that scenario a recorder grew by 2 MB a second, to 273 MB. It kept the last frames of every layer that had ever come, and each frame holds blocks of memory that it shares with other streams.
-It now lets go of them after 300 ms. The largest relay then peaked at 114 to 123 MB, beside others of 70 to 90, and recording had under 0.02 cores of its profile.
+It now lets go of them after 300 ms. The largest relay then peaked at 98 to 136 MB, beside others of 70 to 90, and recording had under 0.02 cores of its profile.
 
 ## Left open
 

@@ -68,7 +68,7 @@ Shared frames take about 2 MB a shard, which uses up half of that gain.
 
 Its own logic is 2.2% of a profile. The kernel's TCP goes from 2.8 to 4.5%, signalling from 1.4 to 1.9, the scheduler from 4.4 to 6.9, and saves from 1.8 to 2.5.
 Every client is written to 2.5 times a second, and three keepers sync each post. The rest is wakes: each datagram crosses to the activity's goroutine and back.
-Running its short turns on the relay's loop would save those, and was not built.
+Running its short turns on the relay's loop would save those, and was not built. [They now share turns](activity.md#fewer-wakes).
 
 ## Wrong guesses
 
