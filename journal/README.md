@@ -174,6 +174,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The crowd's floor](the-crowds-floor.md) | The crowd could not be halved. When it is behind, it serves losses and due reports first. |
 | [A cheaper crowd](a-cheaper-crowd.md) | The lab takes a tenth less for each byte. Over half of its cost is AES, the kernel and the shaper. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
+| [Control on a trunk](control-on-a-trunk.md) | Records of visits trickle between regions, and a report hurries them. |
 | [Runs on many hosts](runs-on-many-hosts.md) | No decision: every such run. |
 
 ## Finding faults

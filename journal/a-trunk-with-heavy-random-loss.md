@@ -17,3 +17,6 @@ Now the rest of a run counts too. In 60 runs of `TestHeavyRandomLossHidesNoLimit
 | Simulator, after (6 seeds, half the audience) | 1.70 to 1.78 | 3 to 5 |
 | Real processes, before | 2.9 | |
 | Real processes, after | 1.65 | 7 |
+
+**Lost reports.** Such a trunk loses reports too. When that of a head's first half was lost, nothing was measured, and another train followed. The measure now begins at the first packet that was reported.
+Over 24 seeds at a fifth of the audience, the worst overhead went from 1.88 to 1.74. We first tried sizing a train without the earlier trains (`61bcd785`). That left 1.83, and changed every last mile too.

@@ -43,6 +43,8 @@ Those fit [a network that reorders](packets-that-the-kernel-reorders.md), or the
 The client's host hands them to the audit in the proxy's order, each at most once. A number that it skips is the lab's own drop, exactly as at a full socket: it allows the reported repair, and voids the run.
 With none skipped, the audit sees what it would on one host. The proxy's delay counts against the relays, and senders do not use it.
 
+It first sent each datagram by itself, and [200 viewers filled a tunnel](runs-on-many-hosts.md#run-3). It now sends many to a TCP segment, as the shaper does. That carried 1.4 Gbps on one machine, but a host that was short of CPU [still dropped some](runs-on-many-hosts.md#run-5).
+
 **Test.** `TestBetweenHostsARelayIsBlamedOnlyForWhatItDid` has four faults of the network and five of the relay.
 
 **Open.** No proxy runs beside a relay that is [outside](../docs/hosts.md#a-real-loss-of-power). `TestAnOutsideRelaysRepairOfALossIsNotBlamed` is expected to fail.

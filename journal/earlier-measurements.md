@@ -425,3 +425,15 @@ The soak runs six relays in two regions, with one shard each. In 20 minutes it h
 | Memory that Go holds from the system | 13.7 MB | 37.0 MB | 17.9 to 18.4 MB |
 
 The heap that stays is buffers at their working size. A shard that a crowd has started also stays until the relay exits.
+
+## Many relays and many meetings
+
+These are one run each.
+
+| Run | Result |
+|---|---|
+| `global.yaml --audience 0.05`, on one 32-core machine | **It does not fit.** Relays and lab need 30 cores, and on three seeds of three the relays [lost their links](four-hundred-relays.md#when-it-no-longer-started) and broke promises. |
+| `trunkline lab run scenarios/scale/meetings.yaml`, on 32 cores, with a `webhook` added to the lab's cluster file | 5,000 live meetings of one tiny camera and one viewer broke no promise. 16 relays used 3.5 cores, and at most 89 MB each. After a crash every picture was back in 0.53 s, and each meeting and source was reported once. The asked-layer share was only 0.93, which is not traced. |
+| `trunkline lab run scenarios/scale/48.yaml`, and `100.yaml` | With 8 attendees each, a relay uses 0.035 cores at either size. |
+| `go test ./internal/lab/sim -run NONE -bench Scale -benchtime 1x -timeout 0` | 400 simulated relays are ready 0.7 s after they start. In regions of 25, each sends about 150 kbps of control, with 2 regions or 16. |
+| `go test ./internal/backbone/cascade -run NONE -bench Meetings -benchtime 1x -timeout 0` | On 400 simulated relays, 5,000 small meetings add no traffic to a relay that serves none, and 45 kbps to a gateway. |

@@ -177,3 +177,42 @@ Both relays started from those disks 36 s later, logged no error, and followed t
 At three relays and about 1,000 attendees a host, the steps need 28, 51 and 96 hosts. One cluster grows from each to the next.
 
 The first run of 50,000 was void, and left a fourth: with the lab's media between hosts on TCP, and the worst hosts left out, does the same seed keep every promise? It gets one run, and the climb ends if that breaks one.
+
+### The five runs
+
+The scenarios are as above. Runs 1 to 3 shared machines, as did 4 and 5. Hosts were chosen by the CPU withheld under a short load: a fifth were left out at first, and a third later. All cost 193 core-hours.
+
+| # | Run | Build | Relays | Hosts | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99 | Asked layer | Worst resume | Attendees a core | Control, Mbps |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 25,000, seed 211 | `5abc5ff4` | 81 | 27 | 140 | valid | 4.8 / 137 | 0 | 85 / 732 | 0.995 | 1,615 | 885 | 2.4 |
+| 2 | All-hands with sound, seed 212 | `5abc5ff4` | 48 | 14 | 131 | valid | 3.2 / 59 | 0 | 80 / 265 | 0.997 | 1,718 | 864 | 1.2 |
+| 3 | 50,000, seed 213 | `5abc5ff4` | 150 | 50 | 214 | void | 6.3 / 147 | 40 `resume_3s`, 375 `base_last` | 105 / miss | 0.993 | 1,694 | 926 | 4.0 |
+| 4 | 50,000, seed 213 | `a0f50e98` | 150 | 50 | 189 | valid | 3.8 / 68 | 0 | 93 / 305 | 0.999 | 1,718 | 933 | 2.7 |
+| 5 | 100,000, seed 214 | `a0f50e98` | 285 | 95 | 280 | void | 5.2 / 220 | 2,685 `resume_3s`, 108 `explicit_refusal`, 14 `base_last`, 2 `acks_survive` | 123 / miss | 0.980 | 1,878 | 971 | 7.7 |
+
+Run 2's speed and cost do not count, since thin last miles lacked base layers that fit. No run broke `one_copy`, `no_loops` or `ordered_once`. No trunk overflowed in runs 1, 4 and 5.
+
+### Run 3
+
+- **411 violations are in `ap-northeast`.** One host lost 5 of its 8 cores during the joins, and about 200 of its clients ended up on other hosts. Their media filled the tunnel, which dropped 850,615 packets and held the region's links up for 2.2 s. That media [now goes by TCP](bug-false-alarms-of-order-on-many-hosts.md).
+- **4 are in `eu-west`.** The hosts' network held packets for one host up for 7.8 s. Its relays lost their links to one other host, and had the picture back in 1.2 s. The audit had counted those packets as delivered.
+
+Run 4 had better hosts too, so it does not show what TCP gained.
+
+### Run 5
+
+It was void for lag, for 302,704 drops on one host, and for clocks known only to 5.6 ms. It was not repeated: nothing had been fixed, and another run would only have drawn other hosts.
+
+| Violations | When | What the records show |
+|---|---|---|
+| 2,759 | 52 to 57 s | All are of the relays or clients of one host in `us-east`. It lost 5.9 of its 8 cores, and its crowd ran 1.4 s late. Both of `acks_survive` are refusals with `no_quorum`. This fits [a known issue](bug-quota-below-the-fixed-work.md). |
+| 36 | 55 to 57 s | `eu-west` lacked media. We think that its senders were on that host, and did not check. |
+| 8 | 0.5 s | `us-east` lacked pictures from `eu-west`. One host there had 280 core-seconds withheld, and its links lagged by up to 0.7 s. The Atlantic trunk changed hands then, which is also control's peak. |
+| 5 | 6 s | The new gateway, `eu-west-23`, read its links over 300 ms late, on a host with little withheld. **This may be the product's:** it passes 50 meetings on to 23 relays, beside its own 400 viewers. It is not reproduced. |
+| 1 | 52 s | A last mile overflowed, for a client whose media crossed between hosts. |
+
+The hosts finished about 150 s after the run's end. We think that the audit of links was so far behind.
+
+**What grows with the size.** The mean time in transit of a switch was 62, 71 and 134 ms in runs 1, 4 and 5. A relay's cost does not grow, and its memory peaked at 333, 402 and 494 MB.
+
+**A wrong guess.** That choosing hosts beforehand would do. The two that failed in run 5 were among the best 40 of 126.
