@@ -19,8 +19,8 @@ With ten relays on one core, joins over 20 s and three crashes, two runs had 3,7
 
 | Fix | Test |
 |---|---|
-| It shuts from step 3, and stays shut until all layers are back. | `TestACrowdedRelayShutsWhileItHasSomethingLeftToGive` |
-| Once it has had to cut, it grows by 5% and two attendees a second. | `TestACrowdedRelayNearItsLimitTakesNoRush` |
+| It shuts from step 3, and stays shut until all layers are back. | `TestAContendedRelayShutsWhileItHasSomethingLeftToGive` |
+| Once it has had to cut, it grows by 5% and two attendees a second. | `TestAContendedRelayNearItsLimitTakesNoRush` |
 
 **What failed.** Shutting from step 3 alone had 19 and 0 violations in runs of that kind, and with slow growth 22 and 0. Staying shut as well had 1 and 4. The machine was shared, and the number admitted varied twofold between runs, so these show little but that the thousands are gone.
 A wrong guess: that repeated DTLS flights slowed the displaced. Handshakes were 8% of the relay's CPU just after a crash.

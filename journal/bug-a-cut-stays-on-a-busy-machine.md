@@ -9,7 +9,7 @@ No promise broke, since the viewers had true notices. Fewer are lowered now, but
 **A likely cause.** A crowded relay took layers back only while it waited for a core for under 20% of the time. It becomes crowded at 30%. So on a steadily busy machine one cut, as at a crash, stood for good.
 In the governor's model, a relay that waits for 35% of the time and is at most 18 ms late still sent only base layers after 20 s. We had no trace of the full-size runs.
 
-**Fix.** A relay that has not been halfway to a cut for 4 s also takes layers back while it waits for up to 60% of the time. `TestACrowdedRelayThatKeepsUpTakesItsLayersBack` shows it.
+**Fix.** A relay that has not been halfway to a cut for 4 s also takes layers back while it waits for up to 60% of the time. `TestAContendedRelayThatKeepsUpTakesItsLayersBack` shows it.
 
 **Cost.** A relay near its limit tries higher layers again, and may be late and cut again. It also opens to new attendees sooner.
 

@@ -11,7 +11,7 @@ The last to leave were those that got a packet in each run, and they then still 
 |---|---|---|
 | Having found that it stutters, the relay waited for its next turn, to hear whether its neighbours do too. | It does not wait if a neighbour's packet arrived in the midst of a stop. | `TestARelayThatStuttersBesideRunningNeighboursSaysSoInThatTurn` |
 | The `move` waited behind the shard's part of that turn, and the reads of all WebSockets. | It is written to up to 512 clients before the loop's next task. | `TestClientsAreToldToMoveBeforeTheRestOfASlowTurn` |
-| A crowded relay excused stops of under 400 ms as a quota's, so it found a stutter after 3 s or never. | Only its waits for a core are excused. | `TestACrowdedMachineExcusesOnlyWaitsForACore` |
+| A crowded relay excused stops of under 400 ms as a quota's, so it found a stutter after 3 s or never. | Only its waits for a core are excused. | `TestAContendedMachineExcusesOnlyWaitsForACore` |
 
 **Result.** In traced runs, the first `move` left 2 ms after the relay had found the stutter, where it had taken up to 2.2 s. Seeds 1 to 3 broke no deadline after the stutter.
 Those three ran side by side, and the lab called them void because its attendees ran late. Seed 1 had 11 late pictures, up to 3.5 s after the scenario's crash, which were not traced.

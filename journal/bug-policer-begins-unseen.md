@@ -24,7 +24,7 @@ or 700 kbps, takes to earn it. Higher layers left only right behind a base packe
 
 ## The fix
 
-The silence is kept on every trunk that has sent a higher layer within a second (`link/hush.go`). No packet waits over 90 ms for it, so replays are not held back.
+The silence is kept on every trunk that has sent a higher layer within a second (`link/guard_interval.go`). No packet waits over 90 ms for it, so replays are not held back.
 
 | Runs that break a promise, in the simulator | Before | After |
 |---|---|---|

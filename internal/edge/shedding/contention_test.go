@@ -156,7 +156,7 @@ func TestALongBurstCostsLayersOnlyIfItIsVeryLate(t *testing.T) {
 
 func TestOneBadBurstCostsAContendedRelayNoLayer(t *testing.T) {
 	r := newRelay(0.3)
-	r.contend(0.9, func(at time.Duration) bool { return at%(10*time.Second) > 8*time.Second && at%(10*time.Second) < 8800*ms })
+	r.contend(0.9, func(at time.Duration) bool { return (at+2000*ms)%(10*time.Second) < 800*ms })
 	burst := r.stopped
 	r.contend(0.4, always)
 	steady := r.stopped
