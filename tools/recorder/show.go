@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
@@ -135,9 +136,26 @@ func loners(r *run) {
 			r.heels(4*second, func() { r.together(relays, func(relay int) { r.split(10*second, relay)() }) }, then)
 		}
 	}
-	r.each(amid([]int{0, 1}, func() { r.crashed(0, []int{0, 1}, 4*second) }),
-		amid([]int{2, 3}, func() { r.together([]int{2, 3}, func(relay int) { r.pause(relay, 8*second) }) }),
-		amid([]int{4, 5}, func() { r.lose(4, 5) }), r.rest)
+	var authors []func()
+	var overtook atomic.Bool
+	for relay := range 6 {
+		t := r.newTalker(relay, guestName(), "host", false)
+		authors = append(authors, func() {
+			time.Sleep(600 * ms)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.Stubborn = true
+			if t.open == nil {
+				t.open = t.post(0)
+				overtook.CompareAndSwap(false, t.open.Acked != nil)
+			}
+		})
+	}
+	r.beside(func() {
+		r.each(amid([]int{0, 1}, func() { r.crashed(0, []int{0, 1}, 4*second) }), amid([]int{2, 3}, func() { r.crashed(0, []int{2, 3}, second, "empty") }),
+			amid([]int{4, 5}, func() { r.lose(4, 5) }), r.rest)
+	}, authors...)
+	r.expect("activity", "some post followed one with no ack", "true", fmt.Sprint(overtook.Load()))
 }
 
 // twoTabs has one subject vote in a busy meeting, and seconds later in a tab beyond a cut, which has been told lower versions.

@@ -165,7 +165,7 @@ func (t *talker) hear(_ *call, m *Message) {
 			}
 		}
 	case m.ID == 0 || m.ID != t.sentAs:
-	case m.Applied && m.Item != nil && !t.open.Item.Anonymous && t.random.IntN(2) == 0: // it gives up, as at a reload
+	case m.Applied && m.Item != nil && !t.open.Item.Anonymous && (t.Stubborn || t.random.IntN(2) == 0): // it gives up, as at a reload
 		t.last, t.open, t.sentAs = &m.Item.Place, nil, 0
 	case m.Reason == "no_quorum" || m.Reason == "rate_limited" || m.Reason == "timed_out":
 		t.sentAs, t.retryAt = 0, t.run.now()+300*ms
