@@ -31,6 +31,8 @@ const (
 	untriedGrowth = 0.025
 	// A download may have all but stageRoom times what sound and the stage take. Their keyframes need the margin.
 	stageRoom = 1.6
+	// The stages win that room back only from beyond its downloadShare of the line.
+	downloadShare = 0.25
 	// A line is open again when it has been paced at openRoom times all that is wanted, with no cut for openSpan.
 	openRoom = 3
 	openSpan = 30 * time.Second
@@ -164,6 +166,9 @@ func (c *controller) stages(viewers int) units.Rate {
 func (c *controller) yield(now mono.Time, stages units.Rate, wait time.Duration) {
 	if c.level < 1/raiseShare && c.rate <= c.capacity.Times(keepShare) {
 		c.capacity = c.capacity.Times(1 / keepShare)
+	}
+	if wait != 0 && c.loss < c.random+steadyLoss/3 { // a download's overflows have made the line no narrower
+		c.capacity = max(c.capacity, c.width.rate().Times(1-downloadShare))
 	}
 	lower := min(c.rate, max(c.capacity, c.rate.Times(testShare))).Times(cutShare)
 	switch again := now.Sub(c.since) < settleSpan; {

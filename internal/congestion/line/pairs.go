@@ -74,6 +74,14 @@ func (w *width) limits(rate units.Rate) bool {
 	return w.steady.Count >= leastPairs && w.steady.rate().Times(testShare*testShare) < rate
 }
 
+// rate is zero unless pairs have shown one, and the latest agree.
+func (w *width) rate() units.Rate {
+	if w.steady.Count < leastPairs || w.sample.Count >= leastPairs {
+		return 0
+	}
+	return w.steady.rate()
+}
+
 // follow returns the former byteTime of a line that has widened, or else zero.
 func (w *width) follow(pairs Pairs) float64 {
 	w.sample.Add(pairs)

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
 )
 
 // holdOffice holds an office at an all-hands to every promise.
-func holdOffice(t *testing.T, seed int, office, audience, rest string) {
+func holdOffice(t *testing.T, seed int, office, audience, rest string) *sim.Result {
 	t.Helper()
 	s, err := scenario.Parse("office", fmt.Appendf(nil, `name: office
 seed: %d
@@ -19,9 +20,11 @@ meetings: [{name: m, %s, senders: {east: 7}, audio: {}, speaker: {every: 4s}, vi
 	if err != nil {
 		t.Fatal(err)
 	}
-	if failure := run(s).Failure(); failure != "" {
+	result := run(s)
+	if failure := result.Failure(); failure != "" {
 		t.Errorf("seed %d: %s", seed, failure)
 	}
+	return result
 }
 
 func TestViewersFillALineWithoutOverflowingIt(t *testing.T) {
@@ -40,7 +43,10 @@ func TestViewersFillALineWithoutOverflowingIt(t *testing.T) {
 func TestALineTakesTheViewersOfADeadOfficeRelayAndGivesThemBack(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 2; seed++ {
-		holdOffice(t, seed, "relays: 1, line: {capacity: 50Mbps, delay: 9ms, loss: 0.3%, queue: 100ms}", "attendees: {branch: 70}, join_over: 3s",
-			"duration: 16s\nevents: [{at: 4s, crash: branch-box-1, silent: true, restart_after: 8s}]")
+		office := holdOffice(t, seed, "relays: 1, line: {capacity: 50Mbps, delay: 9ms, loss: 0.3%, queue: 100ms}", "attendees: {branch: 70}, join_over: 3s",
+			"duration: 16s\nevents: [{at: 4s, crash: branch-box-1, silent: true, restart_after: 8s}]").Clients.Offices[0]
+		if office.OfferedMbps > 1.1*office.CarriedMbps {
+			t.Errorf("seed %d: the line carried %.1f of %.1f Mbps", seed, office.CarriedMbps, office.OfferedMbps)
+		}
 	}
 }
