@@ -6,3 +6,5 @@ Nothing is lost, and the log names the rulings as what is awaited. [The outside 
 **Cause.** A replica's proof is that its digest equals the leaver's. Each new ruling in a partition voids all proofs for it, and a replica gives none while it is syncing.
 
 **What to build.** Proofs could cover only what the leaver held when it began, as a stream's do. Issuers must then stop counting a leaver's disk, also those whose roster is old.
+
+**Shown by** `TestARelayLeavesInAStreamOfRulings`.

@@ -6,3 +6,5 @@ Her relay has had the same inputs as if no host had done anything. In that histo
 Holding every new speaker backstage during any cut would be safe, but would stop meetings that never rehearse.
 
 So she is live on that side and is told so, and the host's reply names that relay in `unreached`. A speaker who has been backstage carries a mark through failovers and reloads, and stays there.
+
+**Shown by** `TestASpeakerWhoJoinsBeyondACutIsBackstage`.
