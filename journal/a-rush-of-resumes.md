@@ -27,7 +27,7 @@ So the last is connected after 1.0 to 1.4 s. A phone's round trips add 0.3 s.
 | Cause | Change |
 |---|---|
 | Moved senders queued among the viewers. The whole meeting waited for them, and then for the keyframe gate. | Senders' joins go first. |
-| A turn read 256 packets, however long it was. The port dropped up to 12,000. | A socket is read for a slice. No run has had a drop since. |
+| A turn read 256 packets, however long it was. The port dropped up to 12,000. | A socket is read for a slice. Only one later run showed drops, on a busy host. |
 | The port remembered 32 unverified checks, so a hello behind more was lost for 200 ms. This is from reading the code. | It remembers one for each client. |
 | A ping that was read with its join waited with it. Up to 450 clients took the relay for dead, and went abroad. | Such a ping passes. |
 | A move was dated when its join left the queue, so a viewer with no marks could not use the keyframe that came meanwhile. | It is dated when the join was read. |
@@ -47,3 +47,16 @@ So the last is connected after 1.0 to 1.4 s. A phone's round trips add 0.3 s.
 Reading every socket before any join starved it further, since those who wait go on pinging.
 
 All threads at all times were tried too. A relay then waits longer for cores, calls itself overloaded, and turns newcomers away in calm time.
+
+## Result
+
+The scenario cut to 25 s, with both its crashes. The earlier build has [only whole runs](twelfth-runs.md#two-relays-a-region), on a quiet host, so the two are not measured alike.
+
+| Seed | Withheld | Last connected, s | Displaced p50 / p99 / worst, s | Worst but for phones, s | Others' worst, s | `resume_3s` |
+|---|---|---|---|---|---|---|
+| 104 | 15 | 1.6 | 1.05 / 1.8 / 3.2 | 2.1 | 1.5 | **3** |
+| 105 | 38 | 2.5 | 1.16 / 2.7 / 3.9 | 3.5 | 2.7 | **17** |
+| 106 | 1 | 1.6 | 1.05 / 1.7 / 2.5 | 1.8 | 1.8 | 0 |
+
+**Both aims are still missed.** Phones play a second or more after the last client has connected, and that is not traced. With free CPU, in the simulator, they are back within 1.64 s on 12 seeds.
+One such run of `harborline.yaml` had 90 core-seconds withheld. It was void, and had 41 violations.

@@ -6,3 +6,5 @@ The promise counts from that first relay, which admits nobody, since its disk al
 The rest goes to clients, which dial the dead regions in turn, and then join a relay that is far away. The simulator's crowd waits for no rulings, and still takes 4.2 s.
 
 To admit sooner could let a removed person in. Clients that dial every region at once, after a whole round of closed ports, were not tried.
+
+Relays that start together on too few cores [are late too](tickets-that-follow.md#large-outages-on-real-processes).

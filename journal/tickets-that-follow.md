@@ -42,3 +42,24 @@ Its worst resume is 0.9 to 1.4 s. So of the 33 frozen seconds at full size, abou
 
 **The floor of a resume.** A stream that lost a packet with its gateway needs a keyframe. If its sender was asked just before, that takes 1.08 s, a frame and the way from the sender: 1.2 to 1.4 s here.
 The same holds for a viewer with no marks, counted from its move.
+
+## Large outages on real processes
+
+These are files of `scenarios/outages`, at full size unless a row says otherwise. Each figure is one run, on five cores of a busy machine. A † marks 8 or 16 cores of a quiet one.
+
+| Case | Aim | Worst resume, s | Besides |
+|---|---|---|---|
+| `zone-silent` | 2 s | 2.17†, 2.25†, 2.32, 2.38, 2.45. It had been 2.34. | 10.0†, 10.7†, 11.8, 12.9 and 13.6 frozen seconds, from 13.0. Nobody refused. |
+| `large-region-silent` | 2 s | 1.62, and 2.81 beside a compiler | |
+| `region-stays-abroad`, for 80 s | 2 s; 99% home in 60 s | 1.38 | All were home. |
+| `half-dead-redial-storm` | 3 s; 5 dials | 1.56†, 2.22 | 2.9† and 3.8 dials an attendee |
+| `half-dead-on-two-cores` at 0.8, on all five | 3 s | 1.88 | |
+| `power-cut` | 3 s | 2.28† (void), **4.03, 4.54** (void), **4.77** | No session lost. At 0.4, 2.64 with a short cut, and **3.58** beside a compiler. |
+| `lossy-trunk` | Overhead of 1.8 | | 1.59 |
+| `region-gone` | No breach | 1.33 | |
+| `region-into-full` | No breach | **3.26**† | [Open](bug-a-silent-region-fills-the-next.md) |
+
+On the busy machine the gain for a silent zone does not show. The other files ran only before these changes. All held but [`power-cut-staggered`](bug-relays-boot-one-by-one.md), and `half-dead-redial-storm` beside a compiler.
+
+**A power cut on five cores breaks `resume_3s`,** as it did before, when one run took 3.49 s. In turn, with a short cut, the earlier build had 692 violations and this one 33. Twenty relays need 0.6 to 0.9 s to start there, and the first few get everybody, a third of them from other regions.
+A client that passes over a far relay which is still starting left nobody abroad, in place of 21%. Its p99 fell from 1.70 to 1.52 s, but its worst rose to 2.58 s. That was one void run, and it was not kept.
