@@ -1,5 +1,8 @@
-package cascade
-
+// Package cascade moves media between relays, as a state machine on top of package mesh. It keeps
+// the directory of sources, sends each source's combined demand towards its home, forwards packets
+// down the tree that this makes, and serves keyframes from its caches. Its taps, the shards of the
+// edge, talk to it in the terms of package feed.
+//
 // # What no stall can break
 //
 // A relay can stop at any instruction, for any time. For media, no two relays' clocks are compared. Timeouts decide only
@@ -25,3 +28,4 @@ package cascade
 //   - A complete list of marks covers 2 s if clocks run at about one rate. A delay only makes a stream start at a newer keyframe.
 //   - Clients see 6 bits of an incarnation, so no packet may outlive 32 reconnections of its sender. Late media is dropped,
 //     and each reconnection takes a save and a handshake.
+package cascade

@@ -1,7 +1,3 @@
-// Package cascade moves media between relays, as a state machine on top of package mesh. It keeps
-// the directory of sources, sends each source's combined demand towards its home, forwards packets
-// down the tree that this makes, and serves keyframes from its caches. Its taps, the shards of the
-// edge, talk to it in the terms of package feed.
 package cascade
 
 import (

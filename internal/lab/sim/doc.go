@@ -9,7 +9,7 @@
 //
 //   - enters_once: no packet is sent to a region or a relay twice, even in a fault, unless the first copy met a dead process.
 //   - one_link: two links carry one trunk's media only while one drains, or the network keeps them apart.
-//   - nothing_left: after everybody has left, every relay forgets them.
+//   - nothing_left: after everybody has left, every relay forgets them. Sessions get 2 minutes more while a region has no majority.
 //   - rulings_hold: all relays end with the same rulings and pin. None was refused, or is known to precede an acknowledged one.
 //   - reported: with a webhook, every meeting and source gets its two events, once, in order and with its own dates.
 //
