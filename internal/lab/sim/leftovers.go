@@ -12,14 +12,14 @@ import (
 // life of a directory entry, after a client's last try to leave.
 const emptyLimit = 35 * time.Second
 
-// checkNothingLeft waits a lease longer for sessions, but only while a region has no majority. A leave that cannot be
+// checkNothingLeft waits a lease longer for the sessions of a cell with no majority, while a region has none. A leave that cannot be
 // saved is tried for that long, since its session could otherwise resume when the cell is back.
 func (w *world) checkNothingLeft() {
 	w.result.Promises[NothingLeft].Checked++
 	began := w.now
-	check := func(limit time.Duration, mayHoldSessions bool) bool {
-		w.await(limit, time.Second, func() bool { return w.leftovers(mayHoldSessions) == "" })
-		left := w.leftovers(mayHoldSessions)
+	check := func(limit time.Duration, inOutage bool) bool {
+		w.await(limit, time.Second, func() bool { return w.leftovers(inOutage) == "" })
+		left := w.leftovers(inOutage)
 		if left != "" {
 			w.violate(NothingLeft, "%v after everybody left, %s", w.now.Sub(began), left)
 		}
@@ -31,18 +31,29 @@ func (w *world) checkNothingLeft() {
 }
 
 // leftovers names a running relay that holds something of a meeting, or is empty.
-func (w *world) leftovers(mayHoldSessions bool) string {
+func (w *world) leftovers(inOutage bool) string {
 	for _, h := range w.hosts {
 		if !h.running() {
 			continue
 		}
 		census := h.process.cascade.Census()
-		held, _ := h.process.sessions.Size()
-		if census.Meetings+census.Sources+census.Branches+census.Packets > 0 || held > 0 && !mayHoldSessions {
+		held := len(slices.DeleteFunc(h.process.sessions.HeldCells(), func(cell quorum.Cell) bool { return inOutage && w.cannotSave(cell) }))
+		if census.Meetings+census.Sources+census.Branches+census.Packets+held > 0 {
 			return fmt.Sprintf("%s has %+v and holds %d sessions", h.Name, census, held)
 		}
 	}
 	return ""
+}
+
+// cannotSave reports whether at most half of a cell runs.
+func (w *world) cannotSave(cell quorum.Cell) bool {
+	running := 0
+	for _, h := range w.hosts {
+		if h.running() && slices.Contains(cell.Members(), h.ID) {
+			running++
+		}
+	}
+	return 2*running <= len(cell.Members())
 }
 
 // majorityIsDown reports whether at most half of some region's relays run.

@@ -75,6 +75,14 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 // Size returns how many records this relay holds for clients, and how many it stores as a member.
 func (n *Node) Size() (held, stored int) { return n.holders.size, n.replica.size }
 
+// HeldCells has the cell of each record that it holds.
+func (n *Node) HeldCells() (cells []Cell) {
+	for h := range n.holders.all() {
+		cells = append(cells, h.cell)
+	}
+	return cells
+}
+
 // Receive handles a datagram from another relay. It does not keep packet.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	h, body, err := parsePacket(packet)

@@ -129,6 +129,9 @@ func (s *Store) Saved(err error) {
 // Size counts the records that this relay holds for clients, and those that it stores. Only the Driver may ask, between turns.
 func (s *Store) Size() (held, stored int) { return s.node.Size() }
 
+// HeldCells is quorum.Node's, and may be called when Size may.
+func (s *Store) HeldCells() []quorum.Cell { return s.node.HeldCells() }
+
 // Ready is closed once the store has been refilled after its start, and can save a new session.
 func (s *Store) Ready() <-chan struct{} { return s.ready }
 
