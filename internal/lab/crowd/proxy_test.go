@@ -52,7 +52,7 @@ func throughProxy(t *testing.T, sent [][]byte) (flow *mediaproxy.Flow, wrapped [
 	relay, client := listen(addresses[0]), listen(addresses[1])
 	var proxies [2]*mediaproxy.Proxy
 	hoststest.Each(t, 2, func(host int) (err error) {
-		proxies[host], err = mediaproxy.Start(t.Context(), groups[host], []uint16{addresses[0].Port()})
+		proxies[host], err = mediaproxy.Start(t.Context(), groups[host], []uint16{addresses[0].Port()}, true)
 		return err
 	})
 	flow = mediaproxy.NewFlow(1, addresses[0].Port())

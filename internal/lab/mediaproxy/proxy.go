@@ -30,6 +30,7 @@ const (
 type Proxy struct {
 	members hosts.Members
 	ports   []uint16
+	gro     bool // as for the clients' own sockets, since it changes what a relay's sends cost
 	outside *udp.Socket
 	waiter  *udp.Waiter
 	reader  *udp.Reader
@@ -58,7 +59,7 @@ type standIn struct {
 }
 
 // Start is called on every host, and listens on UDP at its address. It passes datagrams on only from the others, and to these ports of its own.
-func Start(ctx context.Context, group *hosts.Group, ports []uint16) (*Proxy, error) {
+func Start(ctx context.Context, group *hosts.Group, ports []uint16, gro bool) (*Proxy, error) {
 	pipes := map[int]*pipe{}
 	for host := range group.Count() {
 		if host == group.Self {
@@ -79,7 +80,7 @@ func Start(ctx context.Context, group *hosts.Group, ports []uint16) (*Proxy, err
 		return nil, errors.Join(err, outside.Close())
 	}
 	p := &Proxy{
-		members: group.Members, pipes: pipes, ports: ports, outside: outside, waiter: waiter, reader: udp.NewReader(readBatch), writer: udp.NewWriter(),
+		members: group.Members, pipes: pipes, ports: ports, gro: gro, outside: outside, waiter: waiter, reader: udp.NewReader(readBatch), writer: udp.NewWriter(),
 		flows: map[flowKey]*standIn{}, sockets: map[int]*standIn{}, done: make(chan error, 1),
 	}
 	for _, pipe := range pipes {
@@ -148,7 +149,7 @@ func (p *Proxy) standInFor(key flowKey) (*standIn, error) {
 	if s := p.flows[key]; s != nil {
 		return s, nil
 	}
-	socket, err := udp.Listen(netip.AddrPortFrom(p.members.Address(), 0), udp.Options{GRO: true, Timestamps: true})
+	socket, err := udp.Listen(netip.AddrPortFrom(p.members.Address(), 0), udp.Options{GRO: p.gro, Timestamps: true})
 	if err != nil {
 		return nil, err
 	}

@@ -144,7 +144,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		return nil, err
 	}
 	if r.Hosts.Count() > 1 {
-		proxy, startErr := mediaproxy.Start(ctx, r.group, mediaPorts(cluster))
+		proxy, startErr := mediaproxy.Start(ctx, r.group, mediaPorts(cluster), !r.NoGRO)
 		if startErr != nil {
 			return nil, startErr
 		}
