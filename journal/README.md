@@ -394,7 +394,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
 - [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md)
-- [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md)
+- [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
+- [A leaver that is back with an empty disk counts as a lost disk](bug-an-empty-rejoin-counts-as-a-lost-disk.md) **Open**
+- [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md) **Open**

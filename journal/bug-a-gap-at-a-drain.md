@@ -34,3 +34,7 @@ Now a replay goes first if its own silence is over sooner. `TestABaseLayersRepla
 | With 1%, where "before" also lacks some other changes | 51 of 75 | 23 of 75 |
 
 The rest is open. In one of the 75 a viewer moved as asked to a relay that had just started, in the middle of a keyframe, and one tile stood for 1,272 ms. That is not traced.
+
+## All relays at once
+
+When the nine relays of a file [drain together](joining-and-leaving.md#clients-that-move-twice), gaps are about a second. That is not traced either. `TestAllListedRelaysDrainAtOnceWithNoLongGap` shows it, on 2 of its first 8 seeds.

@@ -12,7 +12,9 @@ The index leaves a source out from 1 s after the first hearing of a ruling that 
 | The near recorder names the muted sources | It never learns of one that begins beyond the cut. |
 | Go by the ruling's own date | Relays' clocks may be a minute apart, so every mute could hide a minute of speech. |
 
-**Limits.** A mute through the API, on a side with no host, sender or recorder, counts from when the cut heals. Up to 3 s before an unmute are played, and up to 10 s of pictures after one can wait for a keyframe.
+**Open.** A mute through the API, on a side with no host, sender or recorder, counts from when the cut heals. `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` shows it.
+
+**Limits.** Up to 3 s before an unmute are played, and up to 10 s of pictures after one can wait for a keyframe.
 A relay of the release before plays everything.
 A source whose sender is a host at any time of the recording is never left out for being sent back. At first only its first role counted, so playback [lost a speaker who became a host](twelfth-check.md).
 

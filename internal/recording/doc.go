@@ -1,7 +1,7 @@
 // Package recording is a recording's stored format, and the rules by which its copies are made into one.
 //
 // A recording has one clock, which starts at zero. It is cut into windows of PieceSpan, and a piece holds the samples of one
-// window as their senders made them. A window in which no source was live has no piece, and is left out of what is played.
+// window as their senders made them. A window in which no source was live is left out of what is played.
 //
 // A sample is known by its Stream and Seq, whichever relay took it down. So:
 //   - a copy only grows, by its own recorder's samples and by those that it lacks of another copy's (merge.go);

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/signal/token"
 )
 
@@ -96,6 +97,14 @@ func TestAPathThatPassesChecksAndNoMediaGivesWayToTCP(t *testing.T) {
 }
 
 func TestAPlainPlayerIsGivenTCPAfterAPathHasPassedOnlyChecks(t *testing.T) {
+	playWhereOnlyChecksPass(t, true)
+}
+
+func TestAPlainPlayerThatNeverRetriesPlaysWhereOnlyChecksPass(t *testing.T) {
+	known.TimedBug(t, "bug-a-stalled-handshake-and-tcp", func(t *testing.T) { playWhereOnlyChecksPass(t, false) })
+}
+
+func playWhereOnlyChecksPass(t *testing.T, retries bool) {
 	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))
 	w.Speaker("red", "east-1").Do("meeting.takeFloor()")
 	player := w.Person()
@@ -107,7 +116,7 @@ func TestAPlainPlayerIsGivenTCPAfterAPathHasPassedOnlyChecks(t *testing.T) {
 		const connection = new RTCPeerConnection();
 		window.meeting = { sources: [], stats: () => connection.getStats() };
 		connection.oniceconnectionstatechange = () => {
-			if (connection.iceConnectionState !== "disconnected") return;
+			if (connection.iceConnectionState !== "disconnected" || !%s) return;
 			connection.close();
 			void play();
 		};
@@ -116,7 +125,7 @@ func TestAPlainPlayerIsGivenTCPAfterAPathHasPassedOnlyChecks(t *testing.T) {
 		const headers = { "Content-Type": "application/sdp", Authorization: "Bearer " + %s };
 		const reply = await fetch(%s, { method: "POST", headers, body: connection.localDescription.sdp });
 		await connection.setRemoteDescription({ type: "answer", sdp: await reply.text() });
-	})()`, w.Token("player", token.Audience), w.URL("east-1")+"/whep/"+rig.MeetingName)
+	})()`, retries, w.Token("player", token.Audience), w.URL("east-1")+"/whep/"+rig.MeetingName)
 	player.Await("[...(await meeting.stats()).values()].some(({ framesDecoded }) => framesDecoded > 0)")
 	player.Expect("tcp", transport)
 	t.Logf("it played over TCP after %v", time.Since(began))

@@ -195,7 +195,7 @@ func forEachChurn(t *testing.T, test func(t *testing.T, seed uint64)) {
 	}
 }
 
-// A rejoin with an empty disk and a bad disk besides could be most of a cell, so each seed has one of the two.
+// Each seed has a bad disk or rejoins with empty ones. For both, see journal/bug-an-empty-rejoin-counts-as-a-lost-disk.md.
 func TestNoSessionIsLostToLeavesRejoinsCutsPowerCutsAndOneBadDisk(t *testing.T) {
 	t.Parallel()
 	forEachChurn(t, func(t *testing.T, seed uint64) {
@@ -212,7 +212,7 @@ func TestNoSessionIsLostToLeavesRejoinsCutsPowerCutsAndOneBadDisk(t *testing.T) 
 func TestNoViewGoesBackThoughAnyDiskIsLostBesideLeaves(t *testing.T) {
 	t.Parallel()
 	forEachChurn(t, func(t *testing.T, seed uint64) {
-		c := playChurn(t, seed, []faults{{badDisks: 14, emptyRejoins: true, loss: 0.1}, {badDisks: 1, rollsBack: true, loss: 0.1}}[seed%3/2])
+		c := playChurn(t, seed, []faults{{badDisks: 14, emptyRejoins: true, loss: 0.1}, {badDisks: 1, rollsBack: true, emptyRejoins: seed%2 == 0, loss: 0.1}}[seed%3/2])
 		for _, client := range c.clients {
 			_, _ = c.resumeOn(c.any(), client) // which checks what it finds
 		}
