@@ -55,3 +55,37 @@ An office relay has its machine to itself, so it now starts a shard for each 100
 | 800, 9 | 100 | 14, 18 |
 | 230, 4 | 230 | 12, 20 |
 | 230, 4 | 80 | 13 to 19, 18 to 23 |
+
+## Beside a download
+
+A download keeps the viewers waiting, so the new test fails there, and the test by losses that follows starts from a lower capacity. BBR's overflows lowered it further.
+While loss is light and a queue stands, the capacity is now at least three quarters of the pairs' width. Beside a real BBR download the median stage froze for 15% and 86% of the time without that, and 0% with it, in one run.
+**It is still a loss in the simulator,** with CUBIC and a new speaker every 2 s. Over 12 seeds the stage share was 0.80 before this work, 0.66 without that floor, and 0.72 with it. Tiles that skip ahead cost about 0.04 of that. To exempt the last speaker gained nothing.
+
+## Where it stands
+
+| 80 viewers, `scenarios/shared-line.yaml`, three new seeds | Stage share | Sound lost | Line used |
+|---|---|---|---|
+| 40 Mbps, with a queue of 50 or 300 ms | 0.998 to 1 | 0 | 91% |
+| The same with a policer | 0.994 to 1 | Up to 0.3% | 90% |
+| 20 Mbps | 0.64 to 0.71 | Up to 0.3% | 95% |
+
+| 80 real clients on 40 Mbps, one speaker, one run each | Sound | Median stage frozen | The download's share |
+|---|---|---|---|
+| Alone | 100% | 0 | |
+| Beside CUBIC | 99.8% | 0 | 38% |
+| Beside BBR | 98.1% | 0 | 36% |
+
+| `scenarios/office-relays.yaml` | Violations | Worst office's stage share | Its lost sound |
+|---|---|---|---|
+| Simulated at full size, seeds 2 to 6, before the floor above | One, of 4 packets in an office's first seconds | 0.952 to 0.979 | Up to 1.0% |
+| Processes, 14 offices and 780 attendees on 9 busy cores | 24 `base_last` while joining | 0.951 | 0.8% |
+
+In that run tiles stood for a second, at one moment and on two relays, beside higher layers, probably because stages go first on the pacer. A base layer that has stood for 400 ms now goes with the stages. No run has confirmed that this was the cause.
+
+| Frozen seconds, three seeds | Before | After, with other work of the same release |
+|---|---|---|
+| `ordinary-lines`, a tenth of its audience | 2.5 to 2.6 | 1.5 to 1.9 |
+| `worse-lines`, a quarter | 5.1 to 5.2 | 4.5 to 5.0 |
+| `policers`, a quarter | 1.5 to 2.3 | 1.4 to 1.5 |
+| `all-lossy` | 12.4 to 14.4 | The same |

@@ -118,7 +118,7 @@ func (sub *Subscriber) nextOnLine(now mono.Time, standIn *slot) (next *slot, fir
 		u := tilesAfter
 		if rank == 0 && s.Frame.Key() && !s.MidFrame() && (standIn != nil || !sub.mile.line.grant.Roomy()) {
 			u = stageKeyframe
-		} else if rank == 0 || s == standIn {
+		} else if rank == 0 || s == standIn || s.starves(now) {
 			u = stageFirst
 		}
 		if next == nil || u < first || u == first && s.turn(now) < next.turn(now) {
@@ -126,6 +126,11 @@ func (sub *Subscriber) nextOnLine(now mono.Time, standIn *slot) (next *slot, fir
 		}
 	}
 	return next, first
+}
+
+// starves reports whether a base layer has stood for long while stages may be taking the line for higher ones.
+func (s *slot) starves(now mono.Time) bool {
+	return s.Playing == protocol.Low && !s.sub.mile.line.grant.BasesOnly() && now.Sub(max(s.sentAt, s.frameAt)) > 2*freeze
 }
 
 // lastOnFullLine reports whether the slot is a tile on a line that has next to nothing to spare, so that it would not catch up.
