@@ -1,5 +1,7 @@
 # A switch on a full machine
 
+**Partly overturned:** [late flushes are now brief, and tiles start from renewed keyframes](brief-flushes.md).
+
 **Problem.** With the whole all-hands on 32 cores, a new speaker took 155 ms at p50 and 700 at p99, and viewers had their layer for 0.96 of the time. The aims are a p99 of 150 ms and 0.995. **Both are still missed.**
 
 **Method.** `harborline.yaml`, seed 72, on a 32-core AMD EPYC. Short runs have no faults, 10 to 14 s of joining and 15 s after it, so six switches. Each figure is one run.
