@@ -19,6 +19,7 @@ Each build ran under its own lab on a quiet 32-core EPYC, side by side or in tur
 | Violations | 7 of `resume_3s`, 0 | **12 and 2 of `base_last`** |
 
 **`short-of-cpu` is worse, and that is not traced.** Under a quota most flushes are late, so brief ones are the first suspect.
+They and renewed keyframes are now off under a quota. No valid run has followed. In a void one, the examples of `base_last` were at the crash, on the relay that took the joins.
 `ordinary-lines` in the simulator, on two seeds, went from 3.0 and 2.8 frozen seconds to 2.3 and 2.8.
 
 **At full size no gain is shown.** The one whole run, of seed 101, was just void, and its host withheld 56 core-seconds. It had one violation of `base_last`.

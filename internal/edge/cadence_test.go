@@ -59,6 +59,16 @@ func TestALateShardSendsOneFrameOfEachPictureAndThenTheRest(t *testing.T) {
 	}
 }
 
+func TestUnderAQuotaALateShardSendsAllAtOnce(t *testing.T) {
+	w, v := newPackedWorld(t)
+	w.shard.SetQuota(true)
+	w.stalled = w.now.Add(180 * ms)
+	w.run(time.Second)
+	if frames := v.frames(1, w.stalled); frames[1].at != frames[0].at {
+		t.Errorf("the second frame left %v after the first", frames[1].at.Sub(frames[0].at))
+	}
+}
+
 func TestAShardThatIsAlwaysLateFallsNoFurtherBehind(t *testing.T) {
 	w, v := newPackedWorld(t)
 	start := w.now

@@ -154,6 +154,9 @@ func (s *Shard) Hurried() bool { return s.scheduler.Hurried() }
 // SetPacked says whether the relay has so many clients that a send is worth a frame's delay of the stage.
 func (s *Shard) SetPacked(packed bool) { s.scheduler.SetPacked(packed) }
 
+// SetQuota says whether a CPU quota holds the relay back.
+func (s *Shard) SetQuota(quota bool) { s.scheduler.SetQuota(quota) }
+
 // Shed says how much the relay has the CPU to send.
 func (s *Shard) Shed(now mono.Time, share shedding.Share) { s.scheduler.Shed(now, share) }
 

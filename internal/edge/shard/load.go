@@ -242,6 +242,7 @@ func (l *loop) adopt(e economy) {
 	}
 	l.post(func(now mono.Time) {
 		l.shard.SetPacked(e.packed)
+		l.shard.SetQuota(e.capped && !e.contended)
 		if e.share != l.economy.share {
 			l.shard.Shed(now, e.share)
 		}

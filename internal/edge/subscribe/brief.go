@@ -14,10 +14,13 @@ import (
 // briefFor bounds the delay that this adds. After so long behind, a client is sent all that there is.
 const briefFor = 400 * time.Millisecond
 
+// SetQuota says whether a CPU quota holds the relay back. Its lateness is then no passing burst, so it neither keeps flushes brief nor renews keyframes.
+func (s *Scheduler) SetQuota(quota bool) { s.quota = quota }
+
 // beginBrief decides whether this flush is brief. A limited last mile has its pacer for that, and a relay that is giving layers up needs the fewest sends.
 func (sub *Subscriber) beginBrief(now mono.Time) {
 	late := sub.cadence.pressed && now.Sub(sub.scheduler.wakes[sub.place]) > frameHold
-	sub.brief = (late || sub.scheduler.urgent) && !sub.cadence.short && !sub.mile.limited && now.Sub(sub.caughtUpAt) < briefFor
+	sub.brief = (late || sub.scheduler.urgent) && !sub.cadence.short && !sub.scheduler.quota && !sub.mile.limited && now.Sub(sub.caughtUpAt) < briefFor
 }
 
 // hasHadItsFrame reports whether the slot may begin no other in this flush.

@@ -32,7 +32,7 @@ func (m *Meeting) noteTileStart(now mono.Time) {
 
 // renewed reports whether a layer's keyframe is being kept in the cache.
 func (src *Source) renewed(now mono.Time, layer protocol.Layer) bool {
-	return now < src.meeting.renewUntil && layer == protocol.Low && src.Kind == media.Camera
+	return now < src.meeting.renewUntil && layer == protocol.Low && src.Kind == media.Camera && !src.meeting.scheduler.quota
 }
 
 // renew follows each frame.
