@@ -15,7 +15,8 @@ Simulated: that scenario's silent region alone, with 48 phones in it, on seeds 1
 | And that opening lasts until a picture has been reported. Not kept. | 8 | 2.77 to 3.29 |
 
 The scenario itself, cut to 36 s with its three crashes, now holds in the simulator on seeds 110 to 114, at 3% of its audience.
-Four real runs at a fifth, two at a time on one busy machine, were void and had 1,400 to 9,800 violations.
+On real processes at a quarter, seeds 110 to 112 had 4, 2 and 0 breaches, and a worst resume of 3.17 s. All three were void, on a busy host.
+Four more at a fifth, two at a time on that machine, were void too, and had 1,400 to 9,800 violations.
 
 **What is left.** Silence takes 0.65 s to tell, the dead neighbours 0.25 s, and the far dial and join 0.35 s. The gate, and a round trip to a far sender, bring that to 2.8 s. One lost packet or TCP segment then adds 0.2 s.
 The browser's dials do not race yet.
