@@ -177,7 +177,7 @@ func (a *acceptor) resolveAll(now mono.Time) {
 	for rep := range a.replica.all() {
 		a.resolve(now, rep)
 		if rep.doubt != nil {
-			a.doubts = a.doubts || a.canBeVouchedFor(&rep.cell)
+			a.doubts = a.doubts || a.canBeVouchedFor(rep)
 			for _, member := range rep.cell.Members() {
 				inDoubt[member] = true
 			}
@@ -197,15 +197,18 @@ func (a *acceptor) lacksVouchers(cell Cell) bool {
 	return !allMerged && bits.OnesCount8(sure) < a.vouchersNeeded(&cell)
 }
 
-// canBeVouchedFor is false of a cell that has too few other members left in the file. A doubt there lasts as long as its record.
-func (a *acceptor) canBeVouchedFor(cell *Cell) bool {
-	gone := 0
-	for _, member := range cell.Members() {
+// canBeVouchedFor is false if a member has left the file, and too few others may be sure. Such a doubt lasts as long as its record.
+func (a *acceptor) canBeVouchedFor(rep *replica) bool {
+	able, _ := a.vouchers(&rep.cell)
+	able = able&^rep.doubt.unsure | a.vouchersOf(rep)
+	for i, member := range rep.cell.Members() {
 		if !a.roster.stays(member) {
-			gone++
+			able &^= 1 << i
+		} else if member != a.config.Self && !a.peers.byID[member].merged() {
+			able |= 1 << i
 		}
 	}
-	return gone == 0 || int(cell.size)-1-gone >= a.vouchersNeeded(cell)
+	return rep.cell.count(a.roster.stays) == int(rep.cell.size) || bits.OnesCount8(able) >= a.vouchersNeeded(&rep.cell)
 }
 
 // Lost reports whether the holder's record can take no more writes. Its latest write is then only in its memory.
