@@ -401,6 +401,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md) **Open**
+- [A former connection retires a session](bug-a-former-connection-retires-a-session.md) **Open**
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)

@@ -54,7 +54,7 @@ func (c *checker) checkPaths() {
 		c.Checked["one_copy"]++
 		short := h.ID
 		short.Seq &= 0xffff
-		if !sent[Sent{ID: short, Timestamp: h.Timestamp}] {
+		if !sent[Sent{ID: short, Timestamp: h.Timestamp}] && !c.ingested(h.ID.Source) {
 			c.violate("one_copy", h.At, "no sender sent %s", c.describe(path))
 		}
 		again := slices.ContainsFunc(before, func(e *Hop) bool { return e.trunk() == h.trunk() })

@@ -29,7 +29,7 @@ func (c *checker) watchers() (all []*Person) {
 // edited is the kind of a watcher from whom a mute holds beyond a cut too.
 const edited = "edited"
 
-// editsOut allows a recorder 2 s to be started on the host's side. The 3 s before an unmute may be played.
+// editsOut allows the documented 1 s, and 2 s for a recorder to start on the host's side. The 3 s before an unmute may be played.
 func (r Ruling) editsOut(at T) bool {
 	return r.Reply == "ack" && at > r.To+limit && (r.Lifted.From == 0 || at < r.Lifted.From-limit)
 }
@@ -54,7 +54,9 @@ func (c *checker) checkRecordings() {
 				c.judgeStage(take, p)
 				c.judgeFilms(p)
 			}
-			earlier = has
+			if !p.Earlier { // which plays what was muted beyond a cut
+				earlier = has
+			}
 		}
 		if c.Webhook && !take.Deleted && !slices.ContainsFunc(c.Events, func(e Event) bool { return e.Taken && e.Recording.ID == take.ID }) {
 			c.violate("recordings", take.To, "no webhook says that %s is ready", take.ID)
@@ -113,7 +115,8 @@ func (c *checker) owed(take *Take, t Tag) bool {
 		from = c.healed(from)
 	}
 	muted := slices.ContainsFunc(c.Rulings, func(r Ruling) bool {
-		return r.Person == int(t.Sender) && at > r.From && (r.Lifted.To == 0 || at < r.Lifted.To)
+		mayApply := r.Reply == "ack" || r.Reply == "no_quorum" || r.Reply == undecided
+		return mayApply && r.Person == int(t.Sender) && (r.Kind == "microphone") == (t.Layer == voice) && at > r.From && (r.Lifted.To == 0 || at < r.Lifted.To)
 	})
 	return !muted && at > from+second && at < take.To-second && !c.dark(at, at+2500*ms)
 }

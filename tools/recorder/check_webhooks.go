@@ -19,7 +19,7 @@ type subject struct {
 type life struct {
 	Span
 	seen bool // a relay listed it, so it must be reported
-	gaps int  // times that all had left before the next came
+	gaps int  // times that all had left before the next came, or that it was unmuted
 }
 
 // lives runs from the first join to the last leave, or to never.
@@ -50,7 +50,8 @@ func (c *checker) lives() map[subject]life {
 			listed := slices.ContainsFunc(p.Log, func(l Logged) bool {
 				return slices.ContainsFunc(l.M.Sources, func(s Source) bool { return s.ID == source })
 			})
-			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, 0})
+			unmuted := slices.ContainsFunc(c.Rulings, func(r Ruling) bool { return r.Person == number && r.Lifted.From != 0 })
+			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, int(bit(unmuted, 0))})
 			add(subject{meeting: p.Room}, life{span, listed, 0})
 		}
 	}

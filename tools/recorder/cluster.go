@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -140,16 +141,17 @@ func (c *cluster) begin() error {
 }
 
 func (c *cluster) awaitReady(relay int, patience T) error {
-	client := http.Client{Timeout: second}
+	client, trouble := http.Client{Timeout: second}, []byte("no reply")
 	for until := time.Now().Add(patience); time.Now().Before(until); time.Sleep(50 * ms) {
 		if resp, err := client.Get(c.url(relay) + "/readyz"); err == nil {
+			trouble, _ = io.ReadAll(resp.Body)
 			resp.Body.Close()
 			if resp.StatusCode == http.StatusOK {
 				return nil
 			}
 		}
 	}
-	return fmt.Errorf("%s did not become ready; see its log in %s", relayName(relay), c.dir)
+	return fmt.Errorf("%s did not become ready (%q); see its log in %s", relayName(relay), trouble, c.dir)
 }
 
 // upgrade has a relay start as the build under test from now on.

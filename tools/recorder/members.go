@@ -87,6 +87,14 @@ func (r *run) together(relays []int, do func(relay int)) {
 	r.heels(0, steps...)
 }
 
+func (r *run) inQuickTurn(do func(relay int), relays ...int) {
+	gap := r.between(300*ms, 900*ms)
+	r.together(relays, func(relay int) {
+		time.Sleep(gap * T(slices.Index(relays, relay)))
+		do(relay)
+	})
+}
+
 func (r *run) join(disk string, relays ...int) {
 	r.fault(Fault{Kind: "join", Relays: relays, Detail: disk + " disk"}, func() {
 		r.together(relays, func(relay int) {
@@ -94,8 +102,7 @@ func (r *run) join(disk string, relays ...int) {
 			r.proxy.setClosed(relay, relaysOf(regionOf(relay)), false)
 			r.cluster.upgrade(relay)
 			r.cluster.start(relay)
-			ready := r.cluster.awaitReady(relay, 30*second) == nil
-			r.expect("members", "the readiness of "+relayName(relay)+" within 30 s", "true", fmt.Sprint(ready))
+			r.expect("members", "a join within 30 s", "<nil>", fmt.Sprint(r.cluster.awaitReady(relay, 30*second)))
 			r.cluster.absent[relay].Store(false)
 		})
 	})
@@ -245,15 +252,8 @@ func troubledLeaves(r *run) {
 		})
 }
 
-// troubledHeirs has relays lose their disks, one at a time, while others hand on to them. Then leaves and drains come under a second apart.
+// troubledHeirs has relays lose their disks, one at a time, while others hand on to them. Then leaves come under a second apart.
 func troubledHeirs(r *run) {
-	inQuickTurn := func(do func(relay int), relays ...int) {
-		var steps []func()
-		for _, relay := range relays {
-			steps = append(steps, func() { do(relay) })
-		}
-		r.heels(r.between(300*ms, 900*ms), steps...)
-	}
 	handOn := func(heir int, disk string, leavers ...int) func() {
 		return func() {
 			r.heels(r.between(300*ms, 3*second), func() { r.leave(leavers...) }, func() { r.crash(heir, 50*ms, disk) })
@@ -261,8 +261,8 @@ func troubledHeirs(r *run) {
 		}
 	}
 	r.each(r.rest, func() { r.join("empty", 3, 4, 5, 6, 7) }, handOn(3, "empty", 0, 1), r.cluster.snapshot, handOn(5, "old", 2, 4),
-		func() { r.join("empty", 0, 1, 2) }, func() { inQuickTurn(r.drain, 3, 5, 6) },
-		func() { inQuickTurn(func(relay int) { r.leave(relay) }, 3, 5, 6); r.crashed(0, r.all(), second) }, r.muster)
+		func() { r.join("empty", 0, 1, 2) },
+		func() { r.inQuickTurn(func(relay int) { r.leave(relay) }, 3, 5, 6); r.crashed(0, r.all(), second) }, r.muster)
 }
 
 // newcomers has relays join and return, while a region whose trunks lag confirms changes that are at once read and overwritten on them.

@@ -153,6 +153,7 @@ func loners(r *run) {
 	}
 	r.beside(func() {
 		r.each(amid([]int{0, 1}, func() { r.crashed(0, []int{0, 1}, 4*second) }), amid([]int{2, 3}, func() { r.crashed(0, []int{2, 3}, second, "empty") }),
+			amid([]int{2, 3}, func() { r.together([]int{2, 3}, func(relay int) { r.pause(relay, 8*second) }) }),
 			amid([]int{4, 5}, func() { r.lose(4, 5) }), r.rest)
 	}, authors...)
 	r.expect("activity", "some post followed one with no ack", "true", fmt.Sprint(overtook.Load()))

@@ -172,6 +172,7 @@ func newPeer(t *tap, receive func(packet []byte), turn ...webrtc.ICEServer) *web
 	if len(turn) > 0 {
 		config = webrtc.Configuration{ICEServers: turn, ICETransportPolicy: webrtc.ICETransportPolicyRelay}
 		s.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeTCP4})
+		s.SetRelayAcceptanceMinWait(0)
 	}
 	s.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	s.SetICETimeouts(30*time.Second, 30*time.Second, time.Second)

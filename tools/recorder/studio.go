@@ -22,7 +22,14 @@ const studioRoom = "idle-studio"
 // Feed is when a viewer behind TURN got the end of a frame from `trunkline ingest`, while it was owed them.
 type Feed struct {
 	Span
-	Frames []T
+	Frames  []T
+	Sources []Source
+}
+
+func (c *checker) ingested(source uint32) bool {
+	return slices.ContainsFunc(c.Feeds, func(f Feed) bool {
+		return slices.ContainsFunc(f.Sources, func(s Source) bool { return s.ID == source })
+	})
 }
 
 func (c *checker) checkFeeds() {
@@ -127,6 +134,11 @@ func (r *run) watchByTURN(ctx context.Context, relay int, join Message, feed *Fe
 	if c.ask(join) == "ack" {
 		c.awaitFor(time.Hour, func(m Message) bool { return m.Type == "closed" })
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range c.heard {
+		feed.Sources = append(feed.Sources, m.Sources...)
+	}
 	return c.resume
 }
 
@@ -145,7 +157,7 @@ func feedFaults(r *run) {
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.rec.Feeds = append(r.rec.Feeds, Feed{Span{from, r.now()}, feed.Frames})
+		r.rec.Feeds = append(r.rec.Feeds, Feed{Span{from, r.now()}, feed.Frames, feed.Sources})
 	}, func() {
 		home.Store(int32(r.anyRelay()))
 		join.Resume = r.watchByTURN(ctx, int(home.Load()), join, &feed)

@@ -82,7 +82,7 @@ var tapedPlants = []plant{
 		r.Films[0].Samples[1].Captured = r.End + 4*second
 	})},
 	{"recording_whole", "a voice stays out after its unmute", func(r *Record) bool {
-		r.Rulings = []Ruling{{Type: "mute", Reply: "ack", Lifted: Span{ms, 2 * ms}}}
+		r.Rulings = []Ruling{{Type: "mute", Kind: "microphone", Reply: "ack", Lifted: Span{ms, 2 * ms}}}
 		return gap(voice, 2*second)(r)
 	}},
 	{"versions", "a relay that is not new is excused as one", always(func(r *Record) { r.Calls[0].Unreached = []string{newRelays} })},
