@@ -20,3 +20,9 @@ A third fault, in which a trunk was taken for thin under a quota, no longer show
 
 On real processes, two of five seeds of `short-of-cpu.yaml` had tiles return 3.0 to 3.2 s after a relay began to stutter. In the one that was traced, the region had two relays.
 The sound one took the region for split, and gave its trunks to the one that stuttered. That case [is mended](bug-stutterer-outranks-its-neighbour.md).
+
+## A long stall just after a join
+
+`TestStallsNeverPutHigherLayersBeforeBaseLayers` keeps frames for 1.3 s, where a relay keeps them for 1.9. With 1.9, stalls of up to 2.5 s from a viewer's join on break `base_last` on lines of 1.4 and 6 Mbps.
+On the latter, 32 of 69 base packets overflow beside 4 higher ones. We think that the whole backlog leaves before the line has been measured. It is not traced, and 93fcb809 has it too.
+`TestALongStallJustAfterAJoinOverflowsNoThinLine` shows it.

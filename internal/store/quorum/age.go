@@ -32,17 +32,17 @@ func (a *acceptor) age(now mono.Time) age { return ageOf(min(now, a.ageStops).Su
 
 // keepAging has the age go on, from where it may have stopped, for as long as the cell can renew leases.
 func (a *acceptor) keepAging(now mono.Time) {
-	crowded := a.replica.size > maxIdleRecords
-	if cell := a.Cell(); !cell.has(a.config.Self) && !crowded {
+	overfull := a.replica.size > maxIdleRecords
+	if cell := a.Cell(); !cell.has(a.config.Self) && !overfull {
 		return
 	}
-	if a.running(now) || crowded {
+	if a.running(now) || overfull {
 		if now > a.inTouchUntil {
 			a.wentOn = now
 		}
 		a.inTouchUntil = now.Add(reachSpan)
 	}
-	if !a.canSave && !crowded {
+	if !a.canSave && !overfull {
 		return
 	}
 	if stop := now.Sub(a.ageStops); stop > 0 {
