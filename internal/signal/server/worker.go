@@ -24,8 +24,8 @@ type worker struct {
 	// A socket's lock is taken before this one.
 	mu      sync.Mutex
 	sockets map[int]*socket // by descriptor
-	// These are in order of time: sockets to write in this turn, to visit, and that may need a heartbeat.
-	urgent, waiting, quiet fifo[visit]
+	// These are in order of time: sockets to write in this turn, to dueSocket, and that may need a heartbeat.
+	urgent, waiting, quiet fifo[dueSocket]
 
 	// The loop's goroutine owns the rest.
 	readable []int
@@ -34,8 +34,8 @@ type worker struct {
 	hasRead  bool // in this turn
 }
 
-// visit is when a socket is due.
-type visit struct {
+// dueSocket is when a socket is due.
+type dueSocket struct {
 	socket *socket
 	at     mono.Time
 }
@@ -96,7 +96,7 @@ func (w *worker) readOne(now mono.Time) bool {
 func (w *worker) write() mono.Time {
 	if w.deadline() <= mono.Now() {
 		w.serveDue(&w.urgent, (*socket).writeUrgent)
-		w.serveDue(&w.waiting, (*socket).visit)
+		w.serveDue(&w.waiting, (*socket).dueSocket)
 		w.serveDue(&w.quiet, (*socket).beat)
 	}
 	w.running.Store(false)
@@ -117,7 +117,7 @@ func (w *worker) deadline() mono.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	next := mono.Never
-	for _, queue := range [...]*fifo[visit]{&w.urgent, &w.waiting, &w.quiet} {
+	for _, queue := range [...]*fifo[dueSocket]{&w.urgent, &w.waiting, &w.quiet} {
 		if !queue.empty() {
 			next = min(next, w.dueAt(queue))
 		}
@@ -126,7 +126,7 @@ func (w *worker) deadline() mono.Time {
 }
 
 // dueAt is when a queue's first is served. What may wait also sits out a change of speaker, though not a long storm.
-func (w *worker) dueAt(queue *fifo[visit]) mono.Time {
+func (w *worker) dueAt(queue *fifo[dueSocket]) mono.Time {
 	at := queue.peek().at
 	if queue == &w.waiting {
 		return max(at, min(w.loop.HurriedUntil(), at.Add(time.Duration(w.patience.Load()))))
@@ -134,11 +134,11 @@ func (w *worker) dueAt(queue *fifo[visit]) mono.Time {
 	return at
 }
 
-func (w *worker) serveDue(queue *fifo[visit], do func(*socket, mono.Time)) {
+func (w *worker) serveDue(queue *fifo[dueSocket], do func(*socket, mono.Time)) {
 	forSlice(w.loop, func(now mono.Time) bool { return w.serveOne(queue, now, do) })
 }
 
-func (w *worker) serveOne(queue *fifo[visit], now mono.Time, do func(*socket, mono.Time)) bool {
+func (w *worker) serveOne(queue *fifo[dueSocket], now mono.Time, do func(*socket, mono.Time)) bool {
 	w.mu.Lock()
 	if queue.empty() || now < w.dueAt(queue) {
 		w.mu.Unlock()
@@ -160,11 +160,11 @@ func (w *worker) serve(k *socket, now mono.Time, do func(*socket, mono.Time)) {
 }
 
 // plan reports whether the queue was empty.
-func (w *worker) plan(queue *fifo[visit], k *socket, at mono.Time) (first bool) {
+func (w *worker) plan(queue *fifo[dueSocket], k *socket, at mono.Time) (first bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first = queue.empty()
-	queue.push(visit{k, at})
+	queue.push(dueSocket{k, at})
 	return first
 }
 
