@@ -296,8 +296,8 @@ func (k *socket) flush(now mono.Time) {
 	}
 }
 
-// dueSocket does what has waited: notices, a backlog, a slowed reading, a challenge and the end of a closing connection.
-func (k *socket) dueSocket(now mono.Time) {
+// catchUp does what has waited: notices, a backlog, a slowed reading, a challenge and the end of a closing connection.
+func (k *socket) catchUp(now mono.Time) {
 	k.waiting = false
 	k.flush(now)
 	switch {

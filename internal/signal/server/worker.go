@@ -24,7 +24,7 @@ type worker struct {
 	// A socket's lock is taken before this one.
 	mu      sync.Mutex
 	sockets map[int]*socket // by descriptor
-	// These are in order of time: sockets to write in this turn, to dueSocket, and that may need a heartbeat.
+	// These are in order of time: sockets to write in this turn, to catch up, and that may need a heartbeat.
 	urgent, waiting, quiet fifo[dueSocket]
 
 	// The loop's goroutine owns the rest.
@@ -34,7 +34,7 @@ type worker struct {
 	hasRead  bool // in this turn
 }
 
-// dueSocket is when a socket is due.
+// dueSocket is a socket in a queue.
 type dueSocket struct {
 	socket *socket
 	at     mono.Time
@@ -96,7 +96,7 @@ func (w *worker) readOne(now mono.Time) bool {
 func (w *worker) write() mono.Time {
 	if w.deadline() <= mono.Now() {
 		w.serveDue(&w.urgent, (*socket).writeUrgent)
-		w.serveDue(&w.waiting, (*socket).dueSocket)
+		w.serveDue(&w.waiting, (*socket).catchUp)
 		w.serveDue(&w.quiet, (*socket).beat)
 	}
 	w.running.Store(false)
