@@ -28,5 +28,5 @@ A wrong guess: that repeated DTLS flights slowed the displaced. Handshakes were 
 **Still open.** Those last violations are pictures that return after 3.0 to 3.4 s. A hundred resumes take a relay with a sixth of a core up to 1.9 s, and the last of them then wait for a keyframe.
 `crash-under-a-mild-quota-7101005.yaml` in [the quota's page](bug-quota-below-the-fixed-work.md) shows the same fault in the simulator, where no relay waits for a core.
 
-**Cost.** [The figures](../docs/figures.md#a-crowded-machine) have the attendees served, their layers and the switch times. A crowded relay's links take 1.2 s to find a hung neighbour, and not 0.4.
+**Cost.** [The figures](earlier-measurements.md#a-crowded-machine) have the attendees served, their layers and the switch times. A crowded relay's links take 1.2 s to find a hung neighbour, and not 0.4.
 With 48 relays and the lab using 85% of six cores, which the last release also bore, the asked-layer share was 0.980 against its 0.984, in one void run each.

@@ -1,6 +1,6 @@
 # A few random scenarios still break a deadline, for causes that are not traced
 
-**Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](../docs/figures.md#random-scenarios) have the counts.
+**Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](earlier-measurements.md#random-scenarios) have the counts.
 
 **Open.** `TestOpenBugs` runs the files that are named here. In the first, for which no fix was tried, several relays fail within moments. [Three like it are mended](bug-stranded-while-it-dials.md).
 
@@ -9,7 +9,7 @@
 | `all-crash-and-the-first-back-pauses-602717` | Both relays of a cluster crash, and the first to return is paused. A tile is back after 3.01 s. | 9 |
 
 Those four come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
-In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. `a-trunk-returns-far-from-its-senders-602341` shows that with no sound, on 3 of 40 seeds.
+In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. `a-trunk-returns-far-from-its-senders-602341` showed that with no sound, on 3 of 40 seeds. It now passes on all 40, and is among the regressions. We do not know which change did it.
 The new link is asked for the layer at once, but the request goes to the far end of a chain of six regions, and the keyframe takes 0.65 s to come. No fix was tried.
 
 Sound seed 1000636, `both-ways-round-a-ring-are-full-1000636`, breaks `base_last` on 3 of 40 other seeds. Both ways round a ring bar a source, so it goes back to the shorter one, which sheds it, though the longer was still carrying it.

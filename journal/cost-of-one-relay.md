@@ -57,7 +57,7 @@ Its joins took 111 / 233 ms at p50 / p99, and nobody froze.
 
 The README once said 597 attendees a core against LiveKit's 72, and a switch of 1.2 s for LiveKit. Both flattered us. LiveKit was near its four cores with 250 attendees on a shared
 machine. And our synthetic camera answered a keyframe request at once, which trips LiveKit's throttle: with 50 ms of delay its switch takes about 200 ms.
-The bench now has that delay, 100 attendees and mediasoup. The figures are in [the manual](../docs/figures.md#against-livekit-and-mediasoup).
+The bench now has that delay, 100 attendees and mediasoup. The figures are in [the page of earlier measurements](earlier-measurements.md#against-livekit-1135-and-mediasoup).
 
 - **mediasoup's first runs were 22% lighter**, and gave 159 and 194 a core. Its cameras had sent 289,000 packets for the others' 369,000, most likely while making up for the keyframes of the joins.
   After a warm-up of 20 s the loads are equal, and it gave 123 with two workers and 134 with one. The bench now fails on a difference of 5%.

@@ -437,3 +437,293 @@ These are one run each.
 | `trunkline lab run scenarios/scale/48.yaml`, and `100.yaml` | With 8 attendees each, a relay uses 0.035 cores at either size. |
 | `go test ./internal/lab/sim -run NONE -bench Scale -benchtime 1x -timeout 0` | 400 simulated relays are ready 0.7 s after they start. In regions of 25, each sends about 150 kbps of control, with 2 regions or 16. |
 | `go test ./internal/backbone/cascade -run NONE -bench Meetings -benchtime 1x -timeout 0` | On 400 simulated relays, 5,000 small meetings add no traffic to a relay that serves none, and 45 kbps to a gateway. |
+
+## The manual's figures at 93fcb809
+
+These are of that release or of earlier ones. [Its all-hands](twelfth-runs.md) has a page of its own. Unless a section says otherwise, the machine was a shared 32-core AMD EPYC.
+Since the oldest, a change of speaker takes one more round trip to the speaker, and streams wait for a keyframe after a gateway's crash.
+
+### The all-hands on 14 machines
+
+The same scenarios, [shared among](../docs/hosts.md) 14 virtual machines of 8 cores, whose speeds differ. These are of an earlier release. [Since then](runs-on-many-hosts.md#25000-with-sound), three runs with sound and two of `harborline-outages` were all void, and four broke promises.
+
+| | Target | Seed 1 | With sound, seed 1 | Seed 2, **void** |
+|---|---|---|---|---|
+| Violations | 0 | 0 | 0 | 0 |
+| Switch excess p99, ms | 100 | 170 | 131 | 120 |
+| Switch excess p50, ms | | 70 | 74 | 69 |
+| Frozen share p99 | 0.003 | 0.003 | 0.003 | 0.004 |
+| Asked-layer share | 0.998 | 0.9993 | 0.9994 | 0.9991 |
+| Stage delay excess p99, ms | 100 | 115 | 115 | 125 |
+| Tile delay excess p99, ms | 200 | 135 | 135 | 146 |
+| Sound delay excess p99, ms | 70 | | 103 | |
+| Ack excess p99, ms | | 140 | 120 | 119 |
+| Worst resume, surviving relays, ms | | 1,388 | 1,286 | 1,339 |
+| Worst resume, displaced attendees, ms | | 2,623 | 2,635 | 1,890 |
+| Relays' cores in all | | 12.2 | 14.5 | 12.6 |
+| Largest relay, MB | 100 | 125 | 131 | 121 |
+
+Seed 2 is void because the lab's shaper was once 200 ms late.
+
+### Against LiveKit 1.13.5 and mediasoup
+
+```sh
+go build -o /tmp/trunkline ./cmd/trunkline
+cd bench/peers
+go run . -trunkline /tmp/trunkline -livekit /path/to/livekit-server -mediasoup /path/to/node_modules/mediasoup
+```
+
+Each server in turn gets the same 9 senders and 100 attendees, all stock pion clients, with no sound. Each attendee takes one picture at 1.5 Mbps and eight at 150 kbps.
+The command fails unless every packet reaches every attendee intact. Delay runs from a frame's capture to each packet's arrival, keyframes apart.
+A switch runs from the change of speaker to the end of the first keyframe. Senders take 50 ms to make one.
+
+These are the medians of three alternating rounds, on an otherwise idle 8-core AMD EPYC virtual machine.
+
+| Server | Attendees a core | Peak MB | Stage delay p50 / p99, ms | Tile delay p50 / p99, ms | Switch p50 / p99, ms |
+|---|---|---|---|---|---|
+| Trunkline | 677 | 55 | 4.3 / 8.1 | 36 / 67 | 68 / 88 |
+| LiveKit 1.13.5 | 94 | 567 | 3.2 / 7.8 | 1.6 / 4.1 | 193 / 209 |
+| mediasoup 3.19.3, one worker, nearly out of CPU | 121 | 56 | 7.5 / 60 | 4.9 / 107 | 144 / 178 |
+
+The rounds gave 651 to 681, 85 to 119 and 119 to 157 attendees a core. In the round where mediasoup had CPU to spare, its p99 delays were 13 and 12 ms.
+
+Trunkline buys part of its lead with delay: it holds tiles back so that one send carries many packets.
+
+- LiveKit is its release's source, on two threads. It has a port for each client, ICE-lite, hidden attendees and its send-side estimator. `-livekit-rtc` changes that.
+- mediasoup is the version that npm gives for Node.js 20. Its worker was compiled with `-O3` and io_uring; `MEDIASOUP_WORKER_BIN` names such a worker.
+  Attendees have a fixed bitrate. Its CPU includes Node's, and its memory does not.
+
+### One relay
+
+Each row is one `trunkline lab run` of a file under `scenarios/`, on 8 cores. CPU is user plus system time, with encryption, repair and feedback on.
+`--no-gro` makes clients receive each packet by itself, as browsers do. The files under `cost/` have sound.
+
+| Scenario | Load | Cores | Attendees a core | MB |
+|---|---|---|---|---|
+| `one-relay.yaml` | 250 attendees with the speaker and 8 tiles | 0.19 | 1,349 | 65 |
+| The same, `--no-gro` | | 0.28 | 887 | 69 |
+| The same with `audio: {}`, and then `--no-gro` too | One voice | 0.23, 0.32 | 1,078, 792 | 69 |
+| `big-relay.yaml` cut to 24 s, on 32 cores, median of three | 5,000 attendees on 11 threads. At p99, switch excess is 160 ms, an acknowledgement takes 180 ms, and frozen share is 0.0014. | 4.43 | 1,129 | 556 |
+| `cost/gallery.yaml --no-gro` | 250 attendees with 25 tiles | 0.45 | 551 | 100 |
+| `cost/different-tiles.yaml --no-gro` | 250 attendees, 100 senders | 0.43 | 582 | 196 |
+| `cost/ingest.yaml --no-gro` | 250 senders of three layers. The lab ran late, so the run is void. | 0.37 | | 275 |
+| `cost/small-meetings.yaml --no-gro` | 500 small meetings. The slowest 1% of joins took 2.4 s. | 1.78 | 842 | 356 |
+
+Across a 1,500-byte veth pair between namespaces, `trunkline load --attendees 250 --senders 9` costs a relay 0.17 cores. It costs 0.33 if the device cannot segment (`gso_max_segs 1`).
+
+The bare sender below only encrypts and sends the same load: `go test ./bench/floor -run '^$' -bench BareSender -benchtime 18x`.
+
+| Target | Measured | |
+|---|---|---|
+| 10 times LiveKit's attendees a core, and 7 times mediasoup's | 7.2 and 5.6 times | **missed** |
+| 60% of a bare sender's attendees a core | In an earlier release, 61% with `--no-gro`, and 47% without | **missed** without |
+| 100 MB for 250 attendees | See above | met |
+| 10 ms added to the stage and 40 ms to tiles, at p99 | See the comparison. In a larger crowd, frames [wait longer](../docs/media.md#sending-to-viewers). | **missed** |
+| 5,000 attendees on 8 cores, at 80% of one core's efficiency | See above | met |
+| 1,000 joins a second with no freeze (`cost/rush.yaml --relay-threads 8`) | All 5,000 get in, at 93 ms of join excess at p50. They freeze as often as after slow joins. | **missed** |
+
+A restart with 10,000 saved sessions takes 0.43 s to the first resume (`go test ./internal/store/session -run '^$' -bench Restart`).
+
+### Short of CPU
+
+Six seeds of `trunkline lab run scenarios/short-of-cpu.yaml`, each on 9 cores of an AMD EPYC. **Three broke `resume_3s`,** with tiles back up to 4.7 s after the crash. Two of those were void, and broke `base_last` and `explicit_refusal` too.
+The shares are from five seeds of an earlier build.
+
+| Event | Share of the time in which the stage played | Target |
+|---|---|---|
+| All relays get 80% of the CPU that they were using | 0.967 to 0.987 | 0.98 |
+| All get 50% | 0.86 to 0.91 | 0.93 |
+| The speaker's relay is stopped again and again | 0.90 to 0.99 | 0.85 |
+| One relay is held to 140%, and its neighbour dies | 0.97 to 0.99 | 0.95 |
+
+The figures from here to the next heading are of an earlier release.
+
+![The stage plays almost throughout down to half of the CPU. Without shedding it plays for a third of the time there.](cpu-curve.svg)
+
+The curve is that scenario cut to three relays of 250 attendees, all throttled for 10 s. Each point is the median of three seeds, and covers 3 s of recovery too.
+The dashed lines are the release that did not shed. It broke promises from 80% down. This one breaks them at 10%, and now and then above that.
+
+| The same three relays, one run each | 80% | 50% | 25% |
+|---|---|---|---|
+| A control group's quota | 0.995 | 0.98 | 0.23 |
+| Busy processes on each relay's core | 0.98 | 0.75 | |
+
+Twelve relays with 110 attendees, all at 50%, played the stage for 0.41 to 0.97 of the time, and for over 0.87 in 8 of 12 runs. Three of those runs broke a promise.
+
+#### A crowded machine
+
+`scenarios/crowded/run trunkline CORES SEED` for seeds 1 to 5, with 2,300 attendees, on the same machine. All ten runs were valid, and no promise broke.
+
+| Cores for twelve relays | Joins refused | Asked-layer share | Stage share | Switch excess at p99, at any layer |
+|---|---|---|---|---|
+| 2 | 0 to 265 | 0.54 to 0.85 | 0.93 to 0.96 | 582 to 720 ms |
+| 1 | 1,525 to 1,938 | 0.78 to 0.93 | 0.97 to 0.98 | 466 to 554 ms |
+
+### Wi-Fi and mobile lines
+
+`trunkline lab run scenarios/ordinary-lines.yaml --seed N` for seeds 1 to 5, with 1,100 attendees on one 8-core AMD EPYC. No promise broke.
+
+| Figure | Median | Worst | Aim |
+|---|---|---|---|
+| Switch excess p99 | 397 ms | 1,216 ms | 300 ms, and never over 600 |
+| Frozen share p99 | 1.2% | 1.3% | 1% |
+| Frozen share p50, on lines too thin for their view | 2.5% | 2.7% | 1.2% |
+| Time in which those lines play some layer | 98.5% | 98.3% | 99% |
+| Speech lost | 0.85% | 0.89% | 1% |
+| Join on the mobile line, p50 | 0.69 s | 0.71 s | 1 s |
+| Client overhead | 1.135 | 1.135 | 1.18 |
+
+The first four miss their aims. Frozen shares count gaps between decodable frames, and a browser's [playout delay](../docs/browser.md#playout-delay) hides most of those.
+With `--audience 0.03 --browsers 5`, as the mean of three runs on a busy 32-core machine, Chromium's screen was frozen for:
+
+| Wired | Wi-Fi | Worse Wi-Fi | Mobile | Weak |
+|---|---|---|---|---|
+| 0.06% | 0.03% | 0.13% | 0.28% | 0.78% |
+
+`scenarios/worse-lines.yaml` adds stalls, outages and a rate limit. In two runs its switch excess p99 was 0.7 s, its frozen share p99 5.5%, and its thin lines' p50 3.3%.
+
+### Congestion
+
+`go test ./internal/congestion -v -seeds 20` runs on an emulated link, so hardware plays no part. Each cell is the median and the worst, in seconds.
+The trunk has a round trip of 100 ms, 1% loss and 20 Mbps of load.
+
+| Case | Until base packets stop overflowing | Until full rate, after capacity returns |
+|---|---|---|
+| A trunk falls from 400 to 6 Mbps, with a 50 ms queue | 0.3, 0.4 | 0.9, 1.5 |
+| The same with a 5 ms queue | 0.2, 0.4 | 1.5, 3.3 |
+| A last mile falls from 25 to 2.5 Mbps | 0, 0.2 | 0.3, 1.7 |
+| A policer holds the trunk to 2 Mbps, with a 60 kB bucket | 0.2, 0.4 | 0.5, 1.0 |
+| A policer holds a last mile to 800 kbps, with a 200 kB bucket | 0.2, 0.3 | 0.9, 1.5 |
+
+On 300 random last miles of each kind (`-run Drawn -lines 300 -first-line 10000`), jitter, loss, outages, stalls and policers cost no base layer, and about 0.9 of the line is used.
+Beside a TCP download, 0.49 is used, and a base layer is shed for 0.5% of the time. On the same lines pion's GCC (`-run GCC -reference`) sheds one for 3 to 21% of the time, and for 77% beside a download.
+
+### Shared lines
+
+`scenarios/shared-line.yaml` has 80 viewers, and a new speaker every 2 s. Each row is one run of it in [the simulator](../docs/lab.md#the-simulator), with that line.
+
+| Line | Stage share | Sound lost | Line used |
+|---|---|---|---|
+| 40 Mbps, with a queue of 50 or 300 ms | 0.997 | 0 | 92% |
+| The same with a policer of 100 kB | 0.986 | 0.3% | 89% |
+| The same beside a CUBIC download | 0.81 | 0.8% | 71% |
+| 20 Mbps | 0.64 | 0.6% | 97% |
+| 12 drawn offices of 5 to 800 viewers that guided no change, with fewer changes of speaker | 0.97 to 1 | Up to 0.2% | 65 to 93% |
+| Three more, whose line loses a third for 8 s | 0.92 to 0.93 | Up to 1.5% | |
+| The worst office of `scenarios/offices.yaml`, with a twentieth of its viewers at home | 0.96 | 0.2% | |
+
+### Office relays
+
+Each row is one run of a file in `scenarios/`. Only the last broke promises. The 800 viewers shared six cores of a busy machine with the relays.
+
+| Run | Asked-layer share | Bytes on the line, over one copy | Switch excess in the office, p50 and p99 | The same at home |
+|---|---|---|---|---|
+| `office-of-800.yaml`, simulated | 1.000 | 1.02 | 48 and 58 ms | 45 and 56 ms |
+| The same as processes | 1.000 | 1.17 | 82 to 93, and 139 to 150 ms | 52, and 64 to 129 ms |
+| `300-offices.yaml`, simulated | 0.999 | 1.19 at worst | 51 and 55 ms | |
+| `office-relays.yaml` as processes, with [**31 violations**](twelfth-runs.md#the-show-outages-and-offices) | 0.996 | 1.31 at worst | 64 and 1,328 ms, over everybody | |
+
+The relay of 800 viewers used 0.76 cores and 112 MB. In another run it fell short of CPU during the joins, and tiles stopped.
+With 300 idle office relays as processes, their one parent used 0.00023 cores more for each, and each used 0.005 cores and 35 MB.
+
+### Detours
+
+| Run | Result |
+|---|---|
+| `trunkline lab run scenarios/detour.yaml --audience 0.2`, five seeds on 8 cores | Three faults freeze each attendee for 1.2 to 2.3 s in all, where the aim is 2. The asked-layer share is 0.996 or more, and no promise breaks. |
+| `go test ./internal/backbone/cascade -v -run RoutesComeNear -topologies 40` | Where every trunk is thin, viewers get all 480 base layers, and 284 of the 347 high layers that the best routes would give. |
+
+### A gateway that fails
+
+These are real processes on 8 cores, over seeds 1 to 5. No promise broke.
+
+| Scenario | Figure | Result | Aim |
+|---|---|---|---|
+| `harborline.yaml`, `--audience 0.04` | Frozen seconds from the gateway's crash | 0.28 to 0.98 | 0.5 |
+| | Frozen seconds in the whole run | 1.3 to 2.2, of which 0.5 to 0.9 from the squeezed trunk | 1.2 |
+| | Switch excess in the whole run, p99 | 160 to 203 ms | 250 |
+| | Worst resume on surviving relays | 0.49 to 1.20 s | 1.2 |
+| | Worst resume when displaced | 1.30 to 1.41 s | 1.5 |
+| | All trunks' bytes in the 3 s after a crash, over the rate before | 0.82 to 1.26, and 1.74 on one trunk. Copies were at most 2.8% of a trunk's media. | |
+| The same, with pauses for the crashes | Frozen seconds from the gateway's pause | 1.3 to 2.5 | 1.5 |
+| | Worst resume, on surviving relays and displaced | 1.37 and 2.46 s | |
+| `full-trunks.yaml` | Worst resume | 0.50 to 0.60 s | 1.2 |
+| | Asked-layer share | 0.9987 or more | 0.998 |
+
+In `scenarios/cost/gateway.yaml` a transit relay carries 390 Mbps each way on two trunks, for 220 meetings, in 0.47 cores and 227 MB.
+A gateway that also serves clients needs more: up to 570 MB in `full-trunks.yaml`.
+
+### A browser whose relay dies
+
+This is the longest gap in Chromium's picture, over seven kills, on a line with a round trip of 50 ms and no TLS.
+
+| The relay of | Median, ms | Worst, ms |
+|---|---|---|
+| The viewer | 329 | 382 |
+| The speaker | 433 | 483 |
+
+A paused relay takes 300 to 400 ms longer to notice. If somebody else has just asked for a keyframe, the picture waits up to a second more.
+
+### A drain
+
+This is the longest gap in each picture in `trunkline lab run scenarios/faults/rolling-restart.yaml`, the worst of three seeds.
+
+| Attendees | p50 / p99 / max, ms |
+|---|---|
+| Of other relays | 102 / 178 / 236 |
+| Who move | 132 / 188 / 229 |
+
+On a busy machine, or a congested last mile, a gap can exceed a second.
+
+### Sound
+
+`trunkline lab run scenarios/sound.yaml`, with 1% loss on each trunk, loses 0.1% of speech and clips none of 270 turns. Sound is back 0.4 s after the speaker's relay is killed.
+
+#### Lip sync
+
+This is how far the sound was behind each picture on the meeting page, in three runs of `go test -v ./web/pagetest -run Lips`.
+
+| The speaker's encoders | Median, ms | Range, ms | Pictures over 80 ms |
+|---|---|---|---|
+| Are both prompt | 0 to 10 | -49 to 47 | 0 of 453 |
+| Deliver the picture 200 ms late | 22 | -64 to 95 | 1 of 302 |
+| Deliver the sound 200 ms late | 32 | -20 to 85 | 3 of 302 |
+
+### An encoder's keyframes
+
+ffmpeg 9.0.2 sends 1 Mbps at 30 frames a second by [WHIP](../docs/whip.md). Go clients join in another region, on loopback.
+
+| `-g` | Join to first frame: median | Longest of 40 |
+|---|---|---|
+| 30 | 0.14 s | 0.72 s |
+| 60 | 0.90 s | 1.74 s |
+| 250, the default of libx264 | 4.0 s | 7.8 s |
+
+### Overload and a soak, in sum
+
+| Run | Result |
+|---|---|
+| `go test ./internal/e2e/guard -v -run OnARealCore -rivals 7` | On an eighth of a core, a relay takes 106 viewers of 1.5 Mbps and then refuses. They get 27 of under 30 frames a second. |
+| `go test ./internal/e2e/guard -v -run Soak -soak 20m -timeout 40m` | Six relays had 30,514 attendees and six crashes. Two visits failed. Goroutines, descriptors and disk went back to their start, and the heap to within 1 MB. |
+
+### Random scenarios
+
+Seeds that had guided no fix, in [the simulator](../docs/lab.md#the-simulator). A seed can break several checks.
+
+| Sweep | Fail | `resume_3s` | `base_last` | Other checks |
+|---|---|---|---|---|
+| Plain | 1 of 2,000 | 1 | | |
+| `-sound` | 3 of 1,000 | 3 | | |
+| `-thin` | 1 of 1,000 | | 1 | |
+| `-harsh` | 12 of 600 | 8 | 2 | `acks_survive` 4, `explicit_refusal` 3 |
+| `-thin -harsh` | 2 of 400 | 1 | 1 | |
+| Splits | 2 of 735 | 1 | | `one_link` 1 |
+| Lag, and stalls | 0 of 400 each | | | |
+
+None broke `one_copy`, `no_loops`, `ordered_once`, `keyframe_rate` or `enters_once`. [The journal](ninth-check.md#the-simulator) has the build and the seeds.
+
+### Whole machines, in sum
+
+Six relays ran on five machines under `trunkline load --page-every`, with 60 to 300 attendees, through power cuts, partitions, slow and full disks, and the loss of a region.
+All 1,208 resumes that were acknowledged found their last acknowledged view. Another 171 were refused as `no_quorum`, 153 of them when their region was lost; no picture then stood for 3 s.
+With a build that does not sync its disk, all 66 sessions were lost. [The journal](fifth-check.md#whole-machines) has each run.

@@ -22,7 +22,7 @@ With the last fix in, on 8 cores, all 47 scenarios were valid and none broke a p
 
 ## The simulator
 
-[The figures](../docs/figures.md#random-scenarios) are of 05f8ec1f. The ranges begin at 1400001 for plain seeds, 1402001 harsh, 1403001 with sound, 1404001 thin, 1405001 thin and harsh, 1406001 splits, 1407001 lag and 1408001 stalls.
+[The figures](earlier-measurements.md#random-scenarios) are of 05f8ec1f. The ranges begin at 1400001 for plain seeds, 1402001 harsh, 1403001 with sound, 1404001 thin, 1405001 thin and harsh, 1406001 splits, 1407001 lag and 1408001 stalls.
 The failures were not traced.
 
 ## Real lines

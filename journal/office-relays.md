@@ -3,7 +3,7 @@
 **Problem.** [Rationing](shared-lines.md) keeps an office's line from collapsing, but 800 viewers on 200 Mbps still get only sound and a small stage.
 An ordinary relay inside cured that. It needed the cluster key, a NAT that keeps ports, a certificate and one of 24 regions, and Chromium would not open a WebSocket to it from a public page.
 
-[The manual](../docs/figures.md#office-relays) has the figures. The invariants are in package `office`.
+[The page of earlier measurements](earlier-measurements.md#office-relays) has the figures. The invariants are in package `office`.
 
 ## Only media moves
 

@@ -29,7 +29,7 @@ Frozen seconds from the gateway's crash. Simulated: harborline.yaml cut to 13 s,
 | The standby also keeps a link to the far gateway, and a moved sender's keyframe goes with its entry | 10 | 0.34 | 0.57 |
 | A slow refill asks for a keyframe too | 10 | 0.31 | 0.58 |
 
-The copies were 1 to 2% of a trunk's media in the 3 s. [Measurements](../docs/figures.md#a-gateway-that-fails) has real processes, where it gives less.
+The copies were 1 to 2% of a trunk's media in the 3 s. [Measurements](earlier-measurements.md#a-gateway-that-fails) has real processes, where it gives less.
 
 ## What went wrong on the way
 

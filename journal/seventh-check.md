@@ -64,7 +64,7 @@ Three void runs had no breach after the stutter. One had 11 late pictures after 
 
 ## The simulator
 
-[The figures](../docs/figures.md#random-scenarios) are of 3dda102, from seeds 900,001 (plain), 910,001 (sound), 930,001 (harsh), and 940,001 (thin and harsh) on. Seeds 1 to 400 of short stops all passed. The last release's simulator failed 17 of the same 600 harsh seeds.
+[The figures](earlier-measurements.md#random-scenarios) are of 3dda102, from seeds 900,001 (plain), 910,001 (sound), 930,001 (harsh), and 940,001 (thin and harsh) on. Seeds 1 to 400 of short stops all passed. The last release's simulator failed 17 of the same 600 harsh seeds.
 At 5334c5d, 4 of 2,000 plain seeds failed, 13 of 2,000 with sound, and 4 of 2,882 splits. Of lag seeds 600,001 to 600,600 none did, but a few of the first 800 miss a notice, for causes that are not traced.
 
 ## Changed tests

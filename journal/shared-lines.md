@@ -3,7 +3,7 @@
 **Problem.** 80 viewers behind one line of 40 Mbps offered it 86, lost 55% of their sound, and had a stage for 0.12 of the time (`scenarios/shared-line.yaml`, simulated).
 Each took the others' traffic for loss and probed, and each probe proved the same room. Padding alone was 30 Mbps.
 
-Unless it says otherwise, each figure here is one simulated run. [The manual](../docs/figures.md#shared-lines) has the final ones.
+Unless it says otherwise, each figure here is one simulated run. [The page of earlier measurements](earlier-measurements.md#shared-lines) has the final ones.
 
 ## Who decides
 

@@ -62,4 +62,4 @@ The last seven breaches were all of `base_last`. [Three](bug-a-squeeze-stops-a-m
 
 ## The simulator
 
-[The figures](../docs/figures.md#random-scenarios) are of d0e4580, from seeds 500,001 (plain), 510,001 (sound), 520,001 (thin), 530,001 (harsh), 540,001 (both), 550,001 (splits) and 570,001 (stalls) on.
+[The figures](earlier-measurements.md#random-scenarios) are of d0e4580, from seeds 500,001 (plain), 510,001 (sound), 520,001 (thin), 530,001 (harsh), 540,001 (both), 550,001 (splits) and 570,001 (stalls) on.

@@ -1,4 +1,4 @@
-# 4 of global.yaml's regions, with the same load on each relay at every size. docs/figures.md has the figures.
+# 4 of global.yaml's regions, with the same load on each relay at every size. journal/earlier-measurements.md has the figures.
 name: scale-100
 seed: 1
 duration: 20s

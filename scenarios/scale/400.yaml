@@ -1,4 +1,4 @@
-# 16 of global.yaml's regions, with the same load on each relay at every size. docs/figures.md has the figures.
+# 16 of global.yaml's regions, with the same load on each relay at every size. journal/earlier-measurements.md has the figures.
 name: scale-400
 seed: 1
 duration: 20s
