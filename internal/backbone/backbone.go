@@ -65,6 +65,8 @@ type Config struct {
 	OnUndeliverable func(to cluster.RelayID)
 	// OnListener is cascade.Node's.
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
+	// OnSender, if set, is cascade.Node's.
+	OnSender func(meeting, participant string, connected bool)
 	// OnOldPin is cascade.Node's.
 	OnOldPin func(meeting string, version uint64, source protocol.SourceID)
 	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
@@ -133,6 +135,9 @@ func Start(config Config) (*Backbone, error) {
 		Queued: config.Loop.Host().QueuedTime, Dropped: socket.Drops, Log: config.Log,
 	}, b.emit)
 	b.node.OnListener, b.node.OnOldPin = config.OnListener, config.OnOldPin
+	if config.OnSender != nil {
+		b.node.OnSender = config.OnSender
+	}
 	b.remove = config.Loop.Add(schedule.Task{Socket: socket, Receive: b.receive, Run: b.run})
 	return b, nil
 }

@@ -212,6 +212,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		Loop:   r.loop,
 		Layout: linked.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
+		OnSender: r.visits.NoteSender,
 		OnOldPin: func(meeting string, version uint64, source protocol.SourceID) {
 			r.moderation.ImportPin(meeting, version, source, nil)
 		},

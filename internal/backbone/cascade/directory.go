@@ -125,6 +125,7 @@ type entry struct {
 	current peerSet // who has this listing, in any version and but for drift
 	source  *source
 	stated  *inspect.Source // what OnChange has been told is here
+	noted   *state          // what OnSender has been told of
 	tap     Tap             // which has the sender, at its home
 }
 

@@ -34,6 +34,8 @@ type Node struct {
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
 	// OnChange tells what this relay gains and loses. It must not call back.
 	OnChange func(inspect.Change)
+	// OnSender tells when a sender of video, on any relay, connects or loses its connection. It must not call back.
+	OnSender func(meeting, participant string, connected bool)
 	// OnOldPin tells of a pin, or with no source an unpin, that a relay of the last release holds. It must not call back.
 	OnOldPin func(meeting string, version uint64, source protocol.SourceID)
 	onSeat   func(meeting string, seat protocol.Seat, taken bool)
@@ -67,7 +69,7 @@ func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
 	t := &tables{emit: emit}
 	n := &Node{
 		tables: t, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {},
-		OnOldPin: func(string, uint64, protocol.SourceID) {}, onSeat: func(string, protocol.Seat, bool) {},
+		OnSender: func(string, string, bool) {}, OnOldPin: func(string, uint64, protocol.SourceID) {}, onSeat: func(string, protocol.Seat, bool) {},
 	}
 	n.directory = &directory{tables: t, observer: n}
 	n.arbiter = &arbiter{tables: t, directory: n.directory, pins: map[string]pin{}}
@@ -165,6 +167,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 	switch m := e.meeting; e.key.kind {
 	case sourceEntry:
 		n.notePresence(e)
+		n.noteSender(e)
 		n.relist(now, e.source)
 		n.judgeFloor(now, m, e)
 	case listenerEntry:

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"trunkline/internal/base/media"
 	"trunkline/internal/ops/inspect"
 )
 
@@ -15,4 +16,13 @@ func (n *Node) notePresence(e *entry) {
 		e.stated = &inspect.Source{ID: e.ID, Incarnation: e.Incarnation, Kind: e.Kind.Name(), Participant: e.Participant, Name: e.Name}
 		n.OnChange(inspect.Change{Meeting: e.meeting.name, Source: e.stated, Here: true})
 	}
+}
+
+// noteSender tells OnSender if a picture's sender has connected, or has lost its connection.
+func (n *Node) noteSender(e *entry) {
+	if e.Kind == media.Microphone || e.state == ended || e.noted != nil && *e.noted == e.state {
+		return
+	}
+	e.noted = new(e.state)
+	n.OnSender(e.meeting.name, e.Participant, e.state == live)
 }

@@ -14,6 +14,7 @@ type Entry struct {
 	feed.SourceChanged
 	Key       media.SourceKey
 	Listed    bool           // false while the directory does not have it
+	ListedAt  mono.Time      // when it last became Listed
 	Live      media.LayerSet // the layers that have a rate
 	ReachedAt mono.Time      // of one that is Unreachable, when it last was not
 	// Wanted are the layers that the cascade was last asked for.

@@ -180,7 +180,7 @@ func (m *Meeting) ChangeSource(now mono.Time, event feed.SourceChanged) (*Entry,
 		Layers: otherLayers || before.Withheld != event.Withheld || before.Unreachable != event.Unreachable,
 	}
 	if change.Listed {
-		m.Listed = append(m.Listed, e)
+		m.Listed, e.ListedAt = append(m.Listed, e), now
 	} else if change.Restarted {
 		e.doubtAnew(now, before.Incarnation)
 	}

@@ -58,8 +58,11 @@ func (sub *Subscriber) noteTroubles(now mono.Time) {
 // symptom has no reason while the picture is as asked, or its sender has gone.
 func (s *slot) symptom(now mono.Time) (symptom inspect.Symptom, frozenFor time.Duration) {
 	symptom = inspect.Symptom{Frozen: s.shortfall.Told().Layer == media.NoLayer, Stage: s.stage, Reason: s.shortfall.Told().Reason}
-	pause, allowed := now.Sub(max(s.frameAt, s.assignedAt)), notice.FrozenAfter
-	if s.frameAt == 0 { // a first picture may wait for a keyframe
+	if symptom.Reason == protocol.SourceUnknown { // that stands until the first frame of a source that is back
+		symptom.Frozen, symptom.Reason = false, ""
+	}
+	pause, allowed := now.Sub(max(s.frameAt, s.assignedAt, s.source.ListedAt)), notice.FrozenAfter
+	if s.frameAt == 0 || s.frameAt < s.source.ListedAt { // a first picture may wait for a keyframe
 		allowed = notice.StalledAfter
 	}
 	resting := s.source.Kind == media.Screen && s.Playing != media.NoLayer && !s.source.Unreachable

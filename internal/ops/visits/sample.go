@@ -86,7 +86,7 @@ func (b *Tracker) sample(visits []*visit, take func(*visit, Sample)) {
 		for i, v := range some {
 			c := &copies[i]
 			*c = *v
-			c.Stays, c.Spells, c.open = slices.Clone(v.Stays), slices.Clone(v.Spells), maps.Clone(v.open)
+			c.Stays, c.Spells, c.open, c.held = slices.Clone(v.Stays), slices.Clone(v.Spells), maps.Clone(v.open), slices.Clone(v.held)
 		}
 		b.mu.Unlock()
 		for i, v := range some {

@@ -58,6 +58,7 @@ type Tracker struct {
 	wake     chan struct{}
 	stop     func()
 	running  sync.WaitGroup
+	absences absences
 
 	mu        sync.Mutex
 	bySession map[[16]byte][]*visit
@@ -73,6 +74,7 @@ type Tracker struct {
 func Start(config Config) *Tracker {
 	b := &Tracker{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
 	b.written, b.startedAt = b.readWritten(), time.Now()
+	b.absences.bySender = map[sender]*absence{}
 	b.saved = len(b.written)
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
@@ -87,6 +89,7 @@ func Start(config Config) *Tracker {
 			case <-time.After(calmTick):
 			}
 			b.tend(ctx, false)
+			b.absences.expire(config.ResumeSpan)
 			b.saveWritten(nil)
 		}
 	})

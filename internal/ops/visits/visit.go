@@ -26,6 +26,7 @@ type visit struct {
 	openedAt    time.Time // only its monotonic reading counts
 	connectedAt time.Time
 	open        map[inspect.Symptom]Spell
+	held        []heldSpell
 	notedAt     time.Time
 	unheardFrom time.Time // zero while the client is heard
 	closed      bool
@@ -106,6 +107,7 @@ func (v *visit) Troubled(troubles []inspect.Trouble) {
 	defer v.tracker.mu.Unlock()
 	if !v.closed {
 		v.note(v.now(), troubles)
+		v.settleHeld(v.tracker.config.ResumeSpan)
 	}
 }
 
@@ -117,7 +119,9 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 		frozen, downgraded = frozen || symptom.Frozen, downgraded || !symptom.Frozen
 		if !slices.ContainsFunc(troubles, func(t inspect.Trouble) bool { return t.Symptom == symptom }) {
 			spell.To, spell.Seconds = at, at.Sub(spell.From).Seconds()
-			over = append(over, spell)
+			if !v.hold(spell) {
+				over = append(over, spell)
+			}
 			delete(v.open, symptom)
 		}
 	}
@@ -186,6 +190,7 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 func (v *visit) close(why protocol.Reason) {
 	at, unheardFrom := v.now(), v.unheardFrom
 	v.note(at, nil)
+	v.settleHeld(0)
 	if wait := at.Sub(v.stay.From); v.connectedAt.IsZero() && !v.idle() && wait > 0 {
 		v.Frozen = round(v.Frozen + wait.Seconds())
 		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.MediaBlocked, From: v.stay.From, To: at, Count: 1, Seconds: wait.Seconds()})

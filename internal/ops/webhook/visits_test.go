@@ -41,7 +41,13 @@ func TestAVisitThroughADrainIsOneSignedRecord(t *testing.T) {
 		last := viewer.Relay().Name
 		speaker.Close()
 		app.await("a first try", func() bool { return len(app.tried) > 0 })
-		time.Sleep(2 * time.Second) // of a frozen picture
+		time.Sleep(2 * time.Second) // of a frozen picture, which counts once its sender is back
+		back, err := relaytest.Speak(t.Context(), client.Config{Relays: []string{c.URL("east-2")}, Token: c.Token("ada", token.Speaker)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer back.Close()
+		time.Sleep(time.Second)
 		if err := viewer.Leave(t.Context()); err != nil {
 			t.Fatal(err)
 		}
