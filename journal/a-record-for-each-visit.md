@@ -27,3 +27,22 @@ A list cut at some length would lose the very minute that somebody asks about. I
 
 With 400 meetings, two runs of four had one removed viewer with two records. It was being moved to a restarted relay, both relays put it out, and the first wrote before the
 second's claim came. Any end but a leave now waits for a claim.
+
+## A sender who has gone
+
+A speaker who shut their browser gave each viewer 22 s of `source_unreachable`, which is a bad time in any meeting under 36 minutes. An outage looks the same until the sender returns.
+
+| Option | Why not |
+|---|---|
+| Never count `source_unreachable` | It hides partitions, crashes and real outages. |
+| Match viewers' troubles to the sender's visit in the report | Stored sums name no sender, and the console would stay wrong. |
+| The edge takes the freeze back when the source ends | Office relays would need a new message. Viewers who leave within 20 s, as at a meeting's end, would keep it, and a longer outage would vanish. |
+| **Hold the freeze back until the sender returns** | Chosen. The viewer's relay already has each sender's state in its directory, so no message or format changes. |
+
+A return is any picture of that participant within a session's two minutes, so a reload counts. Up to 20 s of a stall before the loss is held too, since a dead line takes 15 s to find.
+A sender whose relay is dead or cut off always counts, as does one who stalls and is removed while still connected.
+
+It errs in two ways. A viewer who leaves or changes relay before the sender returns has none of that outage up to then. And tiles with one reason share a spell, which goes by the first tile's sender.
+
+Leaves, mutes, removals and the meeting's end were already right. But a picture that stayed in a view through a rehearsal was counted on its return as frozen since its last frame: 15 s for a rehearsal of 15 s. A pause now counts from when the source was listed.
+`TestASenderWhoHasGoneIsNoTrouble` has all of these.

@@ -32,8 +32,9 @@ The first draft of the walk was wrong too. It had a host confirm going live and 
 These were left:
 
 - `event set` prints the first relay's link unless it is given `--url`. A provider that knows only the shared name would refuse that link. The cluster file has no key for a shared name.
-- A speaker whose browser was shut stayed listed for 20 s, and the report gave all who had that tile a bad time.
-- The speech recogniser counts as a person, in the head count and the report.
+- The speech recogniser counts as a person, in the head count and the report, and so does `trunkline ingest`. They join as a typing captioner or a speaker does, so a relay cannot tell them from people. The manual says so.
+
+A speaker whose browser was shut stays listed for 20 s, and the report gave all who had that tile a bad time. [That is fixed](a-record-for-each-visit.md#a-sender-who-has-gone).
 
 ## What was not run
 
