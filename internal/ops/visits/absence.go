@@ -85,7 +85,8 @@ func (v *visit) settleHeld(patience time.Duration) {
 		if !back && time.Since(h.absence.since) < patience {
 			continue
 		}
-		if v.held = slices.Delete(v.held, i, i+1); back {
+		v.held = slices.Delete(v.held, i, i+1)
+		if back {
 			v.addSpells(h.Spell)
 		} else {
 			v.discount(h.Spell)
