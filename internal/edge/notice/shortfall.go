@@ -41,8 +41,10 @@ type Shortfall struct {
 
 // breaks is a run of jumps to a keyframe, over frames that never came or came too late.
 type breaks struct {
-	since       mono.Time // the last frame before them
-	first, last mono.Time
+	since    mono.Time // the last frame before them
+	last     mono.Time // when the latest ended, or began if it is open
+	open     bool      // its keyframe has yet to leave
+	repeated bool
 }
 
 // Told is what the client was last told.
@@ -117,16 +119,25 @@ func (s *Shortfall) NoteFrame(now mono.Time, switched, due bool) {
 
 // NoteBreak takes a jump over frames. The last frame was begun at frameAt, and the last packet sent at sentAt.
 func (s *Shortfall) NoteBreak(now, frameAt, sentAt mono.Time) {
-	if s.breaks.last == 0 || sentAt.Sub(s.breaks.last) >= wholeRun {
-		s.breaks.since, s.breaks.first = cmp.Or(frameAt, now), now
+	b := &s.breaks
+	b.repeated = b.last != 0 && sentAt.Sub(b.last) < wholeRun
+	if !b.repeated {
+		b.since = cmp.Or(frameAt, now)
 	}
-	s.breaks.last = now
+	b.last, b.open = now, true
+}
+
+// NoteKeyframe takes the moment at which a keyframe starts to leave. That ends a break, since a wait for it, or for the line, is no play.
+func (s *Shortfall) NoteKeyframe(now mono.Time) {
+	if s.breaks.open {
+		s.breaks.last, s.breaks.open = now, false
+	}
 }
 
 // KeepsBreaking reports whether the picture has gone from break to break, or stood again after one, for as long as a stall takes to be told.
 func (s *Shortfall) KeepsBreaking(now, sentAt mono.Time) bool {
 	b := s.breaks
-	again := b.last > b.first || now.Sub(sentAt) >= wholeRun
+	again := b.repeated || now.Sub(sentAt) >= wholeRun
 	return b.last != 0 && again && now.Sub(b.since) > StalledAfter && sentAt.Sub(b.last) < wholeRun
 }
 

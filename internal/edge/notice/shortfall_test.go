@@ -56,3 +56,18 @@ func TestTheWaitRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 		t.Errorf("the wait began %v late", next.Since().Sub(start))
 	}
 }
+
+func TestOnlyAWholeRunAfterItsKeyframeEndsARunOfBreaks(t *testing.T) {
+	for run, keeps := range map[time.Duration]bool{wholeRun - time.Millisecond: true, wholeRun: false} {
+		var s Shortfall
+		s.NoteBreak(start, start, start)
+		left := start.Add(1500 * time.Millisecond)
+		s.NoteKeyframe(left)
+		s.NoteKeyframe(left.Add(run / 2)) // ends no break
+		end := left.Add(run)
+		s.NoteBreak(end, end, end)
+		if got := s.KeepsBreaking(end, end); got != keeps {
+			t.Errorf("after a run of %v, it keeps breaking is %v", run, got)
+		}
+	}
+}

@@ -245,5 +245,6 @@ func (s *slot) commit(now mono.Time) {
 	s.sub.noteLargeFrame(now, s)
 	if packets[0].Key {
 		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.packets
+		s.shortfall.NoteKeyframe(now)
 	}
 }

@@ -93,7 +93,7 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 	case s.playsDue() && s.shortfall.Retrying(now, s.frameAt, s.Playing):
 		return s.shortfall.Told()
 	case s.shortfall.KeepsBreaking(now, s.sentAt):
-		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStalled}
+		return notice.Status{Layer: s.Playing, Reason: s.causeOfBreaks()}
 	default:
 		return notice.Status{}
 	}
@@ -129,6 +129,14 @@ func (s *slot) causeOfSilence(now mono.Time) protocol.Reason {
 	case s.sub.scheduler.shed > shedding.Nothing:
 		return protocol.Overloaded
 	case e.Shared() || e.Strained(now):
+		return protocol.LastMileCongested
+	}
+	return protocol.SourceStalled
+}
+
+// causeOfBreaks blames the source unless the slot waits for a full line.
+func (s *slot) causeOfBreaks() protocol.Reason {
+	if m := &s.sub.mile; m.estimator.Shared() && m.line.grant.BasesOnly() {
 		return protocol.LastMileCongested
 	}
 	return protocol.SourceStalled
