@@ -414,6 +414,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
 - [Base layers suffer for a second when an office's viewers move](bug-a-second-after-a-move-in-an-office.md) **Open**
 - [A shared line overflows before it is known, and its tiles return slowly](bug-a-shared-line-is-found-late.md) **Open**
+- [Beside a download, an office's stages stand and its tiles come late](bug-an-offices-stages-stand-beside-a-download.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
 - [Browser tests failed on a slow machine](bug-browser-tests-failed-on-a-slow-machine.md)

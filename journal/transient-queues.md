@@ -60,7 +60,7 @@ An office relay has its machine to itself, so it now starts a shard for each 100
 
 A download keeps the viewers waiting, so the new test fails there, and the test by losses that follows starts from a lower capacity. BBR's overflows lowered it further.
 While loss is light and a queue stands, the capacity is now at least three quarters of the pairs' width. Beside a real BBR download the median stage froze for 15% and 86% of the time without that, and 0% with it, in one run.
-**It is still a loss in the simulator,** with CUBIC and a new speaker every 2 s. Over 12 seeds the stage share was 0.80 before this work, 0.66 without that floor, and 0.72 with it. Tiles that skip ahead cost about 0.04 of that. To exempt the last speaker gained nothing.
+**It is still a loss in the simulator,** with CUBIC and a new speaker every 2 s. Over 12 seeds the stage share was 0.80 before this work, 0.66 without that floor, and 0.72 with it. Tiles that skip ahead cost about 0.04 of that. To exempt the last speaker gained nothing. [That is open](bug-an-offices-stages-stand-beside-a-download.md).
 
 ## Where it stands
 
