@@ -192,6 +192,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The all-hands after these changes](tenth-runs.md) | It costs what it did. A busy host spoiled most of the second comparison. |
 | [The all-hands after the speed work](eleventh-runs.md) | Full size is valid, and misses its speed targets. Half size takes 0.84 of the CPU, activity adds 22%, and a silent region broke `resume_3s`. |
 | [The all-hands with recordings and offices](twelfth-runs.md) | Full size freezes less at the same cost. Large relays, outages, offices and one recording broke promises. |
+| [The all-hands after brief flushes](thirteenth-runs.md) | Every run behind the manual's figures, in turn with earlier builds. |
 | [A second reading](tenth-reading.md) | Of the judge, the gate and the proofs of what cannot be known. Virtual time hides some races, and four proofs cover less than was claimed. |
 | [Another second reading](eleventh-reading.md) | Two loosened tests each hid a bug, and two promises were traded for saving through a cut. |
 | [A second reading of recordings and offices](twelfth-reading.md) | The faster judge gives the same verdicts. Three loosened tests each hid a fault, and the judge had four gaps. |
