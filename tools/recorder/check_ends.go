@@ -7,6 +7,8 @@ import (
 // rulingSpreads is what the recorder takes "within seconds of being back" to mean.
 const rulingSpreads = 5 * second
 
+const inFlight = 250 * ms
+
 // leaves returns, by source, when its sender first asked to leave, and when that was acknowledged and any fault was over.
 func (c *checker) leaves() (left, saved map[uint32]T) {
 	left, saved = map[uint32]T{}, map[uint32]T{}
@@ -83,7 +85,6 @@ func (c *checker) shutOut(p *Person, at T) bool {
 // checkRulings wants each to hold from its acknowledgement on every relay that is not named as unreached, and on the others
 // from 5 s after the faults have ended. One that is refused as no_quorum must spread in the same way.
 func (c *checker) checkRulings() {
-	const inFlight = 250 * ms
 	for _, r := range c.Rulings {
 		if r.Reply == undecided {
 			continue
@@ -114,22 +115,28 @@ func (c *checker) checkRulings() {
 			}
 			continue
 		}
-		for _, viewer := range slices.Concat(c.People, c.watchers()) {
-			had, leak := false, -1
-			for i, g := range viewer.Got {
-				if int(g.Sender) == r.Person && !g.Damaged {
-					had = true
-					barred := g.Captured > holds(p.lastRelay(g.Captured)) && (r.Lifted.From == 0 || g.Captured < r.Lifted.From-inFlight)
-					if leak < 0 && (barred || viewer.Kind == edited && r.editsOut(g.Captured)) {
-						leak = i
-					}
+		c.judgeMute(r, holds)
+	}
+}
+
+// judgeMute wants nobody to get what was sent while a ruling held on its sender's relay.
+func (c *checker) judgeMute(r Ruling, holds func(relay int) T) {
+	p := c.People[r.Person]
+	for _, viewer := range slices.Concat(c.People, c.watchers()) {
+		had, leak := false, -1
+		for i, g := range viewer.Got {
+			if int(g.Sender) == r.Person && !g.Damaged {
+				had = true
+				barred := g.Captured > holds(p.lastRelay(g.Captured)) && (r.Lifted.From == 0 || g.Captured < r.Lifted.From-inFlight)
+				if leak < 0 && (barred || viewer.Kind == edited && r.editsOut(g.Captured)) {
+					leak = i
 				}
 			}
-			c.Checked["rulings"] += int(bit(had, 0))
-			if leak >= 0 {
-				g := viewer.Got[leak]
-				c.violate("rulings", g.At, "%s got what %s sent on %s at %s, after %s of %s (%s, unreached %v)", viewer, p, relayName(p.lastRelay(g.Captured)), stamp(g.Captured), r.Type, stamp(r.To), r.Reply, r.Unreached)
-			}
+		}
+		c.Checked["rulings"] += int(bit(had, 0))
+		if leak >= 0 {
+			g := viewer.Got[leak]
+			c.violate("rulings", g.At, "%s got what %s sent on %s at %s, after %s of %s (%s, unreached %v)", viewer, p, relayName(p.lastRelay(g.Captured)), stamp(g.Captured), r.Type, stamp(r.To), r.Reply, r.Unreached)
 		}
 	}
 }
