@@ -71,3 +71,8 @@ func (n *Node) AskRest(key media.SourceKey, layer protocol.Layer) {
 	s.streams[layer].askRest(s.streams[layer].position(), false)
 	n.touch(s)
 }
+
+// TransfersOf describes the tickets that have come in messages.
+func (n *Node) TransfersOf(key media.SourceKey, layer protocol.Layer) string {
+	return fmt.Sprintf("%+v", n.sources.Get(key).streams[layer].transfers)
+}

@@ -83,6 +83,11 @@ var goldenMessages = []struct {
 		"{after:65590 missing:6}, bridged true",
 	},
 	{
+		"a transfer", "a1", []string{"1808f48e0315010000001801200128b6800430b880043802"},
+		func(r *relay) any { return r.TransfersOf(firstSource, protocol.Medium) },
+		"[{first:65590 last:65592 regions:2}]",
+	},
+	{
 		"a question", "a0", []string{"150908f48e0315010000001d14b7241b25070000002da7b8241c"},
 		func(r *relay) any { return r.HeldAnswers() },
 		"7 to a1;",
