@@ -54,9 +54,10 @@ func (c *checker) checkRecordings() {
 				c.judgeStage(take, p)
 				c.judgeFilms(p)
 			}
-			if !p.Earlier { // which plays what was muted beyond a cut
-				earlier = has
-			}
+			earlier = has
+			maps.DeleteFunc(earlier, func(id sampleID, _ bool) bool { // the earlier release plays what was muted beyond a cut
+				return p.Earlier && slices.ContainsFunc(c.Rulings, func(r Ruling) bool { return r.Person == int(id.sender) })
+			})
 		}
 		if c.Webhook && !take.Deleted && !slices.ContainsFunc(c.Events, func(e Event) bool { return e.Taken && e.Recording.ID == take.ID }) {
 			c.violate("recordings", take.To, "no webhook says that %s is ready", take.ID)

@@ -86,6 +86,12 @@ var tapedPlants = []plant{
 		return gap(voice, 2*second)(r)
 	}},
 	{"versions", "a relay that is not new is excused as one", always(func(r *Record) { r.Calls[0].Unreached = []string{newRelays} })},
+	{"recordings", "a sound is lost in an upgrade", always(func(r *Record) {
+		r.Playbacks[0].Earlier = true
+		final := &r.Playbacks[1]
+		i := slices.IndexFunc(final.Samples, func(g Got) bool { return g.Layer == voice })
+		final.Samples = slices.Delete(final.Samples, i, i+1)
+	})},
 	{"exports", "it lacks the last pictures", always(func(r *Record) { r.Films[0].Samples = r.Films[0].Samples[:100] })},
 	{"feeds", "it stands for 4 s", always(func(r *Record) { r.Feeds[0].Frames = r.Feeds[0].Frames[1:] })},
 	{"watching", "a removed person watches", always(func(r *Record) { r.Probes = []Probe{{Promise: "watching", Want: "false", Got: "true"}} })},
