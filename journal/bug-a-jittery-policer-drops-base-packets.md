@@ -20,7 +20,7 @@ The fix for probations came from failures among the second row of seeds, so they
 Real processes do not confirm a gain. On a busy machine the outside check's `lines-policer`, whose lines have no jitter of their own, broke `base_last` 1, 4, 3 and 10 times without this fix, and 5, 10, 6 and 3 times with it (seeds 3102 and 3103, twice each).
 So few runs cannot rule out a small loss. With an earlier version, seed 3101 broke nothing in one run, and four promises in one whose cores a sweep was using too.
 
-**Tests.** `TestALineProvesItsRoomAfterACrowd`, `TestALineProvesItsRoomAfterAProbation`, `TestAnEstimateThatIsALittleHighComesDown` and the regression `a-jittery-policer-is-forgotten`.
+**Tests.** `TestALineProvesItsRoomAfterCrossTraffic`, `TestALineProvesItsRoomAfterAProbation`, `TestAnEstimateThatIsALittleHighComesDown` and the regression `a-jittery-policer-is-forgotten`.
 
 **Cost.** Higher layers return three probes later after a download or such a probation.
 
@@ -39,3 +39,5 @@ The builds of each real row ran at the same time on the same five cores.
 | All 40 policed, and four runs at once, so that the recorder stalled about 20 times | 26, 23 | 27, 19 |
 
 In the last row, each build had a line that lost up to half its base packets for 4 to 8 s. That is not traced. A guess: a stall spoils a train, and each false alarm doubles the loss that is excused.
+
+**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-a-jittery-policer-drops-base-packets.txt).

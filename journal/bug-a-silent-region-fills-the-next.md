@@ -11,3 +11,5 @@ The third region takes the client after 1.7 to 1.9 s. Earlier arrivals have just
 | One `full` sends the rest of that region to the end of the round | 11, 14, 15, 34 | 3,305 |
 
 That is too little for another rule. The cure is to deal far shares beforehand, as `shares` does within a region. Relays would have to report their room across trunks.
+
+**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-a-silent-region-fills-the-next.txt).

@@ -27,3 +27,5 @@ Letting a meeting keep its share of the room through a change of speaker, so tha
 
 **Still open.** Where a trunk has room for one or two of several base layers, each change of speaker swaps them, and the next comes before the keyframe has crossed.
 `open/speakers-swap-on-a-thin-trunk.yaml` shows it.
+
+**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-base-packets-expire-on-a-thin-trunk.txt).

@@ -24,3 +24,5 @@ On a shallow queue each probe now also lowers the estimate to the rate of the li
 
 **Still open.** That file shows the rest on its own seed, about 2 s after a join.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.
+
+**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-late-stage-on-a-thin-line.txt).

@@ -14,8 +14,8 @@ Each saves the book before it answers. Otherwise the one relay that two majoriti
 
 **Not taken.** Handing the old queue over when the cut heals would deliver it out of order, after the repeats. Ids made from the meeting alone would be the same for the next meeting of that name.
 
-**Tests.** `TestALongCutOfEveryHolderRepeatsNoEvent`, `TestNoMinorityTakesWaitingEventsWithIt`, `TestRelaysThatRestartInTurnAreGivenTheBook`.
-For the disk, `TestEventsOutliveARestartOfEveryRelay`, `TestARelayThatRestartsBetweenTwoCutsHandsTheBookOn`, `TestEventsComeThoughNoDiskWorks`.
+**Tests.** `TestALongCutOfEveryHolderRepeatsNoEvent`, `TestNoMinorityTakesWaitingEventsWithIt`, `TestRelaysThatRestartInTurnAreGivenTheOutbox`.
+For the disk, `TestEventsOutliveARestartOfEveryRelay`, `TestARelayThatRestartsBetweenTwoCutsHandsTheOutboxOn`, `TestEventsComeThoughNoDiskWorks`.
 
 **Cost.** Each relay holds every meeting's name and sources, and the queue. Each event is sent to every relay before it is posted, and waits for the slowest.
 There is a new log, `webhooks/book.log`, with at most about one sync a second.

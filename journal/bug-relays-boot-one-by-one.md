@@ -8,3 +8,5 @@ The rest goes to clients, which dial the dead regions in turn, and then join a r
 To admit sooner could let a removed person in. Clients that dial every region at once, after a whole round of closed ports, were not tried.
 
 Relays that start together on too few cores [are late too](tickets-that-follow.md#large-outages-on-real-processes).
+
+**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-relays-boot-one-by-one.txt).
