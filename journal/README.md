@@ -196,6 +196,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A second reading](tenth-reading.md) | Of the judge, the gate and the proofs of what cannot be known. Virtual time hides some races, and four proofs cover less than was claimed. |
 | [Another second reading](eleventh-reading.md) | Two loosened tests each hid a bug, and two promises were traded for saving through a cut. |
 | [A second reading of recordings and offices](twelfth-reading.md) | The faster judge gives the same verdicts. Three loosened tests each hid a fault, and the judge had four gaps. |
+| [A second reading of leaves and rushes](thirteenth-reading.md) | A narrowed test hid a lost session, and three excuses of the judges were too wide. |
 | [Trials of sessions and of what operators see](tenth-trials.md) | Real processes showed no older view and no revived session. They did show a dip of the head count. |
 
 ## Bugs
