@@ -50,3 +50,15 @@ Runs had five senders and about three cores of a busy machine. So they prove ans
 
 The recorder has no spare connections or shared lines, so the lab ran those, and no promise broke. Seed 5207 had 450 attendees through two crashes and a pause.
 Seed 5208 had 90 on relays with the race detector, which found nothing. Seed 5209 was `zone-and-office.yaml`.
+
+## After the last fix
+
+The build was f7c7a12c, whose product code is that of a0dc032b. Three scenarios ran side by side on six cores. Nothing was lost, and no answer was wrong.
+
+| Seed | Viewers | Broke nothing | Others |
+|---|---|---|---|
+| 5220 | 30 | `gateways`, `crash-all`, `rulings-crash`, `muted-beyond` | |
+| 5221 | 8 | `upgrade-and-replace`, `api-disks` | `show-disks` broke `resume_3s` three times and `sound_3s` once. Beside a region's cut, a viewer's stage and sound stood for 3.4 s. It was not traced, and has no test. |
+| 5222 | 4 | `members-heirs`, `show-loners`, `drains` | |
+
+Never run in this check: the other scenarios, RTMP, SRT, MP4, browsers, and a full disk. No check reads how a recording's sound is dated beside its pictures.
