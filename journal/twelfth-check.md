@@ -58,7 +58,7 @@ The build was f7c7a12c, whose product code is that of a0dc032b. Three scenarios 
 | Seed | Viewers | Broke nothing | Others |
 |---|---|---|---|
 | 5220 | 30 | `gateways`, `crash-all`, `rulings-crash`, `muted-beyond` | |
-| 5221 | 8 | `upgrade-and-replace`, `api-disks` | `show-disks` broke `resume_3s` three times and `sound_3s` once. Beside a region's cut, a viewer's stage and sound stood for 3.4 s. It was not traced, and has no test. |
+| 5221 | 8 | `upgrade-and-replace`, `api-disks` | `show-disks` broke `resume_3s` three times and `sound_3s` once. When a relay crashed during a region's cut, one viewer's stage and sound stood for 3.4 s in that region, and two tiles for 7.4 s, until the heal. It was not traced, and has no test. |
 | 5222 | 4 | `members-heirs`, `show-loners`, `drains` | |
 
 Never run in this check: the other scenarios, RTMP, SRT, MP4, browsers, and a full disk. No check reads how a recording's sound is dated beside its pictures.
