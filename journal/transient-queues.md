@@ -89,3 +89,7 @@ In that run tiles stood for a second, at one moment and on two relays, beside hi
 | `worse-lines`, a quarter | 5.1 to 5.2 | 4.5 to 5.0 |
 | `policers`, a quarter | 1.5 to 2.3 | 1.4 to 1.5 |
 | `all-lossy` | 12.4 to 14.4 | The same |
+
+## During an upgrade
+
+By their code, earlier releases skip the new field of a line's datagram. No mixed run has checked that. If such a relay takes a line over during the 1.5 s of pacing, it could take a lossy shared line for separate ones, for up to 10 minutes.
