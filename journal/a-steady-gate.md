@@ -110,3 +110,8 @@ Repeated runs of `relay` beside other load found two more faults. A test took it
 - A JavaScript test raced a hello of 200 ms against a wait of 300, on real timers. It now runs on virtual time.
 - The second failed in one browser test, whose helper set a sender's parameters while the library did. The helper now tries again.
 - The first two steps took 9 minutes, and the real relays and browsers about 17. So it is no shorter than before.
+
+## A sample that was cut short
+
+`TestPacketsThatArePaddedToFullSizePlayInRealTime` stops a relay until Chromium has played 100 padded packets of sound, and then wants none lost. It gave up after 15 stops, and a stop yields about eight, by chance.
+So it failed in 1 of 10 runs of 93fcb809, 3 of 20 of this release, and one whole gate, each time with 69 to 95 packets. Nothing promises how many are padded. It now wants the same sample and no loss, and gives up after 60 stops.

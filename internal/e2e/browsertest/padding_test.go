@@ -56,7 +56,7 @@ func playPadded(t *testing.T) (found error) {
 
 	const enough = "padded.packets >= 100 && padded.frames >= 15 && padded.energy > 0.05 && padded.videoHeaders > 300 * padded.videoPackets"
 	for stops := 0; !rig.Eval[bool](viewer, enough); stops++ {
-		if stops == 15 {
+		if stops == 60 { // the sample takes about 12, since only a flush with a large packet pads sound so far
 			return fmt.Errorf("too little was padded and played: %s", rig.Eval[string](viewer, viewer.Describe))
 		}
 		resume := w.Process("east-1").Pause()
