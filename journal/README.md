@@ -402,6 +402,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
+- [A start beyond a cut continues a deleted recording](bug-a-start-continues-a-deleted-recording.md) **Open**
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md) **Open**
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md) **Open**
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)

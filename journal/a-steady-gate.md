@@ -114,4 +114,5 @@ Repeated runs of `relay` beside other load found two more faults. A test took it
 ## A sample that was cut short
 
 `TestPacketsThatArePaddedToFullSizePlayInRealTime` stops a relay until Chromium has played 100 padded packets of sound, and then wants none lost. It gave up after 15 stops, and a stop yields about eight, by chance.
-So it failed in 1 of 10 runs of 93fcb809, 3 of 20 of this release, and one whole gate, each time with 69 to 95 packets. Nothing promises how many are padded. It now wants the same sample and no loss, and gives up after 60 stops.
+So it failed in 1 of 10 runs of 93fcb809, 3 of 20 of this release, and one whole gate, each time with 69 to 95 packets. Nothing promises how many are padded. It now goes on for up to 60 stops while that sample is short.
+Our first change gave every count 60, and a second reader showed that nearly silent sound could then pass. As it stands, 15 runs of 15 passed, in 8 to 18 stops.

@@ -34,3 +34,5 @@ These were also seen, and have no test.
 |---|---|
 | The all-hands on 7 and 10 cores | One second of overflow as a trunk was squeezed, and one of a missing base layer on a last mile. |
 | The outside check's `lines-bulk` and `lines-policer`, seed 2802 | Two tiles stood for 5 s beside a download, with a notice, and one second broke `base_last` behind a policer. |
+
+On real processes, [an outside check](twelfth-check.md#after-the-last-fix) had two tiles stand for 7.4 s when a relay crashed during its region's cut. That is not traced, and has no test.

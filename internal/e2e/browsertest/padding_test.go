@@ -56,7 +56,8 @@ func playPadded(t *testing.T) (found error) {
 
 	const enough = "padded.packets >= 100 && padded.frames >= 15 && padded.energy > 0.05 && padded.videoHeaders > 300 * padded.videoPackets"
 	for stops := 0; !rig.Eval[bool](viewer, enough); stops++ {
-		if stops == 60 { // the sample takes about 12, since only a flush with a large packet pads sound so far
+		// How soon 100 packets are padded is chance, so only a short sample gets more stops.
+		if stops == 60 || stops >= 15 && rig.Eval[bool](viewer, "padded.packets >= 100") {
 			return fmt.Errorf("too little was padded and played: %s", rig.Eval[string](viewer, viewer.Describe))
 		}
 		resume := w.Process("east-1").Pause()
