@@ -1,7 +1,63 @@
 # The all-hands after brief flushes
 
 These are all the runs behind [the manual's figures](../docs/figures.md), on 32-core AMD EPYC virtual machines. Each build ran under its own lab, so a difference can be the lab's.
-"Withheld" is the core-seconds for which the run's cores waited for the machine's host. Times are in ms, and all but resumes are excess. No violation is traced, and only one or two examples of each promise were kept.
+"Withheld" is the core-seconds for which the run's cores waited for the machine's host. Times are in ms, and all but resumes are excess. No violation is traced, and at most three examples of each promise were kept.
+
+## Full size
+
+The whole `harborline.yaml`, with the builds in turn. Each cell has seeds 201, 202 and 203. Seed 201 ran on another machine, and on bf876361, whose product code is a0dc032b's. No run refused a join.
+Our script failed on ba52ad0's first report, so a ? marks what was lost. That run was not repeated.
+
+| | a0dc032b | a210a47d | ba52ad0 |
+|---|---|---|---|
+| Withheld | 30, **507**, 1 | 3, 3, 1 | 2, 1, 1 |
+| Valid | Not 202: the shaper lagged | None: the lab's feedback ran late | All |
+| Violations | 0, **114 of `base_last` and 21 of `resume_3s`**, 0 | 0, 0, 0 | **Some**, 0, 0 |
+| Switch p50 | 168, missed, 158 | 170, 188, 168 | ?, 180, 140 |
+| Switch p99 | 688, missed, 462 | All missed | ?, 688, 662 |
+| Missed switches, of about 460,000 | 3,542; 250,505; 24 | 70,491; 122,832; 64,204 | ?, 69, 0 |
+| Switch p99 at any layer, faults included | 465, 812, 373 | 495, 463, 447 | |
+| Asked-layer share | 0.976, 0.658, 0.985 | 0.925, 0.871, 0.904 | ?, 0.948, 0.963 |
+| Frozen share p99 | 0.066, 0.428, 0.032 | 0.124, 0.171, 0.160 | ?, 0.103, 0.081 |
+| Frozen seconds | 25, 202, 20 | 66, 84, 73 | |
+| Stage delay p99 | 302, 712, 269 | 260, 325, 259 | ?, 354, 312 |
+| Tile delay p99 | 413, 628, 424 | 330, 354, 339 | ?, 518, 548 |
+| Ack p99 | 413, 638, 377 | 371, 363, 368 | ?, 320, 325 |
+| Worst resume, surviving relays | 1,543; 2,810; 1,501 | 2,869; 1,801; 1,493 | ?; 2,321; 1,845 |
+| Worst resume, displaced | 1,771; 2,626; 1,826 | 1,796; 1,931; 1,900 | ?; 2,221; 1,634 |
+| Delivered, Gbps | 32.9, 25.4, 33.1 | 31.3, 29.6, 31.1 | ?, 33.1, 33.1 |
+| Relays' cores | 12.8, 13.2, 13.0 | 13.6, 13.4, 13.8 | 15.2, 15.2, 14.8 |
+| The lab's cores | 12.7, 13.4, 12.6 | 13.0, 12.9, 12.9 | 11.8, 11.6, 11.1 |
+| Largest relay, MB | 169, 157, 164 | 205, 200, 213 | 141, 145, 147 |
+
+Only on seed 203 did all three have a quiet host. There the relays take 0.94 of a210a47d's CPU and 0.88 of ba52ad0's, and freeze far less.
+Against ba52ad0 the median switch, acknowledgements and memory are worse. The examples of seed 202's violations are from the joins.
+
+## The last build's other runs
+
+One run each, and all valid, with no violation and no join refused. "Short" is cut to 20 s with no faults. Seed 204's builds ran side by side on 8 cores each, beside `short-of-cpu`. At most 5 core-seconds were withheld.
+
+| Scenario, seed | Build | Switch p50 / p99 | Asked layer | Frozen share p99 | Stage; tile delay p99 | Ack p99 | Cores | MB |
+|---|---|---|---|---|---|---|---|---|
+| Short `harborline-sound`, 202 | a0dc032b | 212 / 1.8% missed | 0.950 | 0.168 | 445; 514 | 564 | 14.01 | 154 |
+| The same at 0.5 | a0dc032b | 82 / 253 | 0.998 | 0.012 | 206; 442 | 250 | 9.44 | 98 |
+| | a210a47d | 100 / 223 | 0.994 | 0.030 | 200; 244 | 238 | 10.45 | 87 |
+| Short `harborline` at 0.5, 202 | a0dc032b | 68 / 162 | 0.9996 | 0.003 | 184; 420 | 162 | 7.80 | 94 |
+| `big-relay`, 206 | bf876361 | 54 / 99 | 0.9999 | 0.0007 | 86; 428 | 137 | 3.97 | 452 |
+| `ordinary-lines`, 204 | a0dc032b | 141 / 1.5% missed | 0.995 | 0.012 | 233; 475 | 244 | 2.11 | 75 |
+| | 93fcb809 | 140 / 1.6% missed | 0.994 | 0.014 | 190; 346 | 244 | 2.05 | 74 |
+| | a210a47d | 153 / 1.2% missed | 0.995 | 0.013 | 175; 317 | 243 | 2.22 | 67 |
+| `one-relay`, 204 | a0dc032b | 32 / 49 | 0.9997 | 0.002 | 173; 197 | 50 | 0.191 | 82 |
+| | 93fcb809 | 38 / 61 | 0.9998 | 0.003 | 171; 203 | 52 | 0.197 | 84 |
+| | a210a47d | 36 / 51 | 0.9994 | 0.004 | 173; 200 | 58 | 0.215 | 77 |
+| `short-of-cpu`, 203 | a0dc032b | 56 / 30% missed | 0.779 | 0.171 | 184; 404 | 317 | 1.60 | 138 |
+
+- With sound at half size, the relays take 0.90 of a210a47d's CPU, where the aim is 0.6.
+- The missed switches of `ordinary-lines` are not new. **Its pictures are later,** tiles most.
+- `big-relay` ran after [five void runs](#while-the-host-withheld-up-to-half-of-the-cores), once a short load had shown that the host was quiet.
+- `short-of-cpu` had 129 frozen seconds. Its events' stage shares were 0.973, 0.903, 0.985 and 0.961, and 0.751 at the crash.
+
+**The fault matrix** of a0dc032b ran on seed 207, four scenarios at a time on each 8 cores. 48 held, and **`zone-and-office` broke `base_last` twice.** No example was kept.
 
 ## Sound, the show, outages and offices
 
