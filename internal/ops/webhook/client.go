@@ -18,6 +18,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/ops/webhook/reporter"
+	"trunkline/internal/sys/outbound"
 )
 
 const (
@@ -34,11 +35,7 @@ type client struct {
 }
 
 func newClient(target config.WebhookTarget) client {
-	return client{&http.Client{
-		Timeout: requestTimeout, Transport: http.DefaultTransport.(*http.Transport).Clone(),
-		// Events go only where the operator said.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}, target}
+	return client{outbound.Client(requestTimeout), target}
 }
 
 // post's errors never quote the URL, which may hold a secret.

@@ -18,6 +18,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/outbound"
 )
 
 const (
@@ -93,11 +94,7 @@ func (p *provider) verify(signed string, parsed *jwt.Token) error {
 }
 
 func (p *provider) run(ctx context.Context) {
-	client := &http.Client{
-		Timeout: fetchTimeout, Transport: http.DefaultTransport.(*http.Transport).Clone(),
-		// Keys come only from where the operator said.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	client := outbound.Client(fetchTimeout)
 	defer client.CloseIdleConnections()
 	for ctx.Err() == nil {
 		if err := p.refresh(ctx, client); err != nil && ctx.Err() == nil {
