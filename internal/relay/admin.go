@@ -17,7 +17,6 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members,
 		Visits: r.visits, VisitLog: r.visitLog.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
-	r.admin.Store(service)
 	if c.Webhook != nil {
 		self, _ := c.Relay(name)
 		reporter := webhook.Start(webhook.Config{
@@ -27,6 +26,9 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 		r.webhooks.Store(reporter)
 		b.WatchChanges(reporter.Record) // no client has come yet
 	}
+	r.stores = r.gatherStores()
+	service.Stores = r.stores
+	r.admin.Store(service)
 }
 
 func (r *Relay) startVisits(c *config.Cluster) {

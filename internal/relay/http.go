@@ -80,14 +80,10 @@ func (r *Relay) unready() string {
 		return "fetching its TLS certificate"
 	case !isClosed(r.backbone.Load().Ready()):
 		return "connecting to other relays"
-	case !isClosed(r.sessions.Ready()):
-		return "recovering sessions"
 	case !r.sessions.CanSave():
 		return "most of the relays that save its sessions are out of reach, or their disks fail"
-	case !isClosed(r.moderation.Current()):
-		return "fetching hosts' rulings"
 	}
-	return ""
+	return r.stores.Unready()
 }
 
 func isClosed(c <-chan struct{}) bool {

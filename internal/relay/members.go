@@ -43,7 +43,6 @@ func (r *Relay) openMembers(c *config.Cluster, self config.Relay) (err error) {
 }
 
 func (r *Relay) startMembers(ctx context.Context) {
-	r.holdLeaveForStores()
 	r.chores.Go(func() { r.followMembers(ctx) })
 	if r.joiner != nil {
 		r.chores.Go(func() { r.stayAMember(ctx) })

@@ -35,6 +35,7 @@ import (
 	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/signal/signalling"
+	"trunkline/internal/store/custody"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/schedule"
@@ -59,6 +60,7 @@ type Relay struct {
 	cluster     atomic.Pointer[config.Cluster]
 	log         *slog.Logger
 	backbone    atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
+	stores      *custody.Stores
 	sessions    *session.Store
 	moderation  *moderation.Store
 	activity    atomic.Pointer[service.Service]
@@ -101,7 +103,6 @@ type Relay struct {
 	mu         sync.Mutex // the backbone reports on stranding before signalling has started
 	signalling *server.Server
 	stranded   bool
-	holds      []hold
 }
 
 // Start opens the sockets and data directory of the named relay, and serves until Close.

@@ -15,6 +15,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
+	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
@@ -76,6 +77,9 @@ func Open(config membership.Config, dir string) (*Service, error) {
 
 // View is never nil.
 func (s *Service) View() *View { return s.view.Load() }
+
+// Custody tells only of the disk. A relay is Active only by a roster that it has.
+func (s *Service) Custody() custody.State { return custody.State{Failure: s.runner.Failure()} }
 
 // Changed has a value when the View has a new Roster.
 func (s *Service) Changed() <-chan struct{} { return s.changed }

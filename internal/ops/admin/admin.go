@@ -25,6 +25,7 @@ import (
 	"trunkline/internal/ops/visitlog"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/signal/server"
+	"trunkline/internal/store/custody"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/protocol"
@@ -46,6 +47,7 @@ type Config struct {
 	Recordings Archive
 	Visits     *visits.Tracker
 	VisitLog   *visitlog.Log
+	Stores     *custody.Stores
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
 	// Drain returns when the relay has drained, and has it exit. With forGood, a relay of the file leaves the cluster too.
@@ -266,6 +268,7 @@ func (s *Service) health() inspect.Health {
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready, h.Fault = h.Trouble == "", s.Backbone.Fault()
+	h.Risks, h.DiskFails = s.Stores.Risks()
 	h.Attendees, h.Senders, h.Connecting = s.Signalling.Counts()
 	h.Encoders = s.Signalling.Encoders()
 	for _, presence := range foldBackstage(s.Backbone.Presences()) {

@@ -758,6 +758,8 @@ components:
       properties:
         ready: {type: boolean}
         trouble: {type: string, description: Why it is not ready}
+        risks: {type: array, items: {type: string}, description: "Why no other relay should be taken down now: what it is fetching, cannot save, or holds too few copies of"}
+        disk_fails: {type: boolean}
         version: {type: string}
         epoch: {type: integer, description: Of its cluster file}
         layout: {type: string, description: "The same on relays whose files have the same epoch, relays, regions and trunks"}

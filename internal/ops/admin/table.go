@@ -54,6 +54,9 @@ func (s *Status) Troubles() (troubles []string) {
 		if !relay.Health.Ready {
 			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
 		}
+		for _, risk := range relay.Health.Risks {
+			troubles = append(troubles, relay.Name+": "+risk)
+		}
 	}
 	if len(epochs) > 1 {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")

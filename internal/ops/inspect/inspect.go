@@ -13,6 +13,9 @@ type Health struct {
 	Ready bool `json:"ready"`
 	// Trouble says why it is not ready.
 	Trouble string `json:"trouble,omitempty"`
+	// Risks say why no other relay should be taken down now, and DiskFails that its disk is a cause.
+	Risks     []string `json:"risks,omitempty"`
+	DiskFails bool     `json:"disk_fails,omitempty"`
 	// Fault is absent while there is none. A relay may be ready in spite of one.
 	Fault   Fault  `json:"fault,omitzero"`
 	Version string `json:"version"`

@@ -71,6 +71,9 @@ func (k *Runner) WakeAt(at mono.Time) { k.alarm.Reset(at.Sub(mono.Now())) }
 // Save writes a commit to the log. Call it during a turn, and not again until Saved.
 func (k *Runner) Save(commit quorum.Commit) { k.writer.Save(commit) }
 
+// Failure is its Writer's.
+func (k *Runner) Failure() error { return k.writer.Failure() }
+
 // Stopping is closed when Close is called.
 func (k *Runner) Stopping() <-chan struct{} { return k.stop }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/persist"
 	"trunkline/internal/sys/mono"
@@ -44,9 +45,20 @@ func Open(config Config, loop *schedule.Loop) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), writer.Close())
 	}
 	remove := loop.Add(schedule.Task{Patient: true, Run: func(mono.Time) mono.Time { return s.Turn() }})
+	s.failure = writer.Failure
 	s.close = sync.OnceValue(func() error {
 		remove(func() {})
 		return writer.Close()
 	})
 	return s, nil
+}
+
+// Custody is for a store that Open has started.
+func (s *Store) Custody() custody.State {
+	select {
+	case <-s.ready:
+		return custody.State{Failure: s.failure()}
+	default:
+		return custody.State{Behind: true, Failure: s.failure()}
+	}
 }

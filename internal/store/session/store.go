@@ -47,6 +47,7 @@ type Store struct {
 	keys      atomic.Pointer[tokenKeys]
 	cell      atomic.Pointer[quorum.Cell] // for new sessions
 	close     func() error                // set by Open
+	failure   func() error                // likewise
 	driver    Driver
 	ready     chan struct{}
 	drained   chan struct{}

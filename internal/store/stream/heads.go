@@ -177,6 +177,7 @@ func (n *Node) receiveHeads(now mono.Time, p *peer, r *pack.Reader) {
 		p.boot = boot
 		n.forgetOffers(p)
 	}
+	told := p.told
 	p.heardAt = now
 	if from <= p.version {
 		p.version, p.told, p.whole = max(p.version, to), p.told || all, whole && (p.whole || all)
@@ -185,6 +186,9 @@ func (n *Node) receiveHeads(now mono.Time, p *peer, r *pack.Reader) {
 	}
 	for len(r.Rest()) > 0 {
 		n.takeHead(p.id, r, false)
+	}
+	if p.told && !told {
+		n.noteListed(p)
 	}
 }
 

@@ -41,6 +41,8 @@ type peer struct {
 	heardAt             mono.Time
 	polledAt, pollAt    mono.Time
 	window              window
+	// listed is how far this replica must sync each stream to have caught up with the peer.
+	listed map[*localCopy]Cursor
 }
 
 // SetNeighbours gives the relays in reach that are in this region, or one trunk away on their route.
@@ -114,6 +116,9 @@ func (n *Node) choosePeers(now mono.Time) {
 	if keeps := rank < replicas; keeps != n.place.keeps {
 		n.place.keeps, n.informed, n.whole = keeps, false, false
 		n.reconsider()
+		for _, p := range n.peers.All() {
+			n.noteListed(p)
+		}
 	}
 }
 

@@ -72,6 +72,9 @@ func (n *Node) Current() bool {
 	return n.caughtUp() || n.start.past == Kept && !n.start.othersRun && n.held&^n.current&^n.start.likely == 0
 }
 
+// Keeps is Current, but false again while the relay catches up on partitions that a new layout has given it.
+func (n *Node) Keeps() bool { return n.Current() && (!n.caughtUp() || n.current == n.held) }
+
 // hear notes that all that a relay has on this one's partitions is in this table.
 func (n *Node) hear(relay cluster.RelayID, says word) {
 	s := &n.start
