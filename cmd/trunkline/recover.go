@@ -46,12 +46,16 @@ func (c *recoverCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
+	url := strings.TrimRight(c.URL, "/")
 	bearer, status, err := c.reach(ctx, cluster)
-	if err != nil {
-		return err
+	if url == "" { // one that is named may be waiting to join, and have no status
+		if err != nil {
+			return err
+		}
+		asked, _ := status.Relay(status.AnsweredBy)
+		url = asked.URL
 	}
-	asked, _ := status.Relay(status.AnsweredBy)
-	response, err := callAPI(ctx, http.MethodPost, cmp.Or(strings.TrimRight(c.URL, "/"), asked.URL), "/recover", bearer, statusPatience)
+	response, err := callAPI(ctx, http.MethodPost, url, "/recover", bearer, statusPatience)
 	if err != nil {
 		return err
 	}

@@ -16,18 +16,13 @@ var ErrUnfounded = errors.New("the cluster takes new members only once all its f
 // Founded reports whether this relay knows of a log.
 func (n *Node) Founded() bool { return n.log.Snapshot().Generation != 0 }
 
-// Admitted reports whether the others take links from this relay, at its present address.
-func (n *Node) Admitted() bool {
-	self := n.config.Self
-	m, found := n.Roster().Find(self.Name)
-	return self.Listed || found && m.Stage < cluster.Left && m.samePlace(self)
-}
+// Admitted reports whether the roster has this relay at its present addresses.
+func (n *Node) Admitted() bool { return n.IsMember() && !n.hasMoved() }
 
 // Sponsor asks the leader to admit a relay that has shown the cluster key. Call it until the Snapshot has that relay.
 // founded says whether the applicant knows of a log.
 func (n *Node) Sponsor(now mono.Time, applicant Member, founded bool) error {
 	applicant = Member{Name: applicant.Name, Region: applicant.Region, Zone: applicant.Zone, Link: applicant.Link, URL: applicant.URL, Stage: cluster.Joining}
-	n.Roster()
 	if err := n.refusal(applicant); err != nil {
 		return err
 	}
@@ -43,7 +38,7 @@ func (n *Node) Sponsor(now mono.Time, applicant Member, founded bool) error {
 }
 
 // FoundWithFounders founds the log, if this relay is the first founder by name and all the others have applied to it.
-// Call it after no address of the cluster has led to a member.
+// Call it after no address of the cluster has led to a member, and none has come forward.
 func (n *Node) FoundWithFounders(now mono.Time) {
 	founders, self := n.config.Founders, n.config.Self
 	if n.Founded() || len(founders) == 0 || slices.Min(founders) != self.Name || len(n.config.File().Relays()) > 0 {
@@ -90,12 +85,18 @@ func (n *Node) found(now mono.Time, relays []cluster.Relay, first *Roster) {
 // the rest, and returns the names of those that it has taken out. One that does come back joins again.
 func (n *Node) Recover(now mono.Time) (removed []string, err error) {
 	n.look(now)
-	if n.departure != nil || n.reachable == nil {
+	if n.departure != nil || n.IsMember() && n.reachable == nil {
 		return nil, fmt.Errorf("%s is starting or stopping: ask another relay", n.config.Self.Name)
 	}
-	index, state := n.log.Snapshot().Index+1, encode(n.Roster())
+	index, state := n.log.Snapshot().Index+1, encode(n.Placed())
+	if own, _ := n.roster.Find(n.config.Self.Name); !n.IsMember() {
+		self := n.config.Self
+		self.Boot = own.Boot
+		state = apply(state, index, encode(command{Member: self}))
+	}
+	_, linked := parseRoster(state).Over(n.config.File(), n.config.Self)
 	var running []cluster.Relay
-	for _, relay := range n.layout.Relays() {
+	for _, relay := range linked.Relays() {
 		switch m := n.memberFor(relay); {
 		case relay.Stage == cluster.Left:
 		case n.reaches(relay.ID):

@@ -123,7 +123,7 @@ func (n *Node) grant(now mono.Time, layout *cluster.Layout) (commands []command)
 			granted = granted && n.refusal(p.Member) == nil
 			delete(n.leader.requests, name)
 		case cluster.Active:
-			next.Drop, granted = p.Listed && m.Boot == 0, stage != cluster.Active && (p.Listed || stage < cluster.Left)
+			next.Drop, granted = p.Listed && m.Boot == 0, (stage != cluster.Active || !p.Listed && !m.samePlace(p.Member)) && (p.Listed || stage < cluster.Left)
 		case cluster.Leaving:
 			granted = stage < cluster.Leaving && now.Sub(p.first) >= gatherFor && n.letsLeave(now, layout, p.request)
 		default:

@@ -5,6 +5,7 @@
 //
 //   - Nothing but a change of members waits for the log. The stores are right under layouts that differ.
 //   - A relay becomes Active only once the leader has heard it over a link.
+//   - A member that starts at other addresses links by those before the log has them (moves.go).
 //   - One that leaves answers on until all its data is on Active relays, and it is no voter (leave.go).
 //   - One that is out of reach is removed only while what it kept has other copies in reach. If it was merely cut off,
 //     it joins again with its disk.
@@ -69,6 +70,8 @@ type Node struct {
 	log    *consensus.Node
 	roster *Roster
 	state  []byte // that it was parsed from
+	moves  map[string]move
+	placed *Roster // nil after a change of either
 
 	layout    *cluster.Layout // as at the last look
 	reachable map[cluster.RelayID]bool
@@ -83,7 +86,7 @@ type Node struct {
 
 // New starts a node from the frame that was last saved. That may be nil, or old.
 func New(config Config, frame []byte) (*Node, error) {
-	n := &Node{config: config, id: config.Self.ID(), roster: new(Roster), layout: new(cluster.Layout), applicants: map[string]Member{}}
+	n := &Node{config: config, id: config.Self.ID(), roster: new(Roster), layout: new(cluster.Layout), applicants: map[string]Member{}, moves: map[string]move{}}
 	var err error
 	n.log, err = consensus.New(consensus.Config{
 		Self: n.id, Random: config.Random, Apply: apply, Save: config.Save,
@@ -95,7 +98,7 @@ func New(config Config, frame []byte) (*Node, error) {
 // Roster is the newest that is known here. It is the same pointer until that changes.
 func (n *Node) Roster() *Roster {
 	if state := n.log.Snapshot().State; !slices.Equal(state, n.state) {
-		n.state, n.roster = state, parseRoster(state)
+		n.state, n.roster, n.placed = state, parseRoster(state), nil
 	}
 	return n.roster
 }
@@ -188,7 +191,7 @@ func (n *Node) ownRequest() (wanted request, due bool) {
 	d, stage := n.departure, n.Stage()
 	switch {
 	case d == nil:
-		return wanted, stage != cluster.Active && (stage != cluster.Removed || wanted.Listed)
+		return wanted, (stage != cluster.Active || n.hasMoved()) && (stage != cluster.Removed || wanted.Listed)
 	case d.boot != 0 && stage == cluster.Leaving:
 		wanted.Stage, wanted.Boot = cluster.Left, d.boot
 	default:

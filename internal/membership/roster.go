@@ -159,7 +159,7 @@ func (n *Node) refusal(applicant Member) error {
 	if err := CheckApplicant(n.config.File(), applicant); err != nil {
 		return err
 	}
-	for _, m := range n.roster.Members {
+	for _, m := range n.Placed().Members {
 		switch same := m.Name == applicant.Name; {
 		case m.Stage >= cluster.Left:
 		case same && m.Region != applicant.Region:

@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
+	"trunkline/internal/ops/admin"
 	"trunkline/internal/sys/schedule"
 )
 
@@ -100,6 +101,7 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 	}
 	mux := http.NewServeMux()
 	r.registerMembers(mux)
+	admin.RegisterWhileJoining(mux, admin.Config{Cluster: r.cluster.Load, Name: r.name, Members: r.members})
 	registerProbes(mux, func() string { return joiningTrouble })
 	server, served := r.serverFor(mux), new(sync.WaitGroup)
 	served.Go(func() { _ = server.Serve(listener) }) // the relay's own server follows

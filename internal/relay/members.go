@@ -2,9 +2,11 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"trunkline/internal/config"
@@ -17,10 +19,11 @@ import (
 const (
 	// relayoutEvery lets a burst of changes of members cost one reload.
 	relayoutEvery = 100 * time.Millisecond
-	// A relay that has joined, and misses others, asks one of them every rejoinEvery whether it is still a member.
-	rejoinEvery = 2 * time.Second
-	// While no relay of the file is in reach, the first tellers of each region try one of them every tellEvery.
-	tellers, tellEvery = 2, moderation.FirstStartWait / 5
+	// A relay that has joined, and misses others, tries up to soughtAtOnce of them every rejoinEvery.
+	rejoinEvery, soughtAtOnce = 2 * time.Second, 4
+	// While relays that could found a cluster are out of reach, the first tellers of each region try them in turn,
+	// tellsPerWait times in the time that those wait.
+	tellers, tellsPerWait = 2, 5
 	// settingsEvery is how often a relay with no file asks for the cluster's settings.
 	settingsEvery = 10 * time.Second
 )
@@ -46,7 +49,7 @@ func (r *Relay) startMembers(ctx context.Context) {
 	r.chores.Go(func() { r.followMembers(ctx) })
 	if r.joiner != nil {
 		r.chores.Go(func() { r.stayAMember(ctx) })
-		r.chores.Go(func() { r.tellListed(ctx) })
+		r.chores.Go(func() { r.tellFounders(ctx) })
 	}
 	if r.joiner != nil && r.joiner.File == nil {
 		r.chores.Go(func() { r.followSettings(ctx) })
@@ -129,48 +132,81 @@ func wait(ctx context.Context, span time.Duration) bool {
 }
 
 // stayAMember has a relay join again that was taken out while it was down or cut off. No link would tell it so.
-// It also reaches a relay of the file whose roster is too old for it to get a link.
+// It also reaches the relays with which it can get no link, since one of the two has moved or has too old a roster.
 func (r *Relay) stayAMember(ctx context.Context) {
 	for pause := relayoutEvery; wait(ctx, pause) && !r.stopping.Load(); pause = min(2*pause, rejoinEvery) {
-		reachable := r.backbone.Load().Reachable()
-		missing := slices.DeleteFunc(slices.Clone(r.cluster.Load().Relays), func(entry config.Relay) bool {
-			return slices.ContainsFunc(reachable, func(relay cluster.Relay) bool { return relay.Name == entry.Name })
-		})
+		c := r.cluster.Load()
+		missing := r.urlsOutOfReach(c, func(a, b cluster.Relay) bool { return a.ID == b.ID })
 		if len(missing) == 0 && r.members.View().Admitted {
 			continue
 		}
-		if len(missing) > 0 { // which may be down
-			_ = r.members.Apply(ctx, members.Client{Key: r.cluster.Load().Key, URLs: []string{missing[rand.IntN(len(missing))].HTTP.URL}})
+		var seeking sync.WaitGroup
+		for _, i := range rand.Perm(len(missing))[:min(len(missing), soughtAtOnce)] {
+			seeking.Go(func() { _ = r.members.Apply(ctx, members.Client{Key: c.Key, URLs: missing[i : i+1]}) }) // it may be down
 		}
-		known := r.cluster.Load().URLs()
-		if err := r.members.Apply(ctx, r.clusterAt([]string{known[rand.IntN(len(known))]})); !r.members.View().Admitted {
+		seeking.Wait()
+		known := c.URLs()
+		if err := r.members.Apply(ctx, r.clusterAt([]string{known[rand.IntN(len(known))]})); !r.members.View().IsMember {
 			r.log.Warn("this relay has been taken out of the cluster, and is joining again", "cause", err)
+		} else if !r.members.View().Admitted && errors.Is(err, members.ErrRefused) {
+			r.log.Warn("the cluster does not take this relay's new addresses", "cause", err)
 		}
 	}
 }
 
-// tellListed keeps the file's relays from beginning a cluster of their own, if they all come back with empty disks.
-// Nothing in the file leads them to this relay.
-func (r *Relay) tellListed(ctx context.Context) {
-	for turn := int(rand.Int32()); wait(ctx, tellEvery) && !r.stopping.Load(); turn++ {
-		c, b := r.cluster.Load(), r.backbone.Load()
-		file := c.Declared()
-		listed := func(relay cluster.Relay) bool {
-			_, found := file.Find(relay.ID)
-			return found
-		}
-		if len(file.Relays()) == 0 {
-			continue
-		}
-		layout, reachable, _ := b.InReach()
-		self, _ := layout.Find(r.member.ID())
-		before := slices.DeleteFunc(cluster.ActiveOf(reachable), func(relay cluster.Relay) bool { return relay.Region != self.Region || relay.ID >= self.ID })
-		if len(before) < tellers && !slices.ContainsFunc(reachable, listed) {
-			urls := c.Listed().URLs()
-			to := members.Client{Key: c.Key, URLs: []string{urls[turn%len(urls)]}}
-			r.chores.Go(func() { r.members.Tell(ctx, to) })
+// urlsOutOfReach are those of the relays that are like none in reach.
+func (r *Relay) urlsOutOfReach(c *config.Cluster, alike func(a, b cluster.Relay) bool) (urls []string) {
+	reachable := r.backbone.Load().Reachable()
+	reached := slices.DeleteFunc(c.Layout.Relays(), func(a cluster.Relay) bool {
+		return !slices.ContainsFunc(reachable, func(b cluster.Relay) bool { return a.ID == b.ID })
+	})
+	for i, relay := range c.Layout.Relays() {
+		if !slices.ContainsFunc(reached, func(other cluster.Relay) bool { return alike(relay, other) }) {
+			urls = append(urls, c.Relays[i].HTTP.URL)
 		}
 	}
+	return urls
+}
+
+// tellFounders keeps the file's relays, or the founders, from beginning a cluster of their own if they all come back
+// with empty disks. Nothing leads them to this relay.
+func (r *Relay) tellFounders(ctx context.Context) {
+	for turn := int(rand.Int32()); ; turn++ {
+		c := r.cluster.Load()
+		lists, theyWait := r.whereFoundersMayBe(c)
+		layout, reachable, _ := r.backbone.Load().InReach()
+		self, _ := layout.Find(r.member.ID())
+		before := slices.DeleteFunc(cluster.ActiveOf(reachable), func(relay cluster.Relay) bool { return relay.Region != self.Region || relay.ID >= self.ID })
+		for _, urls := range lists {
+			if len(before) < tellers && len(urls) > 0 {
+				to := members.Client{Key: c.Key, URLs: []string{urls[turn%len(urls)]}}
+				r.chores.Go(func() { r.members.Tell(ctx, to) })
+			}
+		}
+		if !wait(ctx, theyWait/tellsPerWait) || r.stopping.Load() {
+			return
+		}
+	}
+}
+
+// whereFoundersMayBe returns lists of URLs, of each of which one is to be told at a time. Founders are in a region
+// of which no relay is in reach: at their last addresses, or at those at which this relay has joined.
+func (r *Relay) whereFoundersMayBe(c *config.Cluster) (lists [][]string, theyWait time.Duration) {
+	file, regions, reachesListed := c.Declared(), map[int]bool{}, false
+	for _, relay := range r.backbone.Load().Reachable() {
+		_, listed := file.Find(relay.ID)
+		regions[relay.Region], reachesListed = true, reachesListed || listed
+	}
+	if len(file.Relays()) > 0 {
+		if !reachesListed {
+			lists = append(lists, c.Listed().URLs())
+		}
+		return lists, moderation.FirstStartWait
+	}
+	if len(regions) < len(file.Regions) {
+		lists = append(slices.Collect(slices.Chunk(r.joiner.URLs, 1)), r.urlsOutOfReach(c, func(a, b cluster.Relay) bool { return a.Region == b.Region }))
+	}
+	return lists, members.FoundAfter
 }
 
 // followSettings is SIGHUP for a relay that has no file.

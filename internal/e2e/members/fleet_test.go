@@ -148,20 +148,27 @@ func (f *fleet) cut(names ...string) {
 // call wants a success from the API, and returns its body.
 func (f *fleet) call(name, method, path, body string) []byte {
 	f.t.Helper()
+	code, text := f.request(f.HTTP(name), method, path, body)
+	if code/100 != 2 {
+		f.t.Fatalf("%s %s on %s: %d %s", method, path, name, code, text)
+	}
+	return text
+}
+
+func (f *fleet) request(url, method, path, body string) (code int, text []byte) {
+	f.t.Helper()
 	bearer, err := token.IssueAdmin(f.Config.Key, token.Admin, time.Now().Add(time.Hour))
 	f.must(err)
-	request, err := http.NewRequestWithContext(f.t.Context(), method, f.HTTP(name)+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(f.t.Context(), method, url+path, strings.NewReader(body))
 	f.must(err)
 	request.Header.Set("Authorization", "Bearer "+bearer)
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	f.must(err)
 	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode/100 != 2 {
-		f.t.Fatalf("%s %s on %s: %s %s %v", method, path, name, response.Status, text, err)
-	}
-	return text
+	text, err = io.ReadAll(response.Body)
+	f.must(err)
+	return response.StatusCode, text
 }
 
 func (f *fleet) status(name string) *admin.Status {

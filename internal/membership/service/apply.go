@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,13 +30,18 @@ const (
 	applyAgain          = 100 * time.Millisecond
 	// A refusal counts once it has lasted refusedAfter. A relay that has just died still seems to have its name.
 	refusedAfter = 3 * time.Second
-	warnEvery    = 10 * time.Second
+	// FoundAfter is how long the members of an earlier cluster get to make themselves known to founders with empty disks.
+	FoundAfter = 3 * time.Second
+	warnEvery  = 10 * time.Second
 )
 
 // ErrRefused says that the cluster will not have this relay as it is set up.
 var ErrRefused = errors.New("the cluster refuses this relay")
 
-var errOtherKey = errors.New("the cluster has another key")
+var (
+	errOtherKey = errors.New("the cluster has another key")
+	errOutsider = errors.New("only this relay answers, or others that wait to join")
+)
 
 // Client reaches a cluster over HTTP.
 type Client struct {
@@ -141,7 +147,7 @@ func (c Client) ask(ctx context.Context, asked application, check func(*answer) 
 			if o.err == nil {
 				return o.answer, nil
 			}
-			if failure == nil || o.answer != nil || errors.Is(o.err, ErrRefused) {
+			if failure == nil || o.answer != nil && !errors.Is(failure, ErrRefused) || errors.Is(o.err, ErrRefused) {
 				failure = o.err
 			}
 		}
@@ -149,7 +155,7 @@ func (c Client) ask(ctx context.Context, asked application, check func(*answer) 
 	return nil, cmp.Or(failure, errors.New("it has no address of the cluster"))
 }
 
-// retry tries until that succeeds, or has been refused for a while. A try that is not done and has no error is repeated.
+// retry tries until that succeeds, or has been refused for a while.
 func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err error)) error {
 	unrefusedAt, warnAt := time.Now(), time.Now().Add(refusedAfter)
 	for {
@@ -164,7 +170,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err err
 		}
 		if time.Now().After(warnAt) {
 			warnAt = time.Now().Add(warnEvery)
-			log.Warn("waiting to join the cluster", "cause", cmp.Or(err, errors.New("its voters have not admitted this relay: if most are gone for good, run `trunkline recover`")))
+			log.Warn("waiting to join the cluster", "cause", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -200,28 +206,38 @@ func (c Client) ChangedSettings(ctx context.Context, old *config.Source) *config
 	return reply.Source
 }
 
-// Apply asks once to be admitted. Both relays end up with the newer list of members.
+func (s *Service) application() application {
+	view := s.View()
+	return application{Member: &s.self, Has: view.Version, Moves: view.moves}
+}
+
+// Apply asks relays in turn to be admitted, until a member answers. Both sides end up with the newer list of members.
 func (s *Service) Apply(ctx context.Context, c Client) error {
-	asked := application{Member: &s.self, Has: s.View().Version}
+	asked := s.application()
 	var newer []byte
-	founded := func(reply *answer) error {
+	take := func(reply *answer) error {
 		if snapshot := s.snapshotFor(reply.Has); snapshot != nil {
 			newer = snapshot
 		}
-		if reply.Unfounded {
-			return membership.ErrUnfounded
-		}
-		return nil
+		return s.call(func(now mono.Time) error {
+			s.adopt(now, reply.Snapshot, reply.Moves)
+			switch {
+			case reply.Unfounded:
+				return membership.ErrUnfounded
+			case reply.Outsider, len(reply.Moves) > 0 && reply.Moves[0] == s.self:
+				return errOutsider
+			}
+			return nil
+		})
 	}
-	reply, err := c.ask(ctx, asked, founded)
+	_, err := c.ask(ctx, asked, take)
 	if newer != nil {
 		asked.Snapshot = newer
-		reply, err = c.ask(ctx, asked, founded)
+		_, err = c.ask(ctx, asked, take)
 	}
 	return s.call(func(now mono.Time) error {
-		if err == nil {
-			s.adopt(now, reply.Snapshot)
-		} else if !errors.Is(err, ErrRefused) && ctx.Err() == nil {
+		s.alone = err != nil && !errors.Is(err, ErrRefused) && ctx.Err() == nil
+		if s.alone && now.Sub(s.openedAt) >= FoundAfter {
 			s.node.FoundWithFounders(now)
 		}
 		return err
@@ -230,17 +246,39 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 
 // Tell gives the list of members to a relay that may have none, in one round trip.
 func (s *Service) Tell(ctx context.Context, c Client) {
-	view := s.View()
-	_, _ = c.ask(ctx, application{Member: &s.self, Has: view.Version, Snapshot: view.Marshal()}, func(*answer) error { return nil }) // it may be down
+	told := s.application()
+	told.Snapshot = s.View().Marshal()
+	_, _ = c.ask(ctx, told, func(*answer) error { return nil }) // it may be down
 }
 
-// Join returns once this relay has been admitted. One that was a member when it stopped does not wait.
+// Join returns once this relay has been admitted. It also asks the members that it knows of. One that is still a member
+// does not wait for voters. If it has moved, it waits only to be told that another runs under its name.
 func (s *Service) Join(ctx context.Context, c Client) error {
+	refusedAt := time.Now()
 	return retry(ctx, s.log, func() (bool, error) {
-		var err error
-		if !s.View().Admitted {
-			err = s.Apply(ctx, c)
+		if s.View().Admitted {
+			return true, nil
 		}
-		return s.View().Admitted, err
+		names, urls := s.otherMembers()
+		err := s.Apply(ctx, Client{c.Key, slices.Compact(slices.Sorted(slices.Values(append(urls, c.URLs...))))})
+		switch {
+		case errors.Is(err, ErrRefused):
+			refusedAt = time.Now()
+		case err == nil:
+			err = errors.New("its voters have not admitted this relay: start those that `trunkline status` misses, or if they are gone for good run `trunkline recover`")
+		case len(names) > 0:
+			err = fmt.Errorf("no member answers: start %s, or if all are gone for good run `trunkline recover --url %s`: %w", strings.Join(names, ", "), s.self.URL, err)
+		}
+		view := s.View()
+		return view.Admitted || view.IsMember && time.Since(refusedAt) >= refusedAfter, err
 	})
+}
+
+func (s *Service) otherMembers() (names, urls []string) {
+	for _, m := range s.View().Roster.Members {
+		if m.Stage < cluster.Left && !m.Listed && m.Name != s.self.Name {
+			names, urls = append(names, m.Name), append(urls, m.URL)
+		}
+	}
+	return names, urls
 }

@@ -34,22 +34,26 @@ var errClosed = errors.New("this relay is shutting down")
 // View is what a relay knew of the cluster's members at its last turn.
 type View struct {
 	consensus.Snapshot
-	Roster          *membership.Roster
-	Stage           cluster.Stage
-	Admitted, Leads bool
+	Roster                    *membership.Roster // with each member where it is now
+	Stage                     cluster.Stage
+	IsMember, Admitted, Leads bool
+	moves                     []membership.Member
 }
 
 // Service runs one relay's membership. Any goroutine may call its methods.
 type Service struct {
-	self    membership.Member
-	log     *slog.Logger
-	node    *membership.Node // only the runner's turns use it
-	runner  *persist.Runner
-	view    atomic.Pointer[View]
-	changed chan struct{}
-	stopped chan struct{}
-	stop    func()
-	inbox   chan func(mono.Time)
+	self     membership.Member
+	log      *slog.Logger
+	node     *membership.Node // only the runner's turns use it
+	runner   *persist.Runner
+	view     atomic.Pointer[View]
+	changed  chan struct{}
+	stopped  chan struct{}
+	stop     func()
+	inbox    chan func(mono.Time)
+	openedAt mono.Time
+	// alone says that no member has answered the last application. Only the runner's turns use it.
+	alone bool
 }
 
 // Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
@@ -59,6 +63,7 @@ func Open(config membership.Config, dir string) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{self: config.Self, log: config.Log, changed: make(chan struct{}, 1), stopped: make(chan struct{}), inbox: make(chan func(mono.Time), maxInbox)}
+	s.openedAt = mono.Now()
 	s.stop = sync.OnceFunc(func() { close(s.stopped) })
 	s.runner = persist.New(persist.Config{
 		Log: log, Logger: config.Log, Contents: "the cluster's members", Turn: s.turn,
@@ -131,7 +136,7 @@ func (s *Service) turn() mono.Time {
 }
 
 func (s *Service) publish() {
-	view := &View{s.node.Snapshot(), s.node.Roster(), s.node.Stage(), s.node.Admitted(), s.node.Leads()}
+	view := &View{s.node.Snapshot(), s.node.Placed(), s.node.Stage(), s.node.IsMember(), s.node.Admitted(), s.node.Leads(), s.node.Moves()}
 	if old := s.view.Swap(view); old != nil && old.Roster != view.Roster {
 		select {
 		case s.changed <- struct{}{}:
@@ -149,10 +154,13 @@ func (s *Service) Stop(steps membership.Departure) {
 	}
 }
 
-// Recover is membership.Node's.
+// Recover is membership.Node's. A relay that is no member does it only for a cluster that it knows, and of which none answers.
 func (s *Service) Recover() ([]string, error) {
 	removed := make(chan []string, 1)
 	err := s.call(func(now mono.Time) error {
+		if !s.node.IsMember() && (!s.node.Founded() || !s.alone) {
+			return fmt.Errorf("%s has not joined the cluster: ask a member", s.self.Name)
+		}
 		names, err := s.node.Recover(now)
 		removed <- names
 		return err

@@ -27,8 +27,9 @@ const (
 // An application and its answer are JSON, sealed under the cluster key. An answer opens only with its application.
 type application struct {
 	// Member is nil from a relay that only wants the settings.
-	Member *membership.Member `json:"member,omitempty"`
-	Has    consensus.Version  `json:"has"`
+	Member *membership.Member  `json:"member,omitempty"`
+	Has    consensus.Version   `json:"has"`
+	Moves  []membership.Member `json:"moves,omitempty"`
 	// Snapshot is for a relay that has shown an older one.
 	Snapshot []byte `json:"snapshot,omitempty"`
 	// Source is the digest of the settings that a relay with no file has, or noSource.
@@ -38,9 +39,12 @@ type application struct {
 const noSource = "none"
 
 type answer struct {
-	Has      consensus.Version `json:"has"`
-	Snapshot []byte            `json:"snapshot,omitempty"`
-	Source   *config.Source    `json:"source,omitempty"`
+	Has      consensus.Version   `json:"has"`
+	Snapshot []byte              `json:"snapshot,omitempty"`
+	Source   *config.Source      `json:"source,omitempty"`
+	Moves    []membership.Member `json:"moves,omitempty"`
+	// Outsider says that the relay is no member itself.
+	Outsider bool `json:"outsider,omitempty"`
 	// HasFile says that the relay reads its own cluster file.
 	HasFile bool `json:"has_file,omitempty"`
 	// Unfounded says that it knows of no log.
@@ -90,14 +94,15 @@ func (s *Service) sponsor(asked application, source *config.Source, hasFile bool
 		return reply
 	}
 	err := s.call(func(now mono.Time) error {
-		s.adopt(now, asked.Snapshot)
+		s.adopt(now, asked.Snapshot, asked.Moves)
 		return s.node.Sponsor(now, *asked.Member, asked.Has.Generation != 0)
 	})
 	reply.Unfounded = errors.Is(err, membership.ErrUnfounded)
 	if err != nil && !reply.Unfounded && !errors.Is(err, errClosed) {
 		reply.Refusal = err.Error()
 	}
-	reply.Has, reply.Snapshot = s.View().Version, s.snapshotFor(asked.Has)
+	view := s.View()
+	reply.Has, reply.Snapshot, reply.Moves, reply.Outsider = view.Version, s.snapshotFor(asked.Has), view.moves, !view.IsMember
 	return reply
 }
 
@@ -109,8 +114,9 @@ func (s *Service) snapshotFor(theirs consensus.Version) []byte {
 	return nil
 }
 
-func (s *Service) adopt(now mono.Time, data []byte) {
+func (s *Service) adopt(now mono.Time, data []byte, moves []membership.Member) {
 	if snapshot, err := consensus.ParseSnapshot(data); err == nil {
 		s.node.Adopt(now, snapshot)
 	}
+	s.node.TakeMoves(moves)
 }

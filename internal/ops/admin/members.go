@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
 )
 
 // Membership is a relay's place in the cluster's log of members.
@@ -84,6 +85,17 @@ func (s *Service) recoverMembers(*http.Request) any {
 		return unavailable(err)
 	}
 	return Recovery{append([]string{}, removed...)}
+}
+
+// RegisterWhileJoining adds what a relay can answer before it has joined. config needs only Cluster, Name and Members.
+func RegisterWhileJoining(mux *http.ServeMux, config Config) {
+	s := &Service{Config: config}
+	mux.Handle("POST "+Prefix+"/recover", s.guard(token.Admin, func(w http.ResponseWriter, r *http.Request) {
+		reply(w, s.recoverMembers(r))
+	}))
+	mux.Handle(Prefix+"/", s.guard(token.Read, func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, unavailable(fmt.Errorf("%s is waiting to join the cluster: its log says why", s.Name)))
+	}))
 }
 
 func (c collector) collectMembers(s scrape) {

@@ -1,0 +1,196 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/relay"
+	"trunkline/internal/relay/relaytest"
+)
+
+// pods is a fleet as the chart runs it. The file lists no relay, and all join at the relays of east, whose first three are the founders.
+type pods struct {
+	*fleet
+	file *config.Cluster
+}
+
+var founders = names("east", 1, 3)
+
+func install(t *testing.T, more ...string) pods {
+	t.Helper()
+	f := describe(t, 0, 0)
+	p := pods{f, f.Config}
+	p.up(slices.Concat(founders, more)...)
+	time.Sleep(10 * time.Second)
+	p.write("east-1", "heckler", 4)
+	time.Sleep(2 * time.Second)
+	return p
+}
+
+func (p pods) joiners(starting ...string) (joiners []relay.Joiner) {
+	var urls []string
+	for _, name := range founders {
+		urls = append(urls, p.joiner(name).Entry.HTTP.URL)
+	}
+	for _, name := range starting {
+		j := p.joiner(name)
+		j.File, j.URLs = p.file, urls
+		if j.Region == "east" {
+			j.Founders = founders
+		}
+		joiners = append(joiners, j)
+	}
+	return joiners
+}
+
+func (p pods) up(starting ...string) {
+	p.t.Helper()
+	p.joinAs(p.joiners(starting...)...)
+}
+
+// move gives relays new addresses at their next start.
+func (p pods) move(names ...string) {
+	p.Config = new(*p.Config)
+	p.Config.Relays = slices.DeleteFunc(slices.Clone(p.Config.Relays), func(r config.Relay) bool { return slices.Contains(names, r.Name) })
+}
+
+// swap gives each founder the addresses of the next.
+func (p pods) swap() {
+	old := p.Config.Relays
+	p.Config = new(*p.Config)
+	p.Config.Relays = slices.Clone(old)
+	for i := range founders {
+		entry, next := &p.Config.Relays[i], old[(i+1)%len(founders)]
+		entry.Link, entry.Media, entry.HTTP = next.Link, next.Media, next.HTTP
+	}
+}
+
+func (p pods) crash(names ...string) {
+	for _, name := range names {
+		p.Crash(name)
+	}
+}
+
+func (p pods) wipe(names ...string) {
+	for _, name := range names {
+		p.must(os.RemoveAll(p.joiner(name).Entry.DataDir))
+	}
+}
+
+func TestAClusterStartsAgainAtOtherAddresses(t *testing.T) {
+	west := names("west", 1, 3)
+	for name, change := range map[string]func(pods){
+		"one has moved":                func(p pods) { p.move("east-3") },
+		"one has moved, with no disk":  func(p pods) { p.move("east-3"); p.wipe("east-3") },
+		"all have moved":               func(p pods) { p.move(slices.Concat(founders, west)...) },
+		"they have each other's place": pods.swap,
+	} {
+		for _, more := range [][]string{nil, west} {
+			relaytest.Run(t, fmt.Sprint(name, more), func(t *testing.T) {
+				p, all := install(t, more...), slices.Concat(founders, more)
+				p.terminate(all...)
+				change(p)
+				p.up(all...)
+				p.read("east-3", "heckler", 4)
+				p.up("east-4") // so the voters agree again
+				p.awaitWhole("east-4", len(all)+1)
+				for _, described := range p.status("east-4").Relays {
+					if described.URL != p.HTTP(described.Name) {
+						t.Errorf("%s is listed at %s", described.Name, described.URL)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestMembersThatHaveMovedServeWhileAVoterIsAway(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p, all := install(t, "east-4", "east-5"), names("east", 1, 5)
+		p.crash(all...)
+		p.move(all...)
+		p.up(all[:4]...)
+		p.read("east-4", "heckler", 4)
+		p.call("east-2", "POST", admin.Prefix+"/recover", "")
+		p.up("east-6")
+		p.awaitWhole("east-6", 5)
+	})
+}
+
+func TestTheFirstRegionComesBackFromNoRelays(t *testing.T) {
+	west := names("west", 1, 3)
+	for name, meanwhile := range map[string]func(pods){
+		"as it was":            func(pods) {},
+		"with no disks":        func(p pods) { p.wipe(founders...) },
+		"at other addresses":   func(p pods) { p.move(founders...) },
+		"once it is forgotten": func(p pods) { time.Sleep(7 * time.Minute); p.wipe(founders...) },
+	} {
+		relaytest.Run(t, name, func(t *testing.T) {
+			p := install(t, west...)
+			p.terminate(founders...)
+			time.Sleep(10 * time.Second)
+			meanwhile(p)
+			p.up(founders...)
+			p.read("east-1", "heckler", 4)
+			p.awaitWhole("west-1", 6)
+		})
+	}
+}
+
+func TestFoundersWithNoDisksBeginNoClusterBesideAnotherRegion(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, names("west", 1, 3)...)
+		for turn := range 5 {
+			p.crash(founders...)
+			p.wipe(founders...)
+			time.Sleep(3*time.Second + time.Duration(turn)*400*time.Millisecond)
+			p.up(founders...)
+			p.read("east-1", "heckler", 4)
+			p.awaitWhole("west-1", 6)
+		}
+	})
+}
+
+func TestRelaysThatHaveLeftRecoverWhenTheLastMemberIsGone(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, "east-4")
+		p.terminate(founders...)
+		p.terminate("east-4")
+		if _, err := p.try(t.Context(), p.joiners("east-1")[0]); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a join with no member running: %v", err)
+		}
+		url := p.HTTP("east-2")
+		time.AfterFunc(10*time.Second, func() {
+			if code, text := p.request(url, "POST", admin.Prefix+"/recover", ""); code != 200 {
+				t.Errorf("recover: %d %s", code, text)
+			}
+		})
+		p.up(founders...)
+		p.awaitWhole("east-1", 3)
+		p.write("east-1", "another", 2)
+		p.read("east-3", "another", 2)
+	})
+}
+
+func TestARelayThatIsJoiningRecoversNoClusterThatRuns(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t)
+		p.crash("east-2", "east-3")
+		j := p.joiners("east-4")[0]
+		time.AfterFunc(10*time.Second, func() {
+			if code, text := p.request(j.Entry.HTTP.URL, "POST", admin.Prefix+"/recover", ""); code != 503 {
+				t.Errorf("recover: %d %s", code, text)
+			}
+		})
+		if _, err := p.try(t.Context(), j); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a join with one voter of three: %v", err)
+		}
+	})
+}
