@@ -48,6 +48,25 @@ func (l *List) RoleOf(p Person) protocol.Role {
 	return ""
 }
 
+// MayRaise reports whether somebody whose addresses or groups are not known could have a higher role by those.
+func (l *List) MayRaise(p Person) bool {
+	undecided := func(rule string) bool {
+		if strings.HasPrefix(rule, "group:") {
+			return len(p.Groups) == 0
+		}
+		return !strings.HasPrefix(rule, "id:") && len(p.Addresses) == 0
+	}
+	for _, grant := range l.grants() {
+		if slices.ContainsFunc(grant.rules, p.matches) {
+			break
+		}
+		if slices.ContainsFunc(grant.rules, undecided) {
+			return true
+		}
+	}
+	return false
+}
+
 func (p Person) matches(rule string) bool {
 	if group, is := strings.CutPrefix(rule, "group:"); is { // Keycloak gives paths
 		return slices.ContainsFunc(p.Groups, func(g string) bool { return strings.TrimPrefix(g, "/") == strings.TrimPrefix(group, "/") })

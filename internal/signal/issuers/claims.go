@@ -4,20 +4,35 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"trunkline/internal/signal/token"
 )
 
-// stated is a token's claims, as its provider wrote them. Their names are case-sensitive.
+// Claims are what a provider says of somebody, as it wrote them. Their names are case-sensitive.
 // Providers give a user's attribute as a text, a number or a list, as their own store has it.
-type stated map[string]json.RawMessage
+type Claims map[string]json.RawMessage
+
+// Texts gives a claim's values. A name with dots may be a path, as in Keycloak's realm_access.roles.
+func (c Claims) Texts(name string) []string {
+	found := texts(c[name])
+	if outer, inner, nested := strings.Cut(name, "."); nested && found == nil {
+		var object Claims
+		_ = json.Unmarshal(c[outer], &object) // what is no object has no members
+		return object.Texts(inner)
+	}
+	return found
+}
+
+// Text is the first of Texts, or empty.
+func (c Claims) Text(name string) string { return append(c.Texts(name), "")[0] }
 
 // readClaims is the reading that web/src/tokens.js repeats. The header and signature are the caller's to check.
 func readClaims(signed string) (read token.Payload, parsed *jwt.Token, err error) {
 	var unread token.Unread
-	var claims stated
+	var claims Claims
 	parsed, _, err = jwt.NewParser().ParseUnverified(signed, &unread)
 	if err != nil || json.Unmarshal(unread.Text, &claims) != nil {
 		return read, nil, token.ErrMalformed
@@ -27,18 +42,18 @@ func readClaims(signed string) (read token.Payload, parsed *jwt.Token, err error
 			return read, nil, fmt.Errorf("the token's %s claim has several values, and must have one", name)
 		}
 	}
-	dates, _ := json.Marshal(stated{"exp": claims["exp"], "nbf": claims["nbf"], "iat": claims["iat"]})
+	dates, _ := json.Marshal(Claims{"exp": claims["exp"], "nbf": claims["nbf"], "iat": claims["iat"]})
 	if read.UnmarshalJSON(dates) != nil {
 		return read, nil, fmt.Errorf("%w: its exp, nbf or iat is not a number of seconds", token.ErrMalformed)
 	}
-	read.Issuer, read.Audience = firstText(claims["iss"]), texts(claims["aud"])
-	read.Meeting, read.Subject = firstText(claims["meeting"]), token.FitID(firstText(claims["sub"]))
-	read.Name, read.Role = token.FitName(firstText(claims["name"])), claims.role()
+	read.Issuer, read.Audience = claims.Text("iss"), texts(claims["aud"])
+	read.Meeting, read.Subject = claims.Text("meeting"), token.FitID(claims.Text("sub"))
+	read.Name, read.Role = token.FitName(claims.Text("name")), claims.role()
 	return read, parsed, nil
 }
 
 // role is the highest in a list, which may hold other applications' roles too. A lone unknown one is left to be refused.
-func (c stated) role() token.Role {
+func (c Claims) role() token.Role {
 	var lone token.Role
 	if json.Unmarshal(c["role"], &lone) == nil && lone != "" {
 		return lone

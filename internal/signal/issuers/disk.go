@@ -7,11 +7,12 @@ import (
 	"os"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/google/renameio/v2"
 )
 
 // keep reads a provider's saved keys, and saves those that are fetched. Nothing waits for it, since a disk can hang.
 func (p *provider) keep(ctx context.Context) {
-	saved, _ := os.ReadFile(p.path) // without it, or with a part of it, tokens wait for the first fetch
+	saved, _ := os.ReadFile(p.path) // without it, tokens wait for the first fetch
 	set, _ := parseKeys(saved)
 	keys := set.usable
 	p.mu.Lock()
@@ -32,7 +33,7 @@ func (p *provider) keep(ctx context.Context) {
 				continue
 			}
 			saved = text
-			if err := os.WriteFile(p.path, text, 0o600); err != nil {
+			if err := renameio.WriteFile(p.path, text, 0o600, renameio.WithTempDir(p.config.Dir)); err != nil {
 				saved = nil
 				p.config.Log.Warn("cannot save a token issuer's keys for the next start", "cause", err)
 			}

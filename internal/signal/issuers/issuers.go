@@ -17,8 +17,8 @@ import (
 	"trunkline/internal/signal/token"
 )
 
-// methods have a public key, and are cheap enough to check beside media.
-var methods = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+// Methods have a public key, and are cheap enough to check beside media.
+var Methods = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
 
 // Config is what a Set needs.
 type Config struct {
@@ -90,8 +90,8 @@ func (s *Set) Verify(signed string, now time.Time) (token.Claims, error) {
 		return token.Claims{}, errors.New("the token's issuer is not one of this cluster's token_issuers")
 	case !slices.Contains(read.Audience, p.Audience):
 		return token.Claims{}, errors.New("the token's audience is not this cluster's")
-	case !slices.Contains(methods, parsed.Method.Alg()):
-		return token.Claims{}, fmt.Errorf("the token is signed with none of %v", methods)
+	case !slices.Contains(Methods, parsed.Method.Alg()):
+		return token.Claims{}, fmt.Errorf("the token is signed with none of %v", Methods)
 	}
 	if err := p.verify(signed, parsed); err != nil {
 		return token.Claims{}, err

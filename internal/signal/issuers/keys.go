@@ -12,11 +12,35 @@ import (
 	"strings"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/golang-jwt/jwt/v5"
+
+	"trunkline/internal/signal/token"
 )
 
 const leastRSABits = 2048
 
 var errOtherUse = errors.New("it is not meant for signatures")
+
+// Keys are those of a provider's keys that may sign.
+type Keys []jose.JSONWebKey
+
+// Verify checks a token's signature alone, and returns its claims in JSON.
+func (k Keys) Verify(signed string) ([]byte, error) {
+	var claims token.Unread
+	_, err := jwt.ParseWithClaims(signed, &claims, func(parsed *jwt.Token) (any, error) { return k.fitting(parsed), nil },
+		jwt.WithValidMethods(Methods), jwt.WithoutClaimsValidation())
+	return claims.Text, err
+}
+
+func (k Keys) fitting(parsed *jwt.Token) (fitting jwt.VerificationKeySet) {
+	id, _ := parsed.Header["kid"].(string)
+	for _, key := range k {
+		if (id == "" || key.KeyID == "" || key.KeyID == id) && (key.Algorithm == "" || key.Algorithm == parsed.Method.Alg()) {
+			fitting.Keys = append(fitting.Keys, key.Key)
+		}
+	}
+	return fitting
+}
 
 // keySet is a JWKS. RFC 7517 has a reader leave out the keys that it cannot use.
 type keySet struct {

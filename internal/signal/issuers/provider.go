@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
 
 	"trunkline/internal/config"
@@ -22,9 +21,9 @@ import (
 )
 
 const (
-	// Keys are fetched every refreshEvery, which bounds how long a withdrawn one is good. A token that
+	// RefreshEvery is how often keys are fetched, which bounds how long a withdrawn one is good. A token that
 	// none of them has signed has them fetched sooner, but never twice in leastWait.
-	refreshEvery = time.Minute
+	RefreshEvery = time.Minute
 	leastWait    = time.Second
 	fetchTimeout = 5 * time.Second
 	maxKeySet    = 1 << 20
@@ -47,7 +46,7 @@ type provider struct {
 	fetched string // the text of the last reply
 
 	mu     sync.Mutex
-	keys   []jose.JSONWebKey
+	keys   Keys
 	last   keySet           // of the last fetch that succeeded
 	doubts map[string]doubt // by key id
 }
@@ -64,22 +63,15 @@ func newProvider(issuer config.Issuer, config Config) *provider {
 
 func (p *provider) verify(signed string, parsed *jwt.Token) error {
 	id, _ := parsed.Header["kid"].(string)
-	var fitting jwt.VerificationKeySet
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, key := range p.keys {
-		if (id == "" || key.KeyID == "" || key.KeyID == id) && (key.Algorithm == "" || key.Algorithm == parsed.Method.Alg()) {
-			fitting.Keys = append(fitting.Keys, key.Key)
-		}
-	}
-	_, err := jwt.ParseWithClaims(signed, &token.Unread{}, func(*jwt.Token) (any, error) { return fitting, nil }, jwt.WithValidMethods(methods), jwt.WithoutClaimsValidation())
-	if err == nil {
+	if _, err := p.keys.Verify(signed); err == nil {
 		return nil
 	}
 	maps.DeleteFunc(p.doubts, func(_ string, d doubt) bool { return !d.settled.IsZero() && time.Since(d.settled) > verdictLife })
 	switch d, doubted := p.doubts[id]; {
 	case !d.settled.IsZero():
-		if i := slices.IndexFunc(p.last.leftOut, func(key leftOutKey) bool { return key.id == id }); i >= 0 && len(fitting.Keys) == 0 {
+		if i := slices.IndexFunc(p.last.leftOut, func(key leftOutKey) bool { return key.id == id }); i >= 0 && len(p.keys.fitting(parsed).Keys) == 0 {
 			return fmt.Errorf("%w for use: its key was left out, as %w", errUnsigned, p.last.leftOut[i].why)
 		}
 		return errUnsigned
@@ -107,30 +99,46 @@ func (p *provider) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-p.wake:
-		case <-time.After(refreshEvery):
+		case <-time.After(RefreshEvery):
 		}
 	}
 }
 
-func (p *provider) refresh(ctx context.Context, client *http.Client) error {
-	asked := time.Now()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.JWKSURL, nil)
+// fetch also returns the set's text.
+func fetch(ctx context.Context, client *http.Client, url string) (set keySet, text []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return set, nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return set, nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("jwks_url answered %d", response.StatusCode)
+		return set, nil, fmt.Errorf("jwks_url answered %d", response.StatusCode)
 	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxKeySet))
-	if err != nil {
-		return err
+	text, err = io.ReadAll(io.LimitReader(response.Body, maxKeySet))
+	if err == nil {
+		set, err = parseKeys(text)
 	}
-	set, err := parseKeys(text)
+	return set, text, err
+}
+
+// FetchKeys asks a provider once. It fails unless some key is usable.
+func FetchKeys(ctx context.Context, client *http.Client, url string) (Keys, error) {
+	set, _, err := fetch(ctx, client, url)
+	if err == nil && len(set.usable) == 0 {
+		err = fmt.Errorf("the provider publishes no usable key: %v", set.leftOut)
+	}
+	return set.usable, err
+}
+
+func (p *provider) refresh(ctx context.Context, client *http.Client) error {
+	asked := time.Now()
+	set, text, err := fetch(ctx, client, p.JWKSURL)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package signin
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,34 +10,31 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/signal/access"
+	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/token"
 )
 
 const google = "https://accounts.google.com"
 
 // claims are what a provider says of a person.
-type claims map[string]any
+type claims issuers.Claims
 
-// texts reads a text or a list. A name with dots may be a path, as in Keycloak's realm_access.roles.
-func (c claims) texts(name string) (all []string) {
-	if outer, inner, nested := strings.Cut(name, "."); nested && c[name] == nil {
-		object, _ := c[outer].(map[string]any)
-		return claims(object).texts(inner)
-	}
-	items, _ := c[name].([]any)
-	for _, item := range append(items, c[name]) {
-		if text, _ := item.(string); text != "" {
-			all = append(all, text)
-		}
-	}
-	return all
+func (c claims) texts(name string) []string { return issuers.Claims(c).Texts(name) }
+
+func (c claims) text(name string) string { return issuers.Claims(c).Text(name) }
+
+func (c claims) yes(name string) bool {
+	return string(c[name]) == "true" || c.text(name) == "true" || c.text(name) == "1"
 }
 
-func (c claims) text(name string) string { return append(c.texts(name), "")[0] }
+func (c claims) hasVerdict() bool {
+	return c["email_verified"] != nil && string(c["email_verified"]) != "null"
+}
 
-func (c claims) yes(name string) bool { return c[name] == true || c[name] == "true" || c[name] == "1" }
-
-func (c claims) fromEntra() bool { return c.text("tid") != "" && c.text("oid") != "" }
+// fromEntra looks for the tenant in the issuer too, since another provider may have claims of these names, or pass Entra's on.
+func (c claims) fromEntra() bool {
+	return c.text("tid") != "" && c.text("oid") != "" && strings.Contains(c.text("iss"), "/"+c.text("tid")+"/")
+}
 
 func (c claims) fromGoogle() bool {
 	return "https://"+strings.TrimPrefix(c.text("iss"), "https://") == google
@@ -44,19 +42,24 @@ func (c claims) fromGoogle() bool {
 
 // thin reports whether the userinfo endpoint may say more, as Okta's does. Those of Entra and Google never have groups.
 func (c claims) thin(settings *config.SignIn) bool {
-	lacks := c["email_verified"] == nil || c.text(settings.GroupsClaim) == "" || c.text(settings.IDClaim) == ""
+	lacks := !c.hasVerdict() || c.text("email") == "" || c.text(settings.GroupsClaim) == "" || c.text(settings.IDClaim) == ""
 	return lacks && !c.fromEntra() && !c.fromGoogle()
 }
 
 // over fills an ID token's claims in from the userinfo endpoint's. A verdict counts only for the address that it came with.
-func (c claims) over(info claims) claims {
+func (c claims) over(info claims, settings *config.SignIn) claims {
 	merged := claims{}
 	maps.Copy(merged, info)
 	maps.Copy(merged, c)
+	for _, name := range []string{"email", settings.GroupsClaim, settings.IDClaim} {
+		if c.text(name) == "" { // which hides nothing
+			merged[name], _ = json.Marshal(info.texts(name))
+		}
+	}
 	delete(merged, "email_verified")
 	for _, source := range []claims{info, c} {
-		if verdict := source["email_verified"]; verdict != nil && source.text("email") == merged.text("email") {
-			merged["email_verified"] = verdict
+		if source.hasVerdict() && source.text("email") == merged.text("email") {
+			merged["email_verified"] = source["email_verified"]
 		}
 	}
 	return merged

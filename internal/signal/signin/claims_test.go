@@ -14,9 +14,9 @@ import (
 func TestEachProvidersClaimsGiveTheRightRole(t *testing.T) {
 	list := access.List{
 		Hosts: []string{"Ada@Firm.example", "kim@firm.example"}, Audience: []string{"*@firm.example"},
-		Speakers: []string{"group:6f1d2c9e-0b7a-4c55-9d3e-2a8b7c6d5e4f", "group:Leaders", "id:00u7"}, Captioners: []string{"*@steno.example"},
+		Speakers: []string{"group:6f1d2c9e-0b7a-4c55-9d3e-2a8b7c6d5e4f", "group:Leaders", "group:9007199254740993", "id:00u7"}, Captioners: []string{"*@steno.example"},
 	}
-	const entra, byGoogle = `"tid": "t", "oid": "o", `, `"iss": "accounts.google.com", "email_verified": true, `
+	const entra, byGoogle = `"iss": "https://login.microsoftonline.com/t/v2.0", "tid": "t", "oid": "o", `, `"iss": "accounts.google.com", "email_verified": true, `
 	for name, c := range map[string]struct {
 		claims, groupsClaim string
 		role                protocol.Role
@@ -28,6 +28,8 @@ func TestEachProvidersClaimsGiveTheRightRole(t *testing.T) {
 		"Entra's unchecked email":   {claims: entra + `"preferred_username": "eve@other.example", "email": "ada@firm.example"`, why: "eve@other.example"},
 		"Entra's checked email":     {claims: entra + `"upn": "a1@corp.example", "email": "ada@firm.example", "xms_edov": true`, role: protocol.Host},
 		"Entra's 201 groups":        {claims: entra + `"_claim_names": {"groups": "src1"}`, why: "too many groups"},
+		"Entra's claims, passed on": {claims: `"iss": "https://id.example/realms/firm", "tid": "t", "oid": "o", "preferred_username": "ada@firm.example"`},
+		"a group that is a number":  {claims: `"groups": [9007199254740993]`, role: protocol.Speaker},
 		"Google Workspace":          {claims: byGoogle + `"email": "bo@firm.example", "hd": "firm.example"`, role: protocol.Audience},
 		"Google's private account":  {claims: byGoogle + `"email": "ada@firm.example"`, why: "not verified"},
 		"Okta's lone group":         {claims: `"groups": "Leaders"`, role: protocol.Speaker},
@@ -55,17 +57,22 @@ func TestEachProvidersClaimsGiveTheRightRole(t *testing.T) {
 func TestOnlyAnAddressThatCameWithItsVerdictIsAnIDOrMatchesARule(t *testing.T) {
 	const kim = "kim@firm.example"
 	for i, c := range []struct {
-		token, info claims
+		token, info string
 		want        string
 	}{
-		{claims{"email": kim}, claims{"email": kim, "email_verified": true}, kim},
-		{claims{}, claims{"email": kim, "email_verified": true}, kim},
-		{claims{"email": kim, "email_verified": false}, nil, ""},
-		{claims{"email_verified": true}, claims{"email": kim, "email_verified": false}, ""},
-		{claims{"email_verified": true}, claims{"email": kim}, ""},
-		{claims{"email": kim}, claims{"email": "eve@firm.example", "email_verified": true}, ""},
+		{`{"email": "kim@firm.example"}`, `{"email": "kim@firm.example", "email_verified": true}`, kim},
+		{`{}`, `{"email": "kim@firm.example", "email_verified": true}`, kim},
+		{`{"email": "kim@firm.example", "email_verified": false}`, `{}`, ""},
+		{`{"email_verified": true}`, `{"email": "kim@firm.example", "email_verified": false}`, ""},
+		{`{"email_verified": true}`, `{"email": "kim@firm.example"}`, ""},
+		{`{"email": "kim@firm.example"}`, `{"email": "eve@firm.example", "email_verified": true}`, ""},
 	} {
-		who := c.token.over(c.info).person(&config.SignIn{IDClaim: "email"})
+		var token, info claims
+		if json.Unmarshal([]byte(c.token), &token) != nil || json.Unmarshal([]byte(c.info), &info) != nil {
+			t.Fatal("case", i, "is no JSON")
+		}
+		settings := &config.SignIn{IDClaim: "email"}
+		who := token.over(info, settings).person(settings)
 		if who.ID != c.want || strings.Join(who.Addresses, "") != c.want {
 			t.Errorf("case %d gives %+v", i, who)
 		}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"trunkline/internal/signal/access"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/outbound"
 )
 
 // The requests, each a form by POST.
@@ -57,6 +59,8 @@ var (
 	errNoMeeting   = refusal{http.StatusNotFound, "No meeting of this name is open for signing in. Check the link."}
 	errUnavailable = refusal{http.StatusServiceUnavailable, "Signing in does not work just now. Try again in a moment."}
 	errNotAccepted = refusal{http.StatusUnauthorized, "The sign-in was not accepted, or took too long. Try again."}
+	// errUnanswered has no status of 500 or more, since the code is spent.
+	errUnanswered = refusal{http.StatusFailedDependency, "Your organisation's sign-in service did not say who you are. Try again in a moment."}
 )
 
 // Service answers for one relay.
@@ -64,14 +68,15 @@ type Service struct {
 	Cluster func() *config.Cluster
 	Rulings *moderation.Store
 	Log     *slog.Logger
-	// Client reaches the provider.
-	Client *http.Client
 
+	client    *http.Client
 	discovery discovery
 }
 
 // Register adds both requests. Any page may make them, since they carry no cookie.
 func (s *Service) Register(mux *http.ServeMux) {
+	s.client = outbound.Client(patience)
+	s.client.CheckRedirect = nil // the provider names its endpoints itself
 	mux.HandleFunc("POST "+StartPath, s.handler(s.start))
 	mux.HandleFunc("POST "+FinishPath, s.handler(s.finish))
 }
@@ -86,7 +91,7 @@ type attempt struct {
 
 func (s *Service) handler(step func(context.Context, attempt) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), oauth2.HTTPClient, s.Client), patience)
+		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), oauth2.HTTPClient, s.client), patience)
 		defer cancel()
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		var reply Reply
@@ -125,7 +130,7 @@ func (s *Service) open(ctx context.Context, field func(string) string) (attempt,
 	if json.Unmarshal(text, &a.list) != nil {
 		return a, errNoMeeting
 	}
-	a.provider, err = s.discovery.of(ctx, settings)
+	a.provider, err = s.discovery.of(ctx, s.client, settings)
 	return a, err
 }
 
@@ -134,13 +139,35 @@ func (s *Service) start(_ context.Context, a attempt) (Reply, error) {
 	return Reply{URL: a.provider.address(a.field("redirect_uri"), a.field("state"), verifier, a.field("choose") != ""), Verifier: verifier}, nil
 }
 
+// identify gives what the provider says of whoever has a code. It does without the userinfo endpoint if that refuses, or could not change the role.
+func (s *Service) identify(ctx context.Context, a attempt) (claims, error) {
+	p := a.provider
+	stated, granted, err := p.redeem(ctx, a.field("redirect_uri"), a.field("code"), a.field("verifier"))
+	if err != nil || !stated.thin(p.settings) || p.UserInfoEndpoint() == "" {
+		return stated, err
+	}
+	info, err := p.userInfo(ctx, granted, stated.text("sub"))
+	if err == nil {
+		return stated.over(info, p.settings), nil
+	}
+	if who := stated.person(p.settings); !errors.Is(err, errNoUserInfo) && (who.ID == "" || a.list.MayRaise(who)) {
+		return nil, fmt.Errorf("%w %w", errUnanswered, err)
+	}
+	s.Log.Warn("a sign-in goes by its ID token alone", "meeting", a.meeting, "cause", err)
+	return stated, nil
+}
+
 func (s *Service) finish(ctx context.Context, a attempt) (Reply, error) {
-	stated, err := a.provider.redeem(ctx, a.field("redirect_uri"), a.field("code"), a.field("verifier"))
+	stated, err := s.identify(ctx, a)
 	if err != nil {
 		return Reply{}, err
 	}
 	who := stated.person(a.provider.settings)
 	role := a.list.RoleOf(who)
+	if claim := a.provider.settings.IDClaim; stated.text(claim) == "" {
+		s.Log.Warn("a sign-in lacks the claim that id_claim names", "meeting", a.meeting, "claim", claim)
+		return Reply{}, refusal{http.StatusForbidden, fmt.Sprintf("Your organisation's sign-in service gave no %q for your account. Tell the organiser.", claim)}
+	}
 	if role == "" || who.ID == "" {
 		s.Log.Info("a sign-in matches no rule", "meeting", a.meeting, "participant", who.ID, "addresses", who.Addresses, "groups", who.Groups)
 		return Reply{}, refusal{http.StatusForbidden, stated.whyNotInvited(who)}
