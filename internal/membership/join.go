@@ -106,6 +106,9 @@ func (n *Node) Recover(now mono.Time) (removed []string, err error) {
 			state = apply(state, index, encode(command{m, !m.Listed}))
 		}
 	}
+	if sound := n.saving(now, running); len(sound) > 0 {
+		running = sound
+	}
 	n.found(now, running, parseRoster(state))
 	n.config.Log.Warn("an operator has taken out the relays that are out of reach", "relays", strings.Join(removed, ","))
 	return removed, nil

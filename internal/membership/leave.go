@@ -101,7 +101,8 @@ func (n *Node) handOver(now mono.Time) bool {
 	d.movedAt = now
 	if now >= d.reportAt {
 		d.reportAt = now.Add(reportEvery)
-		n.config.Log.Warn("this relay leaves once others have saved what it holds", "holds", strings.Join(holding, ","))
+		n.config.Log.Warn("this relay leaves once others have saved what it holds", "holds", strings.Join(holding, ","),
+			"advice", "`trunkline status` names relays that are down or cannot save; a second signal stops this one now, but keep its disk")
 	}
 	return false
 }

@@ -38,6 +38,7 @@ const (
 	kindLog     = iota // package consensus's
 	kindRequest        // in JSON
 	kindStay           // the answer to a request to leave
+	kindFailing        // the sender's disk is
 )
 
 // Config is what a Node needs. Its functions must not call back.
@@ -73,6 +74,7 @@ type Node struct {
 	moves  map[string]move
 	placed *Roster // nil after a change of either
 
+	disks     disks
 	layout    *cluster.Layout // as at the last look
 	reachable map[cluster.RelayID]bool
 	lookedAt  mono.Time
@@ -87,9 +89,14 @@ type Node struct {
 // New starts a node from the frame that was last saved. That may be nil, or old.
 func New(config Config, frame []byte) (*Node, error) {
 	n := &Node{config: config, id: config.Self.ID(), roster: new(Roster), layout: new(cluster.Layout), applicants: map[string]Member{}, moves: map[string]move{}}
+	n.disks.failingUntil = map[cluster.RelayID]mono.Time{}
 	var err error
 	n.log, err = consensus.New(consensus.Config{
-		Self: n.id, Random: config.Random, Apply: apply, Save: config.Save,
+		Self: n.id, Random: config.Random, Apply: apply,
+		Save: func(frame []byte) {
+			n.disks.saving = true
+			config.Save(frame)
+		},
 		Send: func(to cluster.RelayID, datagram []byte) { config.Send(to, append([]byte{kindLog}, datagram...)) },
 	}, frame)
 	return n, err
@@ -115,9 +122,6 @@ func (n *Node) Adopt(now mono.Time, s consensus.Snapshot) { n.log.Adopt(now, s) 
 // Leads reports whether this relay is the log's leader.
 func (n *Node) Leads() bool { return n.log.Leader() == n.id }
 
-// Saved takes the outcome of the last Config.Save.
-func (n *Node) Saved(now mono.Time, err error) { n.log.Saved(now, err) }
-
 // Receive takes a datagram from another relay, and does not keep it.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 	var asked request
@@ -127,6 +131,8 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.log.Receive(now, from, datagram[1:])
 	case datagram[0] == kindRequest && n.leader != nil && json.Unmarshal(datagram[1:], &asked) == nil:
 		n.leader.take(now, asked)
+	case datagram[0] == kindFailing:
+		n.disks.failingUntil[from] = now.Add(failingFor)
 	case datagram[0] == kindStay && n.departure != nil:
 		n.departure.stays = true
 	}
@@ -134,6 +140,7 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 
 // Advance acts on the inputs so far and on the time. It returns when it must next be called.
 func (n *Node) Advance(now mono.Time) mono.Time {
+	n.watchDisk(now)
 	n.log.Advance(now)
 	n.Roster()
 	if now >= n.lookAt() {

@@ -46,7 +46,7 @@ func (n *Node) tendVoters(now mono.Time, layout *cluster.Layout) {
 		}
 		unsure = unsure || id != n.id && (now.Sub(heard) >= unsureAfter || !n.reaches(id))
 	}
-	able := slices.DeleteFunc(cluster.ActiveOf(layout.Relays()), func(relay cluster.Relay) bool {
+	able := slices.DeleteFunc(n.saving(now, cluster.ActiveOf(layout.Relays())), func(relay cluster.Relay) bool {
 		if !n.reaches(relay.ID) {
 			delete(l.failed, relay.ID) // it may come back mended
 		}

@@ -73,6 +73,9 @@ func (e *endings) driveGossip(now mono.Time) mono.Time {
 			continue
 		}
 		if now >= g.due {
+			if e.draining && len(g.sent) > 0 {
+				p.outbox.add(&message{kind: kindPing, ticket: e.tickets.next(now)}) // its answer tells of a disk that fails
+			}
 			unsaved := slices.DeleteFunc(g.sent, func(b *block) bool { return slices.Contains(g.untold, b) })
 			g.untold = slices.Concat(unsaved, g.untold)
 			rest := max(0, len(g.untold)-blocksPerPacket)
@@ -124,7 +127,7 @@ func (e *endings) Drain(now mono.Time) {
 	}
 }
 
-// Drained reports whether the listeners have saved every bit, since Drain.
+// Drained reports whether the listeners whose disks work have saved every bit, since Drain.
 func (e *endings) Drained() bool {
-	return e.draining && !slices.ContainsFunc(e.listeners, func(p *peer) bool { return !p.gossip.done() })
+	return e.draining && !slices.ContainsFunc(e.listeners, func(p *peer) bool { return !p.gossip.done() && !p.failing })
 }

@@ -57,7 +57,7 @@ func (lv *leaver) HandOff(now mono.Time) uint32 {
 	if !lv.acceptor.hasStopped {
 		lv.acceptor.hasStopped, h.copies = true, lv.lastWords()
 	}
-	heirs, done := lv.roster.heirs(), 0
+	heirs, done := lv.heirs(now), 0
 	for _, id := range heirs {
 		if lv.sendLastWords(now, id) {
 			done++
@@ -91,13 +91,20 @@ func (lv *leaver) lastWords() (copies []message) {
 	return copies
 }
 
-// heirs are the nearest active relays in reach, in as many zones as can be.
-func (r *roster) heirs() (heirs []cluster.RelayID) {
-	layout := r.config.Layout
-	self, _ := layout.Find(r.config.Self)
+// heirs are the nearest active relays in reach whose disks work, in as many zones as can be.
+func (lv *leaver) heirs(now mono.Time) (heirs []cluster.RelayID) {
+	layout := lv.config.Layout
+	self, _ := layout.Find(lv.config.Self)
 	for _, region := range layout.Nearest(self.Region) {
-		for _, relay := range cluster.Spread(cluster.ActiveOf(r.presentIn(layout.Regions[region])), self.ID) {
-			if len(heirs) < minCell && relay.ID != self.ID {
+		for _, relay := range cluster.Spread(cluster.ActiveOf(lv.roster.presentIn(layout.Regions[region])), self.ID) {
+			if len(heirs) == minCell || relay.ID == self.ID {
+				continue
+			}
+			p := lv.peers.get(now, relay.ID)
+			if now.Sub(p.heardAt) >= pingInterval { // only its packets tell of its disk
+				p.outbox.add(&message{kind: kindPing, ticket: lv.tickets.next(now)})
+			}
+			if !p.failing {
 				heirs = append(heirs, relay.ID)
 			}
 		}

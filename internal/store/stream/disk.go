@@ -15,6 +15,8 @@ const (
 	rewriteSlack = 1 << 20
 	// saveAgain is the wait after a failure.
 	saveAgain = time.Second
+	// hungAfter is how long a write may take before others do without this disk.
+	hungAfter = 2 * time.Second
 )
 
 type disk struct {
@@ -27,6 +29,10 @@ type disk struct {
 	awaited bool         // a writer waits for something unsaved
 	stale   bool         // the log has trimmed records that must go
 	savedAt mono.Time
+}
+
+func (d *disk) failing(now mono.Time) bool {
+	return d.failed || d.busy && now.Sub(d.savedAt) >= hungAfter
 }
 
 // Saved gives the outcome of Config.Save. After a failure the records are still served from memory.

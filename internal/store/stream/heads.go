@@ -32,6 +32,7 @@ const (
 	kindSynced           // to a writer: a stream's id, and how far it is on disk
 	kindAskSynced        // from a relay that is leaving: for each stream its id and end
 	kindAreSynced        // to it: for each its id, and how far it is on disk
+	kindFailing          // to any relay that polls or waits: the sender's disk fails or hangs
 )
 
 type subscriber struct {
@@ -50,7 +51,13 @@ func readID(r *pack.Reader) ID { return ID{r.Text(), cluster.RelayID(r.Uint32())
 // Receive takes a datagram from another relay, and does not keep it.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 	r := pack.NewReader(datagram)
-	switch kind, p := r.Byte(), n.peers.Get(from); {
+	kind, p := r.Byte(), n.peers.Get(from)
+	if (kind == kindPoll || kind == kindCommit || kind == kindAskSynced) && n.disk.failing(now) {
+		n.config.Send(from, []byte{kindFailing})
+	}
+	switch {
+	case kind == kindFailing:
+		n.noteFailing(now, from)
 	case kind == kindPoll:
 		n.receivePoll(now, from, &r)
 	case kind == kindRequest:

@@ -61,7 +61,7 @@ func (n *Node) isHandedOver(r *localCopy, heirs []cluster.RelayID) bool {
 	return end <= r.first || copies > 0 && copies >= min(replicas/2+1, len(heirs))
 }
 
-// heirs are the first active relays of the nearest regions, which are their replicas.
+// heirs are the first active relays of the nearest regions whose disks work, which are their replicas.
 func (n *Node) heirs() (heirs []cluster.RelayID) {
 	p := &n.place
 	if p.layout == nil {
@@ -69,7 +69,7 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 	}
 	for _, region := range p.layout.Nearest(p.region) {
 		for _, id := range p.regions[region] {
-			if peer := n.peers.Get(id); peer != nil && peer.silent {
+			if peer := n.peers.Get(id); peer != nil && peer.silent || !p.saves(id) {
 				continue
 			}
 			if relay, _ := p.layout.Find(id); relay.Stage == cluster.Active && id != n.config.Self && len(heirs) < replicas {

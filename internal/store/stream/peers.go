@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type place struct {
 	first   cluster.RelayID   // replica of the region
 	savers  []cluster.RelayID // the others to which it commits
 	quorum  int
+	// failing has the relays whose disks fail or hang, each until it has not said so for silentAfter.
+	failing map[cluster.RelayID]mono.Time
 }
 
 // peer is a relay whose heads this node subscribes to, and from which it may fetch.
@@ -71,39 +74,41 @@ func (n *Node) SetNeighbours(now mono.Time, layout *cluster.Layout, neighbours [
 }
 
 // choosePeers links every relay to its region's first replica, the replicas to each other, and first replicas across trunks.
+// One whose disk fails keeps its place, since it still passes records on. It does not count as a copy, so the next is a replica too.
 func (n *Node) choosePeers(now mono.Time) {
 	if n.place.layout == nil {
 		return
 	}
+	maps.DeleteFunc(n.place.failing, func(_ cluster.RelayID, until mono.Time) bool { return now >= until })
+	if n.disk.failing(now) {
+		n.noteFailing(now, n.config.Self)
+	}
 	chosen := map[cluster.RelayID]bool{}
-	// choose goes down a region's list until so many are alive, and returns how many of those come before this relay.
-	choose := func(region, count int) (ahead int) {
-		alive, ahead := 0, count
+	// choose goes down a region's list until so many are alive and fit, and returns how many are.
+	choose := func(region, count int, fit func(cluster.RelayID) bool) (found int) {
 		for _, id := range n.place.regions[region] {
-			if alive == count {
+			if found >= count {
 				break
 			}
-			if id == n.config.Self {
-				alive, ahead = alive+1, alive
-				continue
-			}
-			if n.peers.Get(id) == nil {
-				n.peers.Set(id, &peer{id: id, heardAt: now, window: newWindow()})
-			}
-			p := n.peers.Get(id)
-			chosen[id], p.local = true, region == n.place.region
-			p.silent = now.Sub(p.heardAt) >= silentAfter
-			if !p.silent {
-				alive++
+			chosen[id] = true
+			if (id == n.config.Self || !n.takePeer(now, id, region).silent) && fit(id) {
+				found++
 			}
 		}
-		return ahead
+		return found
 	}
-	rank := choose(n.place.region, replicas)
-	if rank == 0 {
-		choose(n.place.region, len(n.place.regions[n.place.region]))
+	home, anyDisk := n.place.region, func(cluster.RelayID) bool { return true }
+	disks := choose(home, replicas, n.place.saves)
+	keeps := chosen[n.config.Self]
+	if n.answering(home)[0] == n.config.Self {
+		choose(home, len(n.place.regions[home]), anyDisk)
 		for region := range n.place.regions {
-			choose(region, 1)
+			choose(region, 1, anyDisk)
+		}
+	}
+	if disks < n.place.quorum {
+		for _, region := range n.place.layout.Nearest(home)[1:] {
+			disks += choose(region, n.place.quorum-disks, n.place.saves)
 		}
 	}
 	for id, p := range n.peers.All() {
@@ -113,7 +118,7 @@ func (n *Node) choosePeers(now mono.Time) {
 		}
 	}
 	n.chooseSavers()
-	if keeps := rank < replicas; keeps != n.place.keeps {
+	if keeps != n.place.keeps {
 		n.place.keeps, n.informed, n.whole = keeps, false, false
 		n.reconsider()
 		for _, p := range n.peers.All() {
@@ -121,6 +126,27 @@ func (n *Node) choosePeers(now mono.Time) {
 		}
 	}
 }
+
+func (n *Node) takePeer(now mono.Time, id cluster.RelayID, region int) *peer {
+	if n.peers.Get(id) == nil {
+		n.peers.Set(id, &peer{id: id, heardAt: now, window: newWindow()})
+	}
+	p := n.peers.Get(id)
+	p.local, p.silent = region == n.place.region, now.Sub(p.heardAt) >= silentAfter
+	return p
+}
+
+func (n *Node) noteFailing(now mono.Time, id cluster.RelayID) {
+	if n.place.failing == nil {
+		n.place.failing = map[cluster.RelayID]mono.Time{}
+	}
+	if n.place.saves(id) {
+		n.tendAt = now
+	}
+	n.place.failing[id] = now.Add(silentAfter)
+}
+
+func (p *place) saves(id cluster.RelayID) bool { return p.failing[id] == 0 }
 
 func (n *Node) forgetOffers(p *peer) {
 	for _, r := range n.streams {
@@ -142,7 +168,12 @@ func (p *place) inRegion(id cluster.RelayID) bool {
 
 // passesOn reports whether a stream may go to a relay. A terminal region carries nothing from one trunk to another.
 func (p *place) passesOn(id ID, to cluster.RelayID) bool {
-	return p.layout == nil || !p.layout.Regions[p.region].Terminal || p.inRegion(to) || p.inRegion(id.Relay)
+	if p.layout == nil || !p.layout.Regions[p.region].Terminal || p.inRegion(to) {
+		return true
+	}
+	writer, isMember := p.layout.Find(id.Relay)
+	reader, _ := p.layout.Find(to)
+	return !isMember || writer.Region == p.region || writer.Region == reader.Region
 }
 
 // answering lists a region's relays that are this one or a peer that is not silent, in order.
@@ -153,15 +184,26 @@ func (n *Node) answering(region int) []cluster.RelayID {
 	})
 }
 
+// chooseSavers takes those whose disks fail last, in case they are mended.
 func (n *Node) chooseSavers() {
 	p := &n.place
-	savers := n.answering(p.region)
-	p.first = savers[0]
-	if len(savers) < p.quorum {
-		for _, region := range p.layout.Nearest(p.region)[1:] {
-			savers = append(savers, n.answering(region)...)
+	p.first = n.answering(p.region)[0]
+	var sound, failing []cluster.RelayID
+	add := func(region int) {
+		for _, id := range n.answering(region) {
+			if p.saves(id) {
+				sound = append(sound, id)
+			} else {
+				failing = append(failing, id)
+			}
 		}
 	}
+	if add(p.region); len(sound) < p.quorum {
+		for _, region := range p.layout.Nearest(p.region)[1:] {
+			add(region)
+		}
+	}
+	savers := slices.Concat(sound, failing)
 	p.savers = slices.DeleteFunc(savers[:min(replicas, len(savers))], func(id cluster.RelayID) bool { return id == n.config.Self })
 }
 
@@ -172,9 +214,14 @@ func (n *Node) Tree() (first cluster.RelayID, near, far []cluster.RelayID) {
 		case p.silent || n.place.first != n.config.Self:
 		case p.local:
 			near = append(near, id)
-		default:
+		case n.isFirstOfItsRegion(id):
 			far = append(far, id)
 		}
 	}
 	return cmp.Or(n.place.first, n.config.Self), near, far
+}
+
+func (n *Node) isFirstOfItsRegion(id cluster.RelayID) bool {
+	region := slices.IndexFunc(n.place.regions, func(relays []cluster.RelayID) bool { return slices.Contains(relays, id) })
+	return len(n.place.failing) == 0 || n.answering(region)[0] == id
 }

@@ -1,0 +1,124 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/netem"
+)
+
+// meshOf is a world whose layout has its trunks.
+func meshOf(regions ...int) *world {
+	w := newWorld(netem.Shape{Delay: 40 * time.Millisecond}, regions...)
+	for a := range regions {
+		for b := range a {
+			w.layout.Trunks = append(w.layout.Trunks, cluster.Trunk{Between: [2]int{a, b}})
+		}
+	}
+	return w
+}
+
+// spoil has a host's disk fail or hang from now on.
+func (h *host) spoil(hangs bool) {
+	h.node.config.Save = func([]byte, bool) {
+		if !hangs {
+			h.w.agenda.Add(h.w.now, func() {
+				h.node.Saved(h.w.now, errors.New("no space left"))
+				h.advance()
+			})
+		}
+	}
+}
+
+// onDisk reports whether a host would have so many streams of a topic after a restart.
+func (h *host) onDisk(topic string, streams int) bool {
+	return len(New(Config{}, h.disk).Heads(topic)) == streams
+}
+
+func TestADiskThatFailsOrHangsCostsNoMoreThanADeadRelay(t *testing.T) {
+	for _, regions := range [][]int{{2, 1}, {1, 1, 1}, {1, 2, 2}, {6}} {
+		relays := len(meshOf(regions...).hosts)
+		for run := range 2 * relays {
+			t.Run(fmt.Sprint(regions, run), func(t *testing.T) {
+				w := meshOf(regions...)
+				for i := range relays - 2 { // all but two
+					w.hosts[(run/2+i)%relays].spoil(run%2 == 0)
+				}
+				for _, h := range w.hosts {
+					topic := fmt.Sprint(h.ID)
+					end, _ := h.node.Commit(topic, []byte("post"))
+					h.advance()
+					if took := w.await(func() bool { return h.node.Committed(topic, end) }); took > 20*time.Second {
+						t.Fatalf("relay %d commits nothing", h.ID)
+					}
+					for i := relays - 2; i < relays; i++ {
+						if sound := w.hosts[(run/2+i)%relays]; !sound.onDisk(topic, 1) {
+							t.Fatalf("relay %d has committed what is on one disk", h.ID)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestARelayHandsOverBesideDisksThatFail(t *testing.T) {
+	for _, regions := range [][]int{{5}, {1, 4}} {
+		w := meshOf(regions...)
+		w.hosts[1].spoil(false)
+		w.hosts[2].spoil(true)
+		leaver := w.hosts[0]
+		leaver.write("m", 3)
+		leaver.Stage, w.layout.Regions[0].Relays[0].Stage = cluster.Leaving, cluster.Leaving
+		w.relink(never)
+		if w.await(func() bool { return leaver.node.HandedOver(w.now) }) > 20*time.Second || !w.hosts[3].onDisk("m", 1) || !w.hosts[4].onDisk("m", 1) {
+			t.Errorf("%v: it has not handed over to the two sound disks", regions)
+		}
+	}
+}
+
+func TestARegionWithNoTransitWithholdsOnlyAThirdRegionsStreams(t *testing.T) {
+	w := meshOf(1, 2, 1)
+	w.layout.Regions[1].Terminal = true
+	west, left, east := w.hosts[0], w.hosts[2], w.hosts[3]
+	noTrunk := func(a, b *host) bool { return a == west && b == east }
+	w.relink(noTrunk)
+	west.write("own", 1)
+	left.write("left", 1)
+	east.write("third", 1)
+	w.run(5 * time.Second)
+	left.node, w.layout.Regions[1].Relays = nil, w.layout.Regions[1].Relays[:1]
+	west.disk = nil
+	west.start()
+	w.relink(noTrunk)
+	w.run(10 * time.Second)
+	for topic, streams := range map[string]int{"own": 1, "left": 1, "third": 0} {
+		if got := len(west.read(topic)); got != streams {
+			t.Errorf("it has %d streams of %q", got, topic)
+		}
+	}
+}
+
+func TestANewDiskHasCaughtUpOnlyOnceItHasSyncedAll(t *testing.T) {
+	for _, regions := range [][]int{{3}, {1, 1}} {
+		w := meshOf(regions...)
+		w.hosts[1].write("m", 20_000)
+		w.run(30 * time.Second)
+		want := w.hosts[1].read("m")
+		for _, h := range w.hosts {
+			h.disk = nil
+			h.start()
+			w.relink(never)
+			busy := w.hosts[int(h.ID)%len(w.hosts)]
+			if w.await(func() bool { busy.write("live", 1); return h.node.CaughtUp() }) == time.Minute {
+				t.Fatalf("%v: relay %d never catches up", regions, h.ID)
+			}
+			if restarted := (&host{node: New(Config{}, h.disk)}); !restarted.has("m", want) {
+				t.Fatalf("%v: relay %d has caught up, and its disk lacks records", regions, h.ID)
+			}
+		}
+	}
+}
