@@ -252,7 +252,7 @@ paths:
       summary: Every question, poll, chat line and caption
       parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
-        "200": {description: What the relay that is asked holds, content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
+        "200": {description: What the relay that is asked holds. With two or more relays unreached it may lack acknowledged items, content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: postActivity
@@ -397,7 +397,7 @@ paths:
       responses:
         "200":
           description: As the relay that is asked knows it
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Trunkline-Set: {description: Whether the meeting has an event, schema: {type: boolean}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
@@ -845,6 +845,8 @@ components:
       type: object
       required: [generation, generations, version, rules, items]
       properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
         generation: {type: integer, format: int64}
         generations: {type: array, items: {type: integer, format: int64}, description: All that are kept}
         version: {type: integer, format: int64}
