@@ -37,10 +37,10 @@ var lent = map[string][]string{
 	"udp":  {"Path"},
 
 	"config":     {"Cluster"},
-	"moderation": {"Standing", "HostList", "Request", "Outcome"},
-	"session":    strings.Fields("ID State Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
+	"moderation": {"Standing", "HostList", "Request", "Outcome", "EntryOf"},
+	"session":    strings.Fields("ID State Terms Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
-	"token":      strings.Fields("Claims Verify UnderAny OtherName FullName HashLength OwnIssuer ErrExpired ErrTooEarly ErrSignature ErrAwaitingKeys"),
+	"token":      strings.Fields("Claims ClockSkew Verify UnderAny OtherName FullName HashLength OwnIssuer ErrExpired ErrTooEarly ErrSignature ErrAwaitingKeys"),
 }
 
 // excused has, by file, exactly the impurities that are meant.
