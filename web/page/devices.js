@@ -1,4 +1,5 @@
 import { Emitter, sleep } from "../src/async.js";
+import { isSecond } from "./clicks.js";
 import { dress } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { deviceFault, faultWords, forbiddenWords } from "./words.js";
@@ -124,7 +125,8 @@ export class Devices extends Emitter {
       else dress(button, `${kind}-off`, turnOn, "off");
       button.toggleAttribute("data-repeats", this.wanted(kind)); // any click may turn it off
     };
-    button.onclick = () => this.toggle(kind);
+    button.onclick = (click) => void ((this.wanted(kind) || !click.isTrusted || !isSecond(click)) && this.toggle(kind)); // a shortcut may be pressed twice
+    button.onmousedown = (event) => event.preventDefault(); // with the focus, a later Space would press it
     this.on("wish", draw);
     draw();
   }

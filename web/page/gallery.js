@@ -98,14 +98,15 @@ export class Gallery {
     const { me } = meeting;
     const all = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)), meeting.seats);
     if (!me || meeting.role === "audience") return all;
-    const seats = all.filter((seat) => seat.screen || seat.participant !== me.participant); // one tile each, whatever else they have open
+    const elsewhere = all.find((seat) => !seat.screen && seat.participant === me.participant); // one tile each, whatever else they have open
+    const track = meeting.published("camera");
     const { participant, name } = me;
     const own = { participant, name: name || participant, own: true };
     const screen = meeting.published("screen");
     return [
-      { ...own, key: "own", track: meeting.published("camera"), muted: !meeting.published("microphone") },
+      { ...own, key: "own", track, video: track ? undefined : elsewhere?.video, muted: !meeting.published("microphone") && !elsewhere?.microphone },
       ...(screen ? [{ ...own, key: "own screen", screen: true, track: screen, muted: false }] : []),
-      ...seats,
+      ...all.filter((seat) => seat !== elsewhere),
     ];
   }
 

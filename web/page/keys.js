@@ -2,6 +2,7 @@
 
 import { byId, element } from "./dom.js";
 import { memory } from "./memory.js";
+import { panel } from "./panel.js";
 
 const shortcuts = [
   { key: "m", button: "microphone", words: "Microphone" },
@@ -18,13 +19,21 @@ const shortcuts = [
 
 const usable = () => shortcuts.filter(({ button }) => document.getElementById(button)?.hidden === false);
 
-/** @param {KeyboardEvent} event */
+/** A letter that follows another within so many milliseconds is part of a text. */
+const typingSpan = 1000;
+let typedAt = -Infinity;
+
+/** Text is never taken for shortcuts, wherever the focus is. @param {KeyboardEvent} event */
 export function pressKey(event) {
   const slides = event.target instanceof HTMLInputElement && event.key.startsWith("Arrow");
   const types = event.target instanceof Element && event.target.matches(":read-write, select");
   const busy = slides || types || event.ctrlKey || event.metaKey || event.altKey || event.repeat || document.querySelector("dialog[open]");
+  if (busy) return;
   const shortcut = usable().find(({ key }) => key === event.key.toLowerCase());
-  if (shortcut && !busy && memory.shortcuts) byId(shortcut.button).click();
+  const letter = /^\S$/u.test(event.key);
+  if (letter && panel.hasKeyboard) panel.box?.focus();
+  else if (letter && (!shortcut || event.timeStamp - typedAt < typingSpan)) typedAt = event.timeStamp;
+  else if (shortcut && memory.shortcuts) byId(shortcut.button).click();
 }
 
 /** Brings the list in Settings up to date. */

@@ -28,7 +28,7 @@ export class Tab {
     this.body = element("section", { id, role: "tabpanel", ariaLabel: label, hidden: true });
     this.handle = element("button", { type: "button", role: "tab", onclick: () => panel.show(this) }, label);
     this.handle.setAttribute("aria-controls", id);
-    this.button = element("button", { id: `open-${id}`, className: "round", type: "button", onclick: () => (this.shown ? panel.close() : this.open()) });
+    this.button = element("button", { id: `open-${id}`, className: "round", type: "button", onclick: () => (this.shown ? panel.close() : this.#enter()) });
     dress(this.button, icon, button);
   }
 
@@ -40,6 +40,12 @@ export class Tab {
   open() {
     this.#panel.show(this);
     this.handle.focus();
+  }
+
+  /** On a touch screen the box's keyboard would cover what there is to read. */
+  #enter() {
+    this.open();
+    if (!matchMedia("(pointer: coarse)").matches && this.#panel.box?.closest(".composer")) this.#panel.box.focus();
   }
 
   /** @param {boolean} available */
@@ -63,6 +69,16 @@ class Panel {
   onresize = () => {};
   /** @type {Tab[]} */
   #tabs = [];
+
+  /** Whether what is typed is meant for it. The focus falls to the body when its holder goes. */
+  get hasKeyboard() {
+    return !byId("panel").hidden && Boolean(document.activeElement?.matches("body, #panel *, #tab-buttons *"));
+  }
+
+  /** Where that goes, in the tab that is shown. @returns {HTMLElement | null | undefined} */
+  get box() {
+    return this.#tabs.find((tab) => tab.shown)?.body.querySelector(".composer:not([hidden]) textarea, #find");
+  }
 
   /** The tab lasts until the meeting is over. @param {TabOptions} options */
   add(options) {

@@ -1,4 +1,4 @@
-// What hosts have done to this person, in words. Nothing here touches the page.
+// What hosts have done to this person, and what they send from elsewhere, in words. Nothing here touches the page.
 
 import { isUpstaged } from "./seats.js";
 
@@ -11,7 +11,7 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean}} Standing */
+/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
 
 /**
  * @param {Meeting} meeting
@@ -20,6 +20,7 @@ const bans = [
  */
 export function standingIn(meeting, wasStaged) {
   const onStage = meeting.role !== "audience";
+  const others = [...meeting.sources.values()].filter((source) => source.participant === meeting.me?.participant && !source.screen && !meeting.owns(source));
   return {
     onStage,
     wasStaged,
@@ -28,12 +29,17 @@ export function standingIn(meeting, wasStaged) {
     spotlit: meeting.floorPinned && meeting.floor?.participant === meeting.me?.participant,
     upstaged: isUpstaged(meeting.sources.values(), meeting.me?.participant),
     sends: bans.some(([kind]) => meeting.published(kind)),
+    elsewhere: bans.map(([kind]) => kind).filter((kind) => others.some((source) => source.kind === kind)),
   };
 }
 
+/** @param {Kind[]} kinds */
+const elsewhereWords = (kinds) => `Your ${new Intl.ListFormat("en-GB").format(kinds)} ${kinds.length > 1 ? "are" : "is"} on in another tab, or on another device.`;
+
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends }) {
+export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
+    elsewhere.length > 0 && elsewhereWords(elsewhere),
     !onStage && (invitedToSpeak || wasStaged) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
