@@ -92,8 +92,11 @@ func (m Manifest) cut(muted mutes) (shown []*gop) {
 
 // replaces reports whether the stage changes to g. There is no way back to the rest of the current one.
 func (g *gop) replaces(current *gop, later []*gop) bool {
+	if g.Blank() {
+		return g.clears(current)
+	}
 	hidden := current.to - g.from
-	if hidden < 0 || g.Stream == current.Stream {
+	if hidden < 0 || g.Stream == current.Stream || current.Blank() {
 		return true
 	}
 	if g.Source == current.Source && g.Incarnation == current.Incarnation {

@@ -100,7 +100,7 @@ func stoppedBy(hearings []hearing) (spans [][2]time.Duration) {
 func (m mutes) limit(window int, r *Run) time.Duration {
 	limit, start := PieceSpan, StartOf(window)
 	for _, span := range m[r.Source] {
-		if r.Track != Caption && span[0] <= start+r.To && start+r.To < span[1] {
+		if r.Track != Caption && !r.Blank() && span[0] <= start+r.To && start+r.To < span[1] {
 			limit = min(limit, max(0, span[0]-start))
 		}
 	}

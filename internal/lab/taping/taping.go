@@ -115,7 +115,7 @@ func (o *Operator) read(ctx context.Context, tape *witness.Tape) error {
 func takePiece(tape *witness.Tape, start time.Duration, piece []byte) error {
 	samples, err := recording.Parse(piece)
 	for _, s := range samples {
-		if s.Track.OnStage() {
+		if s.Track.OnStage() && !s.Blank() { // which is a gap like any other
 			var tag synth.Tag
 			err = cmp.Or(err, tag.ReadEnd(s.Data))
 			tape.Pictures = append(tape.Pictures, witness.Taped[synth.Tag]{At: start + s.At, Sample: tag})

@@ -4,6 +4,7 @@
 //
 //   - A sample's date is when it reached its home, so all recorders give it about the same.
 //   - What this relay may have held up is dated by what came before or after, or else left to the other recorders.
+//   - When the stage's source has gone and no other picture follows, the stage is blank.
 //   - A camera's picture that is older than the stage's last is taken only to decode a newer one.
 package capture
 
@@ -35,11 +36,11 @@ type Capture struct {
 	request func(...feed.Request)
 	emit    func(at mono.Time, sample recording.Sample)
 
-	sources ordered.Map[protocol.SourceID, *source]
-	floor   feed.FloorChanged
-	chapter protocol.SourceID
-	clients int
-	stage   stage
+	sources  ordered.Map[protocol.SourceID, *source]
+	floor    feed.FloorChanged
+	chapters chapters
+	clients  int
+	stage    stage
 
 	began, calledAt, stalledUntil mono.Time
 }
@@ -93,6 +94,9 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 	if now.Sub(c.calledAt) > stall {
 		c.stalledUntil = now.Add(stall)
 	}
+	if now.Sub(c.calledAt) > mostDelay { // the stage may have changed unseen
+		c.stage.shown = recording.Sample{}
+	}
 	c.calledAt = now
 	for _, event := range events {
 		c.handle(now, event, delays)
@@ -100,6 +104,7 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 	c.forget(now)
 	c.direct(now)
 	c.open(now, feed.KeyframeInterval)
+	c.clear(now)
 }
 
 func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.SourceID]time.Duration) {
@@ -122,6 +127,9 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 	case feed.SourceGone:
 		if src := c.sources.Get(e.ID); src != nil && e.Meeting == c.meeting {
 			c.sources.Delete(e.ID)
+			if s := &c.stage; e.ID == s.shown.Source || s.source != nil && e.ID == s.source.ID {
+				s.goneAt = now.Add(-Tick)
+			}
 			c.request(feed.Want{Meeting: c.meeting, Source: e.ID})
 		}
 	case feed.FloorChanged:
@@ -145,6 +153,9 @@ func (c *Capture) list(e feed.SourceChanged) {
 	}
 	for i := range src.layers {
 		src.layers[i].clock.rate = rewrite.VideoClockRate
+	}
+	if shown := &c.stage.shown; shown.Blank() && shown.Source == e.ID && shown.Incarnation == e.Incarnation {
+		src.layers[shown.Layer].last = shown.Seq // only a new keyframe ends the blank
 	}
 	c.sources.Set(e.ID, src)
 	if e.Kind == media.Microphone {
@@ -195,13 +206,4 @@ func (c *Capture) standsBy(now mono.Time, src *source) bool {
 		}
 	}
 	return false
-}
-
-// markChapter starts one if the floor has gone to another source.
-func (c *Capture) markChapter(now mono.Time) {
-	if src := c.sources.Get(c.floor.Source); src != nil && src.ID != c.chapter {
-		c.chapter = src.ID
-		stream := recording.Stream{Track: recording.Chapter, Source: src.ID, Incarnation: uint32(c.floor.Claim), Text: cmp.Or(src.Name, src.Participant)}
-		c.emit(now, recording.Sample{Stream: stream, Seq: 1})
-	}
 }

@@ -73,6 +73,9 @@ func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
 	c.open(now, 0)
 	s, st := &c.stage, &c.stage.target.layers[layer]
 	s.source, s.layer, s.enteredAt, s.lastAt = s.target, layer, now, max(s.lastAt, s.claimedAt.Add(-leastStep))
+	if s.source.Kind == media.Screen { // its picture may have rested behind another
+		s.lastAt = max(s.lastAt, s.goneAt)
+	}
 	s.opening, st.last = slices.Clone(st.fromKeyframe(st.recent)), st.newest()
 }
 
@@ -128,10 +131,11 @@ func (c *Capture) take(now mono.Time, layer protocol.Layer, frames []*media.Fram
 		if frame.Key() {
 			s.keyAt, s.sinceKey = now, 0
 		}
-		c.emit(s.lastAt, recording.Sample{
+		s.shown = recording.Sample{
 			Stream: recording.Stream{Track: track, Codec: frame.Packets[0].Codec, Layer: layer, Source: src.ID, Incarnation: src.Incarnation},
 			Seq:    frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame),
-		})
+		}
+		c.emit(s.lastAt, s.shown)
 	}
 }
 

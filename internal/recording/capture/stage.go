@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -33,6 +34,9 @@ type stage struct {
 	enteredAt     mono.Time
 	lastAt, keyAt mono.Time
 	sinceKey      int
+	// shown is the last picture. goneAt is when the stage last lost its source.
+	shown  recording.Sample
+	goneAt mono.Time
 }
 
 // onStage is the newest screen, or else the floor, or else the last camera or the oldest, as on the meeting page.
@@ -46,7 +50,7 @@ func (c *Capture) onStage() *source {
 			camera = src
 		}
 	}
-	if floor := c.sources.Get(cmp.Or(c.floor.Source, c.chapter)); floor != nil && floor.Kind != media.Microphone {
+	if floor := c.sources.Get(cmp.Or(c.floor.Source, c.chapters.floor)); floor != nil && floor.Kind != media.Microphone {
 		camera = floor
 	} else if last := c.stage.target; last != nil && c.sources.Get(last.ID) == last {
 		camera = last
@@ -84,6 +88,20 @@ func (c *Capture) direct(now mono.Time) {
 		s.askedAt = now
 		c.request(feed.WantKeyframe{Source: media.KeyOf(c.meeting, target.ID), Incarnation: target.Incarnation, Layer: best, After: target.layers[best].newest()})
 	}
+}
+
+// clear ends the last picture of a source that has gone, unless another's is about to.
+func (c *Capture) clear(now mono.Time) {
+	s := &c.stage
+	if s.source != nil && c.sources.Get(s.source.ID) == nil {
+		c.open(now, 0)
+		s.opening = nil
+	}
+	if s.shown.Source == 0 || s.shown.Blank() || c.sources.Get(s.shown.Source) != nil || s.target != nil && now.Sub(s.goneAt) <= feed.KeyframeInterval+patience {
+		return
+	}
+	s.shown, s.lastAt = recording.BlankAfter(s.shown), max(s.goneAt, s.lastAt.Add(leastStep))
+	c.emit(s.lastAt, s.shown)
 }
 
 func (src *source) best() protocol.Layer {

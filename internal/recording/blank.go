@@ -1,0 +1,25 @@
+package recording
+
+// A player keeps a picture until the next, since a screen may rest. So the end of a source's time on stage is a picture too.
+
+const (
+	blankText = "blank"
+	// black is a VP8 keyframe of 128 by 72 pixels.
+	black = "\x30\x04\x00\x9d\x01\x2a\x80\x00\x48\x00\x00\x47\x08\x85\x85\x88\x85\x84\x88\x02\x02\x00\x06\x34" +
+		"\x19\x1a\xea\x6f\x71\x17\x96\x01\xae\xa6\xf7\x11\x79\x60\x1a\xea\x6f\x6d\x00\xfe\xff\xab\x50\x80"
+)
+
+// BlankAfter is the black picture that follows a source's last.
+func BlankAfter(last Sample) Sample {
+	stream := Stream{Track: Screen, Layer: last.Layer, Source: last.Source, Incarnation: last.Incarnation, Text: blankText}
+	return Sample{Stream: stream, Seq: last.Seq, Key: true, Data: []byte(black)}
+}
+
+// Blank reports whether a recorder made its pictures, when their source had gone.
+func (s Stream) Blank() bool { return s.Track.OnStage() && s.Text == blankText }
+
+// clears reports whether a blank ends the current picture. Its recorder may have lost a source that others still had.
+func (g *gop) clears(current *gop) bool {
+	alone := g.parts[0].vantage == CutOff && current.vantageAt(g.from) != CutOff
+	return g.Source == current.Source && current.to-g.from <= unnoticed && (!alone || current.Track == Camera)
+}
