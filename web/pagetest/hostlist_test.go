@@ -17,7 +17,7 @@ const rows = "visible('#people-list li').map((row) => row.querySelector('bdi').t
 func (c *cluster) attend(open opener, name string, role token.Role, relay string) *tab {
 	claims := token.Claims{Meeting: rig.MeetingName, Subject: "id-" + name, Name: name, Role: role, Expires: time.Now().Add(time.Hour)}
 	p := open.page(c.URL(relay) + "/#token=" + rig.Must(token.Issue(c.Key, claims))(c.T))
-	if role != token.Audience {
+	if role.MaySend() {
 		p.press("Turn camera off")
 		p.press("Mute")
 	}
