@@ -80,7 +80,7 @@ func TestASpeakerWithNoCameraHasAChapter(t *testing.T) {
 	tap := newTap(func(at mono.Time, s recording.Sample) {
 		got += fmt.Sprintf(" %s@%.0f", s.Text, at.Sub(mono.Time(time.Hour)).Seconds())
 	})
-	speak := func(seconds time.Duration, speakers ...string) {
+	speak := func(seconds int, speakers ...string) {
 		for i, name := range []string{"Sam", "Nora", "a clip"} {
 			voice := feed.Voice{Screen: name == "a clip"}
 			if slices.Contains(speakers, name) {
@@ -88,7 +88,7 @@ func TestASpeakerWithNoCameraHasAChapter(t *testing.T) {
 			}
 			tap.list(feed.Source{ID: protocol.SourceID(10 + i), Kind: media.Microphone, Participant: name, Voice: voice}, 0)
 		}
-		tap.wait(seconds * time.Second)
+		tap.wait(time.Duration(seconds) * time.Second)
 	}
 	tap.list(feed.Source{ID: 1, Participant: "Sam"}, 0)
 	tap.floor(1)
