@@ -14,8 +14,9 @@ import (
 	"trunkline/protocol"
 )
 
-// These bound what one box can have its parent keep.
-const mostMeetings, mostWants = 1024, 1024
+// These bound what one box can have its parent keep in vain: meetings that it has no pass for, and in each meeting
+// wants of sources that are not listed. What is left out is asked for again once it has a pass, or is listed.
+const mostMeetings, mostUnlisted = 1024, 1024
 
 // feeder is a parent's end of a link: a tap whose shard is far away.
 type feeder struct {
@@ -27,6 +28,8 @@ type feeder struct {
 	sources  ordered.Map[media.SourceKey, *fedSource]
 	changed  bool // since the last allocation
 	wants    []congestion.Want
+	// overflowed says that some meeting's demand has been left out.
+	overflowed bool
 }
 
 type fedMeeting struct {
@@ -71,7 +74,8 @@ func (f *feeder) receive(now mono.Time, m *message) {
 
 func (f *feeder) setDemand(now mono.Time, d *demand) {
 	m := f.meetings.Get(d.Meeting)
-	if m == nil && f.meetings.Len() >= mostMeetings {
+	if m == nil && f.meetings.Len() >= mostMeetings && f.access(now, d.Meeting) == noAccess {
+		f.overflowed = true
 		return
 	}
 	if m == nil {
@@ -79,7 +83,8 @@ func (f *feeder) setDemand(now mono.Time, d *demand) {
 		f.meetings.Set(d.Meeting, m)
 	}
 	before := m.Wants
-	m.demand, m.Wants, m.Floor = *d, d.Wants[:min(len(d.Wants), mostWants)], d.Floor&media.AllLayers
+	m.demand, m.Floor = *d, d.Floor&media.AllLayers
+	m.bound(f.fanout)
 	f.review(now, m)
 	f.restate(now, m, before)
 	if d.Ended {
@@ -124,6 +129,22 @@ func (f *feeder) restate(now mono.Time, m *fedMeeting, before []want) {
 			s.wanted = layers
 		}
 	}
+}
+
+// bound leaves out the wants beyond mostUnlisted. The listed ones then go first, since the next to read them may list none yet.
+func (d *demand) bound(by *fanout) {
+	if len(d.Wants) <= mostUnlisted {
+		return
+	}
+	var listed, unlisted []want
+	for _, w := range d.Wants {
+		if by.sources[media.KeyOf(d.Meeting, w.Source)] != nil {
+			listed = append(listed, w)
+		} else if len(unlisted) < mostUnlisted {
+			unlisted = append(unlisted, w)
+		}
+	}
+	d.Wants = slices.Concat(listed, unlisted)
 }
 
 func (d *demand) wantOf(id protocol.SourceID) want {

@@ -214,7 +214,8 @@ func TestTheFirstFormatIsReadWhole(t *testing.T) {
 	for line := range strings.Lines(string(text)) {
 		batch, err := c.decode(append([]byte{plainBatch}, line...))
 		if err == nil {
-			batch, err = c.decode(bytes.Clone(c.encode(batch)))
+			encoded, _ := c.encode(batch)
+			batch, err = c.decode(bytes.Clone(encoded))
 		}
 		c.encode(batch)
 		if again := c.plain.String()[1:]; err != nil || again != strings.TrimSpace(line) {

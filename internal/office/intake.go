@@ -29,6 +29,7 @@ type intake struct {
 type takenMeeting struct {
 	name        string
 	changed     bool // its demand has
+	crowded     bool // its last demand may have lost wants of unlisted sources
 	lastFloor   protocol.SourceID
 	gatherUntil mono.Time         // zero unless the parent is new
 	floor       feed.FloorChanged // by that parent's word
@@ -124,6 +125,9 @@ func (in *intake) list(now mono.Time, e feed.SourceChanged) {
 	if m == nil || s != nil && e.Incarnation < s.Incarnation {
 		return
 	}
+	if s == nil || s.unconfirmed {
+		in.noteListed(m)
+	}
 	if s == nil {
 		s = &takenSource{meeting: m}
 		in.sources.Set(key, s)
@@ -143,6 +147,13 @@ func (in *intake) list(now mono.Time, e feed.SourceChanged) {
 	}
 }
 
+// noteListed has a demand stated again, if it may lack the source that is listed now.
+func (in *intake) noteListed(m *takenMeeting) {
+	if m.crowded {
+		m.changed, in.changed = true, true
+	}
+}
+
 func (in *intake) remove(now mono.Time, s *takenSource) {
 	s.meeting.gone[s.ID] = max(s.meeting.gone[s.ID], s.Incarnation)
 	in.sources.Delete(media.KeyOf(s.Meeting, s.ID))
@@ -157,6 +168,7 @@ func (in *intake) vouch(now mono.Time, e feed.Vouched) {
 	if e.Asked >= s.since {
 		if s.doubted {
 			in.fanout.handle(now, s.SourceChanged)
+			in.noteListed(s.meeting)
 		}
 		s.since, s.doubted = 0, false
 	}
@@ -216,7 +228,10 @@ func (in *intake) flush(now mono.Time) {
 	for _, m := range in.meetings.All() {
 		if m.changed {
 			m.changed = false
-			in.parent.send(message{Demand: in.demandOf(now, m)})
+			d := in.demandOf(now, m)
+			m.crowded = len(d.Wants) > mostUnlisted
+			d.bound(in.fanout)
+			in.parent.send(message{Demand: d})
 		}
 	}
 	for _, need := range needs {

@@ -118,11 +118,12 @@ const (
 
 	deflateFrom = 400 // bytes
 	mostBatched = 64
-	// mostInflated holds a full batch of the largest attachments.
+	// mostInflated is the most text of a batch.
 	mostInflated = 2 << 20
 )
 
-var jsonOptions = json.JoinOptions(
+// Without the legacy omitempty, a pointer to a zero value is left out, such as a stage that follows the floor at the base layer.
+var jsonOptions = json.JoinOptions(jsonv1.OmitEmptyWithLegacySemantics(true),
 	json.OmitZeroStructFields(true), json.Deterministic(true), jsonv1.FormatDurationAsNano(true), jsontext.AllowInvalidUTF8(true))
 
 // codec writes and reads batches. What it returns is valid until its next call.
@@ -132,12 +133,22 @@ type codec struct {
 	inflater      io.Reader
 }
 
-func (c *codec) encode(batch []message) []byte {
+// encode makes a batch of as many of the first messages as one holds, which is at least one.
+func (c *codec) encode(messages []message) (batch []byte, taken int) {
 	c.plain.Reset()
 	c.plain.WriteByte(plainBatch)
-	for i := range batch {
-		_ = json.MarshalWrite(&c.plain, &batch[i], jsonOptions) // one that is cut short ends the link
+	for ; taken < min(len(messages), mostBatched); taken++ {
+		before := c.plain.Len()
+		_ = json.MarshalWrite(&c.plain, &messages[taken], jsonOptions) // one that is cut short ends the link
+		if taken > 0 && c.plain.Len() > mostInflated {
+			c.plain.Truncate(before)
+			break
+		}
 	}
+	return c.pack(), taken
+}
+
+func (c *codec) pack() []byte {
 	if c.plain.Len() < deflateFrom {
 		return c.plain.Bytes()
 	}

@@ -112,8 +112,10 @@ func (p *port) advance(now mono.Time) mono.Time {
 	next := mono.Never
 	for _, to := range p.peers.All() {
 		to.party.advance(now)
-		for batch := range slices.Chunk(to.out, mostBatched) {
-			to.link.SendMessage(p.codec.encode(batch), link.Urgency(slices.ContainsFunc(batch, isUrgent)))
+		for rest := to.out; len(rest) > 0; {
+			batch, taken := p.codec.encode(rest)
+			to.link.SendMessage(batch, link.Urgency(slices.ContainsFunc(rest[:taken], isUrgent)))
+			rest = rest[taken:]
 		}
 		to.out = slices.Delete(to.out, 0, len(to.out))
 		to.link.Flush(now)

@@ -56,6 +56,8 @@ func (r *remote) receive(now mono.Time, m *message) {
 		r.warden.admit(m.Pass, r.hub.keys, r.site.Office)
 		if meeting := r.meetings.Get(m.Pass.Meeting); meeting != nil {
 			r.review(now, meeting)
+		} else if r.overflowed {
+			r.send(message{Reset: m.Pass.Meeting})
 		}
 	case m.Notice != nil:
 		r.notify(m.Notice, m.Viewers)
