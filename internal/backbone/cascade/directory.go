@@ -78,6 +78,8 @@ type listing struct {
 	floorAt uint64 // the version of its newest claim to the floor
 	yields  bool   // an encoder that is silent, or whose home drains
 	ahead   bool   // it takes the speaker's tree
+	// standsIn says that the claim is an encoder's, which no pin has called for.
+	standsIn bool
 	census
 	pin     countedPin
 	vacated choice // see meeting.vacated
@@ -159,7 +161,7 @@ func (d *directory) publish(now mono.Time, tap Tap, described feed.Source) {
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
-		fresh.floorAt, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.yields, old.ahead, old.Since
+		fresh.floorAt, fresh.standsIn, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.standsIn, old.yields, old.ahead, old.Since
 	} else {
 		var newest uint64
 		for _, other := range m.entries.All() {

@@ -3,11 +3,14 @@ package cascade
 import (
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // An encoder cannot ask for the floor, so its home asks for it: when nobody has the floor, or another
 // encoder has it and cannot use it. That makes every further encoder in a meeting a backup.
+// A holder that is out of reach may be dead or only cut off, so such a claim stands only if the holder's home lets it.
 const (
 	// newsLag is how far behind a relay may be. One that is new to a meeting needs a round trip across the
 	// cluster to hear who speaks, and a trunk that changes hands hides the speaker about as long.
@@ -27,7 +30,7 @@ func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
 		says.yields = yields
 		a.directory.originate(now, e.meeting, e.key, says)
 	}
-	if !e.yields && now.Sub(e.born) >= newsLag && !a.Mesh.Stranded(now) && a.floorIsFreeFor(now, e) {
+	if !e.yields && now.Sub(e.born) >= newsLag && a.floorIsFreeFor(now, e) {
 		a.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
 	}
 }
@@ -42,6 +45,27 @@ func (a *arbiter) floorIsFreeFor(now mono.Time, e *entry) bool {
 		return false
 	}
 	unreachable := holder.doubt.since != 0 && now.Sub(holder.doubt.since) >= newsLag
-	restarted := holder.Participant == e.Participant && holder.born < e.born && e.floorAt == 0
+	restarted := holder.Participant == e.Participant && e.outranks(holder) && e.floorAt == 0
 	return holder.yields || holder.state == lost || unreachable || restarted
+}
+
+// outranks reports whether a source that can use the floor has it before an encoder. Of one subject's encoders that is the later, and otherwise the earlier.
+func (e *entry) outranks(encoder *entry) bool {
+	later := choice{e.Since, e.ID}.after(choice{encoder.Since, encoder.ID})
+	return !e.Encoder || later == (e.Participant == encoder.Participant)
+}
+
+// defendFloor gives the floor back to the source that had it, if this is its home and an encoder stands in for it needlessly.
+// The new claim is only just above the encoder's, so a person's that was made since still wins.
+func (a *arbiter) defendFloor(now mono.Time, m *meeting, had protocol.SourceID) {
+	if m.floor == had {
+		return
+	}
+	own, holder := a.ownEntry(media.KeyOf(m.name, had)), m.entries.Get(entryKey{id: uint32(m.floor)})
+	if own == nil || holder == nil || !holder.standsIn || !own.outranks(holder) {
+		return
+	}
+	if !own.Encoder || !own.yields && !a.Mesh.Stranded(now) {
+		a.writeClaim(now, own, m.claim.at+1)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
@@ -82,5 +83,76 @@ func TestAPersonsClaimBeatsAnEncodersThatCrossesIt(t *testing.T) {
 		w.run(wait)
 		w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
 		w.expectFloor(person, time.Second, "a1", "b0", "b1")
+	}
+}
+
+func inRegionB(relay cluster.Relay) bool { return relay.Region == 1 }
+
+func TestABackupOnTheOnlySurvivorGetsTheFloor(t *testing.T) {
+	w := newWorld(t, []int{2})
+	w.relays["a1"].encode(backupFeed, "studio")
+	w.run(time.Second)
+	w.relays["a0"].encode(mainFeed, "studio")
+	w.expectFloor(mainFeed, time.Second, "a0", "a1")
+	w.relays["a0"].down = true
+	w.expectFloor(backupFeed, 1800*time.Millisecond, "a1")
+}
+
+func TestABackupThatWasCutOffGivesTheFloorBack(t *testing.T) {
+	w := newStudio(t)
+	w.separate(inRegionB)
+	w.expectFloor(backupFeed, 5*time.Second, "b0", "b1")
+	w.cut = nil
+	w.expectFloor(mainFeed, 4*time.Second, "a0", "b0", "b1")
+}
+
+func TestAnEncoderBeyondACutLeavesAPersonTheFloor(t *testing.T) {
+	for _, heardOfThem := range []bool{false, true} {
+		w := newWorld(t, []int{2, 2}, "ab")
+		if heardOfThem {
+			w.relays["b0"].send(oneClient)
+		}
+		w.relays["a1"].publish(person, 1)
+		w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
+		w.run(time.Second)
+		w.separate(inRegionB)
+		w.relays["b0"].encode(mainFeed, "studio")
+		w.expectFloor(mainFeed, 25*time.Second, "b0")
+		w.cut = nil
+		w.expectFloor(person, 5*time.Second, "a1", "b0")
+	}
+}
+
+func TestEncodersThatBeginTogetherSettleOnOne(t *testing.T) {
+	for _, second := range []string{"studio", "backup"} {
+		w := newWorld(t, []int{2, 2}, "ab")
+		w.relays["a0"].encode(mainFeed, "studio")
+		w.relays["b0"].encode(backupFeed, second)
+		w.run(2 * time.Second)
+		floor, claim := w.relays["a0"].floor, w.relays["a0"].claim
+		if w.expectFloor(floor, 3*time.Second, "a0", "b0"); floor == 0 || w.relays["a0"].claim != claim {
+			t.Errorf("beside %q the floor is with %d, and has been claimed again", second, floor)
+		}
+	}
+}
+
+func TestAPinnedEncoderHasItsBackup(t *testing.T) {
+	w := newStudio(t)
+	w.relays["a1"].encode(14, "studio")
+	w.pin(media.PinOf(mainFeed, protocol.Camera, "studio", 0))
+	w.expectFloor(mainFeed, 2*time.Second, "a1", "b1")
+	w.relays["a0"].paused = media.AllLayers
+	w.expectFloor(14, 2*time.Second, "a1", "b1")
+}
+
+// Going live publishes both anew in another room, in any order, with the dates that they had.
+func TestTheLaterEncoderKeepsTheFloorInAnotherRoom(t *testing.T) {
+	w := newWorld(t, []int{2, 2}, "ab")
+	w.relays["a0"].publishAs(feed.Source{Meeting: meeting, ID: mainFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 2000})
+	w.relays["a0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, mainFeed)})
+	w.run(50 * time.Millisecond)
+	w.relays["a1"].publishAs(feed.Source{Meeting: meeting, ID: backupFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 1000})
+	for range 300 {
+		w.expectFloor(mainFeed, 10*time.Millisecond, "a0")
 	}
 }

@@ -83,7 +83,7 @@ func (a *arbiter) claimFloor(now, dated mono.Time, key media.SourceKey) {
 // writeClaim reports whether the source may claim the floor.
 func (a *arbiter) writeClaim(now mono.Time, e *entry, version uint64) bool {
 	claim := e.listing
-	claim.floorAt = version
+	claim.floorAt, claim.standsIn = version, e.Encoder && a.pinned(e.meeting) != e
 	return e.state == live && !a.pinnedAgainst(e) && a.directory.originate(now, e.meeting, e.key, claim) != nil
 }
 

@@ -86,6 +86,7 @@ const (
 	listingStale      = listingClaimAgeMs + 1
 	listingHost       = listingStale + 1
 	listingFullName   = listingHost + 1
+	listingStandsIn   = listingFullName + 1
 )
 
 const (

@@ -30,7 +30,7 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 	}
 }
 
-// pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is one in reach, then the one that was named, then the newest.
+// pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is one in reach, then one that does not yield, then the one that was named, then the newest.
 func (a *arbiter) pinned(m *meeting) (best *entry) {
 	p := a.pins[m.name]
 	if p.Source == 0 {
@@ -39,6 +39,9 @@ func (a *arbiter) pinned(m *meeting) (best *entry) {
 	better := func(e, than *entry) bool {
 		if absent := a.senderAbsent(e); absent != a.senderAbsent(than) {
 			return !absent
+		}
+		if e.yields != than.yields {
+			return than.yields
 		}
 		return than.ID != p.Source && (e.ID == p.Source || choice{e.Since, e.ID}.after(choice{than.Since, than.ID}))
 	}

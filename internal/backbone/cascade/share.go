@@ -127,7 +127,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
 		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
-		Bool(listingHost, e.Host).Text(listingFullName, e.FullName)
+		Bool(listingHost, e.Host).Text(listingFullName, e.FullName).Bool(listingStandsIn, e.standsIn)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -142,7 +142,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 		Kind: media.Kind(f.Uint(listingKind)), Codec: media.Codec(f.Uint(listingCodec)),
 		Participant: f.Text(listingParticipant), FullName: f.Text(listingFullName), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
-	e.Encoder, e.yields, e.ahead = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead)
+	e.Encoder, e.yields, e.ahead, e.standsIn = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead), f.Bool(listingStandsIn)
 	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)
 	e.Absent, e.Stale = readLayers(&f, listingAbsent)&^media.Only(protocol.Low), readLayers(&f, listingStale)
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
@@ -188,8 +188,9 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	}
 	fresh.meeting = n.meeting(name)
 	n.find(fresh.meeting, 1<<fresh.home.Region)
-	claim := fresh.meeting.claim
+	claim, floor := fresh.meeting.claim, fresh.meeting.floor
 	n.update(now, &fresh)
 	n.noteClaimAge(now, &fresh, claimAgeMs, claim)
+	n.defendFloor(now, fresh.meeting, floor)
 	n.adoptVacated(now, fresh.meeting, fresh.vacated)
 }
