@@ -45,7 +45,8 @@ type Client struct {
 	routeProven bool             // by the last home, so a handshake that stalls is put down to loss or a busy relay
 
 	resume       string
-	again        bool // it has given a session up
+	heldOn       string // the relay that last answered a join
+	again        bool   // it has given a session up
 	publications []protocol.Publication
 	since        map[protocol.SourceID]uint64 // of its own sources
 	keyframes    keyframeRequests

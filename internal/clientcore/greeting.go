@@ -68,8 +68,10 @@ func (c *Client) waives(hello *protocol.Message) bool {
 		return c.search.lastResort || c.state() == stranded && hello.Company.Relays > c.home.company.Relays
 	case protocol.Overloaded: // it refuses only new attendees
 		return !c.config.receives() || c.state().displaced()
+	case protocol.Full: // those who only send are counted apart, and a resume takes the place of its session's last connection
+		return !c.config.receives() || c.resume != "" && hello.Relay != nil && hello.Relay.Name == c.heldOn
 	default:
-		return hello.Reason == protocol.Full && !c.config.receives() // those who only send are counted apart
+		return false
 	}
 }
 

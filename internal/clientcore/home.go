@@ -57,6 +57,7 @@ type home struct {
 
 	requests    []request // that have no reply yet
 	lastID      uint64
+	sentID      uint64 // those above it wait for room in flight
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
 	incarnation uint32 // of the session, from the Answer
@@ -202,10 +203,11 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.deeds.note(message.Activity, now)
 		return
 	case protocol.Answer:
-		h.answeredAt = now
+		h.answeredAt, c.heldOn = now, h.relay.Name
 		c.handleAnswer(h, message, now)
 	case protocol.Ack, protocol.Refused:
 		c.handleReply(h, message, now)
+		c.followReply(h, message, now)
 	case protocol.Sources:
 		c.gone.note(message, now)
 		c.noteDates(message.Sources)

@@ -16,6 +16,8 @@ const (
 	floorPatience = 1500 * time.Millisecond
 	// leavePatience covers a failover and the relay's own limit on a reply.
 	leavePatience = 4 * time.Second
+	// maxInFlight is fewer requests than a relay refuses, at its default rate, before it hangs up.
+	maxInFlight = 64
 )
 
 var errLeaveUnsaved = errors.New("no relay acknowledged the leave, so the session lasts until it expires")
@@ -95,7 +97,31 @@ func (h *home) request(message *protocol.Message, now mono.Time) {
 		sent.version, h.viewSent = message.View.Version, message.View.Version
 	}
 	h.requests = append(h.requests, sent)
-	h.transport.SendMessage(h.id, message)
+	h.sendWaiting(now)
+}
+
+// sendWaiting sends requests in order, until maxInFlight await their replies.
+func (h *home) sendWaiting(now mono.Time) {
+	for i := range min(len(h.requests), maxInFlight) {
+		if r := &h.requests[i]; r.id > h.sentID {
+			r.at, h.sentID = now, r.id
+			h.transport.SendMessage(h.id, r.message)
+		}
+	}
+}
+
+// followReply sends the next request that waits. Once the relay's rate is spent they are refused here, since it would hang up on so many.
+func (c *Client) followReply(h *home, reply *protocol.Message, now mono.Time) {
+	if reply.Reason == protocol.RateLimited {
+		first, last := h.sentID+1, h.lastID
+		h.sentID = last
+		for id := first; id <= last && c.home == h; id++ {
+			c.handleReply(h, &protocol.Message{Type: protocol.Refused, ID: id, Reason: reply.Reason, Detail: reply.Detail}, now)
+		}
+	}
+	if c.home == h {
+		h.sendWaiting(now)
+	}
 }
 
 // SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.

@@ -7,6 +7,8 @@ import { MeetingError, refusalOf } from "./protocol.js";
 const helloTimeout = 3000;
 /** A relay replies to every request within this, or loses the client. */
 const replyLimit = 3000;
+/** Fewer requests than a relay refuses, at its default rate, before it hangs up. */
+const mostInFlight = 64;
 
 /** One WebSocket to one relay. It matches replies to requests. */
 export class Line {
@@ -29,8 +31,10 @@ export class Line {
   #socket;
   #timer;
   #lastId = 0;
-  /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, parts: boolean, length: number, sentAt: number}>} */
+  /** Oldest first. `sentAt` is infinite until then. @type {Map<number, Deferred<Message> & {type: string, parts: boolean, length: number, sentAt: number}>} */
   #waiting = new Map();
+  /** The texts of those that wait for room in flight. @type {Map<number, string>} */
+  #unsent = new Map();
   #checkedAt = 0;
   #largest = 0;
   /** The client's own name. @type {string | undefined} */
@@ -61,8 +65,9 @@ export class Line {
       reply.reject(this.#cause);
     } else {
       const text = JSON.stringify({ ...request, id: ++this.#lastId });
-      this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, parts: request.type === "leave" || this.bars(request), length: text.length, sentAt: performance.now() }));
-      this.#socket.send(text);
+      this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, parts: request.type === "leave" || this.bars(request), length: text.length, sentAt: Infinity }));
+      this.#unsent.set(this.#lastId, text);
+      this.#sendUnsent();
     }
     return reply.promise;
   }
@@ -133,6 +138,27 @@ export class Line {
     this.closed.resolve(cause);
   }
 
+  #sendUnsent() {
+    for (const [id, text] of this.#unsent) {
+      const waiter = this.#waiting.get(id);
+      if (!waiter || (waiter.type !== "ping" && this.#waiting.size - this.#unsent.size >= mostInFlight)) continue;
+      waiter.sentAt = performance.now();
+      this.#unsent.delete(id);
+      this.#socket.send(text);
+    }
+  }
+
+  /** Once the relay's rate is spent, the unsent are refused too, since it would hang up on so many. @param {Message} reply */
+  #settle(reply) {
+    for (const id of [reply.id ?? 0, ...(reply.reason === "rate_limited" ? this.#unsent.keys() : [])]) {
+      if (reply.type === "refused") this.#waiting.get(id)?.reject(refusalOf(reply));
+      else this.#waiting.get(id)?.resolve(reply);
+      this.#waiting.delete(id);
+      this.#unsent.delete(id);
+    }
+    this.#sendUnsent();
+  }
+
   /** A relay cannot read the id of a message that is too long. @param {Message} closed */
   #refuseLongest(closed) {
     const [longest] = [...this.#waiting.values()].sort((a, b) => b.length - a.length);
@@ -143,7 +169,6 @@ export class Line {
   #receive(message) {
     const before = this.heardAt;
     this.heardAt = performance.now();
-    const id = message.id ?? 0;
     if (message.type === "pong") this.packets = message.packets;
     this.#largest = Math.max(this.#largest, message.packets?.largest ?? 0);
     if (message.type === "standing") this.#participant = message.participant;
@@ -160,11 +185,8 @@ export class Line {
         return this.close(refusalOf(message));
       case "ack":
       case "pong":
-        this.#waiting.get(id)?.resolve(message);
-        return void this.#waiting.delete(id);
       case "refused":
-        this.#waiting.get(id)?.reject(refusalOf(message));
-        return void this.#waiting.delete(id);
+        return this.#settle(message);
       default:
         this.onmessage(message);
     }

@@ -33,6 +33,8 @@ const sameOutage = 2000;
 export class Search {
   /** This round has passed over a relay that would take the client once it is homeless. */
   metOverloaded = false;
+  /** The relay that had the session last. It may be full, since a resume takes the place of the last connection. @type {string | undefined} */
+  heldOn;
   #relays;
   /** When a round ended in which no relay answered. */
   #unreachedAt = -Infinity;
@@ -189,6 +191,7 @@ export class Search {
     /** @type {Admit} */
     const admit = async (hello) => {
       if (hello.reason === "stranded" && hasLastResort) void endRound(hello);
+      if (hello.reason === "full" && this.heldOn && hello.relay?.name === this.heldOn) return;
       if (isDisplaced(state)) return admitDisplaced(hello);
       this.metOverloaded ||= state === "doubted" && hello.reason === "overloaded";
       skipIfShut(hello);

@@ -209,7 +209,7 @@ export class Session {
       home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
       home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
     ]);
-    return taken;
+    return taken && !home.leaving; // after an unmute, only the next connection's media is forwarded
   }
 
   /**
@@ -400,6 +400,7 @@ export class Session {
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
     if (message.type === "answer") this.#answeredAt = performance.now();
+    if (message.type === "answer") this.#search.heldOn = this.home?.door.relay.name;
     if (message.type === "answer" && this.home) this.#beginRequests(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);

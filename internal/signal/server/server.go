@@ -205,14 +205,14 @@ func (s *Server) Refusals() (refusals map[protocol.Reason]int) {
 	return refusals
 }
 
-type sessionStore struct{ store *session.Store }
+type sessionStore struct{ *session.Store }
 
 func (s sessionStore) Create(meeting string, events session.Events) signalling.Session {
-	return s.store.Create(meeting, events)
+	return s.Store.Create(meeting, events)
 }
 
 func (s sessionStore) Resume(token, meeting string, events session.Events, done func(session.State, error)) (signalling.Session, error) {
-	return s.store.Resume(token, meeting, events, done)
+	return s.Store.Resume(token, meeting, events, done)
 }
 
 type shardPool struct{ *shard.Pool }

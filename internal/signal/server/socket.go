@@ -57,7 +57,8 @@ type socket struct {
 	early  []*edge.Notice // from before that
 	media  *shard.Client  // nil unless a shard of this relay serves it
 
-	longest int // the longest message in the backlog: a large meeting's directory alone is none
+	// burst is the bytes queued since the last write, and longest the most of those in the backlog: a large meeting's directory alone is none.
+	burst, longest int
 	// These say that it is in its worker's queue of that name.
 	urgent, waiting bool
 	moving          bool      // the first loop has been asked to move it
@@ -234,8 +235,10 @@ func (k *socket) queue(op ws.OpCode, payload []byte, urgent bool) {
 	case k.wire.Backlog() > maxBacklog+k.longest:
 		k.closeAt, urgent = mono.Now(), false
 	default:
+		before := k.wire.Backlog()
 		k.wire.Queue(op, payload)
-		k.longest = max(k.longest, len(payload))
+		k.burst += k.wire.Backlog() - before
+		k.longest = max(k.longest, k.burst)
 	}
 	if urgent {
 		k.writeSoon()
@@ -286,6 +289,7 @@ func (k *socket) flush(now mono.Time) {
 		k.moving = true
 		k.server.post(func(now mono.Time) { w.serve(k, now, func(k *socket, _ mono.Time) { k.move() }) })
 	}
+	k.burst = 0
 	switch {
 	case k.wire.Flush() != nil:
 		k.drop()

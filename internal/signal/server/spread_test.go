@@ -10,22 +10,31 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-func TestASpareIsReadByAnotherWorkerThanTheFirst(t *testing.T) {
-	s, wires := &Server{workers: map[*schedule.Loop]*worker{}}, make(chan *polledws.ServerConn, 1)
+// unreadWire is the relay's end of a WebSocket whose client reads nothing.
+func unreadWire(t *testing.T) *polledws.ServerConn {
+	wires := make(chan *polledws.ServerConn, 1)
 	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		wire, _ := polledws.Accept(w, r, polledws.ReadSize) // the dial fails too
 		wires <- wire
 	}))
 	door.Listener = polledws.Listen(door.Listener)
 	door.Start()
-	defer door.Close()
+	t.Cleanup(door.Close)
 	client, err := polledws.Dial(t.Context(), netip.Addr{}, "ws://"+door.Listener.Addr().String(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
-	k := &socket{server: s, wire: <-wires}
-	defer k.wire.Close()
+	wire := <-wires
+	t.Cleanup(func() {
+		_ = wire.Close()
+		_ = client.Close()
+	})
+	return wire
+}
+
+func TestASpareIsReadByAnotherWorkerThanTheFirst(t *testing.T) {
+	s := &Server{workers: map[*schedule.Loop]*worker{}}
+	k := &socket{server: s, wire: unreadWire(t)}
 	for workers := 1; workers <= 2; workers++ {
 		loop, err := schedule.Start()
 		if err == nil {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/signal/token"
@@ -107,10 +108,10 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	if n.lacksCPU(join) && (watches || !n.takesSenders()) {
 		return refusedOverloaded
 	}
-	if why := n.obstacle(count, join.LastResort); why != nil {
+	if why := n.obstacle(count, join.LastResort); why != nil && (why != refusedFull || !n.hasPlace(who, count, join)) {
 		return why
 	}
-	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit {
+	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit && !n.hasPlace(who, count, join) {
 		return &refusal{protocol.Full, fmt.Sprintf("this token's subject has %d connections to the meeting on this relay, which is the limit", limit)}
 	}
 	if join.Resume == "" && n.logFull() {
@@ -127,6 +128,19 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	n.joined[who] = append(n.joined[who], c)
 	n.config.Rulings.Use(who.meeting, +1)
 	return nil
+}
+
+// hasPlace reports whether a join resumes a session that has exactly one connection in a count. The resume will end that, so it needs no room.
+func (n *Node) hasPlace(who holder, count *int, join *protocol.Message) bool {
+	storeToken, _, _ := strings.Cut(join.Resume, sealSeparator)
+	id, genuine := n.config.Sessions.IDOf(storeToken)
+	own := 0
+	for _, c := range n.joined[who] {
+		if conn, signalled := c.(*Conn); signalled && conn.count == count && conn.session.record.ID() == id {
+			own++
+		}
+	}
+	return genuine && own == 1
 }
 
 // endHandshake notes that a client's media is up, or never will be.

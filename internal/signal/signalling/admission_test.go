@@ -1,10 +1,13 @@
 package signalling
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
@@ -40,4 +43,22 @@ func TestWhoOnlySendsIsRefusedLast(t *testing.T) {
 			Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Camera}},
 		}).want(1, test.want)
 	}
+}
+
+func TestABusyRelayTakesAnEncoderButNoPlayer(t *testing.T) {
+	w := readyWorld(t)
+	w.load, w.node.config.Rulings = 0.9, everybodySpeaks{w}
+	if _, err := w.play("hall"); !errors.Is(err, refusedOverloaded) {
+		t.Errorf("a player gets %v", err)
+	}
+	offer := must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}}))
+	if _, err := w.node.Admit(w.now, GuestRequest{Meeting: "m", Token: w.token("studio"), Offer: offer.SDP}); err != nil {
+		t.Errorf("an encoder gets %v", err)
+	}
+}
+
+type everybodySpeaks struct{ *world }
+
+func (everybodySpeaks) Standing(token.Claims) moderation.Standing {
+	return moderation.Standing{Role: token.Speaker}
 }

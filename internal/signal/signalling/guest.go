@@ -48,6 +48,7 @@ type Guest struct {
 	media        Media
 	listing      listing
 	diary        inspect.Diary
+	picture      picture
 	closed       bool
 }
 
@@ -57,7 +58,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	if !n.rulingsCurrent {
 		return nil, refusedUnruled
 	}
-	if why := n.checkCPU(&protocol.Message{}); why != nil {
+	if why := n.checkCPU(&protocol.Message{}); why != nil && request.Stage != nil {
 		return nil, why
 	}
 	g := &Guest{node: n, onClosed: request.Closed, onStalled: request.Stalled, admittedAt: now}
@@ -66,7 +67,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		why = n.enter(g)
 	}
 	if why == nil {
-		why = n.admit(g, g.claims, &protocol.Message{}, request.Stage != nil)
+		why = n.admit(g, g.claims, &protocol.Message{LastResort: n.isLastResortFor(g.claims)}, request.Stage != nil)
 	}
 	if why != nil {
 		n.release(g)
@@ -84,6 +85,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		Troubled:  g.diary.Troubled,
 	})
 	if request.Stage != nil {
+		g.picture = picture{source: request.Stage.Source, follows: request.Stage.Source == 0}
 		g.media.SetView(protocol.View{Version: 1, Stage: request.Stage})
 	}
 	g.review()
@@ -155,6 +157,9 @@ func (g *Guest) review() {
 
 // notice is called by a shard. An encoder has no channel for a status, so one whose video is refused is closed, and the log says why.
 func (g *Guest) notice(notice *edge.Notice) {
+	if len(g.publications) == 0 && (notice.Type == protocol.Status || notice.Type == protocol.Floor) {
+		g.node.post(func() { g.noteReach(&notice.Message) })
+	}
 	if notice.Type == protocol.Status && notice.Reason == protocol.CodecUnsupported && notice.Detail != "" {
 		g.node.post(func() {
 			g.node.config.Log.Warn("refused an encoder's video", "meeting", g.claims.Meeting, "participant", g.claims.Subject, "detail", notice.Detail)
@@ -162,8 +167,6 @@ func (g *Guest) notice(notice *edge.Notice) {
 		})
 	}
 }
-
-func (g *Guest) sweep() mono.Time { return mono.Never }
 
 // Encoders counts the guests that send.
 func (n *Node) Encoders() (count int) {

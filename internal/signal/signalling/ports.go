@@ -89,6 +89,7 @@ type Socket interface {
 type Sessions interface {
 	Create(meeting string, events session.Events) Session
 	Resume(token, meeting string, events session.Events, done func(session.State, error)) (Session, error)
+	IDOf(token string) (id session.ID, genuine bool)
 }
 
 // Session is a session.Session.

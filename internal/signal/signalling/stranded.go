@@ -3,6 +3,7 @@ package signalling
 import (
 	"time"
 
+	"trunkline/internal/base/ordered"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -17,6 +18,8 @@ type evacuation struct {
 	endsAt mono.Time
 	// refuge says that a client has come for want of a better relay.
 	refuge bool
+	// turnedAway has when each guest was first refused.
+	turnedAway ordered.Map[holder, mono.Time]
 }
 
 // SetStranded tells whether the relay is cut off, and again when its company changes. While it is,
@@ -28,6 +31,7 @@ func (n *Node) SetStranded(now mono.Time, stranded bool) {
 	case stranded:
 		n.evacuation = evacuation{asked: n.signalled(), endsAt: now.Add(evacuationSpan)}
 		n.closeReserved(refusedStranded)
+		n.sweepBy(now)
 		n.tellAll(n.move(refusedStranded))
 	case n.stranded:
 		n.tellAll(&protocol.Message{Type: protocol.Stay})

@@ -137,6 +137,9 @@ func (w *world) Resume(_, _ string, events session.Events, done func(session.Sta
 	return record{world: w}, nil
 }
 
+func (*world) IDOf(string) (session.ID, bool) { return session.ID{}, false }
+func (record) IDOf(string) (session.ID, bool) { return session.ID{}, false }
+
 type record struct {
 	Session
 	world *world

@@ -139,6 +139,12 @@ func (s *Store) Resume(token, meeting string, events Events, done func(State, er
 	return session, nil
 }
 
+// IDOf returns the session that a resume token names.
+func (s *Store) IDOf(token string) (id ID, genuine bool) {
+	c, err := s.keys.Load().verify(token)
+	return c.id, err == nil
+}
+
 // ID returns the session's id.
 func (s *Session) ID() ID { return s.claims.id }
 

@@ -1,0 +1,60 @@
+package signalling
+
+import (
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A guest has no channel on which it could be asked to move, or say that it has found no better relay.
+
+// lackSpan is how long a backup encoder takes to get the stage.
+const lackSpan = 2 * time.Second
+
+// isLastResortFor notes a guest's call at a stranded relay. One that was turned away and calls again has found no better
+// relay, and once any client has shown that, neither would the next.
+func (n *Node) isLastResortFor(guest token.Claims) bool {
+	e, who := &n.evacuation, holder{guest.Meeting, guest.Subject}
+	if !n.stranded {
+		return false
+	}
+	if e.turnedAway.Get(who) == 0 {
+		e.turnedAway.Set(who, n.now)
+	}
+	return e.refuge && n.Unfit() == "" || n.now.Sub(e.turnedAway.Get(who)) >= evacuationSpan
+}
+
+// picture is what a player watches.
+type picture struct {
+	source  protocol.SourceID
+	follows bool      // the floor
+	lostAt  mono.Time // zero while it is in reach
+}
+
+// noteReach takes a player's status, or a floor.
+func (g *Guest) noteReach(notice *protocol.Message) {
+	switch p := &g.picture; {
+	case notice.Type == protocol.Floor && p.follows && notice.Source != p.source:
+		p.source, p.lostAt = notice.Source, 0
+	case notice.Type == protocol.Floor || notice.Source != p.source:
+	case notice.Reason != protocol.SourceUnreachable:
+		p.lostAt = 0
+	case p.lostAt == 0:
+		p.lostAt = g.node.now
+		g.node.sweepBy(p.lostAt.Add(lackSpan))
+	}
+}
+
+// sweep ends a player that a stranded relay cannot serve, so that it posts to another.
+func (g *Guest) sweep() mono.Time {
+	if g.picture.lostAt == 0 || !g.node.stranded {
+		return mono.Never
+	}
+	if due := g.picture.lostAt.Add(lackSpan); g.node.now < due {
+		return due
+	}
+	g.close(refusedStranded)
+	return mono.Never
+}

@@ -1,0 +1,13 @@
+# Survivors refused WHIP and WHEP for good, and a cut-off player froze
+
+A tester of WHIP found both. After half of a region lost power, the rest answered 503 for as long as no WebSocket client came. And a player on a relay that was cut off stayed `connected` with no picture.
+
+**Cause.** A stranded relay [learns from its clients](survivors.md) whether there is a better one. A guest can neither be asked to move, nor say that it comes as a last resort.
+
+**Fix.** A guest that was turned away and calls again 5 s later has found nothing better, and is taken. After that the next is taken at once, unless the relay is unfit. A player whose picture has been out of a stranded relay's reach for 2 s is ended.
+
+Two simpler rules were rejected. Taking every guest after 5 s would put an encoder on the lesser side of a real cut. Ending every guest of an unfit relay would end a working meeting on the only survivor.
+
+**Cost.** The first guest on a survivor waits 5 s. An encoder on a cut-off relay is not ended, since nothing there shows that its viewers are alive.
+
+**Tests.** `TestAStrandedRelayTakesAGuestThatHasFoundNoBetterOne` and `TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe`.
