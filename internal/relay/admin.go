@@ -17,15 +17,13 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members,
 		Visits: r.visits, VisitLog: r.visitLog.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
-	if c.Webhook != nil {
-		self, _ := c.Relay(name)
-		reporter := webhook.Start(webhook.Config{
-			Target: *c.Webhook, Self: cluster.IDOf(name), Dir: self.DataDir, Reach: b.InReach, Presences: service.Presences, Nudge: service.Nudge,
-			Send: r.sender(webhookChannel), SendStreams: r.bulkSender(streamChannel), Log: r.log,
-		})
-		r.webhooks.Store(reporter)
-		b.WatchChanges(reporter.Record) // no client has come yet
-	}
+	self, _ := c.Relay(name)
+	reporter := webhook.Start(webhook.Config{
+		Target: c.Webhook, Self: cluster.IDOf(name), Dir: self.DataDir, Reach: b.InReach, Presences: service.Presences, Nudge: service.Nudge,
+		Send: r.sender(webhookChannel), SendStreams: r.bulkSender(streamChannel), Log: r.log,
+	})
+	r.webhooks.Store(reporter)
+	b.WatchChanges(reporter.Record) // no client has come yet
 	r.stores = r.gatherStores()
 	service.Stores = r.stores
 	r.admin.Store(service)
@@ -38,8 +36,7 @@ func (r *Relay) startVisits(c *config.Cluster) {
 		Send: r.sender(visitChannel), Log: r.log, Swept: true,
 	}
 	if c.Webhook != nil && c.Webhook.Visits {
-		r.batcher = webhook.StartBatcher(*c.Webhook, r.log)
-		described.Written = r.batcher.Add
+		described.Written = func(record visits.Record) { r.webhooks.Load().AddVisit(record) } // no client comes before startAdmin
 	}
 	r.visits = visits.Start(described)
 }

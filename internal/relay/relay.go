@@ -68,11 +68,10 @@ type Relay struct {
 	replay      atomic.Pointer[replay.Region]
 	visits      *visits.Tracker
 	visitLog    atomic.Pointer[visitlog.Log]
-	batcher     *webhook.Batcher // nil unless configured
 	issuers     *issuers.Set
 	admin       atomic.Pointer[admin.Service]
-	webhooks    atomic.Pointer[webhook.Reporter] // nil unless configured
-	loop        *schedule.Loop                   // of the session store, the backbone and the first shard
+	webhooks    atomic.Pointer[webhook.Reporter]
+	loop        *schedule.Loop // of the session store, the backbone and the first shard
 	shards      *shard.Pool
 	lines       *lines
 	offices     *driver.Hub
@@ -383,7 +382,7 @@ func (r *Relay) stopParts() (err error) {
 		defer func() { err = errors.Join(err, r.members.Close()) }()
 	}
 	if reporter := r.webhooks.Load(); reporter != nil {
-		reporter.Close()
+		reporter.StopRecording()
 	}
 	if r.server != nil {
 		_ = r.doors.Close() // the server may have begun to, so the port is free only once that has returned
@@ -404,8 +403,8 @@ func (r *Relay) stopParts() (err error) {
 		err = errors.Join(err, talk.Close())
 	}
 	err = errors.Join(err, r.closeVisits())
-	if r.batcher != nil {
-		r.batcher.Close()
+	if reporter := r.webhooks.Load(); reporter != nil {
+		reporter.Close()
 	}
 	if r.mediaTCP != nil {
 		err = errors.Join(err, r.mediaTCP.Close())

@@ -21,19 +21,23 @@ type Announcer struct {
 	client  client
 	mu      sync.Mutex
 	courier reporter.Courier
+	refused map[string]bool // by recording
 }
 
 // NewAnnouncer starts nothing.
 func NewAnnouncer(target config.WebhookTarget, log *slog.Logger) *Announcer {
-	return &Announcer{client: newClient(target), courier: reporter.Courier{Log: log}}
+	return &Announcer{client: newClient(target), courier: reporter.Courier{Log: log}, refused: map[string]bool{}}
 }
 
-// Announce makes one try, if one is due. It reports whether the event needs no other.
+// Announce makes one try, if one is due. It reports whether the receiver has the event.
 func (a *Announcer) Announce(ctx context.Context, info recording.Info) bool {
 	if !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()
+	if !a.refused[info.ID] {
+		a.courier.Hurry() // so that one which is refused for good holds up no other
+	}
 	if !a.courier.Due(mono.Now()) {
 		return false
 	}
@@ -43,5 +47,10 @@ func (a *Announcer) Announce(ctx context.Context, info recording.Info) bool {
 		Recording: new(info.Listing()),
 	}
 	outcome := a.client.post(ctx, event)
-	return (outcome.Err == nil || ctx.Err() == nil) && a.courier.Settle(mono.Now(), event.Event, time.Since(event.Time), outcome)
+	taken := (outcome.Err == nil || ctx.Err() == nil) && a.courier.Settle(mono.Now(), event.Event, outcome)
+	a.refused[info.ID] = true
+	if taken {
+		delete(a.refused, info.ID)
+	}
+	return taken
 }

@@ -1,99 +1,105 @@
 package webhook
 
 import (
-	"context"
 	"crypto/rand"
-	"log/slog"
-	"sync"
+	"encoding/json"
 	"time"
 
-	"trunkline/internal/config"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook/facts"
 	"trunkline/internal/ops/webhook/reporter"
+	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
 )
 
 const (
-	batchEvery = time.Second
-	batchSize  = 100
-	// maxVisits bounds the records that wait for a receiver. Later ones are only in the log.
-	maxVisits = 20_000
-	// lastCall is how long a relay that stops goes on sending or saving.
-	lastCall = time.Second
+	// visitsTopic is that of the streams in which batches wait. A record is an Event, in JSON.
+	visitsTopic = "visits"
+	batchEvery  = time.Second
+	batchSize   = 100
+	// maxUnsaved bounds the records that wait for room in the streams. Later ones are only in the log.
+	maxUnsaved = 20_000
 )
 
-// Batcher sends one relay's records of visits.
-type Batcher struct {
-	client  client
+// batches takes visits to the receiver. They wait in the relay's stream, so they outlast the relay and its disk.
+type batches struct {
 	courier reporter.Courier
-	log     *slog.Logger
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	batch   Event // being tried, if it has visits
-
-	mu      sync.Mutex
-	waiting []visits.Record
+	unsaved []visits.Record
+	saveAt  mono.Time
+	posting bool
+	turn    int // counts the requests, so that each stream gets its share
 }
 
-// StartBatcher runs a Batcher until Close.
-func StartBatcher(target config.WebhookTarget, log *slog.Logger) *Batcher {
-	ctx, stop := context.WithCancel(context.Background())
-	b := &Batcher{client: newClient(target), courier: reporter.Courier{Log: log}, log: log, stop: stop}
-	b.running.Go(func() {
-		for ticks := time.Tick(batchEvery); ; b.deliver(ctx) {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
+// AddVisit does not wait for the receiver.
+func (r *Reporter) AddVisit(record visits.Record) {
+	r.later(func(now mono.Time) {
+		b := &r.visits
+		if len(b.unsaved) == 0 {
+			b.saveAt = now.Add(batchEvery)
+		}
+		if len(b.unsaved) < maxUnsaved {
+			b.unsaved = append(b.unsaved, record)
+		} else {
+			b.courier.Log.Error("a visit is not sent to the webhook, since too many wait", "visit", record.ID)
 		}
 	})
-	return b
 }
 
-// Add does not wait for the receiver.
-func (b *Batcher) Add(record visits.Record) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.waiting) < maxVisits {
-		b.waiting = append(b.waiting, record)
-	} else {
-		b.log.Error("a visit is not sent to the webhook, since too many wait", "visit", record.ID)
-	}
-}
-
-// Close tries once more to send what waits.
-func (b *Batcher) Close() {
-	b.stop()
-	b.running.Wait()
-	ctx, cancel := context.WithTimeout(context.Background(), lastCall)
-	defer cancel()
-	b.courier.Hurry()
-	b.deliver(ctx)
-	if unsent := len(b.batch.Visits) + len(b.waiting); unsent > 0 {
-		b.log.Error("visits were not sent to the webhook, and are only in this log", "count", unsent)
-	}
-	b.client.CloseIdleConnections()
-}
-
-func (b *Batcher) deliver(ctx context.Context) {
-	for b.courier.Due(mono.Now()) && b.fill() {
-		outcome := b.client.post(ctx, b.batch)
-		if outcome.Err != nil && ctx.Err() != nil || !b.courier.Settle(mono.Now(), b.batch.Event, time.Since(b.batch.Time), outcome) {
-			return
+// save makes events of the unsaved records, as far as the streams have room.
+func (b *batches) save(streams *stream.Node) {
+	for size := batchSize; len(b.unsaved) > 0; {
+		some := b.unsaved[:min(len(b.unsaved), size)]
+		event := facts.Event{ID: "evt_" + rand.Text(), Type: VisitsEnded, Time: time.Now().UTC().Truncate(time.Millisecond)}
+		record, _ := json.Marshal(Event{Event: event, Visits: some}) // it is plain data
+		switch {
+		case len(record) <= stream.MaxRecord:
+			if streams.Append(visitsTopic, record) != nil {
+				return
+			}
+			b.unsaved = b.unsaved[len(some):]
+		case len(some) > 1:
+			size = len(some) / 2
+		default: // only senders' ids that are long and full of escapes do this
+			some[0].Spells = some[0].Spells[:len(some[0].Spells)/2]
 		}
-		b.batch = Event{}
 	}
 }
 
-// fill reports whether there is a batch to send.
-func (b *Batcher) fill() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if count := min(len(b.waiting), batchSize); len(b.batch.Visits) == 0 && count > 0 {
-		b.batch = Event{Event: facts.Event{ID: "evt_" + rand.Text(), Type: VisitsEnded, Time: time.Now().UTC().Truncate(time.Millisecond)}, Visits: b.waiting[:count]}
-		b.waiting = b.waiting[count:]
+// tendVisits is part of each turn.
+func (r *Reporter) tendVisits(now mono.Time) {
+	b, streams := &r.visits, r.node.Streams
+	if now >= b.saveAt {
+		b.saveAt = now.Add(batchEvery)
+		b.save(streams)
 	}
-	return len(b.batch.Visits) > 0
+	streams.Follow(visitsTopic, r.node.Reports())
+	if b.posting || !b.courier.Due(now) {
+		return
+	}
+	var waiting []stream.Head
+	for _, h := range streams.Heads(visitsTopic) {
+		if h.End > h.First && r.node.Tends(h.ID) {
+			waiting = append(waiting, h)
+		}
+	}
+	if len(waiting) > 0 {
+		b.turn++
+		r.postBatch(waiting[b.turn%len(waiting)])
+	}
+}
+
+// postBatch tries a stream's first record, and trims it once the receiver has it.
+func (r *Reporter) postBatch(h stream.Head) {
+	for next, record := range r.node.Streams.Read(h.ID, h.First) {
+		var batch Event
+		_ = json.Unmarshal(record, &batch) // save wrote it
+		r.visits.posting = true
+		r.post(batch, func(now mono.Time, outcome reporter.Outcome) {
+			r.visits.posting = false
+			if r.visits.courier.Settle(now, batch.Event, outcome) {
+				r.node.Streams.Trim(h.ID, next)
+			}
+		})
+		break
+	}
 }

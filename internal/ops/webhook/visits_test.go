@@ -68,3 +68,29 @@ func TestAVisitThroughADrainIsOneSignedRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestAVisitThatWaitsOutlastsItsRelay(t *testing.T) {
+	t.Parallel()
+	for name, comesBack := range map[string]bool{"it restarts": true, "it stays down": false} {
+		relaytest.Run(t, name, func(t *testing.T) {
+			app := &receiver{t: t, refusing: true}
+			c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 2})
+			c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets, Visits: true}
+			c.StartAll()
+			viewer, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("bo", token.Audience)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			home := viewer.Relay().Name
+			if err := viewer.Leave(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(10 * time.Second)
+			if c.Crash(home); comesBack {
+				c.Restart(home)
+			}
+			app.await("the receiver to recover", func() bool { app.refusing = false; return true })
+			app.await("the record", func() bool { return len(app.visits) == 1 && app.visits[0].Participant == "bo" })
+		})
+	}
+}

@@ -31,6 +31,8 @@ const (
 	streamsPath = "streams/streams.log"
 	// maxInbox bounds the datagrams that wait for a turn.
 	maxInbox = 8192
+	// lastCall is how long a relay that stops goes on sending or saving.
+	lastCall = time.Second
 )
 
 // The types of event.
@@ -52,7 +54,7 @@ type Event struct {
 
 // Config describes a Reporter.
 type Config struct {
-	Target config.WebhookTarget
+	Target *config.WebhookTarget // nil if this relay has no receiver
 	Self   cluster.RelayID
 	Dir    string // this relay's data directory
 	// Reach is reporter.Config's.
@@ -67,15 +69,19 @@ type Config struct {
 
 // Reporter runs on every relay, and reports on one. Any goroutine may call its methods, and only Close blocks.
 type Reporter struct {
-	node     *reporter.Node // only the runner's turns use it
+	turning sync.Mutex // guards these three
+	node    *reporter.Node
+	visits  batches
+	flushed chan struct{} // set once Close has begun
+
 	runner   *persist.Runner
 	streams  *persist.Writer
-	client   client
+	client   *client         // nil with no receiver
+	ctx      context.Context // of the requests
 	stop     context.CancelFunc
 	requests sync.WaitGroup
-	flushed  chan struct{} // set by a turn once Close has begun
 
-	handedOver atomic.Bool
+	stopped, handedOver atomic.Bool
 
 	mu    sync.Mutex
 	inbox []func(now mono.Time)
@@ -84,11 +90,11 @@ type Reporter struct {
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{client: newClient(config.Target), stop: stop}
-	outboxLog, outbox := openLog(filepath.Join(config.Dir, outboxPath))
-	if outbox.Corrupt || outbox.Copied { // it may be old, and counts as none
-		outbox.Frames = nil
+	r := &Reporter{ctx: ctx, stop: stop, visits: batches{courier: reporter.Courier{Log: config.Log}}}
+	if config.Target != nil {
+		r.client = new(newClient(*config.Target))
 	}
+	outboxLog, outbox := openLog(filepath.Join(config.Dir, outboxPath))
 	streamsLog, streams := openLog(filepath.Join(config.Dir, streamsPath))
 	r.runner = persist.New(persist.Config{
 		Log: outboxLog, Logger: config.Log, Contents: "webhook events", Turn: r.turn,
@@ -99,11 +105,12 @@ func Start(config Config) *Reporter {
 	})
 	r.node = reporter.New(mono.Now(), reporter.Config{
 		Self: config.Self, Reach: config.Reach, Send: config.Send, SendStreams: config.SendStreams, Nudge: config.Nudge, Log: config.Log,
+		Passive: config.Target == nil, OutboxMayBeOld: outbox.Corrupt || outbox.Copied,
 		Date:        func(at mono.Time) time.Time { return time.Now().Add(at.Sub(mono.Now())) },
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		SaveOutbox:  func(frame []byte, snapshot bool) { r.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 		SaveStreams: func(frame []byte, snapshot bool) { r.streams.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
-		Post:        func(event facts.Event) { r.post(ctx, event) },
+		Post:        func(event facts.Event) { r.post(Event{Event: event}, r.node.Posted) },
 		Inspect: func(relay cluster.Relay) {
 			r.requests.Go(func() {
 				if presences, answered := config.Presences(ctx, relay); answered {
@@ -132,9 +139,13 @@ func openLog(path string) (persist.Log, disklog.Contents) {
 
 // Record takes what the relay has just gained or lost.
 func (r *Reporter) Record(change inspect.Change) {
-	at := mono.Now()
-	r.later(func(mono.Time) { r.node.Record(at, change) })
+	if at := mono.Now(); !r.stopped.Load() {
+		r.later(func(mono.Time) { r.node.Record(at, change) })
+	}
 }
+
+// StopRecording comes before a relay that stops drops its clients, since they may resume elsewhere.
+func (r *Reporter) StopRecording() { r.stopped.Store(true) }
 
 // HandleDatagram takes what another relay gave to Config.Send.
 func (r *Reporter) HandleDatagram(from cluster.RelayID, payload []byte) {
@@ -168,35 +179,49 @@ func (r *Reporter) turn() mono.Time {
 	inputs := r.inbox
 	r.inbox = nil
 	r.mu.Unlock()
+	r.turning.Lock()
+	defer r.turning.Unlock()
 	for _, input := range inputs {
 		input(mono.Now())
 	}
+	if r.client != nil {
+		r.tendVisits(mono.Now())
+	}
 	next := r.node.Advance(mono.Now())
-	if r.flushed != nil && !r.node.Streams.Saving() {
+	if r.flushed != nil && !r.visits.posting && !r.node.Streams.Saving() {
 		close(r.flushed)
 		r.flushed = nil
 	}
 	return next
 }
 
-func (r *Reporter) post(ctx context.Context, event facts.Event) {
+// post gives then a turn with the outcome.
+func (r *Reporter) post(event Event, then func(mono.Time, reporter.Outcome)) {
 	r.requests.Go(func() {
-		if outcome := r.client.post(ctx, Event{Event: event}); ctx.Err() == nil {
-			r.later(func(now mono.Time) { r.node.Posted(now, outcome) })
+		if outcome := r.client.post(r.ctx, event); r.ctx.Err() == nil {
+			r.later(func(now mono.Time) { then(now, outcome) })
 		}
 	})
 }
 
-// Close saves the last facts, and stops reporting. What is still queued is left to the next reporter.
+// Close saves the last facts, tries once more to send the visits, and stops reporting. What still waits is left to the next reporter.
 func (r *Reporter) Close() {
-	r.stop()
 	flushed := make(chan struct{})
-	r.later(func(mono.Time) { r.flushed = flushed })
+	r.later(func(now mono.Time) {
+		r.flushed, r.visits.saveAt = flushed, now
+		r.visits.courier.Hurry()
+	})
 	select {
 	case <-flushed:
 	case <-time.After(lastCall):
 	}
+	r.stop()
 	_, _ = r.runner.Close(), r.streams.Close() // all in the logs has been synced
 	r.requests.Wait()
-	r.client.CloseIdleConnections()
+	if unsaved := len(r.visits.unsaved); unsaved > 0 {
+		r.visits.courier.Log.Error("visits were not sent to the webhook, and are only in this log", "count", unsaved)
+	}
+	if r.client != nil {
+		r.client.CloseIdleConnections()
+	}
 }

@@ -155,8 +155,10 @@ func (r *Recorder) Flush(at Date) error {
 	if !r.owes {
 		return nil
 	}
-	open := slices.SortedFunc(maps.Values(r.open), byNumber)
-	for _, s := range append([]*stay{{fact: fact{Kind: restates, At: at}}}, open...) {
+	if err := r.append(fact{Kind: restates, At: at}); err != nil {
+		return err
+	}
+	for _, s := range slices.SortedFunc(maps.Values(r.open), byNumber) {
 		if err := r.append(s.fact); err != nil {
 			return err
 		}

@@ -2,44 +2,39 @@ package reporter
 
 import (
 	"io"
-	"log/slog"
+	"slices"
 	"testing"
 	"time"
-
-	"trunkline/internal/ops/webhook/facts"
-	"trunkline/internal/sys/mono"
 )
 
 var refused = Outcome{Err: io.ErrUnexpectedEOF}
 
-func TestTimeWithNoTriesDoesNotCountTowardsGivingUp(t *testing.T) {
-	c, now := Courier{Log: slog.New(slog.DiscardHandler)}, mono.Time(time.Hour)
-	for range 2 {
-		made := now
-		now = now.Add(20 * time.Minute)
-		began := now
-		for !c.Settle(now, facts.Event{}, now.Sub(made), refused) {
-			now = c.retryAt
+func TestEventsOutlastALongOutageOfTheReceiverInOrder(t *testing.T) {
+	inWorldOf(t, 1, 0, func(t *testing.T, w *world) {
+		w.refusing = true
+		for _, name := range []string{"first", "second"} {
+			w.after(time.Minute, w.meet(name, "east-1", 1))
+			w.after(time.Minute, w.leave(name))
 		}
-		if tried := now.Sub(began); tried < giveUpAfter || tried > giveUpAfter+longestWait {
-			t.Errorf("it is given up after %v of tries", tried)
-		}
-		if !c.Settle(now, facts.Event{}, now.Sub(made), refused) {
-			t.Error("the next, which has waited as long, holds up the rest again")
-		}
-	}
+		w.after(3*time.Hour, func() { w.refusing = false })
+		w.expect(t, longestWait+time.Second, slices.Concat(wholeMeeting("first"), wholeMeeting("second"))...)
+	})
 }
 
-func TestAnOldEventIsTriedAgainWhileOthersGetThrough(t *testing.T) {
-	c, made := Courier{Log: slog.New(slog.DiscardHandler)}, mono.Time(time.Hour)
-	for now := made; now.Sub(made) < 2*giveUpAfter; {
-		if c.Settle(now, facts.Event{}, now.Sub(made), refused) {
-			t.Fatalf("after %v, one failure gives an event up", now.Sub(made))
+func TestAnEventThatIsAlwaysRefusedHoldsUpOnlyItsMeeting(t *testing.T) {
+	inWorldOf(t, 1, 0, func(t *testing.T, w *world) {
+		w.unwanted = []string{"odd", "odder"}
+		for _, name := range []string{"odd", "odder", "plain"} {
+			w.after(time.Minute, w.meet(name, "east-1", 1))
+			w.after(time.Minute, w.leave(name))
 		}
-		if now = now.Add(10 * time.Second); !c.Settle(now, facts.Event{}, now.Sub(made), Outcome{}) {
-			t.Fatal("it was not delivered")
+		w.expect(t, stuckAfter, wholeMeeting("plain")...)
+		w.unwanted = nil
+		w.expect(t, time.Minute, slices.Concat(wholeMeeting("plain"), wholeMeeting("odd"), wholeMeeting("odder"))...)
+		if waiting := len(w.host("east-1").node.outbox.Queue); waiting > 0 {
+			t.Error(waiting, "events still wait")
 		}
-	}
+	})
 }
 
 func TestAReceiverThatAsksForTimeGetsItAndLosesNothing(t *testing.T) {

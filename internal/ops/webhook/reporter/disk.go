@@ -4,11 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
 const (
-	// saveWait is how long events wait for a disk. One that fails or hangs only leaves its relay's copy in memory.
+	// saveWait is how long an answer waits for the disk.
 	saveWait = patience / 4
 	// rewriteSlack is how far the log may grow beyond twice its first frame.
 	rewriteSlack = 1 << 20
@@ -22,13 +23,36 @@ type savedFrame struct {
 
 // disk is what a relay knows of its saved copy of the outbox.
 type disk struct {
-	has   edition // once the write that is under way has ended
-	votes votes
-	room  int // bytes that may be appended; with none, the next frame replaces all
-	busy  bool
-	saved uint64 // the version in the last write that has ended
+	has    edition // once the write that is under way has ended
+	votes  votes
+	room   int // bytes that may be appended; with none, the next frame replaces all
+	busy   bool
+	busyAt mono.Time
+	failed bool
+	saved  uint64 // the version in the last write that has succeeded
 	// asked counts the calls of save. The write that is under way covers those up to writing, and the disk those up to done.
 	asked, writing, done uint64
+}
+
+func (d *disk) failing(now mono.Time) bool { return d.failed || d.busy && now.Sub(d.busyAt) > patience }
+
+// holding is the outbox that a relay has: on its disk, or only in memory if that fails or hangs.
+type holding struct {
+	version uint64
+	unsaved bool
+}
+
+func holdingOf(inMemory, saved uint64, failing bool) holding {
+	if failing {
+		return holding{inMemory, true}
+	}
+	return holding{min(inMemory, saved), false}
+}
+
+// holders are the relays that have a version or a later one, and those of them that have saved it.
+func (n *Node) holders(holdings map[cluster.RelayID]holding, version uint64) (have, saved []cluster.Relay) {
+	return n.those(func(id cluster.RelayID) bool { return holdings[id].version >= version }),
+		n.those(func(id cluster.RelayID) bool { return holdings[id].version >= version && !holdings[id].unsaved })
 }
 
 func (n *Node) restore(frames [][]byte) {
@@ -41,21 +65,22 @@ func (n *Node) restore(frames [][]byte) {
 			n.votes = saved.votes
 		}
 	}
-	n.disk.has, n.disk.votes = n.outbox.edition, n.votes
+	n.disk.has, n.disk.votes, n.disk.saved = n.outbox.edition, n.votes, n.outbox.Version
+	n.votes.Blank = n.votes.Blank || n.config.OutboxMayBeOld
 }
 
 // save goes on when the outbox and the votes are on disk as they are now, or the disk has had its time.
 func (n *Node) save(now mono.Time, then func(mono.Time)) {
 	n.disk.asked++
 	asked := n.disk.asked
-	n.write()
+	n.write(now)
 	n.waits = append(n.waits, wait{func() bool { return n.disk.done >= asked }, now.Add(saveWait), then})
 }
 
 // write saves what the disk lacks. An outbox with nothing in it replaces all, so that no names stay behind.
-func (n *Node) write() {
+func (n *Node) write(now mono.Time) {
 	d, b := &n.disk, n.outbox
-	if d.busy {
+	if d.busy || d.done == d.asked {
 		return
 	}
 	news := b.updateFor(d.has)
@@ -69,6 +94,7 @@ func (n *Node) write() {
 	frame, _ := json.Marshal(savedFrame{receipt{b.Version, news}, n.votes}) // it is plain data
 	whole := news != nil && news.Whole != nil
 	d.has, d.votes, d.room, d.busy, d.writing = b.edition, n.votes, d.room-len(frame), true, d.asked
+	d.busyAt = now
 	if whole {
 		d.room = len(frame) + rewriteSlack
 	}
@@ -78,11 +104,10 @@ func (n *Node) write() {
 // OutboxSaved gives the outcome of Config.SaveOutbox.
 func (n *Node) OutboxSaved(err error) {
 	d := &n.disk
-	d.busy, d.done, d.saved = false, d.writing, d.has.Version
-	if err != nil {
+	d.busy, d.done, d.failed = false, d.writing, err != nil
+	if d.failed {
 		d.has, d.votes, d.room = edition{}, votes{}, 0
-	}
-	if d.asked > d.done {
-		n.write()
+	} else {
+		d.saved = d.has.Version
 	}
 }

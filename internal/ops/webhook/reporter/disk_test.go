@@ -78,3 +78,45 @@ func TestAnOldOutboxThatComesBackReplacesNoLaterOne(t *testing.T) {
 		w.expect(t, time.Minute, "meeting.started running", "meeting.started waiting", "meeting.ended waiting")
 	})
 }
+
+// The second relay is in both majorities, and forgets what its disk did not take.
+func TestAFailedWriteIsNoCopy(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		second := w.host("east-2")
+		w.after(5*time.Second, func() { w.apart, w.refusing, second.noDisk = []string{"east-3"}, true, true })
+		w.after(2*unreachedFor, w.meet("room", "east-1", 1))
+		w.after(5*time.Second, w.leave("room"))
+		w.after(time.Minute, func() { w.apart, second.noDisk = []string{"east-1"}, false })
+		w.powerCut(second.Relay)
+		w.after(time.Minute, func() { w.apart, w.refusing = nil, false })
+		w.expect(t, time.Minute, wholeMeeting("room")...)
+	})
+}
+
+func TestEventsThatWaitOutliveACopyOfEveryDisk(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.refusing = true
+		w.after(5*time.Second, w.meet("room", "west-1", 1))
+		w.after(5*time.Second, w.leave("room"))
+		w.run(time.Minute)
+		for _, h := range w.hosts {
+			h.copied, w.refusing = true, false
+		}
+		w.powerCut(w.layout.Relays()...)
+		w.expect(t, 10*time.Second, wholeMeeting("room")...)
+	})
+}
+
+func TestARelayWithAnOldCopyOfItsDiskMakesNoMajority(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		second := w.host("east-2")
+		w.after(5*time.Second, func() { w.apart, w.refusing = []string{"east-3"}, true })
+		old := second.outbox
+		w.after(2*unreachedFor, w.meet("room", "east-1", 1))
+		w.after(5*time.Second, w.leave("room"))
+		w.after(time.Minute, func() { w.apart, second.outbox, second.copied = []string{"east-1"}, old, true })
+		w.powerCut(second.Relay)
+		w.after(time.Minute, func() { w.apart, w.refusing = nil, false })
+		w.expect(t, time.Minute, wholeMeeting("room")...)
+	})
+}

@@ -23,7 +23,7 @@ const (
 type votes struct {
 	// Promised is the highest ballot that it has seen.
 	Promised uint64 `json:"promised,omitempty"`
-	// Blank says that it has started with no outbox, and has not been given a reporter's since.
+	// Blank says that it has started with no outbox or one that may be old, and has not been given a reporter's since.
 	Blank bool `json:"blank,omitempty"`
 }
 
@@ -92,7 +92,10 @@ func (n *Node) count(now mono.Time, e *election) {
 		return
 	}
 	voters := n.those(func(id cluster.RelayID) bool { return id == n.config.Self || e.replies[id] != nil })
-	if most := n.isMost(voters); !most || n.awaitsOutbox(e, voters) {
+	savers := n.those(func(id cluster.RelayID) bool {
+		return id == n.config.Self && !n.disk.failing(now) || e.replies[id] != nil && !e.replies[id].Failing
+	})
+	if most := n.suffice(voters, savers); !most || n.awaitsOutbox(e, voters) {
 		if e.awaited == 0 {
 			n.warnOnce(most, awaitWarning, "count", len(n.relays)-len(voters))
 			n.election, n.tenure.since = nil, 0
@@ -139,7 +142,7 @@ func (n *Node) takeOffice(now mono.Time, e *election, newest uint64) {
 	}
 	n.warnOnce(false, awaitWarning)
 	n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false
-	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]uint64{}}
+	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]holding{}, bypass: bypass{held: map[string]bool{}, taken: map[string]bool{}}}
 	n.outlook.heard.id, n.outlook.heard.first = 0, false
 	n.tenure.since = cmp.Or(n.tenure.since, now)
 	n.report(now)

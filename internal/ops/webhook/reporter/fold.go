@@ -14,7 +14,7 @@ import (
 // The outbox keeps cursorsEach cursors for each relay, and spareCursors more. Only a replica from before that many restarts is folded twice.
 const cursorsEach, spareCursors = 4, 256
 
-// fold reads the facts that have come, and enters their events. A majority has all that it read before.
+// fold reads the facts that have come, and enters their events.
 func (n *Node) fold(now mono.Time, clock clock) {
 	if n.outbox.Table == nil {
 		n.outbox.startTable(clock.date(now))
@@ -22,7 +22,9 @@ func (n *Node) fold(now mono.Time, clock clock) {
 	held, stored := map[cluster.RelayID][]stream.Head{}, map[facts.Writer]bool{}
 	for _, h := range n.Streams.Heads(facts.Topic) {
 		read, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))
-		n.Streams.Trim(h.ID, read)
+		if n.office.durable {
+			n.Streams.Trim(h.ID, read)
+		}
 		if h.End > h.First {
 			held[h.Relay], stored[facts.WriterOf(h.ID)] = append(held[h.Relay], h), true
 		}

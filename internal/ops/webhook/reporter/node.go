@@ -4,7 +4,8 @@
 // put it in office. It folds all facts into its outbox, which holds the events that wait, and the others copy that.
 //
 //   - An event is posted, and its facts are trimmed, only when a majority has saved an outbox with it. So the next reporter has the same ids.
-//   - A relay that has started with no outbox counts towards no majority until a reporter that it has voted for has given it one.
+//     While too many disks fail for that, it is posted once every relay has it in memory, and its facts stay.
+//   - A relay that has started with no outbox, or one that may be old, counts towards no majority until a reporter that it has voted for has given it one.
 //   - While relays that are out of reach or have no outbox could be a majority, nobody reports. So the first outbox needs every relay.
 package reporter
 
@@ -28,6 +29,10 @@ const tick = 500 * time.Millisecond
 // Config is what a Node needs. Its functions must not call back.
 type Config struct {
 	Self cluster.RelayID
+	// Passive says that the relay has no receiver.
+	Passive bool
+	// OutboxMayBeOld says that its log is a copy, or has lost its end.
+	OutboxMayBeOld bool
 	// Reach gives the cluster file, and the relays that have a path from here, this one included, in its order.
 	// The neighbours are as in stream.Node.SetNeighbours.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
@@ -60,6 +65,7 @@ type Node struct {
 	endpoint  *rpc.Endpoint
 	tickAt    mono.Time
 	waits     []wait
+	dormant   bool
 
 	relays, reachable []cluster.Relay // of the file, and in reach, at the last tick
 	peers             map[cluster.RelayID]*peer
@@ -86,18 +92,18 @@ type wait struct {
 	then  func(now mono.Time)
 }
 
-// New returns the node of a relay that has just started, with the frames of its two logs. An outbox that may be old must be left out.
+// New returns the node of a relay that has just started, with the frames of its two logs.
 func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 	n := &Node{
-		config: config, startedAt: now, tickAt: now.Add(tick), courier: Courier{Log: config.Log},
+		config: config, startedAt: now, tickAt: now.Add(tick), courier: Courier{Log: config.Log}, dormant: config.Passive,
 		// The date puts a relay's boots in order. Only the random bits need to keep them apart.
 		boot:  uint64(max(0, config.Date(now).UnixMilli()))<<20 | config.Random.Uint64N(1<<20),
 		peers: map[cluster.RelayID]*peer{}, fetching: map[cluster.RelayID]bool{}, warned: map[string]bool{},
 	}
 	n.Streams = stream.New(stream.Config{Self: config.Self, Boot: n.boot, Send: config.SendStreams, Save: config.SaveStreams}, streams)
-	n.recorder = facts.NewRecorder(func(record []byte) error { return n.Streams.Append(facts.Topic, record) })
+	n.recorder = facts.NewRecorder(n.appendFact)
 	n.endpoint = rpc.New(config.Send, n.answer)
-	n.outlook.heard.at, n.outlook.first = now, true // so it declines nothing until it has looked
+	n.outlook.heard.at, n.outlook.first = now, !config.Passive // so it declines nothing until it has looked
 	n.restore(outbox)
 	n.noteRecorded(n.recorder.Flush(n.wall(now)))
 	return n
@@ -106,13 +112,13 @@ func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 // Record takes what the relay gained or lost at an instant.
 func (n *Node) Record(at mono.Time, change inspect.Change) {
 	n.noteRecorded(n.recorder.Record(n.wall(at), change))
-	if n.relays != nil && !n.isMost(n.reachable) {
+	if n.relays != nil && !n.dormant && !n.isMost(n.reachable) {
 		n.warnOnce(true, minorityWarning, "count", len(n.relays)-len(n.reachable))
 	}
 }
 
 func (n *Node) noteRecorded(err error) {
-	n.warnOnce(err != nil, "what begins and ends on this relay from now on may get no webhook event", "cause", err)
+	n.warnOnce(err != nil && !n.dormant, "what begins and ends on this relay from now on may get no webhook event", "cause", err)
 }
 
 // warnOnce logs a condition when it begins.
@@ -133,6 +139,10 @@ func (n *Node) Reports() bool { return n.office != nil }
 
 // Advance acts on the inputs so far and on the time. It returns when it must next be called.
 func (n *Node) Advance(now mono.Time) mono.Time {
+	n.write(now)
+	if n.dormant {
+		n.tickAt = mono.Never
+	}
 	if now >= n.tickAt {
 		if now.Sub(n.tickAt) > patience && n.tenure.since != 0 {
 			n.tenure.since = now // it has been stopped, which says nothing of the others
@@ -152,7 +162,10 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	}
 	n.tally()
 	n.post(now)
-	next := min(n.tickAt, n.endpoint.Advance(now), n.Streams.Advance(now))
+	next := min(n.tickAt, n.endpoint.Advance(now))
+	if !n.dormant {
+		next = min(next, n.Streams.Advance(now))
+	}
 	for _, w := range n.waits {
 		next = min(next, w.until)
 	}
@@ -167,6 +180,8 @@ func (n *Node) tick(now mono.Time) {
 	n.noteReach(now)
 	n.tendPollers(now)
 	switch {
+	case n.config.Passive:
+		n.doze(now)
 	case !n.stands(now):
 		n.resign()
 	case n.office == nil || n.office.outdated:

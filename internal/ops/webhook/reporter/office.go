@@ -17,13 +17,14 @@ type office struct {
 	ballot uint64
 	// outdated says that a deputy has no outbox, and needs an election to be given one.
 	outdated bool
-	copies   map[cluster.RelayID]uint64 // the version that each relay has saved in this term
+	copies   map[cluster.RelayID]holding // as each relay has said in this term
 	recount  bool
-	// confirmed says that a majority has saved the last fold. The first sendable events of the queue have been.
-	confirmed bool
-	sendable  int
-	turn      int        // counts the idle checks
-	awaits    facts.Date // see facts.Result
+	// confirmed says that the last fold's events may go, and durable that a majority has saved it. The first sendable events of the queue may go.
+	confirmed, durable bool
+	bypass             bypass
+	sendable           int
+	turn               int        // counts the idle checks
+	awaits             facts.Date // see facts.Result
 }
 
 // report is a tick of the reporter. It folds only when the last fold is safe, so that the slowest majority sets the pace.
@@ -39,15 +40,16 @@ func (n *Node) report(now mono.Time) {
 		step := n.outbox.Step
 		n.fold(now, clock)
 		o.confirmed = n.outbox.Step == step
+		o.durable = o.durable && o.confirmed
 	}
-	if version := n.outbox.Version; o.copies[n.config.Self] < version {
-		n.save(now, func(mono.Time) { o.noteCopy(n.config.Self, version) })
+	if version := n.outbox.Version; o.copies[n.config.Self] != (holding{version: version}) {
+		n.save(now, func(now mono.Time) { o.noteCopy(n.config.Self, holdingOf(version, n.disk.saved, n.disk.failing(now))) })
 	}
 	news := n.hasNews()
 	for place, relay := range n.reachable {
 		p := n.peer(now, relay.ID)
 		idleTurn := (place+len(n.reachable)-o.turn%len(n.reachable))%len(n.reachable) < idleChecks
-		due := o.copies[relay.ID] < n.outbox.Version || p.wantsClaim(now, news || clock.date(p.known.askedAt) < o.awaits)
+		due := o.copies[relay.ID].version < n.outbox.Version || p.wantsClaim(now, news || clock.date(p.known.askedAt) < o.awaits)
 		if relay.ID != n.config.Self && p.calls == 0 && (due || idleTurn) {
 			n.copyTo(now, o, relay.ID, n.hasGap(relay.ID, p))
 		}
@@ -65,13 +67,13 @@ func (n *Node) copyTo(now mono.Time, o *office, deputy cluster.RelayID, restate 
 			delete(o.copies, deputy)
 			o.outdated = o.outdated || !theirs.Voted
 		default:
-			o.noteCopy(deputy, theirs.Version)
+			o.noteCopy(deputy, theirs.holding())
 		}
 	})
 }
 
-func (o *office) noteCopy(relay cluster.RelayID, version uint64) {
-	o.copies[relay], o.recount = version, true
+func (o *office) noteCopy(relay cluster.RelayID, has holding) {
+	o.copies[relay], o.recount = has, true
 }
 
 // tally lets the events of the last fold go once a majority has them.
@@ -81,8 +83,9 @@ func (n *Node) tally() {
 		return
 	}
 	o.recount = false
-	holders := n.those(func(id cluster.RelayID) bool { return o.copies[id] >= max(o.ballot, n.outbox.Step) })
-	if n.isMost(holders) {
+	holders, savers := n.holders(o.copies, max(o.ballot, n.outbox.Step))
+	o.durable = n.isMajority(savers)
+	if n.suffice(holders, savers) {
 		o.confirmed, o.sendable = true, len(n.outbox.Queue)
 		n.tenure.lastTerm = holders
 	}

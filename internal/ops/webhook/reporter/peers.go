@@ -45,6 +45,7 @@ func (n *Node) claim(now mono.Time) *claim {
 type peer struct {
 	calls   int
 	polls   bool
+	passive bool
 	inReach bool
 	silent  bool // it is in reach, and did not answer
 
@@ -86,7 +87,7 @@ func (p *peer) noteReply(asked, now mono.Time, theirs *reply) {
 		p.pending, p.whole = nil, false
 		return
 	}
-	p.newest = *theirs.Claim
+	p.newest, p.passive = *theirs.Claim, theirs.Passive
 	p.newest.askedAt, p.newest.answeredAt = asked, now
 	// A newer claim could outrun the facts for ever.
 	if p.pending == nil || p.pending.Boot != p.newest.Boot || now.Sub(p.pending.askedAt) > facts.UnreachedFor {

@@ -34,6 +34,8 @@ type offer struct {
 	Folds bool `json:"folds,omitempty"`
 	// Restate asks for all that is going on there, in new facts.
 	Restate bool `json:"restate,omitempty"`
+	// Passive is the asker's Config.Passive.
+	Passive bool `json:"passive,omitempty"`
 }
 
 type receipt struct {
@@ -46,8 +48,11 @@ type reply struct {
 	votes
 	// Saves is always set. A relay that polls looks for it.
 	Saves bool `json:"saves,omitempty"`
-	// Saved is the version on its disk, or in its memory if that has failed.
-	Saved uint64 `json:"saved,omitempty"`
+	// Saved is the version on its disk. Failing says that the disk fails or hangs.
+	Saved   uint64 `json:"saved,omitempty"`
+	Failing bool   `json:"failing,omitempty"`
+	// Passive is its Config.Passive.
+	Passive bool `json:"passive,omitempty"`
 	// Voted says that it has voted for the offer's ballot since it started.
 	Voted bool `json:"voted,omitempty"`
 	// Declines says that the relay neither reports nor is due to.
@@ -60,9 +65,11 @@ type reply struct {
 	Claim *claim `json:"claim,omitempty"`
 }
 
+func (r *reply) holding() holding { return holdingOf(r.Version, r.Saved, r.Failing) }
+
 // ask calls then with nil if the relay did not answer.
 func (n *Node) ask(now mono.Time, to cluster.RelayID, mine offer, then func(mono.Time, *reply)) {
-	mine.First, mine.Reach, mine.Folds = n.outlook.first, len(n.reachable), true
+	mine.First, mine.Reach, mine.Folds, mine.Passive = n.outlook.first, len(n.reachable), true, n.config.Passive
 	question, _ := json.Marshal(mine) // it is plain data
 	asked, p := now, n.peer(now, to)
 	p.calls++
@@ -107,7 +114,11 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 		n.endpoint.Answer(now, call, rpc.Pack(nil))
 		return
 	}
-	n.peer(now, call.Peer).polls = !theirs.Folds
+	asker := n.peer(now, call.Peer)
+	asker.polls, asker.passive = !theirs.Folds, theirs.Passive
+	if !theirs.Passive {
+		n.wake(now)
+	}
 	if theirs.Restate {
 		n.recorder.Restate()
 	}
@@ -143,7 +154,7 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 	mine := reply{
 		receipt: receipt{n.outbox.Version, n.outbox.updateFor(theirs.edition)}, votes: n.votes, Saves: true, Voted: n.votedFor == theirs.Promised,
-		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved,
+		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved, Failing: n.disk.failing(now), Passive: n.config.Passive,
 	}
 	mine.Declines = n.office == nil && (!n.outlook.first || mine.Defers)
 	if theirs.Copy && mine.Update == nil {

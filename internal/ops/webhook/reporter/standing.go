@@ -59,7 +59,17 @@ func placeOf(relays []cluster.Relay, id cluster.RelayID) int {
 
 // isMost reports whether some relays, this one among them, are a majority.
 func (n *Node) isMost(relays []cluster.Relay) bool {
-	return placeOf(relays, n.config.Self) >= 0 && majorityOf(relays, n.relays) && majorityOf(cluster.ActiveOf(relays), cluster.ActiveOf(n.relays))
+	return placeOf(relays, n.config.Self) >= 0 && n.isMajority(relays)
+}
+
+func (n *Node) isMajority(relays []cluster.Relay) bool {
+	return majorityOf(relays, n.relays) && majorityOf(cluster.ActiveOf(relays), cluster.ActiveOf(n.relays))
+}
+
+// suffice reports whether to act on what some relays have, and some of those have saved. One that has not could forget
+// it, and make a majority with those that lack it. So it counts only if none lacks it.
+func (n *Node) suffice(have, saved []cluster.Relay) bool {
+	return n.isMost(have) && (n.isMajority(saved) || len(have) == len(n.relays))
 }
 
 // those are the relays of the file that pass a test.

@@ -48,8 +48,9 @@ type world struct {
 	noDisks  bool
 	answerIn time.Duration
 	refusing bool
-	answer   Outcome // unless refusing
-	onTaken  func()  // runs once, between the receiver's taking an event and its reporter's reading the answer
+	unwanted []string // meetings whose events the receiver refuses
+	answer   Outcome  // unless refusing
+	onTaken  func()   // runs once, between the receiver's taking an event and its reporter's reading the answer
 
 	receiver receiver.Receiver
 	posts    int
@@ -63,16 +64,17 @@ type seat struct {
 
 type host struct {
 	cluster.Relay
-	w               *world
-	node            *Node // nil while it is down
-	outbox, streams [][]byte
-	skew            time.Duration
-	wakeAt          mono.Time
-	paused, deaf    bool // a deaf one seems to be in reach
-	streamsCut      bool
-	held            []func() // while it is paused
-	poller          *poller
-	log             bytes.Buffer
+	w                       *world
+	node                    *Node // nil while it is down
+	outbox, streams         [][]byte
+	skew                    time.Duration
+	wakeAt                  mono.Time
+	paused, deaf            bool // a deaf one seems to be in reach
+	streamsCut              bool
+	noDisk, copied, passive bool
+	held                    []func() // while it is paused
+	poller                  *poller
+	log                     bytes.Buffer
 }
 
 // seeds gives each world of a test another.
@@ -144,7 +146,7 @@ func (h *host) start() {
 	save := func(disk *[][]byte, saved func(error)) func([]byte, bool) {
 		return func(frame []byte, snapshot bool) {
 			h.later(2*time.Millisecond, func() {
-				if w.noDisks {
+				if w.noDisks || h.noDisk {
 					saved(errors.New("no disk"))
 					return
 				}
@@ -159,6 +161,7 @@ func (h *host) start() {
 	h.poller, h.wakeAt, h.held = nil, mono.Never, nil
 	h.node = New(w.now, Config{
 		Self: h.ID, Date: h.date, Random: w.random, Log: slog.New(slog.NewTextHandler(&h.log, nil)), Post: h.post,
+		Passive: h.passive, OutboxMayBeOld: h.copied,
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			reachable := w.reachable(h.Relay)
 			return new(w.layout), reachable, reachable
@@ -240,7 +243,7 @@ func (w *world) reachable(from cluster.Relay) []cluster.Relay {
 func (h *host) post(event facts.Event) {
 	w, outcome := h.w, h.w.answer
 	w.posts++
-	if w.refusing {
+	if w.refusing || slices.Contains(w.unwanted, event.Meeting) {
 		outcome.Err = io.ErrUnexpectedEOF
 	}
 	if outcome.Err == nil && w.receiver.Take(event) {
