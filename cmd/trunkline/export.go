@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
+	"trunkline/internal/recording/replica"
 )
 
 // piecePatience is long, since a piece may wait behind live media.
@@ -30,6 +32,7 @@ type exportCommand struct {
 	meetingFlags
 	Recording string `placeholder:"ID" help:"Which of the meeting's recordings. The default is the newest."`
 	Force     bool   `help:"Replace the file if it exists."`
+	Partial   bool   `help:"Write what there is of a recording that lacks something."`
 	File      string `arg:"" help:"Where to write it: NAME.webm, or NAME.mp4, which needs ffmpeg."`
 }
 
@@ -52,58 +55,73 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	contents, err := c.find(ctx, api)
+	id, err := c.find(ctx, *api)
 	if err != nil {
 		return err
 	}
-	if contents.State != recording.Ready {
-		_, _ = fmt.Fprintln(os.Stderr, "The recording is not ready, so the file will have only what there is so far.")
-	}
-	index, progress := indexOf(contents), rate.Sometimes{Interval: 5 * time.Second}
+	get, progress := getterOf(api, "recordings/"+url.PathEscape(id)), rate.Sometimes{Interval: 5 * time.Second}
 	progress.Do(func() {})
-	var lastGood atomic.Pointer[meetingAPI]
-	api.patience = piecePatience
-	lastGood.Store(api)
-	job := export.Job{
-		Index: index, Format: c.format(), Cores: runtime.GOMAXPROCS(0),
-		Piece: func(ctx context.Context, name string) (piece []byte, _ error) {
-			own := *lastGood.Load()
-			own.call(ctx, http.MethodGet, "recordings/"+contents.ID+"/pieces/"+name, "", &piece)
-			if own.err == nil {
-				lastGood.Store(&own)
-			}
-			return piece, own.err
-		},
-		Progress: func(done time.Duration) {
-			progress.Do(func() {
-				_, _ = fmt.Fprintln(os.Stderr, done.Round(time.Second), "of", index.Duration.Round(time.Second))
-			})
-		},
+	job := &export.Job{Format: c.format(), Cores: runtime.GOMAXPROCS(0)}
+	job.Piece = func(ctx context.Context, name string) (piece []byte, err error) {
+		err = get(ctx, "/pieces/"+name, piecePatience, &piece)
+		return piece, err
+	}
+	job.Progress = func(done time.Duration) {
+		progress.Do(func() {
+			_, _ = fmt.Fprintln(os.Stderr, done.Round(time.Second), "of", job.Index.Duration.Round(time.Second))
+		})
 	}
 	draft := c.File + ".part"
 	defer func() { _ = os.Remove(draft) }()
-	if err := job.Write(ctx, draft); err != nil {
+	err = job.Run(ctx, draft, c.Partial, func(ctx context.Context) (*recording.Index, error) {
+		var contents admin.Contents
+		err := get(ctx, "", api.patience, &contents)
+		return indexOf(contents), err
+	})
+	if errors.Is(err, export.ErrPartial) {
+		return fmt.Errorf("%w: give --partial for the rest", err)
+	} else if err != nil {
 		return err
 	}
-	if err := os.Rename(draft, c.File); err != nil {
+	if err := replica.Commit(draft, c.File); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(stdout, "%s has the recording %s, of %v\n", c.File, contents.ID, index.Duration.Round(time.Second))
+	if listing := job.Index.Listing(); listing.Missing != nil {
+		_, _ = fmt.Fprintln(os.Stderr, "The file is not whole:", listing.Lack())
+	} else if listing.State != recording.Ready {
+		_, _ = fmt.Fprintln(os.Stderr, "The recording is not ready, so the file has only what there is so far.")
+	}
+	_, err = fmt.Fprintf(stdout, "%s has the recording %s, of %v\n", c.File, id, job.Index.Duration.Round(time.Second))
 	return err
 }
 
-func (c *exportCommand) find(ctx context.Context, api *meetingAPI) (contents admin.Contents, _ error) {
-	id := c.Recording
-	if id == "" {
-		var list admin.Recordings
-		api.call(ctx, http.MethodGet, "recordings", "", &list)
-		if len(list.Recordings) == 0 {
-			return contents, cmp.Or(api.err, fmt.Errorf("no relay in reach has a recording of %q", c.Meeting))
+// getterOf reads under a path, from any goroutine. It tries the relay that answered last, and then all the others.
+func getterOf(api *meetingAPI, path string) func(ctx context.Context, part string, patience time.Duration, value any) error {
+	var lastGood atomic.Int64
+	return func(ctx context.Context, part string, patience time.Duration, value any) error {
+		own, first := *api, lastGood.Load()
+		own.urls, own.patience = slices.Concat(api.urls[first:], api.urls[:first]), patience
+		own.call(ctx, http.MethodGet, path+part, "", value)
+		if own.err == nil {
+			lastGood.Store(int64(slices.Index(api.urls, own.urls[0])))
 		}
-		id = list.Recordings[len(list.Recordings)-1].ID
+		return own.err
 	}
-	api.call(ctx, http.MethodGet, "recordings/"+url.PathEscape(id), "", &contents)
-	return contents, api.err
+}
+
+func (c *exportCommand) find(ctx context.Context, api meetingAPI) (id string, _ error) {
+	if c.Recording != "" {
+		return c.Recording, nil
+	}
+	var list admin.Recordings
+	api.call(ctx, http.MethodGet, "recordings", "", &list)
+	if len(list.Unreached) > 0 {
+		_, _ = fmt.Fprintln(os.Stderr, "out of reach:", strings.Join(list.Unreached, ", "))
+	}
+	if len(list.Recordings) == 0 {
+		return "", cmp.Or(api.err, fmt.Errorf("no relay in reach has a recording of %q", c.Meeting))
+	}
+	return list.Recordings[len(list.Recordings)-1].ID, nil
 }
 
 func indexOf(contents admin.Contents) *recording.Index {
@@ -114,7 +132,8 @@ func indexOf(contents admin.Contents) *recording.Index {
 		}
 		return all
 	}
-	index := &recording.Index{Info: recording.Info{Duration: span(contents.Seconds)}, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
+	info := recording.Info{ID: contents.ID, State: contents.State, Duration: span(contents.Seconds), Missing: recording.WindowsOf(contents.Missing)}
+	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})
 	}

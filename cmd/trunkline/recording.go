@@ -65,6 +65,11 @@ func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error
 			}
 			_, _ = fmt.Fprintf(out, "%s\t%s\t%v\t%.1f MB\t%s\n", r.ID, r.State, time.Duration(r.Seconds)*time.Second, float64(r.Bytes)/1e6, strings.Join(r.Holders, ", "))
 		}
+		for _, r := range list.Recordings {
+			if r.Missing != nil {
+				_, _ = fmt.Fprintln(out, r.Lack())
+			}
+		}
 	})
 }
 

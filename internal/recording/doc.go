@@ -8,12 +8,15 @@
 //   - a copy has no sample twice, and a stream's samples are in the order of their Seq;
 //   - copies that have taken from each other hold the same samples. Their times can differ a little.
 //
+// Each copy, and the bucket, keeps an Account of the windows that it covers. That alone says whether it is whole.
+//
 // Copies can disagree on the stage, at a change of speaker or beyond a cut. Both pictures are kept, and the Index
 // chooses one for each instant, which can always be decoded (cut.go).
 //
 // # The stored format
 //
-// A copy is the folder recordings/ID. Its recording.json has format (1), meeting, started, state and, after the stop, end.at_ns.
+// A copy is the folder recordings/ID. Its recording.json has format (1), meeting, started, state, end.at_ns, which is the largest
+// number until a host's stop, and as ranges of windows its pieces and what it covers. spare.json is read if that file is damaged.
 // NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
 // take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
 // A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet.

@@ -16,10 +16,15 @@ type State string
 
 // The states.
 const (
-	Live      State = "live"
-	Finishing State = "finishing" // it has stopped, and its copies are being made into one
-	Ready     State = "ready"
+	Live       State = "live"
+	Finishing  State = "finishing" // it has stopped, and its copies are being made into one
+	Ready      State = "ready"
+	Incomplete State = "incomplete" // it has stopped, and no copy in reach has what is Missing
+	Unreached  State = "unreached"  // no copy is in reach, and some relay or the bucket has not answered
 )
+
+// Over reports whether a recording has stopped, and no copy in reach has anything to add.
+func (s State) Over() bool { return s == Ready || s == Incomplete }
 
 // Info describes a recording.
 type Info struct {
@@ -34,9 +39,11 @@ type Info struct {
 	// Duration is how long it plays.
 	Duration time.Duration `json:"duration_ns"`
 	Bytes    int64         `json:"bytes"`
-	// Holders names the relays in reach that have a copy, the best first.
+	// Holders names the relays in reach whose copies lack nothing that another has, the best first.
 	Holders  []string `json:"-"`
 	InBucket bool     `json:"-"`
+	// Missing has the windows that cannot be played, and may not have been silent.
+	Missing Windows `json:"-"`
 }
 
 // Index is what a player needs to play and seek. Its times count from zero, and leave out the windows that have no piece.

@@ -1,8 +1,11 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 )
 
@@ -12,11 +15,21 @@ var (
 	ErrChanged  = errors.New("that piece has been replaced: get the index again")
 )
 
+// Catalogue lists a meeting's recordings, oldest first.
+type Catalogue struct {
+	Recordings []Info
+	// Unheard names the relays that have not answered, and TheBucket if that has not. They may have more.
+	Unheard []string
+}
+
+// TheBucket is no relay's name.
+const TheBucket = "the bucket"
+
 // Library is the cluster's recordings, as any relay reads them. What it fetches from other relays waits behind live media.
 // Any goroutine may call it.
 type Library interface {
-	// List gives a meeting's recordings, oldest first.
-	List(ctx context.Context, meeting string) ([]Info, error)
+	// List includes the recordings of which no copy is in reach.
+	List(ctx context.Context, meeting string) (Catalogue, error)
 	// Index is cheap enough to call every second. Callers share it, and must not change it. It grows while the recording is
 	// live. A repair can rename a piece, and the end of a cut can insert some, which moves the Start of the rest.
 	Index(ctx context.Context, meeting, id string) (*Index, error)
@@ -35,9 +48,49 @@ type Listing struct {
 	Region   string    `json:"region"`
 	Holders  []string  `json:"holders,omitempty"`
 	InBucket bool      `json:"in_bucket"`
+	Missing  []Gap     `json:"missing,omitempty"`
+}
+
+// Gap is a stretch that is missing, in seconds since the recording began. With no To, it goes on to the end.
+type Gap struct {
+	From float64 `json:"from_s"`
+	To   float64 `json:"to_s,omitempty"`
+}
+
+func (g Gap) String() string {
+	from := time.Duration(g.From) * time.Second
+	if g.To == 0 {
+		return fmt.Sprintf("%v to the end", from)
+	}
+	return fmt.Sprintf("%v to %v", from, time.Duration(g.To)*time.Second)
+}
+
+// Gaps puts the set in those terms.
+func (w Windows) Gaps() (gaps []Gap) {
+	for _, r := range w {
+		gaps = append(gaps, Gap{StartOf(r[0]).Seconds(), StartOf(r[1] % endless).Seconds()})
+	}
+	return gaps
+}
+
+// WindowsOf undoes Gaps.
+func WindowsOf(gaps []Gap) (w Windows) {
+	for _, g := range gaps {
+		w = append(w, [2]int{int(g.From / PieceSpan.Seconds()), cmp.Or(int(g.To/PieceSpan.Seconds()), endless)})
+	}
+	return w
+}
+
+// Lack says in words what is Missing.
+func (l *Listing) Lack() string {
+	var gaps []string
+	for _, gap := range l.Missing {
+		gaps = append(gaps, gap.String())
+	}
+	return fmt.Sprintf("the recording %s lacks %s", l.ID, strings.Join(gaps, ", and "))
 }
 
 // Listing puts the Info in those terms.
 func (i *Info) Listing() Listing {
-	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket}
+	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket, i.Missing.Gaps()}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/sys/ffmpeg"
@@ -34,7 +35,7 @@ func (s *Service) getExport(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	job := export.Job{Index: index, Format: format, Cores: 1, Piece: func(ctx context.Context, name string) ([]byte, error) {
+	job := &export.Job{Index: index, Format: format, Cores: 1, Piece: func(ctx context.Context, name string) ([]byte, error) {
 		if replay.FreeBytes(self.DataDir) < replay.DiskReserve+2*index.Bytes {
 			return nil, errNoRoom
 		}
@@ -42,7 +43,7 @@ func (s *Service) getExport(r *http.Request) any {
 	}}
 	return func(w http.ResponseWriter) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // which a server's writers all allow
-		file, problem := s.export(r.Context(), job, filepath.Join(self.DataDir, ExportFolder))
+		file, problem := s.export(r.Context(), job, r.URL.Query().Get("partial") == "true", filepath.Join(self.DataDir, ExportFolder))
 		if problem != nil {
 			reply(w, problem)
 			return
@@ -55,14 +56,20 @@ func (s *Service) getExport(r *http.Request) any {
 }
 
 // export returns a file that has no name any more.
-func (s *Service) export(ctx context.Context, job export.Job, folder string) (*os.File, *Problem) {
+func (s *Service) export(ctx context.Context, job *export.Job, partial bool, folder string) (*os.File, *Problem) {
 	if !s.exporting.TryLock() {
 		return nil, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
 	}
 	defer s.exporting.Unlock()
 	defer func() { _ = os.RemoveAll(folder) }()
 	path := filepath.Join(folder, "file")
-	switch err := cmp.Or(os.MkdirAll(folder, 0o700), job.Write(ctx, path)); {
+	info := job.Index.Info
+	index := func(ctx context.Context) (*recording.Index, error) {
+		return s.Recordings.Index(ctx, info.Meeting, info.ID)
+	}
+	switch err := cmp.Or(os.MkdirAll(folder, 0o700), job.Run(ctx, path, partial, index)); {
+	case errors.Is(err, export.ErrPartial):
+		return nil, &Problem{code: http.StatusConflict, Message: err.Error() + ": ask with partial=true for the rest"}
 	case errors.Is(err, ffmpeg.ErrMissing):
 		return nil, &Problem{code: http.StatusNotImplemented, Message: "on " + s.Name + ", " + err.Error()}
 	case errors.Is(err, export.ErrEmpty):

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
@@ -15,6 +13,8 @@ import (
 // Archive is the cluster's recordings.
 type Archive interface {
 	recording.Library
+	// NeverHad reports whether the ledger, every relay and the bucket say that a meeting has had no such recording.
+	NeverHad(ctx context.Context, meeting, id string) bool
 	// Purge removes a deleted recording from the bucket.
 	Purge(ctx context.Context, meeting, id string) error
 }
@@ -28,7 +28,7 @@ type Recorded struct {
 // Recordings lists a meeting's, oldest first.
 type Recordings struct {
 	Recordings []recording.Listing `json:"recordings"`
-	// Unreached are relays that may have others.
+	// Unreached are the relays that have not answered, and "the bucket" if that has not.
 	Unreached []string `json:"unreached,omitempty"`
 }
 
@@ -77,19 +77,13 @@ func (s *Service) getRecorded(r *http.Request) any {
 }
 
 func (s *Service) getRecordings(r *http.Request) any {
-	infos, err := s.Recordings.List(r.Context(), r.PathValue("meeting"))
+	all, err := s.Recordings.List(r.Context(), r.PathValue("meeting"))
 	if err != nil {
 		return problemOf(err)
 	}
-	list := &Recordings{Recordings: []recording.Listing{}}
-	for _, info := range infos {
+	list := &Recordings{Recordings: []recording.Listing{}, Unreached: all.Unheard}
+	for _, info := range all.Recordings {
 		list.Recordings = append(list.Recordings, info.Listing())
-	}
-	reachable := s.Backbone.Reachable()
-	for _, relay := range s.Cluster().Layout.Relays() {
-		if !slices.ContainsFunc(reachable, func(other cluster.Relay) bool { return other.ID == relay.ID }) {
-			list.Unreached = append(list.Unreached, relay.Name)
-		}
 	}
 	return list
 }
@@ -122,10 +116,10 @@ func (s *Service) getPiece(r *http.Request) any {
 	return octets(piece)
 }
 
-// deleteRecording does not look for the recording, whose copies may all be out of reach.
+// deleteRecording refuses only a recording that is known not to exist, as under a mistyped name.
 func (s *Service) deleteRecording(r *http.Request, change moderation.Request) any {
 	id := r.PathValue("recording")
-	if _, valid := recording.ParseID(id); !valid {
+	if s.Recordings.NeverHad(r.Context(), change.Meeting, id) {
 		return problemOf(recording.ErrNotFound)
 	}
 	change.Message = &protocol.Message{Type: moderation.DeleteRecording, Participant: id}

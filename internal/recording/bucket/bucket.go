@@ -15,22 +15,32 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/zeebo/xxh3"
 
 	"trunkline/internal/base/pack"
 	"trunkline/internal/config"
 	"trunkline/internal/recording"
+	"trunkline/internal/sys/outbound"
 )
 
 const (
 	format     = 1
 	recordName = "recording.json"
-	// patience is for one object.
-	patience = time.Minute
+	// patience is for one object, and replyPatience for the first byte of a reply.
+	patience      = time.Minute
+	replyPatience = 15 * time.Second
+)
+
+var (
+	errNotS3 = errors.New("the reply is not an S3 store's")
+	// ErrDamaged says that the bucket has a recording, but not its list of pieces.
+	ErrDamaged = errors.New("the bucket's list of this recording's pieces is lost or damaged")
 )
 
 // Record is a recording.json.
@@ -40,6 +50,10 @@ type Record struct {
 	// End is on the recording's clock.
 	End      time.Duration `json:"end_ns"`
 	Manifest string        `json:"manifest"`
+	// Account is of what the manifest lists. A release that kept none stored only whole recordings.
+	Account recording.Account `json:"account"`
+	// Cluster is a digest of the key of the cluster that made it, or empty from such a release.
+	Cluster string `json:"cluster,omitempty"`
 
 	tag string
 }
@@ -53,12 +67,28 @@ type Bucket struct {
 
 // New makes no request. It uses the target's key, and looks for no other.
 func New(target config.BucketTarget) (*Bucket, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := outbound.Transport(replyPatience)
 	transport.DisableCompression = true
 	client, err := minio.New(target.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(target.AccessKey, target.Secret, ""), Secure: target.Secure, Region: target.Region, Transport: transport, MaxRetries: 2,
+		Creds: credentials.NewStaticV4(target.AccessKey, target.Secret, ""), Secure: target.Secure, Region: target.Region, Transport: noPages{transport}, MaxRetries: 2,
 	})
 	return &Bucket{client, transport, target}, err
+}
+
+// noPages refuses a proxy's page, which minio-go would take for a success or an empty listing.
+type noPages struct{ http.RoundTripper }
+
+func (t noPages) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK && response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return nil, errors.Join(errNotS3, response.Body.Close())
+	}
+	return response, err
+}
+
+// Name is alike on all relays that use the same folder of the same store.
+func (b *Bucket) Name() string {
+	return fmt.Sprintf("%016x", xxh3.HashString(path.Join(b.target.Host, b.target.Bucket, b.target.Prefix)))
 }
 
 // Close ends its idle connections.
@@ -78,7 +108,9 @@ func (b *Bucket) get(ctx context.Context, info recording.Info, name string) (dat
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	body, object, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.target.Bucket, b.keyOf(info, name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local == "" { // minio-go makes that code up for any 404
+		return nil, "", fmt.Errorf("read the bucket: %w", errNotS3)
+	} else if refusal.Code == minio.NoSuchKey {
 		return nil, "", recording.ErrNotFound
 	} else if err != nil {
 		return nil, "", fmt.Errorf("read the bucket: %w", err)
@@ -92,29 +124,91 @@ func (b *Bucket) put(ctx context.Context, info recording.Info, name string, data
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	options.SendContentMd5, options.DisableMultipart = true, true
-	_, err := b.client.PutObject(ctx, b.target.Bucket, b.keyOf(info, name), bytes.NewReader(data), int64(len(data)), options)
+	stored, err := b.client.PutObject(ctx, b.target.Bucket, b.keyOf(info, name), bytes.NewReader(data), int64(len(data)), options)
+	if err == nil && stored.ETag == "" {
+		return errNotS3
+	}
 	return err
 }
 
 // Record needs only the Meeting and the ID.
 func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record, err error) {
 	text, tag, err := b.get(ctx, info, recordName)
-	if err := cmp.Or(err, json.Unmarshal(text, &record)); err != nil {
+	switch {
+	case err != nil:
 		return Record{}, err
-	}
-	if record.Format != format {
+	case json.Unmarshal(text, &record) != nil || record.Format < format:
+		return Record{tag: tag}, ErrDamaged
+	case record.Format > format:
 		return Record{}, fmt.Errorf("the bucket has this recording in format %d, which needs a later release", record.Format)
+	case record.State == recording.Ready && record.Account.Covers == nil:
+		record.Account = recording.Account{End: recording.End{At: record.End}, Covers: recording.Before(record.End)}
 	}
 	record.tag, record.InBucket = tag, true
+	record.judge()
 	return record, nil
+}
+
+// judge has the Record follow its Account.
+func (r *Record) judge() {
+	r.End, r.State, r.Missing = r.Account.End.Time(), r.Account.Verdict(), r.Account.Lacking()
 }
 
 // Manifest reads the one that a Record names.
 func (b *Bucket) Manifest(ctx context.Context, record Record) (recording.Manifest, error) {
 	data, _, err := b.get(ctx, record.Info, record.Manifest)
+	if err != nil && !errors.Is(err, recording.ErrNotFound) {
+		return nil, err
+	}
 	r := pack.NewReader(data)
 	manifest := recording.ReadManifest(&r)
-	return manifest, cmp.Or(err, r.Err())
+	if !r.OK() || manifestName(manifest) != record.Manifest {
+		return nil, ErrDamaged
+	}
+	return manifest, nil
+}
+
+func manifestName(m recording.Manifest) string {
+	digest, _, _ := m.Totals(0)
+	return fmt.Sprintf("%016x.manifest", digest)
+}
+
+// Verify lists a recording's folder. It takes the pieces that are not there out of the manifest and the Record's account.
+func (b *Bucket) Verify(ctx context.Context, record *Record, manifest *recording.Manifest) error {
+	stock, err := b.stockOf(ctx, record.Info)
+	if err == nil {
+		stock.verify(record, manifest)
+	}
+	return err
+}
+
+// Lacks reports whether a listing shows nothing of a recording.
+func (b *Bucket) Lacks(ctx context.Context, info recording.Info) bool {
+	stock, err := b.stockOf(ctx, info)
+	return err == nil && len(stock) == 0
+}
+
+// stock has the sizes of a folder's objects, by name.
+type stock map[string]int
+
+func (s stock) has(piece recording.Summary) bool {
+	return s[pieceName(piece.Window, piece.Hash)] == piece.Bytes
+}
+
+func (s stock) verify(record *Record, manifest *recording.Manifest) {
+	listed := manifest.Windows()
+	*manifest = slices.DeleteFunc(slices.Clone(*manifest), func(piece recording.Summary) bool { return !s.has(piece) })
+	record.Account.Lose(listed.Without(manifest.Windows()))
+	record.judge()
+}
+
+func (b *Bucket) stockOf(ctx context.Context, info recording.Info) (stock, error) {
+	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true})
+	sizes := stock{}
+	for _, object := range objects {
+		sizes[path.Base(object.Key)] = int(object.Size)
+	}
+	return sizes, err
 }
 
 // Piece reads a stored piece.
@@ -145,34 +239,49 @@ func (b *Bucket) Folders(ctx context.Context, meeting string) (found []recording
 }
 
 func (b *Bucket) children(ctx context.Context, folder string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.target.Bucket, minio.ListObjectsOptions{Prefix: folder}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list the bucket: %w", object.Err)
-		}
+	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: folder})
+	for _, object := range objects {
 		if name, err := url.QueryUnescape(path.Base(object.Key)); err == nil && strings.HasSuffix(object.Key, "/") {
 			names = append(names, name)
 		}
 	}
-	return names, ctx.Err()
+	return names, err
 }
 
-// Delete removes all objects of a recording.
-func (b *Bucket) Delete(ctx context.Context, info recording.Info) (err error) {
-	results, err := b.client.RemoveObjectsWithIter(ctx, b.target.Bucket, func(yield func(minio.ObjectInfo) bool) {
-		for object := range b.client.ListObjectsIter(ctx, b.target.Bucket, minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true}) {
-			err = cmp.Or(err, object.Err)
-			if object.Err != nil || !yield(object) {
-				return
-			}
+func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.target.Bucket, options) {
+		if object.Err != nil {
+			return nil, fmt.Errorf("list the bucket: %w", object.Err)
 		}
-	}, minio.RemoveObjectsOptions{})
+		objects = append(objects, object)
+	}
+	return objects, ctx.Err()
+}
+
+// Delete removes all objects of a recording, in all their versions.
+func (b *Bucket) Delete(ctx context.Context, info recording.Info) error {
+	options := minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true, WithVersions: true}
+	objects, err := b.list(ctx, options)
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
+		options.WithVersions = false // which does for a bucket that keeps none
+		objects, err = b.list(ctx, options)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.target.Bucket, slices.Values(objects), minio.RemoveObjectsOptions{})
 	if err != nil {
 		return err
 	}
 	for result := range results {
 		err = cmp.Or(err, result.Err)
+		if err == nil && result.DeleteMarker && !options.WithVersions {
+			err = errors.New("the bucket keeps old versions, which this key may not list")
+		}
 	}
 	return cmp.Or(err, ctx.Err())
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -16,21 +15,22 @@ import (
 
 // Upload moves one copy into the bucket. It is for one goroutine at a time.
 type Upload struct {
-	bucket *Bucket
-	info   recording.Info
-	read   func(window int) ([]byte, error)
-	sent   map[int]uint64 // the hash of each window's piece
+	bucket  *Bucket
+	info    recording.Info
+	cluster string
+	read    func(window int) ([]byte, error)
+	stock   stock // as last listed, and what has been sent since
 }
 
-// Upload takes the way to read the copy's pieces.
-func (b *Bucket) Upload(info recording.Info, read func(window int) ([]byte, error)) *Upload {
-	return &Upload{b, info, read, map[int]uint64{}}
+// Upload takes a Record's Cluster, and the way to read the copy's pieces.
+func (b *Bucket) Upload(info recording.Info, cluster string, read func(window int) ([]byte, error)) *Upload {
+	return &Upload{b, info, cluster, read, stock{}}
 }
 
 // Ahead sends pieces that will hardly change, so that Finish has little left to do.
 func (u *Upload) Ahead(ctx context.Context, pieces recording.Manifest) error {
 	for _, s := range pieces {
-		if u.sent[s.Window] == s.Hash {
+		if u.stock.has(s) {
 			continue
 		}
 		piece, unread := u.read(s.Window)
@@ -46,57 +46,99 @@ func (u *Upload) Ahead(ctx context.Context, pieces recording.Manifest) error {
 }
 
 func (u *Upload) send(ctx context.Context, s recording.Summary, piece []byte) (err error) {
-	if u.sent[s.Window] != s.Hash {
-		err = u.bucket.put(ctx, u.info, pieceName(s.Window, s.Hash), piece, minio.PutObjectOptions{})
+	name := pieceName(s.Window, s.Hash)
+	if !u.stock.has(s) {
+		err = u.bucket.put(ctx, u.info, name, piece, minio.PutObjectOptions{})
 	}
 	if err == nil {
-		u.sent[s.Window] = s.Hash
+		u.stock[name] = s.Bytes
 	}
 	return err
 }
 
-// stored reads what the bucket has, and reports whether that is all of a copy.
-func (u *Upload) stored(ctx context.Context, own recording.Manifest, end time.Duration) (record Record, has recording.Manifest, all bool, err error) {
+// stored reads what the bucket has now. A list of pieces that is damaged counts as empty, and so is written anew.
+func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manifest, err error) {
 	record, err = u.bucket.Record(ctx, u.info)
-	if errors.Is(err, recording.ErrNotFound) {
-		return Record{Format: format, Info: u.info, End: end}, nil, false, nil
-	} else if err != nil {
-		return record, nil, false, err
+	if err == nil {
+		has, err = u.bucket.Manifest(ctx, record)
 	}
-	has, err = u.bucket.Manifest(ctx, record)
-	return record, has, err == nil && record.End <= end && !slices.ContainsFunc(before(own, record.End), func(s recording.Summary) bool {
-		_, lacks := has.Lacks(s)
-		return lacks
-	}), err
+	if errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) {
+		record = Record{Format: format, Info: u.info, Account: recording.Account{End: record.Account.End}, tag: record.tag}
+	} else if err != nil {
+		return Record{}, nil, err
+	}
+	listed, err := u.bucket.stockOf(ctx, u.info)
+	if err != nil {
+		return Record{}, nil, err
+	}
+	u.stock = listed
+	listed.verify(&record, &has)
+	return record, has, nil
+}
+
+// includes reports whether a Record and its manifest have all of a copy.
+func (r *Record) includes(has, own recording.Manifest, account recording.Account) bool {
+	return r.Manifest != "" && r.Account.End.Or(account.End) == r.Account.End && r.Missing.Within(account.Covers) == nil &&
+		!slices.ContainsFunc(before(own, r.End), func(s recording.Summary) bool {
+			_, lacks := has.Lacks(s)
+			return lacks
+		})
+}
+
+// take merges a copy's account. If the recording was started again, nothing is missing between its stop and that start.
+func (r *Record) take(account recording.Account) {
+	a := &r.Account
+	resumed, stop := r.State == recording.Ready && a.End.Of < account.End.Of, a.Extent().End()
+	a.Merge(account)
+	a.Covers = a.Covers.Within(a.Extent())
+	if gaps := a.Lacking(); resumed && gaps != nil && recording.StartOf(gaps[0][0]) == stop && a.Covers.Has(gaps[0][1]) {
+		a.Cover(gaps[:1].Without(a.Lost))
+	}
+	r.judge()
 }
 
 func before(pieces recording.Manifest, end time.Duration) recording.Manifest {
 	return slices.DeleteFunc(slices.Clone(pieces), func(s recording.Summary) bool { return recording.StartOf(s.Window) >= end })
 }
 
-// Done reports whether the bucket has all that the copy has.
-func (u *Upload) Done(ctx context.Context, own recording.Manifest, end time.Duration) (bool, error) {
-	_, _, all, err := u.stored(ctx, own, end)
-	return all, err
+// Done gives the bucket's Record if a fresh listing shows all that the copy has, and else nil.
+func (u *Upload) Done(ctx context.Context, own recording.Manifest, account recording.Account) (*Record, error) {
+	record, has, err := u.stored(ctx)
+	if err != nil || !record.includes(has, own, account) {
+		return nil, err
+	}
+	return &record, nil
 }
 
-// Finish merges the copy into what the bucket has.
-func (u *Upload) Finish(ctx context.Context, own recording.Manifest, end time.Duration) error {
-	record, has, all, err := u.stored(ctx, own, end)
-	if all || err != nil {
-		return err
+// Finish merges the copy into what the bucket has. It then answers as Done does, whatever the replies to its writes said.
+func (u *Upload) Finish(ctx context.Context, own recording.Manifest, account recording.Account) (*Record, error) {
+	record, has, err := u.stored(ctx)
+	if err != nil {
+		return nil, err
+	} else if record.includes(has, own, account) {
+		return &record, nil
 	}
-	record.End, record.State = min(record.End, end), recording.Ready
+	record.take(account)
 	for _, s := range before(own, record.End) {
-		if _, found := has.Find(s.Window); record.tag == "" && !found && u.sent[s.Window] == s.Hash {
+		if record.Manifest == "" && u.stock.has(s) {
 			has.Put(s)
-		} else if err := u.merge(ctx, &has, s); err != nil {
-			return err
 		}
 	}
-	var digest uint64
-	digest, record.Duration, record.Bytes = has.Totals(record.End)
-	record.Manifest = fmt.Sprintf("%016x.manifest", digest)
+	for _, s := range before(own, record.End) {
+		if err := u.merge(ctx, &has, s); err != nil {
+			return nil, err
+		}
+	}
+	unwritten := u.write(ctx, record, has)
+	if done, err := u.Done(ctx, own, account); done != nil || err != nil {
+		return done, err
+	}
+	return nil, cmp.Or(unwritten, errors.New("the bucket does not list all that it was sent"))
+}
+
+func (u *Upload) write(ctx context.Context, record Record, has recording.Manifest) error {
+	_, record.Duration, record.Bytes = has.Totals(record.End)
+	record.Manifest, record.Cluster = manifestName(has), u.cluster
 	if err := u.bucket.put(ctx, u.info, record.Manifest, has.Append(nil), minio.PutObjectOptions{}); err != nil {
 		return err
 	}

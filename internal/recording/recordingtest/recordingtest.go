@@ -88,8 +88,8 @@ func NewShow(t testing.TB, length time.Duration) *Show {
 }
 
 // List has the one recording.
-func (s *Show) List(context.Context, string) ([]recording.Info, error) {
-	return []recording.Info{s.Whole.Info}, nil
+func (s *Show) List(context.Context, string) (recording.Catalogue, error) {
+	return recording.Catalogue{Recordings: []recording.Info{s.Whole.Info}}, nil
 }
 
 // Index is Whole.

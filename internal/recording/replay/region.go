@@ -49,7 +49,7 @@ type Region struct {
 
 	disk     diskCache
 	diskTurn *semaphore.Weighted
-	lists    memo[[]recording.Info]
+	lists    memo[recording.Catalogue]
 	indexes  memo[*recording.Index]
 	// pieces are for its own viewers, and owned is what it has from the Library.
 	pieces, owned memo[[]byte]
@@ -61,7 +61,7 @@ func NewRegion(config RegionConfig) *Region {
 	size := func(piece []byte) int { return len(piece) }
 	r := &Region{
 		config: config, diskTurn: semaphore.NewWeighted(1), disk: diskCache{folder: config.Folder, budget: diskBudget, files: map[title]*cacheFile{}},
-		lists: memo[[]recording.Info]{life: listLife}, indexes: memo[*recording.Index]{life: listLife}, pings: memo[bool]{life: pingLife},
+		lists: memo[recording.Catalogue]{life: listLife}, indexes: memo[*recording.Index]{life: listLife}, pings: memo[bool]{life: pingLife},
 		pieces: memo[[]byte]{life: pieceLife, size: size, budget: pieceBudget}, owned: memo[[]byte]{life: pieceLife, size: size, budget: pieceBudget},
 	}
 	r.life, r.end = context.WithCancel(context.Background())
@@ -95,8 +95,8 @@ func (r *Region) sweep() {
 }
 
 // List is the Library's.
-func (r *Region) List(ctx context.Context, meeting string) ([]recording.Info, error) {
-	return r.lists.get(ctx, r.life, meeting, func(ctx context.Context) ([]recording.Info, error) { return r.config.Library.List(ctx, meeting) })
+func (r *Region) List(ctx context.Context, meeting string) (recording.Catalogue, error) {
+	return r.lists.get(ctx, r.life, meeting, func(ctx context.Context) (recording.Catalogue, error) { return r.config.Library.List(ctx, meeting) })
 }
 
 // Index is the Library's.
@@ -125,8 +125,10 @@ func (r *Region) Piece(ctx context.Context, meeting, id, name string) ([]byte, e
 			if owner.ID == r.config.Self {
 				break
 			}
-			if piece, answered, err := r.ask(ctx, owner, key); answered {
-				return piece, err
+			if piece, answered, err := r.ask(ctx, owner, key); answered && err == nil {
+				return piece, nil
+			} else if answered { // it may not reach the copy that has the name
+				break
 			}
 		}
 		return r.answer(ctx, r.config.Self, []byte(key))

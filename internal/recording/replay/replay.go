@@ -3,7 +3,7 @@
 // Each request has a token of the meeting, as "Authorization: Bearer". Any relay gives the same answers, so a player that
 // loses its relay asks the next for the same thing.
 //
-//	GET /v1/recordings                 those that the token opens, and a relay of each region
+//	GET /v1/recordings                 those that the token opens, how many more are unreached, and a relay of each region
 //	GET /v1/recordings/ID              its pieces, captions and chapters
 //	GET /v1/recordings/ID/PLACE?tag=T  a piece as a segment, or 409 if the piece at that place now has another tag
 //
@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -113,14 +114,15 @@ func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) e
 
 // summary and the rest have their times in seconds.
 type summary struct {
-	ID       string    `json:"id"`
-	Started  time.Time `json:"started"`
-	Duration float64   `json:"duration"`
-	Live     bool      `json:"live"`
+	ID       string          `json:"id"`
+	Started  time.Time       `json:"started"`
+	Duration float64         `json:"duration"`
+	Live     bool            `json:"live"`
+	Missing  []recording.Gap `json:"missing,omitempty"`
 }
 
 func summarize(info recording.Info) summary {
-	return summary{info.ID, info.Started, info.Duration.Seconds(), info.State != recording.Ready}
+	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps()}
 }
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
@@ -128,13 +130,21 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 	if err != nil {
 		return err
 	}
-	open := []summary{}
-	for _, info := range all {
-		if viewer.May(info) && info.Duration > 0 {
+	open, unreached := []summary{}, 0
+	for _, info := range all.Recordings {
+		switch {
+		case !viewer.May(info):
+		case info.State == recording.Unreached:
+			unreached++
+		case info.Duration > 0:
 			open = append(open, summarize(info))
 		}
 	}
-	_ = json.NewEncoder(w).Encode(map[string]any{"title": viewer.Title, "recordings": open, "relays": s.config.Relays()}) // fails only when the reader has gone
+	if len(open) == 0 && (unreached > 0 || slices.Contains(all.Unheard, recording.TheBucket)) {
+		return errors.New("this meeting's recordings are out of reach")
+	}
+	reply := map[string]any{"title": viewer.Title, "recordings": open, "unreached": unreached, "relays": s.config.Relays()}
+	_ = json.NewEncoder(w).Encode(reply) // fails only when the reader has gone
 	return nil
 }
 

@@ -15,10 +15,13 @@ import (
 const (
 	// reserve is left free for the sessions and rulings, in bytes. A small disk keeps a tenth.
 	reserve = 256 << 20
-	// A disk is unfit while a write has taken slowWrite, and for shunFor after one has failed.
-	slowWrite = 2 * time.Second
-	shunFor   = 5 * time.Second
+	// A disk is unfit while a read or a write has taken slowWork, and for shunFor after a write or a listing has failed.
+	slowWork = 2 * time.Second
+	shunFor  = 5 * time.Second
 )
+
+// ErrHangs is the Failure of a disk that is slow.
+var ErrHangs = errors.New("the disk does not answer")
 
 var errFull = errors.New("the disk is nearly full")
 
@@ -27,25 +30,32 @@ type Disk struct {
 	root string
 
 	mu       sync.Mutex
-	writes   map[string]time.Time // under way, by path
+	works    map[*time.Time]bool // when each that is under way began
+	failure  error
 	failedAt time.Time
 }
 
 // NewDisk takes a relay's data directory.
 func NewDisk(dataDir string) *Disk {
-	return &Disk{root: filepath.Join(dataDir, "recordings"), writes: map[string]time.Time{}}
+	return &Disk{root: filepath.Join(dataDir, "recordings"), works: map[*time.Time]bool{}}
 }
 
-// Fit reports whether the disk takes writes promptly. It does not touch the disk.
-func (d *Disk) Fit() bool {
+// Fit reports whether the disk works, and promptly. It does not touch the disk.
+func (d *Disk) Fit() bool { return d.Failure() == nil }
+
+// Failure says why it is not Fit.
+func (d *Disk) Failure() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, began := range d.writes {
-		if time.Since(began) > slowWrite {
-			return false
+	for began := range d.works {
+		if time.Since(*began) > slowWork {
+			return ErrHangs
 		}
 	}
-	return time.Since(d.failedAt) > shunFor
+	if time.Since(d.failedAt) > shunFor {
+		return nil
+	}
+	return d.failure
 }
 
 // Replicas opens those that can be. The error tells of the rest, which are left as they are.
@@ -64,19 +74,32 @@ func (d *Disk) Replicas() (replicas []*Replica, err error) {
 	return replicas, err
 }
 
-// write replaces a file and syncs it. A crash leaves the old one or the new one.
-func (d *Disk) write(path string, data []byte) error {
+// watch does some work on the disk, and notes if that is slow.
+func (d *Disk) watch(work func()) {
+	began := new(time.Now())
 	d.mu.Lock()
-	d.writes[path] = time.Now()
+	d.works[began] = true
 	d.mu.Unlock()
-	err := d.replace(path, data)
+	work()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.writes, path)
+	delete(d.works, began)
+}
+
+// note makes the disk unfit for an error, which it returns.
+func (d *Disk) note(err error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if err != nil {
-		d.failedAt = time.Now()
+		d.failure, d.failedAt = err, time.Now()
 	}
 	return err
+}
+
+// write replaces a file and syncs it. A crash leaves the old one or the new one.
+func (d *Disk) write(path string, data []byte) (err error) {
+	d.watch(func() { err = d.replace(path, data) })
+	return d.note(err)
 }
 
 func (d *Disk) replace(path string, data []byte) error {
@@ -89,11 +112,22 @@ func (d *Disk) replace(path string, data []byte) error {
 		return errFull
 	}
 	draft := path + ".new"
-	if err := errors.Join(os.WriteFile(draft, data, 0o600), syncPath(draft)); err != nil {
+	err := os.WriteFile(draft, data, 0o600)
+	if err == nil {
+		err = Commit(draft, path)
+	}
+	if err != nil {
 		_ = os.Remove(draft) // only to free its space
+	}
+	return err
+}
+
+// Commit syncs a file, and gives it its name for good.
+func Commit(draft, path string) error {
+	if err := syncPath(draft); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, path), syncPath(dir))
+	return errors.Join(os.Rename(draft, path), syncPath(filepath.Dir(path)))
 }
 
 func makeDir(dir string) error {

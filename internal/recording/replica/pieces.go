@@ -12,11 +12,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"trunkline/internal/recording"
 )
 
-const pieceSuffix = ".piece"
+const (
+	pieceSuffix = ".piece"
+	// asideSuffix is added to the name of a piece that could not be read.
+	asideSuffix = ".damaged"
+)
 
 // Cursor is how far a reader has followed a copy's changes.
 type Cursor struct {
@@ -41,12 +46,18 @@ func (r *Replica) change(apply func()) {
 	r.Update(func(m *Meta) {
 		apply()
 		m.Digest, m.Duration, m.Bytes = r.manifest.Totals(m.End.Time())
+		m.Pieces = r.manifest.Windows()
 	})
 }
 
 // lose makes the copy, and its readers, compare everything anew. The caller holds both locks.
-func (r *Replica) lose() {
+func (r *Replica) lose(windows recording.Windows) {
 	r.epoch, r.changed = rand.Uint64()|1, nil
+	r.meta.Lose(windows)
+	r.meta.Losses++
+	if r.meta.State.Over() {
+		r.meta.State = recording.Finishing
+	}
 	for holder := range r.meta.Taken {
 		r.meta.SetTaken(holder, 0)
 	}
@@ -57,27 +68,59 @@ func (r *Replica) load() error {
 	if r.epoch != 0 {
 		return nil
 	}
-	entries, err := os.ReadDir(r.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	manifest, unreadable, err := r.scan()
+	if exhausted(err) {
 		return err
 	}
-	var manifest recording.Manifest
+	r.change(func() {
+		m, found := &r.meta, manifest.Windows()
+		r.manifest, r.epoch = manifest, rand.Uint64()|1
+		digest, duration, _ := manifest.Totals(m.End.Time())
+		had := m.Pieces
+		if had == nil && m.State == recording.Ready && duration < m.Duration { // its release did not list them
+			had = m.Covers
+		}
+		m.Cover(found.Without(m.Pieces)) // as saved, they lag
+		if gone := had.With(unreadable).Without(found); gone != nil || digest != m.Digest {
+			r.lose(gone)
+		}
+	})
+	return r.disk.note(err)
+}
+
+func (r *Replica) scan() (manifest recording.Manifest, unreadable recording.Windows, err error) {
+	var entries []fs.DirEntry
+	r.disk.watch(func() { entries, err = os.ReadDir(r.dir) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	}
 	for _, entry := range entries {
-		window, err := strconv.Atoi(strings.TrimSuffix(entry.Name(), pieceSuffix))
-		if err != nil {
+		window, failure := strconv.Atoi(strings.TrimSuffix(entry.Name(), pieceSuffix))
+		if failure != nil {
 			continue
 		}
-		if summary, err := summarize(r.pathOf(window), window); err == nil { // or it is fetched again
+		var summary recording.Summary
+		r.disk.watch(func() { summary, failure = summarize(r.pathOf(window), window) })
+		switch {
+		case exhausted(failure):
+			return nil, nil, failure
+		case failure != nil:
+			r.setAside(window)
+			unreadable = unreadable.With(recording.Window(window))
+		default:
 			manifest.Put(summary)
 		}
 	}
-	r.change(func() {
-		r.manifest, r.epoch = manifest, rand.Uint64()|1
-		if digest, _, _ := manifest.Totals(0); digest != r.meta.Digest {
-			r.lose()
-		}
-	})
-	return nil
+	return manifest, unreadable, err
+}
+
+// exhausted reports whether an error is the process's, and says nothing of a file.
+func exhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+func (r *Replica) setAside(window int) {
+	r.disk.watch(func() { _ = os.Rename(r.pathOf(window), r.pathOf(window)+asideSuffix) }) // or it is found again
 }
 
 func summarize(path string, window int) (recording.Summary, error) {
@@ -166,7 +209,7 @@ func (r *Replica) Add(window int, samples []recording.Sample) error {
 
 // Piece reads a window's piece as it is now, and checks it.
 func (r *Replica) Piece(window int) ([]byte, error) {
-	if piece, err := r.readPiece(window); err == nil {
+	if piece, err := r.readPiece(r.pathOf(window)); err == nil {
 		return piece, nil
 	}
 	r.writing.Lock()
@@ -180,22 +223,46 @@ func (r *Replica) Piece(window int) ([]byte, error) {
 	return nil, recording.ErrChanged
 }
 
-func (r *Replica) readPiece(window int) ([]byte, error) {
-	piece, unread := os.ReadFile(r.pathOf(window))
+func (r *Replica) readPiece(path string) (piece []byte, unread error) {
+	r.disk.watch(func() { piece, unread = os.ReadFile(path) })
 	_, err := recording.Parse(piece)
 	return piece, cmp.Or(unread, err)
 }
 
-// readOrSetAside takes a damaged piece out of the manifest, so that it is fetched again. The caller holds writing.
+// readOrSetAside takes a piece that cannot be read out of the manifest, so that it is fetched again. The caller holds writing.
 func (r *Replica) readOrSetAside(s recording.Summary) ([]byte, error) {
-	piece, err := r.readPiece(s.Window)
-	if errors.Is(err, recording.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		_ = os.Rename(r.pathOf(s.Window), r.pathOf(s.Window)+".damaged") // or it is found again
-		r.change(func() {
-			r.manifest.Remove(s.Window)
-			r.lose()
-		})
-		return nil, recording.ErrChanged
+	piece, err := r.readPiece(r.pathOf(s.Window))
+	if err == nil || exhausted(err) {
+		return piece, err
 	}
-	return piece, err
+	r.setAside(s.Window)
+	r.change(func() {
+		r.manifest.Remove(s.Window)
+		r.lose(recording.Window(s.Window))
+	})
+	return nil, recording.ErrChanged
+}
+
+// Recover takes back the lost pieces that can be read again, as after a passing fault of the disk, or from a backup.
+func (r *Replica) Recover() error {
+	lost := r.Meta().Lost
+	if lost == nil {
+		return nil
+	}
+	var entries []fs.DirEntry
+	r.disk.watch(func() { entries, _ = os.ReadDir(r.dir) }) // or they stay lost
+	for _, entry := range entries {
+		window, err := strconv.Atoi(strings.TrimSuffix(strings.TrimSuffix(entry.Name(), asideSuffix), pieceSuffix))
+		if err != nil || !lost.Has(window) {
+			continue
+		}
+		piece, _ := r.readPiece(filepath.Join(r.dir, entry.Name())) // Parse fails too
+		if samples, err := recording.Parse(piece); err != nil {
+			continue
+		} else if err := r.Add(window, samples); err != nil {
+			return err
+		}
+		r.Update(func(m *Meta) { m.Cover(recording.Window(window)) })
+	}
+	return nil
 }

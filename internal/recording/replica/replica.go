@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	metaFile   = "recording.json"
+	metaFile = "recording.json"
+	// spareFile has the same, and is read if that is damaged.
+	spareFile  = "spare.json"
 	metaFormat = 1
 )
 
@@ -29,34 +31,30 @@ type Meta struct {
 	recording.Info
 	// Since is when this copy was begun, in Unix milliseconds.
 	Since int64 `json:"since"`
-	End   End   `json:"end,omitzero"`
+	recording.Account
+	// Pieces has the windows of which it has one.
+	Pieces recording.Windows `json:"pieces,omitempty"`
 	// Digest is of its pieces. Taken has, for each other holder, the last digest of which this copy has everything, or zero.
 	Digest uint64                     `json:"digest,omitempty"`
 	Taken  map[cluster.RelayID]uint64 `json:"taken,omitempty"`
-	// FromStart says that it goes back to the start of the recording.
+	// FromStart says that it covers the start. It is all that a release with no Account knows.
 	FromStart bool `json:"from_start,omitempty"`
-	// Announced says that the webhook has been told that it is ready.
+	// Announced says that the webhook has been told that it is ready, and Warned that it is incomplete.
 	Announced bool `json:"announced,omitempty"`
+	Warned    bool `json:"warned,omitempty"`
+	// Losses counts the times that it has had to compare everything anew, since the relay started.
+	Losses int `json:"-"`
 }
 
-// End is when a recorder heard of the stop.
-type End struct {
-	// At is on the recording's clock.
-	At time.Duration `json:"at_ns"`
-	// Of is the version of the last start that it had heard of.
-	Of uint64 `json:"of"`
-}
-
-// Or is the one that counts: the earliest after the latest start.
-func (e End) Or(other End) End {
-	if other.Of > e.Of || other.Of == e.Of && other.At < e.At {
-		return other
+// Upgrade gives an Account to the Meta of a release that kept none. It takes the copy's word, up to its end or else a time.
+func (m *Meta) Upgrade(until time.Duration) {
+	if m.State == recording.Ready {
+		until = m.End.Time()
 	}
-	return e
+	if m.FromStart && m.Covers == nil {
+		m.Covers = recording.Before(until)
+	}
 }
-
-// Time is At, or recording.Forever for the zero End.
-func (e End) Time() time.Duration { return cmp.Or(e.At, recording.Forever) }
 
 // Replica is one copy. Any goroutine may call its methods. Meta and Update never wait for the disk.
 type Replica struct {
@@ -81,16 +79,27 @@ func (d *Disk) Create(meta Meta) *Replica {
 }
 
 func (d *Disk) open(id string) (*Replica, error) {
-	r := &Replica{disk: d, dir: filepath.Join(d.root, id)}
-	text, err := os.ReadFile(filepath.Join(r.dir, metaFile))
-	if err := cmp.Or(err, json.Unmarshal(text, &r.meta)); err != nil {
+	meta, err := d.readMeta(id, metaFile)
+	spare, noSpare := d.readMeta(id, spareFile)
+	saved := meta
+	if err != nil && (noSpare != nil || meta.Format > metaFormat) {
 		return nil, err
+	} else if err != nil {
+		meta = spare
 	}
-	if r.meta.Format != metaFormat || r.meta.ID != id {
-		return nil, fmt.Errorf("it has format %d and the id %q", r.meta.Format, r.meta.ID)
+	meta.Upgrade(meta.Duration)
+	return &Replica{disk: d, dir: filepath.Join(d.root, id), meta: meta, saved: saved}, nil
+}
+
+func (d *Disk) readMeta(id, name string) (meta Meta, _ error) {
+	text, err := os.ReadFile(filepath.Join(d.root, id, name))
+	if err := cmp.Or(err, json.Unmarshal(text, &meta)); err != nil {
+		return Meta{}, err
 	}
-	r.saved = r.meta
-	return r, nil
+	if meta.Format != metaFormat || meta.ID != id {
+		return meta, fmt.Errorf("it has format %d and the id %q", meta.Format, meta.ID)
+	}
+	return meta, nil
 }
 
 // Meta may be ahead of the disk, but tells of no piece that is not synced.
@@ -105,6 +114,7 @@ func (r *Replica) Update(change func(*Meta)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.meta)
+	r.meta.FromStart = r.meta.Covers.Has(0)
 }
 
 // SetTaken changes one entry of Taken.
@@ -125,7 +135,7 @@ func (r *Replica) save() error {
 	if r.removed {
 		return recording.ErrNotFound
 	}
-	if meta := r.Meta(); meta.End != r.saved.End || meta.State != recording.Ready {
+	if meta := r.Meta(); meta.End != r.saved.End || !meta.State.Over() {
 		if err := r.load(); err != nil {
 			return err
 		}
@@ -134,16 +144,19 @@ func (r *Replica) save() error {
 	meta, saved := r.Meta(), r.saved
 	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) {
 		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
+		saved.Pieces, saved.Covers = meta.Pieces, meta.Covers
 	}
 	if reflect.DeepEqual(meta, saved) {
 		return nil
 	}
 	text, _ := json.MarshalIndent(meta, "", "  ") // of plain data
-	err := r.disk.write(filepath.Join(r.dir, metaFile), text)
-	if err == nil {
-		r.saved = meta
+	for _, name := range []string{metaFile, spareFile} {
+		if err := r.disk.write(filepath.Join(r.dir, name), text); err != nil {
+			return err
+		}
 	}
-	return err
+	r.saved = meta
+	return nil
 }
 
 // Remove deletes the copy for good. Its recording.json goes last, so that a crash leaves no piece that nobody knows of.

@@ -107,13 +107,17 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 		return briskly
 	}
 	ruled := j.Moderation.Recording(j.info.Meeting)
+	if ruled.Abandoned && j.recorder.attended() {
+		j.Moderation.ResumeRecording(j.info, ruled.Version)
+		return briskly
+	}
 	j.live.Store(ruled.ID == j.info.ID)
 	if j.live.Load() {
 		j.version = ruled.Version
 	}
 	if j.gone(reach, j.info) {
 		j.stopRecorder()
-		j.drop(ctx, true)
+		j.drop(true)
 		return steadily
 	}
 	j.chosen = recording.Choose(reach.layout, j.described(), j.candidates(reach))
@@ -122,10 +126,10 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	}
 	j.takeUp(ctx, reach)
 	j.steer(reach)
-	j.followState()
+	j.followState(reach, ruled.Abandoned)
 	pace := j.pace()
 	j.poll(ctx, reach, pace)
-	j.retire(ctx, reach)
+	j.retire(reach)
 	j.startChores(ctx, reach)
 	return pace
 }
@@ -163,7 +167,7 @@ func (j *job) pace() time.Duration {
 	switch {
 	case j.begins() || own.Meta.State != recording.Live && time.Since(j.changedAt) < lingerFor:
 		return briskly
-	case j.live.Load() || own.Meta.State != recording.Ready || !own.Meta.Announced || j.Bucket != nil || !j.settled(own):
+	case j.live.Load() || !own.Meta.State.Over() || !told(own.Meta, own.Meta.State) || j.Bucket != nil || !j.settled(own):
 		return steadily
 	}
 	return rarely
@@ -174,9 +178,9 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 	if j.rank(j.Self) < 0 {
 		return
 	}
-	if j.held.Load() == nil && !j.chores.busy && (j.begins() || j.heardAll(reach)) &&
+	if j.held.Load() == nil && !j.chores.busy() && (j.begins() || j.heardAll(reach)) &&
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
-		j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli(), FromStart: j.begins()}))
+		j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli()}))
 		j.chores, j.chosenAt = chores{}, time.Now()
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
@@ -185,32 +189,57 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 }
 
 // followState ends the recorder at a stop, and takes from the other holders what they know of the end.
-func (j *job) followState() {
+func (j *job) followState(reach *reach, abandoned bool) {
 	held, live := j.held.Load(), j.live.Load()
 	if held == nil {
 		return
 	}
-	var end replica.End
+	j.Moderation.NoteRecording(j.info)
+	var end recording.End
 	if !live && j.recorder.runs() {
-		end = replica.End{At: j.recorder.clock() + lateness, Of: j.version} // another copy may date the same sample later
+		end = recording.End{At: j.recorder.clock() + lateness, Of: j.version} // another copy may date the same sample later
+		if abandoned {
+			end.At, end.Idle = recording.Forever, end.At
+		}
+		j.recorder.ended.Store(true)
 		j.stopRecorder()
 	}
+	joint := jointAccount(j.sources(reach))
 	held.Update(func(m *replica.Meta) {
 		before := m.State
-		m.End = m.End.Or(end)
-		for _, p := range j.peers {
-			m.End, m.Announced = m.End.Or(p.Meta.End), m.Announced || p.Meta.Announced
+		if live {
+			if before != recording.Live { // it may have covered all that follows its stop
+				m.Covers = m.Covers.Within(recording.Before(m.Pieces.End()))
+			}
+			m.State, m.End, m.Announced, m.Warned = recording.Live, recording.End{At: recording.Forever, Of: j.version}, false, false
+		} else {
+			j.learnEnd(m, end)
 		}
-		switch {
-		case live:
-			m.State, m.End, m.Announced = recording.Live, replica.End{}, false
-		case m.State != recording.Ready && (j.recorder.saved() || !j.disk.Fit()):
+		if !live && m.State == recording.Live && (j.recorder.saved() || !j.disk.Fit()) ||
+			m.State.Over() && (m.State != m.Verdict() || m.Lacking().Within(joint.Covers) != nil) {
 			m.State = recording.Finishing
 		}
 		if m.State != before || end.At != 0 {
 			j.changedAt = time.Now()
 		}
 	})
+}
+
+// learnEnd takes the latest stop that any holder knows of, and whether the webhook has been told of that one.
+func (j *job) learnEnd(m *replica.Meta, end recording.End) {
+	end = end.Or(m.End)
+	for _, p := range j.peers {
+		end = end.Or(p.Meta.End)
+	}
+	if end.Of > m.End.Of {
+		m.Announced, m.Warned = false, false
+	}
+	m.End = end
+	for _, p := range j.peers {
+		if p.Meta.End.Of == end.Of || p.Meta.End.Of == 0 {
+			m.Announced, m.Warned = m.Announced || p.Meta.Announced, m.Warned || p.Meta.Warned
+		}
+	}
 }
 
 // await has some functions called once the recorders are rolling, or have had the time to.
@@ -224,16 +253,17 @@ func (j *job) await(waiters []func()) {
 	wake(j.woken)
 }
 
-// tellHosts gives the ledger's store the number of copies that are being written.
+// tellHosts gives the ledger's store the number of copies that are being written. A second counts only if it has the past too.
 func (j *job) tellHosts(reach *reach) {
 	copies, rolling := 0, len(j.chosen) > 0
 	for _, relay := range reach.relays {
 		s := j.statusOf(relay.ID)
 		if s.Saves {
-			copies++
+			copies = 1
 		}
 		rolling = rolling && (s.Rolling || j.rank(relay.ID) < 0)
 	}
+	copies = max(copies, len(slices.DeleteFunc(level(j.sources(reach)), func(s source) bool { return !s.Saves })))
 	starting := j.live.Load() && j.begins() && !rolling
 	switch {
 	case !j.live.Load() || !j.concerned(reach):
@@ -253,11 +283,11 @@ func (j *job) status() status {
 	s := status{Unfit: j.unfit(), Dropping: !j.droppingAt.IsZero()}
 	held := j.held.Load()
 	if held == nil {
-		s.Meta.Announced = j.dropped.Announced
+		s.Meta.End, s.Meta.Announced, s.Meta.Warned = j.dropped.End, j.dropped.Announced, j.dropped.Warned
 		return s
 	}
 	s.Meta = held.Meta()
-	s.Behind = !s.Meta.FromStart || j.chores.behind()
+	s.Behind = j.chores.repairs.behind()
 	if r := j.recorder; r.runs() {
 		s.Running, s.Clock, s.Saves, s.Rolling = time.Since(r.began)+1, r.clock(), j.disk.Fit(), r.rolling.Load()
 	}

@@ -1,12 +1,11 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,102 +24,13 @@ var errUnreached = errors.New("no relay in reach has this recording, but others 
 type view struct {
 	turn     *semaphore.Weighted // guards the rest
 	at       time.Time
-	holders  []source // the best first, or none if it is in the bucket
-	from     cluster.RelayID
+	version  uint64   // of the meeting's last start or stop, then
+	holders  []source // the one that is read first, or none if the bucket is
 	cursor   replica.Cursor
 	digest   uint64
-	name     string // of the bucket's manifest
+	name     string // of the bucket's manifest, if all of its pieces were there
 	manifest recording.Manifest
 	index    *recording.Index
-}
-
-// survey asks relays for their copies, of one recording or all of a meeting. It gives those of each, the best first.
-func (s *Service) survey(ctx context.Context, reach *reach, relays []cluster.Relay, info recording.Info) (copies map[string][]source, silent int) {
-	copies = map[string][]source{}
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	for _, relay := range relays {
-		all.Go(func() {
-			asking, cancel := s.whileInReach(ctx, relay.ID)
-			defer cancel()
-			statuses, err := s.ask(asking, relay.ID, question{Info: info})
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				silent++
-			}
-			for _, status := range statuses {
-				if status.holds() {
-					copies[status.Meta.ID] = append(copies[status.Meta.ID], source{relay, status})
-				}
-			}
-		})
-	}
-	all.Wait()
-	abroad := func(s source) bool { return reach.layout.Regions[s.Region].Name != s.Meta.Region }
-	for _, holders := range copies {
-		slices.SortFunc(holders, func(a, b source) int {
-			return cmp.Or(last(a.Meta.State != recording.Ready, b.Meta.State != recording.Ready), last(!a.Meta.FromStart, !b.Meta.FromStart),
-				last(!a.Saves, !b.Saves), last(a.Unfit, b.Unfit), last(a.Behind, b.Behind), last(abroad(a), abroad(b)),
-				cmp.Compare(a.Meta.Since, b.Meta.Since), cmp.Compare(a.ID, b.ID))
-		})
-	}
-	return copies, silent
-}
-
-func (s *Service) describe(holders []source) recording.Info {
-	info := holders[0].Meta.Info
-	if s.Moderation.Recording(info.Meeting).ID == info.ID {
-		info.State = recording.Live
-	} else if info.State != recording.Ready {
-		info.State = recording.Finishing
-	}
-	for _, holder := range holders {
-		info.Holders = append(info.Holders, holder.Name)
-	}
-	return info
-}
-
-// List implements recording.Library. It leaves out a recording whose copies are all out of reach.
-func (s *Service) List(ctx context.Context, meeting string) ([]recording.Info, error) {
-	if err := s.Moderation.Await(ctx, meeting); err != nil {
-		return nil, err
-	}
-	s.look()
-	reach, infos := s.reach.Load(), map[string]recording.Info{}
-	copies, _ := s.survey(ctx, reach, reach.relays, recording.Info{Meeting: meeting}) // first, since copies go once the bucket has them
-	for id, holders := range copies {
-		infos[id] = s.describe(holders)
-	}
-	if err := s.listBucket(ctx, meeting, infos); err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(infos, func(_ string, info recording.Info) bool { return s.gone(reach, info) })
-	return slices.SortedFunc(maps.Values(infos), func(a, b recording.Info) int { return a.Started.Compare(b.Started) }), nil
-}
-
-func (s *Service) listBucket(ctx context.Context, meeting string, infos map[string]recording.Info) error {
-	if s.Bucket == nil {
-		return nil
-	}
-	folders, err := s.Bucket.Folders(ctx, meeting)
-	for _, folder := range folders {
-		if record, failure := s.Bucket.Record(ctx, folder); failure == nil {
-			record.Holders = infos[folder.ID].Holders
-			infos[folder.ID] = record.Info
-		} else if !errors.Is(failure, recording.ErrNotFound) {
-			return failure
-		}
-	}
-	return err
-}
-
-// Purge removes a deleted recording from the bucket. Its holders see to their disks.
-func (s *Service) Purge(ctx context.Context, meeting, id string) error {
-	if s.Bucket == nil {
-		return nil
-	}
-	return s.Bucket.Delete(ctx, recording.Info{Meeting: meeting, ID: id})
 }
 
 // Index implements recording.Library.
@@ -129,27 +39,44 @@ func (s *Service) Index(ctx context.Context, meeting, id string) (*recording.Ind
 	return v.index, err
 }
 
-// Piece implements recording.Library.
-func (s *Service) Piece(ctx context.Context, meeting, id, name string) (piece []byte, err error) {
+// Piece implements recording.Library. Each copy has names of its own, and the caller's may be any one's.
+func (s *Service) Piece(ctx context.Context, meeting, id, name string) ([]byte, error) {
 	edit, err := recording.ParseName(name)
 	if err != nil {
 		return nil, err
 	}
+	var v view
+	var unread error
 	for _, age := range []time.Duration{rarely, 0} {
-		v, unseen := s.viewOf(ctx, meeting, id, age)
-		if unseen != nil {
-			return nil, unseen
+		v, err = s.viewOf(ctx, meeting, id, age)
+		if err != nil {
+			return nil, err
 		}
-		if len(v.holders) == 0 {
-			piece, err = s.Bucket.Piece(ctx, v.index.Info, edit.Window, edit.Hash)
-		} else {
-			piece, err = s.fetch(ctx, v.from, request{ID: id, Window: &edit.Window})
+		var piece []byte
+		piece, unread = s.read(ctx, &v, edit)
+		if unread == nil || errors.Is(unread, recording.ErrNotFound) {
+			return piece, unread
 		}
+	}
+	if slices.ContainsFunc(v.index.Pieces, func(p recording.Piece) bool { return p.Name == name }) {
+		return nil, fmt.Errorf("the piece at %v cannot be read: %w", recording.StartOf(edit.Window), unread)
+	}
+	return nil, recording.ErrChanged
+}
+
+func (s *Service) read(ctx context.Context, v *view, edit recording.Edit) (piece []byte, err error) {
+	if v.index.InBucket {
+		piece, err = s.Bucket.Piece(ctx, v.index.Info, edit.Window, edit.Hash)
+		if err != nil {
+			return nil, err
+		}
+		return edit.Apply(piece)
+	}
+	err = recording.ErrChanged
+	for i := 0; err != nil && i < len(v.holders); i++ {
+		piece, err = s.fetch(ctx, v.holders[i].ID, request{ID: v.index.ID, Window: &edit.Window, Hash: edit.Hash})
 		if err == nil {
 			piece, err = edit.Apply(piece)
-		}
-		if err == nil {
-			break
 		}
 	}
 	return piece, err
@@ -192,7 +119,11 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 		return view{}, err
 	}
 	defer v.turn.Release(1)
+	if age == 0 { // a piece was not where the view has it
+		v.name = ""
+	}
 	if time.Since(v.at) >= age {
+		v.at = time.Time{}
 		if err := s.refresh(ctx, v, info); err != nil {
 			return view{}, err
 		}
@@ -202,73 +133,104 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 }
 
 func (s *Service) refresh(ctx context.Context, v *view, info recording.Info) error {
-	reach, silent := s.reach.Load(), 0
-	var copies map[string][]source
-	if v.name == "" {
-		copies, _ = s.survey(ctx, reach, slices.DeleteFunc(slices.Clone(reach.relays), func(r cluster.Relay) bool { return !v.knows(r.ID) }), info)
-		if len(copies) == 0 {
-			copies, silent = s.survey(ctx, reach, reach.relays, info)
-		}
-	}
-	holders, err := copies[info.ID], recording.ErrNotFound
-	if s.Bucket != nil && s.Moderation.Recording(info.Meeting).ID != info.ID {
-		wait := shift
-		if len(holders) > 0 {
-			wait = patience
-		}
-		brief, cancel := context.WithTimeout(ctx, wait)
-		defer cancel()
-		err = s.refreshFromBucket(brief, v, info)
+	version := s.Moderation.Recording(info.Meeting).Version
+	holders, unheard := s.findHolders(ctx, v, info, version)
+	err := recording.ErrNotFound
+	if s.Bucket != nil && !s.isLive(info) {
+		err = s.refreshFromBucket(ctx, v, info, holders)
 	}
 	switch {
-	case err != nil && len(holders) > 0:
-		return s.refreshFrom(ctx, v, holders)
-	case errors.Is(err, recording.ErrNotFound) && reach.missing()+silent > 0:
-		return errUnreached
+	case err == nil:
+		v.version = version
+		return nil
+	case len(holders) > 0:
+		v.name = ""
+		return s.refreshFromHolders(ctx, v, holders)
+	}
+	v.name, v.holders = "", nil
+	switch {
+	case !errors.Is(err, recording.ErrNotFound):
+		return err
+	case len(unheard) > 0:
+		return fmt.Errorf("%w: %s", errUnreached, strings.Join(unheard, ", "))
+	}
+	for _, noted := range s.noted(info.Meeting) {
+		if noted.ID == info.ID {
+			v.index, err = &recording.Index{Info: s.withNoCopy(noted, nil)}, nil
+		}
 	}
 	return err
 }
 
-// knows reports whether a relay had a copy, as far as the holders last said.
-func (v *view) knows(id cluster.RelayID) bool {
-	return slices.ContainsFunc(v.holders, func(holder source) bool {
+// findHolders asks every relay, unless the bucket or the holders that the view knows have all of the recording.
+func (s *Service) findHolders(ctx context.Context, v *view, info recording.Info, version uint64) (holders []source, unheard []string) {
+	reach := s.reach.Load()
+	copies, unheard := s.survey(ctx, reach, slices.DeleteFunc(slices.Clone(reach.relays), func(r cluster.Relay) bool { return !knows(v.holders, r.ID) }), info)
+	holders = copies[info.ID]
+	stored := v.name != "" && v.version == version && v.index.State == recording.Ready
+	news := slices.ContainsFunc(reach.relays, func(r cluster.Relay) bool { return knows(holders, r.ID) && !knows(v.holders, r.ID) })
+	if !stored && (len(holders) == 0 || news || s.describe(holders[0], holders).Missing != nil) {
+		copies, unheard = s.survey(ctx, reach, reach.relays, info)
+	}
+	return copies[info.ID], unheard
+}
+
+// knows reports whether a relay had a copy, as far as some holders said.
+func knows(holders []source, id cluster.RelayID) bool {
+	return slices.ContainsFunc(holders, func(holder source) bool {
 		_, listed := holder.Meta.Taken[id]
 		return listed || holder.ID == id
 	})
 }
 
-func (s *Service) refreshFrom(ctx context.Context, v *view, holders []source) error {
-	best := holders[0]
-	if i := slices.IndexFunc(holders, func(h source) bool { return h.ID == v.from }); i >= 0 && holders[i].Meta.State == recording.Ready {
-		best = holders[i] // another copy has other names for its pieces
-	}
-	if best.ID != v.from || best.Meta.Digest != v.digest {
-		changes, err := s.fetchChanges(ctx, best.ID, best.Meta.ID, v.cursor)
-		if err != nil {
-			return err
+func (s *Service) refreshFromHolders(ctx context.Context, v *view, holders []source) (err error) {
+	wasRead := func(h source) bool { return len(v.holders) > 0 && h.ID == v.holders[0].ID }
+	stays := func(h source) bool { return wasRead(h) && !h.Unfit && s.describe(h, holders).State == recording.Ready } // so that names stay
+	order := slices.SortedStableFunc(slices.Values(holders), func(a, b source) int { return last(!stays(a), !stays(b)) })
+	for i, from := range order {
+		if !wasRead(from) || from.Meta.Digest != v.digest {
+			var changes replica.Changes
+			changes, err = s.fetchChanges(ctx, from.ID, from.Meta.ID, v.cursor)
+			if err != nil {
+				continue
+			}
+			v.manifest, v.cursor, v.digest = follow(v.manifest, v.cursor, changes), changes.Cursor, changes.Digest
 		}
-		v.manifest, v.cursor, v.digest, v.from = follow(v.manifest, v.cursor, changes), changes.Cursor, changes.Digest, best.ID
+		v.holders = slices.Concat(order[i:], order[:i])
+		if from.Meta.Pieces.Without(v.manifest.Windows()) != nil { // it has only now found them gone
+			err = errUnreached
+			continue
+		}
+		v.show(s.describe(from, holders), endOf(holders))
+		return nil
 	}
-	end := best.Meta.End.Time()
-	if best.Running > 0 { // what is newer may yet be repaired
-		end = recording.StartOf(recording.WindowOf(max(0, best.Clock-settle)))
-	}
-	v.holders = holders
-	v.show(s.describe(holders), end)
-	return nil
+	return err
 }
 
-func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording.Info) error {
-	record, err := s.Bucket.Record(ctx, info)
+// refreshFromBucket fails with ErrNotFound if the holders have more.
+func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording.Info, holders []source) error {
+	wait := shift
+	if len(holders) > 0 {
+		wait = patience
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	record, err := s.record(ctx, info)
+	manifest, stated := v.manifest, record.Missing
+	if err == nil && record.Manifest != v.name {
+		manifest, err = s.Bucket.Manifest(ctx, record)
+		if err == nil {
+			err = s.Bucket.Verify(ctx, &record, &manifest)
+		}
+	}
 	if err != nil {
 		return err
+	} else if !s.prefers(record, holders) {
+		return recording.ErrNotFound
 	}
-	if record.Manifest != v.name {
-		manifest, err := s.Bucket.Manifest(ctx, record)
-		if err != nil {
-			return err
-		}
-		v.manifest, v.name, v.holders = manifest, record.Manifest, nil
+	v.manifest, v.name, v.holders, v.cursor = manifest, "", nil, replica.Cursor{}
+	if slices.Equal(stated, record.Missing) {
+		v.name = record.Manifest
 	}
 	v.show(record.Info, record.End)
 	return nil

@@ -26,6 +26,10 @@ type question struct {
 	Holds   bool `json:"holds,omitempty"`
 	// Begins says that the asker has only just started the recording.
 	Begins bool `json:"begins,omitempty"`
+	// Up makes it a greeting, from a relay that has run for so long.
+	Up time.Duration `json:"up,omitempty"`
+	// Bucket names the asker's.
+	Bucket string `json:"bucket,omitempty"`
 }
 
 // status is a relay's part in one recording. Its Meta is zero unless it holds a copy.
@@ -42,6 +46,9 @@ type status struct {
 	Behind bool `json:"behind,omitempty"`
 	// Dropping says that nobody may rely on its copy.
 	Dropping bool `json:"dropping,omitempty"`
+	// The last status of an answer is the relay's own, and has these two. Owes answers a greeting: a copy is yet to be made again.
+	Owes   bool   `json:"owes,omitempty"`
+	Bucket string `json:"bucket,omitempty"`
 }
 
 func (s *status) holds() bool { return s.Meta.Since != 0 }
@@ -50,6 +57,8 @@ func (s *status) holds() bool { return s.Meta.Since != 0 }
 type request struct {
 	ID     string `json:"id"`
 	Window *int   `json:"window,omitempty"`
+	// Hash, unless it is zero, is that of the only piece that will do.
+	Hash uint64 `json:"hash,omitempty"`
 	// Spans, if there are any, are all that is wanted of the piece.
 	Spans []recording.Span `json:"spans,omitempty"`
 	Since replica.Cursor   `json:"since,omitzero"`
@@ -69,6 +78,7 @@ func excerptOf(id string, window int, spans []recording.Span) request {
 func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (statuses []status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	q.Bucket = s.bucketName()
 	text, _ := json.Marshal(q) // of plain data
 	if to == s.Self {
 		text = s.answer(ctx, to, text)
@@ -76,6 +86,12 @@ func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (stat
 		text, err = s.inquiry.Ask(ctx, to, text)
 	}
 	err = cmp.Or(err, json.Unmarshal(text, &statuses))
+	for i := range statuses {
+		statuses[i].Meta.Upgrade(max(statuses[i].Meta.Duration, statuses[i].Clock-settle))
+		if i == len(statuses)-1 {
+			s.noteBucket(to, statuses[i].Bucket)
+		}
+	}
 	return append(statuses, status{}), err
 }
 
@@ -85,13 +101,18 @@ func (s *Service) answer(_ context.Context, from cluster.RelayID, text []byte) [
 	if _, valid := recording.ParseID(q.ID); valid && q.Invites {
 		s.jobFor(q.Info, nil)
 	}
+	s.noteBucket(from, q.Bucket)
 	var statuses []status
+	own := status{Unfit: s.unfit(), Bucket: s.bucketName()}
 	for _, j := range s.allJobs() {
+		if q.Up > 0 && j.greeted(from, time.Now().Add(-q.Up)) {
+			own.Owes = true
+		}
 		if j.info.Meeting == q.Meeting && (q.ID == "" || q.ID == j.info.ID) {
 			statuses = append(statuses, j.asked(from, q))
 		}
 	}
-	text, _ = json.Marshal(append(statuses, status{Unfit: s.unfit()})) // of plain data
+	text, _ = json.Marshal(append(statuses, own)) // of plain data
 	return text
 }
 
@@ -145,20 +166,52 @@ func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, id str
 	return changes, cmp.Or(err, r.Err())
 }
 
-func (s *Service) serve(_ context.Context, _ cluster.RelayID, text []byte) ([]byte, error) {
+// serve gives up on a disk that hangs, so that the asker turns to another copy.
+func (s *Service) serve(ctx context.Context, _ cluster.RelayID, text []byte) ([]byte, error) {
 	var r request
 	_ = json.Unmarshal(text, &r) // what is malformed matches nothing
+	var answer []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		answer, err = s.fromDisk(r)
+		done <- err
+	}()
+	for {
+		select {
+		case err := <-done:
+			return answer, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(steadily):
+			if err := s.disk.Failure(); errors.Is(err, replica.ErrHangs) {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (s *Service) fromDisk(r request) ([]byte, error) {
 	var held *replica.Replica
 	s.mu.Lock()
-	if j := s.jobs[r.ID]; j != nil {
+	j := s.jobs[r.ID]
+	if j != nil {
 		held = j.held.Load()
 	}
 	s.mu.Unlock()
 	if held == nil {
 		return nil, errNoCopy
 	}
+	defer func(losses int) {
+		if held.Meta().Losses != losses {
+			wake(j.woken)
+		}
+	}(held.Meta().Losses)
 	if r.Window != nil {
 		piece, err := held.Piece(*r.Window)
+		if summary, _ := recording.Summarize(*r.Window, piece); err == nil && r.Hash != 0 && r.Hash != summary.Hash {
+			return nil, recording.ErrChanged
+		}
 		if err == nil && r.Spans != nil {
 			piece = recording.Excerpt(piece, r.Spans)
 		}

@@ -24,7 +24,11 @@ type peer struct {
 	missedAt            time.Time // since when it has been silent or out of reach, or zero
 	asking, silent      bool
 	suspected           bool // of having a copy that status does not show
+	owed                bool // it had a copy before it last started, which may not have been made again
 }
+
+// answers reports whether its status is its present word.
+func (p *peer) answers() bool { return p.missedAt.IsZero() && !p.answeredAt.IsZero() }
 
 // age is that of its status, give or take the doubt.
 func (p *peer) age(now time.Time) (age, doubt time.Duration) {
@@ -82,7 +86,7 @@ func (j *job) candidates(reach *reach) (candidates []recording.Candidate) {
 // holders lists the other relays that answer and have a copy.
 func (j *job) holders(reach *reach) (holders []cluster.Relay) {
 	for _, relay := range reach.relays {
-		if p := j.peers[relay.ID]; p != nil && p.holds() && p.missedAt.IsZero() && !p.answeredAt.IsZero() {
+		if p := j.peers[relay.ID]; p != nil && p.holds() && p.answers() {
 			holders = append(holders, relay)
 		}
 	}
@@ -112,7 +116,7 @@ func (j *job) settled(own status) bool {
 
 // has reports whether a relay vouches for all of another's copy.
 func (s *status) has(id cluster.RelayID, other status) bool {
-	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest
+	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest && s.Meta.Lacking().Within(other.Meta.Covers) == nil
 }
 
 // poll asks the chosen relays, the holders, and those that a relay which knew of no holder would choose. So all holders meet.

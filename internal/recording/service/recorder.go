@@ -14,7 +14,6 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/capture"
 	"trunkline/internal/recording/replica"
-	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -42,15 +41,21 @@ type recorder struct {
 	rolling atomic.Bool
 	ruled   atomic.Bool // there may be rulings to note
 	done    atomic.Bool // all is saved
+	ended   atomic.Bool // it has heard of the stop
+	// informed says that it would know of a source, since it reaches most relays or the recording's region.
+	informed   atomic.Bool
+	attendedAt atomic.Int64 // the mono.Time at which it last saw anybody, or zero
+	held       *replica.Replica
 
 	// The Service's lock guards these.
 	events   []feed.Event
 	captions []protocol.Item
 
-	noted   noted
-	pending []dated
-	onAirAt []mono.Time
-	pieces  chan piece
+	noted    noted
+	pending  []dated
+	ticks    []tick
+	tickedAt mono.Time
+	pieces   chan piece
 }
 
 type dated struct {
@@ -58,9 +63,17 @@ type dated struct {
 	recording.Sample
 }
 
+// tick is a moment at which the recorder ran.
+type tick struct {
+	at              mono.Time
+	onAir, informed bool
+}
+
 type piece struct {
 	window  int
 	samples []recording.Sample
+	// kept says that it is to be saved, and covered that the window is then accounted for.
+	kept, covered bool
 }
 
 func (r *recorder) runs() bool           { return r != nil && !r.halted }
@@ -79,7 +92,9 @@ func (j *job) steer(reach *reach) {
 		return
 	}
 	r, senior := j.recorder, new(peer)
-	r.vantage.Store(uint32(j.vantageIn(reach)))
+	vantage := j.vantageIn(reach)
+	r.vantage.Store(uint32(vantage))
+	r.informed.Store(vantage != recording.CutOff || reach.missing() < cluster.CountMembers(reach.relays))
 	for _, relay := range j.holders(reach) {
 		if p := j.peers[relay.ID]; p.Running > senior.Running {
 			senior = p
@@ -105,7 +120,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
-	r := &recorder{job: j, began: time.Now(), pieces: make(chan piece, backlog)}
+	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan piece, backlog)}
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]uint64{}}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
@@ -121,7 +136,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
 	j.running.Go(func() { r.capture(capturing) })
-	j.running.Go(func() { r.write(ctx, held) })
+	j.running.Go(func() { r.write(ctx) })
 }
 
 func (j *job) stopRecorder() {
@@ -139,7 +154,7 @@ func (r *recorder) capture(ctx context.Context) {
 		r.pending = append(r.pending, dated{at, s})
 	})
 	defer r.followCaptions()()
-	deadline := time.Now().Add(unusedFor)
+	var empty time.Duration
 	for running := true; running; {
 		running = sleep(ctx, capture.Tick)
 		r.Service.mu.Lock()
@@ -151,18 +166,15 @@ func (r *recorder) capture(ctx context.Context) {
 		r.takeCaptions(now, captions)
 		r.noteSenders(now, events)
 		r.noteRulings(now)
-		if c.OnAir() {
-			r.onAirAt = append(r.onAirAt, now)
-		}
+		r.ticks = append(r.ticks, tick{now, c.OnAir(), r.informed.Load()})
 		r.flush(recording.StartOf(recording.WindowOf(r.timeOf(now.Add(-lateness)))))
-		if c.Attended() || !r.reach.Load().most() && time.Until(deadline) < emptyFor {
-			deadline = time.Now().Add(emptyFor)
-		} else if time.Now().After(deadline) {
-			deadline = time.Now().Add(emptyFor)
-			r.running.Go(r.stopAbandoned)
-		}
+		empty = r.countEmpty(empty, now, c.Attended())
+		r.tickedAt = now
 	}
 	c.Close()
+	if r.ended.Load() {
+		r.ticks = append(r.ticks, tick{at: mono.Now().Add(lateness), informed: true})
+	}
 	r.flush(recording.Forever)
 	close(r.pieces)
 	r.Service.mu.Lock()
@@ -170,10 +182,26 @@ func (r *recorder) capture(ctx context.Context) {
 	delete(r.recorders, meeting)
 }
 
-func (r *recorder) stopAbandoned() {
-	if ruled := r.Moderation.Recording(r.info.Meeting); ruled.ID == r.info.ID {
-		r.Moderation.Do(moderation.Request{Meeting: r.info.Meeting, Message: &protocol.Message{Type: protocol.StopRecording}, Seen: ruled.Version, IfSeen: true})
+// countEmpty adds a tick to the time for which the recorder has seen an empty meeting, and gives that up when it is due.
+func (r *recorder) countEmpty(empty time.Duration, now mono.Time, attended bool) time.Duration {
+	switch {
+	case attended:
+		r.attendedAt.Store(int64(now))
+		return 0
+	case !r.informed.Load() || !r.reach.Load().most():
+		return 0
+	case empty < emptyFor || empty < unusedFor && r.attendedAt.Load() == 0 && r.held.Meta().Duration == 0:
+		return empty + min(now.Sub(r.tickedAt), steadily) // a relay that stood still has seen nothing
 	}
+	if ruled := r.Moderation.Recording(r.info.Meeting); ruled.ID == r.info.ID {
+		r.Moderation.AbandonRecording(r.info.Meeting, ruled.Version)
+	}
+	return empty - lingerFor
+}
+
+// attended reports whether it has seen somebody whom a recorder that now abandons the meeting cannot have seen.
+func (r *recorder) attended() bool {
+	return r.runs() && r.attendedAt.Load() != 0 && mono.Now().Sub(mono.Time(r.attendedAt.Load())) < emptyFor-absence
 }
 
 // followCaptions joins the meeting's activity as one of the audience, who get nothing from backstage.
@@ -203,41 +231,69 @@ func (r *recorder) takeCaptions(now mono.Time, captions []protocol.Item) {
 
 // flush hands the writer what lies before a time.
 func (r *recorder) flush(before time.Duration) {
-	windows := map[int][]recording.Sample{}
-	r.onAirAt = slices.DeleteFunc(r.onAirAt, func(at mono.Time) bool {
-		if r.timeOf(at) < before {
-			windows[recording.WindowOf(r.timeOf(at))] = nil
+	pieces := map[int]*piece{}
+	pieceAt := func(at time.Duration) *piece {
+		window := recording.WindowOf(at)
+		if pieces[window] == nil {
+			pieces[window] = &piece{window: window}
 		}
-		return r.timeOf(at) < before
-	})
+		return pieces[window]
+	}
 	r.pending = slices.DeleteFunc(r.pending, func(s dated) bool {
 		at := r.timeOf(s.at)
-		if window := recording.WindowOf(at); at < before {
-			s.At = at - recording.StartOf(window)
-			windows[window] = append(windows[window], s.Sample)
+		if at < before {
+			p := pieceAt(at)
+			s.At = at - recording.StartOf(p.window)
+			p.samples, p.kept = append(p.samples, s.Sample), true
 		}
 		return at < before
 	})
-	for _, window := range slices.Sorted(maps.Keys(windows)) {
+	r.ticks = slices.DeleteFunc(r.ticks, func(t tick) bool {
+		at := r.timeOf(t.at)
+		if at < before {
+			p := pieceAt(at)
+			p.kept, p.covered = p.kept || t.onAir, p.covered || t.informed || len(p.samples) > 0
+		}
+		return at < before
+	})
+	for _, window := range slices.Sorted(maps.Keys(pieces)) {
 		select {
-		case r.pieces <- piece{window, windows[window]}:
-		default: // the disk is unfit, so other relays have it
+		case r.pieces <- *pieces[window]:
+		default: // the disk is unfit, so other relays take over
+			r.account(*pieces[window], false)
 		}
 	}
 }
 
-func (r *recorder) write(ctx context.Context, held *replica.Replica) {
+func (r *recorder) write(ctx context.Context) {
 	defer wake(r.woken)
 	defer r.done.Store(true)
 	for p := range r.pieces {
-		for tries := 0; ; tries++ {
-			err := held.Add(p.window, p.samples)
-			if err != nil && tries == 0 && !errors.Is(err, recording.ErrNotFound) {
-				r.Log.Error("a recording cannot be saved on this disk", "meeting", r.info.Meeting, "recording", r.info.ID, "error", err)
-			}
-			if err == nil || errors.Is(err, recording.ErrNotFound) || !sleep(ctx, steadily) {
-				break
-			}
+		r.account(p, p.kept && r.save(ctx, p))
+	}
+}
+
+func (r *recorder) save(ctx context.Context, p piece) bool {
+	for tries := 0; ; tries++ {
+		err := r.held.Add(p.window, p.samples)
+		if err == nil || errors.Is(err, recording.ErrNotFound) {
+			return err == nil
+		}
+		if tries == 0 {
+			r.Log.Error("a recording cannot be saved on this disk", "meeting", r.info.Meeting, "recording", r.info.ID, "error", err)
+		}
+		if !sleep(ctx, steadily) {
+			return false
 		}
 	}
+}
+
+func (r *recorder) account(p piece, saved bool) {
+	r.held.Update(func(m *replica.Meta) {
+		if window := recording.Window(p.window); p.kept && !saved {
+			m.Merge(recording.Account{Lost: window})
+		} else if p.covered {
+			m.Cover(window)
+		}
+	})
 }

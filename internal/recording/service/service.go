@@ -6,8 +6,9 @@
 //
 //   - A chosen holder takes what it lacks from every other. That fills a gap, and makes a lost copy again.
 //   - A recorder that is not chosen stops only when the chosen ones have been running for a while.
-//   - A copy is dropped only if the bucket has all of it, or if two others say that they have, when they are asked after this
-//     one has stopped vouching for them. So no two rest on each other.
+//   - A copy is ready when its recording.Account covers every window up to the stop, and else says what is missing.
+//   - A copy is dropped only if a listing shows all of it in the bucket, or if two others say that they have it, when they are asked
+//     after this one has stopped vouching for them. So no two rest on each other.
 //   - Nothing is listed or read until the relay has the meeting's rulings, so an old disk brings no deleted recording back.
 //   - The cascade's goroutine only appends to a queue. Neither it nor the election waits for a disk.
 package service
@@ -46,6 +47,8 @@ type Config struct {
 	// Keep is how long a recording is kept after its start, or zero for good.
 	Keep   func() time.Duration
 	Bucket *bucket.Bucket // or nil
+	// Keys gives the cluster's, the one that signs first.
+	Keys func() []cluster.Key
 	// Announce, unless nil, tells the webhook that a recording is ready. It reports false if it is to be called again.
 	Announce func(context.Context, recording.Info) bool
 	Stranded func() bool
@@ -57,6 +60,7 @@ type Config struct {
 // Service is a recording.Library. Any goroutine may call its methods.
 type Service struct {
 	Config
+	started  time.Time
 	disk     *replica.Disk
 	inquiry  *inquiry.Exchange
 	transfer *transfer.Exchange
@@ -75,6 +79,8 @@ type Service struct {
 	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
 	hosted    map[string]bool
 	views     map[[2]string]*view
+	buckets   map[cluster.RelayID]string // by name
+	awaited   map[cluster.RelayID]bool   // those that are yet to be greeted: true unless they are silent
 }
 
 // reach is the cluster as this relay last saw it.
@@ -102,6 +108,7 @@ func Start(config Config) *Service {
 		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
 	}
+	s.started, s.buckets, s.awaited = time.Now(), map[cluster.RelayID]string{}, map[cluster.RelayID]bool{}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
 	s.tap = config.Backbone.Tap(s.deliver)
@@ -113,8 +120,17 @@ func Start(config Config) *Service {
 	for _, held := range replicas {
 		s.jobFor(held.Meta().Info, held)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, relay := range s.reach.Load().layout.Relays() {
+		if relay.ID != s.Self {
+			s.awaited[relay.ID] = true
+			s.running.Go(func() { s.greet(relay.ID) })
+		}
+	}
 	s.running.Go(s.run)
-	s.running.Go(func() { s.tidy(replicas) })
+	s.running.Go(s.scrub)
+	s.running.Go(s.sweep)
 	return s
 }
 
@@ -201,7 +217,10 @@ func (s *Service) run() {
 	var before []cluster.Relay
 	for {
 		s.mu.Lock()
-		news := s.news
+		news, pace := s.news, time.Hour
+		if len(s.awaited) > 0 {
+			pace = steadily
+		}
 		s.news = map[string][]func(){}
 		s.mu.Unlock()
 		s.look()
@@ -211,7 +230,6 @@ func (s *Service) run() {
 		for meeting, waiters := range news {
 			s.begin(meeting, waiters)
 		}
-		pace := time.Hour
 		for _, j := range s.allJobs() {
 			if _, ruled := news[j.info.Meeting]; ruled || changed {
 				wake(j.woken)

@@ -22,7 +22,12 @@ const DeleteRecording protocol.Type = "delete_recording"
 type Recorded struct {
 	recording.Info
 	Version uint64
+	// Abandoned says that the last one was stopped by a recorder that saw nobody, and not by a host.
+	Abandoned bool
 }
+
+// abandoned is the value of such a stop.
+const abandoned = "abandoned"
 
 func deletionOf(meeting, id string) ledger.Question {
 	return ledger.Question{Meeting: meeting, Participant: "\x00" + id, Topic: ledger.RecordingDeleted} // no participant has a control character
@@ -39,12 +44,35 @@ func (s *Store) recordingOf(now mono.Time, meeting string) Recorded {
 	ruling, version := s.ledger.Register(ledger.Question{Meeting: meeting, Topic: ledger.Recording}, nil)
 	id, rest, _ := strings.Cut(ruling.Value, " ")
 	if !ruling.Yes || !s.stands(now, ruling) || s.ledger.Lookup(deletionOf(meeting, id)).Yes {
-		return Recorded{Version: uint64(version)}
+		return Recorded{Version: uint64(version), Abandoned: ruling.Value == abandoned && s.stands(now, ruling)}
 	}
 	date, region, _ := strings.Cut(rest, " ")
 	started, _ := strconv.ParseInt(date, 10, 64) // only a relay writes it
 	generation := generationAfter(s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended}))
-	return Recorded{recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, uint64(version)}
+	return Recorded{Info: recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, Version: uint64(version)}
+}
+
+func valueOf(id string, started time.Time, region string) string {
+	return fmt.Sprintf("%s %d %.64s", id, started.UnixMilli(), region)
+}
+
+// AbandonRecording stops the recording of a meeting that seems empty, unless its register has changed since a version.
+func (s *Store) AbandonRecording(meeting string, version uint64) {
+	s.replaceRecording(meeting, version, false, abandoned)
+}
+
+// ResumeRecording overrules the version that has Abandoned a recording.
+func (s *Store) ResumeRecording(info recording.Info, version uint64) {
+	s.replaceRecording(info.Meeting, version, true, valueOf(info.ID, info.Started, info.Region))
+}
+
+func (s *Store) replaceRecording(meeting string, version uint64, live bool, value string) {
+	s.tryWrite(ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: live, Value: value, Seen: ledger.Date(version), IfSeen: true})
+}
+
+// tryWrite is for a caller that reads the register again, and repeats a write that has not been made.
+func (s *Store) tryWrite(w ledger.Write) {
+	s.do(func(now mono.Time) { _, _ = s.ledger.Write(now, w, func([]string, error) {}) })
 }
 
 // Deleted reports whether a recording has been, in a meeting that the store Knows. That is never forgotten.
@@ -107,7 +135,8 @@ func (s *Store) startRecording(now mono.Time, w ledger.Write, done func(Outcome)
 	w.Value = s.ledger.Lookup(w.Question).Value
 	if fresh {
 		_, date := s.ledger.Medians(now)
-		w.Value = fmt.Sprintf("%s %d %.64s", recording.NewID(time.UnixMilli(int64(date)), s.driver.Random.Uint32()), date, s.config.Region)
+		started := time.UnixMilli(int64(date))
+		w.Value = valueOf(recording.NewID(started, s.driver.Random.Uint32()), started, s.config.Region)
 	}
 	version, err := s.ledger.Write(now, w, func(unreached []string, err error) {
 		outcome.Unreached, outcome.Err = unreached, err

@@ -1,0 +1,75 @@
+package recording
+
+import (
+	"cmp"
+	"time"
+)
+
+// End is where a recording stops, as far as is known.
+type End struct {
+	// At is when a recorder heard of a host's stop, on the recording's clock. Until one has, it is Forever.
+	At time.Duration `json:"at_ns"`
+	// Of is the version of the last start that it had heard of.
+	Of uint64 `json:"of"`
+	// Idle is when a recorder gave up an empty meeting. Others may have seen people, so nothing is cut off there.
+	Idle time.Duration `json:"idle_ns,omitempty"`
+}
+
+// Or is the one that counts: the earliest after the latest start.
+func (e End) Or(other End) End {
+	switch {
+	case other.Of > e.Of || e == End{}:
+		return other
+	case other.Of < e.Of || other == End{}:
+		return e
+	}
+	return End{min(e.At, other.At), e.Of, max(e.Idle, other.Idle)}
+}
+
+// Time is At, or Forever for the zero End.
+func (e End) Time() time.Duration { return cmp.Or(e.At, Forever) }
+
+// Account tells a copy's missing pieces from the meeting's silences.
+type Account struct {
+	End End `json:"end,omitzero"`
+	// Covers has the windows that some recorder attended, and of which the copy has all that this one took down, if anything.
+	Covers Windows `json:"covers,omitempty"`
+	// Lost has the other windows that are known to have had a piece.
+	Lost Windows `json:"lost,omitempty"`
+}
+
+// Cover notes that nothing is missing from some windows.
+func (a *Account) Cover(windows Windows) {
+	a.Covers, a.Lost = a.Covers.With(windows), a.Lost.Without(windows)
+}
+
+// Lose notes that the pieces of some windows are gone.
+func (a *Account) Lose(windows Windows) {
+	a.Covers, a.Lost = a.Covers.Without(windows), a.Lost.With(windows)
+}
+
+// Merge makes it the account of both copies together.
+func (a *Account) Merge(other Account) {
+	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
+	a.Cover(other.Covers)
+}
+
+// Extent has the windows that a stopped recording consists of. If no recorder heard of the stop, it has no end.
+func (a *Account) Extent() Windows {
+	end := a.End.Time()
+	if end == Forever && a.End.Idle > 0 {
+		end = max(a.End.Idle, a.Covers.End(), a.Lost.End())
+	}
+	return Before(end)
+}
+
+// Lacking has what the copy of a stopped recording lacks.
+func (a *Account) Lacking() Windows { return a.Extent().Without(a.Covers) }
+
+// Verdict is the State of a stopped recording of which no more can be had.
+func (a *Account) Verdict() State {
+	if a.Lacking() == nil {
+		return Ready
+	}
+	return Incomplete
+}

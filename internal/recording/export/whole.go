@@ -1,0 +1,71 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/recording"
+)
+
+const (
+	// mendWithin is how long an export waits for copies that are being mended, and get no further.
+	mendWithin = 20 * time.Second
+	// mostTries is how often it begins.
+	mostTries = 5
+)
+
+// ErrPartial is the error for a recording that lacks something.
+var ErrPartial = errors.New("so the file would not be whole")
+
+// Run gets the Job's Index, and then does Write. It begins anew if a piece fails, since another copy has other names.
+// partial allows a recording that lacks something.
+func (j *Job) Run(ctx context.Context, path string, partial bool, index func(context.Context) (*recording.Index, error)) error {
+	for try := 1; ; try++ {
+		if err := j.awaitIndex(ctx, partial, index); err != nil {
+			return err
+		}
+		var unread atomic.Bool
+		watched := *j
+		watched.Piece = func(ctx context.Context, name string) ([]byte, error) {
+			piece, err := j.Piece(ctx, name)
+			unread.CompareAndSwap(false, err != nil && ctx.Err() == nil)
+			return piece, err
+		}
+		if err := watched.Write(ctx, path); err == nil || !unread.Load() || try == mostTries || pause(ctx) != nil {
+			return err
+		}
+	}
+}
+
+func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.Context) (*recording.Index, error)) (err error) {
+	var missing recording.Windows
+	for deadline := time.Now(); err == nil; err = pause(ctx) {
+		j.Index, err = index(ctx)
+		if err != nil || j.Index.Missing == nil {
+			return err
+		}
+		if !slices.Equal(j.Index.Missing, missing) {
+			missing, deadline = j.Index.Missing, time.Now().Add(mendWithin)
+		}
+		switch listing := j.Index.Listing(); {
+		case listing.State == recording.Finishing && time.Now().Before(deadline):
+		case partial:
+			return nil
+		default:
+			return fmt.Errorf("%s, %w", listing.Lack(), ErrPartial)
+		}
+	}
+	return err
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Second):
+	}
+	return ctx.Err()
+}

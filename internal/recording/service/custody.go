@@ -1,0 +1,131 @@
+package service
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/store/custody"
+)
+
+// noBucket is the name of a relay's bucket if it has none. An older release gives no name at all.
+const noBucket = "none"
+
+func (s *Service) bucketName() string {
+	if s.Bucket == nil {
+		return noBucket
+	}
+	return s.Bucket.Name()
+}
+
+func (s *Service) noteBucket(of cluster.RelayID, name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.buckets[of] = name
+}
+
+// otherBuckets names those of the relays in reach that differ from this one's, as they do while the file is being changed.
+func (s *Service) otherBuckets(reach *reach) (names []string) {
+	own := s.bucketName()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, relay := range reach.relays {
+		if name := s.buckets[relay.ID]; name != "" && name != own {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// greet tells another relay that this one has started, perhaps without the copies that it had, until that owes it none.
+func (s *Service) greet(id cluster.RelayID) {
+	for pace := briskly; ; pace = min(steadily, max(briskly, time.Since(s.started)/10)) {
+		reach, awaited := s.reach.Load(), true
+		relay, listed := reach.layout.Find(id)
+		over := !listed || relay.Stage >= cluster.Left
+		if !over && reach.has(id) {
+			statuses, err := s.ask(s.stopping, id, question{Up: time.Since(s.started) + 1})
+			awaited = statuses[0].Owes
+			over = err == nil && !awaited
+		}
+		s.mu.Lock()
+		s.awaited[id] = awaited
+		if over {
+			delete(s.awaited, id)
+		}
+		s.mu.Unlock()
+		if over || !sleep(s.stopping, pace) {
+			return
+		}
+	}
+}
+
+// greeted forgets what a relay said before it started. It reports whether a copy that was or is to be there is yet to be made.
+func (j *job) greeted(from cluster.RelayID, started time.Time) (owes bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := j.peers[from]
+	if p == nil {
+		return false
+	}
+	if p.answeredAt.Before(started) {
+		p.answeredAt, p.suspected, p.owed = time.Time{}, true, p.owed || p.holds()
+		wake(j.woken)
+	}
+	thin := j.thin(j.reach.Load())
+	p.owed = p.owed && thin
+	return thin && (p.owed || j.rank(from) >= 0) && (len(j.chosen) >= 2 || !p.answers())
+}
+
+// wanted is how many copies a recording is to have.
+func (r *reach) wanted() int { return min(2, len(cluster.ActiveOf(r.layout.Relays()))) }
+
+// level gives the copies that lack nothing which another has. The newest windows of a live recording are still on their way.
+func level(all []source) []source {
+	joint := jointAccount(all)
+	due := joint.Covers.Within(joint.Extent())
+	for _, s := range all {
+		if s.Running > 0 {
+			due = due.Within(recording.Before(s.Clock - 2*settle))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(s source) bool { return due.Without(s.Meta.Covers) != nil })
+}
+
+// thin reports whether this relay holds a recording that the loss of one more disk could shorten.
+func (j *job) thin(reach *reach) bool {
+	held := j.held.Load()
+	return held != nil && !j.begins() && !j.chores.receipt.isFor(held.Meta()) && len(level(j.sources(reach))) < reach.wanted()
+}
+
+// Custody is Behind until the relays in reach have made again the copies that this one has come back without.
+func (s *Service) Custody() custody.State {
+	s.look()
+	reach, state := s.reach.Load(), custody.State{Behind: s.behind(), Failure: s.disk.Failure()}
+	var thin []recording.Info
+	for _, j := range s.allJobs() {
+		j.mu.Lock()
+		if j.thin(reach) {
+			thin = append(thin, j.info)
+		}
+		j.mu.Unlock()
+	}
+	if len(thin) > 0 {
+		newest := slices.MaxFunc(thin, func(a, b recording.Info) int { return cmp.Compare(a.ID, b.ID) })
+		state.Thin = fmt.Sprintf("the recording %s of %q has fewer than two whole copies", newest.ID, newest.Meeting)
+	}
+	if len(thin) > 1 {
+		state.Thin += fmt.Sprintf(", as have %d more", len(thin)-1)
+	}
+	return state
+}
+
+func (s *Service) behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	linking := len(s.awaited) > 0 && time.Since(s.started) < patience
+	return linking || slices.ContainsFunc(s.reach.Load().relays, func(relay cluster.Relay) bool { return s.awaited[relay.ID] })
+}

@@ -1,0 +1,91 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/bucket"
+	"trunkline/internal/recording/replica"
+)
+
+// receipt says that a listing of the bucket has shown all of a copy.
+type receipt struct {
+	of     replica.Meta
+	record *bucket.Record
+	at     time.Time
+}
+
+func (r *receipt) isFor(meta replica.Meta) bool {
+	return r != nil && r.of.Digest == meta.Digest && r.of.End == meta.End
+}
+
+// told reports whether the webhook has heard of a state.
+func told(meta replica.Meta, state recording.State) bool {
+	return meta.Announced || meta.Warned && state == recording.Incomplete
+}
+
+// deliver has the first holder put the recording into the bucket, and then tell the webhook, even if that has failed.
+func (j *job) deliver(ctx context.Context, p plan) error {
+	r := &receipt{of: p.held.Meta()}
+	record, err := j.store(ctx, p, r.of)
+	r.record, r.at = record, time.Now()
+	j.mu.Lock()
+	j.chores.receipt = nil
+	if record != nil {
+		j.chores.receipt = r
+	}
+	j.mu.Unlock()
+	if p.rank == 0 && (j.Bucket == nil || record != nil || err != nil) {
+		j.announce(ctx, p, record)
+	}
+	return err
+}
+
+// store gives the bucket's Record once that has all of the copy.
+func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucket.Record, _ error) {
+	c := &j.chores
+	if j.Bucket == nil || meta.State == recording.Live && p.rank != 0 {
+		return none, nil
+	}
+	if c.upload == nil {
+		c.upload = j.Bucket.Upload(j.info, markOf(j.Keys()[0]), p.held.Piece)
+	}
+	own, err := p.held.Changes(replica.Cursor{})
+	switch {
+	case err != nil:
+	case meta.State == recording.Live:
+		err = c.upload.Ahead(ctx, slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }))
+	case own.Digest != meta.Digest: // so the account may be of other pieces
+	case meta.State.Over() && p.rank == 0:
+		return c.upload.Finish(ctx, own.Pieces, meta.Account)
+	case meta.State.Over() || p.rank < 0:
+		return c.upload.Done(ctx, own.Pieces, meta.Account)
+	}
+	return none, err
+}
+
+func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
+	if !p.held.Meta().State.Over() {
+		return
+	}
+	_ = p.held.Save() // for its totals; a round of repairs saves again
+	meta := p.held.Meta()
+	info := meta.Info
+	info.Missing = meta.Lacking()
+	if record != nil {
+		info = record.Info
+	}
+	if !meta.State.Over() || told(meta, info.State) || info.State == recording.Incomplete && !p.final || j.Announce != nil && !j.Announce(ctx, info) {
+		return
+	}
+	if info.State == recording.Ready {
+		j.Log.Info("a recording is ready", "meeting", info.Meeting, "recording", info.ID, "duration", info.Duration, "bytes", info.Bytes)
+	} else {
+		j.Log.Error("a recording is incomplete", "meeting", info.Meeting, "recording", info.ID, "missing", info.Missing.Gaps())
+	}
+	p.held.Update(func(m *replica.Meta) {
+		m.Announced, m.Warned = m.Announced || info.State == recording.Ready, info.State == recording.Incomplete
+	})
+}

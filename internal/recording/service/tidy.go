@@ -1,0 +1,114 @@
+package service
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/bucket"
+	"trunkline/internal/recording/replica"
+)
+
+// A relay reads its copies through at scrubRate bytes a second, and then rests.
+const (
+	scrubRate = 2 << 20
+	scrubRest = time.Minute
+)
+
+// scrub finds the pieces that have rotted while another copy still has them. Its first pass reads only their heads.
+func (s *Service) scrub() {
+	for through := false; s.stopping.Err() == nil; through = sleep(s.stopping, scrubRest) {
+		for _, j := range s.allJobs() {
+			if held := j.held.Load(); held != nil && s.stopping.Err() == nil {
+				j.check(held, through)
+			}
+		}
+	}
+}
+
+func (j *job) check(held *replica.Replica, through bool) {
+	own, _ := held.Changes(replica.Cursor{}) // the copy notes what it has lost
+	wake(j.woken)
+	for _, piece := range own.Pieces {
+		if !through || j.held.Load() != held || !sleep(j.stopping, time.Duration(piece.Bytes)*time.Second/scrubRate) {
+			break
+		}
+		if _, err := held.Piece(piece.Window); err != nil {
+			wake(j.woken)
+		}
+	}
+	if held.Meta().State.Over() {
+		held.Unload()
+	}
+}
+
+// markOf is the bucket.Record.Cluster of what is made under a key.
+func markOf(key cluster.Key) string {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte("the maker of a recording"))
+	return hex.EncodeToString(mac.Sum(nil)[:8])
+}
+
+// foreign reports whether another cluster has put a recording into the bucket.
+// The ledger's note outlasts a change of key, and the mark outlasts the loss of every disk.
+func (s *Service) foreign(record bucket.Record) bool {
+	return record.Cluster != "" && !s.Moderation.Noted(record.Meeting, record.ID) &&
+		!slices.ContainsFunc(s.Keys(), func(key cluster.Key) bool { return markOf(key) == record.Cluster })
+}
+
+// record is the bucket's, unless it is foreign.
+func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Record, error) {
+	record, err := s.Bucket.Record(ctx, info)
+	if s.foreign(record) {
+		return bucket.Record{}, recording.ErrNotFound
+	}
+	return record, err
+}
+
+// Purge removes a deleted recording from the bucket. Its holders see to their disks.
+func (s *Service) Purge(ctx context.Context, meeting, id string) error {
+	if s.Bucket == nil {
+		return nil
+	}
+	info := recording.Info{Meeting: meeting, ID: id}
+	if !s.Moderation.Noted(meeting, id) {
+		record, err := s.Bucket.Record(ctx, info)
+		if s.foreign(record) || err != nil && !errors.Is(err, recording.ErrNotFound) && !errors.Is(err, bucket.ErrDamaged) {
+			return err
+		}
+	}
+	return s.Bucket.Delete(ctx, info)
+}
+
+// purgeUploads is for a holder, whose last puts the store may carry out after they were given up.
+func (s *Service) purgeUploads(info recording.Info) {
+	for wait := time.Duration(0); wait < 2*shift && sleep(s.stopping, wait); wait = 4*wait + steadily {
+		_ = s.Purge(s.stopping, info.Meeting, info.ID) // or the next sweep does, and warns
+	}
+}
+
+// sweep has one relay clear the bucket of what has gone, every hour.
+func (s *Service) sweep() {
+	for wait := time.Minute; s.Bucket != nil && sleep(s.stopping, wait); wait = time.Hour {
+		s.look()
+		reach := s.reach.Load()
+		if reach.relays[0].ID != s.Self {
+			continue
+		}
+		folders, err := s.Bucket.Folders(s.stopping, "")
+		for _, info := range folders {
+			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
+				err = errors.Join(err, s.Purge(s.stopping, info.Meeting, info.ID))
+			}
+		}
+		if err != nil && s.stopping.Err() == nil {
+			s.Log.Warn("the bucket was not cleared of old recordings", "error", err)
+		}
+	}
+}
