@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 
 	"trunkline/internal/base/media"
@@ -65,6 +66,24 @@ func (m *meeting) hold(now mono.Time) {
 		}
 	}
 	m.curtain.held++
+}
+
+// floor is the speaker, also behind the curtain.
+func (m *meeting) floor() protocol.SourceID {
+	return cmp.Or(m.curtain.floor.Source, m.directory.Floor)
+}
+
+// dated gives publications the dates that they are listed with, also behind the curtain.
+func (m *meeting) dated(publications []protocol.Publication) []protocol.Publication {
+	publications = slices.Clone(publications)
+	for i, p := range publications {
+		listed := m.curtain.sources.Get(p.Source)
+		if e := m.directory.Find(p.Source); e != nil && e.Listed {
+			listed = e.SourceChanged
+		}
+		publications[i].Since = listed.Since
+	}
+	return publications
 }
 
 // release undoes hold.
@@ -139,7 +158,7 @@ func (c *Client) enter(now mono.Time, room *meeting, publications []protocol.Pub
 	c.outbox.Send(notice.New(protocol.Message{Type: protocol.Floor}))
 	c.meeting, c.member = room, room.directory.AdmitFrom(now, member)
 	if c.publisher != nil {
-		c.publisher.Move(now, room.directory, publications)
+		c.publisher.Move(now, room.directory, left.dated(publications), left.floor())
 	}
 	c.subscriber.Move(now, room.video, c.member, room.sound)
 	member.GiveUpPins()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
 
@@ -31,5 +33,35 @@ func TestWhatASlowLineHeldUpBackstageDoesNotGoLive(t *testing.T) {
 		}
 		s.run(time.Second)
 		s.wantPassed(string(kind), 60, 61)
+	}
+}
+
+func TestASpeakerTakesFloorAndDateBackstageWhoeverIsMovedFirst(t *testing.T) {
+	for _, viewerFirst := range []bool{false, true} {
+		w := newWorld(t)
+		viewer, camera := w.addViewer(viewerSession(1), netem.Shape{}), w.addCamera(1, 1)
+		w.run(time.Second)
+		listed := w.directory[1]
+		listed.Since = 1234
+		w.shard.Handle(w.now, listed)
+		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+
+		var since uint64
+		claimed := false
+		w.request = func(request feed.Request) {
+			switch r := request.(type) {
+			case feed.Publish:
+				since = r.Since
+			case feed.TakeFloor:
+				claimed = r.Source == media.KeyOf(media.BackstageOf(room), 1)
+			}
+		}
+		if viewerFirst {
+			viewer.client.SetPhase(w.now, media.Held, nil)
+		}
+		camera.client.SetPhase(w.now, media.Rehearsing, []protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1}})
+		if w.run(2 * time.Second); !claimed || since != 1234 {
+			t.Errorf("viewer first: %t. Backstage it claims the floor: %t, with the date %d", viewerFirst, claimed, since)
+		}
 	}
 }

@@ -85,7 +85,7 @@ export class Home {
     this.transport = transport;
     transport.counts = () => door.line.takeCounts();
     this.#onchange = onchange;
-    if (door.hello.reason !== "overloaded") this.#noteStanding(door.hello); // from a stranded last resort the search goes on
+    if (door.hello.reason !== "overloaded" && door.hello.reason !== "full") this.#noteStanding(door.hello); // from a stranded last resort the search goes on
     void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Home } from "../src/home.js";
 import { Line } from "../src/line.js";
 import { Relays } from "../src/relays.js";
 import { Search } from "../src/search.js";
@@ -32,6 +33,10 @@ test("a client resumes on the full relay that has its place", async () => {
   await assert.rejects(search.find("placing", signal), { reason: "full" });
   search.heldOn = "east-2";
   for (const state of ["moving", "doubted", "homeless"]) assert.equal((await search.find(state, signal)).relay.name, "east-2");
+  const home = new Home(await search.find("moving", signal), { close() {} }, undefined, () => {}, () => {});
+  const { healthy } = home;
+  home.close();
+  assert.ok(healthy, "it moves on from there");
 });
 
 test("each of a burst of requests is answered, and too few are sent for the relay to hang up", async () => {

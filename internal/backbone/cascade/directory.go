@@ -83,6 +83,7 @@ type listing struct {
 	census
 	pin     countedPin
 	vacated choice // see meeting.vacated
+	mislaid choice // see meeting.mislaid
 }
 
 // driftsTo reports whether next differs only in rates, and in none by more than half. Every keyframe

@@ -131,6 +131,24 @@ func (a *arbiter) adoptVacated(now mono.Time, m *meeting, claim choice) {
 	}
 }
 
+// mislaid is the newest claim, if its source has resumed on a relay that never heard of it.
+func (m *meeting) mislaid() choice {
+	if speaker := m.entries.Get(entryKey{id: uint32(m.floor)}); speaker == nil || speaker.floorAt == m.claim.at {
+		return choice{}
+	}
+	return m.claim
+}
+
+// adoptMislaid has a source whose home this is carry such a claim again.
+func (a *arbiter) adoptMislaid(now mono.Time, m *meeting, claim choice) {
+	if !claim.after(m.claim) {
+		return
+	}
+	if e := a.ownEntry(media.KeyOf(m.name, claim.source)); e != nil {
+		a.writeClaim(now, e, claim.at)
+	}
+}
+
 // rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
 func (a *arbiter) rejudgeFloor(now mono.Time, m *meeting) {
 	m.claim = choice{}

@@ -154,6 +154,7 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
 	for _, e := range m.entries.All() {
+		n.adoptMislaid(now, m, e.mislaid)
 		if e.Encoder && e.state == live && e.home == n.Mesh.Self() {
 			n.tendEncoder(now, e)
 		}

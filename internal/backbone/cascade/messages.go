@@ -57,6 +57,8 @@ const (
 	entryUnsure
 	entryAway
 	entryTold
+	entryMislaidAt
+	entryMislaidSource
 )
 
 const (

@@ -96,3 +96,17 @@ func TestASpeakerWhoseCameraEndsAndReturnsInACutHasTheFloorNowhere(t *testing.T)
 		w.expectFloor(0, 4*time.Second, "a0", "a1", "b0", "b1")
 	}
 }
+
+func TestASpeakerWhoResumesWhereNobodyKnewOfTheClaimKeepsTheFloorEverywhere(t *testing.T) {
+	w := newWorld(t, []int{1, 3}, "ab")
+	w.relays["a0"].camera(meeting, 1, 1)
+	w.relays["a0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 1)})
+	w.relays["b0"].camera(meeting, 2, 1)
+	w.run(time.Second)
+	w.relays["b0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	w.run(time.Second)
+	next := w.inland(1)[len(w.inland(1))-1]
+	w.relays["b0"].down = true
+	next.camera(meeting, 2, 2)
+	w.expectFloor(2, 5*time.Second, "a0", next.Name)
+}

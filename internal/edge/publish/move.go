@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 
 // Move ends the client's sources, and publishes these in another room. They start there as after a mute, so with no packet from before.
 // One that had the floor takes it along.
-func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications []protocol.Publication) {
-	floor, publications := pub.Meeting.Floor, slices.Clone(publications)
+func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications []protocol.Publication, floor protocol.SourceID) {
+	publications = slices.Clone(publications)
 	for _, t := range pub.tracks {
 		for _, u := range t.uplinks {
 			if t.announced && t.source.Kind != media.Screen { // which may repeat a slide under an old timestamp
@@ -22,7 +23,7 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 			}
 		}
 		if i := slices.IndexFunc(publications, func(p protocol.Publication) bool { return p.Source == t.source.ID }); i >= 0 {
-			publications[i].Since, publications[i].Layers = t.source.Since, t.stated
+			publications[i].Since, publications[i].Layers = cmp.Or(t.source.Since, publications[i].Since), t.stated
 		}
 	}
 	pub.Publish(nil)

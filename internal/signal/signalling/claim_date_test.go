@@ -50,3 +50,14 @@ func TestARestatedClaimIsNoYoungerForHavingBeenDelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMicrophoneCannotHaveTheFloor(t *testing.T) {
+	offer := must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.Opus, Layers: 1}}}))
+	w, _ := resumingWorld(t, session.State{})
+	entry := must(token.Issue(cluster.Key{}, token.Claims{Meeting: "m", Subject: "ada", Role: token.Speaker, Expires: epoch.AddDate(1, 0, 0)}))
+	p := w.joinWith(protocol.Message{Token: entry, Offer: offer.SDP, Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Microphone}}})
+	s := p.conn.session
+	s.media = datingMedia{s.media, new(mono.Time), new(uint64)}
+	p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.TakeFloor, ID: 2, Source: s.identify(s.state.Publications)[0].Source}})
+	p.want(2, protocol.BadRequest)
+}

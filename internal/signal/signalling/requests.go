@@ -90,10 +90,10 @@ func (s *clientSession) takeFloor(m request) *refusal {
 		return &refusal{protocol.Forbidden, "this token's role may not take the floor"}
 	}
 	wanted := func(p protocol.Publication) bool {
-		return p.Source == m.Source || (m.Source == 0 && p.Kind == protocol.Camera)
+		return p.Source == m.Source && (p.Kind == protocol.Camera || p.Kind == protocol.Screen) || m.Source == 0 && p.Kind == protocol.Camera
 	}
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
-		return badRequest("publish a camera, or name a source of this session, to take the floor")
+		return badRequest("publish a camera, or name a camera or screen of this session, to take the floor")
 	}
 	s.media.TakeFloor(m.readAt, m.Source, s.claimAge(m), m.Claim)
 	s.conn.ack(m.ID)
