@@ -9,9 +9,9 @@
 ffmpeg can listen by itself. But it cannot refuse a second caller with a reason, or replace a dead one, and conda-forge's build has no SRT. So gortmplib and gosrt listen.
 RTMP messages become FLV tags unchanged, so ffmpeg alone decides which codecs work.
 
-## One pipe back
+## Keeping the tracks together
 
-ffmpeg writes all four tracks into one Matroska stream, in order of time. The client dates sound and pictures by when they are written, so one pacer keeps them together. With a pipe for each track, the picture would lag by the encoder's delay.
+The client dates sound and pictures by when they are written, so one pacer keeps them together. At first one ffmpeg also wrote all four tracks into one stream. That made [each wait for the other](bug-a-feeds-tracks-wait-for-each-other.md).
 
 ## The codec
 

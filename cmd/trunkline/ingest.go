@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,7 +66,7 @@ func (c *ingestCommand) Run(ctx context.Context, out io.Writer) error {
 	publisher := &ingest.Publisher{
 		FFmpeg: program, Top: top, Log: slog.Default(),
 		Join: func(ctx context.Context, config client.Config) (*client.Client, error) {
-			config.Relays, config.Token = c.URL, c.Token
+			config.Relays, config.Token = slices.Concat(c.URL, config.Relays), c.Token
 			return client.Join(ctx, config)
 		},
 	}

@@ -9,9 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"trunkline/client"
 	"trunkline/internal/base/matroska"
-	"trunkline/internal/sys/ffmpeg"
+	"trunkline/protocol"
 )
 
 // encoders has each codec's colour matrix and options. libvpx gets one thread, since its threads spin while they wait.
@@ -28,12 +30,32 @@ type Quality struct {
 	Codec client.Codec
 }
 
-// packet is a frame of the layer that track numbers, or after those a packet of sound.
+// kind is one of a feed's two tracks.
+type kind int
+
+const (
+	picture kind = iota
+	sound
+	kinds
+)
+
+func (k kind) other() kind { return 1 - k }
+
+var errNoTrack = [kinds]error{picture: errors.New("the feed has no picture"), sound: errors.New("the feed has no sound")}
+
+const (
+	soundTrack   = protocol.LayerCount
+	soundPacket  = 20 * time.Millisecond
+	soundOptions = "-map 0:a:0 -af aresample=48000:async=1000 -ac 2 -c:a libopus -b:a 96k"
+	// output is Matroska, with each packet in a cluster of its own so that none waits.
+	output = "-f matroska -live 1 -cluster_size_limit 0 -cluster_time_limit 0 -flush_packets 1 pipe:1"
+)
+
+// packet is a frame of the layer that track numbers, or a packet of the soundTrack.
 type packet struct {
-	track   int
-	at      time.Duration
-	arrived time.Time
-	data    []byte
+	track int
+	at    time.Duration
+	data  []byte
 }
 
 // fit scales a picture down into a 16:9 box, with square pixels and even sides.
@@ -41,7 +63,7 @@ func fit(height int) string {
 	return fmt.Sprintf("scale=w='max(2,2*trunc(min(%d,min(ih,%d)*dar+0.5)/2))':h='max(2,2*round(ow/dar/2))':flags=bilinear", height*16/9, height)
 }
 
-// options make ffmpeg write Matroska, with each packet in a cluster of its own so that none waits.
+// options make the three layers.
 func (q Quality) options() []string {
 	const jitter = 0.85 // of a frame's time, which timestamps may be early by
 	graph := fmt.Sprintf("[0:V:0]yadif=deint=interlaced,select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%f)',", jitter/float64(q.FPS)) +
@@ -49,26 +71,41 @@ func (q Quality) options() []string {
 		"[rest]" + fit(360) + ",split[medium][least];[least]" + fit(180) + "[low]"
 	// ffmpeg takes no request for a keyframe, so there is always one within a second.
 	return append([]string{"-filter_complex", graph}, strings.Fields(fmt.Sprintf(`
-		-map [low] -map [medium] -map [high] -map 0:a:0? -fps_mode:v vfr -enc_time_base:v 1:1000
+		-map [low] -map [medium] -map [high] -fps_mode:v vfr -enc_time_base:v 1:1000
 		%[2]s -g 1000 -force_key_frames:v expr:isnan(prev_forced_t)+gte(t,prev_forced_t+0.99)
 		-b:v:0 150k -bufsize:v:0 150k -b:v:1 500k -bufsize:v:1 500k -b:v:2 %[1]dk -bufsize:v:2 %[1]dk
 		-minrate:v:0 150k -maxrate:v:0 150k -minrate:v:1 500k -maxrate:v:1 500k -minrate:v:2 %[1]dk -maxrate:v:2 %[1]dk
-		-af aresample=48000:async=1000 -ac 2 -c:a libopus -b:a 96k
-		-f matroska -live 1 -cluster_size_limit 0 -cluster_time_limit 0 -max_interleave_delta 1000000 -flush_packets 1 pipe:1`, q.Kbps, encoders[q.Codec].options))...)
+		-max_interleave_delta 1000000`, q.Kbps, encoders[q.Codec].options))...)
 }
 
-// encode runs ffmpeg until the feed ends.
-func encode(ctx context.Context, program ffmpeg.Program, feed Feed, top Quality, packets chan<- packet) error {
-	err := program.Run(ctx, slices.Concat(feed.options, top.options()), feed.stream, func(output io.Reader) error {
-		return matroska.Read(output, func(b matroska.Block) {
-			select {
-			case packets <- packet{track: b.Track - 1, at: b.At, arrived: time.Now(), data: b.Data}:
-			case <-ctx.Done():
-			}
-		})
+// encode runs ffmpeg on one track of an input, until that ends. The stream may be nil.
+func (p *Publisher) encode(ctx context.Context, k kind, input []string, stream io.ReadCloser, to chan<- packet) error {
+	options, first := p.Top.options(), 0
+	if k == sound {
+		options, first = strings.Fields(soundOptions), soundTrack
+	}
+	err := p.FFmpeg.Run(ctx, slices.Concat(input, options, strings.Fields(output)), stream, func(from io.Reader) error {
+		return matroska.Read(from, func(b matroska.Block) { give(ctx, to, packet{first + b.Track - 1, b.At, b.Data}) })
 	})
 	if err != nil && strings.Contains(err.Error(), "matches no streams") {
-		return errors.New("the feed has no picture")
+		return errNoTrack[k]
 	}
 	return err
+}
+
+func give(ctx context.Context, to chan<- packet, next packet) {
+	select {
+	case to <- next:
+	case <-ctx.Done():
+	}
+}
+
+// produce runs a source of packets in a group. The channel is closed when that returns.
+func produce(group *errgroup.Group, room int, source func(chan<- packet) error) <-chan packet {
+	packets := make(chan packet, room)
+	group.Go(func() error {
+		defer close(packets)
+		return source(packets)
+	})
+	return packets
 }

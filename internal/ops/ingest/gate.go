@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 const (
 	// yieldAfter is the silence after which an encoder gives way to another, which is mostly itself on a new connection.
 	yieldAfter = 1500 * time.Millisecond
-	// idleTimeout ends a connection that sends nothing.
+	// idleTimeout ends a connection that sends no media.
 	idleTimeout = 10 * time.Second
 )
 
@@ -29,7 +31,7 @@ var (
 type Gate struct {
 	key   string
 	log   *slog.Logger
-	feeds chan Feed
+	feeds chan *live
 	// refusals keeps an encoder that calls again at once from filling the log.
 	refusals rate.Sometimes
 
@@ -37,10 +39,9 @@ type Gate struct {
 	onAir *encoder
 }
 
-// encoder is an admitted connection. Writes go to ffmpeg.
+// encoder is an admitted connection.
 type encoder struct {
 	gate   *Gate
-	pipe   *io.PipeWriter
 	hangUp context.CancelFunc
 	// silentSince is zero during a write, which waits for ffmpeg and not for the encoder. The gate's lock guards it.
 	silentSince time.Time
@@ -51,7 +52,7 @@ type encoder struct {
 
 // NewGate returns a gate with no listeners.
 func NewGate(key string, log *slog.Logger) *Gate {
-	return &Gate{key: key, log: log, feeds: make(chan Feed), refusals: rate.Sometimes{Interval: time.Second}}
+	return &Gate{key: key, log: log, feeds: make(chan *live), refusals: rate.Sometimes{Interval: time.Second}}
 }
 
 func (g *Gate) opens(key string) bool {
@@ -67,7 +68,7 @@ func (g *Gate) admit(ctx context.Context, from net.Addr, hasKey bool) (context.C
 	case !hasKey:
 		err = errWrongKey
 	case old == nil:
-	case old.silentSince.IsZero() || time.Since(old.silentSince) < yieldAfter:
+	case old.silence() < yieldAfter:
 		err = errBusy
 	default:
 		old.hangUp()
@@ -76,25 +77,65 @@ func (g *Gate) admit(ctx context.Context, from net.Addr, hasKey bool) (context.C
 		g.refusals.Do(func() { g.log.Warn("refused an encoder", "from", from, "error", err) })
 		return nil, nil, err
 	}
-	g.log.Info("on air", "from", from)
+	g.log.Info("an encoder has connected", "from", from)
 	ctx, hangUp := context.WithCancel(ctx)
 	g.onAir = &encoder{gate: g, hangUp: hangUp, silentSince: time.Now()}
 	return ctx, g.onAir, nil
 }
 
-// carry publishes what receive writes, and then frees the air.
-func (e *encoder) carry(ctx context.Context, options []string, receive func(io.Writer) error) {
+// carry publishes what receive gives to a splitter, and then frees the air. receive must return when the context ends.
+func (e *encoder) carry(ctx context.Context, receive func(*splitter) error) {
 	defer e.leave()
-	stream, pipe := io.Pipe()
-	e.pipe = pipe
-	context.AfterFunc(ctx, func() { _ = pipe.Close() })
+	feed := &live{[kinds]chan part{make(chan part), make(chan part)}, e.hangUp}
 	select {
-	case e.gate.feeds <- Feed{options: append(options, "-i", "pipe:0"), stream: stream}:
-		if err := receive(e); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrClosedPipe) && ctx.Err() == nil {
-			e.gate.log.Warn("lost the encoder", "error", err)
-		}
+	case e.gate.feeds <- feed:
 	case <-ctx.Done():
+		return
 	}
+	go e.watch(ctx)
+	tracks := splitter{begin: func(k kind, options []string) io.WriteCloser {
+		stream, pipe := io.Pipe()
+		// Each thread of a decoder holds a frame back.
+		next := part{slices.Concat(options, strings.Fields("-copyts -threads 4 -i pipe:0")), stream}
+		e.wait(func() {
+			select {
+			case feed.parts[k] <- next:
+			case <-ctx.Done():
+				_ = stream.Close()
+			}
+		})
+		return partWriter{pipe, e}
+	}}
+	if err := receive(&tracks); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		e.gate.log.Warn("lost the encoder", "error", err)
+	}
+	for k := range kinds {
+		tracks.end(k)
+		close(feed.parts[k])
+	}
+}
+
+// watch hangs up on an encoder that sends no media, whatever else keeps its connection alive.
+func (e *encoder) watch(ctx context.Context) {
+	for silence := time.Duration(0); silence < idleTimeout; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(idleTimeout - silence):
+		}
+		e.gate.mu.Lock()
+		silence = e.silence()
+		e.gate.mu.Unlock()
+	}
+	e.gate.log.Warn("the encoder sends no picture and no sound, so it is cut off")
+	e.hangUp()
+}
+
+func (e *encoder) silence() time.Duration {
+	if e.silentSince.IsZero() {
+		return 0
+	}
+	return time.Since(e.silentSince)
 }
 
 func (e *encoder) leave() {
@@ -106,10 +147,21 @@ func (e *encoder) leave() {
 	}
 }
 
-func (e *encoder) Write(data []byte) (int, error) {
+type partWriter struct {
+	*io.PipeWriter
+	from *encoder
+}
+
+func (w partWriter) Write(data []byte) (n int, err error) {
+	w.from.wait(func() { n, err = w.PipeWriter.Write(data) })
+	return n, err
+}
+
+// wait does what may have to wait for ffmpeg.
+func (e *encoder) wait(step func()) {
 	began := time.Now()
 	e.setSilentSince(time.Time{})
-	n, err := e.pipe.Write(data)
+	step()
 	e.setSilentSince(time.Now())
 	e.waited += time.Since(began)
 	if span := time.Since(e.waitedSince); span > idleTimeout {
@@ -118,7 +170,6 @@ func (e *encoder) Write(data []byte) (int, error) {
 		}
 		e.waited, e.waitedSince = 0, time.Now()
 	}
-	return n, err
 }
 
 func (e *encoder) setSilentSince(when time.Time) {

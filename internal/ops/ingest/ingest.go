@@ -1,16 +1,18 @@
 // Package ingest sends a studio's feed into a meeting. It takes RTMP, SRT or a file, has ffmpeg encode three layers of
 // H.264 or VP8 with Opus, and publishes those as an ordinary client.
 //
-// Each feed has its own ffmpeg and its own session, so an encoder may come back with other settings. One feed is on air
+// Each feed has its own session, so an encoder may come back with other settings. One feed is on air
 // at a time. A second encoder is refused, unless the first has gone silent.
+//
+// The picture and the sound each have their own ffmpeg, since one for both waits for a track that is empty, late or slow.
 package ingest
 
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,52 +25,50 @@ import (
 	"trunkline/protocol"
 )
 
-const (
-	// maxHold is how long a packet may wait for its time. It evens out the bursts of TCP and of the encoder.
-	maxHold = 300 * time.Millisecond
-	// queueLength is far more packets than maxHold has.
-	queueLength = 1024
-	// requestTimeout bounds a request to the relays.
-	requestTimeout = 5 * time.Second
-)
+// requestTimeout bounds a request to the relays.
+const requestTimeout = 5 * time.Second
 
-// Feed is one programme: a file, or the bytes of a container.
-type Feed struct {
-	options []string // ffmpeg's, up to and including the input
-	stream  io.ReadCloser
-}
-
-// File is a file that ffmpeg can read, played at its own pace.
-func File(path string, loop bool) Feed {
-	options := []string{"-re", "-protocol_whitelist", "file", "-i", "file:" + path}
-	if loop {
-		options = append([]string{"-stream_loop", "-1"}, options...)
-	}
-	return Feed{options: options}
+// Feed is one programme: a file, or what an encoder sends.
+type Feed interface {
+	// play gives each packet when it is due, until the feed ends.
+	play(ctx context.Context, p *Publisher, due chan<- packet) error
 }
 
 // Publisher sends feeds into one meeting.
 type Publisher struct {
 	FFmpeg ffmpeg.Program
 	Top    Quality
-	// Join is client.Join, with the relays and the token filled in.
+	// Join is client.Join, with the token filled in, and the operator's relays put first.
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
+
+	relays []string // that the last session knew of
 }
 
-func (p *Publisher) join(ctx context.Context) (*client.Client, error) {
-	return p.Join(ctx, client.Config{
-		SendOnly: true,
-		Tracks:   []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
+func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
+	c, err := p.Join(ctx, client.Config{
+		Relays: p.relays, Again: again, SendOnly: true,
+		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
 				p.Log.Warn("lost the relay, and looking for another", "relay", relay.Name, "error", lost)
 			}
 		},
 	})
+	if err == nil {
+		p.learn(c)
+	}
+	return c, err
 }
 
-func leave(ctx context.Context, c *client.Client) {
+func (p *Publisher) learn(c *client.Client) {
+	if known := c.Relays(); known != nil {
+		p.relays = known
+	}
+}
+
+func (p *Publisher) leave(ctx context.Context, c *client.Client) {
+	p.learn(c)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	_ = c.Leave(ctx) // or else the session expires
@@ -76,28 +76,33 @@ func leave(ctx context.Context, c *client.Client) {
 
 // Check joins and leaves, so that a wrong address or token shows before the programme begins.
 func (p *Publisher) Check(ctx context.Context) error {
-	c, err := p.join(ctx)
+	c, err := p.join(ctx, false)
 	if err == nil {
-		leave(ctx, c)
+		p.leave(ctx, c)
 	}
 	return err
 }
 
 // Publish sends a feed until it ends.
 func (p *Publisher) Publish(ctx context.Context, feed Feed) error {
-	c, err := p.join(ctx)
+	c, err := p.join(ctx, false)
 	if err != nil {
 		return err
 	}
-	defer leave(ctx, c)
-	packets := make(chan packet, queueLength)
 	group, running := errgroup.WithContext(ctx)
-	go takeFreeFloor(running, c)
-	group.Go(func() error {
-		defer close(packets)
-		return encode(running, p.FFmpeg, feed, p.Top, packets)
+	due := produce(group, 0, func(to chan<- packet) error { return feed.play(running, p, to) })
+	group.Go(func() (err error) {
+		for err == nil {
+			err = p.send(running, c, due)
+			p.leave(ctx, c)
+			if refused, is := errors.AsType[*client.RefusedError](err); !is || refused.Reason != protocol.Ended {
+				break
+			}
+			p.Log.Warn("the session has expired, so the feed begins another")
+			c, err = p.join(running, true)
+		}
+		return err
 	})
-	group.Go(func() error { return send(c, packets) })
 	return group.Wait()
 }
 
@@ -110,7 +115,7 @@ func (p *Publisher) Serve(ctx context.Context, gate *Gate) error {
 			return ctx.Err()
 		case feed := <-gate.feeds:
 			err := p.Publish(ctx, feed)
-			_ = feed.stream.Close() // which tells the encoder
+			feed.hangUp()
 			if refused, is := errors.AsType[*client.RefusedError](err); ctx.Err() != nil || is && slices.Contains(final, refused.Reason) {
 				return err
 			}
@@ -122,32 +127,29 @@ func (p *Publisher) Serve(ctx context.Context, gate *Gate) error {
 	}
 }
 
-// send writes packets in the order and at the pace of their timestamps, which keeps the sound with the picture.
-func send(c *client.Client, packets <-chan packet) error {
-	var clock playout
-	meter := opuslevel.New(media.Silence)
-	for p := range packets {
-		time.Sleep(time.Until(clock.due(p.at, p.arrived)))
-		var err error
-		if p.track < protocol.LayerCount {
-			err = c.WriteFrame(protocol.Camera, protocol.Layer(p.track), p.at, p.data)
-		} else {
-			err = c.WriteSound(p.at, uint8(meter.Level(mono.Time(p.at), p.data)), p.data)
-		}
-		if err != nil {
-			return err
+// send writes packets until they or the session end.
+func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packet) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go takeFreeFloor(ctx, c)
+	meter, announce := opuslevel.New(media.Silence), sync.OnceFunc(func() { p.Log.Info("on air") })
+	for err == nil {
+		select {
+		case <-c.Done():
+			return c.Err()
+		case next, more := <-due:
+			switch {
+			case !more:
+				return nil
+			case next.track == soundTrack:
+				err = c.WriteSound(next.at, uint8(meter.Level(mono.Time(next.at), next.data)), next.data)
+			default:
+				announce()
+				err = c.WriteFrame(protocol.Camera, protocol.Layer(next.track), next.at, next.data)
+			}
 		}
 	}
-	return nil
-}
-
-// playout maps timestamps to the clock. It shifts only when a packet is late, or would wait longer than maxHold.
-type playout struct{ zero time.Time }
-
-func (p *playout) due(at time.Duration, arrived time.Time) time.Time {
-	due := arrived.Add(min(max(p.zero.Add(at).Sub(arrived), 0), maxHold))
-	p.zero = due.Add(-at)
-	return due
+	return err
 }
 
 // takeFreeFloor puts a silent feed on the stage while nobody else is. One with sound claims the floor as any speaker does.

@@ -67,10 +67,10 @@ func TestOddFeedsBecomeThreeLayers(t *testing.T) {
 		"only sound":         {"sine", "the feed has no picture"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			file := filepath.Join(t.TempDir(), "feed.mkv")
-			must(t, run(t.Context(), program, "-f lavfi -i "+c.source+" -t 2 -c:v libx264 -preset ultrafast -c:a flac "+file, io.Discard))
-			packets := make(chan packet, queueLength)
-			err := encode(t.Context(), program, Feed{options: []string{"-i", file}}, Quality{Height: 1080, Kbps: 2500, FPS: 30, Codec: client.VP8}, packets)
+			path := filepath.Join(t.TempDir(), "feed.mkv")
+			must(t, run(t.Context(), program, "-f lavfi -i "+c.source+" -t 2 -c:v libx264 -preset ultrafast -c:a flac "+path, io.Discard))
+			packets := make(chan packet, 1024)
+			err := file{path: path}.encode(t.Context(), &Publisher{FFmpeg: program, Top: Quality{Height: 1080, Kbps: 2500, FPS: 30, Codec: client.VP8}}, packets)
 			close(packets)
 			var sizes [3]string
 			var counts, keyframes [4]int

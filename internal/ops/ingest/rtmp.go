@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"path"
@@ -20,8 +21,9 @@ import (
 const (
 	// maxConnections keeps those who have shown no key yet from using up the descriptors.
 	maxConnections = 256
-	// flvHeader announces sound and pictures, and ends with the size of no previous tag.
-	flvHeader = "FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00"
+	// maxOpening bounds what they may send. Its first handshakeSize bytes are C0, C1 and C2.
+	maxOpening    = 1 << 20
+	handshakeSize = 1 + 2*1536
 )
 
 // ServeRTMP takes encoders that publish to any path that ends with the key. It closes the listener when the context ends.
@@ -39,7 +41,11 @@ func (g *Gate) ServeRTMP(ctx context.Context, listener net.Listener) error {
 
 func (g *Gate) takeRTMP(ctx context.Context, socket net.Conn) {
 	defer func() { _ = socket.Close() }()
-	conn := &gortmplib.ServerConn{RW: socket}
+	var opening bytes.Buffer
+	conn := &gortmplib.ServerConn{RW: struct {
+		io.Reader
+		io.Writer
+	}{io.TeeReader(io.LimitReader(socket, maxOpening), &opening), socket}}
 	if socket.SetDeadline(time.Now().Add(idleTimeout)) != nil || conn.Initialize() != nil || conn.AcceptConn() != nil {
 		return
 	}
@@ -49,15 +55,13 @@ func (g *Gate) takeRTMP(ctx context.Context, socket net.Conn) {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	// FLV does not list its tracks, so ffmpeg waits this many microseconds to learn that there is no sound.
-	admitted.carry(ctx, []string{"-f", "flv", "-analyzeduration", "2000000", "-fpsprobesize", "5"}, func(to io.Writer) error {
-		if err := conn.AcceptAction(); err != nil {
+	admitted.carry(ctx, func(to *splitter) error {
+		if err := errors.Join(socket.SetDeadline(time.Time{}), conn.AcceptAction()); err != nil {
 			return err
 		}
-		return writeFLV(to, func() (message.Message, error) {
-			_ = socket.SetDeadline(time.Now().Add(idleTimeout)) // the read fails too
-			return conn.Read()
-		})
+		// The library's connection parses each message, and knows few codecs. A plain reader needs all chunks from the first.
+		opening.Next(handshakeSize)
+		return readMessages(io.MultiReader(&opening, socket), conn.Write, to)
 	})
 }
 
@@ -68,43 +72,36 @@ func refusal(why error) message.Message {
 	return &message.CommandAMF0{ChunkStreamID: statusChunkStream, MessageStreamID: firstStream, Name: "onStatus", Arguments: []any{nil, status}}
 }
 
-// writeFLV makes a tag of each message of sound or pictures, so any codec passes that ffmpeg knows.
-func writeFLV(to io.Writer, next func() (message.Message, error)) error {
-	// The library gives the bytes of a message only by writing it.
-	var chunks bytes.Buffer
-	counted := bytecounter.NewReadWriter(&chunks)
-	writer := message.NewWriter(counted, counted.Writer, false)
-	reader := rawmessage.NewReader(counted, counted.Reader, func(uint32) error { return nil })
-	tag := []byte(flvHeader)
+// readMessages passes on sound and pictures, and follows the messages that control the chunk stream.
+func readMessages(chunks io.Reader, reply func(message.Message) error, to *splitter) error {
+	counted := bytecounter.NewReader(chunks)
+	reader := rawmessage.NewReader(counted, counted, func(count uint32) error { return reply(&message.Acknowledge{Value: handshakeSize + count}) })
 	for {
-		parsed, err := next()
+		m, err := reader.Read()
 		if err != nil {
 			return err
 		}
-		switch parsed.(type) {
-		case *message.Audio, *message.AudioExSequenceStart, *message.AudioExMultichannelConfig, *message.AudioExCodedFrames,
-			*message.Video, *message.VideoExSequenceStart, *message.VideoExCodedFrames, *message.VideoExFramesX:
+		var fields [6]byte
+		copy(fields[:], m.Body)
+		switch value := binary.BigEndian.Uint32(fields[:]); message.Type(m.Type) {
+		case message.TypeVideo:
+			to.writeFLV(picture, m.Timestamp, m.Body)
+		case message.TypeAudio:
+			to.writeFLV(sound, m.Timestamp, m.Body)
+		case message.TypeSetChunkSize:
+			err = reader.SetChunkSize(max(1, value))
+		case message.TypeAbortMessage:
+			reader.AbortChunkStream(value)
+		case message.TypeSetWindowAckSize:
+			reader.SetWindowAckSize(value)
+		case message.TypeUserControl:
+			if message.UserControlType(value>>16) == message.UserControlTypePingRequest {
+				err = reply(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(fields[2:])})
+			}
 		default:
-			continue
 		}
-		if err := writer.Write(parsed); err != nil {
-			return err
-		}
-		raw, err := reader.Read()
 		if err != nil {
 			return err
 		}
-		if _, err := to.Write(appendTag(tag, raw)); err != nil {
-			return err
-		}
-		tag = nil
 	}
-}
-
-func appendTag(dst []byte, m *rawmessage.Message) []byte {
-	start, ms := len(dst), uint32(m.Timestamp.Milliseconds())
-	dst = binary.BigEndian.AppendUint32(dst, uint32(m.Type)<<24|uint32(len(m.Body)))
-	dst = binary.BigEndian.AppendUint32(dst, ms<<8|ms>>24) // the highest byte comes last
-	dst = append(append(dst, 0, 0, 0), m.Body...)
-	return binary.BigEndian.AppendUint32(dst, uint32(len(dst)-start))
 }

@@ -52,10 +52,45 @@ func (e *encoder) takeSRT(ctx context.Context, request srt.ConnRequest) {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	// A caller may begin long before a keyframe. ffmpeg looks no further than the first.
-	options := strings.Fields("-f mpegts -scan_all_pmts 0 -analyzeduration 15000000 -probesize 100000000 -fpsprobesize 5")
-	e.carry(ctx, options, func(to io.Writer) error {
-		_, err := io.Copy(to, conn)
-		return err
-	})
+	buffered := readAheadOf(ctx, conn)
+	e.carry(ctx, func(to *splitter) error { return to.writeTS(ctx, buffered) })
+}
+
+// backlog is what a caller has sent while ffmpeg was busy. The library holds only 1,024 packets, and drops the rest in silence.
+type backlog struct {
+	packets chan []byte
+	err     error // why packets was closed
+	rest    []byte
+}
+
+func readAheadOf(ctx context.Context, conn io.Reader) *backlog {
+	const packets = 1 << 15 // half a minute at 10 Mbps
+	b := &backlog{packets: make(chan []byte, packets)}
+	go func() {
+		defer close(b.packets)
+		for b.err == nil {
+			packet := make([]byte, srt.MAX_MSS_SIZE)
+			n, err := conn.Read(packet)
+			select {
+			case b.packets <- packet[:n]:
+				b.err = err
+			case <-ctx.Done():
+				b.err = ctx.Err()
+			}
+		}
+	}()
+	return b
+}
+
+func (b *backlog) Read(into []byte) (int, error) {
+	if len(b.rest) == 0 {
+		packet, more := <-b.packets
+		if !more {
+			return 0, b.err
+		}
+		b.rest = packet
+	}
+	n := copy(into, b.rest)
+	b.rest = b.rest[n:]
+	return n, nil
 }

@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// readAhead is how many packets of a file are encoded before their time. They cover the start of a loop's next round.
+const readAhead = 128
+
+type file struct {
+	path string
+	loop bool
+}
+
+// File is a file that ffmpeg can read, played at its own pace.
+func File(path string, loop bool) Feed { return file{path, loop} }
+
+// play goes by the timestamps alone, and the pipes hold ffmpeg back. Its own pacing fails once a track has ended.
+func (f file) play(ctx context.Context, p *Publisher, due chan<- packet) error {
+	group, ctx := errgroup.WithContext(ctx)
+	packets := produce(group, readAhead, func(to chan<- packet) error { return f.encode(ctx, p, to) })
+	var zero time.Time
+	for next := range packets {
+		if time.Since(zero.Add(next.at)) > maxHold {
+			zero = time.Now().Add(-next.at)
+		}
+		select {
+		case <-time.After(time.Until(zero.Add(next.at))):
+			give(ctx, due, next)
+		case <-ctx.Done():
+		}
+	}
+	return group.Wait()
+}
+
+// encode gives the packets of every round in the order of their timestamps. A round lasts as long as its longer track.
+func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error {
+	for start := time.Duration(0); ; {
+		var ends [soundTrack + 1]time.Duration
+		last := map[int]time.Duration{}
+		err := f.round(ctx, p, func(next packet) {
+			step := soundPacket
+			if before, has := last[next.track]; has {
+				step = next.at - before
+			}
+			last[next.track], next.at = next.at, start+next.at
+			ends[next.track] = next.at + step
+			give(ctx, to, next)
+		})
+		if _, pictured := last[0]; err == nil && !pictured {
+			err = errNoTrack[picture]
+		}
+		if err != nil || !f.loop {
+			return err
+		}
+		start = slices.Max(ends[:])
+	}
+}
+
+func (f file) round(ctx context.Context, p *Publisher, take func(packet)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	input := []string{"-protocol_whitelist", "file", "-i", "file:" + f.path}
+	// ffmpeg shifts and mends timestamps by the tracks that it reads, so each reads the other's too.
+	beside := func(other string) []string {
+		return slices.Concat(input, []string{"-map", other, "-c", "copy", "-f", "null", "-"})
+	}
+	sounds := produce(group, 1, func(to chan<- packet) error {
+		if err := p.encode(ctx, sound, beside("0:V:0"), nil, to); !errors.Is(err, errNoTrack[sound]) {
+			return err
+		}
+		return nil
+	})
+	next, sounding := <-sounds
+	options := input
+	if sounding {
+		options = beside("0:a:0")
+	} else if f.loop { // which may be of one picture, too short to start ffmpeg for
+		options = slices.Concat([]string{"-stream_loop", "-1"}, input)
+	}
+	for frame := range produce(group, 1, func(to chan<- packet) error { return p.encode(ctx, picture, options, nil, to) }) {
+		for ; sounding && next.at <= frame.at; next, sounding = <-sounds {
+			take(next)
+		}
+		take(frame)
+	}
+	for ; sounding; next, sounding = <-sounds {
+		take(next)
+	}
+	return group.Wait()
+}
