@@ -23,6 +23,9 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 	if n.config.Visit == nil {
 		return noDiary{}
 	}
+	if claims.Role == protocol.Captioner && role == protocol.Audience { // a standing has no captioners
+		role = protocol.Captioner
+	}
 	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
 	if s == nil {
 		arrival.Began, arrival.Incarnation = n.date(), 1

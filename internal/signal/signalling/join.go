@@ -18,11 +18,11 @@ func (c *Conn) join(r request) *refusal {
 	if why != nil {
 		return why
 	}
-	claims := shown.claims
-	standing, why := n.standingOf(claims)
+	standing, why := n.standingUnder(&shown)
 	if why != nil {
 		return why
 	}
+	claims := shown.claims
 	if why := n.mayOffer(claims); why != nil {
 		return why
 	}
@@ -68,6 +68,7 @@ func (c *Conn) join(r request) *refusal {
 	c.session, s.diary = s, n.openDiary(claims, standing.Role, s)
 	s.setEntitled(shown.entitled)
 	s.beginHand(m.Raised)
+	s.bind()
 
 	// The shard must know the session before the client's first check arrives.
 	s.media = c.attach(shard.Attachment{

@@ -90,6 +90,7 @@ type Sessions interface {
 	Create(meeting string, events session.Events) Session
 	Resume(token, meeting string, events session.Events, done func(session.State, error)) (Session, error)
 	IDOf(token string) (id session.ID, genuine bool)
+	Terms(token, meeting string, holder []string) session.Terms
 }
 
 // Session is a session.Session.
@@ -101,6 +102,7 @@ type Session interface {
 	Rebegin(time.Time)
 	Alive(time.Time)
 	Carry(session.Hand) (previous session.Hand)
+	Bind(session.Terms) (changed bool)
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))
 	InUse()

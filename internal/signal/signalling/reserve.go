@@ -19,7 +19,7 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
-	if _, why := n.standingOf(shown.claims); why != nil {
+	if _, why := n.standingUnder(&shown); why != nil {
 		return why
 	}
 	if why := n.obstacle(&n.reserved, false); why != nil {

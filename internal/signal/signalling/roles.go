@@ -107,6 +107,9 @@ func (c *Conn) review() {
 		s.conn.close(why)
 		return
 	}
+	if s.bind() && !s.superseded {
+		s.sendResumeToken()
+	}
 	broughtOnStage := now.Role.MaySend() && !before.Role.MaySend()
 	s.hand.answered = s.hand.answered || broughtOnStage
 	s.list()
@@ -144,7 +147,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 	c := s.conn
 	request := moderation.Request{
 		Meeting: s.claims.Meeting, Message: m, Pin: pin, Seen: m.Version, Sequence: m.Sequence,
-		Subject: s.claims.Subject, Generation: s.claims.Generation, Arrived: readAt,
+		Subject: s.claims.Subject, Entry: moderation.EntryOf(s.claims), Arrived: readAt,
 	}
 	err := c.node.config.Rulings.Submit(request, later(s.node, func(o moderation.Outcome) {
 		reply := &protocol.Message{Type: protocol.Ack, ID: m.ID, Participant: m.Participant, Version: o.Version, Unreached: o.Unreached}
@@ -169,7 +172,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 	return nil
 }
 
-// renew replaces the session's token with a later one of the same holder, which may have another role.
+// renew replaces the session's token with a later one of the same holder, which may have another role. The session keeps its entry.
 func (s *clientSession) renew(m *protocol.Message) *refusal {
 	n := s.node
 	claims, err := n.verify(m.Token)
@@ -180,6 +183,9 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 		return tokenRefusal(err)
 	}
 	claims.Subject, claims.Issuer, claims.Sub = s.claims.Subject, s.claims.Issuer, s.claims.Sub
+	if n.config.Rulings.Standing(claims).Barred == "" { // else the review closes it
+		claims.Issued, claims.Generation = s.claims.Issued, s.claims.Generation
+	}
 	s.claims = claims
 	s.setEntitled(n.date())
 	s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Resume: s.resumeToken()})
@@ -236,7 +242,7 @@ func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
-	standing, why := c.node.standingOf(claims)
+	standing, why := c.node.standingUnder(&shown)
 	if why == nil {
 		ack := describeStanding(protocol.Ack, standing)
 		ack.ID, ack.ICEServers = m.ID, c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())

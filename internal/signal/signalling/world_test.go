@@ -137,8 +137,9 @@ func (w *world) Resume(_, _ string, events session.Events, done func(session.Sta
 	return record{world: w}, nil
 }
 
-func (*world) IDOf(string) (session.ID, bool) { return session.ID{}, false }
-func (record) IDOf(string) (session.ID, bool) { return session.ID{}, false }
+func (*world) IDOf(string) (session.ID, bool)               { return session.ID{}, false }
+func (record) IDOf(string) (session.ID, bool)               { return session.ID{}, false }
+func (*world) Terms(string, string, []string) session.Terms { return session.Terms{} }
 
 type record struct {
 	Session
@@ -150,6 +151,8 @@ func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
+
+func (record) Bind(session.Terms) bool { return false }
 
 func (r record) Alive(date time.Time) { r.world.alive = date }
 

@@ -26,7 +26,7 @@ func leadAfter(waited time.Duration) time.Duration {
 // end issues an ending, which acts at once. The caller holds the lock.
 func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration, done func(Outcome)) error {
 	if !r.IfSeen { // a host has seen the version of any ruling, which must not date the ending
-		w.Seen = ledger.Date(r.Generation)
+		w.Seen = ledger.Date(r.Entry.Generation)
 	}
 	return s.ledger.End(now, w, ledger.Date(r.Seen), lead, func(unreached []string, err error) {
 		due := now.Add(lead)

@@ -9,9 +9,6 @@ import (
 	"trunkline/protocol"
 )
 
-// firstGeneration is a meeting's until it is ended. From then on its generation is the version of its last ending.
-const firstGeneration = 1
-
 // Reading is what a register holds.
 type Reading struct {
 	Version uint64
@@ -46,17 +43,19 @@ func (s *Store) read(now mono.Time, q ledger.Question) Reading {
 
 // stands reports whether a ruling on a participant, or a pin, counts.
 func (s *Store) stands(now mono.Time, r ledger.Ruling) bool {
-	return r.Rank() > s.ledger.Reopened(r.Meeting) && (r.Topic == ledger.Removed || r.Topic == ledger.Backstage && r.Yes || s.ledger.Recent(now, r))
+	return s.ledger.Present(r) && (r.Topic == ledger.Removed || r.Topic == ledger.Backstage && r.Yes || s.ledger.Recent(now, r))
 }
 
 // Generation is what a token must claim to open a meeting, as far as this relay knows.
 func (s *Store) Generation(meeting string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return generationAfter(s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended}))
+	return s.ledger.Generation(meeting)
 }
 
-func generationAfter(ending ledger.Ruling) uint64 { return max(firstGeneration, uint64(ending.At)) }
+func generationAfter(ending ledger.Ruling) uint64 {
+	return max(ledger.FirstGeneration, uint64(ending.At))
+}
 
 // Version is the highest that this relay knows in a meeting.
 func (s *Store) Version(meeting string) uint64 {

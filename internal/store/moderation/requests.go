@@ -38,9 +38,9 @@ type Request struct {
 	// Seen is the latest version that the caller knows of. With IfSeen it is the register's, and must still be.
 	Seen   uint64
 	IfSeen bool
-	// Subject and Generation are those of a host's token.
-	Subject    string
-	Generation uint64
+	// Subject and Entry are a host's.
+	Subject string
+	Entry   ledger.Entry
 	// Sequence, if given, is the caller's name, a colon, and a number that rises with each of its requests.
 	Sequence string
 	// Arrived is when the request was read. From By on, unless that is zero, it is ErrStale.
@@ -143,12 +143,15 @@ func (s *Store) aliases(q ledger.Question) []string {
 
 // write checks the request, and puts it in the ledger's terms.
 func (r Request) write() (ledger.Write, error) {
-	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Generation)), IfSeen: r.IfSeen}
+	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Entry.Generation)), IfSeen: r.IfSeen}
 	var err, badSequence error
 	w.Question, w.Yes, err = interpret(r.Meeting, r.Message)
 	w.Stamp, badSequence = stampOf(r.Subject, r.Sequence)
 	if err := cmp.Or(err, badSequence); err != nil {
 		return w, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if _, setUp := documentTopics[r.Type]; !setUp && w.Topic != ledger.Ended { // those outlast the meeting
+		w.Stamp.Entry = r.Entry
 	}
 	if w.Participant != "" {
 		w.Value = r.Name

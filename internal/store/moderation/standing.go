@@ -23,6 +23,12 @@ type Standing struct {
 	Event       *protocol.Event // shared
 	Recording   protocol.Recording
 	staging
+	generation uint64
+}
+
+// EntryOf is that of a token's holder.
+func EntryOf(claims token.Claims) ledger.Entry {
+	return ledger.Entry{Issued: max(1, ledger.DateOf(claims.Issued)), Generation: claims.Generation}
 }
 
 // Standing judges a genuine token, of a meeting that the store Knows. An ending bars the tokens of earlier generations, or
@@ -34,17 +40,17 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	standing.staging, standing.Event = s.stagingOf(s.driver.Now(), claims.Meeting), s.eventOf(claims.Meeting)
 	standing.Recording = s.toldRecording(claims.Meeting, claims.Role)
 	for _, whose := range [...]string{"", claims.Subject} {
-		standing.LoweredUpTo = max(standing.LoweredUpTo, uint64(s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered}).At))
+		lowered := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered})
+		if !s.ledger.Over(claims.Meeting, lowered.Stamp.Entry) {
+			standing.LoweredUpTo = max(standing.LoweredUpTo, uint64(lowered.At))
+		}
 	}
-	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
-	voided := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Voided})
-	// A claim of a later generation than this relay knows leaves it to iat, or a wrong claim would outlive every ending.
-	generation, byDate := generationAfter(ended), ended.Yes && ledger.DateOf(claims.Issued) <= max(ended.At, voided.At)
-	if claims.Generation != 0 && claims.Generation < generation || claims.Generation != generation && byDate {
+	standing.generation = s.ledger.Generation(claims.Meeting)
+	if s.ledger.Over(claims.Meeting, EntryOf(claims)) {
 		standing.Barred = protocol.MeetingEnded
 	}
 	date, _ := s.ledger.EndingDate(s.driver.Now())
-	s.shown.note(time.UnixMilli(int64(date)), claims, ended.At)
+	s.shown.note(time.UnixMilli(int64(date)), claims, ledger.Date(standing.generation))
 	return standing
 }
 
@@ -91,8 +97,12 @@ func (s *Standing) stage(on bool) {
 	}
 }
 
-// Keeping is the standing of a connection that had another before. A ruling that has lapsed still holds for it.
+// Keeping is the standing of a connection that had another before. A ruling that has lapsed still holds for it,
+// but not one that turns out to be an earlier meeting's.
 func (s Standing) Keeping(before Standing) Standing {
+	if s.generation > before.generation {
+		return s.Restating(before.Backstage)
+	}
 	if !s.Staged && !s.SentBack && (before.Staged || before.SentBack) {
 		s.stage(before.Staged)
 	}

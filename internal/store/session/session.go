@@ -120,9 +120,9 @@ func (s *Store) Create(meeting string, events Events) *Session {
 // Resume takes over the session that a token names, which fences its old home. It fails at once only
 // with ErrBadToken. The session can be used before done is called.
 func (s *Store) Resume(token, meeting string, events Events, done func(State, error)) (*Session, error) {
-	c, err := s.keys.Load().verify(token)
-	if err != nil || c.meeting != meeting || !c.handTo(events.Holder) {
-		return nil, ErrBadToken
+	c, err := s.open(token, meeting, events.Holder)
+	if err != nil {
+		return nil, err
 	}
 	c.counter++
 	session := &Session{store: s, events: events, claims: c}
@@ -185,6 +185,31 @@ func (s *Session) Carry(hand Hand) (previous Hand) {
 	defer s.mu.Unlock()
 	previous, s.claims.hand = s.claims.hand, hand
 	return previous
+}
+
+// Bind has the session's tokens state its terms, and reports whether they stated others before.
+func (s *Session) Bind(terms Terms) (changed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed, s.claims.terms = terms != s.claims.terms, terms
+	return changed
+}
+
+// Terms are those that a token states. They are zero unless it is of this cluster, meeting and holder.
+func (s *Store) Terms(token, meeting string, holder []string) Terms {
+	c, err := s.open(token, meeting, holder)
+	if err != nil {
+		return Terms{}
+	}
+	return c.terms
+}
+
+func (s *Store) open(token, meeting string, holder []string) (claims, error) {
+	c, err := s.keys.Load().verify(token)
+	if err != nil || c.meeting != meeting || !c.handTo(holder) {
+		return claims{}, ErrBadToken
+	}
+	return c, nil
 }
 
 // Incarnation is 1 for a new session, and otherwise one more than that of the token that resumed it.

@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0]]]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms]]]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved; a token that names none means its id
@@ -36,6 +36,15 @@ type claims struct {
 	hand   Hand // see Carry
 	// alive is when the client was last known to be connected, in milliseconds since 1970. See Alive.
 	alive uint64
+	terms Terms
+}
+
+// Terms are those on which a session is held. A relay must know them before it answers a resume, even beyond a cut.
+type Terms struct {
+	// Issued and Generation are those of the entry token with which the session began. Issued is in milliseconds since 1970, or zero if unknown.
+	Issued, Generation uint64
+	// Backstage is the mark of a sender that rehearses.
+	Backstage uint64
 }
 
 type holderHash [8]byte
@@ -74,7 +83,8 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	held := c.holder != holderHash{} || c.hand != Hand{} || c.alive != 0
+	dated := c.alive != 0 || c.terms != Terms{}
+	held := c.holder != holderHash{} || c.hand != Hand{} || dated
 	if c.record != c.id || c.relay != 0 || held {
 		body = body.Fixed(c.record[:])
 	}
@@ -84,11 +94,14 @@ func (keys tokenKeys) sign(c *claims) string {
 	if held {
 		body = body.Fixed(c.holder[:])
 	}
-	if c.hand != (Hand{}) || c.alive != 0 {
+	if c.hand != (Hand{}) || dated {
 		body = c.hand.appendTo(body)
 	}
-	if c.alive != 0 {
+	if dated {
 		body = body.Uint(c.alive).Uint(0)
+	}
+	if c.terms != (Terms{}) {
+		body = body.Uint(c.terms.Issued).Uint(c.terms.Generation).Uint(c.terms.Backstage)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -125,6 +138,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	c.hand = readHand(&r)
 	if r.More() {
 		c.alive, _ = r.Uint(), r.Uint()
+	}
+	if r.More() {
+		c.terms = Terms{r.Uint(), r.Uint(), r.Uint()}
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

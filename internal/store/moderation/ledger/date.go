@@ -16,6 +16,8 @@ const (
 	lapsedSpan = 7 * 24 * time.Hour
 	// leastLeap is more than the date on a disk can be behind.
 	leastLeap = 2 * day
+	// provingSpan is how long an operator has to put wrong clocks right, before anything is deleted by them.
+	provingSpan = 24 * time.Hour
 )
 
 // clock is a date, and when it was that.
@@ -43,6 +45,9 @@ func (n *Node) followDate(now mono.Time) {
 	low, high := n.Medians(now)
 	n.table.now = now
 	running := min(low, n.steadyDate(now, high))
+	if n.caughtUp() {
+		n.prove(now, low)
+	}
 	if n.endsAll(now, low) {
 		low = running
 	}
@@ -90,6 +95,22 @@ func (n *Node) steadyDate(now mono.Time, date Date) Date {
 		n.rewrite()
 	}
 	return date
+}
+
+// SteadyDate is for deleting what cannot be brought back. After any leap ahead it goes by running time, for provingSpan.
+func (n *Node) SteadyDate(now mono.Time) Date {
+	low, _ := n.Medians(now)
+	return min(low, n.proven.dateAt(now))
+}
+
+// prove follows a date that keeps pace with running time, or has been apart from that for provingSpan.
+func (n *Node) prove(now mono.Time, date Date) {
+	if n.proven.date == 0 {
+		n.proven = clock{n.believed(now), now}
+	}
+	if expected := n.proven.dateAt(now); max(date, expected)-min(date, expected) <= clockSlack || now.Sub(n.proven.at) > provingSpan {
+		n.proven = clock{date, now}
+	}
 }
 
 // believed is zero until the relay has a date to go by.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"strconv"
 	"time"
@@ -84,11 +83,4 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 		}
 	})
 	return nil
-}
-
-// Reopened is the date up to which an ending has set a meeting's rulings aside, or zero.
-func (n *Node) Reopened(meeting string) Date {
-	ending := n.Lookup(Question{Meeting: meeting, Topic: Ended})
-	clears, _ := strconv.ParseUint(cmp.Or(ending.Value, "0"), 10, 48) // only a relay writes it
-	return max(ending.At, Date(clears), n.Lookup(Question{Meeting: meeting, Topic: Cleared}).At)
 }

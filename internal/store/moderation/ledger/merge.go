@@ -20,6 +20,8 @@ type Stamp struct {
 	Over   Date
 	// Origin is the version that a ruling had before it was raised, or zero.
 	Origin Date
+	// Entry is that of the host who wrote it. The ruling ends with that meeting, whatever its date.
+	Entry Entry
 	// Earlier has the last writes of the other callers who have most lately written to the register, as encoded marks.
 	Earlier string
 }
@@ -33,11 +35,16 @@ type mark struct {
 	at               Date
 }
 
+// encode writes an Entry as a first mark with no caller, which earlier releases ignore.
 func (s Stamp) encode() string {
 	if s == (Stamp{}) {
 		return ""
 	}
-	return string(pack.Writer{}.Uint(s.Caller).Uint(s.Sequence).Bool(s.IfSeen).Uint(uint64(s.Over)).Uint(uint64(s.Origin))) + s.Earlier
+	w := pack.Writer{}.Uint(s.Caller).Uint(s.Sequence).Bool(s.IfSeen).Uint(uint64(s.Over)).Uint(uint64(s.Origin))
+	if s.Entry != (Entry{}) {
+		w = w.Uint(0).Uint(s.Entry.Generation).Uint(uint64(s.Entry.Issued))
+	}
+	return string(w) + s.Earlier
 }
 
 // decodeStamp reads zeros for the fields that are missing.
@@ -45,6 +52,10 @@ func decodeStamp(encoded string) Stamp {
 	r := pack.NewReader([]byte(encoded))
 	s := Stamp{Caller: r.Uint(), Sequence: r.Uint(), IfSeen: r.Bool(), Over: Date(r.UintUpTo(lastDate)), Origin: Date(r.UintUpTo(lastDate))}
 	s.Earlier = string(r.Rest())
+	if r.More() && r.Uint() == 0 {
+		s.Entry = Entry{Generation: r.Uint(), Issued: Date(r.UintUpTo(lastDate))}
+		s.Earlier = string(r.Rest())
+	}
 	return s
 }
 
@@ -100,9 +111,11 @@ func merge(high, low Ruling) Ruling {
 		high, low = low, high
 	}
 	// A relay of the last release passes rulings on without their stamps, so a bare one may be a copy of one that was raised.
-	ranked := low.Stamp != Stamp{} || high.Stamp.IfSeen
+	ranked := low.Stamp != Stamp{Entry: low.Stamp.Entry} || high.Stamp.IfSeen
 	switch {
-	case high.Topic == Ended || order == 0 && high.Value == low.Value: // an ending has acted already
+	case high.Topic == Ended: // it has acted already
+	case order == 0 && high.Value == low.Value:
+		high.Stamp.Entry = cmp.Or(high.Stamp.Entry, low.Stamp.Entry)
 	case high.Stamp.follows(low.Stamp):
 		return succeed(high, low).replacing(low)
 	case low.Stamp.follows(high.Stamp):

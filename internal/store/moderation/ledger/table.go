@@ -58,9 +58,24 @@ func (s scope) has(meeting string, partition int) bool {
 }
 
 // HasRoom reports whether a ruling on a question may be made. One that stands may always be changed,
-// and a meeting ended or pinned. Rulings from other relays are taken regardless, so that all agree.
+// and a meeting ended or pinned. Those of ended meetings take no room. Rulings from other relays are taken regardless, so that all agree.
 func (n *Node) HasRoom(q Question) bool {
-	return q.Participant == "" || n.table.byQuestion[q] != nil || n.table.meetings[q.Meeting].count < MaxPerMeeting
+	b := &n.table
+	if q.Participant == "" || b.byQuestion[q] != nil || b.meetings[q.Meeting].count < MaxPerMeeting {
+		return true
+	}
+	taken := 0
+	for _, l := range b.lines[b.search(position{at: b.reopened(q.Meeting) + 1}):] {
+		taken += count(l.Meeting == q.Meeting)
+	}
+	return taken < MaxPerMeeting
+}
+
+func (b *table) lookup(q Question) Ruling {
+	if l := b.byQuestion[q]; l != nil {
+		return l.Ruling
+	}
+	return Ruling{Question: q}
 }
 
 // search counts the lines before p.
@@ -90,7 +105,7 @@ func (b *table) add(ruling Ruling) (Ruling, bool) {
 		return ruling, false
 	}
 	if old != nil {
-		ruling = merge(old.Ruling, ruling)
+		ruling = b.merge(old.Ruling, ruling)
 		if ruling == old.Ruling {
 			return ruling, false
 		}

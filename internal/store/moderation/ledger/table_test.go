@@ -21,3 +21,20 @@ func TestAFullMeetingTakesOnlyChangesAndItsEnd(t *testing.T) {
 		t.Errorf("forgotten rulings still count: %v", n.table.meetings)
 	}
 }
+
+func TestAnEndingGivesAMeetingItsRoomBack(t *testing.T) {
+	n := &Node{table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
+	for at := Date(1); at <= 2*MaxPerMeeting; at++ {
+		q := Question{Meeting: "m", Participant: fmt.Sprint(at), Topic: Removed}
+		if at%10000 == 1 && !n.HasRoom(q) {
+			t.Fatalf("no room for ruling %d", at)
+		}
+		n.table.add(Ruling{Question: q, At: at})
+		if at == MaxPerMeeting {
+			n.table.add(Ruling{Question: Question{Meeting: "m"}, Yes: true, At: at})
+		}
+	}
+	if n.HasRoom(Question{Meeting: "m", Participant: "ada", Topic: Removed}) {
+		t.Error("the next meeting has no limit")
+	}
+}

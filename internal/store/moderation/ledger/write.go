@@ -27,7 +27,7 @@ type Write struct {
 	Seen Date
 	// IfSeen refuses the write if anybody else has changed the register since Seen.
 	IfSeen bool
-	// Stamp gives the Caller and Sequence, if any.
+	// Stamp gives the Caller, Sequence and Entry, if any.
 	Stamp Stamp
 	// Arrived is when a request came that has waited since, or else zero.
 	Arrived mono.Time
@@ -103,12 +103,12 @@ func differs(w Write, r Ruling) bool {
 }
 
 func (n *Node) stamp(w Write, over Date) Stamp {
-	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen, Over: over}
+	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen, Over: over, Entry: w.Stamp.Entry}
 	switch standing, version := n.Register(w.Question, w.Aliases); {
 	case w.IfSeen:
 		stamp.Over = w.Seen
 	case stamp.Caller == 0:
-		return Stamp{}
+		return Stamp{Entry: stamp.Entry}
 	case stamp.follows(standing.Stamp) && version == standing.At:
 		stamp.Over = standing.Stamp.Over
 	}

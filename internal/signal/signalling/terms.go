@@ -1,0 +1,35 @@
+package signalling
+
+import (
+	"time"
+
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/session"
+)
+
+// A session belongs to the meeting that it began in, whatever token it shows later, and stays backstage until a relay knows
+// better. Its resume token states both, since a relay beyond a cut may have heard of neither the ending nor the rehearsal.
+
+// standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
+func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
+	standing, why := n.standingOf(shown.claims)
+	if why != nil || shown.storeToken == "" {
+		return standing, why
+	}
+	terms, entry := n.config.Sessions.Terms(shown.storeToken, shown.claims.Meeting, shown.claims.Names()), moderation.EntryOf(shown.claims)
+	if terms.Issued != 0 && (terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
+		shown.claims.Issued, shown.claims.Generation = time.UnixMilli(int64(terms.Issued)), terms.Generation
+		standing, why = n.standingOf(shown.claims)
+	}
+	return standing.Restating(terms.Backstage), why
+}
+
+// bind reports whether the client needs a new resume token.
+func (s *clientSession) bind() bool {
+	entry := moderation.EntryOf(s.claims)
+	terms := session.Terms{Issued: uint64(entry.Issued), Generation: entry.Generation}
+	if s.standing.Rehearses() {
+		terms.Backstage = s.standing.Backstage
+	}
+	return s.record.Bind(terms)
+}

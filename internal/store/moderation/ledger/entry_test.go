@@ -1,0 +1,22 @@
+package ledger
+
+import "testing"
+
+func TestARulingKeepsItsEntryBesideACopyThatAnEarlierReleaseHasStripped(t *testing.T) {
+	stripped := Ruling{Question: removal("ada"), Yes: true, At: 20, Stamp: Stamp{Caller: 7, Sequence: 1}}.replacing(Ruling{At: 3, Stamp: Stamp{Caller: 8}})
+	whole := stripped
+	whole.Stamp.Entry = Entry{Issued: 5}
+	if got := decodeStamp(whole.Stamp.encode()); got != whole.Stamp {
+		t.Errorf("%+v is read as %+v", whole.Stamp, got)
+	}
+	ending := Ruling{Question: Question{Meeting: whole.Meeting}, Yes: true, At: 10}
+	for _, order := range [][]Ruling{{ending, whole, stripped}, {ending, stripped, whole}, {whole, stripped, ending}} {
+		n := &Node{table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
+		for _, r := range order {
+			n.table.add(r)
+		}
+		if got := n.Lookup(whole.Question); got != whole || n.Present(got) {
+			t.Errorf("%+v stands", got)
+		}
+	}
+}
