@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"maps"
+	"math"
 
 	"trunkline/protocol"
 )
@@ -18,8 +19,9 @@ type News struct {
 
 // board is the client's copy of its meeting's activity.
 type board struct {
-	items   map[protocol.ItemID]protocol.Item
-	deleted map[protocol.ItemID]bool // has every id that has come
+	items map[protocol.ItemID]protocol.Item
+	// deleted has every id that has come, and the date at which it was told as gone. After an erasure it can be posted anew.
+	deleted map[protocol.ItemID]uint64
 	// doubted are the items of an earlier connection that the present one has not listed yet.
 	doubted map[protocol.ItemID]protocol.Item
 	mine    map[protocol.ItemID]int
@@ -39,7 +41,7 @@ func (b *board) isHistory(item *protocol.Item) bool {
 // take applies a notice, and returns the items that are new.
 func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 	if b.items == nil {
-		b.items, b.deleted, b.mine = map[protocol.ItemID]protocol.Item{}, map[protocol.ItemID]bool{}, map[protocol.ItemID]int{}
+		b.items, b.deleted, b.mine = map[protocol.ItemID]protocol.Item{}, map[protocol.ItemID]uint64{}, map[protocol.ItemID]int{}
 		b.read = map[string]uint64{}
 	}
 	if a.Begins {
@@ -49,17 +51,20 @@ func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 	overtaken := a.Older && b.doubted == nil // since the pages are complete
 	for _, item := range a.Items {
 		deleted, known := b.deleted[item.ID]
+		if deleted != 0 && item.At > deleted {
+			deleted, known = 0, false
+		}
 		if !known && !overtaken && (a.Older || !b.isHistory(&item)) {
 			fresh = append(fresh, item)
 		}
 		b.deleted[item.ID], b.read[item.Participant] = deleted, max(b.read[item.Participant], item.At)
-		if !deleted {
+		if deleted == 0 {
 			b.items[item.ID] = item
 		}
 		delete(b.doubted, item.ID)
 	}
 	for _, id := range a.Gone {
-		b.deleted[id] = true
+		b.deleted[id] = cmp.Or(a.Version, math.MaxUint64)
 		delete(b.items, id)
 	}
 	for id, totals := range a.Totals {

@@ -34,3 +34,14 @@ func TestAnOvertakenLineIsListedAndNotFresh(t *testing.T) {
 		t.Errorf("%d are fresh, and %d are listed", len(fresh), len(b.items))
 	}
 }
+
+func TestADeletedItemComesBackOnlyIfItIsPostedAnew(t *testing.T) {
+	var b board
+	b.take(&protocol.Activity{Gone: []protocol.ItemID{7}, Version: 20})
+	for _, at := range []uint64{10, 30} {
+		b.take(&protocol.Activity{Items: []protocol.Item{{Place: protocol.Place{ID: 7, At: at}}}})
+		if _, listed := b.items[7]; listed != (at > 20) {
+			t.Errorf("a post of date %d is listed: %t", at, listed)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -84,17 +85,35 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 	return c.run(ctx, stdout, func(api *meetingAPI) {
 		var event protocol.Event
 		var list access.List
-		eventTag, listTag := api.call(ctx, http.MethodGet, "event", "", &event), api.call(ctx, http.MethodGet, "access", "", &list)
-		if event == (protocol.Event{Open: true}) { // it has none yet
+		listTag, eventTag := api.call(ctx, http.MethodGet, "access", "", &list), api.call(ctx, http.MethodGet, "event", "", &event)
+		reopens := c.Open != nil && *c.Open != event.Open
+		if event == (protocol.Event{Open: true}) && api.header.Get(admin.SetHeader) != "true" { // it has none yet
 			event.Open = false
 		}
 		before := fmt.Sprint(list)
 		api.err = cmp.Or(api.err, c.change(&event, &list))
+		if reopens {
+			api.keepPhase(ctx)
+		}
 		api.call(ctx, http.MethodPut, "event", eventTag, event)
 		if fmt.Sprint(list) != before {
 			api.call(ctx, http.MethodPut, "access", listTag, list)
 		}
 	})
+}
+
+// keepPhase rules that a meeting with somebody on stage stays as it is, so that only the next one begins otherwise.
+func (a *meetingAPI) keepPhase(ctx context.Context) {
+	var stage admin.People
+	var phase admin.Phase
+	a.call(ctx, http.MethodGet, "people", "", &stage)
+	switch tag := a.call(ctx, http.MethodGet, "backstage", "", &phase); {
+	case !slices.ContainsFunc(stage.People, func(p protocol.Person) bool { return p.Present && p.Role.MaySend() }):
+	case phase.Backstage:
+		a.call(ctx, http.MethodPut, "backstage", tag, nil)
+	default:
+		a.call(ctx, http.MethodDelete, "backstage", tag, nil)
+	}
 }
 
 // change applies the flags that were given.
@@ -192,6 +211,7 @@ type meetingAPI struct {
 	patience                time.Duration
 	sequence                int
 	spreading               admin.Spreading
+	header                  http.Header // of the last reply
 	err                     error
 }
 
@@ -224,6 +244,7 @@ func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, valu
 		return "", true, err
 	}
 	defer response.Body.Close()
+	a.header = response.Header
 	reply, tag := json.NewDecoder(response.Body), response.Header.Get("ETag")
 	switch response.StatusCode {
 	case http.StatusOK:

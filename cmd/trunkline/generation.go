@@ -21,22 +21,22 @@ type generationFlag struct {
 	Offline bool `help:"Do not ask the relays for the meeting's generation, which lets an ending void tokens whatever the clocks say."`
 }
 
-// generationOf is zero, which claims nothing, unless every relay has answered. An old generation would void the token.
-func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, meeting string) uint64 {
+// generationOf is exact only if every relay has answered, since an old generation would void the token. Zero claims nothing.
+func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, meeting string) (exact, least uint64) {
 	urls, bearer, err := new(statusCommand).access(cluster)
 	if f.Offline || err != nil {
-		return 0
+		return 0, 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, generationPatience)
 	defer cancel()
 	response, err := callAPI(ctx, http.MethodGet, urls[0], "/meetings/-/generation?meeting="+url.QueryEscape(meeting), bearer, generationPatience)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	defer response.Body.Close()
 	var reply admin.Generation
 	if json.NewDecoder(response.Body).Decode(&reply) != nil || len(reply.Unreached) > 0 {
-		return 0
+		return 0, reply.Generation
 	}
-	return reply.Generation
+	return reply.Generation, 0
 }

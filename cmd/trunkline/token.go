@@ -63,9 +63,8 @@ func (c *tokenCommand) issue(ctx context.Context, cluster *config.Cluster) (stri
 	case c.Admin:
 		return token.IssueAdmin(key, token.Admin, expires)
 	default:
-		return token.Issue(key, token.Claims{
-			Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Expires: expires,
-			Generation: c.generationOf(ctx, cluster, c.Meeting),
-		})
+		claims := token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Expires: expires}
+		claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, c.Meeting)
+		return token.Issue(key, claims)
 	}
 }

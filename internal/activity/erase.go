@@ -1,10 +1,13 @@
 package activity
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"trunkline/internal/activity/board"
+	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -26,8 +29,12 @@ func (r *room) erase(q *request) *refusal {
 	if r.batchBy != 0 {
 		r.commit()
 	}
-	streams, date := r.node.streams, r.dateAbove(0)
+	streams := r.node.streams
 	heads := streams.Heads(r.topic)
+	for _, head := range heads {
+		r.fold(head.ID) // or rules that have just come would be trimmed, and not restated
+	}
+	date := r.dateAbove(0)
 	q.then = func() {
 		for _, head := range heads {
 			streams.Trim(head.ID, head.End)
@@ -49,6 +56,14 @@ func (r *room) erase(q *request) *refusal {
 // expire has a replica trim the meetings whose time is over, and drops the boards that are idle or whose records have gone.
 func (n *Node) expire() {
 	n.expireTopics()
+	topics := n.streams.Topics()
+	maps.DeleteFunc(n.endings, func(topic string, _ *ending) bool {
+		_, kept := slices.BinarySearch(topics, topic)
+		return !kept && n.rooms.Get(topic) == nil
+	})
+	for _, topic := range topics {
+		n.watchEnding(topic)
+	}
 	for topic, r := range n.rooms.All() {
 		if r.members.Len()+len(r.waiting)+len(r.saving) == 0 && n.now.Sub(r.usedAt) >= idleFor {
 			n.rooms.Delete(topic)
@@ -60,7 +75,20 @@ func (n *Node) expire() {
 	}
 }
 
-func (n *Node) isOver(latest uint64) bool { return latest+uint64(Retention.Milliseconds()) < n.date() }
+func (n *Node) isOver(latest uint64) bool {
+	end := latest + uint64(Retention.Milliseconds())
+	return end < n.date() && (n.config.SteadyDate == nil || int64(end) < n.config.SteadyDate().UnixMilli())
+}
+
+// lastDate is that of the newest record in some streams.
+func (n *Node) lastDate(heads []stream.Head) (date uint64) {
+	for _, head := range heads {
+		for _, record := range n.streams.Read(head.ID, 0) {
+			date = max(date, board.DateOf(record))
+		}
+	}
+	return date
+}
 
 // expireTopics reads a topic again only when the last date that it found there is over.
 func (n *Node) expireTopics() {
@@ -76,13 +104,9 @@ func (n *Node) expireTopics() {
 		if !n.isOver(latest[topic]) {
 			continue
 		}
-		heads, behind := n.streams.Heads(topic), false
-		for _, head := range heads {
-			behind = behind || head.Behind
-			for _, record := range n.streams.Read(head.ID, 0) {
-				latest[topic] = max(latest[topic], board.DateOf(record))
-			}
-		}
+		heads := n.streams.Heads(topic)
+		behind := slices.ContainsFunc(heads, func(head stream.Head) bool { return head.Behind })
+		latest[topic] = max(latest[topic], n.lastDate(heads))
 		for _, head := range heads {
 			if !behind && n.isOver(latest[topic]) {
 				n.streams.Trim(head.ID, head.End)

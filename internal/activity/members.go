@@ -2,6 +2,7 @@ package activity
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -144,8 +145,12 @@ func (r *room) tellNews(counting bool) {
 	if counting {
 		b.reactions = counts{}
 	}
+	if len(news.Votes) == 0 {
+		return
+	}
+	earlier := r.earlierVoters()
 	for _, v := range news.Votes {
-		if p := r.people[v.Voter]; p != nil {
+		if p := cmp.Or(r.people[v.Voter], earlier[v.Voter]); p != nil {
 			begun := slices.DeleteFunc(slices.Clone(p.members), func(m *Member) bool { return !m.begun })
 			r.tellVotes([]board.Vote{v}, begun)
 		}
@@ -198,7 +203,7 @@ func (r *room) tellNewcomers() {
 		if now >= due || len(p.message.Activity.Items) == 0 || !m.begun && now.Sub(m.pagedAt) >= firstPageWait {
 			r.send(p.notice, []*Member{m})
 			if !m.begun {
-				r.tellVotes(r.board.Votes(m.voter()), []*Member{m})
+				r.tellVotes(r.votesOf(&m.Who), []*Member{m})
 				b.regroup = true
 			}
 			m.begun, m.owed, m.pagedAt = true, p.left, max(due, now.Add(-tellEvery))

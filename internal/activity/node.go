@@ -51,8 +51,12 @@ type Config struct {
 	// It gives no layout until the relay has found its cluster.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
 	// Date is the cluster's wall clock.
-	Date   func(now mono.Time) time.Time
-	Random *rand.Rand
+	Date func(now mono.Time) time.Time
+	// SteadyDate, if set, is the date by which things expire.
+	SteadyDate func() time.Time
+	// Generation, if set, gives a meeting's, as far as the relay knows.
+	Generation func(meeting string) uint64
+	Random     *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)
 	// Save is stream.Config's. Its outcome goes to Saved.
@@ -81,12 +85,13 @@ type Node struct {
 	errands   ordered.Map[errand, stream.Cursor]
 	reactions reactions
 	expireAt  mono.Time
-	latest    map[string]uint64 // the last date that was found in each topic
+	latest    map[string]uint64  // the last date that was found in each topic
+	endings   map[string]*ending // by topic
 }
 
 // New returns a node that holds the saved frames.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config}
+	n := &Node{config: config, endings: map[string]*ending{}}
 	n.streams = stream.New(stream.Config{
 		Self: config.Self, Boot: config.Random.Uint64() >> 15, Save: config.Save,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
@@ -141,6 +146,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 		if r := n.rooms.Get(id.Topic); r != nil && r.current {
 			r.fold(id)
 		}
+		n.watchEnding(id.Topic)
 	}
 	next := min(n.lookAt(), n.passReactions())
 	n.finishErrands()
@@ -182,6 +188,9 @@ func (n *Node) look() {
 	n.advanceOverdue(len(layout.Regions), cluster.CountMembers(layout.Relays())-cluster.CountMembers(reachable))
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
+	for topic := range n.rooms.All() {
+		n.watchEnding(topic)
+	}
 	if n.now >= n.expireAt {
 		n.expireAt = n.now.Add(expireEvery)
 		n.expire()

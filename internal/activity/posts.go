@@ -45,7 +45,7 @@ func draft(q *request) (item protocol.Item, why *refusal) {
 	case protocol.Poll:
 		item.Options, why = options(given.Options)
 	case protocol.Caption:
-		item.Language = strings.ToLower(given.Language)
+		item.Language, item.Backstage = strings.ToLower(given.Language), item.Backstage || q.who.Held
 		if !IsLanguage(given.Language) {
 			why = refuse(protocol.BadRequest, "a caption needs a language, such as en or pt-BR")
 		}
@@ -61,9 +61,20 @@ func draft(q *request) (item protocol.Item, why *refusal) {
 	case !item.Anonymous:
 		item.Participant, item.Name = q.who.Participant, q.who.Name
 	}
-	parts := []string{q.who.Meeting.topic(), q.Key, item.Participant, strconv.FormatBool(item.Anonymous), string(item.Kind), item.Text, item.Language}
-	item.ID = protocol.ItemID(hash(append(parts, item.Options...)...))
 	return item, why
+}
+
+// idOf is the same for each repeat of a post, also if that has been carried here.
+func (r *room) idOf(q *request, item *protocol.Item) (id protocol.ItemID) {
+	for _, generation := range append(slices.Clip(r.board.Births()), q.who.Meeting.Generation) {
+		topic := Meeting{q.who.Meeting.Name, generation}.topic()
+		parts := []string{topic, q.Key, item.Participant, strconv.FormatBool(item.Anonymous), string(item.Kind), item.Text, item.Language}
+		id = protocol.ItemID(hash(append(parts, item.Options...)...))
+		if _, _, found := r.board.Find(id); found {
+			break
+		}
+	}
+	return id
 }
 
 func options(given []string) (cleaned []string, why *refusal) {
@@ -83,7 +94,7 @@ func mayPost(who *Who, item *protocol.Item) *refusal {
 		return refuse(protocol.Forbidden, "only a host may open a poll")
 	case item.Kind == protocol.Caption && role != protocol.Host && !who.Captioner:
 		return refuse(protocol.Forbidden, "only a captioner or a host may post captions")
-	case item.Backstage && !role.MaySend():
+	case item.Backstage && !role.MaySend() && item.Kind != protocol.Caption:
 		return refuse(protocol.Forbidden, "the audience may not post backstage")
 	}
 	return nil
@@ -116,6 +127,7 @@ func (r *room) post(q *request) *refusal {
 	if why != nil {
 		return why
 	}
+	item.ID = r.idOf(q, &item)
 	p, _, repeat := r.board.Find(item.ID)
 	if repeat {
 		why = cmp.Or(r.hasRoom(useRepeat), r.spend(q, useRepeat))
@@ -133,6 +145,9 @@ func (r *room) post(q *request) *refusal {
 	record := &board.Record{At: p.At, Posts: []board.Post{p}}
 	if p.Anonymous {
 		q.proxy = r.newProxy(record)
+		if e, a := r.node.endingOf(r.topic), (asker{p.ID, r.entered(q)}); a.entered != 0 && !slices.Contains(e.askers, a) {
+			e.askers = append(e.askers, a)
+		}
 	} else {
 		r.write(q, record)
 	}
@@ -152,7 +167,7 @@ func (r *room) dated(q *request, item protocol.Item) board.Post {
 	if p.Overtakes {
 		p.At, named = named.At, *q.Acked
 	}
-	p.After = r.predecessor(q, named)
+	p.After, p.Entered = r.predecessor(q, named), r.entered(q)
 	p.At = r.dateAbove(max(p.At, p.After.At, q.who.Meeting.began())) + 1
 	return p
 }
@@ -194,8 +209,12 @@ func (r *room) vote(q *request) *refusal {
 		return why
 	}
 	var standing board.Vote
-	if i := slices.IndexFunc(r.board.Votes(q.voter), func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
-		standing = r.board.Votes(q.voter)[i]
+	voter := q.voter
+	if p.Born != 0 {
+		voter = q.who.voterIn(p.Born)
+	}
+	if i := slices.IndexFunc(r.board.Votes(voter), func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
+		standing = r.board.Votes(voter)[i]
 	}
 	stamp, why := r.stamp(q, standing.Stamp)
 	switch repeat := standing.Target != 0 && int(standing.Choice) == q.Choice; {
@@ -212,7 +231,7 @@ func (r *room) vote(q *request) *refusal {
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {
 		return why
 	}
-	r.write(q, &board.Record{At: stamp.At, Votes: []board.Vote{{Stamp: stamp, Target: q.Target, Voter: q.voter, Choice: uint8(q.Choice)}}})
+	r.write(q, &board.Record{At: stamp.At, Votes: []board.Vote{{Stamp: stamp, Target: q.Target, Voter: voter, Choice: uint8(q.Choice)}}})
 	return nil
 }
 
@@ -261,6 +280,6 @@ func (r *room) setRules(q *request) *refusal {
 	if why := cmp.Or(why, r.hasRoom(useHosting)); why != nil {
 		return why
 	}
-	r.write(q, &board.Record{At: stamp.At, Rulings: []board.Ruling{{Stamp: stamp, Rules: *q.Rules}}})
+	r.write(q, &board.Record{At: stamp.At, Rulings: []board.Ruling{{Stamp: stamp, Rules: *q.Rules, Entered: r.entered(q)}}})
 	return nil
 }

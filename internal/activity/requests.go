@@ -38,6 +38,7 @@ type request struct {
 	cursor  stream.Cursor // zero until its batch is in the stream
 	proxy   *proxy        // nil unless another relay writes it
 	then    func()        // if set, it is called before the ack
+	failed  func()        // if set, the request is the relay's own, and has no done
 }
 
 type refusal struct {
@@ -111,6 +112,12 @@ func (r *room) serveWaiting() mono.Time {
 }
 
 func (r *room) reply(q *request, why *refusal) {
+	if q.failed != nil {
+		if why != nil {
+			q.failed()
+		}
+		return
+	}
 	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack}
 	if why != nil {
 		reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, why.reason, why.detail, why == refusedUnsaved
@@ -205,6 +212,7 @@ func (r *room) history(q *request) *refusal {
 func (r *room) export(q *request) *refusal {
 	r.board.Show(r.node.overdue, math.MaxInt)
 	q.ack.Activity = new(r.board.All())
+	q.ack.Activity.Items = r.withoutLater(q.ack.Activity.Items)
 	q.ack.Activity.Version = r.dateAbove(0)
 	return nil
 }

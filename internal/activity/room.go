@@ -30,15 +30,20 @@ func (m Meeting) topic() string {
 	return m.Name + generationSeparator + strconv.FormatUint(m.Generation, 36)
 }
 
+func meetingOf(topic string) Meeting {
+	name, number, _ := strings.Cut(topic, generationSeparator)
+	generation, _ := strconv.ParseUint(number, 36, 64) // only a relay writes it
+	return Meeting{name, generation}
+}
+
 // began is the date of the ending before it, in Unix milliseconds.
 func (m Meeting) began() uint64 { return m.Generation }
 
 // Generations lists those of a meeting that have records, oldest first. It is complete once any board has caught up.
 func (n *Node) Generations(meeting string) (generations []uint64) {
 	for _, topic := range n.streams.Topics() {
-		if number, found := strings.CutPrefix(topic, meeting+generationSeparator); found {
-			generation, _ := strconv.ParseUint(number, 36, 64)
-			generations = append(generations, generation)
+		if m := meetingOf(topic); m.Name == meeting {
+			generations = append(generations, m.Generation)
 		}
 	}
 	slices.Sort(generations)
@@ -54,6 +59,10 @@ type Who struct {
 	Captioner         bool // by their token
 	// Backstage keeps all that they post from the audience.
 	Backstage bool
+	// Held says that they wait for the meeting to go live. Their captions are then of nothing that the audience hears.
+	Held bool
+	// Entered is their token's date, in Unix milliseconds, unless it claims the generation. An ending before that is not theirs.
+	Entered uint64
 }
 
 func (w *Who) sight() board.Sight {
@@ -70,7 +79,12 @@ func (w *Who) sight() board.Sight {
 func (w *Who) SeesAs(other Who) bool { return w.Meeting == other.Meeting && w.sight() == other.sight() }
 
 // voter takes no key, since a change of keys would give everybody a second vote.
-func (w *Who) voter() board.Voter { return board.Voter(hash(w.Meeting.topic(), w.Participant)) }
+func (w *Who) voter() board.Voter { return w.voterIn(w.Meeting.Generation) }
+
+// voterIn is for the items that were born in a generation.
+func (w *Who) voterIn(generation uint64) board.Voter {
+	return board.Voter(hash(Meeting{w.Meeting.Name, generation}.topic(), w.Participant))
+}
 
 func hash(parts ...string) uint64 {
 	var w pack.Writer
@@ -89,6 +103,7 @@ type room struct {
 	current bool // the board has caught up
 	cursors map[stream.ID]stream.Cursor
 	usedAt  mono.Time
+	carries bool // it is to look for what belongs to the next meeting
 
 	people    map[board.Voter]*person
 	members   ordered.Map[*Member, struct{}]
@@ -168,6 +183,10 @@ func (r *room) advance() mono.Time {
 	next := min(r.serveWaiting(), r.save())
 	if !r.current {
 		return min(next, r.node.now.Add(lookEvery))
+	}
+	if r.carries {
+		r.carry()
+		next = r.node.now
 	}
 	return min(next, r.tell())
 }

@@ -18,7 +18,7 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 		Send:    r.sendActivity,
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
-		Reach:   r.reachOnceCurrent,
+		Reach:   r.reachOnceCurrent, SteadyDate: r.moderation.SteadyDate, Generation: r.moderation.Generation,
 	}, self.DataDir, r.log)
 	if err != nil {
 		return nil, fmt.Errorf("open the meetings' activity: %w", err)

@@ -12,7 +12,7 @@ import (
 func (r *Relay) openVisitLog(self config.Relay) error {
 	opened, err := visitlog.Open(visitlog.Config{
 		Name: r.name, Region: r.member.Region, Dir: self.DataDir, Sweep: r.visits.Sweep, Date: r.moderation.EarlierDate,
-		Reach: r.reachOnceCurrent, Send: r.bulkSender(visitLogChannel), Log: r.log,
+		SteadyDate: r.moderation.SteadyDate, Reach: r.reachOnceCurrent, Send: r.bulkSender(visitLogChannel), Log: r.log,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log of visits: %w", err)

@@ -31,6 +31,7 @@ type Board struct {
 	erased   uint64
 	restated Stamp // of the rules, by that erasure
 	latest   uint64
+	births   []uint64
 	held     []*entry // posted, and not yet shown
 	lists    map[protocol.ItemKind]*list
 	spoke    map[string]uint64 // the date of each participant's last chat line
@@ -91,7 +92,9 @@ func (b *Board) Apply(r *Record) {
 		}
 	}
 	for _, m := range r.Marks {
-		b.setMark(m)
+		if m.At > b.erased {
+			b.setMark(m)
+		}
 	}
 }
 
@@ -115,11 +118,15 @@ func (b *Board) post(p Post) {
 		if p.Kind == protocol.Chat {
 			b.spoke[p.Participant] = max(b.spoke[p.Participant], p.At)
 		}
+		if p.Born != 0 && !slices.Contains(b.births, p.Born) {
+			b.births = append(b.births, p.Born)
+		}
 		if b.Posted != nil {
 			b.Posted(&e.Item)
 		}
 		return
 	}
+	e.Entered = max(e.Entered, p.Entered)
 	at, name, state, backstage := min(e.At, p.At), min(e.Name, p.Name), min(e.State, p.State), e.Backstage && p.Backstage
 	if at != e.At || name != e.Name || state != e.State || backstage != e.Backstage {
 		e.At, e.Name, e.State, e.Backstage, b.lists[e.Kind].unsorted = at, name, state, backstage, true
@@ -153,9 +160,13 @@ func (b *Board) vote(v Vote) {
 	}
 }
 
+func (m Mark) replaces(old Mark) bool {
+	return old.State != protocol.ItemDeleted && (m.State == protocol.ItemDeleted || cmp.Or(m.compare(old.Stamp), cmp.Compare(m.State, old.State)) > 0)
+}
+
 func (b *Board) setMark(m Mark) {
 	e := b.entry(m.Target)
-	if e.deleted() || m.State != protocol.ItemDeleted && cmp.Or(m.compare(e.mark.Stamp), cmp.Compare(m.State, e.mark.State)) <= 0 {
+	if !m.replaces(e.mark) {
 		return
 	}
 	e.mark = m

@@ -25,7 +25,7 @@ func randomRecord(random *rand.Rand) *Record {
 	case 3:
 		r.Marks = []Mark{{stamp, id, []protocol.ItemState{"open", "open", "answered", "answered", "deleted"}[random.IntN(5)]}}
 	case 4:
-		r.Rulings = []Ruling{{stamp, protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}}}
+		r.Rulings = []Ruling{{stamp, protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, 0}}
 	default:
 		r.Votes = []Vote{{stamp, id, Voter(random.IntN(3)), uint8(random.IntN(2))}}
 	}

@@ -24,6 +24,10 @@ type Post struct {
 	After protocol.Place
 	// Overtakes says that its author has unacknowledged posts since After, which it does not wait for.
 	Overtakes bool
+	// Entered is the date after which an ending is that of its author's meeting. Zero stands for any ending.
+	Entered uint64
+	// Born is the generation in which it was first written, if it has been carried to a later one.
+	Born uint64
 }
 
 // Vote is one person's choice on one item.
@@ -45,6 +49,7 @@ type Mark struct {
 type Ruling struct {
 	Stamp
 	protocol.Rules
+	Entered uint64 // as a Post's
 }
 
 // Record is what one relay has written in one batch.
@@ -55,7 +60,7 @@ type Record struct {
 	Votes   []Vote
 	Marks   []Mark
 	Rulings []Ruling
-	// Erased drops every item and vote up to that date.
+	// Erased drops every item, vote and mark up to that date.
 	Erased uint64
 }
 
@@ -67,7 +72,7 @@ func (s Stamp) encode() tagged.Writer { return tagged.Writer(nil).Uint(1, s.Vers
 func stampOf(f *tagged.Fields) Stamp { return Stamp{f.Uint(1), f.Uint(2)} }
 
 func (r Ruling) encode() tagged.Writer {
-	return r.Stamp.encode().Bool(3, r.StageChat).Uint(4, uint64(r.SlowSeconds)).Bool(5, r.Approval).Bool(6, r.NamedOnly)
+	return r.Stamp.encode().Bool(3, r.StageChat).Uint(4, uint64(r.SlowSeconds)).Bool(5, r.Approval).Bool(6, r.NamedOnly).Uint(7, r.Entered)
 }
 
 // Encode gives the bytes that relays exchange and save. Votes are most of them, so those are packed.
@@ -85,7 +90,7 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes)
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(15, p.Entered).Uint(16, p.Born)
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -130,7 +135,7 @@ func Decode(record []byte) *Record {
 	}
 	for m := range f.Messages(6) {
 		rules := protocol.Rules{StageChat: m.Bool(3), SlowSeconds: int(m.Uint(4)), Approval: m.Bool(5), NamedOnly: m.Bool(6)}
-		r.Rulings = append(r.Rulings, Ruling{stampOf(&m), rules})
+		r.Rulings = append(r.Rulings, Ruling{stampOf(&m), rules, m.Uint(7)})
 	}
 	return r
 }
@@ -142,6 +147,7 @@ func decodePost(f *tagged.Fields) Post {
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
 		},
 		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
+		Entered: f.Uint(15), Born: f.Uint(16),
 	}
 	if f.Bool(10) {
 		p.State = protocol.ItemPending

@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"encoding/csv"
 	"encoding/json"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"trunkline/internal/activity"
@@ -22,6 +24,7 @@ import (
 
 // Activity is all the questions, polls, chat and captions of one generation of a meeting.
 type Activity struct {
+	Coverage
 	Generation uint64 `json:"generation"`
 	// Generations are all that are kept.
 	Generations []uint64        `json:"generations"`
@@ -77,7 +80,7 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
-	return &Activity{generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
+	return &Activity{Coverage{}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
 }
 
 // getActivity gives by default the last generation that has any, so that a meeting can be exported after its end.
@@ -86,6 +89,7 @@ func (s *Service) getActivity(r *http.Request) any {
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: "the generation is a number"}
 	}
+	_, coverage := s.askAll(r.Context(), question{})
 	all, problem := s.readActivity(r, wanted)
 	if problem == nil && wanted == 0 && len(all.Generations) > 0 {
 		if last := all.Generations[len(all.Generations)-1]; last < all.Generation {
@@ -95,6 +99,7 @@ func (s *Service) getActivity(r *http.Request) any {
 	if problem != nil {
 		return problem
 	}
+	all.Coverage = coverage
 	return all
 }
 
@@ -136,7 +141,7 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 	if err := s.Moderation.Await(r.Context(), meeting); err != nil {
 		return unavailable(err)
 	}
-	who := activity.Who{Role: protocol.Host}
+	who := activity.Who{Role: protocol.Host, Entered: math.MaxUint64} // the operator means whichever meeting runs now
 	if m.Item != nil {
 		who.Name, who.Backstage = token.FitName(m.Item.Name), s.Moderation.Backstage(meeting)
 	}
@@ -180,6 +185,11 @@ func (s *Service) getActivityCSV(r *http.Request) any {
 				string(cmp.Or(item.State, protocol.ItemOpen)), item.Language, strconv.FormatBool(item.Backstage),
 			})
 		}
+	}
+	if len(all.Unreached) > 1 { // what one relay has acknowledged, another has too
+		lack := make([]string, len(rows[0]))
+		lack[1], lack[5] = "unreached", "Items may be missing, since no answer came from "+strings.Join(all.Unreached, ", ")
+		rows = append(rows, lack)
 	}
 	sheet := bytes.NewBufferString("\ufeff") // or Excel would not read it as UTF-8
 	_ = csv.NewWriter(sheet).WriteAll(rows)  // a Buffer takes all

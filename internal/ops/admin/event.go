@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 
@@ -47,6 +48,9 @@ func foldBackstage(rooms []inspect.Presence) []inspect.Presence {
 	return rooms
 }
 
+// SetHeader says whether a document has been set. The body cannot, since one may say just what holds without it.
+const SetHeader = "Trunkline-Set"
+
 // document is a part of a meeting's set-up.
 type document struct {
 	name  string
@@ -66,7 +70,8 @@ func (d document) get(s *Service, r *http.Request) any {
 		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
 	}
 	text, version, err := s.Moderation.Document(meeting, d.kind)
-	if len(text) == 0 {
+	set := len(text) > 0
+	if !set {
 		text = []byte(d.unset)
 	}
 	if err == nil {
@@ -75,7 +80,10 @@ func (d document) get(s *Service, r *http.Request) any {
 	if err != nil {
 		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
 	}
-	return versioned{version, body}
+	return versioned{version, func(w http.ResponseWriter) {
+		w.Header().Set(SetHeader, strconv.FormatBool(set))
+		reply(w, body)
+	}}
 }
 
 func (d document) put(s *Service, r *http.Request) any {

@@ -23,6 +23,19 @@ func (s *Service) flushVisits(r *http.Request) (visitreport.Input, map[cluster.R
 	return in, marks
 }
 
+// readVisits gives relays a moment to hear of an erasure, and write their open connections anew.
+func (s *Service) readVisits(r *http.Request) (visitreport.Input, error) {
+	for began := time.Now(); ; time.Sleep(patience / 5) {
+		in, marks := s.flushVisits(r)
+		contents, err := s.VisitLog.Read(r.Context(), in.Meeting, marks)
+		if err != nil || !contents.Rewriting || time.Since(began) > answerWithin {
+			in.Contents = contents
+			in.Short = in.Short || in.Rewriting
+			return in, err
+		}
+	}
+}
+
 // reportAs makes a handler that gives a meeting's report in one form.
 func reportAs(form func(*visitreport.Report) any) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
@@ -30,9 +43,8 @@ func reportAs(form func(*visitreport.Report) any) func(*Service, *http.Request) 
 		if err != nil && r.URL.Query().Has("at") {
 			return &Problem{code: http.StatusBadRequest, Message: "at is a time such as 2027-02-01T16:00:00Z"}
 		}
-		in, marks := s.flushVisits(r)
+		in, err := s.readVisits(r)
 		in.At = at
-		in.Contents, err = s.VisitLog.Read(r.Context(), in.Meeting, marks)
 		if err != nil {
 			return unavailable(err)
 		}

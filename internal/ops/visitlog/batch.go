@@ -32,7 +32,7 @@ type Batch struct {
 // Entry is the state of one connection. It replaces earlier ones of the stream with the same Serial.
 type Entry struct {
 	Serial uint64
-	// Arrival is in the first entry, and again once that has been trimmed.
+	// Arrival is in the first entry and the last, and again once the first has been erased.
 	Arrival *Arrival
 	// To is zero while it is open. Void says that it has turned out to be no visit.
 	To      time.Time

@@ -5,6 +5,7 @@
 //   - A stream that ends with connections open, and is not Last, shows a relay that failed. A reader can so say what it lacks.
 //   - Records trickle between regions. A reader first has every relay Flush, which hurries them, and waits for all that the Marks name.
 //   - Records go by date: after Retention, or up to an erasure. That is a record in a second topic, so no old disk undoes it.
+//     A writer follows that topic, and writes its open connections anew. It may hear late, so a closing entry is whole by itself.
 package visitlog
 
 import (
@@ -48,8 +49,8 @@ type Config struct {
 	Name, Region, Dir string
 	// Sweep is visits.Tracker's.
 	Sweep func(func(visits.Sample))
-	// Date is the cluster's.
-	Date func() time.Time
+	// Date is the cluster's, and SteadyDate the one by which records expire.
+	Date, SteadyDate func() time.Time
 	// Reach gives no layout until the relay has started.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
 	// Send offers a datagram to the HandleDatagram of another relay.
@@ -69,6 +70,7 @@ type Log struct {
 	mu                        sync.Mutex
 	streams                   *stream.Node
 	writers                   map[string]*writer // by meeting
+	fetched                   string             // the meeting that a caller follows
 	stood                     time.Duration      // since the last sweep
 	last                      bool
 	sweptAt, lookAt, expireAt mono.Time

@@ -58,10 +58,11 @@ func runLone(t *testing.T, test func(*lone)) {
 		quiet, nowhere := slog.New(slog.DiscardHandler), func(cluster.RelayID, []byte) {}
 		l := &lone{t: t, tracker: visits.Start(visits.Config{Name: "a", Layout: func() *cluster.Layout { return layout }, ResumeSpan: time.Minute, Send: nowhere, Log: quiet, Swept: true})}
 		defer l.tracker.Close()
+		date := func() time.Time { return time.Now().Add(time.Duration(l.ahead.Load())) }
 		var err error
 		l.Log, err = Open(Config{
 			Name: "a", Dir: t.TempDir(), Sweep: l.tracker.Sweep, Send: nowhere, Log: quiet,
-			Date:  func() time.Time { return time.Now().Add(time.Duration(l.ahead.Load())) },
+			Date: date, SteadyDate: date,
 			Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) { return layout, nil, nil },
 		})
 		if err != nil {

@@ -37,6 +37,8 @@ type Contents struct {
 	Streams []Stream
 	// Short says that some records exist and did not come, and Full that there is no room for more.
 	Short, Full bool
+	// Rewriting says that a relay has yet to write its open connections anew, after an erasure.
+	Rewriting bool
 }
 
 // Read fetches a meeting's records, up to the marks of the relays that run.
@@ -46,6 +48,7 @@ func (l *Log) Read(ctx context.Context, meeting string, marks map[cluster.RelayI
 		contents.Short, contents.Full = !l.hasAll(meeting, marks), l.streams.Fullness(topic) >= 1
 		for _, mark := range marks {
 			contents.Full = contents.Full || mark.Stuck
+			contents.Rewriting = contents.Rewriting || !mark.Stuck && !mark.Open.IsZero() && !mark.Open.After(cutoff)
 		}
 		for _, head := range l.streams.Heads(topic) {
 			mark := marks[head.Relay]
@@ -86,14 +89,14 @@ func (l *Log) fetch(ctx context.Context, meeting string, marks map[cluster.Relay
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	follow := func(follows bool) {
+	follow := func(fetched string) {
 		l.do(func() {
-			l.streams.Follow(visitsOf+meeting, follows)
-			l.streams.Follow(erasuresOf+meeting, follows)
+			l.fetched = fetched
+			l.follow(meeting)
 		})
 	}
-	follow(true)
-	defer follow(false)
+	follow(meeting)
+	defer follow("")
 	current, held, grewAt := false, stream.Cursor(0), time.Now()
 	l.await(fetchPatience, func() bool {
 		var holds stream.Cursor
@@ -116,6 +119,12 @@ func (l *Log) fetch(ctx context.Context, meeting string, marks map[cluster.Relay
 	return nil
 }
 
+// follow has the relay fetch what a meeting's reader and writer need, if it has either.
+func (l *Log) follow(meeting string) {
+	l.streams.Follow(visitsOf+meeting, meeting == l.fetched)
+	l.streams.Follow(erasuresOf+meeting, meeting == l.fetched || l.writers[meeting] != nil)
+}
+
 func (l *Log) hasAll(meeting string, marks map[cluster.RelayID]Mark) bool {
 	ends := map[stream.ID]stream.Cursor{}
 	for _, head := range slices.Concat(l.streams.Heads(visitsOf+meeting), l.streams.Heads(erasuresOf+meeting)) {
@@ -131,10 +140,12 @@ func (l *Log) hasAll(meeting string, marks map[cluster.RelayID]Mark) bool {
 	return true
 }
 
-// latest is the date of a stream's newest record, or a given one if that is later.
+// latest is the date of a stream's newest erasure, or a given one if that is later. One that was made while the clocks
+// had leapt ahead has trimmed what there was, and must not take all that is yet to come.
 func (l *Log) latest(id stream.ID, date time.Time) time.Time {
+	credible := l.config.Date().Add(expireEvery)
 	for _, record := range l.streams.Read(id, 0) {
-		if at := dateOf(record); at.After(date) {
+		if at := dateOf(record); at.After(date) && at.Before(credible) {
 			date = at
 		}
 	}
@@ -142,7 +153,9 @@ func (l *Log) latest(id stream.ID, date time.Time) time.Time {
 }
 
 // expired moves once a day, since each trim has the disk's log rewritten.
-func (l *Log) expired() time.Time { return l.config.Date().Add(-Retention).Truncate(24 * time.Hour) }
+func (l *Log) expired() time.Time {
+	return l.config.SteadyDate().Add(-Retention).Truncate(24 * time.Hour)
+}
 
 // cutoff is the date up to which a meeting's records must go.
 func (l *Log) cutoff(meeting string) time.Time {

@@ -25,6 +25,7 @@ const (
 type writer struct {
 	open      map[uint64]*connection
 	first     stream.Cursor
+	cutoff    time.Time
 	writtenAt mono.Time
 	refused   int
 	stuck     bool // its last batch was refused
@@ -34,8 +35,9 @@ type writer struct {
 }
 
 type connection struct {
-	// arrivalEnd is the cursor after the batch that has its Arrival.
+	// arrivalEnd is the cursor after the batch that has its Arrival, and arrivalAt that batch's date.
 	arrivalEnd stream.Cursor
+	arrivalAt  time.Time
 	// counted is in the batches' sums, and written is the Score of its last entry.
 	counted trouble.Sum
 	written float64
@@ -48,6 +50,8 @@ type Mark struct {
 	Erasures stream.Cursor `json:"erasures,omitempty"`
 	// Stuck says that it has no room to write.
 	Stuck bool `json:"stuck,omitempty"`
+	// Open is the date of the oldest batch that an open connection needs.
+	Open time.Time `json:"open,omitzero"`
 	// Region is what a replica holds of its own region's streams. Their writers may have stopped, and give no Mark.
 	Region []stream.Head `json:"region,omitempty"`
 }
@@ -57,10 +61,21 @@ func (l *Log) Flush(meeting string) (mark Mark) {
 	l.do(func() {
 		l.sweep(mono.Now(), meeting)
 		l.streams.Hurry(mono.Now().Add(fetchPatience))
-		w := l.writers[meeting]
-		mark = Mark{l.self.Boot, l.unread(visitsOf + meeting), l.unread(erasuresOf + meeting), w != nil && w.stuck, l.streams.RegionHeads(visitsOf + meeting)}
+		mark = Mark{Boot: l.self.Boot, Visits: l.unread(visitsOf + meeting), Erasures: l.unread(erasuresOf + meeting), Region: l.streams.RegionHeads(visitsOf + meeting)}
+		if w := l.writers[meeting]; w != nil {
+			mark.Stuck, mark.Open = w.stuck, w.oldestArrival()
+		}
 	})
 	return mark
+}
+
+func (w *writer) oldestArrival() (date time.Time) {
+	for _, c := range w.open {
+		if date.IsZero() || c.arrivalAt.Before(date) {
+			date = c.arrivalAt
+		}
+	}
+	return date
 }
 
 // unread is the end of this boot's stream, or zero if there is nothing in it.
@@ -86,13 +101,13 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 	date := l.config.Date()
 	l.noteDelay(now)
 	for meeting, w := range l.writers {
-		w.first = l.ownHead(visitsOf + meeting).First
+		w.first, w.cutoff = l.ownHead(visitsOf+meeting).First, l.cutoff(meeting)
 	}
 	l.config.Sweep(func(s visits.Sample) {
 		if l.writers[s.Meeting] == nil {
 			l.writers[s.Meeting] = &writer{open: map[uint64]*connection{}}
 		}
-		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed)
+		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed, l.last)
 	})
 	for meeting, w := range l.writers {
 		due := len(w.open) > 0 && (l.last || l.stood > 0 || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
@@ -103,12 +118,13 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 		if len(w.open) == 0 && !w.stuck {
 			delete(l.writers, meeting)
 		}
+		l.follow(meeting)
 	}
 	l.sweptAt, l.stood = now, 0
 }
 
 // note moves a sample's times to the cluster's clock. With exact, any change of its trouble is written.
-func (w *writer) note(s *visits.Sample, date time.Time, exact bool) {
+func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 	c, e := w.open[s.Serial], Entry{Serial: s.Serial, Void: len(s.Stays) == 0}
 	if c == nil && e.Void {
 		return
@@ -123,7 +139,7 @@ func (w *writer) note(s *visits.Sample, date time.Time, exact bool) {
 		if s.Closed {
 			e.To = stay.To.Add(skew)
 		}
-		if c.arrivalEnd <= w.first {
+		if c.arrivalEnd <= w.first || !c.arrivalAt.After(w.cutoff) || s.Closed || last {
 			session := fnv.New64a()
 			_, _ = session.Write(s.Session[:]) // it cannot fail
 			e.Arrival = &Arrival{session.Sum64(), s.Incarnation, s.Participant, s.Name, stay.Office, s.Role, stay.From.Add(skew), s.Joined.Add(skew)}
@@ -157,7 +173,7 @@ func (l *Log) write(meeting string, w *writer, batch Batch) {
 		}
 		for _, e := range batch.Entries {
 			if c := w.open[e.Serial]; c != nil && e.Arrival != nil {
-				c.arrivalEnd = end
+				c.arrivalEnd, c.arrivalAt = end, batch.At.Truncate(time.Millisecond)
 			}
 		}
 	}

@@ -1,7 +1,13 @@
 package signalling
 
 import (
+	"time"
+
 	"trunkline/internal/activity"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -15,11 +21,28 @@ type Activity struct {
 }
 
 func (s *clientSession) who() activity.Who {
-	meeting := activity.Meeting{Name: s.claims.Meeting, Generation: s.node.config.Activity.Generation(s.claims.Meeting)}
-	return activity.Who{
+	meeting := activity.Meeting{Name: s.claims.Meeting, Generation: max(s.node.config.Activity.Generation(s.claims.Meeting), s.claimed)}
+	who := activity.Who{
 		Meeting: meeting, Participant: s.claims.Subject, Name: s.claims.Name, Role: s.standing.Role,
-		Captioner: s.claims.Role == protocol.Captioner, Backstage: s.standing.Rehearses(),
+		Captioner: s.claims.Role == protocol.Captioner, Backstage: s.standing.Rehearses(), Held: s.standing.Held(),
 	}
+	if s.claims.Generation != meeting.Generation {
+		who.Entered = uint64(moderation.EntryOf(s.claims).Issued)
+	}
+	return who
+}
+
+// credibleGeneration is the one that a token claims, if that can be the date of an ending which a cut has kept from this relay.
+func (n *Node) credibleGeneration(claims token.Claims) uint64 {
+	claimed := max(claims.Generation, claims.LeastGeneration)
+	if claimed <= n.config.Activity.Generation(claims.Meeting) {
+		return 0
+	}
+	age, members := n.date().Sub(time.UnixMilli(int64(claimed))), cluster.CountMembers(n.config.Cluster().Layout.Relays())
+	if age < -2*token.ClockSkew || age > ledger.Retention || n.config.Reach().Company.Relays >= members {
+		return 0
+	}
+	return claimed
 }
 
 // follow has the client told of its meeting's activity, if its join asks for that.
@@ -27,6 +50,7 @@ func (s *clientSession) follow(wanted bool) {
 	if !wanted || s.node.config.Activity.Do == nil {
 		return
 	}
+	s.claimed = max(s.claimed, s.node.credibleGeneration(s.claims))
 	former, member := s.member, &activity.Member{Who: s.who()}
 	member.Send = func(message *protocol.Message, text []byte) {
 		if s.member == member {

@@ -36,6 +36,7 @@ type clientSession struct {
 	hand        hand
 	finding     bool
 	member      *activity.Member // nil unless it follows
+	claimed     uint64           // a generation that only its token has told of
 	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
 	// So does the refusal of what it has cut short, at which a client would hang up.
 	rulings  int

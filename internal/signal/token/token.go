@@ -71,6 +71,8 @@ type Claims struct {
 	Issued time.Time
 	// Generation, unless zero, is the meeting's when the token was issued. It tells that apart whatever the clocks say.
 	Generation uint64
+	// LeastGeneration is for an issuer that could not ask every relay. It keeps earlier meetings' activity from the holder, and voids nothing.
+	LeastGeneration uint64
 	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
@@ -113,7 +115,8 @@ type Payload struct {
 	Name    string `json:"name,omitempty"`
 	Role    Role   `json:"role"`
 	// Generation has a long name, since an identity provider's token may have any claim.
-	Generation uint64 `json:"meeting_generation,omitempty"`
+	Generation      uint64 `json:"meeting_generation,omitempty"`
+	LeastGeneration uint64 `json:"least_meeting_generation,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -165,7 +168,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 		Meeting:    claims.Meeting,
 		Name:       claims.Name,
 		Role:       claims.Role,
-		Generation: claims.Generation,
+		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration,
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
 		},
@@ -192,7 +195,7 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 
 // Judge is the part of Verify that follows a good signature.
 func (read *Payload) Judge(now time.Time) (Claims, error) {
-	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role, Generation: read.Generation}
+	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role, Generation: read.Generation, LeastGeneration: read.LeastGeneration}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time
 	}

@@ -36,10 +36,11 @@ func (n *Node) heardAll() bool {
 	return n.place.layout != nil
 }
 
-// hearsOfAll reports whether the peers offer every stream. A first replica hears of other regions' streams itself.
+// hearsOfAll reports whether the peers offer every stream. A first replica hears of other regions' streams itself,
+// unless it is first only because it is alone.
 // The rest need a replica that has them, since all replicas may be new, or have lost their disks.
 func (n *Node) hearsOfAll() bool {
-	return n.heardAll() && (n.place.first == n.config.Self || n.regionIsWhole())
+	return n.heardAll() && (n.place.first == n.config.Self && len(n.place.savers)+1 >= n.place.quorum || n.regionIsWhole())
 }
 
 // catchUp notes how far the node has come since its start, or since it or all its peers became replicas.

@@ -34,7 +34,10 @@ const (
 	// A topic gets at most one in topicShare of a node's bytes, so that it cannot crowd out the rest.
 	usualBytes = 64 << 20
 	topicShare = 4
-	maxStreams = 1 << 16
+	// A node begins no stream once it knows of maxStreams. Those of up to slightBytes do not count, and can still be begun,
+	// so that an erasure, which is one, makes room. With them it takes mostKnown.
+	maxStreams, mostKnown = 1 << 16, 4 << 16
+	slightBytes           = 24
 	// maxSpent is how many wholly trimmed streams a node remembers, to tell stale copies of the trim.
 	maxSpent = 4096
 )
@@ -94,6 +97,7 @@ type Node struct {
 	topics  map[string]*topic
 	follows map[string]*follower
 	bytes   int
+	slight  int    // streams, as lately counted
 	written Cursor // in all its own streams
 	// offeredBytes is what a replica holds, as lately heard.
 	offeredBytes int
@@ -135,12 +139,15 @@ func (n *Node) Append(name string, record []byte) error {
 	if len(name) > MaxTopic || len(record) > MaxRecord {
 		return ErrTooLong
 	}
+	id, framed := ID{name, n.config.Self, n.config.Boot}, pack.Writer(nil).Bytes(record)
+	if n.streams[id] == nil && len(framed) > slightBytes && len(n.streams)-n.slight >= maxStreams {
+		return ErrFull
+	}
 	// A spent stream may have been forgotten, so a new one starts above any cursor that this boot has used.
-	r := n.localCopy(ID{name, n.config.Self, n.config.Boot}, n.written)
+	r := n.localCopy(id, n.written)
 	if r == nil || n.full(r) {
 		return ErrFull
 	}
-	framed := pack.Writer(nil).Bytes(record)
 	n.written += Cursor(len(framed))
 	n.insert(r, r.end, framed)
 	return nil
@@ -234,7 +241,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 // localCopy finds a stream, or adds one that starts at a cursor. It returns nil if there are too many.
 func (n *Node) localCopy(id ID, first Cursor) *localCopy {
 	r := n.streams[id]
-	if r == nil && len(n.streams) < maxStreams {
+	if r == nil && len(n.streams) < mostKnown {
 		if n.topics[id.Topic] == nil {
 			n.topics[id.Topic] = new(topic)
 		}
@@ -256,7 +263,7 @@ func (n *Node) Fullness(name string) float64 {
 	if t := n.topics[name]; t != nil {
 		bytes = max(bytes, t.bytes*topicShare)
 	}
-	return max(float64(bytes)/float64(n.config.MaxBytes), float64(len(n.streams))/maxStreams)
+	return max(float64(bytes)/float64(n.config.MaxBytes), float64(len(n.streams)-n.slight)/maxStreams, float64(len(n.streams))/mostKnown)
 }
 
 func (n *Node) insert(r *localCopy, at Cursor, data []byte) {
@@ -290,17 +297,22 @@ func (n *Node) announce(r *localCopy) {
 	n.changes.MoveToBack(r.change)
 }
 
-// forgetSpent drops the spent streams that changed longest ago.
+// forgetSpent drops the spent streams that changed longest ago, and counts the slight ones that are left.
 func (n *Node) forgetSpent() {
 	spent := 0
+	n.slight = 0
 	for e := n.changes.Back(); e != nil; {
 		r := copyIn(e)
 		e = e.Prev()
+		if max(r.top(), r.offered())-r.first <= slightBytes {
+			n.slight++
+		}
 		if len(r.data) > 0 || r.offered() > r.end {
 			continue
 		}
 		spent++
 		if spent > maxSpent {
+			n.slight--
 			n.changes.Remove(r.change)
 			delete(n.streams, r.id)
 			r.topic.streams.Delete(r.id)

@@ -1,0 +1,68 @@
+package board
+
+import (
+	"cmp"
+	"slices"
+
+	"trunkline/protocol"
+)
+
+// Later gives what belongs to a later meeting than this board's: the posts and rules whose Entered date is late, with the
+// states and votes of those posts.
+func (b *Board) Later(late func(entered uint64) bool) (r Record) {
+	goes := func(id protocol.ItemID) bool { return b.entries[id] != nil && late(b.entries[id].Entered) }
+	if late(b.rules.Entered) {
+		r.Rulings = []Ruling{b.rules}
+	}
+	for id, e := range b.entries {
+		if goes(id) {
+			r.Posts = append(r.Posts, e.Post)
+		}
+	}
+	if len(r.Posts) == 0 {
+		return r
+	}
+	slices.SortFunc(r.Posts, func(p, q Post) int { return p.Compare(q.Place) })
+	for i, p := range r.Posts {
+		if !goes(p.After.ID) {
+			r.Posts[i].After = protocol.Place{}
+		}
+		if mark := b.entries[p.ID].mark; mark != (Mark{}) {
+			r.Marks = append(r.Marks, mark)
+		}
+	}
+	for _, own := range b.ballots {
+		r.Votes = append(r.Votes, slices.DeleteFunc(slices.Clone(own), func(v Vote) bool { return !goes(v.Target) })...)
+	}
+	slices.SortFunc(r.Votes, func(v, w Vote) int { return cmp.Or(cmp.Compare(v.Target, w.Target), cmp.Compare(v.Voter, w.Voter)) })
+	return r
+}
+
+// Lacking parts a record into single changes, and leaves out those that this board has, or has erased.
+// States come before their posts, so that nothing shows which was deleted.
+func (b *Board) Lacking(r *Record) (changes []Record) {
+	for _, ruling := range r.Rulings {
+		if ruling.compare(b.rules.Stamp) > 0 {
+			changes = append(changes, Record{At: max(ruling.At, b.erased+1), Rulings: []Ruling{ruling}})
+		}
+	}
+	for _, m := range r.Marks {
+		if _, own, _ := b.Find(m.Target); m.replaces(own) {
+			changes = append(changes, Record{At: m.At, Marks: []Mark{m}})
+		}
+	}
+	for _, p := range r.Posts {
+		if _, _, found := b.Find(p.ID); !found {
+			changes = append(changes, Record{At: p.At, Posts: []Post{p}})
+		}
+	}
+	for _, v := range r.Votes {
+		if !slices.ContainsFunc(b.ballots[v.Voter], func(own Vote) bool { return own.Target == v.Target && own.compare(v.Stamp) >= 0 }) {
+			changes = append(changes, Record{At: v.At, Votes: []Vote{v}})
+		}
+	}
+	return slices.DeleteFunc(changes, func(change Record) bool { return change.At <= b.erased })
+}
+
+// Births are the generations from which posts have been carried here.
+func (b *Board) Births() []uint64 { return b.births }
