@@ -16,8 +16,6 @@ type slowStore struct {
 
 func (s *slowStore) Create(string, session.Events) Session { return s }
 
-func (*slowStore) Terms(string, string, []string) session.Terms { return session.Terms{} }
-
 func (s *slowStore) Resume(_, _ string, _ session.Events, done func(session.State, error)) (Session, error) {
 	s.resumed = done
 	return s, nil

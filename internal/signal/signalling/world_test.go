@@ -152,6 +152,8 @@ func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
 
+func (record) Terms(string, string, []string) session.Terms { return session.Terms{} }
+
 func (record) Bind(session.Terms) bool { return false }
 
 func (r record) Alive(date time.Time) { r.world.alive = date }
