@@ -128,7 +128,7 @@ func TestAnExportBeyondACutSaysWhatItMayLack(t *testing.T) {
 			w.api(map[bool]string{false: "east-1", true: "east-2"}[relay.Name == "east-1"], "POST /activity", post, http.StatusOK)
 			time.Sleep(2 * time.Second)
 			w.cut(relay.Name)
-			time.Sleep(4321 * time.Millisecond) // so that no request meets the end of an idle connection
+			time.Sleep(4 * time.Second)
 			request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, w.HTTP(relay.Name)+admin.Prefix+"/meetings/"+relaytest.Meeting+"/activity.csv", nil))
 			request.Header.Set("Authorization", "Bearer "+must(token.IssueAdmin(w.Config.Key, token.Read, time.Now().Add(time.Hour))))
 			if code, sheet, _ := relaytest.Call(request); code == http.StatusServiceUnavailable {

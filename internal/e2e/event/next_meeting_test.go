@@ -31,7 +31,7 @@ func (w *world) endBeyondACut() {
 
 func (w *world) heal() {
 	w.cut()
-	time.Sleep(10 * time.Second)
+	time.Sleep(11 * time.Second)
 }
 
 // answers checks the reply to a GET in both regions.

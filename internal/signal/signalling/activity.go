@@ -24,7 +24,7 @@ func (s *clientSession) who() activity.Who {
 	meeting := activity.Meeting{Name: s.claims.Meeting, Generation: max(s.node.config.Activity.Generation(s.claims.Meeting), s.claimed)}
 	who := activity.Who{
 		Meeting: meeting, Participant: s.claims.Subject, Name: s.claims.Name, Role: s.standing.Role,
-		Captioner: s.claims.Role == protocol.Captioner, Backstage: s.standing.Rehearses(), Held: s.standing.Held(),
+		Captioner: s.claims.Role == protocol.Captioner || s.claims.Captions, Backstage: s.standing.Rehearses(), Held: s.standing.Held(),
 	}
 	if s.claims.Generation != meeting.Generation {
 		who.Entered = uint64(moderation.EntryOf(s.claims).Issued)

@@ -73,6 +73,8 @@ type Claims struct {
 	Generation uint64
 	// LeastGeneration is for an issuer that could not ask every relay. It keeps earlier meetings' activity from the holder, and voids nothing.
 	LeastGeneration uint64
+	// Captions lets the holder post them, whatever the role.
+	Captions bool
 	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
@@ -117,6 +119,7 @@ type Payload struct {
 	// Generation has a long name, since an identity provider's token may have any claim.
 	Generation      uint64 `json:"meeting_generation,omitempty"`
 	LeastGeneration uint64 `json:"least_meeting_generation,omitempty"`
+	Captions        bool   `json:"meeting_captions,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -168,7 +171,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 		Meeting:    claims.Meeting,
 		Name:       claims.Name,
 		Role:       claims.Role,
-		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration,
+		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions,
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
 		},
@@ -195,7 +198,10 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 
 // Judge is the part of Verify that follows a good signature.
 func (read *Payload) Judge(now time.Time) (Claims, error) {
-	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role, Generation: read.Generation, LeastGeneration: read.LeastGeneration}
+	claims := Claims{
+		Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role,
+		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions,
+	}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time
 	}
