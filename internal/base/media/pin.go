@@ -69,3 +69,6 @@ func DecodePin(encoded string) Pin {
 	copy(p.sender[:], f.Bytes(pinSender))
 	return p
 }
+
+// OnCamera reports whether this is a pin on anybody's camera.
+func (p Pin) OnCamera() bool { return p.sender != [16]byte{} }

@@ -76,7 +76,7 @@ func (s *clientSession) tellVersion() {
 // ListChanged tells a meeting's hosts of what is new to them.
 func (n *Node) ListChanged(meeting string, list moderation.HostList) {
 	hands := &protocol.Message{Type: protocol.Hands, Hands: list.Hands, Count: list.HandCount}
-	people := &protocol.Message{Type: protocol.People, People: list.People, Full: list.Full}
+	people := &protocol.Message{Type: protocol.People, People: list.People, Full: list.Full, Pinned: list.Spotlight}
 	handsText, peopleText := Encode(hands), Encode(people)
 	for _, c := range n.hosts {
 		if c.meeting != meeting {

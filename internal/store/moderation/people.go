@@ -22,6 +22,8 @@ type HostList struct {
 	Full      bool
 	Hands     []protocol.Hand
 	HandCount int
+	// Spotlight says that the pin is on somebody's camera, who need not be listed.
+	Spotlight bool
 }
 
 // Attendee is how hosts see a connection with this standing. It is zero for the plain audience, whom they are not told of.
@@ -99,7 +101,7 @@ func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 		}
 	}
 
-	list := HostList{Full: len(roll.Present) < attendance.MaxPresent, Hands: roll.Hands, HandCount: roll.HandCount}
+	list := HostList{Full: len(roll.Present) < attendance.MaxPresent, Hands: roll.Hands, HandCount: roll.HandCount, Spotlight: pin.OnCamera()}
 	listed := map[string]bool{"": true}
 	for _, who := range roll.Present {
 		list.People, listed[who.Participant] = append(list.People, describe(who, true)), true
