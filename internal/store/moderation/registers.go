@@ -63,3 +63,5 @@ func (s *Store) Version(meeting string) uint64 {
 	defer s.mu.Unlock()
 	return uint64(s.ledger.Version(meeting))
 }
+
+const firstGeneration = ledger.FirstGeneration

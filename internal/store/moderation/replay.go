@@ -17,10 +17,11 @@ func (s *Store) MayWatch(claims token.Claims, generation uint64) bool {
 			removal = ruling
 		}
 	}
-	if removal.Yes && (s.stands(s.driver.Now(), removal) || generation < s.ledger.Generation(claims.Meeting) && uint64(removal.At) > generation) {
+	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
+	if removal.Yes && (s.stands(s.driver.Now(), removal) || generation < generationAfter(ended) && uint64(removal.At) > generation) {
 		return false
 	}
 	// A generation is the date of the ending before it.
-	voidByDate := generation > ledger.FirstGeneration && uint64(ledger.DateOf(claims.Issued)) <= generation
+	voidByDate := generation > firstGeneration && uint64(ledger.DateOf(claims.Issued)) <= generation
 	return claims.Generation == generation || !voidByDate && (claims.Generation == 0 || claims.Generation > generation)
 }

@@ -100,16 +100,16 @@ func (n *Node) steadyDate(now mono.Time, date Date) Date {
 // SteadyDate is for deleting what cannot be brought back. After any leap ahead it goes by running time, for provingSpan.
 func (n *Node) SteadyDate(now mono.Time) Date {
 	low, _ := n.Medians(now)
-	return min(low, n.proven.dateAt(now))
+	return min(low, n.table.proven.dateAt(now))
 }
 
 // prove follows a date that keeps pace with running time, or has been apart from that for provingSpan.
 func (n *Node) prove(now mono.Time, date Date) {
-	if n.proven.date == 0 {
-		n.proven = clock{n.believed(now), now}
+	if n.table.proven.date == 0 {
+		n.table.proven = clock{n.believed(now), now}
 	}
-	if expected := n.proven.dateAt(now); max(date, expected)-min(date, expected) <= clockSlack || now.Sub(n.proven.at) > provingSpan {
-		n.proven = clock{date, now}
+	if expected := n.table.proven.dateAt(now); max(date, expected)-min(date, expected) <= clockSlack || now.Sub(n.table.proven.at) > provingSpan {
+		n.table.proven = clock{date, now}
 	}
 }
 

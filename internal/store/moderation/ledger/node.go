@@ -71,7 +71,6 @@ type Node struct {
 	sequels []func(mono.Time)
 	clocks  clocks
 	steady  clock // the last date that was believed
-	proven  clock // the last date that was fit to delete by
 	// provenAt is a week after the date that a first start took on trust. Until then an earlier one can replace it.
 	provenAt Date
 
@@ -162,7 +161,12 @@ func (n *Node) Rulings(meeting string) []Ruling {
 }
 
 // Lookup returns the ruling that stands on a question. Its At is zero if there is none.
-func (n *Node) Lookup(question Question) Ruling { return n.table.lookup(question) }
+func (n *Node) Lookup(question Question) Ruling {
+	if l := n.table.byQuestion[question]; l != nil {
+		return l.Ruling
+	}
+	return Ruling{Question: question}
+}
 
 func (n *Node) learn(ruling Ruling) {
 	ruling, news := n.table.add(ruling)

@@ -17,6 +17,7 @@ type table struct {
 	lines      []*line                // in order of position
 	digests    [partitionCount]uint64 // the XOR of each partition's digests
 	midnights  midnights
+	proven     clock // the last date that was fit to delete by
 	lapsed     ordered.Map[Question, lapsed]
 	// spares says that a brief ruling's meeting is occupied.
 	spares func(*Ruling) bool
