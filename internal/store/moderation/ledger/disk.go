@@ -20,10 +20,11 @@ const (
 	maxOwed = 4096
 )
 
-// receipt is a promise to tell an issuer that its ruling is on disk.
+// receipt is a promise to tell an issuer that its ruling is on disk, or to send a leaver the last page of its proof.
 type receipt struct {
 	to   cluster.RelayID
 	hash uint64
+	page *message
 }
 
 type disk struct {
@@ -36,6 +37,9 @@ type disk struct {
 }
 
 func (d *disk) owe(r receipt) {
+	if r.page != nil {
+		d.owed = slices.DeleteFunc(d.owed, func(old receipt) bool { return old.page != nil && old.to == r.to })
+	}
 	if len(d.owed) < maxOwed && !slices.Contains(d.owed, r) && !slices.Contains(d.saving, r) {
 		d.owed = append(d.owed, r)
 	}

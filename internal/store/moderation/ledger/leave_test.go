@@ -5,26 +5,64 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 )
 
+func (w *world) beginLeave(leaver *relay) {
+	w.layout = w.layout.Only(func(cluster.Relay) bool { return true })
+	for i, r := range w.layout.Regions[leaver.Region].Relays {
+		if r.ID == leaver.ID {
+			w.layout.Regions[leaver.Region].Relays[i].Stage = cluster.Leaving
+		}
+	}
+	for _, r := range w.relays {
+		r.node.Reload(w.layout)
+	}
+}
+
+// ruleUntilHandedOver makes 200 rulings a second.
+func (w *world) ruleUntilHandedOver(issuer, leaver *relay, people int) {
+	w.t.Helper()
+	for i := 0; !leaver.node.HandedOver(); i++ {
+		if time.Duration(i)*step > 20*time.Second {
+			w.t.Fatal("after 20 s it still holds rulings")
+		}
+		if _, err := issuer.node.Write(w.now, Write{Question: removal(i % people), Yes: i/people%2 == 0}, func([]string, error) {}); err != nil {
+			w.t.Fatal(err)
+		}
+		w.wait(0)
+	}
+}
+
 func TestARelayLeavesInAStreamOfRulings(t *testing.T) {
-	known.Bug(t, "bug-a-leave-waits-for-a-lull-in-rulings", "still holds rulings", func(t *testing.T) {
-		w := withFullLogs(t, 1, 1, 6, 1)
-		w.layout = w.layout.Only(func(cluster.Relay) bool { return true })
-		leaver := w.relays[w.relays[0].node.replicas[partitionOf("all-hands")].Members()[0]-1]
-		w.layout.Regions[0].Relays[leaver.ID-1].Stage = cluster.Leaving
-		for _, r := range w.relays {
-			r.node.Reload(w.layout)
+	w := withFullLogs(t, 1, 1, 6, 1)
+	leaver := w.relays[w.relays[0].node.replicas[partitionOf("all-hands")].Members()[0]-1]
+	w.beginLeave(leaver)
+	w.ruleUntilHandedOver(w.relays[int(leaver.ID)%6], leaver, MaxPerMeeting)
+}
+
+func TestARegionsLastRelayHandsOverWhatItAloneHasInAStreamOfRulings(t *testing.T) {
+	for _, people := range []int{7, MaxPerMeeting} {
+		w := withFullLogs(t, 1, 2, 1, 1)
+		leaver, heir := w.relays[0], w.relays[1]
+		leaver.node.learn(Ruling{Question: removal("only here"), Yes: true, At: someDay})
+		heir.full = true
+		w.beginLeave(leaver)
+		if w.until(10*time.Second, leaver.node.HandedOver) >= 0 {
+			t.Fatal("it has handed over to a full disk")
 		}
-		for i := 0; !leaver.node.HandedOver(); i++ {
-			if time.Duration(i)*step > 20*time.Second {
-				t.Fatal("after 20 s it still holds rulings")
-			}
-			if _, err := w.relays[int(leaver.ID)%6].node.Write(w.now, Write{Question: removal(i), Yes: true}, func([]string, error) {}); err != nil {
-				t.Fatal(err)
-			}
-			w.wait(0)
+		heir.full = false
+		w.ruleUntilHandedOver(heir, leaver, people)
+		if w.start(heir); !heir.node.Lookup(removal("only here")).Yes {
+			t.Error("the heir's disk lacks the ruling")
 		}
-	})
+	}
+}
+
+func TestARelayThatIsLeavingCountsAsNoDisk(t *testing.T) {
+	w := withFullLogs(t, 1, 1, 3, 1)
+	w.beginLeave(w.relays[0])
+	w.relays[1].cut = true
+	if err := w.rule(w.relays[2], removal("heckler"), true); err == nil {
+		t.Error("a ruling is acknowledged that one disk will keep")
+	}
 }

@@ -40,6 +40,8 @@ type message struct {
 	without, unsure partitions
 	// offer, in a pull, asks the other to fetch what it lacks. In a page it says that its disk has the same as the asker.
 	offer bool
+	// leaving, in a pull, asks for the last page once all is on disk. In a page it says that its offer covers the whole walk.
+	leaving bool
 	// topics is the last that its sender acts on, or zero from a release before Backstage.
 	topics Topic
 	roster uint64 // of the layout of a pull's sender, or the newest that a receipt's knows of
@@ -70,6 +72,7 @@ const (
 	tagProvenAt
 	tagTopics
 	tagRoster
+	tagLeaving
 )
 
 const (
@@ -92,7 +95,7 @@ func (m *message) encode() []byte {
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
-	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster)
+	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster).Bool(tagLeaving, m.leaving)
 	if m.steady < m.provenAt {
 		w = w.Uint(tagProvenAt, uint64(m.provenAt))
 	}
@@ -120,7 +123,7 @@ func decode(packet []byte) (message, error) {
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: partitions(f.Uint64(tagWithout)), unsure: partitions(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
 		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
-		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)), roster: f.Uint(tagRoster),
+		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)), roster: f.Uint(tagRoster), leaving: f.Bool(tagLeaving),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

@@ -58,7 +58,8 @@ type Node struct {
 	regionOf map[cluster.RelayID]int
 	// held partitions go to this relay's disk. It has caught up on the current ones, which are among them.
 	held, current partitions
-	taken         map[cluster.RelayID]partitions // on the replica's disk just as they are here
+	taken         map[cluster.RelayID]partitions // on the replica's disk just as they are here, or were when it began leaving
+	leaving       bool
 	followed      ordered.Map[string, *following]
 	fetching      ordered.Map[string, mono.Time] // until when
 
@@ -110,6 +111,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 func (n *Node) Reload(layout *cluster.Layout) {
 	n.config.Layout, n.others, n.near = layout, nil, nil
 	self, _ := layout.Find(n.config.Self)
+	n.leaving = self.Stage == cluster.Leaving
 	for _, region := range layout.Nearest(self.Region) {
 		for _, relay := range layout.Regions[region].Relays {
 			if relay.ID == self.ID {
@@ -176,7 +178,9 @@ func (n *Node) learn(ruling Ruling) {
 	if partition := partitionOf(ruling.Meeting); n.held.has(partition) {
 		n.disk.unsaved = appendSaved(n.disk.unsaved, &ruling)
 		for replica := range n.taken {
-			n.taken[replica] &^= 1 << partition
+			if !n.leaving {
+				n.taken[replica] &^= 1 << partition
+			}
 		}
 	}
 	n.config.Changed(ruling)
@@ -198,23 +202,26 @@ func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling, lodged
 		return // where opinion on the date is split, the later one may be right
 	}
 	hash := ruling.position().hash
-	if n.held.has(partitionOf(ruling.Meeting)) {
-		n.disk.owe(receipt{issuer, hash})
+	if n.held.has(partitionOf(ruling.Meeting)) && !n.leaving {
+		n.disk.owe(receipt{to: issuer, hash: hash})
 		return
 	}
 	n.follow(now, ruling.Meeting)
-	if lodged {
+	if lodged && !n.leaving {
 		n.lodge(ruling.Question)
-		n.disk.owe(receipt{issuer, hash})
+		n.disk.owe(receipt{to: issuer, hash: hash})
 		return
 	}
-	n.confirm(receipt{issuer, hash}, true)
+	n.confirm(receipt{to: issuer, hash: hash}, true)
 }
 
 func (n *Node) confirm(r receipt, unsaved bool) {
-	if r.to == n.config.Self {
+	switch {
+	case r.page != nil:
+		n.send(r.to, *r.page)
+	case r.to == n.config.Self:
 		n.onHave(r.to, r.hash, n.newestRoster(), unsaved)
-	} else {
+	default:
 		n.send(r.to, message{kind: kindHave, hash: r.hash, unsaved: unsaved, roster: n.newestRoster()})
 	}
 }

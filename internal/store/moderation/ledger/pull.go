@@ -19,7 +19,7 @@ const (
 	// pullPatience ends a pull that gets no page. It is above any round trip that a link survives.
 	pullPatience = 10 * time.Second
 	// pageRoom is what a page's rulings may take.
-	pageRoom = quorum.MaxPacket - 51
+	pageRoom = quorum.MaxPacket - 57
 )
 
 // pull walks another relay's table from the newest ruling back, until what is left is the same in both.
@@ -30,6 +30,7 @@ type pull struct {
 	scope
 	offer    bool   // see message
 	offered  uint64 // the digest when it began
+	proof    *proof // nil unless this relay is leaving
 	before   position
 	says     word // the least that the other has said during the walk
 	sendAt   mono.Time
@@ -68,7 +69,7 @@ func (n *Node) pullFrom(now mono.Time, from cluster.RelayID, part scope) *pull {
 		return n.pulls[i]
 	}
 	p := &pull{from: from, nonce: n.config.Random.Uint64(), scope: part, before: pastTheEnd, says: word{caughtUp, allPartitions}, giveUpAt: n.pullDeadline(now)}
-	p.offered = n.table.digestOf(part, len(n.table.lines))
+	p.offered, p.proof = n.table.digestOf(part, len(n.table.lines)), n.newProof(part)
 	n.pulls = append(n.pulls, p)
 	return p
 }
@@ -87,7 +88,7 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 		if now >= p.sendAt {
 			n.send(p.from, message{
 				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.table.digestOf(p.scope, n.table.search(p.before)),
-				meeting: p.meeting, without: ^p.partitions, offer: p.offer, roster: n.config.Layout.Roster,
+				meeting: p.meeting, without: ^p.partitions, offer: p.offer, leaving: p.proof != nil, roster: n.config.Layout.Roster,
 			})
 			p.sendAt = now.Add(pullRetry)
 			if p.before == pastTheEnd && n.current != n.held {
@@ -106,8 +107,9 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.table.search(m.before)
-	if n.table.digestOf(part, left) == m.digest {
-		left, page.offer = 0, m.offer && m.before == pastTheEnd && ^m.without&^n.current == 0 && n.disk.idle()
+	alike, vouches := n.table.digestOf(part, left) == m.digest, m.offer && ^m.without&^n.current == 0
+	if alike {
+		left, page.offer = 0, vouches && m.before == pastTheEnd && n.disk.idle()
 	} else if m.offer && n.current == n.held {
 		n.pullFrom(now, from, part)
 	}
@@ -126,6 +128,11 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 		page.rulings = append(page.rulings, l.Ruling)
 	}
 	page.last = left == 0
+	if m.leaving && vouches && page.last && (alike || len(page.rulings) > 0) {
+		page.offer, page.leaving = true, true
+		n.disk.owe(receipt{to: from, page: &page})
+		return
+	}
 	n.send(from, page)
 }
 
@@ -137,6 +144,9 @@ func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
 	p, f := n.pulls[i], n.followed.Get(n.pulls[i].meeting)
 	for _, ruling := range m.rulings {
 		p.before = ruling.position()
+		if p.proof != nil {
+			p.proof.listed[ruling.Question] = ruling
+		}
 		if partition := partitionOf(ruling.Meeting); n.held.has(partition) || n.followed.Get(ruling.Meeting) != nil {
 			n.learn(ruling)
 		}
@@ -149,7 +159,7 @@ func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
 	}
 	n.pulls = slices.Delete(n.pulls, i, i+1)
 	switch {
-	case p.meeting == "" && m.offer && p.offered == n.table.digestOf(p.scope, len(n.table.lines)):
+	case p.meeting == "" && m.offer && n.proves(p, m):
 		n.taken[from] |= p.partitions
 	case p.meeting == "":
 		n.hear(from, p.says)
