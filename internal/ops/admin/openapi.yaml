@@ -356,7 +356,9 @@ paths:
     get:
       operationId: exportRecording
       summary: A recording as one file, which the relay makes first. 501 says that it lacks ffmpeg
-      parameters: [{name: format, in: query, schema: {type: string, enum: [webm, mp4], default: webm}}]
+      parameters:
+        - {name: format, in: query, schema: {type: string, enum: [webm, mp4], default: webm}}
+        - {name: partial, in: query, description: "Export a recording that lacks something, which is otherwise refused with 409", schema: {type: boolean}}
       responses:
         "200":
           description: With the voices mixed, captions and chapters
@@ -512,6 +514,7 @@ components:
               muted: {type: boolean}
               role: {$ref: "#/components/schemas/Role"}
               source: {type: integer, format: int64, description: The camera or screen that was pinned}
+              unreached: {$ref: "#/components/schemas/Unreached"}
     Generation:
       description: It rises at each ending. While some relays are unreached it may be out of date.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
@@ -541,7 +544,7 @@ components:
         503 for a change that no majority saved in time, or that may have waited while the relay was stopped.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
-    Phase: {type: object, required: [backstage], properties: {backstage: {type: boolean}}}
+    Phase: {type: object, required: [backstage], properties: {backstage: {type: boolean}, unreached: {$ref: "#/components/schemas/Unreached"}}}
     Event:
       type: object
       properties:
@@ -558,20 +561,24 @@ components:
       required: [recordings]
       properties:
         recordings: {type: array, items: {$ref: "#/components/schemas/Contents"}}
-        unreached: {type: array, items: {type: string}, description: Relays that may have others}
+        unreached: {type: array, items: {type: string}, description: "The relays that have not answered, and `the bucket` if that has not"}
     Contents:
       type: object
       description: A list of recordings leaves out their pieces, captions and chapters
       required: [id, state, started, duration_s, bytes, region, in_bucket]
       properties:
         id: {type: string}
-        state: {type: string, enum: [live, finishing, ready]}
+        state: {type: string, enum: [live, finishing, ready, incomplete, unreached]}
         started: {type: string, format: date-time}
         duration_s: {type: number}
         bytes: {type: integer}
         region: {type: string, description: Where it was started}
-        holders: {type: array, items: {type: string}, description: The relays in reach that have a copy}
+        holders: {type: array, items: {type: string}, description: The relays in reach whose copies lack nothing that another has}
         in_bucket: {type: boolean}
+        missing:
+          type: array
+          description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end
+          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}}}
         pieces:
           type: array
           items:

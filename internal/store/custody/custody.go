@@ -39,7 +39,7 @@ type Stores struct {
 }
 
 // Of gathers a relay's stores.
-func Of(stores ...Store) *Stores { return &Stores{stores, make([]atomic.Bool, len(stores))} }
+func Of(stores []Store) *Stores { return &Stores{stores, make([]atomic.Bool, len(stores))} }
 
 // Unready names the first store that has been behind ever since the start, or is empty.
 func (s *Stores) Unready() string {

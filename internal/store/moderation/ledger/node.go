@@ -163,12 +163,7 @@ func (n *Node) Rulings(meeting string) []Ruling {
 }
 
 // Lookup returns the ruling that stands on a question. Its At is zero if there is none.
-func (n *Node) Lookup(question Question) Ruling {
-	if l := n.table.byQuestion[question]; l != nil {
-		return l.Ruling
-	}
-	return Ruling{Question: question}
-}
+func (n *Node) Lookup(question Question) Ruling { return n.table.lookup(question) }
 
 func (n *Node) learn(ruling Ruling) {
 	ruling, news := n.table.add(ruling)
