@@ -44,6 +44,8 @@ type Info struct {
 	InBucket bool     `json:"-"`
 	// Missing has the windows that cannot be played, and may not have been silent.
 	Missing Windows `json:"-"`
+	// Resumed is for the webhook: the version of its last start, unless that was its first.
+	Resumed uint64 `json:"-"`
 }
 
 // Index is what a player needs to play and seek. Its times count from zero, and leave out the windows that have no piece.

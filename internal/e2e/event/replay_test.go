@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
 
 func (w *taping) ask(relay, bearer, path string) (int, string) {
@@ -71,5 +72,19 @@ func TestATokenOpensWhatWasRecordedBeforeItWasVoid(t *testing.T) {
 		w.api("west-3", "GET /recordings/"+w.id+"/export?format=avi", "", http.StatusBadRequest)
 		w.api("east-1", "DELETE /recordings/"+w.id, "", http.StatusNoContent)
 		check("after a deletion", late, open+", "+shut)
+	})
+}
+
+func TestATokenFromAFastClockThatAnEndingVoidsOpensNoLaterRecording(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		claims := token.Claims{Meeting: relaytest.Meeting, Subject: "eve", Role: token.Audience, Issued: time.Now().Add(4500 * time.Millisecond), Expires: time.Now().Add(time.Hour)}
+		fast := must(token.Issue(w.Config.Key, claims))
+		w.Attend("east-1", protocol.Message{Type: protocol.Join, Token: fast})
+		w.ok(w.host.EndMeeting(t.Context()))
+		time.Sleep(10 * time.Second)
+		w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
+		if code, _ := w.ask("west-2", fast, w.record()); code != http.StatusGone {
+			t.Errorf("it gets %d", code)
+		}
 	})
 }

@@ -122,6 +122,9 @@ func (s *Service) deleteRecording(r *http.Request, change moderation.Request) an
 	if s.Recordings.NeverHad(r.Context(), change.Meeting, id) {
 		return problemOf(recording.ErrNotFound)
 	}
+	if !change.IfSeen { // so that it is dated after every start that it knows of
+		change.Seen = s.Moderation.Recording(change.Meeting).Version
+	}
 	change.Message = &protocol.Message{Type: moderation.DeleteRecording, Participant: id}
 	reply, applied := s.rule("delete a recording", change)
 	if !applied {

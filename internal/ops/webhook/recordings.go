@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -29,6 +30,18 @@ func NewAnnouncer(target config.WebhookTarget, log *slog.Logger) *Announcer {
 	return &Announcer{client: newClient(target), courier: reporter.Courier{Log: log}, refused: map[string]bool{}}
 }
 
+// eventIDOf differs for a recording that is told of again because it has grown, so that no receiver drops that as a repeat.
+func eventIDOf(info recording.Info) string {
+	id := "evt_" + info.ID
+	if info.Resumed != 0 {
+		id += fmt.Sprint("_", info.Resumed)
+	}
+	if info.State == recording.Incomplete {
+		id += "_incomplete"
+	}
+	return id
+}
+
 // Announce makes one try, if one is due. It reports whether the receiver has the event.
 func (a *Announcer) Announce(ctx context.Context, info recording.Info) bool {
 	if !a.mu.TryLock() {
@@ -43,7 +56,7 @@ func (a *Announcer) Announce(ctx context.Context, info recording.Info) bool {
 	}
 	defer a.client.CloseIdleConnections()
 	event := Event{
-		Event:     facts.Event{ID: "evt_" + info.ID, Type: RecordingReady, Time: info.Started.Add(info.Duration).Truncate(time.Millisecond), Meeting: info.Meeting},
+		Event:     facts.Event{ID: eventIDOf(info), Type: RecordingReady, Time: info.Started.Add(info.Duration).Truncate(time.Millisecond), Meeting: info.Meeting},
 		Recording: new(info.Listing()),
 	}
 	outcome := a.client.post(ctx, event)

@@ -15,16 +15,15 @@ import (
 
 // Upload moves one copy into the bucket. It is for one goroutine at a time.
 type Upload struct {
-	bucket  *Bucket
-	info    recording.Info
-	cluster string
-	read    func(window int) ([]byte, error)
-	stock   stock // as last listed, and what has been sent since
+	bucket *Bucket
+	info   recording.Info
+	read   func(window int) ([]byte, error)
+	stock  stock // as last listed, and what has been sent since
 }
 
-// Upload takes a Record's Cluster, and the way to read the copy's pieces.
-func (b *Bucket) Upload(info recording.Info, cluster string, read func(window int) ([]byte, error)) *Upload {
-	return &Upload{b, info, cluster, read, stock{}}
+// Upload takes the way to read the copy's pieces.
+func (b *Bucket) Upload(info recording.Info, read func(window int) ([]byte, error)) *Upload {
+	return &Upload{b, info, read, stock{}}
 }
 
 // Ahead sends pieces that will hardly change, so that Finish has little left to do.
@@ -111,7 +110,8 @@ func (u *Upload) Done(ctx context.Context, own recording.Manifest, account recor
 }
 
 // Finish merges the copy into what the bucket has. It then answers as Done does, whatever the replies to its writes said.
-func (u *Upload) Finish(ctx context.Context, own recording.Manifest, account recording.Account) (*Record, error) {
+func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described Record) (*Record, error) {
+	account := described.Account
 	record, has, err := u.stored(ctx)
 	if err != nil {
 		return nil, err
@@ -119,6 +119,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, account rec
 		return &record, nil
 	}
 	record.take(account)
+	record.Generation, record.Cluster = max(record.Generation, described.Generation), described.Cluster
 	for _, s := range before(own, record.End) {
 		if record.Manifest == "" && u.stock.has(s) {
 			has.Put(s)
@@ -138,7 +139,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, account rec
 
 func (u *Upload) write(ctx context.Context, record Record, has recording.Manifest) error {
 	_, record.Duration, record.Bytes = has.Totals(record.End)
-	record.Manifest, record.Cluster = manifestName(has), u.cluster
+	record.Manifest = manifestName(has)
 	if err := u.bucket.put(ctx, u.info, record.Manifest, has.Append(nil), minio.PutObjectOptions{}); err != nil {
 		return err
 	}

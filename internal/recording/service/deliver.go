@@ -50,7 +50,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 		return none, nil
 	}
 	if c.upload == nil {
-		c.upload = j.Bucket.Upload(j.info, markOf(j.Keys()[0]), p.held.Piece)
+		c.upload = j.Bucket.Upload(j.info, p.held.Piece)
 	}
 	own, err := p.held.Changes(replica.Cursor{})
 	switch {
@@ -59,7 +59,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 		err = c.upload.Ahead(ctx, slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }))
 	case own.Digest != meta.Digest: // so the account may be of other pieces
 	case meta.State.Over() && p.rank == 0:
-		return c.upload.Finish(ctx, own.Pieces, meta.Account)
+		return c.upload.Finish(ctx, own.Pieces, bucket.Record{Info: meta.Info, Account: meta.Account, Cluster: markOf(j.Keys()[0])})
 	case meta.State.Over() || p.rank < 0:
 		return c.upload.Done(ctx, own.Pieces, meta.Account)
 	}
@@ -77,6 +77,7 @@ func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
 	if record != nil {
 		info = record.Info
 	}
+	info.Resumed = j.resumed(meta.End.Of)
 	if !meta.State.Over() || told(meta, info.State) || info.State == recording.Incomplete && !p.final || j.Announce != nil && !j.Announce(ctx, info) {
 		return
 	}

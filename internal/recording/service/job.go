@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/store/moderation"
 )
 
 const (
@@ -32,6 +33,9 @@ type job struct {
 	woken chan struct{}
 	held  atomic.Pointer[replica.Replica] // or nil
 	live  atomic.Bool
+	// bequeathed says that the heir has its part of this copy.
+	bequeathed atomic.Bool
+	inherited  atomic.Int64 // an heir's clock, as a recorder's origin, or zero
 
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer
@@ -117,7 +121,9 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	}
 	if j.gone(reach, j.info) {
 		j.stopRecorder()
-		j.drop(true)
+		if !j.bequeaths(ctx, ruled) {
+			j.drop(true)
+		}
 		return steadily
 	}
 	j.chosen = recording.Choose(reach.layout, j.described(), j.candidates(reach))
@@ -126,7 +132,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	}
 	j.takeUp(ctx, reach)
 	j.steer(reach)
-	j.followState(reach, ruled.Abandoned)
+	j.followState(reach, ruled)
 	pace := j.pace()
 	j.poll(ctx, reach, pace)
 	j.retire(reach)
@@ -144,12 +150,13 @@ func (j *job) concerned(reach *reach) bool {
 // gone reports whether a recording has been deleted, or has had its time. A relay that is cut off does not go by its own date.
 func (s *Service) gone(reach *reach, info recording.Info) bool {
 	keep := s.Keep()
-	return s.Moderation.Deleted(info.Meeting, info.ID) || keep > 0 && reach.most() && s.Moderation.EarlierDate().Sub(info.Started) > keep &&
+	return s.Moderation.Deleted(info.Meeting, info.ID) || keep > 0 && reach.most() && s.Moderation.SteadyDate().Sub(info.Started) > keep &&
 		s.Moderation.Recording(info.Meeting).ID != info.ID
 }
 
 func (j *job) described() recording.Info {
 	info := j.info
+	info.State = recording.Finishing
 	if j.live.Load() {
 		info.State = recording.Live
 	}
@@ -180,16 +187,20 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 	}
 	if j.held.Load() == nil && !j.chores.busy() && (j.begins() || j.heardAll(reach)) &&
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
-		j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli()}))
-		j.chores, j.chosenAt = chores{}, time.Now()
+		j.beginCopy()
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
 		j.startRecorder(ctx, held)
 	}
 }
 
+func (j *job) beginCopy() {
+	j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli()}))
+	j.chores, j.chosenAt = chores{}, time.Now()
+}
+
 // followState ends the recorder at a stop, and takes from the other holders what they know of the end.
-func (j *job) followState(reach *reach, abandoned bool) {
+func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	held, live := j.held.Load(), j.live.Load()
 	if held == nil {
 		return
@@ -198,15 +209,23 @@ func (j *job) followState(reach *reach, abandoned bool) {
 	var end recording.End
 	if !live && j.recorder.runs() {
 		end = recording.End{At: j.recorder.clock() + lateness, Of: j.version} // another copy may date the same sample later
-		if abandoned {
+		if ruled.Abandoned {
 			end.At, end.Idle = recording.Forever, end.At
 		}
 		j.recorder.ended.Store(true)
 		j.stopRecorder()
 	}
+	var generation uint64 // a start beyond a cut may not have known of an ending
+	if live {
+		generation = ruled.Generation
+	}
+	for _, p := range j.peers {
+		generation = max(generation, p.Meta.Generation)
+	}
 	joint := jointAccount(j.sources(reach))
 	held.Update(func(m *replica.Meta) {
 		before := m.State
+		m.Generation = max(m.Generation, generation)
 		if live {
 			if before != recording.Live { // it may have covered all that follows its stop
 				m.Covers = m.Covers.Within(recording.Before(m.Pieces.End()))
@@ -251,6 +270,13 @@ func (j *job) await(waiters []func()) {
 	defer j.mu.Unlock()
 	j.waiters, j.invitedAt, j.begunAt = append(j.waiters, waiters...), time.Now(), time.Now()
 	wake(j.woken)
+}
+
+// witness has this side of a cut record for a while, so that some recorder notes when a ruling on a sender was made.
+func (j *job) witness() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.invitedAt = time.Now()
 }
 
 // tellHosts gives the ledger's store the number of copies that are being written. A second counts only if it has the past too.

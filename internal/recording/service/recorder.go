@@ -124,7 +124,9 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]uint64{}}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
-	if !j.begins() {
+	if origin := j.inherited.Load(); origin != 0 {
+		r.origin.Store(origin)
+	} else if !j.begins() {
 		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration))
 	}
 	j.Service.mu.Lock()
@@ -153,7 +155,8 @@ func (r *recorder) capture(ctx context.Context) {
 		s.Vantage = recording.Vantage(r.vantage.Load())
 		r.pending = append(r.pending, dated{at, s})
 	})
-	defer r.followCaptions()()
+	generation := r.Moderation.Generation(meeting)
+	leave := r.followCaptions(generation)
 	var empty time.Duration
 	for running := true; running; {
 		running = sleep(ctx, capture.Tick)
@@ -165,13 +168,20 @@ func (r *recorder) capture(ctx context.Context) {
 		r.rolling.Store(c.Rolling())
 		r.takeCaptions(now, captions)
 		r.noteSenders(now, events)
-		r.noteRulings(now)
+		if r.ruled.Swap(false) {
+			r.noteRulings(now)
+			if later := r.Moderation.Generation(meeting); later != generation {
+				leave()
+				generation, leave = later, r.followCaptions(later)
+			}
+		}
 		r.ticks = append(r.ticks, tick{now, c.OnAir(), r.informed.Load()})
 		r.flush(recording.StartOf(recording.WindowOf(r.timeOf(now.Add(-lateness)))))
 		empty = r.countEmpty(empty, now, c.Attended())
 		r.tickedAt = now
 	}
 	c.Close()
+	leave()
 	if r.ended.Load() {
 		r.ticks = append(r.ticks, tick{at: mono.Now().Add(lateness), informed: true})
 	}
@@ -205,8 +215,8 @@ func (r *recorder) attended() bool {
 }
 
 // followCaptions joins the meeting's activity as one of the audience, who get nothing from backstage.
-func (r *recorder) followCaptions() (leave func()) {
-	who := activity.Who{Meeting: activity.Meeting{Name: r.info.Meeting, Generation: r.Moderation.Generation(r.info.Meeting)}, Role: protocol.Audience}
+func (r *recorder) followCaptions(generation uint64) (leave func()) {
+	who := activity.Who{Meeting: activity.Meeting{Name: r.info.Meeting, Generation: generation}, Role: protocol.Audience}
 	member := &activity.Member{Who: who, Send: func(message *protocol.Message, _ []byte) {
 		r.Service.mu.Lock()
 		defer r.Service.mu.Unlock()

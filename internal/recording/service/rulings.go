@@ -38,9 +38,6 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 }
 
 func (r *recorder) noteRulings(now mono.Time) {
-	if !r.ruled.Swap(false) {
-		return
-	}
 	for _, ruling := range r.Moderation.RulingsOnSenders(r.info.Meeting) {
 		if r.noted.rulings[ruling.Matter] != ruling.Version {
 			r.noted.rulings[ruling.Matter] = ruling.Version

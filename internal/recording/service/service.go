@@ -251,7 +251,11 @@ func (s *Service) run() {
 // begin starts the job of a meeting's live recording, if it has one.
 func (s *Service) begin(meeting string, waiters []func()) {
 	if ruled := s.Moderation.Recording(meeting); ruled.ID != "" {
-		s.jobFor(ruled.Info, nil).await(waiters)
+		j := s.jobFor(ruled.Info, nil)
+		j.await(waiters)
+		if s.reach.Load().missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting)) > 0 { // as many as all recorders may be
+			j.witness()
+		}
 		return
 	}
 	for _, rolling := range waiters {

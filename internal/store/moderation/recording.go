@@ -24,6 +24,8 @@ type Recorded struct {
 	Version uint64
 	// Abandoned says that the last one was stopped by a recorder that saw nobody, and not by a host.
 	Abandoned bool
+	// Deleted names the one that would be live, had it not been deleted.
+	Deleted string
 }
 
 // abandoned is the value of such a stop.
@@ -43,12 +45,15 @@ func (s *Store) Recording(meeting string) Recorded {
 func (s *Store) recordingOf(now mono.Time, meeting string) Recorded {
 	ruling, version := s.ledger.Register(ledger.Question{Meeting: meeting, Topic: ledger.Recording}, nil)
 	id, rest, _ := strings.Cut(ruling.Value, " ")
-	if !ruling.Yes || !s.stands(now, ruling) || s.ledger.Lookup(deletionOf(meeting, id)).Yes {
+	if !ruling.Yes || !s.stands(now, ruling) {
 		return Recorded{Version: uint64(version), Abandoned: ruling.Value == abandoned && s.stands(now, ruling)}
+	}
+	if s.ledger.Lookup(deletionOf(meeting, id)).Yes {
+		return Recorded{Version: uint64(version), Deleted: id}
 	}
 	date, region, _ := strings.Cut(rest, " ")
 	started, _ := strconv.ParseInt(date, 10, 64) // only a relay writes it
-	generation := generationAfter(s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended}))
+	generation := s.ledger.Generation(meeting)
 	return Recorded{Info: recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, Version: uint64(version)}
 }
 
@@ -76,10 +81,13 @@ func (s *Store) tryWrite(w ledger.Write) {
 }
 
 // Deleted reports whether a recording has been, in a meeting that the store Knows. That is never forgotten.
-func (s *Store) Deleted(meeting, id string) bool {
+func (s *Store) Deleted(meeting, id string) bool { return s.DeletedAt(meeting, id) != 0 }
+
+// DeletedAt is the version of that deletion, or zero.
+func (s *Store) DeletedAt(meeting, id string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.ledger.Lookup(deletionOf(meeting, id)).Yes
+	return uint64(s.ledger.Lookup(deletionOf(meeting, id)).At)
 }
 
 // Serves reports whether a meeting has a client here.
@@ -160,7 +168,9 @@ func (s *Store) recordsOnGoingLive(now mono.Time, w ledger.Write) bool {
 }
 
 func (s *Store) recordEvent(now mono.Time, meeting string) {
-	if err := s.startRecording(now, ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: true}, func(Outcome) {}); err != nil {
+	live := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Backstage})
+	start := ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: true, Stamp: ledger.Stamp{Entry: live.Stamp.Entry}}
+	if err := s.startRecording(now, start, func(Outcome) {}); err != nil {
 		s.config.Log.Error("an event has gone live, and is not being recorded", "meeting", meeting, "error", err)
 	}
 }

@@ -17,11 +17,15 @@ func (s *Store) MayWatch(claims token.Claims, generation uint64) bool {
 			removal = ruling
 		}
 	}
-	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
-	if removal.Yes && (s.stands(s.driver.Now(), removal) || generation < generationAfter(ended) && uint64(removal.At) > generation) {
+	present := s.ledger.Generation(claims.Meeting)
+	if removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
 		return false
 	}
 	// A generation is the date of the ending before it.
-	voidByDate := generation > firstGeneration && uint64(ledger.DateOf(claims.Issued)) <= generation
+	voidUpTo := generation
+	if generation == present {
+		voidUpTo = max(generation, uint64(s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Voided}).At))
+	}
+	voidByDate := generation > ledger.FirstGeneration && uint64(ledger.DateOf(claims.Issued)) <= voidUpTo
 	return claims.Generation == generation || !voidByDate && (claims.Generation == 0 || claims.Generation > generation)
 }

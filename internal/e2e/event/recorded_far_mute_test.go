@@ -1,0 +1,31 @@
+package event
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/recording"
+)
+
+func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		began := time.Now()
+		time.Sleep(5 * time.Second)
+		idle := slices.DeleteFunc(slices.Clone(west), func(relay string) bool { return slices.Contains(w.onDisk(), relay) })
+		w.cut(idle...)
+		time.Sleep(5 * time.Second)
+		w.api(idle[0], "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+		muted := time.Since(began)
+		time.Sleep(10 * time.Second)
+		w.cut()
+		time.Sleep(10 * time.Second)
+		w.stop()
+		voice := slices.DeleteFunc(w.samples("east-1"), func(s recording.Sample) bool { return s.Track != recording.Voice })
+		if late := voice[len(voice)-1].At - muted; late > 2*recording.PieceSpan {
+			t.Errorf("the voice goes on for %v after the mute", late)
+		}
+	})
+}
