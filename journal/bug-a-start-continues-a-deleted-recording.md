@@ -1,15 +1,14 @@
-# A start beyond a cut continues a deleted recording
+# A start beyond a cut continued a deleted recording
 
-**Open.** During a cut, a caller stops and deletes the live recording on one side, and then starts one on the other. That start is confirmed, with the first side `unreached`. After the heal nothing of it is kept, and the meeting is not being recorded.
+During a cut, a caller stopped and deleted the live recording on one side, and then started one on the other. After the heal nothing of it was kept, and the meeting was not being recorded.
 [The outside check](twelfth-check.md) saw this once.
 
-**Cause.** The second side has not heard of the stop, and a start while a recording is live keeps its id. The deletion then takes all of that id.
+**Cause.** The second side has not heard of the stop, and a start while a recording is live keeps its id. The deletion then took all of that id.
 
-| Option | Drawback |
-|---|---|
-| Every start draws a new id | A repeated request would split a recording. |
-| A start that is newer than its id's deletion draws a new id at the heal | What was recorded until the heal is still lost. |
+**Fix.** A deletion is dated after every start that it knows of. If a start is later still, each holder moves what followed the deletion into a recording whose id all work out alike, and the register is given that id.
 
-Neither is built. A caller that names the stop's version in `If-Match` has told the relay enough to draw a new id at once.
+**Not chosen.** A new id for every start, or for one with relays unreached, would let a repeated request split a recording.
 
-**Test.** `TestAStartBeyondACutOutlivesAnEarlierDeletion`.
+**Cost.** At the heal one recorder closes before the next opens. In the test that lost three frames, and at first 200 ms of clock, which the heir now inherits. Its picture begins at the first keyframe after the deletion.
+
+**Test.** `TestAStartBeyondACutOutlivesAnEarlierDeletion`. `TestADeletionStopsARecordingWhoseStartWasRepeated` is its control.

@@ -12,7 +12,8 @@ The index leaves a source out from 1 s after the first hearing of a ruling that 
 | The near recorder names the muted sources | It never learns of one that begins beyond the cut. |
 | Go by the ruling's own date | Relays' clocks may be a minute apart, so every mute could hide a minute of speech. |
 
-**Open.** A mute through the API, on a side with no host, sender or recorder, counts from when the cut heals. `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` shows it.
+**A side with no recorder.** A mute through the API, on a side with no host or sender, at first counted only from the heal, since nobody there noted it.
+A relay that hears of such a ruling while two or more members are out of reach now sees to recorders on its side, as a host's relay does. `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` shows it.
 
 **Limits.** Up to 3 s before an unmute are played, and up to 10 s of pictures after one can wait for a keyframe.
 A relay of the release before plays everything.

@@ -65,4 +65,3 @@ It now lets go of them after 300 ms. The largest relay then peaked at 98 to 136 
 
 - Relays that are starved of CPU disagree on the floor for seconds. One such run, which was void, changed between two speakers' pictures and lacked 720 ms.
 - Two starts on both sides of a cut make two recordings. The earlier stops when the cut heals.
-- Nothing reads finished pieces through, so rot inside one is found only when somebody plays or copies it.

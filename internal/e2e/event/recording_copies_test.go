@@ -45,10 +45,12 @@ func (w *taping) piecesOn(relay string) int {
 }
 
 func (w *taping) wipe(relays ...string) {
+	w.cut(relays...) // so that they fail together
 	for _, relay := range relays {
 		w.Crash(relay)
 		w.ok(os.RemoveAll(must(w.Config.Relay(relay)).DataDir))
 	}
+	w.cut()
 	for _, relay := range relays {
 		w.Restart(relay)
 	}

@@ -1,0 +1,11 @@
+# One cluster listed and deleted another's recordings
+
+A tester of recordings read this from the code. In a test, a second cluster with the same bucket and a short `keep_days` deleted the first one's recording at its first sweep.
+
+**Cause.** Nothing in the bucket said whose a recording was.
+
+**Fix.** The record has a digest of its cluster's key. A recording is another's if the digest is of no key of this cluster, and the ledger has no note of it. The note outlasts a change of key. The digest outlasts the loss of every disk, so a rebuilt cluster still finds its recordings.
+
+**Limit.** What an earlier release stored has no digest, and is still everybody's. So are the recordings of clusters with one key.
+
+**Test.** `TestABucketIsTrustedOnlyOnProof`, "is shared".

@@ -1,0 +1,35 @@
+# The account of a recording
+
+A window with no live source has no piece. So a copy could not tell a lost piece from a silence, and "whole" was a flag that timeouts and ignored errors also set. Copies were dropped on its word.
+
+Each copy, and the bucket, now keeps an account: the windows that some recorder attended, and of which this copy has all that was taken down. It is nearly always one range.
+A recorder adds a window when it has saved it, or has seen it pass in silence. A repair adds what the source covers, as far as it has compared. A piece that cannot be read takes its window out.
+A copy is ready when its account reaches from the start to the stop. The reader's choice, `holders`, the hosts' number of copies, `status` and each drop go by the same set.
+
+| Option | Verdict |
+|---|---|
+| Seal one manifest at the stop | Copies date samples apart, so they never have the same pieces. It needs a leader, and says nothing while the recording is live. |
+| Gossip the windows that anybody has a piece of | It misses a stretch whose recorders were all lost before another had heard of it. |
+| **The windows that were attended** | Chosen. What nobody vouches for is missing. |
+
+A recorder that reaches neither most relays nor the recording's region does not vouch for a silence.
+
+## Gaps that are no loss
+
+After a power cut of the whole cluster nobody vouches for the time between, yet nothing was there to record. To call such a recording incomplete for good would fail every export of it.
+A gap is closed when every known holder has answered, two of their copies are older than the gap, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
+It is wrong if two recorders were down while a third, and whoever replaced the two, recorded and then all lost their disks.
+
+## Which recordings there are
+
+A holder notes each recording in the ledger, for good. So one with no copy in reach is listed as `unreached`, and one whose copies are all lost as `incomplete`.
+The note has the topic of deletions, which the last release keeps too. It has a key of its own, or a note made beyond a cut could undo a deletion.
+
+## Earlier releases
+
+A copy with `from_start` and no account is taken at its word, on disk and on the wire. So is a bucket's record. Both formats only gain fields.
+
+## Cost
+
+One lasting ruling for each recording. `recording.json` is written twice. A relay greets each other relay at its start, and is unready for 1.5 s if one is away.
+Nothing changes on the path of media or joins.
