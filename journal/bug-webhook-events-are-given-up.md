@@ -11,3 +11,5 @@ Batches of visits now wait in a stream, beside the facts. So they are copied, ha
 **Tests.** `TestEventsOutlastALongOutageOfTheReceiverInOrder`, `TestAnEventThatIsAlwaysRefusedHoldsUpOnlyItsMeeting` and `TestAVisitThatWaitsOutlastsItsRelay`. They replace two tests of when an event is given up.
 
 **Cost.** With `visits: true`, each batch that is not taken at once crosses the trunks, behind media. Events that have passed a refused one stay in the queue behind it, so a new reporter repeats them, and after 32,768 all wait again.
+
+A tester of the promises met the same loss after a 410, which only a restart ends. That relay had also gone on posting visits. A 410 or a `Retry-After` now holds for all of a relay's events.

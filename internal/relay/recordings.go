@@ -1,12 +1,13 @@
 package relay
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/webhook"
+	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	recordings "trunkline/internal/recording/service"
 )
@@ -31,7 +32,10 @@ func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error
 		}
 	}
 	if c.Webhook != nil {
-		described.Announce = webhook.NewAnnouncer(*c.Webhook, r.log).Announce
+		described.Announce = func(ctx context.Context, info recording.Info) bool {
+			reporter := r.webhooks.Load()
+			return reporter != nil && reporter.Announce(ctx, info)
+		}
 	}
 	r.recordings.Store(recordings.Start(described))
 	return nil

@@ -81,6 +81,8 @@ type Reporter struct {
 	stop     context.CancelFunc
 	requests sync.WaitGroup
 
+	announcer announcer
+
 	stopped, handedOver atomic.Bool
 
 	mu    sync.Mutex
@@ -90,7 +92,7 @@ type Reporter struct {
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{ctx: ctx, stop: stop, visits: batches{courier: reporter.Courier{Log: config.Log}}}
+	r := &Reporter{ctx: ctx, stop: stop}
 	if config.Target != nil {
 		r.client = new(newClient(*config.Target))
 	}
@@ -119,6 +121,7 @@ func Start(config Config) *Reporter {
 			})
 		},
 	}, outbox.Frames, streams.Frames)
+	r.visits.courier, r.announcer.courier, r.announcer.refused = r.node.NewCourier(), r.node.NewCourier(), map[string]bool{}
 	r.runner.Start()
 	return r
 }

@@ -42,6 +42,8 @@ type Event struct {
 	Time    time.Time `json:"timestamp"`
 	Meeting string    `json:"meeting,omitempty"`
 	Source  *Source   `json:"source,omitempty"`
+	// Presumed marks an end that rests on a relay's silence. What it names may be going on there.
+	Presumed bool `json:"presumed,omitempty"`
 }
 
 // Source is a sender's camera, microphone or screen.

@@ -227,9 +227,21 @@ func (f *Fold) end(meeting string, c *chain, order *Date) bool {
 		return false
 	}
 	f.emit(meeting, c, MeetingEnded, SourceEnded, run.StartID, max(run.Until, run.StartAt, run.Latest), c.due, order)
+	f.events[len(f.events)-1].Presumed = f.mayGoOn(meeting, c)
 	f.put(meeting, runKey(c.source), nil)
 	f.put(meeting, run.StartID, &span{State: past, Source: run.Source, Incarnation: run.Incarnation, From: run.From, Due: run.Due})
 	return true
+}
+
+// mayGoOn reports whether a relay that is still silent last had what a chain is of.
+func (f *Fold) mayGoOn(meeting string, c *chain) bool {
+	for _, s := range f.table.Spans[meeting] {
+		same := c.source == nil || s.Source != nil && s.Source.ID == c.source.ID && s.Incarnation >= c.incarnation
+		if same && (s.State == presumed || s.State == dormant) {
+			return true
+		}
+	}
+	return false
 }
 
 // emit adds an event of the meeting or of a source, no earlier in the order than the last, and returns its id.

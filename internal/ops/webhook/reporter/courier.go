@@ -3,6 +3,7 @@ package reporter
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/ops/webhook/facts"
@@ -35,12 +36,17 @@ type Courier struct {
 
 	wait         time.Duration
 	retryAt      mono.Time
-	askedAt      mono.Time // until when the receiver has asked for quiet
-	failingSince mono.Time // zero after a success, or an answer that asks for quiet
+	askedAt      *atomic.Int64 // until when the receiver has asked this relay for quiet
+	failingSince mono.Time     // zero after a success, or an answer that asks for quiet
 }
 
+// NewCourier returns one for other events of this relay, which any one goroutine may use. A call for quiet holds for them all.
+func (n *Node) NewCourier() Courier { return Courier{Log: n.config.Log, askedAt: &n.askedAt} }
+
 // Due reports whether to make a request now.
-func (c *Courier) Due(now mono.Time) bool { return now >= max(c.retryAt, c.askedAt) }
+func (c *Courier) Due(now mono.Time) bool { return now >= c.retryAt && !c.quiet(now) }
+
+func (c *Courier) quiet(now mono.Time) bool { return now < mono.Time(c.askedAt.Load()) }
 
 // Hurry ends the wait after a failure, but not one that the receiver has asked for.
 func (c *Courier) Hurry() { c.wait, c.retryAt = 0, 0 }
@@ -53,13 +59,14 @@ func (c *Courier) Settle(now mono.Time, event facts.Event, outcome Outcome) bool
 		return true
 	}
 	c.failingSince, c.wait = cmp.Or(c.failingSince, now), min(max(2*c.wait, firstWait), longestWait)
-	c.retryAt, c.askedAt = now.Add(c.wait), now.Add(min(outcome.RetryAfter, longestAskedWait))
-	if outcome.Gone || outcome.RetryAfter > 0 {
-		c.failingSince = 0
+	c.retryAt = now.Add(c.wait)
+	if outcome.Gone {
+		c.keepQuiet(mono.Never)
+	} else if outcome.RetryAfter > 0 {
+		c.keepQuiet(now.Add(min(outcome.RetryAfter, longestAskedWait)))
 	}
 	switch about := []any{"event", event.ID, "type", event.Type, "cause", outcome.Err}; {
 	case outcome.Gone:
-		c.askedAt = mono.Never
 		c.Log.Error("the webhook's receiver is gone, so this relay keeps its events and posts none until it restarts", about...)
 	case c.stuck(now):
 		c.Log.Error("webhook keeps failing, and later events wait for it", about...)
@@ -71,4 +78,11 @@ func (c *Courier) Settle(now mono.Time, event facts.Event, outcome Outcome) bool
 
 func (c *Courier) stuck(now mono.Time) bool {
 	return c.failingSince != 0 && now.Sub(c.failingSince) >= stuckAfter
+}
+
+func (c *Courier) keepQuiet(until mono.Time) {
+	c.failingSince = 0
+	for was := c.askedAt.Load(); was < int64(until); was = c.askedAt.Load() {
+		c.askedAt.CompareAndSwap(was, int64(until))
+	}
 }

@@ -58,6 +58,9 @@ func TestAReceiverThatIsGoneIsLeftAloneAndItsEventsAreKept(t *testing.T) {
 		if w.run(20 * time.Minute); w.posts != 1 {
 			t.Error("it has had", w.posts, "tries")
 		}
+		if other := w.host("east-1").node.NewCourier(); other.Due(w.now) {
+			t.Error("the relay would still post visits and recordings")
+		}
 		w.answer = Outcome{}
 		w.powerCut(w.layout.Relays()[0])
 		w.expect(t, 5*time.Second, wholeMeeting("room")...)

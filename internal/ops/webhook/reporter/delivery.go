@@ -30,7 +30,7 @@ func (n *Node) post(now mono.Time) {
 	place := -1
 	if n.courier.Due(now) {
 		place = 0
-	} else if o.bypass.open {
+	} else if o.bypass.open && !n.courier.quiet(now) {
 		place = o.bypass.next(n.outbox.Queue[:o.sendable])
 	}
 	if place >= 0 {

@@ -151,3 +151,18 @@ func TestAReporterThatIsCutOffBeforeItHasCopiedAnEventLosesNoMeeting(t *testing.
 		})
 	}
 }
+
+func TestAnEndThatRestsOnSilenceSaysSo(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(5*time.Second, w.meet("room", "west-1", 1))
+		w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+		w.after(time.Minute, w.meet("other", "east-2", 2))
+		w.after(5*time.Second, w.leave("other"))
+		w.after(time.Minute, func() { w.apart = nil })
+		w.after(time.Minute, w.leave("room"))
+		w.expect(t, time.Minute, slices.Concat(wholeMeeting("room"), wholeMeeting("other"), wholeMeeting("room"))...)
+		if want := []bool{2: true, 3: true, 11: false}; !slices.Equal(w.presumed, want) {
+			t.Errorf("presumed are %v, want %v", w.presumed, want)
+		}
+	})
+}

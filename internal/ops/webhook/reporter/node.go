@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/config/cluster"
@@ -80,6 +81,7 @@ type Node struct {
 	office   *office   // nil while another relay may report
 	tenure   tenure
 	courier  Courier
+	askedAt  atomic.Int64 // see Courier
 	posting  *facts.Event // nil unless a request is under way
 	warned   map[string]bool
 	handOver *handOver // nil unless it is leaving
@@ -95,11 +97,12 @@ type wait struct {
 // New returns the node of a relay that has just started, with the frames of its two logs.
 func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 	n := &Node{
-		config: config, startedAt: now, tickAt: now.Add(tick), courier: Courier{Log: config.Log}, dormant: config.Passive,
+		config: config, startedAt: now, tickAt: now.Add(tick), dormant: config.Passive,
 		// The date puts a relay's boots in order. Only the random bits need to keep them apart.
 		boot:  uint64(max(0, config.Date(now).UnixMilli()))<<20 | config.Random.Uint64N(1<<20),
 		peers: map[cluster.RelayID]*peer{}, fetching: map[cluster.RelayID]bool{}, warned: map[string]bool{},
 	}
+	n.courier = n.NewCourier()
 	n.Streams = stream.New(stream.Config{Self: config.Self, Boot: n.boot, Send: config.SendStreams, Save: config.SaveStreams}, streams)
 	n.recorder = facts.NewRecorder(n.appendFact)
 	n.endpoint = rpc.New(config.Send, n.answer)

@@ -55,6 +55,7 @@ type world struct {
 	receiver receiver.Receiver
 	posts    int
 	story    []string // each id once
+	presumed []bool   // of those
 }
 
 type seat struct {
@@ -248,6 +249,7 @@ func (h *host) post(event facts.Event) {
 	}
 	if outcome.Err == nil && w.receiver.Take(event) {
 		w.story = append(w.story, event.Type+" "+event.Meeting)
+		w.presumed = append(w.presumed, event.Presumed)
 	}
 	h.later(w.answerIn+time.Millisecond, func() { h.node.Posted(w.now, outcome) })
 	if then := w.onTaken; then != nil && outcome.Err == nil {
