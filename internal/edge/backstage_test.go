@@ -65,3 +65,25 @@ func TestASpeakerTakesFloorAndDateBackstageWhoeverIsMovedFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoiceThatWasOffJustBeforeGoingLiveIsHeardAtOnce(t *testing.T) {
+	s, voice := mutedSender(t, protocol.Microphone), []protocol.Publication{{MID: "0", Kind: protocol.Microphone, Source: 1, Incarnation: 1}}
+	s.client.publisher.SequenceMessages = false
+	send := func(seq uint16) {
+		s.send(seq, 960*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
+		s.run(20 * time.Millisecond)
+	}
+	s.run(11 * time.Second)
+	s.client.SetPhase(s.now, media.Rehearsing, voice)
+	send(10)
+	s.client.Publish(nil)
+	s.run(5 * time.Second)
+	s.client.Publish(voice)
+	send(11)
+	s.client.SetPhase(s.now, media.Live, voice)
+	s.passed = nil
+	send(12)
+	send(13)
+	s.run(time.Second)
+	s.wantPassed("live", 12, 13)
+}

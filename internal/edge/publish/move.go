@@ -42,6 +42,7 @@ const paceSpan = 10 * time.Second
 type pace struct {
 	at, movedAt          mono.Time
 	timestamp, movedFrom uint32
+	moving               bool
 }
 
 func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
@@ -60,8 +61,16 @@ func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind) {
 
 func (p *pace) move(now mono.Time, kind media.Kind) {
 	if p.at != 0 && now.Sub(p.at) < 2*paceSpan {
-		p.movedAt, p.movedFrom = now, p.timestampAt(now, kind)
+		p.movedAt, p.movedFrom, p.moving = now, p.timestampAt(now, kind), true
 	}
+}
+
+// restart forgets the pace, unless the track only moves. A browser's timestamps stand still while it has no track.
+func (p *pace) restart() {
+	if !p.moving {
+		p.at = 0
+	}
+	p.moving = false
 }
 
 func (p *pace) predatesMove(now mono.Time, timestamp uint32) bool {

@@ -72,6 +72,7 @@ type arrival struct {
 // restart forgets a publication. The encoder goes on, so its parameter sets still hold.
 func (u *uplink) restart() {
 	u.gate.restart()
+	u.pace.restart()
 	sets := u.framer.ParameterSets
 	*u = uplink{track: u.track, Encoding: u.Encoding, layer: u.layer, gate: u.gate, pace: u.pace, firs: u.firs}
 	u.framer.ParameterSets = sets
