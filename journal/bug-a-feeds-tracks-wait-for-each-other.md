@@ -19,6 +19,8 @@
 - A file is paced by its timestamps, and looped in Go, since ffmpeg would loop each track by its own length. Each ffmpeg also reads the other's track, or it would shift an MPEG-TS file to its own track's start.
 - "on air" is logged at the first picture that is sent.
 
-**Tests.** `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear`, with ffmpeg 5.1 and 9.0.
+**What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so the wait now grows to a gap that recurs. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
+
+**Tests.** `TestSoundThatComesInBurstsIsEvenedOut`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear`, with ffmpeg 5.1 and 9.0.
 
 **Cost.** A second process. A decoder holds a few frames back, so a live feed of one picture a second shows each some seconds after its sound.

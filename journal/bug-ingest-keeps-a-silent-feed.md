@@ -6,4 +6,4 @@
 
 **Fix.** The gate times how long no picture and no sound has come, for RTMP and SRT alike. The sender also watches the session. If that has only expired, as after minutes off the network, it begins another.
 
-**Tests.** `TestAnEncoderThatSendsNoMediaIsCutOff` and `TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent`.
+**Tests.** `TestAnEncoderThatSendsNoMediaIsCutOff`, `TestAFeedOutlastsItsSession` and `TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent`.

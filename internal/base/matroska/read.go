@@ -29,9 +29,15 @@ func Read(from io.Reader, take func(Block)) error {
 	var damage error
 	cluster := &file.Segment.Cluster
 	give := func(block ebml.Block, key bool) {
+		if block.TrackNumber == 0 || block.TrackNumber > uint64(len(file.Segment.Tracks.TrackEntry)) || len(block.Data) == 0 {
+			damage = errors.New("a block is of no track") // the library looks for elements inside one that is cut short
+		}
+		if damage != nil {
+			return
+		}
 		b := Block{Track: int(block.TrackNumber), Key: key, Data: block.Data[0]}
 		b.At = (time.Duration(cluster.Timecode) + time.Duration(block.Timecode)) * time.Millisecond
-		if entry := file.Segment.Tracks.TrackEntry[b.Track-1]; Codec(entry.CodecID) == H264 && damage == nil {
+		if entry := file.Segment.Tracks.TrackEntry[b.Track-1]; Codec(entry.CodecID) == H264 {
 			b.Data, damage = annexB(b, entry.CodecPrivate)
 		}
 		take(b)

@@ -20,9 +20,13 @@ const (
 	partPID = 0x100
 	// maxTable is more than the packets of the longest section.
 	maxTable = 8 * tsPacket
-	// A caller may begin long before a keyframe. ffmpeg looks no further than the first.
-	tsOptions = "-f mpegts -scan_all_pmts 0 -analyzeduration 15000000 -probesize 100000000 -fpsprobesize 5"
 )
+
+var tsOptions = [kinds]string{
+	// A caller may begin long before a keyframe. ffmpeg looks no further than the first.
+	picture: "-f mpegts -scan_all_pmts 0 -analyzeduration 15000000 -probesize 100000000 -fpsprobesize 5",
+	sound:   "-f mpegts -scan_all_pmts 0 -analyzeduration 50000 -max_probe_packets 8",
+}
 
 // programme is the first of an MPEG-TS. Its frames pass unchanged, so any codec does that ffmpeg knows.
 type programme struct {
@@ -102,7 +106,7 @@ func (p *programme) choose(ctx context.Context, k kind, listed []*astits.PMTElem
 	p.pids[k] = listed[i].ElementaryPID
 	if t := &p.to.tracks[k]; t.options == nil || !bytes.Equal(t.header, header.Bytes()) {
 		p.to.end(k)
-		t.header, t.options = header.Bytes(), strings.Fields(tsOptions)
+		t.header, t.options = header.Bytes(), strings.Fields(tsOptions[k])
 	}
 }
 

@@ -8,18 +8,38 @@ import (
 const (
 	// maxHold is how long a packet may wait for its time. It evens out the bursts of TCP and of the encoder.
 	maxHold = 300 * time.Millisecond
-	// maxSkew is how much longer it may wait for the other track, which keeps the sound with the picture.
+	// Sound that keeps coming in bursts, as an encoder sends it between slow pictures, may also wait for the gap between them, up to maxBurst.
+	maxBurst = 5 * time.Second
+	// maxSkew is how much longer a packet may wait for the other track, which keeps the sound with the picture.
 	maxSkew = time.Second
 	// After a feed's first settleFor, that wait changes by one part in slew, so a track that stalls does not break the other.
 	settleFor = 2 * time.Second
 	slew      = 20
 )
 
-// playout maps one track's timestamps to the clock. It shifts only when a packet is late, or would wait longer than maxHold.
-type playout struct{ zero time.Time }
+// playout maps one track's timestamps to the clock. It shifts only when a packet is late, or would wait too long.
+type playout struct {
+	zero    time.Time
+	burst   time.Duration
+	burstAt time.Time
+}
+
+// noteGap takes the time between two packets of sound. One stall is no run of bursts.
+func (p *playout) noteGap(gap time.Duration, now time.Time) {
+	recurs := now.Sub(p.burstAt) < 2*maxBurst
+	if !recurs {
+		p.burst = 0
+	}
+	if gap > maxHold && gap <= maxBurst {
+		p.burstAt = now
+		if recurs {
+			p.burst = max(p.burst, gap)
+		}
+	}
+}
 
 func (p *playout) due(at time.Duration, arrived time.Time) time.Time {
-	due := arrived.Add(min(max(p.zero.Add(at).Sub(arrived), 0), maxHold))
+	due := arrived.Add(min(max(p.zero.Add(at).Sub(arrived), 0), maxHold+p.burst))
 	p.zero = due.Add(-at)
 	return due
 }
@@ -38,6 +58,9 @@ type timed struct {
 }
 
 func (l *lane) add(next packet, now time.Time, other *lane, settled bool) {
+	if next.track == soundTrack {
+		l.noteGap(now.Sub(l.arrivedAt), now)
+	}
 	due := l.due(next.at, now)
 	change := min(max(other.zero.Sub(l.zero), 0), maxSkew) - l.skew
 	if most := now.Sub(l.arrivedAt) / slew; settled {

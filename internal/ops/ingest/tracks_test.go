@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"trunkline/client"
+	"trunkline/internal/base/matroska"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -206,6 +208,31 @@ func TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear(t *testing.T) {
 	}
 }
 
+func TestSoundThatComesInBurstsIsEvenedOut(t *testing.T) {
+	var sounds, pictures lane
+	began := time.Now()
+	for at := time.Duration(0); at < time.Minute; at += soundPacket {
+		sounds.add(packet{track: soundTrack, at: at}, began.Add(at.Truncate(time.Second)), &pictures, true)
+	}
+	for i, next := range sounds.queue {
+		if next.at > 3*time.Second && next.due.Sub(sounds.queue[i-1].due) != soundPacket {
+			t.Fatalf("the sound at %v comes %v after the last", next.at, next.due.Sub(sounds.queue[i-1].due))
+		}
+	}
+}
+
+// An ffmpeg that a pipe holds back is in the middle of a frame when it is killed.
+func TestOutputThatIsCutShortGivesNoOtherTrack(t *testing.T) {
+	whole := made(t, "-an -c:v libx264 -preset ultrafast -f matroska -live 1 -cluster_size_limit 0")
+	for end := 0; end < len(whole)/4; end += 97 {
+		_ = matroska.Read(bytes.NewReader(whole[:end]), func(b matroska.Block) {
+			if b.Track != 1 {
+				t.Fatal("a block is of track", b.Track)
+			}
+		})
+	}
+}
+
 func TestAnEncoderThatSendsNoMediaIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, began := NewGate(key, quiet), time.Now()
@@ -230,10 +257,7 @@ func (stalled) play(ctx context.Context, _ *Publisher, _ chan<- packet) error {
 func TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
-		publisher := &Publisher{Top: usual, Log: quiet, Join: func(ctx context.Context, c client.Config) (*client.Client, error) {
-			c.Relays, c.Token = slices.Concat([]string{cluster.URL("east-1")}, c.Relays), cluster.Token("studio", token.Speaker)
-			return relaytest.Join(ctx, c)
-		}}
+		publisher := publisherAt(cluster, "east-1")
 		must(t, publisher.Check(t.Context()))
 		cluster.Crash("east-1")
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
@@ -248,6 +272,32 @@ func TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent(t *testing.T) {
 		err = <-ended
 		if refused, is := errors.AsType[*client.RefusedError](err); !is || refused.Reason != protocol.Removed {
 			t.Error("it has ended with", err)
+		}
+	})
+}
+
+func publisherAt(cluster *relaytest.Cluster, relay string) *Publisher {
+	return &Publisher{Top: usual, Log: quiet, Join: func(ctx context.Context, c client.Config) (*client.Client, error) {
+		c.Relays, c.Token = slices.Concat([]string{cluster.URL(relay)}, c.Relays), cluster.Token("studio", token.Speaker)
+		return relaytest.Join(ctx, c)
+	}}
+}
+
+func TestAFeedOutlastsItsSession(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer stop()
+		publisher, log, ended := publisherAt(cluster, "east-1"), new(bytes.Buffer), make(chan error, 1)
+		publisher.Log = slog.New(slog.NewTextHandler(log, nil))
+		go func() { ended <- publisher.Publish(ctx, stalled{}) }()
+		time.Sleep(10 * time.Second)
+		cluster.Crash("east-1")
+		time.Sleep(5 * time.Minute)
+		must(t, os.Remove(filepath.Join(cluster.Config.Relays[0].DataDir, "sessions.log")))
+		cluster.Restart("east-1")
+		if err := <-ended; err != nil || !bytes.Contains(log.Bytes(), []byte("begins another")) {
+			t.Errorf("it has ended with %v, and logged %s", err, log)
 		}
 	})
 }
