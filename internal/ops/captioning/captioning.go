@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -26,6 +28,8 @@ const (
 	readingTime  = 25 * time.Millisecond
 	// postPatience covers a failover. A later caption would be of no use.
 	postPatience = 10 * time.Second
+	// postAgain is the wait after a caption has come too fast.
+	postAgain = time.Second / 5
 )
 
 // ErrRecogniserEnded is why Run returns when there are no more lines.
@@ -34,14 +38,23 @@ var ErrRecogniserEnded = errors.New("the recogniser has ended")
 // Captioner is a client that listens.
 type Captioner struct {
 	*client.Client
-	mixer *mixer
+	mixer  *mixer
+	config client.Config // of a later session
 }
 
 // Join enters the meeting of a captioner's token.
 func Join(ctx context.Context, relays []string, token string) (*Captioner, error) {
 	m := &mixer{voices: map[protocol.SourceID]*voice{}}
-	joined, err := client.Join(ctx, client.Config{Relays: relays, Token: token, Slots: 1, OnSound: m.add, OnActivity: func(client.News) {}})
-	return &Captioner{joined, m}, err
+	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Slots: 1, OnSound: m.add, OnActivity: func(client.News) {}}}
+	return c, c.join(ctx)
+}
+
+func (c *Captioner) join(ctx context.Context) error {
+	joined, err := client.Join(ctx, c.config)
+	if err == nil {
+		c.Client, c.config.Relays, c.config.Again = joined, slices.Concat(c.config.Relays[:1], joined.Relays()), true
+	}
+	return err
 }
 
 // Run writes the meeting's sound in real time, silence too, and posts each line that it reads. It returns why it has stopped.
@@ -50,6 +63,7 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 	defer stop()
 	go c.feed(ctx, sound, log)
 	lines, scanner := make(chan string, 1), bufio.NewScanner(text)
+	scanner.Buffer(nil, math.MaxInt)
 	go func() {
 		defer close(lines)
 		for scanner.Scan() {
@@ -64,7 +78,13 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-c.Done():
-			return c.Err()
+			if !refusedAs(c.Err(), protocol.Ended) {
+				return c.Err()
+			}
+			log.Warn("the session has expired, so the captioner begins another")
+			if err := c.join(ctx); err != nil {
+				return err
+			}
 		case line, more := <-lines:
 			if !more {
 				return cmp.Or(scanner.Err(), ErrRecogniserEnded)
@@ -85,14 +105,24 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 func (c *Captioner) post(ctx context.Context, language, text string, log *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, postPatience)
 	defer cancel()
-	_, err := c.Post(ctx, protocol.Item{Kind: protocol.Caption, Language: language, Text: text})
-	if refused, is := errors.AsType[*client.RefusedError](err); is && refused.Reason == protocol.Forbidden {
+	caption := protocol.Item{Kind: protocol.Caption, Language: language, Text: text}
+	_, err := c.Post(ctx, caption)
+	for refusedAs(err, protocol.RateLimited) && ctx.Err() == nil {
+		time.Sleep(postAgain)
+		_, err = c.Post(ctx, caption)
+	}
+	if refusedAs(err, protocol.Forbidden) {
 		return fmt.Errorf("post a caption: %w", err)
 	}
 	if err != nil {
 		log.Warn("a caption may not have been shown", "error", err)
 	}
 	return nil
+}
+
+func refusedAs(err error, reason protocol.Reason) bool {
+	refused, is := errors.AsType[*client.RefusedError](err)
+	return is && refused.Reason == reason
 }
 
 func (c *Captioner) feed(ctx context.Context, sound io.WriteCloser, log *slog.Logger) {

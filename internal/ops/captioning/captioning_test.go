@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -102,4 +104,46 @@ func TestALongLineIsCutBetweenWordsOrCharacters(t *testing.T) {
 			t.Errorf("%q is cut into %q", line, got)
 		}
 	}
+}
+
+func TestARushOfLinesLosesNoneAndALongOneEndsNothing(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		const lines = 90
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		captioner := must(Join(relaytest.Context(t), []string{c.URL("east-1")}, c.Token("robot", token.Captioner)))
+		defer captioner.Close()
+		heard, sound := io.Pipe()
+		defer heard.Close()
+		var log strings.Builder
+		text := strings.NewReader(strings.Repeat("words\n", lines) + strings.Repeat(" ", 1<<17) + "the last\n")
+		if err := captioner.Run(t.Context(), "en", sound, text, slog.New(slog.NewTextHandler(&log, nil))); !errors.Is(err, ErrRecogniserEnded) || log.Len() > 0 {
+			t.Errorf("it has stopped with %v, and logged %.300s", err, &log)
+		}
+		relaytest.Await(t, "the last caption", func() bool {
+			return slices.ContainsFunc(captioner.Items(protocol.Caption), func(item protocol.Item) bool { return item.Text == "the last" })
+		})
+	})
+}
+
+func TestACaptionerWhoseSessionHasEndedBeginsAnother(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		captioner := must(Join(relaytest.Context(t), []string{c.URL("east-1")}, c.Token("robot", token.Captioner)))
+		heard, sound := io.Pipe()
+		defer heard.Close()
+		text, said := io.Pipe()
+		first, stopped := captioner.Client, make(chan error)
+		go func() {
+			stopped <- captioner.Run(relaytest.Context(t), "en", sound, text, slog.New(slog.DiscardHandler))
+		}()
+		c.Crash("east-1")
+		time.Sleep(5 * time.Minute)
+		must(0, os.Remove(filepath.Join(c.Config.Relays[0].DataDir, "sessions.log")))
+		c.Restart("east-1")
+		time.Sleep(time.Minute)
+		must(0, said.Close())
+		if err := <-stopped; !refusedAs(first.Err(), protocol.Ended) || !errors.Is(err, ErrRecogniserEnded) || captioner.Leave(t.Context()) != nil {
+			t.Errorf("the first session has ended with %v, and the captioner with %v", first.Err(), err)
+		}
+	})
 }
