@@ -37,6 +37,11 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	} else if !found {
 		return exitError{exitBadInput, fmt.Errorf("%w, and none of that name has joined", unlisted)}
 	}
+	if target.Health == nil { // it may hang, or only be cut off from the others
+		if own, err := fetchStatus(ctx, target.URL, bearer); err != nil || own.AnsweredBy != c.Name {
+			return errors.Join(fmt.Errorf("%s does not answer, so it cannot be drained", c.Name), err)
+		}
+	}
 	if target.Health != nil && target.Health.Encoders > 0 {
 		_, _ = fmt.Fprintf(stdout, "warning: this ends the WHIP sessions on %s (%d). Each encoder must post again, and a backup on another relay takes the stage.\n",
 			c.Name, target.Health.Encoders)

@@ -17,6 +17,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/internal/office"
 	"trunkline/internal/office/driver"
 	"trunkline/internal/ops/logs"
@@ -58,6 +59,9 @@ func (c *officeAddCommand) Run(stdout io.Writer) error {
 }
 
 func (c *officeAddCommand) write(loaded *config.Cluster) (credential driver.Credential, err error) {
+	if bad, is := errors.AsType[*strictyaml.Error](config.CheckName(strictyaml.Place{}, c.Name)); is {
+		return credential, fmt.Errorf("--name: %s", bad.Cause)
+	}
 	near := office.RosterOf(loaded.Declared(), nil, cluster.Office{Region: c.Region}).Relays
 	switch {
 	case !slices.ContainsFunc(loaded.Declared().Regions, func(region cluster.Region) bool { return region.Name == c.Region }):
