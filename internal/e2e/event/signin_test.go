@@ -48,7 +48,7 @@ func TestASignInEndsOnAnyRelayAndOnlyForThoseOnTheList(t *testing.T) {
 		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
 		w.StartAll()
 		w.signInStep("east-1", signin.StartPath, url.Values{}, http.StatusNotFound)
-		w.api("east-1", "PUT /access", `{"hosts": ["hana@firm.example"], "audience": ["group:staff"]}`, http.StatusNoContent)
+		w.api("east-1", "PUT /access", `{"hosts": ["hana@firm.example"], "captioners": ["id:id-hana"], "audience": ["group:staff"]}`, http.StatusNoContent)
 		finish := func(form url.Values, want int) (claims token.Claims) {
 			t.Helper()
 			claims, _ = token.Verify(w.Config.Key, w.signInStep("west-2", signin.FinishPath, form, want).Token, time.Now())
@@ -58,7 +58,7 @@ func TestASignInEndsOnAnyRelayAndOnlyForThoseOnTheList(t *testing.T) {
 		provider.Next("Hana Sato", "staff")
 		form := w.visitProvider("east-1")
 		w.Crash("east-1")
-		if got := finish(form, http.StatusOK); got.Subject != "id-hana" || got.Name != "Hana Sato" || got.Role != token.Host || got.Meeting != relaytest.Meeting {
+		if got := finish(form, http.StatusOK); got.Subject != "id-hana" || got.Name != "Hana Sato" || got.Role != token.Host || !got.Captions || got.Meeting != relaytest.Meeting {
 			t.Errorf("the token says %+v", got)
 		}
 		finish(form, http.StatusUnauthorized)

@@ -48,6 +48,9 @@ func (l *List) RoleOf(p Person) protocol.Role {
 	return ""
 }
 
+// Captions reports whether somebody is named as a captioner, whatever their role.
+func (l *List) Captions(p Person) bool { return slices.ContainsFunc(l.Captioners, p.matches) }
+
 // MayRaise reports whether somebody whose addresses or groups are not known could have a higher role by those.
 func (l *List) MayRaise(p Person) bool {
 	undecided := func(rule string) bool {
@@ -95,7 +98,7 @@ func (l *List) Check() error {
 
 func malformed(rule string) bool {
 	if kind, name, _ := strings.Cut(rule, ":"); kind == "group" || kind == "id" {
-		return name == "" || name != strings.TrimSpace(name)
+		return name == "" || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unicode.IsControl)
 	}
 	local, domain, _ := strings.Cut(rule, "@")
 	odd := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("*@,;:<>", r) }

@@ -49,6 +49,7 @@ func readClaims(signed string) (read token.Payload, parsed *jwt.Token, err error
 	read.Issuer, read.Audience = claims.Text("iss"), texts(claims["aud"])
 	read.Meeting, read.Subject = claims.Text("meeting"), token.FitID(claims.Text("sub"))
 	read.Name, read.Role = token.FitName(claims.Text("name")), claims.role()
+	read.Captions = slices.Contains(claims.Texts("role"), string(token.Captioner))
 	return read, parsed, nil
 }
 
