@@ -59,6 +59,7 @@ func (n *Node) watchEnding(topic string) {
 		return
 	}
 	e.generation, e.held = generation, held
+	n.expireAt = min(n.expireAt, n.now.Add(holdOnLAN)) // a later generation's erasure may hold for what has come
 	if n.lastDate(heads) > generation {
 		n.room(n.now, topic).carries = true
 	}

@@ -43,14 +43,33 @@ func (r *room) erase(q *request) *refusal {
 	if streams.Fullness(r.topic) >= 1 {
 		q.then()
 	}
-	record := board.Record{At: date + 1, Erased: date, Rulings: []board.Ruling{r.board.Rules()}}
-	cursor, err := streams.Commit(r.topic, record.Encode())
+	cursor, err := r.eraseUpTo(date)
 	if err != nil {
 		return refusedFull
 	}
-	q.written, q.cursor = true, cursor
-	r.rebuild(&record)
+	// Whatever is posted after the ack must have a later date, on any relay. An anonymous question's is a whole second.
+	wait := time.Duration((date/1000+1)*1000-r.node.date()) * time.Millisecond
+	q.written, q.cursor, q.notBefore = true, cursor, min(q.due, r.node.now.Add(wait))
 	return nil
+}
+
+func (r *room) eraseUpTo(date uint64) (stream.Cursor, error) {
+	record := board.Record{At: date + 1, Erased: date, Rulings: []board.Ruling{r.board.Rules()}}
+	cursor, err := r.node.streams.Commit(r.topic, record.Encode())
+	if err == nil {
+		r.rebuild(&record)
+	}
+	return cursor, err
+}
+
+// completeErasure has a replica write one again for what was beyond a cut: rules, which keep all that follows them in their
+// stream from being trimmed, or a whole generation.
+func (r *room) completeErasure() {
+	date := max(r.erases, r.board.Erased())
+	if r.node.streams.Keeps() && r.board.Erases(&board.Record{Erased: date, Rulings: []board.Ruling{r.board.Rules()}}) {
+		_, _ = r.eraseUpTo(date) // expireTopics comes back to it
+	}
+	r.erases = 0
 }
 
 // expire has a replica trim the meetings whose time is over, and drops the boards that are idle or whose records have gone.
@@ -96,9 +115,13 @@ func (n *Node) expireTopics() {
 		return
 	}
 	latest := map[string]uint64{}
-	for _, topic := range n.streams.Topics() {
-		if n.hasErased(topic) {
-			n.room(n.now, topic) // which trims as it folds
+	erased := map[string]uint64{} // by name. An erasure holds for earlier generations too.
+	for _, topic := range slices.Backward(n.streams.Topics()) {
+		name := meetingOf(topic).Name
+		oldest, own := n.firstDates(topic)
+		erased[name] = max(erased[name], own)
+		if oldest <= erased[name] {
+			n.room(n.now, topic).erases = erased[name] // it trims as it folds
 		}
 		latest[topic] = n.latest[topic]
 		if !n.isOver(latest[topic]) {
@@ -116,15 +139,19 @@ func (n *Node) expireTopics() {
 	n.latest = latest
 }
 
-// hasErased reports whether a stream begins before an erasure, which is the first record of its own. An old disk may have brought it back.
-func (n *Node) hasErased(topic string) bool {
-	oldest, erased := uint64(math.MaxUint64), uint64(0)
+// firstDates gives those of a topic's oldest record and of its last erasure, which is at the start of its stream.
+// An old disk or a cut can bring a record from before that.
+func (n *Node) firstDates(topic string) (oldest, erased uint64) {
+	oldest = math.MaxUint64
 	for _, head := range n.streams.Heads(topic) {
 		for _, encoded := range n.streams.Read(head.ID, 0) {
-			first := board.Decode(encoded)
-			oldest, erased = min(oldest, first.At), max(erased, first.Erased)
-			break
+			record := board.Decode(encoded)
+			erased = max(erased, record.Erased)
+			if record.Erased == 0 {
+				oldest = min(oldest, record.At)
+				break
+			}
 		}
 	}
-	return oldest <= erased
+	return oldest, erased
 }

@@ -5,7 +5,7 @@
 // and folds all streams of the topic into a board. So it needs no leader, and a region that is cut off carries on.
 //
 //   - A request takes effect at once, and is acknowledged when its record is committed.
-//   - Nothing is answered from a board, or judged by its rules, until it has caught up.
+//   - Nothing is answered from a board, or judged by its rules, until it has caught up. A stop of the relay undoes that.
 //   - Clients are told in batches. Each is encoded once for all who see the same.
 //   - No record names the author of an anonymous question, and a relay that is drawn by lot writes it.
 //   - Reactions are counts, which are added up on their way, and never saved.
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// lookEvery is how often a relay sees who is in reach. Once nothing has happened for quietAfter, it goes by quietLook.
+	// lookEvery is how often a relay sees who is in reach. With no meeting, and no news for quietAfter, it goes by quietLook.
 	lookEvery             = 250 * time.Millisecond
 	quietAfter, quietLook = 10 * time.Second, time.Second
 	// An item waits for its author's last one as long as two relays are out of reach, since those may have acknowledged it.
@@ -76,6 +76,7 @@ type Node struct {
 	scratch []byte
 
 	now, lookedAt, stirredAt mono.Time
+	dueAt                    mono.Time // of the next look
 	dateThen                 uint64
 	reachable                []cluster.Relay
 	apartAt, splitAt         mono.Time // when one relay was last out of reach, and when two were
@@ -131,7 +132,7 @@ func (n *Node) Saved(now mono.Time, err error) { n.streams.Saved(now, err) }
 
 // Advance acts on the inputs so far and on the time. It returns when it must next be called.
 func (n *Node) Advance(now mono.Time) mono.Time {
-	n.now = now
+	n.wakeUp(now)
 	if n.busy.Len() > 0 || n.reachable == nil {
 		n.stirredAt = now
 	}
@@ -148,7 +149,8 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 		}
 		n.watchEnding(id.Topic)
 	}
-	next := min(n.lookAt(), n.passReactions())
+	n.dueAt = n.lookAt()
+	next := min(n.dueAt, n.passReactions())
 	n.finishErrands()
 	for topic, r := range n.busy.All() {
 		due := r.advance()
@@ -168,8 +170,17 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	return min(next, n.streams.Advance(now))
 }
 
+// wakeUp sees from a late look that the relay has stood still. Its boards may lack posts and rules by then.
+func (n *Node) wakeUp(now mono.Time) {
+	n.now = now
+	if n.dueAt != 0 && now.Sub(n.dueAt) > lookEvery {
+		n.dueAt = 0
+		n.streams.Doubt(now)
+	}
+}
+
 func (n *Node) lookAt() mono.Time {
-	if n.now.Sub(n.stirredAt) > quietAfter {
+	if n.now.Sub(n.stirredAt) > quietAfter && n.rooms.Len() == 0 {
 		return n.lookedAt.Add(quietLook)
 	}
 	return n.lookedAt.Add(lookEvery)

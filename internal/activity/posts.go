@@ -129,6 +129,10 @@ func (r *room) post(q *request) *refusal {
 	}
 	item.ID = r.idOf(q, &item)
 	p, _, repeat := r.board.Find(item.ID)
+	if first := q.Version; !repeat && q.ofMember && first != 0 && first <= r.board.Erased() { // it repeats one that has been erased
+		q.ack.Item = &protocol.Item{Place: protocol.Place{ID: item.ID, At: first}}
+		return nil
+	}
 	if repeat {
 		why = cmp.Or(r.hasRoom(useRepeat), r.spend(q, useRepeat))
 	} else {

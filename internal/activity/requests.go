@@ -27,18 +27,20 @@ const (
 // request is one that is to be answered by due.
 type request struct {
 	*protocol.Message
-	who   Who
-	voter board.Voter
-	due   mono.Time
-	done  func(*protocol.Message)
+	who      Who
+	voter    board.Voter
+	ofMember bool
+	due      mono.Time
+	done     func(*protocol.Message)
 	// serve acts on it once the board has caught up. Unless it refuses, the ack follows when what it has written is committed.
-	serve   func(*room, *request) *refusal
-	ack     protocol.Interaction
-	written bool
-	cursor  stream.Cursor // zero until its batch is in the stream
-	proxy   *proxy        // nil unless another relay writes it
-	then    func()        // if set, it is called before the ack
-	failed  func()        // if set, the request is the relay's own, and has no done
+	serve     func(*room, *request) *refusal
+	ack       protocol.Interaction
+	written   bool
+	notBefore mono.Time     // for the ack
+	cursor    stream.Cursor // zero until its batch is in the stream
+	proxy     *proxy        // nil unless another relay writes it
+	then      func()        // if set, it is called before the ack
+	failed    func()        // if set, the request is the relay's own, and has no done
 }
 
 type refusal struct {
@@ -79,7 +81,9 @@ func (n *Node) Export(now mono.Time, meeting Meeting, due mono.Time, done func(*
 
 func (n *Node) enqueue(now mono.Time, q *request) {
 	r := n.room(now, q.who.Meeting.topic())
+	n.wakeUp(now)
 	q.voter = q.who.voter()
+	q.ofMember = r.people[q.voter] != nil
 	if !r.try(q) {
 		r.waiting = append(r.waiting, q)
 	}
@@ -88,7 +92,7 @@ func (n *Node) enqueue(now mono.Time, q *request) {
 // try reports false if the request has to wait.
 func (r *room) try(q *request) bool {
 	why := refusedBehind
-	if r.current {
+	if r.current && r.node.streams.Current(r.topic) && !r.abandoned(q) {
 		why = q.serve(r, q)
 	}
 	switch {
@@ -101,6 +105,9 @@ func (r *room) try(q *request) bool {
 	}
 	return true
 }
+
+// abandoned reports whether a request's asker has left while it waited. Another relay may have refused it since.
+func (r *room) abandoned(q *request) bool { return q.ofMember && r.people[q.voter] == nil }
 
 func (r *room) serveWaiting() mono.Time {
 	r.waiting = slices.DeleteFunc(r.waiting, r.try)
@@ -185,6 +192,9 @@ func (r *room) save() mono.Time {
 	next := cmp.Or(r.batchBy, mono.Never)
 	r.saving = slices.DeleteFunc(r.saving, func(q *request) bool {
 		switch {
+		case now < q.notBefore:
+			next = min(next, q.notBefore)
+			return false
 		case q.cursor != 0 && r.node.streams.Committed(r.topic, q.cursor), q.proxy != nil && q.proxy.written:
 			if q.then != nil {
 				q.then()

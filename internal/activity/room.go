@@ -103,7 +103,8 @@ type room struct {
 	current bool // the board has caught up
 	cursors map[stream.ID]stream.Cursor
 	usedAt  mono.Time
-	carries bool // it is to look for what belongs to the next meeting
+	erases  uint64 // the date of an erasure that it is to write, or zero
+	carries bool   // it is to look for what belongs to the next meeting
 
 	people    map[board.Voter]*person
 	members   ordered.Map[*Member, struct{}]
@@ -159,11 +160,14 @@ func (r *room) fold(id stream.ID) {
 	streams, void, leading := r.node.streams, stream.Cursor(0), r.cursors[id] == 0
 	for end, encoded := range streams.Read(id, r.cursors[id]) {
 		record := board.Decode(encoded)
-		if record.Erased > r.board.Erased() {
+		if r.board.Erases(record) {
 			r.rebuild(record)
 			return
 		}
 		r.board.Apply(record)
+		if record.At <= r.board.Erased() && !r.board.Void(record) {
+			r.erases = max(r.erases, r.board.Erased())
+		}
 		leading = leading && r.board.Void(record)
 		if leading {
 			void = end
@@ -183,6 +187,9 @@ func (r *room) advance() mono.Time {
 	next := min(r.serveWaiting(), r.save())
 	if !r.current {
 		return min(next, r.node.now.Add(lookEvery))
+	}
+	if r.erases != 0 {
+		r.completeErasure()
 	}
 	if r.carries {
 		r.carry()

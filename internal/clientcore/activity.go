@@ -90,6 +90,9 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 	later := all.open[i+1:]
 	if refusal != nil && refusal.Applied && i < maxUnsaved {
 		later = all.open[i:]
+		if reply.Item != nil { // so that no repeat undoes an erasure
+			d.message.Version = reply.Item.At
+		}
 	}
 	earlier := slices.DeleteFunc(all.open[:i:i], func(other *deed) bool {
 		return saved && other.done == nil && (other.isNamedPost() || other.message.Type != protocol.Post)

@@ -123,3 +123,16 @@ func TestPostsThatAreShownAndNotSavedKeepTheirOrderOnTheNextRelay(t *testing.T) 
 		}
 	})
 }
+
+func TestTheRepeatOfAnAppliedPostStatesItsDate(t *testing.T) {
+	simulateAuthor(t, func(a *author) {
+		a.post(1)
+		a.wantSent("1")
+		a.reply(protocol.NoQuorum, true, 1)
+		a.move()
+		a.wantSent("1")
+		if a.last.Version != 1 {
+			a.t.Errorf("its version is %d", a.last.Version)
+		}
+	})
+}

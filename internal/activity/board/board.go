@@ -67,9 +67,9 @@ func New() *Board {
 	}
 }
 
-// Apply takes a record in. One that erases must go to a new board, before any other: see Erased.
+// Apply takes a record in. One that erases must go to a new board, before any other: see Erases.
 func (b *Board) Apply(r *Record) {
-	if r.Erased > b.erased {
+	if b.Erases(r) {
 		b.erased = r.Erased
 		for _, ruling := range r.Rulings {
 			b.restated = ruling.Stamp
@@ -210,9 +210,19 @@ func (b *Board) Show(overdue uint64, most int) bool {
 // Erased is the date of the last erasure.
 func (b *Board) Erased() uint64 { return b.erased }
 
+// Erases reports whether a record leaves less of the others than the last erasure: it is a later one, or restates later rules.
+func (b *Board) Erases(r *Record) bool {
+	return r.Erased > b.erased || r.Erased == b.erased && r.Erased != 0 && b.outlasts(r)
+}
+
+// outlasts reports whether a record has rules that the last erasure has not restated.
+func (b *Board) outlasts(r *Record) bool {
+	return slices.ContainsFunc(r.Rulings, func(ruling Ruling) bool { return ruling.compare(b.restated) > 0 })
+}
+
 // Void reports whether that erasure has left nothing of a record.
 func (b *Board) Void(r *Record) bool {
-	return r.At <= b.erased && !slices.ContainsFunc(r.Rulings, func(ruling Ruling) bool { return ruling.compare(b.restated) > 0 })
+	return r.At <= b.erased && !b.outlasts(r)
 }
 
 // Latest is the highest date of any record, and is above Erased.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"trunkline/internal/activity"
@@ -108,10 +109,15 @@ func (s *Service) eraseActivity(r *http.Request) any {
 	if problem != nil {
 		return problem
 	}
-	for _, generation := range slices.Compact(append(all.Generations, all.Generation)) {
-		if _, problem := s.callActivity(r, generation, (*activity.Node).Erase); problem != nil {
-			return problem
-		}
+	generations := slices.Compact(append(all.Generations, all.Generation))
+	problems := make([]*Problem, len(generations))
+	var erasing sync.WaitGroup
+	for i, generation := range generations {
+		erasing.Go(func() { _, problems[i] = s.callActivity(r, generation, (*activity.Node).Erase) })
+	}
+	erasing.Wait()
+	if problem := cmp.Or(problems...); problem != nil {
+		return problem
 	}
 	s.Log.Info("admin request", "to", "erase activity", "meeting", r.PathValue("meeting"))
 	return nil
@@ -186,7 +192,7 @@ func (s *Service) getActivityCSV(r *http.Request) any {
 			})
 		}
 	}
-	if len(all.Unreached) > 1 { // what one relay has acknowledged, another has too
+	if all.mayHide() != nil {
 		lack := make([]string, len(rows[0]))
 		lack[1], lack[5] = "unreached", "Items may be missing, since no answer came from "+strings.Join(all.Unreached, ", ")
 		rows = append(rows, lack)

@@ -19,6 +19,8 @@ import (
 // Phase says whether a meeting is backstage or live.
 type Phase struct {
 	Backstage bool `json:"backstage"`
+	// Unreached may have a later ruling.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 func (s *Service) getPhase(r *http.Request) any {
@@ -26,7 +28,7 @@ func (s *Service) getPhase(r *http.Request) any {
 	if problem != nil {
 		return problem
 	}
-	return versioned{reading.Version, &Phase{reading.Yes}}
+	return versioned{reading.Version, &Phase{reading.Yes, s.beyondReach()}}
 }
 
 // foldBackstage lists the sources of each backstage with its meeting, where their senders are counted already.

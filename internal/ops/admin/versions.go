@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
@@ -25,6 +26,8 @@ type Register struct {
 	Muted   *bool             `json:"muted,omitempty"`
 	Role    protocol.Role     `json:"role,omitempty"`
 	Source  protocol.SourceID `json:"source,omitempty"`
+	// Unreached may have a later ruling.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 // Generation rises each time that a meeting is ended.
@@ -71,7 +74,7 @@ func register(kind protocol.Type) func(*Service, *http.Request) any {
 		if problem != nil {
 			return problem
 		}
-		body := &Register{Source: reading.Pin.Source}
+		body := &Register{Source: reading.Pin.Source, Unreached: s.beyondReach()}
 		switch {
 		case kind == protocol.Remove:
 			body.Removed = &reading.Yes
@@ -98,4 +101,18 @@ func (s *Service) getGeneration(r *http.Request) any {
 		generation = max(generation, a.Generation)
 	}
 	return versioned{generation, &Generation{coverage, generation}}
+}
+
+// mayHide gives the unreached if they are enough to have acknowledged something that no other relay has.
+func (c Coverage) mayHide() []string {
+	if len(c.Unreached) < 2 {
+		return nil
+	}
+	return c.Unreached
+}
+
+// beyondReach is mayHide for the relays that no path leads to.
+func (s *Service) beyondReach() []string {
+	_, coverage := s.gather(func(cluster.Relay) *answer { return new(answer) })
+	return coverage.mayHide()
 }

@@ -1,5 +1,11 @@
 package stream
 
+import (
+	"maps"
+
+	"trunkline/internal/sys/mono"
+)
+
 // follower is a topic that the node has been told to Follow.
 type follower struct{ aimed, current bool }
 
@@ -7,7 +13,7 @@ type follower struct{ aimed, current bool }
 // A relay that starts may have an old or empty disk, so it must not answer from a topic before.
 func (n *Node) Current(name string) bool {
 	f := n.follows[name]
-	if f == nil || f.current || !n.informed || !n.hearsOfAll() {
+	if f == nil || f.current || !n.informed || !n.hearsOfAll() || n.doubts() {
 		return f != nil && f.current
 	}
 	f.current = true
@@ -19,6 +25,34 @@ func (n *Node) Current(name string) bool {
 	}
 	f.aimed = true
 	return f.current
+}
+
+// doubt is what a peer must say again before the node believes that it has its news.
+type doubt struct {
+	since         mono.Time
+	boot, version uint64
+}
+
+// Doubt says that the node has stood still. No topic is Current until it has caught up again.
+// Heads that have waited meanwhile prove nothing, so it asks from one version earlier, which only the answers start from.
+func (n *Node) Doubt(now mono.Time) {
+	for _, f := range n.follows {
+		*f = follower{}
+	}
+	n.doubted = map[*peer]doubt{}
+	for _, p := range n.peers.All() {
+		if !p.silent {
+			n.doubted[p] = doubt{now, p.boot, p.version}
+			p.version, p.heardAt, p.pollAt = max(p.version, 1)-1, now, now
+		}
+	}
+}
+
+func (n *Node) doubts() bool {
+	maps.DeleteFunc(n.doubted, func(p *peer, d doubt) bool {
+		return p.silent || n.peers.Get(p.id) != p || p.boot != d.boot || p.heardAt > d.since && p.version >= d.version
+	})
+	return len(n.doubted) > 0
 }
 
 // Keeps reports whether the node is a replica, and has caught up.

@@ -107,6 +107,7 @@ type Node struct {
 
 	place       place
 	peers       ordered.Map[cluster.RelayID, *peer]
+	doubted     map[*peer]doubt
 	subscribers ordered.Map[cluster.RelayID, *subscriber]
 	wanted      ordered.Map[ID, *localCopy] // may lack what a peer has
 	requests    uint64                      // the last id

@@ -1,0 +1,93 @@
+package activity
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+func (h *host) exported() int { return len(h.call((*Node).Export).Activity.Items) }
+
+func TestAnAnonymousQuestionJustAfterAnErasureIsKept(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	asker := w.hosts[2].open("ann", protocol.Audience)
+	w.run(1500 * time.Millisecond)
+	w.apart = betweenRegions
+	w.hosts[1].call((*Node).Erase)
+	asker.expect("", post(protocol.Item{Kind: protocol.Question, Text: "why", Anonymous: true}))
+	w.apart = never
+	w.run(5 * time.Second)
+	if w.hosts[0].exported() != 1 {
+		t.Error("it is lost")
+	}
+}
+
+func TestRulesFromBeyondACutKeepNoErasedTextOnDisks(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	far := w.hosts[3].open("ann", protocol.Host)
+	w.run(time.Second)
+	w.apart = betweenRegions
+	far.expect("", setRules(protocol.Rules{SlowSeconds: 5}))
+	far.expect("", chat("secret"))
+	w.run(2 * time.Second)
+	w.hosts[0].call((*Node).Erase)
+	w.apart = never
+	w.run(10 * time.Second)
+	for _, h := range w.hosts {
+		h.start()
+	}
+	if disks, rules := w.disksWith("secret"), w.hosts[1].call((*Node).Export).Activity.Rules; disks > 0 || rules.SlowSeconds != 5 {
+		t.Errorf("%d disks have the text, and the rules are %+v", disks, rules)
+	}
+}
+
+func TestAnErasureHoldsForAGenerationThatWasBeyondACut(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.apart = betweenRegions
+	w.run(time.Second)
+	w.hosts[3].open("ann", protocol.Host).expect("", chat("secret"))
+	w.run(2 * time.Second)
+	w.hosts[0].call(func(n *Node, now mono.Time, first Meeting, due mono.Time, done func(*protocol.Message)) {
+		n.Erase(now, Meeting{first.Name, n.date()}, due, done)
+	})
+	w.apart = never
+	w.run(expireEvery + 5*time.Second)
+	if disks := w.disksWith("secret"); disks > 0 || w.hosts[3].exported() > 0 {
+		t.Errorf("it is still there, on %d disks", disks)
+	}
+}
+
+func TestTheRepeatOfAnErasedPostDoesNotBringItBack(t *testing.T) {
+	w, line := newWorld(t, 1, 3), chat("secret")
+	author := w.hosts[0].open("ann", protocol.Audience)
+	line.Version = author.expect("", line).At
+	w.hosts[0].call((*Node).Erase)
+	author.expect("", line)
+	if w.hosts[0].exported() > 0 {
+		t.Error("it is back")
+	}
+}
+
+func TestARelayThatWakesCatchesUpBeforeItAnswers(t *testing.T) {
+	for _, pause := range []time.Duration{600 * time.Millisecond, 11 * time.Second} {
+		w := newWorld(t, 1, 3)
+		paused, chair := w.hosts[2], w.hosts[0].open("ann", protocol.Host)
+		viewer, leaver := paused.open("bo", protocol.Audience), &Member{Who: Who{Meeting: allHands, Participant: "cy"}, Send: func(*protocol.Message, []byte) {}}
+		paused.node.Enter(w.now, leaver)
+		chair.expect("", chat("first"))
+		w.run(20 * time.Second)
+		node := paused.node
+		paused.node = nil
+		chair.expect("", setRules(protocol.Rules{StageChat: true}))
+		w.run(pause)
+		paused.node = node
+		node.Ask(w.now, leaver.Who, new(question("asked elsewhere since")), w.now.Add(patience), func(*protocol.Message) {})
+		node.Leave(w.now, leaver)
+		viewer.expect(protocol.Forbidden, chat("second"))
+		if got := paused.exported(); got != 1 {
+			t.Errorf("after %v it has %d items", pause, got)
+		}
+	}
+}
