@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -90,13 +91,13 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if event == (protocol.Event{Open: true}) && api.header.Get(admin.SetHeader) != "true" { // it has none yet
 			event.Open = false
 		}
-		before := fmt.Sprint(list)
+		before := list
 		api.err = cmp.Or(api.err, c.change(&event, &list))
 		if reopens {
 			api.keepPhase(ctx)
 		}
 		api.call(ctx, http.MethodPut, "event", eventTag, event)
-		if fmt.Sprint(list) != before {
+		if !reflect.DeepEqual(list, before) {
 			api.call(ctx, http.MethodPut, "access", listTag, list)
 		}
 	})

@@ -24,6 +24,8 @@ func TestAnEventIsSetUpAndRunFromTheCommandLine(t *testing.T) {
 			}
 		}
 		prints(0, "now live", "set", "--open")
+		prints(0, "speakers group:a *$", "set", "--speakers", "group:a *")
+		prints(0, "speakers group:a, *$", "set", "--speakers", "group:a,*")
 		prints(0, "now live speakers *$", "set", "--speakers", "*")
 		prints(0, "now backstage", "set", "--no-open")
 		host, err := relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{c.URL("east-2")}, Token: c.TokenFor("Q1/all hands", "ada", token.Host)})

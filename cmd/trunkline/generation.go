@@ -22,21 +22,34 @@ type generationFlag struct {
 }
 
 // generationOf is exact only if every relay has answered, since an old generation would void the token. Zero claims nothing.
-func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, meeting string) (exact, least uint64) {
+func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, given, meeting string) (exact, least uint64) {
 	urls, bearer, err := new(statusCommand).access(cluster)
 	if f.Offline || err != nil {
 		return 0, 0
 	}
+	if len(urls) == 0 {
+		urls = urlsOf(cluster, given)
+	}
 	ctx, cancel := context.WithTimeout(ctx, generationPatience)
 	defer cancel()
-	response, err := callAPI(ctx, http.MethodGet, urls[0], "/meetings/-/generation?meeting="+url.QueryEscape(meeting), bearer, generationPatience)
+	for _, relay := range urls {
+		switch reply, err := askGeneration(ctx, relay, bearer, meeting); {
+		case err != nil:
+		case len(reply.Unreached) > 0:
+			return 0, reply.Generation
+		default:
+			return reply.Generation, 0
+		}
+	}
+	return 0, 0
+}
+
+func askGeneration(ctx context.Context, relay, bearer, meeting string) (reply admin.Generation, err error) {
+	response, err := callAPI(ctx, http.MethodGet, relay, "/meetings/-/generation?meeting="+url.QueryEscape(meeting), bearer, generationPatience)
 	if err != nil {
-		return 0, 0
+		return reply, err
 	}
 	defer response.Body.Close()
-	var reply admin.Generation
-	if json.NewDecoder(response.Body).Decode(&reply) != nil || len(reply.Unreached) > 0 {
-		return 0, reply.Generation
-	}
-	return reply.Generation, 0
+	err = json.NewDecoder(response.Body).Decode(&reply)
+	return reply, err
 }

@@ -37,3 +37,9 @@ func TestATokenClaimsItsMeetingsGenerationOnlyIfEveryRelayAnswers(t *testing.T) 
 		}
 	})
 }
+
+func TestATokenClaimsNoGenerationIfTheFileListsNoRelay(t *testing.T) {
+	if exact, least := (generationFlag{}).generationOf(t.Context(), new(config.Cluster), "", "m"); exact+least != 0 {
+		t.Errorf("it claims %d and %d", exact, least)
+	}
+}

@@ -67,7 +67,7 @@ func (c *linksCommand) link(ctx context.Context) (*stafflist.List, error) {
 	if err := cmp.Or(subjectErr, nameErr, roleErr); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.List, err)
 	}
-	claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, c.Meeting)
+	claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, c.URL, c.Meeting)
 	seen := map[string]int{}
 	return list, list.AddColumn(c.List, "link", func(row stafflist.Row) (string, error) {
 		claims.Subject, claims.Name = row.Cell(subject), row.Cell(name)

@@ -64,7 +64,7 @@ func (c *tokenCommand) issue(ctx context.Context, cluster *config.Cluster) (stri
 		return token.IssueAdmin(key, token.Admin, expires)
 	default:
 		claims := token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Expires: expires}
-		claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, c.Meeting)
+		claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, "", c.Meeting)
 		return token.Issue(key, claims)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -90,9 +89,7 @@ func TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne(t *testing.T) {
-	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) {
-		virtual(t, func(w *world) { readmitLate(w, nil, nil) })
-	})
+	virtual(t, func(w *world) { readmitLate(w, nil, nil) })
 }
 
 func TestARulingWhoseCallerHasHungUpIsNotMade(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,14 +12,18 @@ import (
 )
 
 // A caller sends a connection's first request only after the relay's part of the handshake. So that request can be
-// no older than the handshake, however long the network holds it up. A kept connection says nothing of its later ones.
+// no older than the handshake, however long the network holds it up. Likewise, a later one is no older than the last reply.
+// A proxy's connection says nothing of either.
+
+// longestDelay is about how long TCP goes on repeating a request.
+const longestDelay = 15 * time.Minute
 
 type connKey struct{}
 
 type acceptedConn struct {
 	net.Conn
-	at       mono.Time
-	requests atomic.Int64
+	at        mono.Time
+	repliedAt atomic.Int64 // a mono.Time
 }
 
 // WatchConnections has a server note what the API must know of each request's connection.
@@ -28,18 +33,51 @@ func WatchConnections(server *http.Server) *http.Server {
 		return context.WithValue(ctx, connKey{}, &acceptedConn{Conn: conn, at: mono.Now()})
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(connKey{}).(*acceptedConn).requests.Add(1)
 		next.ServeHTTP(w, r)
+		r.Context().Value(connKey{}).(*acceptedConn).repliedAt.Store(int64(mono.Now()))
 	})
 	return server
 }
 
-// heldSince returns the time of the handshake if a connection's first request has been slow to follow it, or else zero.
-func heldSince(r *http.Request, arrived mono.Time) mono.Time {
+// heldSince returns the earliest that a request can have been sent, or zero if it is surely new. With idle, nothing suggests a delay.
+func heldSince(r *http.Request, arrived mono.Time) (since mono.Time, idle bool) {
 	conn := r.Context().Value(connKey{}).(*acceptedConn)
-	if conn.requests.Load() > 1 {
-		return 0
+	switch replied := mono.Time(conn.repliedAt.Load()); {
+	case isProxied(r):
+		since, idle = arrived.Add(-longestDelay), true
+	case replied != 0:
+		since, idle = replied, true
+	default:
+		since = arrived.Add(-conn.age(r, arrived))
 	}
+	if arrived.Sub(since) < hangUpWait {
+		return 0, false
+	}
+	return since, idle
+}
+
+// isProxied also goes by the version, since nginx adds no header unless it is told to.
+func isProxied(r *http.Request) bool {
+	has := func(name string) bool { return r.Header.Get(name) != "" }
+	return !r.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"}, has)
+}
+
+// askAgain has the caller show that it still wants a request. One that has given up follows no redirect.
+// Through a proxy the repeat would be in the same doubt, so it must name a version.
+func askAgain(r *http.Request, problem *Problem) any {
+	if isProxied(r) {
+		return &Problem{code: http.StatusPreconditionRequired, Message: "this would undo a recent change, and may have been held up in front of a proxy, so nothing was done: " +
+			"send it with If-Match, or with " + SequenceHeader + ": NAME:NUMBER"}
+	}
+	return func(w http.ResponseWriter) {
+		w.Header().Set("Location", r.URL.RequestURI())
+		problem.code = http.StatusTemporaryRedirect
+		reply(w, problem)
+	}
+}
+
+// age is the time since the handshake.
+func (conn *acceptedConn) age(r *http.Request, arrived mono.Time) time.Duration {
 	age, under := arrived.Sub(conn.at), conn.Conn.(interface{ NetConn() net.Conn }).NetConn()
 	if shared, ok := under.(interface{ Accepted() time.Time }); ok { // beside ICE-TCP or TURN it came here only with its first bytes
 		age = time.Since(shared.Accepted())
@@ -47,8 +85,5 @@ func heldSince(r *http.Request, arrived mono.Time) mono.Time {
 	if r.TLS == nil { // TLS begins after the accept, but TCP's last step may be held up with the request
 		age = max(age, sinceHandshake(under))
 	}
-	if age < hangUpWait {
-		return 0
-	}
-	return arrived.Add(-age)
+	return age
 }

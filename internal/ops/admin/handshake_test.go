@@ -90,7 +90,21 @@ func TestACallerThatOpensItsConnectionsEarlyCanRule(t *testing.T) {
 		second(stageBo, http.StatusNoContent)
 		third("GET /healthz", http.StatusOK)
 		third(removeBo, http.StatusNoContent)
+		first(readmitBo, http.StatusTemporaryRedirect)
 		first(readmitBo, http.StatusNoContent)
+	})
+}
+
+func TestARequestThatIsHeldUpOnAKeptConnectionUndoesNoLaterOne(t *testing.T) {
+	virtual(t, func(w *world) {
+		held := w.connect("east-1")
+		held("GET /healthz", http.StatusOK)
+		w.call("east-1", "GET", boPath+"/removed", http.StatusOK)
+		time.Sleep(time.Second)
+		w.connect("east-1")(removeBo, http.StatusNoContent)
+		held(readmitBo, http.StatusTemporaryRedirect)
+		w.wantBoRemoved()
+		w.call("east-1", "POST", boPath+"/readmit", http.StatusNoContent) // a caller with a pool, which is still there
 	})
 }
 

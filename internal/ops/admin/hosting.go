@@ -46,7 +46,7 @@ func fresh(handle func(*Service, *http.Request, moderation.Request) any) func(*S
 			return problem
 		}
 		if !change.IfSeen && change.Sequence == "" {
-			change.HeldSince = heldSince(r, arrived)
+			change.HeldSince, change.Idle = heldSince(r, arrived)
 		}
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
 		select {
@@ -57,7 +57,11 @@ func fresh(handle func(*Service, *http.Request, moderation.Request) any) func(*S
 		if s.Signalling.JustWoke() {
 			return &Problem{code: http.StatusServiceUnavailable, Message: moderation.ErrStale.Error()}
 		}
-		return handle(s, r, change)
+		outcome := handle(s, r, change)
+		if problem, is := outcome.(*Problem); is && problem.overtaken && change.Idle {
+			return askAgain(r, problem)
+		}
+		return outcome
 	}
 }
 
@@ -93,7 +97,7 @@ func replyTo(o moderation.Outcome) any {
 	case o.Applied():
 		return versioned{o.Version, &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true}}
 	case o.Err != nil:
-		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error()}
+		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), overtaken: errors.Is(o.Err, moderation.ErrOvertaken)}
 	case len(o.Unreached) > 0:
 		return versioned{o.Version, &Spreading{o.Unreached}}
 	}

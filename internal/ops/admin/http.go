@@ -38,7 +38,8 @@ type Problem struct {
 	// Applied says that a change is in force on every relay in reach, though it is not saved yet.
 	Applied bool `json:"applied,omitempty"`
 
-	code int
+	code      int
+	overtaken bool // by a ruling that may be later
 }
 
 func notFound(message string, unreached []string) *Problem {

@@ -90,7 +90,7 @@ type Sessions interface {
 	Create(meeting string, events session.Events) Session
 	Resume(token, meeting string, events session.Events, done func(session.State, error)) (Session, error)
 	IDOf(token string) (id session.ID, genuine bool)
-	Terms(token, meeting string, holder []string) session.Terms
+	Terms(token, meeting string, holder []string) (session.Terms, error)
 }
 
 // Session is a session.Session.

@@ -13,6 +13,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/token"
+	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -39,16 +40,18 @@ func seal(key cluster.Key, storeToken string, alive time.Time, holder token.Clai
 // credentials are what a client has shown.
 type credentials struct {
 	claims     token.Claims
-	storeToken string    // unchecked
-	entitled   time.Time // the latest date at which the client is known to have had a right to the meeting
+	storeToken string        // unchecked
+	entitled   time.Time     // the latest date at which the client is known to have had a right to the meeting
+	terms      session.Terms // of the store's token, if that is its holder's
 }
 
 // authenticate checks a request's entry token.
 func (n *Node) authenticate(m *protocol.Message) (credentials, *refusal) {
 	claims, err := n.verify(m.Token)
 	storeToken, statement, _ := strings.Cut(m.Resume, sealSeparator)
+	terms, foreign := n.config.Sessions.Terms(storeToken, claims.Meeting, claims.Names())
 	if err == nil {
-		return credentials{claims, storeToken, n.date()}, nil
+		return credentials{claims, storeToken, n.date(), terms}, nil
 	}
 	if !errors.Is(err, token.ErrExpired) || m.Resume == "" {
 		return credentials{}, tokenRefusal(err)
@@ -60,12 +63,12 @@ func (n *Node) authenticate(m *protocol.Message) (credentials, *refusal) {
 		return hmac.Equal([]byte(m.Resume), []byte(seal(key, storeToken, alive, claims)))
 	}
 	switch {
-	case !slices.ContainsFunc(n.config.Cluster().Keys(), sealedBy):
+	case foreign != nil || !slices.ContainsFunc(n.config.Cluster().Keys(), sealedBy):
 		return credentials{}, &refusal{protocol.BadToken, "the token has expired, and the resume token was not given to its holder"}
 	case n.date().Sub(alive).Abs() > statementLife:
 		return credentials{}, &refusal{protocol.BadToken, "the token has expired, and the resume token is too old to stand in for it"}
 	}
-	return credentials{claims, storeToken, alive}, nil
+	return credentials{claims, storeToken, alive, terms}, nil
 }
 
 func (s *clientSession) resumeToken() string {

@@ -13,10 +13,10 @@ import (
 // standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
 func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
 	standing, why := n.standingOf(shown.claims)
-	if why != nil || shown.storeToken == "" {
+	if why != nil {
 		return standing, why
 	}
-	terms, entry := n.config.Sessions.Terms(shown.storeToken, shown.claims.Meeting, shown.claims.Names()), moderation.EntryOf(shown.claims)
+	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
 	if terms.Issued != 0 && (terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
 		shown.claims.Issued, shown.claims.Generation = time.UnixMilli(int64(terms.Issued)), terms.Generation
 		standing, why = n.standingOf(shown.claims)

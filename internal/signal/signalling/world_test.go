@@ -137,9 +137,9 @@ func (w *world) Resume(_, _ string, events session.Events, done func(session.Sta
 	return record{world: w}, nil
 }
 
-func (*world) IDOf(string) (session.ID, bool)               { return session.ID{}, false }
-func (record) IDOf(string) (session.ID, bool)               { return session.ID{}, false }
-func (*world) Terms(string, string, []string) session.Terms { return session.Terms{} }
+func (*world) IDOf(string) (session.ID, bool)                        { return session.ID{}, false }
+func (record) IDOf(string) (session.ID, bool)                        { return session.ID{}, false }
+func (*world) Terms(string, string, []string) (session.Terms, error) { return session.Terms{}, nil }
 
 type record struct {
 	Session
@@ -152,7 +152,7 @@ func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
 
-func (record) Terms(string, string, []string) session.Terms { return session.Terms{} }
+func (record) Terms(string, string, []string) (session.Terms, error) { return session.Terms{}, nil }
 
 func (record) Bind(session.Terms) bool { return false }
 

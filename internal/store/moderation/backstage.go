@@ -31,13 +31,26 @@ func (s *Store) stagingOf(now mono.Time, meeting string) staging {
 		return staging{}
 	}
 	st := staging{versions: [2]ledger.Date{version, event.At}}
-	switch stands := ruling.At != 0 && s.stands(now, ruling); {
+	switch stands := ruling.At != 0 && ruling.Value != forgotten && s.stands(now, ruling); {
 	case stands && ruling.Yes, !stands && event.Yes && version > event.At:
 		st.Backstage = 2 * uint64(version)
 	case !stands && event.Yes:
 		st.Backstage = 2*uint64(event.At) + 1
 	}
 	return st
+}
+
+// forgotten is the value of a ruling that takes going live back, and leaves it to the next event how the meeting begins.
+const forgotten = "forgotten"
+
+// forgetLive follows an event's deletion. The caller holds the lock.
+func (s *Store) forgetLive(now mono.Time, meeting string, done func()) {
+	live := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Backstage})
+	if live.At == 0 || live.Yes || !s.stands(now, live) {
+		done()
+		return
+	}
+	s.ledger.Issue(now, ledger.Ruling{Question: live.Question, At: live.At + 1, Value: forgotten, Stamp: ledger.Stamp{IfSeen: true, Over: live.At}}, func([]string, error) { done() })
 }
 
 // Backstage reports whether a meeting that the store Knows is.

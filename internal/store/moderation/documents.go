@@ -46,8 +46,11 @@ func (s *Store) eventOf(meeting string) *protocol.Event {
 	return event
 }
 
-// partChanged tells of an event whose parts have come after it. The caller holds the lock.
+// partChanged tells of an event whose parts have come after it, and takes an emptied part off the disk. The caller holds the lock.
 func (s *Store) partChanged(part ledger.Ruling) {
+	if part.Value == "" {
+		s.calls = append(s.calls, func() { s.do(func(mono.Time) { s.ledger.Scrub(part.Meeting) }) })
+	}
 	if event := s.ledger.Lookup(ledger.Question{Meeting: part.Meeting, Topic: ledger.Event}); event.HasPart(part.Question) {
 		s.tell(func(w Watcher) { w.Ruled(part.Meeting, "") })
 	}
@@ -60,7 +63,12 @@ func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done fun
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return s.ledger.WriteDocument(now, w, text, func(version ledger.Date, unreached []string, err error) {
-		s.answer(done, Outcome{uint64(version), unreached, err})
+		outcome := Outcome{uint64(version), unreached, err}
+		if deleted := err == nil || outcome.Applied(); deleted && w.Topic == ledger.Event && len(text) == 0 {
+			s.waits = append(s.waits, wait{task: func(now mono.Time, _ bool) { s.forgetLive(now, w.Meeting, func() { s.answer(done, outcome) }) }})
+			return
+		}
+		s.answer(done, outcome)
 	})
 }
 

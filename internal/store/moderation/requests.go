@@ -22,6 +22,7 @@ var (
 	ErrNoQuorum   = ledger.ErrNoQuorum
 	ErrChanged    = ledger.ErrChanged
 	ErrSuperseded = ledger.ErrSuperseded
+	ErrOvertaken  = ledger.ErrOvertaken
 	ErrInvalid    = errors.New("not a valid ruling")
 	ErrStale      = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
@@ -45,8 +46,9 @@ type Request struct {
 	Sequence string
 	// Arrived is when the request was read. From By on, unless that is zero, it is ErrStale.
 	Arrived, By mono.Time
-	// HeldSince is ledger.Write's.
+	// HeldSince and Idle are ledger.Write's.
 	HeldSince mono.Time
+	Idle      bool
 }
 
 // Outcome is what has become of a Request.
@@ -81,7 +83,7 @@ func (s *Store) Submit(r Request, done func(Outcome)) error {
 // Call starts a request to the API, for any meeting. done is called once. An ending takes token.ClockSkew.
 func (s *Store) Call(r Request, done func(Outcome)) {
 	w, err := r.write()
-	w.Arrived, w.HeldSince = r.Arrived, r.HeldSince
+	w.Arrived, w.HeldSince, w.Idle = r.Arrived, r.HeldSince, r.Idle
 	s.do(func(now mono.Time) {
 		if err != nil {
 			s.answer(done, Outcome{Err: err})

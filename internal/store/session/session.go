@@ -195,13 +195,10 @@ func (s *Session) Bind(terms Terms) (changed bool) {
 	return changed
 }
 
-// Terms are those that a token states. They are zero unless it is of this cluster, meeting and holder.
-func (s *Store) Terms(token, meeting string, holder []string) Terms {
+// Terms are those that a token states. It fails as Resume does.
+func (s *Store) Terms(token, meeting string, holder []string) (Terms, error) {
 	c, err := s.open(token, meeting, holder)
-	if err != nil {
-		return Terms{}
-	}
-	return c.terms
+	return c.terms, err
 }
 
 func (s *Store) open(token, meeting string, holder []string) (claims, error) {

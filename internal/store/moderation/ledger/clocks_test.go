@@ -3,8 +3,6 @@ package ledger
 import (
 	"testing"
 	"time"
-
-	"trunkline/internal/lab/known"
 )
 
 // Neither relay of a pair can outvote the other.
@@ -166,7 +164,7 @@ func TestAPlaceOnStageFromAfterALeapLastsADay(t *testing.T) {
 }
 
 func TestAMuteHoldsInAnEmptyMeetingWhileMostClocksAreDaysAhead(t *testing.T) {
-	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) { muteAndLeap(t, 2*oneDay) })
+	muteAndLeap(t, 2*oneDay)
 }
 
 func TestAnEndingIsNotDatedByAClockThatIsBehind(t *testing.T) {

@@ -133,6 +133,9 @@ func (n *Node) endsAll(now mono.Time, date Date) bool {
 // Recent reports whether a brief ruling is within its StageSpan, or is held by its meeting's clients.
 func (n *Node) Recent(now mono.Time, ruling Ruling) bool {
 	date := n.Date(now)
+	if ruling.onMute() && n.table.proven.date != 0 { // it had better last too long than too short
+		date = min(date, n.SteadyDate(now))
+	}
 	if believed := n.believed(now); n.endsAll(now, date) && ruling.At < believed+day && ruling.At+stageSpan > believed {
 		return true
 	}

@@ -14,7 +14,7 @@ import (
 
 // A document is a value that is too long for a register. Its bytes are in registers of the Part topic, under a name that
 // no other write has. Its own register names them, and is written only once they are saved, so it changes whole or not
-// at all. The parts of the document that it replaces are then emptied. A document never lapses.
+// at all. The parts of the document that it replaces are then emptied, and logs rewritten. A document never lapses.
 
 // MaxDocument is in bytes.
 const MaxDocument = 16 << 10
@@ -98,7 +98,10 @@ func (n *Node) replaceDocument(now mono.Time, w Write, done func(Date, []string,
 	var version Date
 	version, err := n.Write(now, w, func(unreached []string, err error) {
 		if err == nil {
-			n.sequels = append(n.sequels, func(now mono.Time) { discard(now, replaced) })
+			n.sequels = append(n.sequels, func(now mono.Time) {
+				discard(now, replaced)
+				n.discardOrphans(now, w.Meeting)
+			})
 		}
 		done(version, unreached, err)
 	})
@@ -107,6 +110,23 @@ func (n *Node) replaceDocument(now mono.Time, w Write, done func(Date, []string,
 	}
 }
 
+// discardOrphans empties the parts of writes that failed or lost. Those that are older than both documents can be neither's.
+func (n *Node) discardOrphans(now mono.Time, meeting string) {
+	event, access := n.Lookup(Question{Meeting: meeting, Topic: Event}), n.Lookup(Question{Meeting: meeting, Topic: Access})
+	for _, r := range n.Rulings(meeting) {
+		if r.Topic == Part && r.Value != "" && r.At < min(event.Rank(), access.Rank()) && !event.HasPart(r.Question) && !access.HasPart(r.Question) {
+			n.Issue(now, Ruling{Question: r.Question, At: r.At + 1}, func([]string, error) {})
+		}
+	}
+}
+
 func (n *Node) setPart(now mono.Time, part Question, value string, done func([]string, error)) {
 	n.Issue(now, Ruling{Question: part, Value: value, At: max(n.Date(now), n.Lookup(part).At+1)}, done)
+}
+
+// Scrub has the log rewritten if it holds a meeting, so that the disk forgets what has been emptied.
+func (n *Node) Scrub(meeting string) {
+	if n.held.has(partitionOf(meeting)) {
+		n.rewrite()
+	}
 }

@@ -20,3 +20,13 @@ func TestARulingKeepsItsEntryBesideACopyThatAnEarlierReleaseHasStripped(t *testi
 		}
 	}
 }
+
+func TestAConditionalPinLosesToOneOfTheSameVersionThatItDidNotSee(t *testing.T) {
+	for _, values := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		plain := Ruling{Question: Question{Meeting: "m", Topic: Pinned}, Yes: true, At: 8, Value: values[0]}
+		conditional := Ruling{Question: plain.Question, Yes: true, At: 8, Value: values[1], Stamp: Stamp{IfSeen: true, Over: 7}}
+		if got := merge(plain, conditional); got.Value != plain.Value || got != merge(conditional, plain) || got != merge(got, conditional) || got != merge(got, plain) {
+			t.Errorf("%+v stands", got)
+		}
+	}
+}

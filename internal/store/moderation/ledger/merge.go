@@ -120,7 +120,7 @@ func merge(high, low Ruling) Ruling {
 		return succeed(high, low).replacing(low)
 	case low.Stamp.follows(high.Stamp):
 		return raise(succeed(low, high), high).replacing(high)
-	case order != 0 && ranked && low.outranks(&high):
+	case (order != 0 || high.Participant == "") && ranked && low.outranks(&high):
 		return raise(low, high).replacing(high)
 	}
 	return high.replacing(low)

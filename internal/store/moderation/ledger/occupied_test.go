@@ -41,6 +41,11 @@ func TestNothingLapsesInAnOccupiedMeetingWhenClocksLeap(t *testing.T) {
 		w.start(w.relays[0])
 		w.wait(3 * time.Second)
 		w.wantMuted("after a restart", true)
+		for range provingSpan/(5*time.Minute) + 1 {
+			w.now = w.now.Add(5 * time.Minute)
+			w.wait(4 * step)
+		}
+		w.wantMuted("once the leap is believed", true)
 		home.Use(w.now, mute.Meeting, -1)
 		w.now = w.now.Add(20 * time.Minute)
 		w.wantMuted("once the meeting is over", false)

@@ -197,7 +197,7 @@ func TestMutesAreForgottenAfterTheirDay(t *testing.T) {
 		t.Fatal(err)
 	}
 	for days, kept := range []bool{true, true, false} {
-		w.relays[0].clockAhead = Date(days) * Date(StageSpan.Milliseconds())
+		w.now = w.now.Add(time.Duration(min(days, 1)) * StageSpan)
 		if w.wait(2 * time.Second); !w.allSay(mute, kept)() {
 			t.Errorf("after %d days, kept is not %v", days, kept)
 		}

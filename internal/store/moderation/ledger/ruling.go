@@ -38,6 +38,8 @@ const (
 	RecordingDeleted
 )
 
+func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }
+
 // brief says that a ruling lapses after StageSpan, and not after Retention.
 func (r *Ruling) brief() bool {
 	t := r.Topic

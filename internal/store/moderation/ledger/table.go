@@ -12,13 +12,14 @@ const MaxPerMeeting = 50000
 
 // table is the set of rulings that stand.
 type table struct {
-	byQuestion map[Question]*line
-	meetings   map[string]tally
-	lines      []*line                // in order of position
-	digests    [partitionCount]uint64 // the XOR of each partition's digests
-	midnights  midnights
-	proven     clock // the last date that was fit to delete by
-	lapsed     ordered.Map[Question, lapsed]
+	byQuestion     map[Question]*line
+	meetings       map[string]tally
+	lines          []*line                // in order of position
+	digests        [partitionCount]uint64 // the XOR of each partition's digests
+	midnights      midnights
+	proven         clock // the last date that was fit to delete by
+	provenMidnight Date  // by which mutes lapse
+	lapsed         ordered.Map[Question, lapsed]
 	// spares says that a brief ruling's meeting is occupied.
 	spares func(*Ruling) bool
 	now    mono.Time
@@ -87,6 +88,9 @@ func (b *table) search(p position) int {
 
 // expired says that a ruling's time was over at the last midnight. All forget then, so that tables stay alike.
 func (b *table) expired(r *Ruling) bool {
+	if r.onMute() && r.At+stageSpan >= b.provenMidnight {
+		return false
+	}
 	return r.overAt(b.midnights) && (!r.brief() || r.Topic == Occupied || !b.spares(r))
 }
 
@@ -159,11 +163,14 @@ func (b *table) forget(unwanted func(*line) bool) {
 
 // setDates sets aside the rulings whose time is over. It reports whether a day has changed.
 func (b *table) setDates(date, running Date) bool {
-	last := midnights{midnightOf(date), midnightOf(running)}
-	if last == b.midnights {
+	last, proven := midnights{midnightOf(date), midnightOf(running)}, midnightOf(date)
+	if b.proven.date != 0 {
+		proven = midnightOf(b.proven.dateAt(b.now))
+	}
+	if last == b.midnights && proven == b.provenMidnight {
 		return false
 	}
-	b.midnights = last
+	b.midnights, b.provenMidnight = last, proven
 	b.forget(func(l *line) bool { return l.Topic == Occupied && b.setAside(l.Ruling) }) // first, since it spares others
 	b.forget(func(l *line) bool { return b.setAside(l.Ruling) })
 	return true

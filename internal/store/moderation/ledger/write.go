@@ -33,10 +33,19 @@ type Write struct {
 	Arrived mono.Time
 	// HeldSince is the earliest that a request can have been sent which names no version and was slow to come, or else zero.
 	HeldSince mono.Time
+	// Idle says that the request is far more likely to be new, so that HeldSince does not date it.
+	Idle bool
 }
 
 // since is when the wait began in which a write's caller may have decided otherwise, or zero.
 func (w Write) since() mono.Time { return cmp.Or(w.HeldSince, w.Arrived) }
+
+func (w Write) sentAt() mono.Time {
+	if w.Idle {
+		return w.Arrived
+	}
+	return w.since()
+}
 
 // Write changes a register other than an ending's, above all that this relay and the caller know of it, and returns the version.
 // Unless it fails, done is called once, as by Issue. The Node must know the meeting.
@@ -51,7 +60,7 @@ func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err e
 		if w.Participant != "" {
 			w.Value = cmp.Or(w.Value, n.Lookup(w.Question).Value)
 		}
-		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.since(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
+		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
 	}
 	n.Issue(now, standing, done)
 	return n.Lookup(standing.Question).At, nil
