@@ -53,15 +53,9 @@ func (s *Store) Generation(meeting string) uint64 {
 	return s.ledger.Generation(meeting)
 }
 
-func generationAfter(ending ledger.Ruling) uint64 {
-	return max(ledger.FirstGeneration, uint64(ending.At))
-}
-
 // Version is the highest that this relay knows in a meeting.
 func (s *Store) Version(meeting string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return uint64(s.ledger.Version(meeting))
 }
-
-const firstGeneration = ledger.FirstGeneration

@@ -57,7 +57,8 @@ func (n *Node) compareClocks(now mono.Time) {
 	count = min(count, len(s.far))
 	due, s.far = slices.Concat(due, s.far[:count]), s.far[count:]
 	if len(due) == 0 && n.config.Random.IntN(region) < farGossips { // so that a larger region loads its trunks no more
-		due, s.idle = n.others[s.idle%len(n.others):][:1], s.idle+1
+		// Each begins elsewhere, or all would ask one relay at once, which would take them for sweepers.
+		due, s.idle = n.others[(n.behind+s.idle)%len(n.others):][:1], s.idle+1
 	}
 	for _, relay := range due {
 		n.send(relay, message{kind: kindDate, asked: now})
