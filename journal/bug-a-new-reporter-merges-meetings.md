@@ -28,4 +28,9 @@ A meeting's only clients are on relay X, which is cut off at time 0. At 11 s a s
 The rest hear nothing from X in either, so they act alike until the cut heals. If they post the end, B has a false one, and a failover is promised to make no event. If they post the sender's start with no end, A's two meetings are one, since no event is taken back.
 If they post nothing until they hear X, a dead relay holds up that name's events for good. Any bound on that wait leaves the same choice at the bound.
 So only a cut that outlasts the wait cannot be known. [The reporter waits 30 s](waiting-for-every-relay.md), which mends every shorter one.
-After that we take B for a meeting that began within those 30 s, and A for a later one. `TestMeetingsOfOneNameStayApartThoughTheFirstEndedBeyondALongCut` is history A, and is expected to fail.
+
+After that we now take A, and [say that the end is presumed](bug-an-end-by-silence-is-stated-as-a-fact.md). What was on X counts for 5 s after X was last heard, unless its source has resumed elsewhere. So a failover still makes no event.
+The tests are `TestMeetingsOfOneNameStayApartThoughTheFirstEndedBeyondALongCut` and `TestAFailoverFromARelayThatNeverComesBackMakesNoEvent`.
+
+**Open.** A reporter that takes office during the cut does not know when X was last heard, and counts from its own start. A meeting that began before that is still taken for the earlier one.
+Counting from X's last fact instead would end every meeting whose viewers had failed over. `TestMeetingsOfOneNameStayApartThoughTheReporterRestartsInALongCut` is expected to fail.

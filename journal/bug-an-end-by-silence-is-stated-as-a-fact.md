@@ -8,4 +8,4 @@
 
 **Test.** `TestAnEndThatRestsOnSilenceSaysSo`.
 
-**What is left.** [Two meetings of one name](bug-a-new-reporter-merges-meetings.md) across a long cut can still be reported as one.
+**What is left.** [Two meetings of one name](bug-a-new-reporter-merges-meetings.md) across a long cut can still be reported as one, if the reporter changes meanwhile.

@@ -164,8 +164,21 @@ func (f *Fold) judge(meeting, key string, s *span, relay Standing) {
 	case s.isOpen() && f.silent(relay):
 		closed := *s
 		closed.State, closed.Until, closed.Due = presumed, max(s.From, relay.LastAt), f.now
+		if !f.resumed(meeting, s) { // so that a later meeting of the name is not taken for this one
+			closed.Due = min(f.now, closed.Until.Add(EmptyFor))
+		}
 		f.put(meeting, key, &closed)
 	}
+}
+
+// resumed reports whether a stay's source has gone on elsewhere.
+func (f *Fold) resumed(meeting string, s *span) bool {
+	for _, other := range f.table.Spans[meeting] {
+		if s.Source != nil && other.Source != nil && other.Source.ID == s.Source.ID && other.Incarnation > s.Incarnation {
+			return true
+		}
+	}
+	return false
 }
 
 // Finish makes the events that are due by a horizon. The standings are of every relay that has a cursor or is listed.

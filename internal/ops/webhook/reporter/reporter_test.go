@@ -381,13 +381,38 @@ func TestAMeetingBeyondACutOutlivesItsRelayIfANeighbourHasItsFacts(t *testing.T)
 }
 
 func TestMeetingsOfOneNameStayApartThoughTheFirstEndedBeyondALongCut(t *testing.T) {
+	for source, first := range [][]string{{"meeting.started room", "meeting.ended room"}, wholeMeeting("room")} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.after(5*time.Second, w.meet("room", "west-1", protocol.SourceID(source)))
+			w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+			w.after(time.Second, w.leave("room"))
+			w.after(10*time.Second, w.meet("room", "east-2", 2))
+			w.after(unreachedFor, func() { w.apart = nil })
+			w.expect(t, 10*time.Second, append(first, "meeting.started room", "source.started room")...)
+		})
+	}
+}
+
+func TestAFailoverFromARelayThatNeverComesBackMakesNoEvent(t *testing.T) {
+	for source, takes := range []time.Duration{4 * time.Second, 25 * time.Second} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.after(5*time.Second, w.meet("room", "west-1", protocol.SourceID(source)))
+			w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+			w.after(takes, w.meet("room", "east-2", protocol.SourceID(source)))
+			w.expect(t, 2*time.Minute, wholeMeeting("room")[:1+source]...)
+		})
+	}
+}
+
+func TestMeetingsOfOneNameStayApartThoughTheReporterRestartsInALongCut(t *testing.T) {
 	known.Bug(t, "bug-a-new-reporter-merges-meetings", "the receiver has", func(t *testing.T) {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.after(5*time.Second, w.meet("room", "west-1", 0))
 			w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
 			w.after(time.Second, w.leave("room"))
 			w.after(10*time.Second, w.meet("room", "east-2", 1))
-			w.after(unreachedFor, func() { w.apart = nil })
+			w.after(time.Second, func() { w.powerCut(w.host("east-1").Relay) })
+			w.after(2*unreachedFor, func() { w.apart = nil })
 			w.expect(t, 10*time.Second, "meeting.started room", "meeting.ended room", "meeting.started room", "source.started room")
 		})
 	})
