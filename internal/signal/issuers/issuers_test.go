@@ -23,6 +23,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
@@ -157,5 +158,17 @@ func TestStrangersCannotFloodTheProvider(t *testing.T) {
 		if fetches, most := w.fetches.Load(), 2+int32(time.Since(began).Seconds()); fetches > most {
 			t.Errorf("%d fetches, and %d are allowed", fetches, most)
 		}
+	})
+}
+
+func TestAProviderCanWithdrawItsOnlyKey(t *testing.T) {
+	known.Bug(t, "bug-the-only-key-cannot-be-withdrawn", "got audience", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w, signed := newWorld(t, "ed"), sign("EdDSA", "ed", keys["ed"], nil)
+			w.says(signed, "audience")
+			w.body.Store(`{"keys": []}`)
+			time.Sleep(3 * time.Minute)
+			w.says(signed, "bad_token")
+		})
 	})
 }

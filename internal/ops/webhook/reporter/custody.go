@@ -11,7 +11,7 @@ func (n *Node) Custody(now mono.Time) (state custody.State) {
 	if n.dormant {
 		return state
 	}
-	state.Behind = !n.Streams.CaughtUp() || n.votes.Blank && (n.election != nil && n.election.decided || n.followed(now).ID != 0 && n.outbox.Durable)
+	state.Behind = !n.Streams.CaughtUp() || n.votes.Blank && (n.election != nil && n.election.decided || n.outlook.offeredAt != 0 && now.Sub(n.outlook.offeredAt) <= n.quietSpan())
 	if n.votes.Blank {
 		state.Thin = "it has no copy yet of the webhook events that wait"
 	}

@@ -146,7 +146,10 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 	n.outlook.heard, n.tenure.lastTerm = reporterHeard{from, theirs.First, theirs.Reach, now}, nil
 	if !theirs.Copy {
 		n.votedFor = theirs.Promised
-	} else if n.outbox.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
+		return
+	}
+	n.outlook.offeredAt = now
+	if n.outbox.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
 		n.votes.Blank = false
 	}
 }

@@ -34,11 +34,12 @@ func (a rank) above(b rank) bool { return a.Reach > b.Reach || a.Reach == b.Reac
 
 // outlook is what a relay knows of its own place, and of the reporter.
 type outlook struct {
-	first    bool // this relay is, of those in reach
-	heard    reporterHeard
-	widerAt  mono.Time       // since when it has reached more than the reporter
-	rivalVia cluster.RelayID // the voter of a reporter that is out of reach and ranks higher, or zero
-	probing  bool
+	first     bool // this relay is, of those in reach
+	heard     reporterHeard
+	widerAt   mono.Time       // since when it has reached more than the reporter
+	rivalVia  cluster.RelayID // the voter of a reporter that is out of reach and ranks higher, or zero
+	probing   bool
+	offeredAt mono.Time // when a reporter in office last offered its outbox
 }
 
 type reporterHeard struct {

@@ -129,3 +129,20 @@ func TestAMeetingThatBeginsAsTheReporterIsCutOffIsReported(t *testing.T) {
 		w.expect(t, time.Minute, slices.Concat(wholeMeeting("near")[:2], wholeMeeting("beyond"))...)
 	})
 }
+
+func TestARestoredRelayIsReadyWithoutADeadOneAndSaysWhatItLacks(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		first, second := w.host("east-1"), w.host("east-2")
+		w.after(5*time.Second, func() { w.apart, first.copied, second.copied = []string{"east-3"}, true, true })
+		w.powerCut(first.Relay, second.Relay)
+		w.run(time.Minute)
+		if state := second.node.Custody(w.now); state.Behind || state.Thin == "" {
+			t.Errorf("with no reporter it says %+v", state)
+		}
+		w.apart = nil
+		w.run(5 * time.Second)
+		if state := second.node.Custody(w.now); state.Behind || state.Thin != "" {
+			t.Errorf("with all relays it says %+v", state)
+		}
+	})
+}
