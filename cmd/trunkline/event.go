@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/signal/access"
 	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
 
@@ -133,6 +134,9 @@ func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err 
 	event.Open, event.Record = *cmp.Or(c.Open, &event.Open), *cmp.Or(c.Record, &event.Record)
 	if c.Starts != nil {
 		event.Starts, err = parseStart(*c.Starts)
+	}
+	if text, _ := json.Marshal(list); len(text) > moderation.MaxDocument { // else the event would be saved without it
+		err = fmt.Errorf("the access list has %d bytes, and the limit is %d: name groups or domains in place of people", len(text), moderation.MaxDocument)
 	}
 	return cmp.Or(err, event.Check(), list.Check())
 }

@@ -23,6 +23,8 @@ func TestAnEventIsSetUpAndRunFromTheCommandLine(t *testing.T) {
 				t.Errorf("%q exits %d with %q, not %d with %q", args, got, text, code, want)
 			}
 		}
+		prints(exitBadInput, "the limit is", "set", "--audience", strings.Repeat("a@x.example,", 2000)+"*")
+		prints(0, "now live$", "show")
 		prints(0, "now live", "set", "--open")
 		prints(0, "speakers group:a *$", "set", "--speakers", "group:a *")
 		prints(0, "speakers group:a, *$", "set", "--speakers", "group:a,*")

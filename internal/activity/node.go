@@ -42,6 +42,8 @@ const (
 	kindWrite     // a topic, a number, and a record that the receiver is to commit
 	kindWritten   // that topic and number
 	kindReactions // counts
+	kindAskHeld   // a topic, a cursor in the sender's stream, and its boot
+	kindHeld      // that topic and cursor
 )
 
 // Config is what a Node needs. Its functions must not call back.
@@ -68,6 +70,7 @@ type Config struct {
 // Node is one relay's activity. After any input, call Advance.
 type Node struct {
 	config  Config
+	boot    uint64
 	streams *stream.Node
 	folded  uint64 // the streams' version
 	rooms   ordered.Map[string, *room]
@@ -92,9 +95,9 @@ type Node struct {
 
 // New returns a node that holds the saved frames.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config, endings: map[string]*ending{}}
+	n := &Node{config: config, boot: config.Random.Uint64() >> 15, endings: map[string]*ending{}}
 	n.streams = stream.New(stream.Config{
-		Self: config.Self, Boot: config.Random.Uint64() >> 15, Save: config.Save,
+		Self: config.Self, Boot: n.boot, Save: config.Save,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
 		Send: func(to cluster.RelayID, datagram []byte) {
 			n.scratch = append(append(n.scratch[:0], kindStream), datagram...)
@@ -114,6 +117,10 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveWrite(from, &r)
 	case kindWritten:
 		n.receiveWritten(&r)
+	case kindAskHeld:
+		n.receiveAskHeld(from, &r)
+	case kindHeld:
+		n.receiveHeld(from, &r)
 	case kindReactions:
 		n.receiveReactions(from, &r)
 	}

@@ -267,6 +267,9 @@ func (r *room) setState(q *request) *refusal {
 		return why
 	}
 	r.write(q, &board.Record{At: stamp.At, Marks: []board.Mark{{Stamp: stamp, Target: q.Target, State: q.State}}})
+	if q.State == protocol.ItemClosed {
+		q.round = r.node.newRound()
+	}
 	return nil
 }
 
@@ -285,5 +288,6 @@ func (r *room) setRules(q *request) *refusal {
 		return why
 	}
 	r.write(q, &board.Record{At: stamp.At, Rulings: []board.Ruling{{Stamp: stamp, Rules: *q.Rules, Entered: r.entered(q)}}})
+	q.round = r.node.newRound()
 	return nil
 }

@@ -37,6 +37,7 @@ type request struct {
 	ack       protocol.Interaction
 	written   bool
 	notBefore mono.Time     // for the ack
+	round     *round        // nil unless the ack waits for every relay
 	cursor    stream.Cursor // zero until its batch is in the stream
 	proxy     *proxy        // nil unless another relay writes it
 	then      func()        // if set, it is called before the ack
@@ -191,9 +192,9 @@ func (r *room) save() mono.Time {
 	}
 	next := cmp.Or(r.batchBy, mono.Never)
 	r.saving = slices.DeleteFunc(r.saving, func(q *request) bool {
-		switch {
-		case now < q.notBefore:
-			next = min(next, q.notBefore)
+		switch heldUntil := max(q.notBefore, r.askRound(q)); {
+		case now < heldUntil:
+			next = min(next, heldUntil)
 			return false
 		case q.cursor != 0 && r.node.streams.Committed(r.topic, q.cursor), q.proxy != nil && q.proxy.written:
 			if q.then != nil {

@@ -171,3 +171,15 @@ func TestAReportHasThoseWhoStayedThroughItsDeletion(t *testing.T) {
 		has("stays", "leaves", "late")
 	})
 }
+
+func TestAVisitThatEndedJustBeforeADeletionBeyondACutIsDeleted(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		ann := w.attend("west-1", w.Token("ann", token.Audience))
+		w.api("east-1", "GET /report", "", http.StatusOK) // so the next batch is due in 5 s
+		w.cut(west...)
+		w.ok(ann.Leave(t.Context()))
+		w.api("east-1", "DELETE /report", "", http.StatusNoContent)
+		w.heal()
+		w.api("east-1", "GET /report", "", http.StatusNotFound)
+	})
+}

@@ -158,6 +158,8 @@ func TestAnEndingThatADrainCutsShortIsAnswered(t *testing.T) {
 		running, stop := context.WithTimeout(w.t.Context(), time.Second)
 		defer stop()
 		go func() { _ = w.Relays["east-1"].Run(running) }()
-		w.change(w.HTTP("east-1"), "DELETE", meetingPath, http.StatusServiceUnavailable)
+		if reply := w.call("east-1", "DELETE", meetingPath, http.StatusServiceUnavailable); !strings.Contains(reply, `"applied":true`) {
+			t.Errorf("it is in force, and the reply is %s", reply)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"trunkline/internal/ops/trouble"
@@ -19,6 +20,8 @@ const (
 	heartbeat = 30 * time.Second
 	// batchSize entries fit a record, with the longest names and every cause.
 	batchSize = 32
+	// closingSpan is how far apart the closings of one batch may be. A request to erase takes longer.
+	closingSpan = 100 * time.Millisecond
 )
 
 // writer is this boot's stream of one meeting.
@@ -27,6 +30,7 @@ type writer struct {
 	first     stream.Cursor
 	cutoff    time.Time
 	writtenAt mono.Time
+	date      time.Time // of its last batch
 	refused   int
 	stuck     bool // its last batch was refused
 	// These gather during a sweep.
@@ -159,14 +163,10 @@ func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 
 func (l *Log) write(meeting string, w *writer, batch Batch) {
 	wasStuck := w.stuck
-	parts := slices.Collect(slices.Chunk(w.entries, batchSize))
-	if len(parts) == 0 {
-		parts = append(parts, nil)
-	}
-	for _, batch.Entries = range parts {
+	for _, batch := range w.split(batch) {
 		batch.Refused = w.refused
 		end, err := l.streams.Commit(visitsOf+meeting, batch.Encode())
-		batch.Trouble, w.stuck = trouble.Sum{}, err != nil
+		w.stuck = err != nil
 		if w.stuck {
 			w.refused++
 			continue
@@ -180,5 +180,26 @@ func (l *Log) write(meeting string, w *writer, batch Batch) {
 	if w.stuck && !wasStuck {
 		l.config.Log.Warn("there is no room for the records of a meeting's report: delete some reports", "meeting", meeting)
 	}
-	w.entries, w.trouble = nil, trouble.Sum{}
+	w.entries, w.trouble, w.date = nil, trouble.Sum{}, batch.At
+}
+
+// split shares the entries out. Closings come first, in batches of their own dates, so that an erasure takes those from before it.
+func (w *writer) split(whole Batch) (batches []Batch) {
+	slices.SortStableFunc(w.entries, func(a, b Entry) int { return a.To.Compare(b.To) })
+	open := sort.Search(len(w.entries), func(i int) bool { return !w.entries[i].To.IsZero() })
+	for _, e := range w.entries[open:] {
+		if last := len(batches) - 1; last < 0 || len(batches[last].Entries) == batchSize || e.To.Sub(batches[last].Entries[0].To) >= closingSpan {
+			batches = append(batches, Batch{At: w.date, Relay: whole.Relay, Region: whole.Region})
+		}
+		b := &batches[len(batches)-1]
+		b.Entries = append(b.Entries, e)
+		if e.To.After(b.At) {
+			b.At = e.To
+		}
+	}
+	for first := 0; first == 0 || first < open; first += batchSize {
+		whole.Entries = w.entries[first:min(first+batchSize, open)]
+		batches, whole.Trouble = append(batches, whole), trouble.Sum{}
+	}
+	return batches
 }

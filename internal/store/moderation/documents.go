@@ -72,6 +72,11 @@ func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done fun
 	})
 }
 
+func (r Request) setsUp() bool {
+	_, is := documentTopics[r.Type]
+	return is
+}
+
 func (r Request) document() ([]byte, error) {
 	switch {
 	case len(r.Document) > MaxDocument:

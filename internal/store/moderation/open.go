@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/store/disklog"
@@ -59,11 +60,16 @@ func (s *Store) Close() error { return s.runner.Close() }
 // Do is Call, and waits for the outcome.
 func (s *Store) Do(r Request) Outcome {
 	result := make(chan Outcome, 1)
+	var issued atomic.Bool
+	r.issued = func() { issued.Store(true) }
 	s.Call(r, func(o Outcome) { result <- o })
 	select {
 	case o := <-result:
 		return o
 	case <-s.runner.Stopping():
+		if issued.Load() {
+			return Outcome{Err: fmt.Errorf("this relay is stopping, so repeat it through another: %w", ErrNoQuorum)}
+		}
 		return Outcome{Err: errStopping}
 	}
 }

@@ -49,6 +49,9 @@ type Request struct {
 	// HeldSince and Idle are ledger.Write's.
 	HeldSince mono.Time
 	Idle      bool
+
+	// issued, if set, is called once Call has put the write on its way.
+	issued func()
 }
 
 // Outcome is what has become of a Request.
@@ -84,6 +87,9 @@ func (s *Store) Submit(r Request, done func(Outcome)) error {
 func (s *Store) Call(r Request, done func(Outcome)) {
 	w, err := r.write()
 	w.Arrived, w.HeldSince, w.Idle = r.Arrived, r.HeldSince, r.Idle
+	if r.issued != nil {
+		w.Issued = func() { s.calls = append(s.calls, r.issued) }
+	}
 	s.do(func(now mono.Time) {
 		if err != nil {
 			s.answer(done, Outcome{Err: err})
@@ -120,7 +126,7 @@ func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Durati
 	if err := s.checkEnforced(w); err != nil {
 		return err
 	}
-	if _, is := documentTopics[r.Type]; is {
+	if r.setsUp() {
 		return s.writeDocument(now, r, w, done)
 	}
 	if w.Topic == ledger.HandLowered && !w.IfSeen { // hands are dated by the fastest clock
@@ -152,7 +158,7 @@ func (r Request) write() (ledger.Write, error) {
 	if err := cmp.Or(err, badSequence); err != nil {
 		return w, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if _, setUp := documentTopics[r.Type]; !setUp && w.Topic != ledger.Ended { // those outlast the meeting
+	if !r.setsUp() && w.Topic != ledger.Ended { // those outlast the meeting
 		w.Stamp.Entry = r.Entry
 	}
 	if w.Participant != "" {

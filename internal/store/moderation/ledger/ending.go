@@ -44,7 +44,7 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 		}
 	}
 	if repeat {
-		n.Issue(began, last, done)
+		n.issue(began, last, w.Issued, done)
 		return nil
 	}
 	stamp := n.stamp(w, over)
@@ -55,7 +55,7 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	// The ending itself says what it sets aside, or a ruling of the next meeting could be made below that. The last release reads only Cleared.
 	clears := strconv.FormatUint(uint64(newest), 10)
 	issue := func(now mono.Time, topic Topic, at Date, next func(now mono.Time, unreached []string)) {
-		n.Issue(now, Ruling{Question: Question{Meeting: meeting, Topic: topic}, Yes: true, At: at, Value: clears, Stamp: stamp}, func(unreached []string, err error) {
+		n.issue(now, Ruling{Question: Question{Meeting: meeting, Topic: topic}, Yes: true, At: at, Value: clears, Stamp: stamp}, w.Issued, func(unreached []string, err error) {
 			if err != nil {
 				done(unreached, err)
 			} else {

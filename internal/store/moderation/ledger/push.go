@@ -36,15 +36,20 @@ type push struct {
 	wanted  int               // a majority of its replicas in this region
 	began   mono.Time
 	sendAt  mono.Time
+	sent    func()                // nil once called
 	done    func([]string, error) // nil once called
 }
 
 // Issue spreads a ruling that has its version. done is called once, within quorum.Timeout and from Poll. It gets nil when
 // the ruling is safe, and every other relay has it too or has had reachWait to say so.
 func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string, err error)) {
+	n.issue(now, ruling, nil, done)
+}
+
+func (n *Node) issue(now mono.Time, ruling Ruling, sent func(), done func([]string, error)) {
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash, targets: n.others,
-		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, sent: sent, done: done,
 	}
 	n.pushes, n.table.now = append(n.pushes, p), now
 	n.take(now, n.config.Self, ruling, false)
@@ -121,6 +126,10 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 				}
 			}
 			n.askStandIns(now, p)
+			if sent := p.sent; sent != nil {
+				p.sent = nil
+				sent()
+			}
 			switch {
 			case p.done != nil:
 				p.sendAt = now.Add(quickRepeat)

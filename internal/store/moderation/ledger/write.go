@@ -35,6 +35,8 @@ type Write struct {
 	HeldSince mono.Time
 	// Idle says that the request is far more likely to be new, so that HeldSince does not date it.
 	Idle bool
+	// Issued, if set, is called when the ruling has first been sent. It must not call the Node.
+	Issued func()
 }
 
 // since is when the wait began in which a write's caller may have decided otherwise, or zero.
@@ -62,7 +64,7 @@ func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err e
 		}
 		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
 	}
-	n.Issue(now, standing, done)
+	n.issue(now, standing, w.Issued, done)
 	return n.Lookup(standing.Question).At, nil
 }
 

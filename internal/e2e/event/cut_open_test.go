@@ -1,0 +1,48 @@
+package event
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/known"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+func openBug(t *testing.T, test func(*testing.T, *world)) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := describe(t)
+		w.StartAll()
+		test(t, w)
+	})
+}
+
+func TestARemovalHoldsBeyondACut(t *testing.T) {
+	known.Bug(t, "bug-a-cut-off-relay-misses-a-hosts-decision", "is still in", func(t *testing.T) {
+		openBug(t, func(t *testing.T, w *world) {
+			ann := w.attend("west-1", w.Token("ann", token.Audience))
+			w.cut(west...)
+			w.api("east-1", "DELETE /attendees/ann", "", http.StatusAccepted)
+			time.Sleep(time.Minute)
+			if ann.Err() == nil {
+				t.Error("she is still in")
+			}
+		})
+	})
+}
+
+func TestAHostOfAnEndedMeetingDoesNotEndTheNext(t *testing.T) {
+	known.Bug(t, "bug-a-second-ending-ends-the-next-meeting", "the next meeting is over", func(t *testing.T) {
+		openBug(t, func(t *testing.T, w *world) {
+			former := w.attend("west-1", w.Token("former", token.Host))
+			w.endBeyondACut()
+			next := w.attend("east-1", w.Token("next", token.Host))
+			w.ok(former.EndMeeting(t.Context()))
+			w.heal()
+			if next.Err() != nil {
+				t.Error("the next meeting is over")
+			}
+		})
+	})
+}
