@@ -1,6 +1,6 @@
 # Rulings were not in force while most clocks were far ahead
 
-**Partly overturned.** [Nothing lapses in an occupied meeting now, and removals count running time](versions-from-the-caller.md#lapses). [The proof](#what-cannot-be-known) at the end is for an empty meeting.
+**Partly overturned.** [Nothing lapses in an occupied meeting now, and removals count running time](versions-from-the-caller.md#lapses). [The proof](#what-cannot-be-known) is for an empty meeting, whose mutes [now last too long rather than too short](#mutes-wait-for-a-proven-date).
 
 **Found by.** The author of the fix for [wrong clocks](bug-a-wrong-clock-loses-rulings.md), as a limit of it.
 
@@ -59,3 +59,10 @@ Each relay has the same disk, reads the same on every clock and gets the same me
 `TestMutesAreForgottenAfterTheirDay` plays the first run and `TestAMuteHoldsInAnEmptyMeetingWhileMostClocksAreDaysAhead` the second, with the same inputs.
 
 An occupied meeting escapes this because the promise differs: there the mute holds in both runs. So does a removal, since it is promised for 90 days of running, at least.
+
+## Mutes wait for a proven date
+
+One of the two answers must be wrong, and the harmless one is a mute that lasts too long. Mutes now lapse by [the date that stores delete by](bug-a-leaping-clock-deletes-data.md). Places on stage and pins still follow the clocks.
+`TestAMuteHoldsInAnEmptyMeetingWhileMostClocksAreDaysAhead` passes. `TestMutesAreForgottenAfterTheirDay` now lets the days pass in place of moving the clock.
+
+**Cost.** After machines were paused, or the cluster was off for over two days, a mute lasts up to 24 more hours.

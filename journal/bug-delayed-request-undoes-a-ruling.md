@@ -1,6 +1,6 @@
 # A request that the network delays undid a later ruling
 
-**Partly overturned.** A caller now [names a version](versions-from-the-caller.md). Of the guards below, [one remains](#a-fresh-direct-connection) for a caller that names none.
+**Partly overturned.** A caller now [names a version](versions-from-the-caller.md). Of the guards below, [one remains](#a-fresh-direct-connection) for a caller that names none, and [two more](#a-kept-connection-or-a-proxy) have come since.
 
 **Found by.** A review of [the fix for woken relays](bug-woken-relay-undoes-a-ruling.md), which wrongly held that only a new field in the protocol could mend it.
 A tester of the clients then showed it in 10 of 10 plain cuts of a host's relay, and proposed the fix. A tester of the operator's tools showed it at the API.
@@ -100,3 +100,19 @@ It gets 503 if the relay has since learnt of the opposite or of an ending. An en
 **What failed.** The HTTP server's time of accept is too late. ICE-TCP shares the port, so a connection reaches the server with its first byte. A cut also takes TCP's last ACK along with the request, so Linux is asked for the handshake's age. macOS is not.
 
 **Tests.** `ops/admin/handshake_test.go`.
+
+## A kept connection, or a proxy
+
+The proof shows only that a relay cannot make every prompt request. So a request with no version is now refused where it may be old and would undo something.
+
+| It comes | It is no older than | If the opposite or an ending has come since |
+|---|---|---|
+| On a kept connection | The last reply on that | 307 to the same URL. A caller that is still there follows it, and one that gave up does not. |
+| With a proxy's header, or as HTTP/1.0 | 15 minutes, by TCP's patience | 428: name a version. |
+
+**Rejected.** 428 for every request with no version: it would break each `curl` line in the manual, with nothing in doubt. 307 through a proxy: `curl -f` takes it for success.
+
+**Cost.** Behind a proxy, reversing a ruling within 15 minutes needs a header. So does ending a meeting that soon after a ruling, or ruling that soon after an ending. A caller that keeps connections and follows no redirect must repeat the request.
+A proxy that speaks HTTP/1.1, adds no header and opens a connection for each request still looks like a prompt caller. A relay that has not heard of the later ruling cannot judge by it.
+
+**Tests.** `TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne`, `TestARequestThatIsHeldUpOnAKeptConnectionUndoesNoLaterOne`.
