@@ -8,4 +8,7 @@ A tester of recordings changed one byte of one copy, and the second export had 1
 
 An I/O error may pass, so a piece that was set aside is taken back if it reads again. A copy whose `recording.json` was damaged was never opened or deleted, so that file now has a twin.
 
+**What the fix broke.** The background check wakes a job, which then slept 30 s anew. So a silent holder's copy was made again after up to 90 s, and the outside check's `kept-and-deleted` lost a recording.
+A job now looks every second while a holder is silent: `TestASilentHoldersCopyIsMadeAgainAfterAMinuteWhateverWakesTheOther`.
+
 **Test.** `TestAReaderGetsADamagedPieceFromTheOtherCopy`, `TestRotIsMendedThoughNobodyReads`, `TestWhatBothCopiesHaveLostIsNamed` and `TestACopyOutlivesDamageToItsDescription`.

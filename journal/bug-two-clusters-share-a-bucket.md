@@ -1,6 +1,6 @@
 # One cluster listed and deleted another's recordings
 
-A tester of recordings read this from the code. In a test, a second cluster with the same bucket and a short `keep_days` deleted the first one's recording at its first sweep.
+A tester of recordings read this from the code. A tester of the operator's tools then showed it: a second cluster with the same bucket and a short `keep_days` deleted the first one's recording at its first sweep.
 
 **Cause.** Nothing in the bucket said whose a recording was.
 

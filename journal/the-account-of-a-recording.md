@@ -20,6 +20,8 @@ After a power cut of the whole cluster nobody vouches for the time between, yet 
 A gap is closed when every known holder has answered, two of their copies are older than the gap, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
 It is wrong if two recorders were down while a third, and whoever replaced the two, recorded and then all lost their disks.
 
+Nor is anything missing before the first copy of all, which on a busy relay can begin seconds after the ruling.
+
 ## Which recordings there are
 
 A holder notes each recording in the ledger, for good. So one with no copy in reach is listed as `unreached`, and one whose copies are all lost as `incomplete`.

@@ -129,7 +129,14 @@ func losesPieces(t *testing.T, s *store) {
 	if refusal := w.api("east-3", "GET /recordings/"+w.id+"/export", "", http.StatusConflict); !strings.Contains(refusal, "lacks 4s to 6s") {
 		t.Errorf("the export says %s", refusal)
 	}
+	for _, key := range slices.DeleteFunc(s.pieces(), func(key string) bool { return !strings.Contains(key, "/000004-") }) {
+		size := must(s3Client(s.address).StatObject(t.Context(), s.bucket, key, minio.StatObjectOptions{})).Size
+		must(s3Client(s.address).PutObject(t.Context(), s.bucket, key, bytes.NewReader(make([]byte, size)), size, minio.PutObjectOptions{}))
+	}
 	w.api("east-3", "GET /recordings/"+w.id+"/export?partial=true", "", http.StatusOK)
+	if got := w.contents("east-3"); len(got.Missing) != 2 {
+		t.Errorf("with one piece lost and one damaged, the API has %+v", got.Listing)
+	}
 }
 
 func showsAPage(t *testing.T, s *store) {

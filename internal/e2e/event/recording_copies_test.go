@@ -283,3 +283,27 @@ func TestARecordingWithNoCopyInReachIsListed(t *testing.T) {
 		}
 	})
 }
+
+func TestASilentHoldersCopyIsMadeAgainAfterAMinuteWhateverWakesTheOther(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		holders := w.finish(4 * time.Second)
+		w.Crash(holders[0])
+		time.Sleep(50 * time.Second)
+		w.api(holders[1], "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+		time.Sleep(15 * time.Second)
+		if copies := w.onDisk(); len(copies) != 3 {
+			t.Errorf("its copies are on %v", copies)
+		}
+	})
+}
+
+func TestARelayThatLeavesKeepsItsCopyForABackup(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		leaver := w.finish(4 * time.Second)[0]
+		relaytest.Await(t, "the hand-over", w.Relays[leaver].Recordings().HandOn)
+		time.Sleep(5 * time.Second)
+		if copies := w.onDisk(); len(copies) != 3 {
+			t.Errorf("its copies are on %v", copies)
+		}
+	})
+}

@@ -82,3 +82,20 @@ func TestARecordingThatIsStartedBeyondACutFromAnEndingIsTheNextMeetings(t *testi
 		}
 	})
 }
+
+func TestStartsOnBothSidesOfACutAreBothKept(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.cut(west...)
+		time.Sleep(5 * time.Second)
+		w.start()
+		w.api("west-1", "PUT /recording", "", http.StatusAccepted)
+		time.Sleep(6 * time.Second)
+		w.locked(func() { w.counts = false })
+		w.cut()
+		time.Sleep(10 * time.Second)
+		w.isReady()
+		if list := w.list("east-1").Recordings; len(list) != 2 || list[1].State != "live" {
+			t.Errorf("it lists %+v", list)
+		}
+	})
+}

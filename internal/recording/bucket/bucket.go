@@ -174,12 +174,25 @@ func manifestName(m recording.Manifest) string {
 }
 
 // Verify lists a recording's folder. It takes the pieces that are not there out of the manifest and the Record's account.
-func (b *Bucket) Verify(ctx context.Context, record *Record, manifest *recording.Manifest) error {
+// It reads the suspect ones too.
+func (b *Bucket) Verify(ctx context.Context, record *Record, manifest *recording.Manifest, suspect func(hash uint64) bool) error {
 	stock, err := b.stockOf(ctx, record.Info)
-	if err == nil {
-		stock.verify(record, manifest)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, s := range *manifest {
+		if !stock.has(s) || !suspect(s.Hash) {
+			continue
+		}
+		piece, err := b.Piece(ctx, record.Info, s.Window, s.Hash)
+		if err != nil {
+			return err
+		} else if _, err := recording.Parse(piece); err != nil {
+			delete(stock, pieceName(s.Window, s.Hash))
+		}
+	}
+	stock.verify(record, manifest)
+	return nil
 }
 
 // Lacks reports whether a listing shows nothing of a recording.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// mendWithin is how long an export waits for copies that are being mended, and get no further.
+	// mendWithin is how long an export waits for copies that are being merged or mended, and get no further.
 	mendWithin = 20 * time.Second
 	// mostTries is how often it begins.
 	mostTries = 5
@@ -43,17 +43,18 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 
 func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.Context) (*recording.Index, error)) (err error) {
 	var missing recording.Windows
-	for deadline := time.Now(); err == nil; err = pause(ctx) {
+	for deadline := time.Now().Add(mendWithin); err == nil; err = pause(ctx) {
 		j.Index, err = index(ctx)
-		if err != nil || j.Index.Missing == nil {
+		if err != nil {
 			return err
 		}
-		if !slices.Equal(j.Index.Missing, missing) {
-			missing, deadline = j.Index.Missing, time.Now().Add(mendWithin)
+		if !slices.Equal(j.Index.Missing, missing) && j.Index.State == recording.Finishing {
+			deadline = time.Now().Add(mendWithin)
 		}
+		missing = j.Index.Missing
 		switch listing := j.Index.Listing(); {
-		case listing.State == recording.Finishing && time.Now().Before(deadline):
-		case partial:
+		case (listing.State == recording.Finishing || listing.State == recording.Live && missing != nil) && time.Now().Before(deadline):
+		case missing == nil || partial:
 			return nil
 		default:
 			return fmt.Errorf("%s, %w", listing.Lack(), ErrPartial)

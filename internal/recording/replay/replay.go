@@ -122,6 +122,9 @@ type summary struct {
 }
 
 func summarize(info recording.Info) summary {
+	if info.State == recording.Finishing { // the player takes it for one that still grows
+		info.Missing = nil
+	}
 	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps()}
 }
 

@@ -188,6 +188,9 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 	if j.held.Load() == nil && !j.chores.busy() && (j.begins() || j.heardAll(reach)) &&
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
 		j.beginCopy()
+		if late := j.Moderation.Date().Sub(j.info.Started); late < absence && len(j.holders(reach)) == 0 && !j.Moderation.Noted(j.info.Meeting, j.info.ID) && reach.missing() < 2 {
+			j.held.Load().Update(func(m *replica.Meta) { m.Cover(recording.Before(late - recording.PieceSpan)) }) // it is the first, so the recording begins here
+		}
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
 		j.startRecorder(ctx, held)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,7 @@ var errUnreached = errors.New("no relay in reach has this recording, but others 
 // view is what a relay knows of a recording that it reads.
 type view struct {
 	turn     *semaphore.Weighted // guards the rest
+	rotten   *sync.Map           // has the hashes of the bucket's pieces that were damaged when read
 	at       time.Time
 	version  uint64   // of the meeting's last start or stop, then
 	holders  []source // the one that is read first, or none if the bucket is
@@ -70,7 +72,11 @@ func (s *Service) read(ctx context.Context, v *view, edit recording.Edit) (piece
 		if err != nil {
 			return nil, err
 		}
-		return edit.Apply(piece)
+		piece, err = edit.Apply(piece)
+		if errors.Is(err, recording.ErrDamaged) {
+			v.rotten.Store(edit.Hash, true)
+		}
+		return piece, err
 	}
 	err = recording.ErrChanged
 	for i := 0; err != nil && i < len(v.holders); i++ {
@@ -106,7 +112,7 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 	s.mu.Lock()
 	v := s.views[key]
 	if v == nil {
-		v = &view{turn: semaphore.NewWeighted(1)}
+		v = &view{turn: semaphore.NewWeighted(1), rotten: new(sync.Map)}
 		s.views[key] = v
 		time.AfterFunc(viewLife, func() {
 			s.mu.Lock()
@@ -220,7 +226,10 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 	if err == nil && record.Manifest != v.name {
 		manifest, err = s.Bucket.Manifest(ctx, record)
 		if err == nil {
-			err = s.Bucket.Verify(ctx, &record, &manifest)
+			err = s.Bucket.Verify(ctx, &record, &manifest, func(hash uint64) bool {
+				_, was := v.rotten.Load(hash)
+				return was
+			})
 		}
 	}
 	if err != nil {

@@ -171,21 +171,29 @@ func (s *Service) serve(ctx context.Context, _ cluster.RelayID, text []byte) ([]
 	var r request
 	_ = json.Unmarshal(text, &r) // what is malformed matches nothing
 	var answer []byte
-	done := make(chan error, 1)
+	var unread error
+	if err := s.unlessDiskHangs(ctx, func() { answer, unread = s.fromDisk(r) }); err != nil {
+		return nil, err
+	}
+	return answer, unread
+}
+
+// unlessDiskHangs waits for some work. With an error, that is still under way.
+func (s *Service) unlessDiskHangs(ctx context.Context, work func()) error {
+	done := make(chan struct{})
 	go func() {
-		var err error
-		answer, err = s.fromDisk(r)
-		done <- err
+		defer close(done)
+		work()
 	}()
 	for {
 		select {
-		case err := <-done:
-			return answer, err
+		case <-done:
+			return nil
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-time.After(steadily):
 			if err := s.disk.Failure(); errors.Is(err, replica.ErrHangs) {
-				return nil, err
+				return err
 			}
 		}
 	}

@@ -107,7 +107,7 @@ func (j *job) heardAll(reach *reach) bool {
 // settled reports whether the chosen relays, and no others, have copies that are alike.
 func (j *job) settled(own status) bool {
 	for id, p := range j.peers {
-		if chosen := j.rank(id) >= 0; (chosen || p.missedAt.IsZero()) && (chosen != p.holds() || chosen && (!p.has(j.Self, own) || !own.has(id, p.status))) {
+		if chosen := j.rank(id) >= 0; (chosen || p.missedAt.IsZero()) && (chosen != p.holds() || chosen && (!p.answers() || !p.has(j.Self, own) || !own.has(id, p.status))) {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 // retire stops the recorder of a relay that is not chosen, and then drops its copy.
+// One that is leaving keeps that, since its disk may be backed up while it is stopped.
 func (j *job) retire(reach *reach) {
 	if j.held.Load() == nil {
 		return
@@ -20,7 +21,7 @@ func (j *job) retire(reach *reach) {
 	switch {
 	case !j.live.Load() && j.recorder.saved() && j.bucketRelieves(reach, own, chosen):
 		j.drop(false)
-	case chosen || j.recorder.runs() || !j.recorder.saved() && (j.live.Load() || j.disk.Fit()) || j.vouchers(reach, own, time.Time{}) < 2:
+	case chosen || j.leaving.Load() || j.recorder.runs() || !j.recorder.saved() && (j.live.Load() || j.disk.Fit()) || j.vouchers(reach, own, time.Time{}) < 2:
 		j.droppingAt = time.Time{}
 	case j.droppingAt.IsZero():
 		j.droppingAt = time.Now()

@@ -139,7 +139,7 @@ func (s *Service) Close() {
 	s.mu.Lock()
 	s.stop()
 	s.mu.Unlock()
-	s.running.Wait()
+	_ = s.unlessDiskHangs(context.Background(), s.running.Wait) // then other relays have it
 	if s.Bucket != nil {
 		s.Bucket.Close()
 	}

@@ -72,7 +72,9 @@ func endOf(holders []source) time.Duration {
 // extentOf has the windows that a recording consists of so far.
 func (s *Service) extentOf(holders []source) recording.Windows {
 	joint, end := jointAccount(holders), endOf(holders)
-	if end == recording.Forever && s.isLive(holders[0].Meta.Info) {
+	if !s.isLive(holders[0].Meta.Info) {
+		return joint.Extent()
+	} else if end == recording.Forever {
 		end = joint.Covers.End()
 	}
 	return joint.Extent().Within(recording.Before(end))
