@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,4 +195,50 @@ func TestARelayThatIsJoiningRecoversNoClusterThatRuns(t *testing.T) {
 			t.Fatalf("a join with one voter of three: %v", err)
 		}
 	})
+}
+
+func TestBackupsOfRelaysThatLeftInTurnHaveTheRulings(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p, backups := install(t), t.TempDir()
+		for _, name := range founders {
+			p.terminate(name)
+			p.must(os.CopyFS(filepath.Join(backups, name), os.DirFS(p.joiner(name).Entry.DataDir)))
+			p.up(name)
+			p.awaitWhole(name, 3)
+		}
+		p.crash(founders...)
+		p.wipe(founders...)
+		for _, name := range founders {
+			p.must(os.CopyFS(p.joiner(name).Entry.DataDir, os.DirFS(filepath.Join(backups, name))))
+		}
+		p.up(founders...)
+		p.read("east-1", "heckler", 4)
+	})
+}
+
+func TestEmptyDisksWaitForAllOfTheFilesRelaysOrForRecover(t *testing.T) {
+	for _, comesBack := range []bool{true, false} {
+		relaytest.Run(t, fmt.Sprint(comesBack), func(t *testing.T) {
+			p, east := pods{fleet: start(t, 2, 1)}, names("east", 1, 2)
+			p.write("west-1", "heckler", 4)
+			time.Sleep(2 * time.Second)
+			p.crash("east-1", "east-2", "west-1")
+			p.wipe(east...)
+			for _, name := range east {
+				p.Restart(name)
+			}
+			time.Sleep(time.Minute)
+			if code, why := p.request(p.HTTP("east-1"), "GET", "/readyz", ""); code == 200 || !strings.Contains(string(why), "west-1") {
+				t.Fatalf("without the rulings, /readyz is %d %s", code, why)
+			}
+			if !comesBack {
+				p.call("east-1", "POST", admin.Prefix+"/recover", "")
+				p.awaitWhole("east-1", 2)
+				return
+			}
+			p.Restart("west-1")
+			p.awaitWhole("east-1", 3)
+			p.read("east-1", "heckler", 4)
+		})
+	}
 }

@@ -198,7 +198,8 @@ func (n *Node) chooseSavers() {
 			}
 		}
 	}
-	if add(p.region); len(sound) < p.quorum {
+	add(p.region)
+	if len(sound) < p.quorum {
 		for _, region := range p.layout.Nearest(p.region)[1:] {
 			add(region)
 		}

@@ -99,7 +99,7 @@ func (n *Node) weigh(now mono.Time) {
 	s, first := &n.start, n.firstStart()
 	s.news, n.current = false, n.current|n.held&s.vouched
 	for partition := range (n.held &^ n.current).all() {
-		likely, sure := n.verdict(partition, first)
+		likely, sure := n.verdict(partition)
 		if !likely {
 			s.likely &^= 1 << partition
 		} else if !s.likely.has(partition) {
@@ -119,7 +119,8 @@ func (n *Node) weigh(now mono.Time) {
 	}
 }
 
-func (n *Node) firstStart() bool { return n.allBlank() && len(n.start.heard) > (len(n.others)+1)/2 }
+// firstStart needs every relay's word, since any one may have the rulings of a cluster that has lost its other disks.
+func (n *Node) firstStart() bool { return n.allBlank() && len(n.start.heard) > len(n.others) }
 
 func (n *Node) allBlank() bool {
 	for _, says := range n.start.heard {

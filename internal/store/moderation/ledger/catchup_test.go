@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -25,7 +24,7 @@ func TestWhoIsCurrentAfterAColdStart(t *testing.T) {
 		"kk": true, "k-": false, "e-": false, "o-": false, "eo": true,
 		"k--": false, "e--": false, "o--": false,
 		"kkk": true, "kk-": false, "ke-": false, "ko-": false, "oo-": false, "oe-": false, "kee": true, "ooo": true,
-		"kkkk-": true, "kkk--": false, "kkee-": false, "ee---": false, "ee-": true, "eee--": true,
+		"kkkk-": true, "kkk--": false, "kkee-": false, "ee---": false, "ee-": false, "eee--": false, "eeee-": false, "eee": true,
 	} {
 		w := newWorld(t, 1, 1, len(disks))
 		w.within(time.Second, "the first start", w.allCurrent)
@@ -42,7 +41,6 @@ func TestWhoIsCurrentAfterAColdStart(t *testing.T) {
 				}
 			}
 			w.wait(3 * time.Second)
-			want := want && (restart == 0 || !strings.HasPrefix(disks, "ee") || !strings.HasSuffix(disks, "-")) // it is no first start any more
 			if slices.ContainsFunc(w.relays, func(r *relay) bool { return r.node != nil && r.node.Current() != want }) {
 				t.Errorf("%s, start %d: current is not %v", disks, restart, want)
 			}
@@ -109,7 +107,7 @@ func TestACurrentRelayHasEveryRulingThatWasEverywhere(t *testing.T) {
 			switch dice := w.random.IntN(4); {
 			case dice == 0 && i > 0:
 				r.disk, r.copied = backups[i], true
-			case dice == 1 && i > len(w.relays)/2: // a majority of empty disks is a first start
+			case dice == 1 && i > 0:
 				r.disk, r.copied = nil, false
 			}
 			r.cut = w.random.IntN(3) == 0

@@ -113,7 +113,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 		d.date = n.believed(now)
 		commit.Data = appendPartitions(appendProvenAt(nil, n.provenAt), n.word().of, d.date)
 		for _, l := range n.table.lines {
-			if n.held.has(l.partition) {
+			if n.held.has(l.partition) || n.leaving {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)
 			}
 		}

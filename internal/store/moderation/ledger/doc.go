@@ -34,9 +34,7 @@
 //     or all of its fellow replicas, and one that has caught up;
 //   - if a region or the whole cluster restarts: as many other replicas, and most of its region's with their disks.
 //     Joins then wait until the other regions have answered, for at most reachWait;
-//   - at the cluster's first start: more than half of the cluster, after the same wait;
-//   - if most disks were lost or restored: every relay.
+//   - at the cluster's first start, or if most disks were lost or restored: every relay.
 //
-// Meanwhile one that has kept its disk still saves rulings. If most of a cluster start with empty disks while the rest are
-// out of reach, they take that for a first start, and admit people until they hear the rest.
+// Meanwhile one that has kept its disk still saves rulings.
 package ledger

@@ -45,14 +45,12 @@ func count(yes bool) int {
 }
 
 // verdict says whether the partition is sure to be current, or likely: as current as it can be, if no other relay is in reach.
-func (n *Node) verdict(partition int, firstStart bool) (likely, sure bool) {
+func (n *Node) verdict(partition int) (likely, sure bool) {
 	e := n.evidenceOn(partition)
 	own := count(e.ownWhole) // its own disk may have been rolled back, so that is no witness
 	switch {
 	case e.heardAll:
 		return true, true
-	case firstStart:
-		return true, e.heardNear && len(n.unsurveyed(partition)) == 0
 	case e.running == 0:
 		likely = e.wholeHere >= e.witnesses && (e.heardCell || e.whole-own >= e.witnesses)
 		return likely, likely && len(n.unsurveyed(partition)) == 0
@@ -92,6 +90,17 @@ func (n *Node) unsurveyed(partition int) (ask []cluster.RelayID) {
 // survey asks those who could make the likely partitions sure.
 func (n *Node) survey(ask func(cluster.RelayID)) {
 	s := &n.start
+	if n.behind < farGossips && n.allBlank() { // it may be a first start
+		starting := map[int]bool{}
+		for relay := range s.heard {
+			starting[n.regionOf[relay]] = true
+		}
+		for _, relay := range n.others {
+			if _, heard := s.heard[relay]; !heard && (starting[n.regionOf[relay]] || 2*len(s.heard) > len(n.others)) {
+				ask(relay)
+			}
+		}
+	}
 	due := s.likely &^ n.current
 	if due == 0 && n.behind < farGossips && s.rounds%farEvery == 0 && len(s.heard) > len(n.near)+1 {
 		due = n.held &^ n.current // the rest of the cluster is starting

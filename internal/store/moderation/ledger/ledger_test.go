@@ -233,6 +233,7 @@ func TestARulingOutlivesItsIssuer(t *testing.T) {
 
 func TestOnlyDisksCountTowardsAMajority(t *testing.T) {
 	w := newWorld(t, 3, 1, 3)
+	w.within(time.Second, "the first start", w.allCurrent)
 	w.relays[1].full, w.relays[2].cut = true, true
 	if err := w.rule(w.relays[0], removal("ada"), true); !errors.Is(err, ErrNoQuorum) {
 		t.Errorf("with one disk of three: %v", err)

@@ -90,6 +90,8 @@ func (n *Node) handOver(now mono.Time) {
 		f.known = f.known || given.has(partitionOf(meeting))
 	}
 	n.held, n.current = n.held&^given, n.current&^given
-	n.table.forget(func(l *line) bool { return given.has(l.partition) && n.followed.Get(l.Meeting) == nil })
+	if !n.leaving { // whose disk may be backed up, and be all that is left one day
+		n.table.forget(func(l *line) bool { return given.has(l.partition) && n.followed.Get(l.Meeting) == nil })
+	}
 	n.rewrite()
 }
