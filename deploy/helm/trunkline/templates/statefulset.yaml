@@ -39,7 +39,11 @@ spec: # the autoscaler sets replicas
             - --region={{ .Values.region }}
             - --zone=$(ZONE)
             - --link-listen={{ .Values.listenHost }}:{{ $ports.link }}
+            {{- if .Values.listenHost }}
             - --link-advertise={{ .Values.linkHost }}:{{ $ports.link }}
+            {{- else }}
+            - --host={{ trimAll "[]" .Values.linkHost }} # of either family
+            {{- end }}
             - --media-listen={{ .Values.listenHost }}:{{ $ports.media }}
             - --media-advertise={{ $public }}:{{ $ports.media }}
             - --http-listen={{ .Values.listenHost }}:{{ $ports.https }}
@@ -61,6 +65,7 @@ spec: # the autoscaler sets replicas
             - {name: https, containerPort: {{ $ports.https }}}
           livenessProbe: {httpGet: {scheme: HTTPS, port: https, path: /healthz}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {scheme: HTTPS, port: https, path: /readyz}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}
+          lifecycle: {preStop: {sleep: {seconds: 5}}} # until the load balancer sends it nobody
           resources: {{ toJson .Values.resources }}
           securityContext:
             allowPrivilegeEscalation: false
