@@ -32,7 +32,7 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
-	layout := cluster.Layout
+	layout := cluster.Declared()
 	report := fmt.Sprintf("epoch %d, at most %d attendees a relay\n", layout.Epoch, cluster.Limits.MaxAttendees)
 	for i, member := range layout.Relays() {
 		relay := cluster.Relays[i]

@@ -21,10 +21,11 @@ const statusPatience = 4 * time.Second
 var errNoURL = errors.New("the cluster file lists no relay: give an address of the cluster with --url")
 
 type statusCommand struct {
-	Config string `placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
-	URL    string `help:"Ask only the relay at this URL."`
-	Token  string `env:"TRUNKLINE_ADMIN_TOKEN" help:"An admin token, if there is no cluster file here."`
-	JSON   bool   `help:"Print the API's reply instead of tables."`
+	Config     string `placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
+	URL        string `help:"Ask only the relay at this URL."`
+	Token      string `env:"TRUNKLINE_ADMIN_TOKEN" help:"An admin token, if there is no cluster file here."`
+	JSON       bool   `help:"Print the API's reply instead of tables."`
+	Restarting bool   `help:"Let relays differ in the settings that only a restart applies, while they are restarted in turn."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -46,6 +47,9 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	if cluster != nil {
 		status.Expect(cluster)
+	}
+	if c.Restarting {
+		status.ExpectRestarts()
 	}
 	if c.JSON {
 		encoder := json.NewEncoder(stdout)

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.relay }} cannot serve joins. `trunkline status` says why."
+      - alert: TrunklineDiskFailing
+        expr: trunkline_disk_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.relay }} cannot save. `trunkline status` has the error."
       - alert: TrunklineRelayFaulty
         expr: max_over_time(trunkline_fault[1m]) == 1
         for: 90s

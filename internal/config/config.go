@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -120,36 +121,37 @@ func (f *File) Write(path string) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// Cluster is a cluster file that has been checked, with every default filled in.
+// Cluster is a cluster file that has been checked, with every default filled in. Each exported field is a Setting, unless its tag is "-".
 type Cluster struct {
 	// Key signs. OtherKeys are accepted too, during a rotation.
-	Key       cluster.Key
-	OtherKeys []cluster.Key
+	Key       cluster.Key   `setting:"key"`
+	OtherKeys []cluster.Key `setting:"key"`
 
-	Layout *cluster.Layout
-	Limits Limits  // of every relay that has none of its own; see For
-	Relays []Relay // in the order of Layout.Relays
+	Layout *cluster.Layout `setting:"-"`
+	Limits Limits          `setting:"limits,restart"` // of every relay that has none of its own; see For
+	Relays []Relay         `setting:"-"`              // in the order of Layout.Relays
 
-	Offices []cluster.Office
+	Offices []cluster.Office `setting:"offices"`
 
-	ICEServers ICEServers
-	Issuers    []Issuer
-	Webhook    *WebhookTarget // nil unless the file names one
+	ICEServers ICEServers     `setting:"ice_servers"`
+	Issuers    []Issuer       `setting:"token_issuers"`
+	Webhook    *WebhookTarget `setting:"webhook,restart"` // nil unless the file names one
 
-	SignIn         *SignIn // the same
-	FrameAncestors []string
+	SignIn         *SignIn  `setting:"sign_in"` // the same
+	FrameAncestors []string `setting:"frame_ancestors"`
 
-	KeepRecordings time.Duration // zero is for good
-	Bucket         *BucketTarget // nil unless the file names one
+	KeepRecordings time.Duration `setting:"recordings.keep_days"`  // zero is for good
+	Bucket         *BucketTarget `setting:"recordings.s3,restart"` // nil unless the file names one
 
 	// Source is nil unless the cluster was loaded.
-	Source *Source
+	Source *Source `setting:"-"`
 
-	unjoined error
-	declared *cluster.Layout
-	listed   *Cluster
-	defaults Settings
-	dir      string
+	commonLimits Limits // what For has replaced
+	unjoined     error
+	declared     *cluster.Layout
+	listed       *Cluster
+	defaults     Settings
+	dir          string
 }
 
 // Keys are all that are accepted, the one that signs first.
@@ -170,7 +172,7 @@ func (c *Cluster) Relay(name string) (Relay, error) {
 // For returns the cluster with the limits of one of its relays.
 func (c *Cluster) For(self Relay) *Cluster {
 	own := *c
-	own.Limits = self.Limits.over(c.Limits)
+	own.Limits, own.commonLimits = self.Limits.over(c.Limits), cmp.Or(c.commonLimits, c.Limits)
 	return &own
 }
 

@@ -88,15 +88,33 @@ func lookUpHosts(relays []*Relay, places []strictyaml.Place) {
 		looking.Go(func() { relay.Unresolved = relay.lookUp(places[i]) })
 	}
 	looking.Wait()
-	// Many systems give their own name a loopback address, which would send clients to themselves.
-	spread := slices.ContainsFunc(relays, func(r *Relay) bool { return r.Link.Advertise.IsValid() && !r.Link.Advertise.Addr().IsLoopback() })
-	for i, relay := range relays {
-		for _, address := range append(slices.Clip(relay.Media.Advertise), relay.Link.Advertise) {
-			if spread && address.Host != "" && address.Addr().IsLoopback() {
-				relay.Unresolved = places[i].Errorf("%s is %s on this machine, which others cannot reach: correct /etc/hosts, or advertise an IP address", address.Host, address.Addr())
+	if slices.ContainsFunc(relays, (*Relay).isOnANetwork) {
+		for i, relay := range relays {
+			if err := relay.CheckNames(); err != nil {
+				relay.Unresolved = places[i].Errorf("%v", err)
 			}
 		}
 	}
+}
+
+func (r *Relay) isOnANetwork() bool {
+	return r.Link.Advertise.IsValid() && !r.Link.Advertise.Addr().IsLoopback()
+}
+
+// IsOnANetwork reports whether any relay's link has an address other than loopback.
+func (c *Cluster) IsOnANetwork() bool {
+	return slices.ContainsFunc(c.Relays, func(r Relay) bool { return r.isOnANetwork() })
+}
+
+// CheckNames is for a relay of a cluster on a network. Many systems give their own name a loopback address,
+// which would send clients and other relays to themselves.
+func (r *Relay) CheckNames() error {
+	for _, address := range append(slices.Clip(r.Media.Advertise), r.Link.Advertise) {
+		if address.Host != "" && address.Addr().IsLoopback() {
+			return fmt.Errorf("%s is %s on this machine, which others cannot reach: correct /etc/hosts, or advertise an IP address", address.Host, address.Addr())
+		}
+	}
+	return nil
 }
 
 func (r *Relay) lookUp(at strictyaml.Place) (failed error) {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -32,6 +33,13 @@ type S3 struct {
 type BucketTarget struct {
 	Host, Bucket, Region, Prefix, AccessKey, Secret string
 	Secure                                          bool
+}
+
+var endsInKeepDays = regexp.MustCompile(`keep_days["']?\s*:\s+\d+\z`)
+
+// EndsInKeepDays reports whether that number may lack digits, in a file that is half copied.
+func (c *Cluster) EndsInKeepDays() bool {
+	return c.Source != nil && endsInKeepDays.Match(c.Source.Text)
 }
 
 func (c *checker) setRecordings(at strictyaml.Place, r Recordings) error {

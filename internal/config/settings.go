@@ -1,13 +1,108 @@
 package config
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
+	"strings"
 )
 
-// SettingsDigest is the same for files that agree in what a reload applies beside the layout: keys, issuers, sign-in,
-// ICE servers, transit, zones and the trunks' settings. The keys are in it, so it tells nothing of a weaker secret.
+// Setting is a part of the cluster file in which all relays must agree.
+type Setting struct {
+	Name string
+	// Restart says that no reload applies it.
+	Restart bool
+}
+
+// settingOf finds the Setting that a field of Cluster belongs to.
+func settingOf(field reflect.StructField) (s Setting, is bool) {
+	name, restart := strings.CutSuffix(field.Tag.Get("setting"), ",restart")
+	return Setting{cmp.Or(name, field.Name), restart}, field.IsExported() && name != "-"
+}
+
+// AllSettings are in the order of their names.
+func AllSettings() []Setting {
+	all := map[Setting]bool{{Name: "regions"}: true, {Name: "trunks"}: true}
+	for field := range reflect.TypeFor[Cluster]().Fields() {
+		if s, is := settingOf(field); is {
+			all[s] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(all), func(a, b Setting) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Digests has one for each Setting, by name. The key is in each, so none tells anything of a weaker secret.
+func (c *Cluster) Digests() map[string]string {
+	common, parts := *c, map[string][]string{}
+	common.Limits = cmp.Or(c.commonLimits, c.Limits)
+	for field, value := range reflect.ValueOf(common).Fields() {
+		if s, is := settingOf(field); is {
+			parts[s.Name] = append(parts[s.Name], describe(value))
+		}
+	}
+	layout := c.Declared()
+	for _, region := range layout.Regions {
+		parts["regions"] = append(parts["regions"], fmt.Sprintln(region.Name, region.Terminal))
+	}
+	for _, trunk := range layout.Trunks {
+		name := layout.TrunkName(trunk)
+		trunk.Between = [2]int{}
+		parts["trunks"] = append(parts["trunks"], name+describe(reflect.ValueOf(trunk)))
+	}
+	digests := map[string]string{}
+	for _, s := range AllSettings() {
+		digests[s.Name] = fmt.Sprintf("%.4x", sha256.Sum256(fmt.Appendf(nil, "%x %q", c.Key, slices.Sorted(slices.Values(parts[s.Name])))))
+	}
+	return digests
+}
+
+// describe leaves out the fields that are zero, so that a release which adds one agrees with the last. Lists may be in any order.
+func describe(v reflect.Value) string {
+	var parts []string
+	switch {
+	case v.IsZero():
+	case v.Kind() == reflect.Pointer:
+		return describe(v.Elem())
+	case v.Kind() == reflect.Struct && !v.Type().Implements(reflect.TypeFor[fmt.Stringer]()):
+		for field, value := range v.Fields() {
+			if !value.IsZero() {
+				parts = append(parts, field.Name+"="+describe(value))
+			}
+		}
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() != reflect.Uint8:
+		for _, item := range v.Seq2() {
+			parts = append(parts, describe(item))
+		}
+	default:
+		return fmt.Sprint(v)
+	}
+	slices.Sort(parts)
+	return fmt.Sprintf("%q", parts)
+}
+
+// KeepUntilRestart returns the cluster with the settings that no reload applies as they are in the running one, and names those that differ.
+func (c *Cluster) KeepUntilRestart(running *Cluster) (kept *Cluster, differing []string) {
+	kept = new(*c)
+	kept.commonLimits = running.commonLimits
+	for field, value := range reflect.ValueOf(kept).Elem().Fields() {
+		if s, _ := settingOf(field); s.Restart {
+			value.Set(reflect.ValueOf(*running).FieldByIndex(field.Index))
+		}
+	}
+	wanted, is := c.Digests(), kept.Digests()
+	for _, s := range AllSettings() {
+		if wanted[s.Name] != is[s.Name] {
+			differing = append(differing, s.Name)
+		}
+	}
+	return kept, differing
+}
+
+// SettingsDigest is the API's one digest of keys, issuers, sign-in, ICE servers, transit, zones and the trunks' settings.
+// Every release works it out alike, so it gains nothing more.
 func (c *Cluster) SettingsDigest() string {
 	lines := []string{fmt.Sprintf("signs %x", c.Key)}
 	for _, key := range c.Keys() {

@@ -200,7 +200,7 @@ func (n *Node) ownRequest() (wanted request, due bool) {
 	case d == nil:
 		return wanted, (stage != cluster.Active || n.hasMoved()) && (stage != cluster.Removed || wanted.Listed)
 	case d.boot != 0 && stage == cluster.Leaving:
-		wanted.Stage, wanted.Boot = cluster.Left, d.boot
+		wanted.Stage, wanted.Boot, wanted.ExpectedBack = cluster.Left, d.boot, n.expectedBack()
 	default:
 		wanted.Stage, wanted.ForGood = cluster.Leaving, d.ForGood
 	}

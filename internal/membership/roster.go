@@ -20,6 +20,8 @@ type Member struct {
 	URL    string        `json:"url,omitempty"`
 	Listed bool          `json:"listed,omitempty"`
 	Stage  cluster.Stage `json:"stage"`
+	// ExpectedBack marks one of the file's that has left without being told to.
+	ExpectedBack bool `json:"expected_back,omitempty"`
 	// Boot is that of its session store, once it has handed that on. It outlasts a return.
 	Boot uint32 `json:"boot,omitempty"`
 }

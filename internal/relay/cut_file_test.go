@@ -40,3 +40,23 @@ func TestAReloadRefusesAFileThatLacksItsTrunks(t *testing.T) {
 		refuses(everyTrunk, "no trunk leads to the region east")
 	})
 }
+
+func TestAReloadRefusesAFileThatIsCutWithinKeepDays(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		start, err := os.ReadFile(c.File())
+		ok(t, err)
+		for _, step := range []struct {
+			days  string
+			taken bool
+		}{{"36", false}, {"365\n", true}, {"3", false}, {"365", true}, {"400", true}, {"30 # a month", true}, {"3\r\n", true}} {
+			ok(t, os.WriteFile(c.File(), []byte(string(start)+"recordings:\n  keep_days: "+step.days), 0o600))
+			stated, err := config.Load(c.File())
+			ok(t, err)
+			if err := c.Relays["east-1"].Reload(stated); (err == nil) != step.taken {
+				t.Errorf("a file that ends with %q gives %v", step.days, err)
+			}
+		}
+	})
+}

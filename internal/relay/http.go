@@ -3,6 +3,8 @@ package relay
 import (
 	"log"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/config/cluster"
@@ -60,7 +62,7 @@ func (r *Relay) Ready() bool { return r.unready() == "" }
 
 // unready is empty for a relay that is ready. A full one is: it must stay reachable for its clients.
 func (r *Relay) unready() string {
-	switch reason := r.signalling.Unfit(); {
+	switch reason, uncertified := r.signalling.Unfit(), r.uncertified(); {
 	case r.whereabouts.Load().lost != "":
 		return r.whereabouts.Load().lost
 	case reason == protocol.Stranded:
@@ -76,14 +78,35 @@ func (r *Relay) unready() string {
 		return joiningTrouble
 	case logs.Full(r.log):
 		return "its log cannot be written"
-	case r.lacksCertificate():
-		return "fetching its TLS certificate"
+	case uncertified != nil:
+		return uncertified.Error()
 	case !isClosed(r.backbone.Load().Ready()):
 		return "connecting to other relays"
 	case !r.sessions.CanSave():
 		return "most of the relays that save its sessions are out of reach, or their disks fail"
 	}
-	return r.stores.Unready()
+	if why := r.stores.Unready(); why != "" {
+		return why + r.advice()
+	}
+	return ""
+}
+
+// advice names some of the relays that a store may be waiting for.
+func (r *Relay) advice() string {
+	const named = 3
+	var names []string
+	reachable := r.backbone.Load().Reachable()
+	for _, relay := range r.cluster.Load().Layout.Relays() {
+		if !slices.ContainsFunc(reachable, func(other cluster.Relay) bool { return other.ID == relay.ID }) {
+			names = append(names, relay.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	} else if len(names) > named {
+		names = append(names[:named], "and more")
+	}
+	return ": start " + strings.Join(names, ", ") + ", or if they are gone for good run `trunkline recover`"
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -66,6 +66,9 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	if err != nil {
 		return self, BadJoiner{err}
 	}
+	if err := self.CheckNames(); err != nil && (c.IsOnANetwork() || (members.Client{URLs: j.URLs}).IsOnANetwork(ctx)) {
+		return self, BadJoiner{err}
+	}
 	r.member = membership.Member{Name: self.Name, Region: j.Region, Zone: self.Zone, Link: self.Link.Advertise.String(), URL: self.HTTP.URL}
 	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
 		return self, BadJoiner{err}

@@ -41,7 +41,12 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 	return r.turn.Share(secure, max(maxSilent, leastLobby), turnserver.Media{Addresses: addresses, Serve: r.shards.ServeStream}), nil
 }
 
-func (r *Relay) lacksCertificate() bool { return r.secure != nil && !r.secure.Certified() }
+func (r *Relay) uncertified() error {
+	if r.secure == nil {
+		return nil
+	}
+	return r.secure.Uncertified()
+}
 
 func turnAway(listener net.Listener) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

@@ -213,7 +213,7 @@ func (r *Relay) whereFoundersMayBe(c *config.Cluster) (lists [][]string, theyWai
 func (r *Relay) followSettings(ctx context.Context) {
 	for wait(ctx, settingsEvery) {
 		old := r.cluster.Load()
-		source := r.clusterAt(old.Listed().URLs()).ChangedSettings(ctx, old.Source)
+		source := r.clusterAt(old.URLs()).ChangedSettings(ctx, old.Source)
 		if source == nil {
 			continue
 		}

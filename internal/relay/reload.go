@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"trunkline/internal/config"
@@ -26,7 +25,7 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 	r.issuers.Reload(c.Issuers)
 	r.warnOfNames(c)
 	r.log.Info("reloaded", "epoch", c.Layout.Epoch, "regions", len(c.Layout.Regions), "relays", len(c.Relays),
-		"trunks", len(c.Layout.Trunks), "keys", len(c.Keys()))
+		"trunks", len(c.Layout.Trunks), "keys", len(c.Keys()), "keep_days", int(c.KeepRecordings.Hours()/24))
 	if len(deferred) > 0 {
 		r.log.Warn("some changes take effect only at a restart", "changes", deferred)
 	}
@@ -52,6 +51,8 @@ func checkChange(old, fresh *config.Cluster) error {
 		return fmt.Errorf("the file is of epoch %d, and this relay already has %d: to go back, raise the old file's epoch", fresh.Layout.Epoch, old.Layout.Epoch)
 	case fresh.Layout.Epoch == old.Layout.Epoch && !fresh.Declared().Covers(old.Declared()):
 		return fmt.Errorf("the file lacks a relay or a trunk, and is still of epoch %d: if it is whole, raise its epoch", fresh.Layout.Epoch)
+	case fresh.EndsInKeepDays() && (old.KeepRecordings == 0 || fresh.KeepRecordings < old.KeepRecordings):
+		return errors.New("the file ends in a keep_days that would delete recordings sooner: if it is whole, end it with a new line")
 	case !slices.Contains(old.Keys(), fresh.Key):
 		return errors.New("the first cluster key is new, so other relays may not have it: put it second, and reload every relay first")
 	}
@@ -60,7 +61,7 @@ func checkChange(old, fresh *config.Cluster) error {
 
 // keepFixed returns fresh with the settings that are read only at a start as they were, and names those that differ.
 func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, deferred []string) {
-	c = new(*fresh)
+	c, deferred = fresh.KeepUntilRestart(old)
 	c.Relays = slices.Clone(fresh.Relays)
 	self, _ := old.Relay(name) // one that has joined has no entry
 	own := new(self)
@@ -70,15 +71,6 @@ func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, defe
 	if !own.SameEntry(self) {
 		deferred = append(deferred, "this relay's own entry")
 	}
-	if c.For(*own).Limits != old.Limits {
-		deferred = append(deferred, "limits")
-	}
-	if !reflect.DeepEqual(c.Webhook, old.Webhook) {
-		deferred = append(deferred, "webhook")
-	}
-	if !reflect.DeepEqual(c.Bucket, old.Bucket) {
-		deferred, c.Bucket = append(deferred, "recordings.s3"), old.Bucket
-	}
-	*own, c.Limits, c.Webhook = self, old.Limits, old.Webhook
+	*own = self
 	return c, deferred
 }

@@ -38,7 +38,9 @@ func (l *Listener) serveACME(served *tls.Config, relay config.Relay, log *slog.L
 	l.current = latest.Load
 	served.NextProtos = append(served.NextProtos, acme.ALPNProto)
 	served.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		certificate, err := manager.GetCertificate(hello)
+		own := *hello // relays that join come by any name, and verify none
+		own.ServerName = relay.HTTP.Host()
+		certificate, err := manager.GetCertificate(&own)
 		if err == nil && !slices.Contains(hello.SupportedProtos, acme.ALPNProto) { // a challenge has one of its own
 			latest.Store(certificate)
 		}

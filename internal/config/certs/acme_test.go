@@ -126,7 +126,7 @@ func serve(t *testing.T, a *authority, dataDir string, log *slog.Logger) *Listen
 	server := &http.Server{Handler: http.NotFoundHandler()}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
-	await(t, "a certificate", listener.Certified)
+	await(t, "a certificate", func() bool { return listener.Uncertified() == nil })
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.issued == nil {
@@ -154,6 +154,13 @@ func TestACMEAgainstALocalMock(t *testing.T) {
 	first := a.served(t, listener, host)
 	if first == nil || a.served(t, listener, "other.example") != nil {
 		t.Fatal("the relay must have a certificate for its own name, and for no other")
+	}
+	for _, name := range []string{"relays.internal", ""} { // as a relay that joins
+		conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{ServerName: name, InsecureSkipVerify: true})
+		if err != nil {
+			t.Fatalf("at the name %q: %v", name, err)
+		}
+		_ = conn.Close()
 	}
 	a.Close()
 	if !bytes.Equal(a.served(t, serve(t, a, dataDir, slog.Default()), host), first) {
@@ -192,7 +199,7 @@ func TestAFailedRenewalIsLoggedAndEndsReadiness(t *testing.T) {
 	var logged errorCounter
 	listener := serve(t, newAuthority(t, 8*time.Second), t.TempDir(), slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelError})))
 	await(t, "an error in the log", func() bool { return logged.Load() > 0 })
-	await(t, "the certificate to expire", func() bool { return !listener.Certified() })
+	await(t, "the certificate to expire", func() bool { return listener.Uncertified() != nil })
 }
 
 func TestAnExpiredCertificateFileIsNotReadyUntilItIsReplaced(t *testing.T) {
@@ -213,9 +220,9 @@ func TestAnExpiredCertificateFileIsNotReadyUntilItIsReplaced(t *testing.T) {
 	write(-time.Hour)
 	listener := must(Listen(must(net.Listen("tcp", "127.0.0.1:0")), relay, slog.Default()))
 	defer listener.Close()
-	if listener.Certified() {
+	if listener.Uncertified() == nil {
 		t.Error("it is ready with a certificate that no client accepts")
 	}
 	write(time.Hour)
-	await(t, "the new certificate", listener.Certified)
+	await(t, "the new certificate", func() bool { return listener.Uncertified() == nil })
 }

@@ -3,6 +3,7 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -25,6 +26,7 @@ type Listener struct {
 	// current returns the certificate that a client would be given at once, or nil.
 	current func() *tls.Certificate
 	stop    context.CancelFunc
+	host    string // that clients verify; empty if a proxy may stand between
 }
 
 // Listen puts TLS in front of inner. With ACME it sets about getting a certificate, for which the
@@ -32,23 +34,40 @@ type Listener struct {
 func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener, error) {
 	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
 	l := &Listener{Listener: tls.NewListener(inner, served), stop: func() {}}
+	if relay.HTTP.Direct() {
+		l.host = relay.HTTP.Host()
+	}
 	if wanted.CertFile == "" {
 		l.serveACME(served, relay, log)
 		return l, nil
 	}
-	f := &files{certPath: wanted.CertFile, keyPath: wanted.KeyFile, log: log}
+	f := &files{certPath: wanted.CertFile, keyPath: wanted.KeyFile, host: relay.HTTP.Host(), log: log}
 	if _, err := f.read(); err != nil {
 		return nil, fmt.Errorf("TLS certificate: %w", err)
 	}
+	f.certificate = f.latest
 	served.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return f.get(), nil }
 	l.current = f.get
 	return l, nil
 }
 
-// Certified reports whether a client that connects now is given a certificate at once, and one that has not expired.
-func (l *Listener) Certified() bool {
-	certificate := l.current()
-	return certificate != nil && time.Now().Before(certificate.Leaf.NotAfter)
+// Uncertified says why a client that connects now would get no valid certificate at once, or is nil.
+func (l *Listener) Uncertified() error { return check(l.current(), l.host) }
+
+// check leaves out an empty host, and whether clients trust the issuer.
+func check(certificate *tls.Certificate, host string) error {
+	if certificate == nil {
+		return errors.New("fetching its TLS certificate")
+	}
+	switch leaf := certificate.Leaf; {
+	case time.Now().Before(leaf.NotBefore):
+		return fmt.Errorf("its TLS certificate is not valid before %s", leaf.NotBefore.Format(time.RFC3339))
+	case !time.Now().Before(leaf.NotAfter):
+		return fmt.Errorf("its TLS certificate expired at %s", leaf.NotAfter.Format(time.RFC3339))
+	case host != "":
+		return leaf.VerifyHostname(host)
+	}
+	return nil
 }
 
 // Close also ends the attempts to get a certificate.
@@ -59,12 +78,13 @@ func (l *Listener) Close() error {
 
 // files serves the last pair that was good, so a renewal may replace one file before the other.
 type files struct {
-	certPath, keyPath string
-	log               *slog.Logger
+	certPath, keyPath, host string
+	log                     *slog.Logger
 
 	mu          sync.Mutex
 	certificate *tls.Certificate
-	cert, key   []byte // as last read, good or not
+	latest      *tls.Certificate // the last pair that matched, which clients may refuse
+	cert, key   []byte           // as last read, good or not
 	readAt      time.Time
 }
 
@@ -74,12 +94,27 @@ func (f *files) get() *tls.Certificate {
 	if time.Since(f.readAt) < rereadAfter {
 		return f.certificate
 	}
-	if changed, err := f.read(); err != nil {
-		f.log.Warn("the TLS files have changed and cannot be used, so the old certificate stays", "error", err)
-	} else if changed {
+	changed, err := f.read()
+	if worse := f.worse(); worse != nil {
+		err = cmp.Or(err, worse)
+	} else if f.certificate != f.latest {
+		f.certificate = f.latest
 		f.log.Info("serving a new TLS certificate", "expires", f.certificate.Leaf.NotAfter)
 	}
+	if changed && err != nil {
+		f.log.Warn("the TLS files have changed and cannot be used, so the old certificate stays", "error", err)
+	}
 	return f.certificate
+}
+
+// worse names a fault that the latest pair has, and the one that is served has not.
+func (f *files) worse() error {
+	for _, host := range []string{"", f.host} {
+		if err := check(f.latest, host); err != nil && check(f.certificate, host) == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // read fails only once for each state of the files.
@@ -98,6 +133,6 @@ func (f *files) read() (changed bool, err error) {
 	if err != nil {
 		return true, fmt.Errorf("%s and %s: %w", f.certPath, f.keyPath, err)
 	}
-	f.certificate = &pair
+	f.latest = &pair
 	return true, nil
 }

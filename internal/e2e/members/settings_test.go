@@ -1,8 +1,11 @@
 package members
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
@@ -31,5 +34,77 @@ func TestARelayWithNoFileFollowsAReloadAndARotation(t *testing.T) {
 				return len(status.Relays) == 2 && len(status.Troubles()) == 0
 			})
 		}
+	})
+}
+
+func TestTheStatusComparesEverySetting(t *testing.T) {
+	secret := filepath.Join(t.TempDir(), "secret")
+	if err := os.WriteFile(secret, []byte(config.NewKey()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, change := range map[string]func(*config.File){
+		"recordings.keep_days": func(file *config.File) { file.Recordings.KeepDays = new(365) },
+		"trunks":               func(file *config.File) { file.Trunks[0].DSCP = 34 }, // to a region that lists no relay
+		"regions":              func(file *config.File) { file.Regions[1].Transit = new(false) },
+		"limits":               func(file *config.File) { file.Limits.MaxSources = 7 },
+		"webhook":              func(file *config.File) { file.Webhook = &config.Webhook{URL: "http://127.0.0.1:1", SecretFile: secret} },
+		"recordings.s3": func(file *config.File) {
+			file.Recordings.S3 = &config.S3{Endpoint: "http://127.0.0.1:1", Bucket: "tapes", AccessKey: "a", SecretFile: secret}
+		},
+	} {
+		relaytest.Run(t, name, func(t *testing.T) {
+			f := describe(t, 2, 0)
+			f.Amend(func(file *config.File) { file.Regions[0].Relays[0].Limits.MaxAttendees = 9 })
+			f.StartAll()
+			f.awaitWhole("east-1", 2)
+			f.Amend(change)
+			for range 2 {
+				status := f.status("east-1")
+				status.Expect(f.Config)
+				if troubles := status.Troubles(); len(troubles) != 1 || !strings.Contains(troubles[0], "`"+name+"`") {
+					t.Errorf("the troubles are %q", troubles)
+				}
+				status.ExpectRestarts()
+				if restarts := name == "limits" || name == "webhook" || name == "recordings.s3"; restarts != (len(status.Troubles()) == 0) {
+					t.Errorf("between restarts the troubles are %q", status.Troubles())
+				}
+				f.must(f.Relays["east-1"].Reload(f.Config))
+			}
+		})
+	}
+}
+
+func TestARelayWithNoFileFollowsAfterItsSponsorHasLeft(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, "east-4")
+		j := p.joiner("east-5")
+		j.URLs = []string{p.HTTP("east-4")}
+		p.joinAs(j)
+		p.terminate("east-4")
+		entries := p.Config
+		p.Amend(func(file *config.File) { file.FrameAncestors = []string{"https://intranet.example.com"} })
+		for _, name := range founders {
+			p.must(p.Relays[name].Reload(p.Config))
+		}
+		p.Config = entries
+		p.awaitWhole("east-1", 4)
+	})
+}
+
+func TestTheStatusMissesListedRelaysThatHaveStoppedTogether(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f, rack := start(t, 6, 0), names("east", 4, 3)
+		time.Sleep(10 * time.Second)
+		f.terminate(rack...)
+		time.Sleep(10 * time.Second)
+		status := f.status("east-1")
+		status.Expect(f.Config)
+		if troubles := strings.Join(status.Troubles(), "\n"); !strings.Contains(troubles, strings.Join(rack, ", ")) {
+			t.Errorf("the troubles are %q", troubles)
+		}
+		for _, name := range rack {
+			f.Restart(name)
+		}
+		f.awaitWhole("east-1", 6)
 	})
 }

@@ -84,6 +84,12 @@ func (c Client) targets(ctx context.Context) (found []target, err error) {
 	return found, err
 }
 
+// IsOnANetwork reports whether any of its addresses is other than loopback.
+func (c Client) IsOnANetwork(ctx context.Context) bool {
+	targets, _ := c.targets(ctx) // a name that has no address has no other
+	return slices.ContainsFunc(targets, func(t target) bool { return !t.ip.IsLoopback() })
+}
+
 func (c Client) post(ctx context.Context, to target, asked application) (*answer, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	dial := transport.DialContext

@@ -264,7 +264,7 @@ func (s *Service) health() inspect.Health {
 	layout := file.Layout
 	h := inspect.Health{
 		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout), Settings: file.SettingsDigest(),
-		Order:  orderOf(layout),
+		Order: orderOf(layout), Digests: file.Digests(),
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready, h.Fault = h.Trouble == "", s.Backbone.Fault()

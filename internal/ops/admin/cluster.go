@@ -38,15 +38,21 @@ type Status struct {
 	Relays   []Relay   `json:"relays"`
 	Trunks   []Trunk   `json:"trunks"`
 	Meetings []Summary `json:"meetings"`
+	// Stopped are relays of the file that have left only because they stopped together.
+	Stopped []string `json:"stopped,omitempty"`
 	// Lines are those that viewers are known to share.
 	Lines   inspect.Lines    `json:"lines,omitempty"`
 	Offices []inspect.Office `json:"offices,omitempty"`
 
-	expected *config.Cluster // the asker's own file, if it has one
+	expected   *config.Cluster // the asker's own file, if it has one
+	restarting bool
 }
 
 // Expect makes it a trouble if no relay runs with this file.
 func (s *Status) Expect(file *config.Cluster) { s.expected = file }
+
+// ExpectRestarts makes it no trouble if relays differ in what only a restart applies.
+func (s *Status) ExpectRestarts() { s.restarting = true }
 
 func digestOf(layout *cluster.Layout) string { return fmt.Sprintf("%08x", layout.Digest()) }
 
@@ -65,6 +71,11 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 		}
 		relay.LinkVersion = cmp.Or(relay.LinkVersion, otherVersions[member.Name])
 		status.Relays = append(status.Relays, relay)
+	}
+	for _, listed := range file.Declared().Relays() {
+		if m, _ := s.Members.View().Roster.Find(listed.Name); m.ExpectedBack && m.Stage >= cluster.Left {
+			status.Stopped = append(status.Stopped, m.Name)
+		}
 	}
 	for _, stated := range layout.Trunks {
 		trunk := Trunk{Between: [2]string{layout.Regions[stated.Between[0]].Name, layout.Regions[stated.Between[1]].Name}, Ways: []inspect.Way{}}

@@ -103,6 +103,7 @@ func (c collector) collectRelay(s scrape) {
 	s.gauge("build_info", "Always 1.", 1, "version", health.Version)
 	s.gauge("config_epoch", "The epoch of the cluster file that the relay runs on.", float64(health.Epoch))
 	s.gauge("ready", "1 while the relay can take a join and save it.", oneIf(health.Ready))
+	s.gauge("disk_failing", "1 while its disk fails or hangs.", oneIf(health.DiskFails))
 	for _, kind := range inspect.FaultKinds {
 		s.gauge("fault", "1 for the gravest thing that the relay finds wrong with itself.", oneIf(health.Fault.Kind == kind), "kind", string(kind))
 	}

@@ -130,7 +130,7 @@ paths:
       operationId: rankByTrouble
       summary: The regions, offices and people of a running meeting, the worst off first
       parameters:
-        - {name: find, in: query, description: "Words of a name, id, region, relay or office, in any case", schema: {type: string, maxLength: 128}}
+        - {name: find, in: query, description: "Words of a name, id, region, relay or office, in any case. region:NAME and office:NAME match only that place", schema: {type: string, maxLength: 128}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
       responses:
         "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
@@ -612,6 +612,7 @@ components:
       type: object
       required: [answered_by, unreached, relays, trunks, meetings]
       properties:
+        stopped: {type: array, items: {type: string}, description: "Relays of the file that have left only because they stopped together"}
         answered_by: {type: string}
         unreached: {$ref: "#/components/schemas/Unreached"}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
@@ -771,6 +772,7 @@ components:
         epoch: {type: integer, description: Of its cluster file}
         layout: {type: string, description: "The same on relays whose files have the same epoch, relays, regions and trunks"}
         settings: {type: string, description: "The same on relays with the same keys, token issuers, ICE servers and settings of trunks"}
+        digests: {type: object, additionalProperties: {type: string}, description: "One for each setting of its file, by name"}
         order: {type: string, description: "The same on relays whose files list the relays in one order"}
         uptime_s: {type: integer}
         attendees: {type: integer, description: Clients that receive}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
 )
@@ -61,7 +62,14 @@ func (s *Status) Troubles() (troubles []string) {
 	if len(epochs) > 1 {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")
 	}
-	troubles = append(troubles, s.fileTroubles(layouts, settings, orders)...)
+	ofFiles := s.fileTroubles(layouts, settings, orders)
+	if len(ofFiles) == 0 {
+		ofFiles = s.settingTroubles()
+	}
+	troubles = append(troubles, ofFiles...)
+	if s.expected != nil && len(s.Stopped) > 0 {
+		troubles = append(troubles, s.stopped()+": start them, or take them out of this cluster file")
+	}
 	troubles = append(troubles, s.voterTroubles()...)
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
@@ -69,6 +77,10 @@ func (s *Status) Troubles() (troubles []string) {
 		}
 	}
 	return troubles
+}
+
+func (s *Status) stopped() string {
+	return strings.Join(s.Stopped, ", ") + " stopped together, and are not members again"
 }
 
 // fileTroubles takes the relays by each digest of their files. Other layouts are reason enough for other settings.
@@ -90,6 +102,34 @@ func (s *Status) fileTroubles(layouts, settings, orders map[string][]string) (tr
 		troubles = append(troubles, "every relay has other "+what+" than this cluster file: copy it and its key file to each, and send them SIGHUP")
 	case len(orders) > 0 && orders[orderOf(s.expected.Layout)] == nil:
 		troubles = append(troubles, "no relay runs with this cluster file's order of relays: copy it to each, and send them SIGHUP")
+	}
+	return troubles
+}
+
+// settingTroubles names each setting in which relays differ from the expected file, or with none from each other.
+func (s *Status) settingTroubles() (troubles []string) {
+	var expected map[string]string
+	if s.expected != nil {
+		expected = s.expected.Digests()
+	}
+	for _, setting := range config.AllSettings() {
+		others, cure := map[string][]string{}, "send them SIGHUP"
+		if setting.Restart {
+			cure = "restart them in turn, waiting for `trunkline status --restarting`"
+		}
+		for _, relay := range s.Relays {
+			if h := relay.Health; h != nil && h.Digests[setting.Name] != "" && h.Digests[setting.Name] != expected[setting.Name] {
+				others[h.Digests[setting.Name]] = append(others[h.Digests[setting.Name]], relay.Name)
+			}
+		}
+		switch {
+		case setting.Restart && s.restarting:
+		case expected != nil && len(others) > 0:
+			names := slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(others))...)))
+			troubles = append(troubles, fmt.Sprintf("`%s` is not as in this cluster file on %s: copy it there, and %s", setting.Name, strings.Join(names, ", "), cure))
+		case len(others) > 1:
+			troubles = append(troubles, fmt.Sprintf("the relays disagree on `%s`: %s", setting.Name, groups(others)))
+		}
 	}
 	return troubles
 }
@@ -191,6 +231,9 @@ func (s *Status) warnings() (warnings []string) {
 				warnings = append(warnings, fmt.Sprintf("the upload of %q to %s is failing", sender, relay.Name))
 			}
 		}
+	}
+	if s.expected == nil && len(s.Stopped) > 0 {
+		warnings = append(warnings, s.stopped())
 	}
 	warnings = append(warnings, s.officeWarnings()...)
 	for _, l := range s.Lines {

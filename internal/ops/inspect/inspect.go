@@ -24,6 +24,8 @@ type Health struct {
 	Layout string `json:"layout"`
 	// Settings is the same on relays with the same keys, issuers, ICE servers and trunks' settings. An older relay has none.
 	Settings string `json:"settings,omitempty"`
+	// Digests has one for each setting of its file, by name. An older relay has none.
+	Digests map[string]string `json:"digests,omitempty"`
 	// Order is the same on relays whose files list the relays in one order. An older relay has none.
 	Order  string `json:"order,omitempty"`
 	Uptime int64  `json:"uptime_s"`
