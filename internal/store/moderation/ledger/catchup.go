@@ -117,6 +117,11 @@ func (n *Node) weigh(now mono.Time) {
 		n.pulls = slices.DeleteFunc(n.pulls, func(p *pull) bool { return p.meeting == "" && p.before == pastTheEnd })
 		n.rewrite()
 	}
+	if first {
+		for _, relay := range n.near { // which then need not hear all themselves
+			n.pullFrom(now, relay, scope{partitions: n.assigned[relay]}).offer = true
+		}
+	}
 }
 
 // firstStart needs every relay's word, since any one may have the rulings of a cluster that has lost its other disks.

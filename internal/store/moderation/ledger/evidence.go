@@ -90,13 +90,9 @@ func (n *Node) unsurveyed(partition int) (ask []cluster.RelayID) {
 // survey asks those who could make the likely partitions sure.
 func (n *Node) survey(ask func(cluster.RelayID)) {
 	s := &n.start
-	if n.behind < farGossips && n.allBlank() { // it may be a first start
-		starting := map[int]bool{}
-		for relay := range s.heard {
-			starting[n.regionOf[relay]] = true
-		}
+	if n.behind < farGossips && n.allBlank() && (s.rounds == 0 || 2*len(s.heard) > len(n.others)) { // it may be a first start
 		for _, relay := range n.others {
-			if _, heard := s.heard[relay]; !heard && (starting[n.regionOf[relay]] || 2*len(s.heard) > len(n.others)) {
+			if _, heard := s.heard[relay]; !heard {
 				ask(relay)
 			}
 		}

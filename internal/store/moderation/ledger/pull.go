@@ -113,6 +113,9 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	} else if m.offer && n.current == n.held {
 		n.pullFrom(now, from, part)
 	}
+	if m.offer && n.start.past == Blank { // only a relay that is current offers
+		n.pullFrom(now, from, scope{partitions: n.held}).sendAt = now
+	}
 	if part == (scope{}) || m.meeting != "" && n.table.meetings[m.meeting].count == 0 {
 		left = 0
 	}
