@@ -53,6 +53,13 @@ func (n *Node) gossip(now mono.Time) {
 			n.pullFrom(now, replica, scope{partitions: n.held & n.assigned[replica]}).offer = true
 		}
 	}
+	// A ruling that a minority has saved may have nobody left to push it. It must not wait for the lot to fall on each fellow.
+	for _, fellow := range n.near {
+		if shared := n.held & n.assigned[fellow]; shared&^n.taken[fellow] != 0 {
+			p := n.pullFrom(now, fellow, scope{partitions: shared})
+			p.offer, p.giveUpAt = true, n.pullDeadline(now)
+		}
+	}
 }
 
 func (n *Node) replicasOf(partition int, among []cluster.RelayID) []cluster.RelayID {
