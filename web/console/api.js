@@ -22,7 +22,7 @@
  * @typedef {Sum & {name: string, people: number, troubled: number, frozen_now?: number, downgraded_now?: number}} Group
  * @typedef {Sum & Attendee & {region: string, office?: string, now?: Trouble}} Person
  * @typedef {{unreached: string[], regions: Group[], offices: Group[], people: Person[], more: boolean}} Ranking
- * @typedef {{relays: {relay: string, to: string, end: string}[], troubles: (Trouble & {picture: string, from: string, count: number})[]}} Visit
+ * @typedef {{relays: {relay: string, office?: string, to: string, end: string}[], troubles: (Trouble & {picture: string, from: string, count: number})[]}} Visit
  * @typedef {{source: number, stage: boolean, asked: Layer, playing?: Layer, frozen?: boolean, reason?: string, path: Hop[]}} Slot
  * @typedef {Attendee & {connected: boolean, rate_bps: number, capacity_bps?: number, loss: number, slots: Slot[], upload?: {loss: number, stalled: boolean}}} Connection
  */
@@ -84,7 +84,9 @@ export const getParticipant = (meeting, participant) => get(`meetings/-/attendee
 
 /** @type {(meeting: string, extension: string) => Promise<Response>} */
 export async function getReport(meeting, extension) {
-  const response = await ask(`meetings/-/report${extension}?${query({ meeting })}`, reportPatienceMs);
+  const response = await ask(`meetings/-/report${extension}?${query({ meeting })}`, reportPatienceMs).catch(() => {
+    throw new Error("this relay does not answer");
+  });
   if (!response.ok) throw new Error((await response.json().catch(() => ({ error: response.statusText }))).error);
   return response;
 }

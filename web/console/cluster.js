@@ -33,7 +33,7 @@ function judge({ unreached, relays, trunks, lines = [], offices = [], answered_b
   else if (offices.some((office) => office.shed)) showVerdict("An office's line is shedding layers", "warning");
   else if (frozen && 100 * frozen >= total(relays, "attendees")) showVerdict(`Pictures are frozen for ${count(frozen)} of ${count(total(relays, "attendees"))}`, "warning");
   else if (offices.some((office) => office.relays.length === 0)) showVerdict("An office has no relay running", "warning");
-  else showVerdict(`All is well, says ${asked}`, "good");
+  else showVerdict(`All is well${frozen ? ` but for the frozen pictures of ${count(frozen)}` : ""}, says ${asked}`, "good");
 }
 
 /** @param {Trunk} trunk */

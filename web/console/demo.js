@@ -9,7 +9,7 @@ import { count, duration } from "./format.js";
  * @typedef {{seconds: number, events: {at_s: number, what: string}[] | null, promises: Record<string, Tally> | null}} Run
  */
 
-const eventsShown = 3;
+const eventsShown = 3, refusalMs = 6000;
 /** The same fault is not asked for again within the span of a double click or tap. */
 const repeatMs = 500;
 let last = { what: "", at: 0 };
@@ -32,6 +32,7 @@ async function request({ detail, timeStamp }, fault, target) {
   last = { what, at: timeStamp };
   const response = await fetch(`../demo/${fault}`, { method: "POST", body: new URLSearchParams({ target }) }).catch(() => undefined);
   show("fault-refusal", response?.ok ? "" : ((await response?.text()) ?? "The demo has stopped."));
+  setTimeout(() => last.at === timeStamp && show("fault-refusal"), refusalMs);
 }
 
 export function startDemo() {

@@ -25,7 +25,7 @@ export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
 /**
  * Gives an element new children by changing the ones that it has, so that redrawing every second
- * disturbs no click, focus or tooltip.
+ * disturbs no click, focus or tooltip. One with a `data-key` stays the same thing for as long as it is shown.
  * @param {string} id
  * @param {...(Node | string)} children
  */
@@ -33,22 +33,39 @@ export function show(id, ...children) {
   patch(byId(id), html("div", {}, ...children));
 }
 
-/** @type {(kept: Element, fresh: Element) => void} */
+/** After so long, a pointer that rests on a list no longer aims at it. */
+const aimMs = 10_000;
+let pointedAt = -Infinity;
+addEventListener("pointermove", () => (pointedAt = performance.now()));
+addEventListener("input", () => (pointedAt = -Infinity));
+
+/** @param {Element} list */
+const isAimedAt = (list) => list.matches("select:focus") || (list.matches(":has(> [data-key]):hover") && performance.now() - pointedAt < aimMs);
+
+/** @type {(parent: Element) => Map<string | number, ChildNode>} By key, or else by place. */
+const childrenOf = (parent) => new Map([...parent.childNodes].map((node, index) => [(node instanceof Element && node.getAttribute("data-key")) || index, node]));
+
+/** @type {(kept: Element, fresh: Element) => void} A list that is aimed at keeps its order, and the places of what has gone. */
 function patch(kept, fresh) {
-  const wanted = [...fresh.childNodes];
-  for (const surplus of [...kept.childNodes].slice(wanted.length)) surplus.remove();
-  wanted.forEach((node, index) => {
-    const old = kept.childNodes[index];
-    if (!old) {
-      kept.append(node);
-    } else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) {
-      for (const { name } of [...old.attributes]) if (!node.hasAttribute(name)) old.removeAttribute(name);
-      for (const { name, value } of node.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
-      patch(old, node);
-    } else if (!old.isEqualNode(node)) {
-      old.replaceWith(node);
-    }
+  const had = childrenOf(kept), wanted = childrenOf(fresh);
+  const keys = isAimedAt(kept) ? [...new Set([...had.keys(), ...wanted.keys()])].slice(0, Math.max(had.size, 2 * wanted.size)) : [...wanted.keys()];
+  const nodes = keys.flatMap((key) => renew(had.get(key), wanted.get(key)) ?? []);
+  for (const node of had.values()) if (!nodes.includes(node)) node.remove();
+  nodes.forEach((node, index) => {
+    // A node that is moved loses the focus, so those before it make way.
+    while (node.contains(document.activeElement) && kept.childNodes[index] !== node) kept.append(kept.childNodes[index] ?? "");
+    if (kept.childNodes[index] !== node) kept.insertBefore(node, kept.childNodes[index] ?? null);
   });
+}
+
+/** @type {(old: ChildNode | undefined, node: ChildNode | undefined) => ChildNode | undefined} */
+function renew(old, node) {
+  if (old instanceof Element && !node) old.toggleAttribute(old instanceof HTMLOptionElement ? "disabled" : "data-gone", true);
+  if (!(old instanceof Element && node instanceof Element && old.tagName === node.tagName)) return !node || old?.isEqualNode(node) ? old : node;
+  for (const { name } of [...old.attributes]) if (!node.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of node.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  patch(old, node);
+  return old;
 }
 
 /**
@@ -57,7 +74,7 @@ function patch(kept, fresh) {
  * @param {[value: string, label: string][]} options
  */
 export function showOptions(id, options, value = field(id).value) {
-  show(id, ...options.map(([own, label]) => html("option", { value: own }, label)));
+  show(id, ...options.map(([own, label]) => html("option", { value: own, "data-key": own }, label)));
   if (field(id).value !== value && options.some(([own]) => own === value)) field(id).value = value;
 }
 

@@ -5,13 +5,15 @@ import { getMeeting, getParticipant, getRanking, getStatus, hasToken, keepToken,
 import { drawCluster, offerOthers, showVerdict } from "./cluster.js";
 import { drawDemo, startDemo } from "./demo.js";
 import { byId, field, show, showOptions } from "./dom.js";
+import { seekElsewhere } from "./elsewhere.js";
 import { count, sourceName } from "./format.js";
 import { drawMap } from "./map.js";
-import { drawAttendee, drawHistory, drawSources } from "./meeting.js";
+import { drawAttendee, drawSources } from "./meeting.js";
 import { suggestReport } from "./report.js";
 import { drawRanking } from "./trouble.js";
 
-const typingMs = 150;
+const typingMs = 150, mostSearchBytes = 128;
+const meetingKey = "trunkline-console-meeting";
 const fewListed = 6, mostListed = 1000;
 let listed = fewListed;
 /** @type {Status | undefined} */
@@ -21,12 +23,14 @@ let lastStatus;
 const { demo } = await (await fetch("site.json")).json();
 
 /** What the operator is looking at. A source of zero is whoever has the floor. */
-const chosen = { meeting: "", source: 0, participant: "" };
+const chosen = { meeting: sessionStorage.getItem(meetingKey) ?? "", source: 0, participant: "" };
 /** Whether the operator has chosen any of that. It then holds, since a meeting is unlisted while its clients change relay. */
 let byOperator = false;
 let timer = 0;
 /** Counts refreshes, so that a slow one does not draw over a later one. */
 let round = 0;
+/** The last that was drawn. Any later one that fails says so, even if a click has begun another. */
+let drawnRound = 0;
 
 /** @type {(status: Status, meeting: Meeting, connections: Connection[]) => void} */
 function drawTree(status, { sources, hops }, connections) {
@@ -39,6 +43,12 @@ function drawTree(status, { sources, hops }, connections) {
   });
 }
 
+/** No name is longer than the API lets a search be. */
+function searchText() {
+  const text = field("search").value.trim();
+  return text.slice(0, new TextEncoder().encodeInto(text, new Uint8Array(mostSearchBytes)).read);
+}
+
 /** @param {() => boolean} current */
 async function update(current) {
   const status = await getStatus();
@@ -47,9 +57,10 @@ async function update(current) {
   const holds = byOperator || status.meetings.some(isChosen) || (chosen.meeting && status.unreached.length > 0);
   if (!holds) chosen.meeting = status.meetings.toSorted((a, b) => b.clients - a.clients)[0]?.name ?? "";
   const meetings = !chosen.meeting || status.meetings.some(isChosen) ? status.meetings : [...status.meetings, { name: chosen.meeting, clients: 0 }];
+  const find = searchText();
   const [meeting = { sources: [], hops: [] }, ranking, person] = await Promise.all([
     chosen.meeting ? getMeeting(chosen.meeting) : undefined,
-    chosen.meeting ? getRanking(chosen.meeting, field("search").value, listed) : undefined,
+    chosen.meeting ? getRanking(chosen.meeting, find, listed) : undefined,
     chosen.participant ? getParticipant(chosen.meeting, chosen.participant) : undefined,
   ]);
   if (!current()) return;
@@ -63,13 +74,14 @@ async function update(current) {
   drawSources(meeting.sources, chosen.source);
   show("places-title", chosen.meeting ? `Trouble in ${chosen.meeting}` : "Trouble");
   drawRanking(ranking, chosen.participant, listed < mostListed);
-  drawHistory(person?.visits ?? []);
-  drawAttendee(chosen.participant, connections, meeting.sources);
+  void seekElsewhere(ranking?.people.length ? "" : find, chosen.meeting, status.meetings.map(({ name }) => name));
+  drawAttendee(chosen.participant, connections, person?.visits ?? [], meeting.sources);
   if (demo) await drawDemo(status);
 }
 
 /** @param {boolean} signedIn */
 function showSignedIn(signedIn) {
+  drawnRound = round;
   byId("sign-in").hidden = signedIn;
   byId("sign-out").hidden = !signedIn || demo;
   byId("cluster").hidden = !signedIn;
@@ -83,6 +95,9 @@ function signOut(why) {
   clearTimeout(timer);
   keepToken("");
   showSignedIn(false);
+  for (const { id } of byId("cluster").querySelectorAll("[id]:is(h2, p, dl, ul, svg, tbody, select, div)")) show(id);
+  void seekElsewhere("", "", []);
+  field("search").value = "";
   showVerdict("Signed out", "faint");
   show("refusal", why);
 }
@@ -94,7 +109,7 @@ function refresh(afterMs = 0) {
     try {
       if (!document.hidden) await update(current);
     } catch (error) {
-      if (!current()) return;
+      if (own < drawnRound) return;
       if (error instanceof Unauthorized) return signOut(`Refused: ${error.message}.`);
       byId("cluster").classList.add("stale");
       showVerdict(demo ? "Waiting for the demo's relays" : "This relay does not answer. Any other has the same console.", "bad");
@@ -102,6 +117,12 @@ function refresh(afterMs = 0) {
     }
     if (current()) refresh(1000 * refreshSeconds());
   }, afterMs);
+}
+
+/** @param {string} meeting */
+function choose(meeting) {
+  Object.assign(chosen, { meeting, source: 0, participant: "" });
+  sessionStorage.setItem(meetingKey, meeting);
 }
 
 byId("sign-in").onsubmit = (event) => {
@@ -120,12 +141,13 @@ byId("more").onclick = () => {
   refresh();
 };
 byId("meeting").onchange = () => {
-  Object.assign(chosen, { meeting: field("meeting").value, source: 0, participant: "" });
+  choose(field("meeting").value);
   byOperator = true;
   refresh();
 };
 byId("cluster").onclick = ({ target }) => {
-  const { source, participant, find } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
+  const { meeting, source, participant, find } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
+  if (meeting) choose(meeting);
   if (source) chosen.source = Number(source);
   if (participant) chosen.participant = participant === chosen.participant ? "" : participant;
   if (find) {

@@ -11,15 +11,15 @@ const note = (text) => html("p", { class: "faint" }, text);
 export function drawSources(sources, chosen) {
   if (!sources.length) return show("sources", note("Nobody is sending."));
   show("sources",
-    html("button", { "data-source": 0, "aria-pressed": chosen === 0 }, "Whoever speaks"),
+    html("button", { "data-key": 0, "data-source": 0, "aria-pressed": chosen === 0 }, "Whoever speaks"),
     ...sources.map((source) => html("button", {
-      "data-source": source.id, "aria-pressed": chosen === source.id, class: source.has_floor ? "speaking" : "",
+      "data-key": source.id, "data-source": source.id, "aria-pressed": chosen === source.id, class: source.has_floor ? "speaking" : "",
       title: `${source.participant} on ${source.home}${source.has_floor ? ", speaking" : ""}`,
     }, sourceName(source) + (source.lost ? " (lost)" : ""))));
 }
 
 /** What has gone wrong so far, the latest first. @param {Visit[]} visits */
-export function drawHistory(visits) {
+function drawHistory(visits) {
   const past = visits.flatMap(({ relays, troubles }) => [
     ...relays.filter(({ end }) => end === "unreported").map(({ relay, to }) => ({ at: to, text: `Lost ${relay || "their relay"}, and its record of earlier troubles.` })),
     ...troubles.map(({ kind, picture, reason, from, count, seconds: time }) => ({
@@ -38,24 +38,31 @@ function explain({ reason, asked, playing, path }) {
   return html("p", { class: "warning" }, reason === "no_slot" ? cause : `Asked for ${asked}. ${cause}.`);
 }
 
-/** @type {(slot: Slot, relay: string, source: Source | undefined) => Element} */
-function drawSlot(slot, relay, source) {
+/** @type {(slot: Slot, relay: string, source: Source | undefined, office: string | undefined) => Element} */
+function drawSlot(slot, relay, source, office) {
   const route = slot.path.map((hop) => `${hop.from} ${hop.trunk ? "⇒" : "→"} `).join("") + relay;
-  return html("div", { class: "slot" },
+  return html("div", { class: "slot", "data-key": `${slot.source} ${slot.stage}` },
     html("button", { class: "link", "data-source": slot.source }, (source ? sourceName(source) : `Source ${slot.source}`) + (slot.stage ? ", on stage" : "")),
     html("span", { class: `layer ${(!slot.frozen && slot.playing) || "none"}` }, slot.playing ? (slot.frozen ? "frozen" : slot.playing) : "nothing"),
-    html("p", { class: "faint" }, slot.path.length || source?.home === relay ? route : "No path"),
+    html("p", { class: "faint" }, office ? `Through the office relay of ${office}` : slot.path.length || source?.home === relay ? route : "No path"),
     slot.path.some((hop) => hop.avoids) ? html("p", { class: "faint" }, whyDetour(slot.path.slice(-1))) : "",
     explain(slot));
 }
 
-/** @type {(participant: string, connections: Connection[], sources: Source[]) => void} */
-export function drawAttendee(participant, connections, sources) {
+/** The chosen person, as they were last connected. */
+let last = { participant: "", name: "", at: "" };
+
+/** @type {(participant: string, connections: Connection[], visits: Visit[], sources: Source[]) => void} */
+export function drawAttendee(participant, connections, visits, sources) {
+  if (participant && participant === last.participant && !connections.length) return show("attendee", note(`${last.name} is not connected, and was last seen here at ${last.at}.`));
+  last = { participant: connections.length ? participant : "", name: connections[0]?.name || participant, at: new Date().toLocaleTimeString() };
+  const officeOn = (/** @type {string} */ relay) => visits.map(({ relays }) => relays.at(-1)).find((stay) => stay?.relay === relay)?.office;
+  drawHistory(visits);
   if (!participant) return show("attendee", note("Choose one to see what they get, by which path, and why."));
   if (!connections.length) return show("attendee", note(`${participant} is not connected.`));
   show("attendee", ...connections.map(({ name, role, relay, connected, rate_bps: used, capacity_bps: limit, loss, slots, upload }) => html("div", { class: "connection" },
     html("p", {}, html("b", {}, name || participant), `, ${role}, on ${relay}`),
     note(connected ? `Last mile: ${rate(used)}${limit ? ` of ${rate(limit)}` : ""}, ${percent(loss)} loss` : "Media is still connecting."),
     upload?.stalled ? html("p", { class: "warning" }, "Upload: nothing is arriving from their camera") : upload ? note(`Upload: ${percent(upload.loss)} loss`) : "",
-    ...slots.map((slot) => drawSlot(slot, relay, sources.find((source) => source.id === slot.source))))));
+    ...slots.map((slot) => drawSlot(slot, relay, sources.find((source) => source.id === slot.source), officeOn(relay))))));
 }

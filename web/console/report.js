@@ -3,8 +3,9 @@
 import { getReport } from "./api.js";
 import { byId, field, html, show } from "./dom.js";
 
-const keepMs = 60_000;
+const keepMs = 60_000, doubleClickMs = 500;
 let suggested = "";
+let restsUntil = 0;
 
 /** Fills in the meeting on view, unless the operator has typed another. It stays when that ends. @param {string} meeting */
 export function suggestReport(meeting) {
@@ -25,7 +26,11 @@ async function save(meeting, extension) {
 
 byId("report").onsubmit = async (event) => {
   event.preventDefault();
+  if (event.timeStamp < restsUntil) return;
+  restsUntil = Infinity;
   show("report-outcome", "Making the report…");
-  const saved = save(field("reported").value, event.submitter?.dataset.extension ?? ".html");
+  const { value } = field("reported");
+  const saved = save(value === suggested ? value : value.trim(), event.submitter?.dataset.extension ?? ".html");
   show("report-outcome", await saved.catch((/** @type {Error} */ error) => `No report: ${error.message}.`));
+  restsUntil = event.timeStamp + doubleClickMs;
 };

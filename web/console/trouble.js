@@ -11,8 +11,8 @@ const mainReason = ({ causes, relays_lost: lost }) => [causes?.[0] && why(causes
 function groupRow(group, kind) {
   /** @type {(number: number | undefined, style: string) => Element} */
   const cell = (number, style) => html("td", { class: number ? style : "" }, count(number ?? 0));
-  return html("tr", {},
-    html("td", {}, html("button", { class: "link", "data-find": group.name }, group.name), html("span", { class: "faint" }, ` ${kind}`)),
+  return html("tr", { "data-key": `${kind}:${group.name}` },
+    html("td", {}, html("button", { class: "link", "data-find": `${kind}:${group.name}` }, group.name), html("span", { class: "faint" }, ` ${kind}`)),
     cell(group.people, ""), cell(group.frozen_now, "bad"), cell(group.downgraded_now, "warning"), cell(group.troubled, "warning"),
     html("td", { class: "text prose" }, mainReason(group)));
 }
@@ -23,7 +23,7 @@ const present = ({ kind, reason }) => html("p", { class: kind === "freeze" ? "ba
 /** @type {(person: Person, chosen: string) => Element} */
 function personRow(person, chosen) {
   const { participant, name, region, office, now, frozen_s: frozen, downgraded_s: lowered } = person;
-  return html("li", {},
+  return html("li", { "data-key": participant },
     html("button", { "data-participant": participant, "aria-pressed": participant === chosen, title: participant }, name || participant),
     html("span", { class: "faint" }, [office ?? region, frozen && `frozen ${seconds(frozen)}`, lowered && `lowered ${seconds(lowered)}`].filter(Boolean).join(", ")),
     now ? present(now) : html("p", { class: "faint" }, mainReason(person)));
@@ -37,5 +37,5 @@ export function drawRanking(ranking, chosen, canGrow) {
   show("attendees", ...people.map((person) => personRow(person, chosen)));
   byId("more").hidden = !more || !canGrow;
   const end = more && !canGrow ? "Search to find the rest." : "";
-  show("attendees-end", people.length ? end : "Nobody found.");
+  show("attendees-end", people.length ? end : "Nobody found in this meeting.");
 }

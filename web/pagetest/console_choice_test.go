@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
@@ -84,4 +85,42 @@ func TestADoubleClickInTheDemoMakesOneFault(t *testing.T) {
 	p.Act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
 	p.Do("[1, 2].forEach(() => button('Squeeze trunk').click())") // two taps
 	p.Expect([]string{"../demo/kill", "../demo/squeeze"}, "faults")
+}
+
+func TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	leave := c.seat("large", "Bo", "east-1")
+	c.seat("large", "Cy", "east-1")
+	c.seat("large", "Di", "east-1")
+	c.seat("small", "Priya", "east-1")
+	p := c.console(open, "east-1")
+	p.Await("button('Cy') && says('small (1)')")
+	p.Do("button('Cy').focus()")
+	c.seat("large", "Ada", "east-1")
+	p.Await("button('Ada')")
+	p.Expect("Cy", "document.activeElement.textContent")
+
+	p.Do("void (performance.now = () => 0)") // so the pointer never rests
+	p.Do(aiming)
+	p.Do("button('Di').scrollIntoView()")
+	at := rig.Eval[[2]float64](p.Tab, "centreOf('Di')")
+	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
+	leave()
+	p.Await("!visible('#attendees li:not([data-gone]) button').includes(button('Bo'))")
+	p.Expect("Di", "document.elementFromPoint(...%s).textContent", at)
+	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0))
+	p.Await("!button('Bo')")
+
+	p.fill("#search", "priya")
+	p.press("Priya, in small")
+	p.Await("says('Priya, audience')")
+
+	t.Log("its relay hangs while the operator works")
+	p.Do("void setInterval(() => button('Priya').click(), 1000)")
+	c.Process("east-1").Pause()
+	p.Await("says('This relay does not answer')")
+	p.Screenshot("console-stale")
+	p.press("Sign out")
+	p.Expect(false, "document.body.textContent.includes('Priya')")
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"trunkline/internal/ops/inspect"
@@ -57,12 +58,16 @@ func hasWords(words []string, texts ...string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(known, word) })
 }
 
+// spellings has what people type for the letters that Unicode does not take apart, and for punctuation in a name.
+var spellings = strings.NewReplacer("ı", "i", "ł", "l", "ø", "o", "đ", "d", "ð", "d", "ħ", "h", "ŧ", "t", "ə", "e", "þ", "th", "æ", "ae", "œ", "oe",
+	"'", "", "’", "", "‘", "", "ʼ", "", "ʻ", "", ",", " ", "‐", "-", "–", "-")
+
 // plainLetters drops case and accents.
 func plainLetters(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Mn, r) {
+	return spellings.Replace(strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Mn, unicode.Cf) {
 			return -1
 		}
-		return unicode.ToLower(r)
-	}, norm.NFKD.String(text))
+		return r
+	}, cases.Fold().String(norm.NFKD.String(text))))
 }

@@ -133,13 +133,22 @@ func (s *Service) rankHere(meeting string, q rankQuestion) *ranked {
 		own.All.Name = region
 		own.All.Add(one)
 		offices.Add(one)
-		if hasWords(words, p.Name, p.Participant, p.Region, p.Relay, p.Office) {
+		if matches(words, &p) {
 			own.People = append(own.People, p)
 		}
 	}
 	own.Offices = offices.Ranked()
 	own.People, own.More = worstOf(own.People, q.Limit)
 	return own
+}
+
+// matches reports whether somebody has each word of a search. region:NAME and office:NAME give the whole name of their place.
+func matches(words []string, p *trouble.Person) bool {
+	rest := slices.DeleteFunc(slices.Clone(words), func(word string) bool {
+		kind, name, _ := strings.Cut(word, ":")
+		return name != "" && (kind == "region" && name == plainLetters(p.Region) || kind == "office" && name == plainLetters(p.Office))
+	})
+	return hasWords(rest, p.Name, p.Participant, p.Region, p.Relay, p.Office)
 }
 
 // visitsOf leaves out the connections that are still being set up.
