@@ -56,3 +56,13 @@ func TestNobodyIsToldOfASpotlightThatAScreenHides(t *testing.T) {
 	bo.press("Stop sharing your screen")
 	ada.Await(shown)
 }
+
+func TestMoreCanvasesThanARelayTakesLeaveTheStagePlaying(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	gil := c.attend(open, "Gil", token.Audience, "east-1")
+	gil.Do("((meeting) => { for (let source = 1; source <= 70; source++) meeting.show(document.createElement('canvas'), { source, layer: 'low' }); })(" + pageMeeting + ")")
+	open.page(c.invitation("Ada", token.Speaker, "east-1")).enter()
+	gil.stageMoves("Ada")
+	gil.Expect("no_slot", pageMeeting+".status(70).reason")
+}

@@ -58,6 +58,10 @@ export class Meeting extends Emitter {
   #session;
   /** The sources in the view. @type {(number | undefined)[]} */
   #watched = [];
+  /** Those that are shown and left out of it. @type {(number | undefined)[]} */
+  #surplus = [];
+  /** A relay refuses a view with more tiles than it allows slots. It has allowed this many. */
+  #mostTiles;
   /** The last frame of each source. A slot that it has left keeps an older one. @type {Map<number, Frame>} */
   #lastFrames = new Map();
   #started = false;
@@ -76,6 +80,7 @@ export class Meeting extends Emitter {
   constructor({ relays, token, slots = 10, voices = 3, codec = "VP8", backstageMark, activity = true, resume }) {
     super();
     this.#directory.standing.backstage = backstageMark;
+    this.#mostTiles = slots + voices;
     this.#tokens = new Tokens(token);
     this.#relays = new Relays(relays, slots + voices === 0);
     this.#session = new Session(this.#relays, this.#tokens, {
@@ -254,6 +259,7 @@ export class Meeting extends Emitter {
    * @returns {Status | undefined}
    */
   status(source) {
+    if (this.#surplus.includes(source)) return { reason: "no_slot" };
     const told = this.#directory.statuses.get(source);
     return this.#stalls.has(source) && (!told || told.layer) ? { reason: "not_arriving" } : told;
   }
@@ -361,12 +367,22 @@ export class Meeting extends Emitter {
       this.#changing = false;
       this.emit("change", undefined);
       const view = this.#pictures.view();
+      this.#bound(view.tiles);
       this.#watched = [view.stage && (view.stage.source ?? this.#directory.floor), ...view.tiles.map((tile) => tile.source)];
       const own = [...this.#session.sourceIds.values()];
       this.#directory.keepStatuses((source) => this.#watched.includes(source) || own.includes(source));
       this.#session.setView(view);
       this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && !this.#directory.mayBeStill(id) ? id : [])));
     });
+  }
+
+  /** Cuts off the last tiles, and first those whose sources are not listed. @param {import("./protocol.js").Tile[]} tiles */
+  #bound(tiles) {
+    const unlisted = (/** @type {{source?: number}} */ { source = 0 }) => Number(!this.sources.has(source));
+    if (tiles.length > this.#mostTiles) tiles.sort((a, b) => unlisted(a) - unlisted(b));
+    const before = this.#surplus;
+    this.#surplus = tiles.splice(this.#mostTiles).map(({ source }) => source);
+    if (this.#surplus.join() !== before.join()) this.#changeSoon();
   }
 
   /** @param {unknown} cause */
