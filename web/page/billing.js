@@ -17,6 +17,7 @@ export const startWords = (starts) =>
  */
 export function waitWords(starts, now) {
   const seconds = Math.ceil((Date.parse(starts ?? "") - now) / 1000);
+  if (seconds < -hour) return "Not live just now";
   if (!(seconds > 0)) return "Starting soon";
   return seconds >= hour ? "Not started yet" : `Starting in ${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }
@@ -36,13 +37,13 @@ export function showPicture(id, url = "") {
 /**
  * @param {string} title
  * @param {EventDetails} event
- * @param {boolean} paused Whether the event has been live.
+ * @param {string} past What to say in place of the start, if the event has been live.
  */
-export function drawHoldingSlide(title, { starts, message = "", logo, slide }, paused) {
+export function drawHoldingSlide(title, { starts, message = "", logo, slide }, past) {
   showPicture("holding-logo", logo);
   showPicture("holding-slide", slide);
   setText(byId("holding-title"), title);
-  setText(byId("holding-start"), paused ? "" : startWords(starts));
+  setText(byId("holding-start"), past ? "" : startWords(starts));
   setText(byId("holding-message"), message);
-  setText(byId("holding-wait"), paused ? "We will be right back" : waitWords(starts, Date.now()));
+  setText(byId("holding-wait"), past || waitWords(starts, Date.now()));
 }

@@ -19,9 +19,12 @@ export function nameOf(tag) {
   }
 }
 
+/** @type {(a: string, b: string) => boolean} */
+const sameLanguage = (a, b) => a.split("-")[0] === b.split("-")[0];
+
 /** The language that the person has chosen, or else that their browser likes best. @param {string[]} all */
 export function favourite(all) {
-  const liked = navigator.languages.flatMap((wish) => all.filter((tag) => tag.split("-")[0] === wish.split("-")[0]));
+  const liked = navigator.languages.flatMap((wish) => all.filter((tag) => sameLanguage(tag, wish)));
   return [memory.captions.language, ...liked, ...all].find((tag) => all.includes(tag)) ?? "";
 }
 
@@ -33,8 +36,8 @@ export class Captions {
   #language = element("select", { name: "caption-language" });
   #size = element("select", { name: "caption-size" }, ...Object.entries(sizes).map(([words, size]) => new Option(words, String(size))));
   #settings = element("div", { id: "caption-settings" }, element("label", {}, "Language of captions", this.#language), element("label", {}, "Size of captions", this.#size));
-  /** All that have come. @type {Set<string>} */
-  #languages = new Set();
+  /** All that have come, and who last wrote in each. @type {Map<string, string | undefined>} */
+  #languages = new Map();
 
   /**
    * @param {Meeting} meeting
@@ -63,7 +66,8 @@ export class Captions {
   note(item) {
     if (item.kind !== "caption") return;
     this.#learn(item);
-    if (item.language !== this.#language.value) return;
+    const [{ language = "", participant }, chosen] = [item, this.#language.value];
+    if (language !== chosen && !(participant && sameLanguage(language, chosen) && this.#languages.get(chosen) === participant)) return; // its captioner has changed the region
     const line = this.#lines.appendChild(Object.assign(textOf(item), { lang: item.language }));
     if (this.#lines.children.length > mostLines) this.#lines.firstElementChild?.remove();
     setTimeout(() => line.remove(), lineLasts);
@@ -79,24 +83,25 @@ export class Captions {
   }
 
   /** @param {Item} caption */
-  #learn({ language = "" }) {
-    if (this.#languages.has(language)) return;
-    const all = [...this.#languages.add(language)];
+  #learn({ language = "", participant }) {
+    const known = this.#languages.has(language);
+    this.#languages.set(language, participant);
+    if (known) return;
     this.#language.add(Object.assign(new Option(nameOf(language), language), { lang: language }));
-    this.#language.value = favourite(all);
+    this.#language.value = favourite([...this.#languages.keys()]);
   }
 }
 
 /** The tab in which a captioner types. @param {Meeting} meeting */
-export function addCaptionDesk({ activity }) {
-  const tab = panel.add({ id: "caption-desk", label: "Captions", button: "Write captions", icon: "pen", order: 19 });
+export function addCaptionDesk(meeting) {
+  const tab = panel.add({ id: "caption-desk", label: "Captions", button: "Write captions", icon: "pen", order: meeting.me?.role === "audience" ? 19 : 29 });
   const problem = new Problem();
   const language = element("input", { name: "language", value: memory.captions.written || (navigator.language.split("-")[0] ?? "en"), autocomplete: "off" });
   language.onchange = () => remember({ captions: { ...memory.captions, written: language.value } });
   const sent = element("div", { className: "scroller faint", role: "region", ariaLabel: "Your captions", tabIndex: 0 }, element("p", {}, "Each line goes out when you press Enter."));
-  const composer = new Composer({ label: "Write a caption", button: "Send the caption" }, problem, async (text) => {
-    await activity.post({ kind: "caption", text, language: language.value.trim() });
-    sent.appendChild(element("p", { className: "said", dir: "auto" }, text)).scrollIntoView({ block: "nearest" });
+  const composer = new Composer(meeting, { kind: "caption", label: "Write a caption", button: "Send the caption" }, problem, {
+    details: () => ({ language: language.value.trim() }),
+    sent: ({ text }) => sent.appendChild(element("p", { className: "said", dir: "auto" }, text)).scrollIntoView({ block: "nearest" }),
   });
   tab.body.append(element("label", {}, "Language, such as en or pt-BR", language), sent, problem.node, composer.form);
 }

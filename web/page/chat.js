@@ -1,5 +1,6 @@
 import { byline, checkbox, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, setChildren, setText } from "./dom.js";
+import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
@@ -38,10 +39,14 @@ export class Chat {
   constructor(meeting, editor) {
     this.#meeting = meeting;
     this.#editor = editor;
-    this.#composer = new Composer({ label: "Write a message", button: "Send" }, this.#problem, (text) => {
-      this.#toEnd();
-      return meeting.activity.post({ kind: "chat", text, backstage: this.#aside.box.checked });
+    this.#composer = new Composer(meeting, { kind: "chat", label: "Write a message", button: "Send" }, this.#problem, {
+      details: () => {
+        this.#toEnd();
+        return { backstage: this.#aside.box.checked };
+      },
     });
+    this.#aside.box.checked = memory.aside;
+    this.#aside.box.onchange = () => remember({ aside: this.#aside.box.checked });
     this.#stageOnly.box.onchange = () => this.#problem.attempt(editor.change({ stage_chat: this.#stageOnly.box.checked })).then(() => this.draw());
     this.#slow.onchange = () => this.#problem.attempt(editor.change({ slow_seconds: Number(this.#slow.value) })).then(() => this.draw());
     this.#tab.body.append(this.#settings, this.#scroller, this.#note, this.#problem.node, this.#composer.form, this.#aside.label);
@@ -90,6 +95,7 @@ export class Chat {
     for (const seconds of [...slowChoices, slow]) {
       if (![...this.#slow.options].some(({ value }) => value === String(seconds))) this.#slow.add(new Option(seconds ? `Every ${seconds} seconds` : "At any time", String(seconds)));
     }
+    if (watches && this.#slow.value !== String(slow)) setText(this.#problem.node, ""); // it may be of the last rule
     if (this.#slow.value !== String(slow)) this.#slow.value = String(slow);
     this.#aside.label.hidden = watches || backstage;
     this.#aside.box.checked &&= !watches;

@@ -3,12 +3,14 @@
 import { MeetingError } from "../src/index.js";
 import { confirmThen } from "./clicks.js";
 import { dress, element, setText } from "./dom.js";
+import { Outbox } from "./outbox.js";
 import { failureWords } from "./words.js";
 
+/** @import { Draft } from "../src/activity.js" */
 /** @import { Item, Meeting, Rules } from "../src/index.js" */
 
-/** The relays' limit. */
-const mostBytes = 900;
+/** Whether a text is within one of the relays' limits, by default an item's. @param {string} text */
+export const fits = (text, mostBytes = 900) => new Blob([text]).size <= mostBytes;
 
 /** A relay's own words say which limit or rule is in the way. @param {unknown} error */
 function refusalWords(error) {
@@ -36,26 +38,36 @@ export class Problem {
 /** A box to write in. It is free for the next text at once, and gives back one that is refused. */
 export class Composer {
   /**
-   * @param {{label: string, button: string}} words
+   * @param {Meeting} meeting
+   * @param {{kind: Draft["kind"], label: string, button: string}} what
    * @param {Problem} problem
-   * @param {(text: string) => Promise<unknown>} send
+   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void}} owner `details` is called as each text is sent.
    */
-  constructor({ label, button }, problem, send) {
-    const box = (this.box = element("textarea", { ariaLabel: label, placeholder: label, rows: 1, dir: "auto", enterKeyHint: "send" }));
+  constructor(meeting, { kind, label, button }, problem, { details, sent }) {
+    const outbox = new Outbox(meeting, kind);
+    const box = element("textarea", { value: outbox.kept.text, ariaLabel: label, placeholder: label, rows: 1, dir: "auto", enterKeyHint: "send" });
     const submit = element("button", { className: "round on" });
     dress(submit, "send", button, "on");
-    this.form = element("form", { className: "composer" }, box, submit);
+    this.form = element("form", { className: "composer" }, outbox.node, box, submit);
+    const keepText = (box.oninput = () => outbox.keep({ text: box.value }));
+    const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
+      const { text } = letter.draft;
+      if (await problem.attempt(outbox.send(letter).then((item) => sent?.({ ...item, text })))) return;
+      box.value = `${text} ${box.value}`.trim();
+      keepText();
+    };
+    outbox.kept.sending.forEach(send);
     box.onkeydown = (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
       this.form.requestSubmit();
     };
-    this.form.onsubmit = async (event) => {
+    this.form.onsubmit = (event) => {
       event.preventDefault();
       const text = box.value.trim();
-      if (new Blob([text]).size > mostBytes) return setText(problem.node, "That is too long. Shorten it, or send it in parts.");
+      if (!fits(text)) return setText(problem.node, "That is too long. Shorten it, or send it in parts.");
       box.value = "";
-      if (text && !(await problem.attempt(send(text)))) box.value = `${text} ${box.value}`.trim();
+      if (text) void send(outbox.seal({ ...details(), text }));
     };
   }
 }

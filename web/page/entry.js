@@ -15,9 +15,9 @@ import { bars, isRemoval } from "./words.js";
 
 /** @typedef {{relays: string[], token: string, backstageMark?: number}} Entry */
 
-/** How long the page waits for its server's description, and between two questions of whether somebody is still removed, in milliseconds. */
+/** How long the page waits for its server's description, and between two questions of how somebody stands, in milliseconds. */
 const sitePatience = 3000;
-const askEvery = 5000;
+export const askEvery = 5000;
 
 /** The relay that has served this page, under whatever folder a proxy has put it. */
 const ownRelay = new URL(".", location.href).href;

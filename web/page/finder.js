@@ -5,6 +5,8 @@ import { failureWords } from "./words.js";
 
 /** Each search asks every relay, so it waits for a pause in the typing. In milliseconds. */
 const typingPause = 250;
+/** Nothing tells of the audience's coming and going, so a search that is in sight is repeated. */
+const repeatEvery = 5000;
 
 const plain = (/** @type {string} */ text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowerCase();
 
@@ -15,27 +17,35 @@ export class Finder {
   #field;
   /** @type {Person[]} */
   #found = [];
+  /** The text that they were found by. */
+  #foundBy = "";
   #asking = false;
+  #timer = 0;
 
   /**
    * @param {Meeting} meeting
    * @param {HTMLInputElement} field
-   * @param {() => void} onchange
+   * @param {(typed: boolean) => void} onchange
    */
   constructor(meeting, field, onchange) {
     this.#field = field;
-    field.oninput = async () => {
-      this.note = "Looking…";
-      onchange();
+    const search = async () => {
       if (this.#asking) return;
       this.#asking = true;
+      clearTimeout(this.#timer);
       for (let asked = ""; this.text && this.text !== asked; ) {
         await sleep(typingPause);
         asked = this.text;
-        if (asked) await this.#ask(meeting, asked);
+        if (asked && field.offsetParent) await this.#ask(meeting, asked);
       }
       this.#asking = false;
-      onchange();
+      if (this.text && field.isConnected) this.#timer = setTimeout(() => search().then(() => onchange(false)), repeatEvery);
+    };
+    field.oninput = async () => {
+      this.note = "Looking…";
+      onchange(true);
+      await search();
+      onchange(true);
     };
   }
 
@@ -47,9 +57,11 @@ export class Finder {
   among(listed) {
     if (!this.text) return listed;
     const words = plain(this.text).split(/\s+/);
+    this.#found = this.#found.filter(({ participant }) => !listed.some((one) => one.participant === participant && !one.present));
+    const named = new Set(this.#foundBy === this.text ? this.#found.map(({ participant }) => participant) : []); // relays know more spellings
     const others = this.#found.filter(({ participant }) => !listed.some((one) => one.participant === participant));
     return [...listed, ...others.map((person) => ({ ...person, role: /** @type {const} */ ("audience") }))]
-      .filter(({ name = "", participant }) => words.every((word) => plain(`${name} ${participant}`).includes(word)));
+      .filter(({ name = "", participant }) => named.has(participant) || words.every((word) => plain(`${name} ${participant}`).includes(word)));
   }
 
   /**
@@ -59,7 +71,7 @@ export class Finder {
   async #ask(meeting, text) {
     try {
       const { listed, full, unreached } = await meeting.host.find(text);
-      this.#found = listed;
+      [this.#found, this.#foundBy] = [listed, text];
       const count = this.among(meeting.host.people.listed).length;
       this.note = !full ? "There are more. Type more of the name." : count === 0 ? "Nobody of that name is here." : `${count} found.`;
       if (unreached.length > 0) this.note += " A server is out of reach.";

@@ -1,16 +1,19 @@
+import { sleep } from "../src/async.js";
 import { MeetingError, readToken } from "../src/index.js";
+import { reasonOf } from "../src/protocol.js";
 import { malformed } from "../src/tokens.js";
 import { showPicture, startWords } from "./billing.js";
 import { bindChoices } from "./choices.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
+import { askEvery, awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
 import { tokenIn } from "./links.js";
 import { memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
 import { linkedMeeting, signIn } from "./signin.js";
-import { bars, failureWords, isRemoval } from "./words.js";
+import { banWords } from "./standing.js";
+import { bars, failureWords, forbiddenWords, isRemoval } from "./words.js";
 
-/** @import { EventDetails, Kind } from "../src/index.js" */
+/** @import { Claims, EventDetails, Kind } from "../src/index.js" */
 /** @import { Devices } from "./devices.js" */
 /** @import { Entry, Site } from "./entry.js" */
 
@@ -84,7 +87,7 @@ export class Lobby {
   /** Finds out what the person may do, and shows it. */
   #review() {
     this.#reviews++;
-    for (const id of ["lobby-problem", "device-problem"]) setText(byId(id), "");
+    for (const id of ["lobby-bar", "lobby-problem", "device-problem"]) setText(byId(id), "");
     this.#bill();
     if (this.#demo) {
       const sends = !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only;
@@ -110,33 +113,56 @@ export class Lobby {
     this.#refused = false;
     this.#offer("Checking your invitation…");
     showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
-    const outcome = await checkInvitation(token).catch((error) => ({ error }));
-    if (review !== this.#reviews) return;
-    if ("error" in outcome && bars(outcome.error)) return this.#bar(outcome.error);
-    if ("relays" in outcome) learnRelays(outcome.relays);
-    if ("event" in outcome) this.#bill(outcome.event);
-    byId("lobby-recorded").hidden = !("recording" in outcome && outcome.recording);
-    // A relay that cannot tell leaves it to the join, which tries others too.
-    const { role, muted } = "error" in outcome ? { role: claims.role, muted: /** @type {Kind[]} */ ([]) } : outcome;
+    const waits = () => review === this.#reviews && !byId("lobby").hidden;
+    const ask = () => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error)));
+    const first = await ask();
+    if (!waits()) return;
+    this.#describe(claims, first ?? { role: claims.role, muted: [], relays: [] }); // a relay that cannot tell leaves it to the join, which tries others too
+    this.#start();
+    for (await sleep(askEvery); waits(); await sleep(askEvery)) {
+      const standing = document.hidden ? undefined : await ask();
+      if (!standing || !waits()) continue;
+      if (byId("lobby-recorded").hidden && standing.recording) void offerRecordings(byId("lobby-recordings"), token);
+      this.#devices.dropForbidden(); // so a ban that is lifted starts nothing
+      this.#describe(claims, standing);
+      this.#devices.dropForbidden();
+    }
+  }
+
+  /**
+   * @param {Claims} claims
+   * @param {Awaited<ReturnType<typeof checkInvitation>>} standing
+   */
+  #describe({ name, participant }, { role, muted, relays, event, recording }) {
+    learnRelays(relays);
+    this.#bill(event);
+    byId("lobby-recorded").hidden = !recording;
     const sends = role !== "audience";
-    const manner = !sends ? ", to watch and listen" : muted.includes("microphone") ? ". A host has muted you" : "";
-    this.#offer(`You join as ${claims.name || claims.participant}${manner}.`, (kind) => sends && !muted.includes(kind));
+    const note = `You join as ${name || participant}${sends ? `. ${banWords(muted)}` : ", to watch and listen."}`.trim();
+    if (note !== byId("lobby-note").textContent && byId("device-problem").textContent === forbiddenWords) setText(byId("device-problem"), "");
+    this.#allow(note, (kind) => sends && !muted.includes(kind));
   }
 
   /** @param {unknown} error */
   #bar(error) {
     const review = ++this.#reviews;
-    this.#refuse(failureWords(error));
-    if (isRemoval(error)) void awaitReadmission(tokenIn(this.#token.value), () => review === this.#reviews, () => this.#review());
+    this.#refuse(failureWords(error), reasonOf(error) !== "bad_token");
+    if (!isRemoval(error)) return;
+    this.#devices.dropForbidden(); // or they would start when a host lets the person back in
+    void awaitReadmission(tokenIn(this.#token.value), () => review === this.#reviews, () => this.#review());
   }
 
-  /** @param {string} words */
-  #refuse(words) {
+  /**
+   * @param {string} words
+   * @param {boolean} byHost Whether the link itself is sound.
+   */
+  #refuse(words, byHost = false) {
     this.#refused = true;
-    this.#offer(linkedMeeting ? "Sign in with your work account to join." : "Open the link in your invitation, or paste it here.");
-    byId("token-field").hidden = Boolean(linkedMeeting);
+    this.#offer(linkedMeeting ? "Sign in with your work account to join." : byHost ? "" : "Open the link in your invitation, or paste it here.");
+    byId("token-field").hidden = byHost || Boolean(linkedMeeting);
     if (linkedMeeting) setText(byId("join"), "Sign in");
-    setText(byId("lobby-problem"), words);
+    setText(byId("lobby-bar"), byHost ? words : "");
+    setText(byId("lobby-problem"), byHost ? "" : words);
   }
 
   /**
@@ -144,10 +170,22 @@ export class Lobby {
    * @param {(kind: Kind) => boolean} [allowed]
    */
   #offer(note, allowed = () => false) {
+    this.#allow(note, allowed);
+    this.#start();
+  }
+
+  /**
+   * @param {string} note
+   * @param {(kind: Kind) => boolean} allowed
+   */
+  #allow(note, allowed) {
     setText(byId("lobby-note"), note);
-    showBusy("");
     byId("preview").hidden = !allowed("camera") && !allowed("microphone");
     this.#devices.allowed = allowed;
+  }
+
+  #start() {
+    showBusy("");
     this.#devices.restore();
   }
 

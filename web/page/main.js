@@ -1,5 +1,6 @@
 // The meeting page: the lobby, then the room, then why it is over.
 
+import { sleep } from "../src/async.js";
 import { Meeting, MeetingError, missingFeature } from "../src/index.js";
 import { bindChoices, bindOutputOffer } from "./choices.js";
 import { ignoreSecondClicks } from "./clicks.js";
@@ -13,13 +14,16 @@ import { forget, memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
 import { followLink, linkedMeeting } from "./signin.js";
-import { bars, failureWords, isRemoval, readmittedWords, refusedLinkWords } from "./words.js";
+import { bars, failureWords, isRemoval, passes, readmittedWords, refusedLinkWords } from "./words.js";
 
 /** @import { Kind } from "../src/index.js" */
 /** @import { Entry } from "./entry.js" */
 
 /** The latest meeting. In the console: `(await import("./page/main.js")).meeting`. @type {Meeting | undefined} */
 export let meeting;
+
+/** In milliseconds. */
+const retryWithin = 4000;
 
 const devices = new Devices();
 /** The page is being closed or reloaded, which is not the person's wish to leave. */
@@ -81,6 +85,20 @@ async function join(entry) {
   void publishAll(); // a host may have allowed more than the token does
 }
 
+/** Waits out an outage, as a page that was not reloaded does. @param {Entry} entry */
+async function comeBack(entry) {
+  showScreen("returning");
+  for (;;) {
+    try {
+      return await join(entry);
+    } catch (error) {
+      if (!passes(error)) throw error;
+      setText(byId("returning-problem"), "The meeting's servers cannot be reached, or are busy. This page keeps trying.");
+      await sleep(retryWithin * (0.5 + Math.random() / 2));
+    }
+  }
+}
+
 /**
  * Goes back in after a reload. The devices start only then, when it is known what hosts allow.
  * A tab that is copied or reopened waits in the lobby, since nobody expects that to start a camera.
@@ -91,8 +109,8 @@ async function begin(lobby) {
   try {
     if (linkedMeeting) await followLink(arrival?.type !== "navigate");
     if (memory.inside && arrival?.type === "reload") {
-      showScreen("returning");
-      await join({ ...memory.inside, relays: [...new Set([...memory.inside.relays, ...knownRelays])] });
+      await comeBack({ ...memory.inside, relays: [...new Set([...memory.inside.relays, ...knownRelays])] });
+      if (memory.sharing) tell("The reload has stopped the sharing of your screen.");
       return devices.restore();
     }
     forget();
@@ -113,7 +131,7 @@ function explainEnd(cause) {
   const reason = cause instanceof MeetingError ? cause.reason : "";
   if (!cause) farewell("You may join again", readmittedWords, true);
   else if (reason === "left") farewell("You have left the meeting", "", true);
-  else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause) || (Boolean(linkedMeeting) && reason === "bad_token"));
+  else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause) || (Boolean(linkedMeeting) && (reason === "bad_token" || (reason === "meeting_ended" && meeting?.me?.role === "host"))));
 }
 
 /**
@@ -148,6 +166,7 @@ async function start() {
   addEventListener("pageshow", ({ persisted }) => persisted && location.replace(location.pathname + location.search));
   addEventListener("pagehide", () => {
     unloading = true;
+    remember({ sharing: devices.wanted("screen") });
     if (meeting) noteFormer(meeting);
     void meeting?.leave();
   });

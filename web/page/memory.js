@@ -9,6 +9,11 @@
  * @property {import("./entry.js").Entry | null} inside How the person came in, until they leave or are put out.
  * @property {import("./former.js").Former | null} former Their session, while they are on stage.
  * @property {string} raisedAs The role in which their hand is up, if it is.
+ * @property {Record<string, import("./outbox.js").Writing>} writing By the kind of item.
+ * @property {boolean} anonymous Whether they ask so.
+ * @property {boolean} aside Whether they chat to the stage only.
+ * @property {boolean} sawLive
+ * @property {boolean} sharing Whether their screen was shared when the page went.
  * @property {string} stagedWith The token with which they were last on stage.
  * @property {boolean} camera
  * @property {boolean} microphone
@@ -24,11 +29,12 @@
 /** Several clusters may share an origin, each under a folder. */
 const storageKey = `trunkline:${location.pathname}`;
 
-const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" } };
+const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, aside: false, sawLive: false, sharing: false };
 
 /** @type {Readonly<Memory>} */
 export const memory = {
   token: "", signingIn: null, name: "", room: "", ...outside, stagedWith: "", camera: true, microphone: true, shortcuts: true, volume: 1, even: false, relays: [],
+  anonymous: false,
   chosen: { camera: "", microphone: "", output: "" },
   captions: { on: false, language: "", size: 1, written: "" },
   ...recall(),

@@ -68,11 +68,12 @@ export class People {
     this.#tab.body.append(byId("people-parts", HTMLTemplateElement).content.cloneNode(true));
     this.#tab.button.ariaKeyShortcuts = "P";
     this.#aim = new Aim(this.#tab.body, { refused: () => this.#refuseClick(), idle: () => this.draw() }, signal);
-    this.#finder = new Finder(meeting, byId("find", HTMLInputElement), () => {
-      this.#aim.working = false;
+    this.#finder = new Finder(meeting, byId("find", HTMLInputElement), (typed) => {
+      if (typed) this.#aim.working = false;
       if (!signal.aborted) this.draw();
     });
     byId("lower-hands").onclick = () => confirmThen(lowering, () => this.#attempt("Lower all hands", meeting.host.lowerHand()));
+    byId("end-spotlight").onclick = () => this.#endSpotlight();
     byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
     byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached, tellOfUnconfirmed)));
     setText(byId("farewell-problem"), "");
@@ -107,11 +108,14 @@ export class People {
     for (const person of listed) this.#drawRow(person, full, names.indexOf(nameOf(person)) !== names.lastIndexOf(nameOf(person)));
     setChildren(byId("people-list"), [...this.#rows.values()].map(({ root }) => root));
     const unlisted = hands.count - listed.filter(({ raised }) => raised).length;
+    const awaited = people.spotlight && !people.listed.some(({ spotlit }) => spotlit);
     const notes = [
+      awaited && "Somebody who has left has the spotlight when they return.",
       listed.length <= 1 && "Speakers, and people who raise a hand, appear here.",
       unlisted > 0 && (unlisted === 1 ? "1 more hand is raised." : `${unlisted} more hands are raised.`),
       listed.length > 0 && !full && "There are more people than this list can show.",
     ];
+    byId("end-spotlight").hidden = !awaited;
     byId("lower-hands").hidden = hands.count < 2;
     setText(byId("people-note"), this.#finder.text ? this.#finder.note : notes.filter(Boolean).join(" "));
     setText(byId("people-problem"), this.#problemWords().join("\n"));
@@ -176,11 +180,20 @@ export class People {
     const { host } = this.#meeting;
     const { participant, role, muted = [], removed } = person;
     const done = () => hasTurned(action, person, host.people.listed.find((one) => one.participant === participant));
-    if (action === "stage") this.#attempt(name, host.setRole(participant, role === "speaker" ? "audience" : "speaker"), done);
+    const takeOff = (/** @type {Promise<unknown>} */ ruling) => {
+      if (this.#isSpotlit(participant)) this.#endSpotlight();
+      this.#attempt(name, ruling, done);
+    };
+    if (action === "stage" && role === "speaker") takeOff(host.setRole(participant, "audience"));
+    else if (action === "stage") this.#attempt(name, host.setRole(participant, "speaker"), done);
     else if (action === "hand") this.#attempt(name, host.lowerHand(participant), done);
     else if (action !== "remove") this.#attempt(name, host.setMuted(participant, !muted.includes(action), action), done);
     else if (removed) this.#attempt(name, host.readmit(participant), done);
-    else confirmThen(removal(nameOf(person)), () => this.#attempt(name, host.remove(participant), done));
+    else confirmThen(removal(nameOf(person)), () => takeOff(host.remove(participant)));
+  }
+
+  #endSpotlight() {
+    this.#attempt("End the spotlight", this.#meeting.host.pinFloor(null));
   }
 
   /**

@@ -10,9 +10,9 @@ import { Projector } from "./projector.js";
 const ahead = 24;
 const behind = 12;
 const mostFetches = 4;
-/** In milliseconds: how often a live recording's contents are fetched near its end and elsewhere, and the pause after a failure. */
+/** In milliseconds: how often the contents are fetched near a live end, and elsewhere, which tells of a deletion. And the pause after a failure. */
 const refreshNear = 4000;
-const refreshFar = 30_000;
+const refreshFar = 10_000;
 const retryAfter = 1000;
 
 const soundType = 'audio/webm; codecs="opus"';
@@ -38,8 +38,8 @@ export class Player {
   #outdated = false;
   /** Whether no relay answered when they were last asked. */
   cutOff = false;
-  /** Why it cannot go on. */
-  refusal = "";
+  /** Why it cannot go on. @type {Error | undefined} */
+  refusal;
 
   /**
    * @param {Archive} archive
@@ -103,7 +103,7 @@ export class Player {
   #goOnMuted() {
     const sound = this.#sound;
     const { currentTime, error, muted } = sound;
-    if (muted) return void (this.refusal = `this browser cannot play its sound (${error?.message})`);
+    if (muted) return void (this.refusal = new Error(`this browser cannot play its sound (${error?.message})`));
     this.#load();
     Object.assign(sound, { muted: true, currentTime }).play().catch(() => {}); // the button shows a refusal
   }
@@ -130,7 +130,7 @@ export class Player {
     projector.advance();
     if (!live && projector.place === tags.length) projector.drain();
     this.#feedSound();
-    const refreshEvery = this.#outdated ? retryAfter : !live ? Infinity : duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
+    const refreshEvery = this.#outdated ? retryAfter : live && duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
     if (performance.now() - this.#refreshedAt > refreshEvery) void this.#refresh();
   };
 
@@ -156,8 +156,7 @@ export class Player {
   async #suffer(error) {
     if (!(error instanceof ArchiveError)) this.cutOff = true;
     else if (error.outdated) this.#outdated = true;
-    else this.refusal = error.message;
-    if (this.refusal) this.#sound.pause();
+    else this.refusal = error;
     await sleep(retryAfter);
     return undefined;
   }

@@ -1,6 +1,7 @@
 import { Aim } from "./aim.js";
 import { byline, checkbox, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, icon, setChildren, setText } from "./dom.js";
+import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
@@ -51,11 +52,15 @@ export class Questions {
     this.#meeting = meeting;
     this.#editor = editor;
     this.#aim = new Aim(this.#list, { refused: () => {}, idle: () => this.draw() }, signal);
-    const composer = new Composer({ label: "Ask a question", button: "Ask" }, this.#problem, async (text) => {
-      const { id, pending } = await meeting.activity.post({ kind: "question", text, anonymous: this.#anonymous.box.checked });
-      this.#awaited = pending ? id : "";
-      this.draw();
+    const composer = new Composer(meeting, { kind: "question", label: "Ask a question", button: "Ask" }, this.#problem, {
+      details: () => ({ anonymous: this.#anonymous.box.checked }),
+      sent: ({ id, pending }) => {
+        this.#awaited = pending ? id : "";
+        this.draw();
+      },
     });
+    this.#anonymous.box.checked = memory.anonymous;
+    this.#anonymous.box.oninput = () => remember({ anonymous: this.#anonymous.box.checked });
     this.#approval.box.onchange = () => this.#problem.attempt(editor.change({ approval: this.#approval.box.checked })).then(() => this.draw());
     this.#namedOnly.box.onchange = () => this.#problem.attempt(editor.change({ named_only: this.#namedOnly.box.checked })).then(() => this.draw());
     this.#order.onchange = this.#anonymous.box.onchange = () => this.draw();
@@ -63,8 +68,8 @@ export class Questions {
       this.#most += page;
       this.draw();
     };
-    const scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Questions", tabIndex: 0 }, this.#list, this.#more);
-    this.#tab.body.append(this.#settings, this.#order, scroller, this.#note, this.#problem.node, composer.form, this.#anonymous.label);
+    const scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Questions", tabIndex: 0 }, this.#settings, this.#order, this.#list, this.#more);
+    this.#tab.body.append(scroller, this.#note, this.#problem.node, composer.form, this.#anonymous.label);
     this.#tab.onchange = () => this.draw();
   }
 
@@ -79,7 +84,7 @@ export class Questions {
     this.#anonymous.label.hidden = namedOnly && !this.#anonymous.box.checked; // nobody is named who has not chosen so
     this.#order.hidden = all.length < 2;
     this.#more.hidden = all.length <= this.#most;
-    const waits = this.#awaited && !all.some(({ id }) => id === this.#awaited);
+    const waits = this.#awaited && !this.#meeting.activity.isDeleted(this.#awaited) && !all.some(({ id }) => id === this.#awaited);
     setText(this.#note, waits ? "Your question has gone to the hosts, who approve each one." : all.length === 0 ? "Nobody has asked yet." : "");
     setChildren(this.#list, this.#rows.nodesOf(this.#arrange(all)));
   }

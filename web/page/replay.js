@@ -1,8 +1,10 @@
 // Watching a recording: the buttons that offer it, and the player's dialog, which covers the lobby or the meeting.
 
+import { sleep } from "../src/async.js";
 import { Archive, ArchiveError } from "./archive.js";
 import { favourite, nameOf } from "./captions.js";
-import { byId, dress, element, setText } from "./dom.js";
+import { byId, dress, element, setChildren, setText } from "./dom.js";
+import { askEvery } from "./entry.js";
 import { memory, remember } from "./memory.js";
 import { canPlay, Player } from "./player.js";
 
@@ -12,6 +14,7 @@ import { canPlay, Player } from "./player.js";
 const step = 10;
 const captionLasts = 8;
 const mostCaptions = 2;
+const mostGaps = 3;
 const drawEvery = 100;
 
 const dialog = byId("replay", HTMLDialogElement);
@@ -32,22 +35,38 @@ function clockWords(seconds) {
 const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
 /**
- * Fills a place with a button for each recording that a token opens, newest first.
+ * Fills a place with a button for each recording that a token opens, newest first. It asks again while the answer is lacking or may change.
  * @param {HTMLElement} place
  * @param {string} token
  */
 export async function offerRecordings(place, token) {
-  const mark = element("span", { hidden: true });
+  const mark = element("p", { className: "faint", hidden: true }, "Some recordings cannot be reached just now.");
   place.replaceChildren(mark);
   if (!token) return;
   const archive = new Archive(token);
-  const { title = "", recordings = [] } = (await archive.list().catch(() => undefined)) ?? {}; // the lobby says what is wrong with a token
-  const offer = (/** @type {Summary} */ recording) => {
-    const words = recording.live ? "Watch from the start" : recordings.length === 1 ? "Watch the recording" : `Watch ${dateWords(recording)}`;
-    const onclick = () => watch(archive, title, recording);
-    return element("button", { type: "button", ariaLabel: words, onclick }, words, element("span", { className: "faint" }, clockWords(recording.duration)));
+  /** @type {Map<string, HTMLElement>} */
+  const buttons = new Map();
+  /** Resolves with whether that is final. */
+  const offer = async () => {
+    const { title, recordings, unreached } = await archive.list().catch((error) => (error instanceof ArchiveError ? { title: "", recordings: [], unreached: 0 } : Promise.reject(error))); // the lobby says what is wrong with a token
+    const buttonFor = (/** @type {Summary} */ recording) => {
+      const [words, button] = [offerWords(recording, recordings), buttons.get(recording.id) ?? element("button", { type: "button" })];
+      buttons.set(recording.id, Object.assign(button, { ariaLabel: words, onclick: () => watch(archive, title, recording).then(offer).catch(() => {}) }));
+      button.replaceChildren(words, element("span", { className: "faint" }, clockWords(recording.duration)));
+      return button;
+    };
+    mark.hidden = !unreached;
+    if (mark.isConnected) setChildren(place, [...recordings.map(buttonFor).reverse(), mark]); // unless a later call has replaced it
+    return !unreached && !recordings.some(({ live }) => live);
   };
-  mark.replaceWith(...recordings.map(offer).reverse()); // unless a later call has replaced it
+  while (mark.isConnected && !place.closest("[hidden]") && !(await offer().catch(() => false))) await sleep(askEvery);
+}
+
+/** @type {(recording: Summary, all: Summary[]) => string} */
+function offerWords(recording, all) {
+  if (recording.live) return "Watch from the start";
+  const alike = all.filter((other) => dateWords(other) === dateWords(recording));
+  return all.length === 1 ? "Watch the recording" : `Watch ${dateWords(recording)}${alike.length > 1 ? `, part ${alike.indexOf(recording) + 1}` : ""}`;
 }
 
 /**
@@ -76,19 +95,20 @@ async function watch(archive, title, recording) {
   setText(byId("replay-date"), dateWords(recording));
   nameTheWayOut();
   byId("replay-close").onclick = () => dialog.close();
-  for (const id of ["replay-controls", "replay-chapters"]) byId(id).hidden = true;
-  for (const id of ["replay-chapters", "replay-captions", "replay-language"]) byId(id).replaceChildren();
-  canvas.getContext("2d")?.reset();
-  delete canvas.dataset.at;
-  setText(byId("replay-note"), canPlay() ? "Loading…" : "This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address.");
+  const refuse = (/** @type {Error} */ error) => {
+    closing.abort();
+    showOnly(refusalWords(error));
+    byId("replay-close").focus();
+  };
+  showOnly(canPlay() ? "Loading…" : "This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address.");
   dialog.showModal();
   if (canPlay()) {
     try {
       void archive.approach();
       const contents = await archive.contents(recording.id);
-      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas }, closing.signal), closing.signal);
+      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas }, closing.signal), closing.signal, refuse);
     } catch (error) {
-      setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error.message) : "The recording cannot be reached. Try again in a moment.");
+      setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error) : "The recording cannot be reached. Try again in a moment.");
     }
   }
   await closed;
@@ -97,8 +117,28 @@ async function watch(archive, title, recording) {
 
 const nameTheWayOut = () => setText(byId("replay-close"), byId("room").hidden ? "Close" : "Back to live");
 
-/** @param {string} why */
-const refusalWords = (why) => `The recording cannot be played: ${why}.`;
+/** Empties the player. @param {string} note */
+function showOnly(note) {
+  for (const id of ["replay-controls", "replay-chapters"]) byId(id).hidden = true;
+  for (const id of ["replay-chapters", "replay-captions", "replay-language", "replay-missing"]) byId(id).replaceChildren();
+  canvas.getContext("2d")?.reset();
+  delete canvas.dataset.at;
+  setText(byId("replay-note"), note);
+}
+
+/** @param {Error & {status?: number}} error */
+function refusalWords({ status, message }) {
+  const why = status === 410 ? "it has been deleted, or you may no longer watch it" : message;
+  return `The recording cannot be played: ${why}.${status === 403 ? " Open the meeting's link again, or ask for a new one." : ""}`;
+}
+
+/** A control that was used with a pointer must not keep the player's keys. @param {AbortSignal} signal */
+function returnFocusToPlay(signal) {
+  let byKey = false;
+  for (const type of ["keydown", "keyup", "pointerdown"]) dialog.addEventListener(type, () => (byKey = type === "keydown"), { signal });
+  dialog.addEventListener("change", () => byKey || byId("replay-play").focus(), { signal });
+  dialog.addEventListener("click", ({ detail, target }) => detail > 0 && target instanceof Element && target.closest("button") && byId("replay-play").focus(), { signal });
+}
 
 class Controls {
   #player;
@@ -108,8 +148,9 @@ class Controls {
   /**
    * @param {Player} player
    * @param {AbortSignal} signal
+   * @param {(error: Error) => void} refuse Ends the playing.
    */
-  constructor(player, signal) {
+  constructor(player, signal, refuse) {
     this.#player = player;
     const play = () => void (sound.paused ? sound.play().catch(() => {}) : sound.pause()); // the button shows a refusal
     const fill = () => void (document.fullscreenElement ? document.exitFullscreen() : byId("replay-frame").requestFullscreen());
@@ -142,7 +183,8 @@ class Controls {
       act();
     };
     addEventListener("keydown", press, { signal });
-    const timer = setInterval(() => this.#draw(), drawEvery);
+    returnFocusToPlay(signal);
+    const timer = setInterval(() => (player.refusal ? refuse(player.refusal) : this.#draw()), drawEvery);
     signal.addEventListener("abort", () => clearInterval(timer));
     byId("replay-controls").hidden = false;
     byId("replay-chapters").hidden = player.contents.chapters.length < 2 || innerHeight < 500;
@@ -178,8 +220,7 @@ class Controls {
   }
 
   #noteWords() {
-    const { refusal, cutOff, lacks, contents } = this.#player;
-    if (refusal) return refusalWords(refusal);
+    const { cutOff, lacks, contents } = this.#player;
     if (sound.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || sound.ended) {
       return lacks ? "This browser cannot show this part’s picture, which is H.264." : sound.muted ? "There is no sound. Connect speakers, and open the recording again." : "";
     }
@@ -188,7 +229,9 @@ class Controls {
   }
 
   /** Leaves the buttons that are still right, since one may have the focus. @param {Contents} contents */
-  #list({ chapters, captions }) {
+  #list({ chapters, captions, missing = [] }) {
+    const gaps = missing.map(({ from_s: from, to_s: to }) => `${clockWords(from)} to ${to ? clockWords(to) : "the end"}`);
+    setText(byId("replay-missing"), gaps.length ? `Part of this recording is missing: ${gaps.slice(0, mostGaps).join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "");
     const list = byId("replay-chapters");
     for (const [index, { at, text }] of chapters.entries()) {
       const button = element("button", { type: "button", onclick: () => this.#player.seek(at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));

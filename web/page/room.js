@@ -29,6 +29,7 @@ export class Room {
   #notice = "";
   #standing;
   #noticeTimer = 0;
+  #rewound = false;
   /** What the devices last said. */
   #problem = "";
   #closing = new AbortController();
@@ -103,8 +104,11 @@ export class Room {
 
   /** The meeting is neither seen nor heard behind its recording. */
   async #rewind() {
+    if (this.#rewound) return;
+    this.#rewound = true;
     this.#meeting.setVolume(0);
     const found = await watchFromTheStart(memory.inside?.token ?? "").catch(() => false);
+    this.#rewound = false;
     this.#meeting.setVolume(memory.volume);
     if (!found) this.tell("The recording cannot be watched yet. Try again in a moment.");
   }

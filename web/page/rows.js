@@ -31,7 +31,7 @@ export const actions = ["hand", "floor", "screen", "camera", "microphone", "stag
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, spotlit, upstaged, full }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, upstaged, full }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
   const place = role === "host" ? "Host" : onStage ? "On stage" : "In the audience";
@@ -39,7 +39,7 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",
     raised && "hand raised",
-    spotlit && (upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
+    spotlit && (!hasVideo ? "in the spotlight once their camera is on" : upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
     present && onStage && !hasMicrophone && !muted.includes("microphone") && "microphone off",
     ...muted.map((kind) => bans[kind]?.[0]),
   ];
@@ -53,7 +53,7 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
  * @returns {Partial<Record<Action, string | false>>}
  */
 export function actionLabels({ present, role, raised = false, muted = [], removed }, { self, hasVideo, hasCamera, hasScreen, spotlit }) {
-  if (removed) return { remove: "Let back in" };
+  if (removed) return { remove: "Let back in", ...(spotlit && { floor: "End spotlight" }) };
   return {
     stage: role === "speaker" ? "Move to audience" : role === "audience" && "Bring on stage",
     microphone: Boolean(present) && role !== "audience" && !self && "Mute",

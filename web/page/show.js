@@ -3,6 +3,7 @@
 import { drawHoldingSlide, showPicture } from "./billing.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, setText } from "./dom.js";
+import { memory, remember } from "./memory.js";
 import { Recording } from "./recording.js";
 import { Setup } from "./setup.js";
 import { failureWords } from "./words.js";
@@ -28,7 +29,6 @@ export class Show {
   #recording;
   /** As last drawn. @type {boolean | undefined} */
   #backstage;
-  #wasLive = false;
   #wasBackstage = false;
 
   /**
@@ -59,7 +59,7 @@ export class Show {
     const { backstage, held, role, event } = this.#meeting;
     const onStage = role === "host" || role === "speaker";
     this.previews &&= onStage;
-    this.#wasLive ||= !backstage;
+    if (!backstage && !memory.sawLive) remember({ sawLive: true });
     this.#wasBackstage ||= backstage;
     document.title = `${this.#title} · Trunkline`;
     setText(byId("title"), this.#title);
@@ -82,8 +82,10 @@ export class Show {
   }
 
   #drawSlide() {
-    const { backstage, event = {} } = this.#meeting;
-    if (backstage) drawHoldingSlide(this.#title, event, this.#wasLive && !(Date.parse(event.starts ?? "") > Date.now()));
+    const { backstage, me, event = {} } = this.#meeting;
+    const starts = Date.parse(event.starts ?? "");
+    const [paused, over] = [memory.sawLive && !(starts > Date.now()), (me?.lastEnded ?? 0) > starts];
+    if (backstage) drawHoldingSlide(this.#title, event, paused ? "We will be right back" : over ? "This event has ended" : "");
   }
 
   /**

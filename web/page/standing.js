@@ -36,6 +36,9 @@ export function standingIn(meeting, wasStaged) {
 /** @param {Kind[]} kinds */
 const elsewhereWords = (kinds) => `Your ${new Intl.ListFormat("en-GB").format(kinds)} ${kinds.length > 1 ? "are" : "is"} on in another tab, or on another device.`;
 
+/** @param {Kind[]} forbidden */
+export const banWords = (forbidden) => bans.flatMap(([kind, words]) => (forbidden.includes(kind) ? words : [])).join(" ");
+
 /** What is said for as long as it holds. @param {Standing} standing */
 export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
@@ -44,7 +47,7 @@ export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, sp
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
     spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),
-    ...bans.map(([kind, words]) => forbidden.includes(kind) && words),
+    banWords(forbidden),
   ];
   return sentences.filter(Boolean).join(" ");
 }

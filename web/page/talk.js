@@ -20,7 +20,7 @@ export function addTalk(meeting, tell, signal) {
   const captions = new Captions(meeting, signal);
   const parts = [chat, captions, new Questions(meeting, editor, signal), new Polls(meeting)];
   addReactions(meeting, signal);
-  if (meeting.me?.captioner) addCaptionDesk(meeting);
+  if (meeting.me?.captioner || meeting.me?.role === "host") addCaptionDesk(meeting);
   const draw = () => parts.forEach((part) => part.draw());
   const stops = [
     meeting.on("change", draw),

@@ -52,6 +52,9 @@ const failures = {
 /** Whether an error says that an invitation is of no use, at any relay. @param {unknown} error */
 export const bars = (error) => error instanceof MeetingError && ["bad_token", "removed", "meeting_ended"].includes(error.reason);
 
+/** Whether an error may pass by itself. @param {unknown} error */
+export const passes = (error) => error instanceof MeetingError && (["unreachable", "full"].includes(error.reason) || failures[error.reason] === busy);
+
 /** @param {unknown} error */
 export const isRemoval = (error) => error instanceof MeetingError && error.reason === "removed";
 

@@ -20,7 +20,13 @@ const logo = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 64 64"><circl
 // setUp runs `trunkline event set`.
 func (c *cluster) setUp(flags ...string) {
 	c.T.Helper()
-	args := append([]string{"event", "set", "--config", c.Fleet.ClusterFile(), "--meeting", rig.MeetingName}, flags...)
+	c.run("event", "set", flags...)
+}
+
+// run runs one of the commands that act on the meeting.
+func (c *cluster) run(noun, verb string, flags ...string) {
+	c.T.Helper()
+	args := append([]string{noun, verb, "--config", c.Fleet.ClusterFile(), "--meeting", rig.MeetingName}, flags...)
 	if said, err := exec.CommandContext(c.T.Context(), rig.Must(rig.Build())(c.T), args...).CombinedOutput(); err != nil {
 		c.T.Fatalf("%v: %s", err, said)
 	}

@@ -1,7 +1,6 @@
 package pagetest
 
 import (
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,8 +67,15 @@ func TestARecordingHasNothingThatWasKeptFromTheAudience(t *testing.T) {
 	cy.say("Welcome back")
 	rolls()
 	cy.Await(pageMeeting + ".activity.items('caption').map(({ text }) => text).join() === 'Welcome back'")
+
+	t.Log("a second press before the player opens brings no live sound back")
+	cy.Do("void (" + pageMeeting + ".setVolume = (volume) => (window.volume = volume))")
+	cy.Do("[1, 2].forEach(() => button('Watch from the start').click())")
+	cy.Await("visible('#replay-controls').length")
+	cy.settle()
+	cy.Expect(0, "volume")
+	cy.press("Back to live")
 	hana.Do(pageMeeting + ".host.endMeeting()")
-	cy.Await("(await recorded())?.live === false")
 
 	cy.Do(replayHelpers)
 	cy.press("Watch the recording")
@@ -79,10 +85,7 @@ func TestARecordingHasNothingThatWasKeptFromTheAudience(t *testing.T) {
 	for _, name := range []string{"show.webm", "show.mp4"} {
 		path := filepath.Join(t.TempDir(), name)
 		recordingtest.FFmpeg(t, "-version") // or it is skipped
-		command := exec.CommandContext(t.Context(), rig.Must(rig.Build())(t), "recording", "export", "--config", c.Fleet.ClusterFile(), "--meeting", rig.MeetingName, path)
-		if said, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, said)
-		}
+		c.run("recording", "export", path)
 		blues := recordingtest.FFmpeg(t, "-xerror -i %s -an -sn -vf scale=2:2,format=rgb24,extractplanes=b -f rawvideo -", path)
 		if last := blues[len(blues)-1]; slices.Max(blues) < 200 || last > 30 {
 			t.Errorf("%s is at most %d blue, and ends with %d", name, slices.Max(blues), last)
@@ -91,4 +94,10 @@ func TestARecordingHasNothingThatWasKeptFromTheAudience(t *testing.T) {
 			t.Errorf("%s has the captions\n%s", name, text)
 		}
 	}
+
+	t.Log("it is deleted under a player that has all that it needs")
+	c.run("recording", "delete", rig.Eval[string](cy.Tab, "(await recorded()).id"))
+	cy.Await("says('it has been deleted') && !button('Play') && !sound.src")
+	cy.press("Close")
+	cy.Await("!button('Watch the recording')")
 }

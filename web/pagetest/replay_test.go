@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	layout "trunkline/internal/config/cluster"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording"
@@ -89,6 +91,11 @@ func TestARecordingPlaysAndSeeks(t *testing.T) {
 		p.Await("sound.paused && colour() === 'red' && says(%s)", recordingtest.Caption)
 		if chromium {
 			p.Screenshot("replay")
+			p.point("Hide chapters", 0)
+			p.Act(chromedp.KeyEvent(" "))
+			p.Expect(false, "sound.paused")
+			p.Do("sound.pause(), seek(3)")
+			p.press("Show chapters")
 			p.onAPhone()
 			p.Await(fitsItsWidth)
 			p.Screenshot("replay-phone")

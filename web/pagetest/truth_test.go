@@ -180,4 +180,15 @@ func TestASpotlightOutlastsItsCameraAndItsPage(t *testing.T) {
 	hana.Await(pageMeeting + ".sources.size === 2 && " + pageMeeting + ".floorPinned")
 	ada.Await(spotlit)
 	hana.stageMoves("Ada")
+
+	t.Log("but not a move to the audience, and it can be ended while she is away")
+	hana.press("Move to audience: Ada")
+	hana.Await("says('In the audience') && !says('spotlight')")
+	hana.press("Bring on stage: Ada")
+	ada.press("Turn camera on")
+	hana.press("Spotlight: Ada")
+	ada.Await(spotlit)
+	ada.press("Leave the meeting")
+	hana.press("End the spotlight")
+	hana.Await("!says('spotlight')")
 }

@@ -1,5 +1,5 @@
 import { Emitter } from "./async.js";
-import { Posts } from "./posts.js";
+import { Posts, untilDecided } from "./posts.js";
 
 /** @import { Cursor } from "./posts.js" */
 /** @import { Message } from "./protocol.js" */
@@ -64,7 +64,7 @@ export class Activity extends Emitter {
   rules = {};
   /** @type {Map<string, Item>} */
   #items = new Map();
-  /** Whether each that has ever come is deleted. @type {Map<string, boolean>} */
+  /** For each that has ever come, the version by which it was deleted, or zero. @type {Map<string, number>} */
   #deleted = new Map();
   /** The ids from an earlier connection that the present one has not listed yet. @type {Set<string>} */
   #doubted = new Set();
@@ -105,6 +105,11 @@ export class Activity extends Emitter {
     return this.#mine[id] ?? 0;
   }
 
+  /** Whether a host has deleted an item, also one that this person never saw. @param {string} id */
+  isDeleted(id) {
+    return Boolean(this.#deleted.get(id));
+  }
+
   /** Whether the chat has lines before those of `items`. */
   get hasEarlier() {
     return Boolean(this.#earlier);
@@ -119,11 +124,15 @@ export class Activity extends Emitter {
     this.apply({ ...activity, older: true });
   }
 
-  /** Resolves with the item's id, and whether it waits for a host's approval. @param {Draft} draft */
-  async post(draft) {
+  /**
+   * Resolves with the item's id, and whether it waits for a host's approval.
+   * @param {Draft} draft
+   * @param {string} [key] Random. A draft that is posted again with it, as after a reload, makes no second item.
+   */
+  async post(draft, key = randomKey()) {
     /** @type {Request} */
-    const request = { type: "post", key: randomKey(), item: { ...draft, backstage: draft.backstage || this.#rehearses() } };
-    const { item } = await (draft.anonymous ? this.#request(request) : this.#posts.send(request));
+    const request = { type: "post", key, item: { ...draft, backstage: draft.backstage || this.#rehearses() } };
+    const { item } = await (draft.anonymous ? untilDecided((onsend) => this.#request(request, onsend)) : this.#posts.send(request));
     return { id: item?.id ?? "", pending: item?.state === "pending" };
   }
 
@@ -163,9 +172,9 @@ export class Activity extends Emitter {
       this.#earlier = earlier;
       this.#mine = {};
     }
-    for (const item of items.filter(({ id }) => !this.#deleted.get(id))) {
+    for (const item of items.filter(({ id, at }) => !this.isDeleted(id) || at > (this.#deleted.get(id) ?? 0))) {
       this.#items.set(item.id, item);
-      this.#deleted.set(item.id, false);
+      this.#deleted.set(item.id, 0);
       this.#doubted.delete(item.id);
       if (item.participant) this.#read.set(item.participant, Math.max(item.at, this.#read.get(item.participant) ?? 0));
     }
@@ -173,7 +182,7 @@ export class Activity extends Emitter {
       const item = this.#items.get(id);
       if (item) this.#items.set(id, { ...item, votes });
     }
-    for (const id of gone) this.#deleted.set(id, true);
+    for (const id of gone) this.#deleted.set(id, version || Infinity); // after an erasure its id can be posted anew
     for (const id of complete ? [...gone, ...this.#doubted] : gone) this.#items.delete(id);
     Object.assign(this.#mine, mine);
     this.rules = rules ?? this.rules;
@@ -206,4 +215,4 @@ export class Activity extends Emitter {
   }
 }
 
-const randomKey = () => Array.from(crypto.getRandomValues(new Uint32Array(4)), (part) => part.toString(36).padStart(7, "0")).join("");
+export const randomKey = () => Array.from(crypto.getRandomValues(new Uint32Array(4)), (part) => part.toString(36).padStart(7, "0")).join("");

@@ -24,7 +24,7 @@ export class Directory {
   standing = { muted: [] };
   /** @type {{listed: Hand[], count: number}} */
   hands = { listed: [], count: 0 };
-  /** @type {{listed: Person[], full: boolean}} */
+  /** @type {{listed: Person[], full: boolean, spotlight?: boolean}} */
   people = { listed: [], full: false };
 
   #onchange;
@@ -73,7 +73,7 @@ export class Directory {
         this.hands = { listed: message.hands ?? [], count: message.count ?? 0 };
         break;
       case "people":
-        this.people = { listed: message.people ?? [], full: message.full ?? false };
+        this.people = { listed: message.people ?? [], full: message.full ?? false, ...(message.pinned && { spotlight: true }) };
         break;
       case "count":
         this.#counted = message.count ?? 0;

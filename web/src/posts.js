@@ -54,23 +54,20 @@ export class Posts {
   /** @param {Request} post */
   async #settle(post) {
     let sends = 0;
-    for (;;) {
-      for (const earlier of this.#unsaved) void this.#repeat(earlier, post);
-      try {
-        const ack = await this.#request(post, () => sends++);
-        if (ack.item) this.#follow({ after: placeOf(ack.item) });
-        this.#unsaved = [];
-        return ack;
-      } catch (error) {
-        if (!(error instanceof MeetingError)) throw error;
-        if (!isUndecided(error, sends)) {
-          const { after = {}, acked = after } = this.#latest();
-          if (error.item && (error.applied || sends > 1)) this.#follow({ after: placeOf(error.item), acked });
-          if (error.applied) this.#unsaved = [...this.#unsaved, post].slice(0, maxUnsaved);
-          throw error;
-        }
-      }
-      await sleep(repostWait);
+    try {
+      const ack = await untilDecided((onsend) => {
+        for (const earlier of this.#unsaved) void this.#repeat(earlier, post);
+        return this.#request(post, () => (sends = onsend()));
+      });
+      if (ack.item) this.#follow({ after: placeOf(ack.item) });
+      this.#unsaved = [];
+      return ack;
+    } catch (error) {
+      if (!(error instanceof MeetingError)) throw error;
+      const { after = {}, acked = after } = this.#latest();
+      if (error.item && (error.applied || sends > 1)) this.#follow({ after: placeOf(error.item), acked });
+      if (error.applied) this.#unsaved = [...this.#unsaved, post].slice(0, maxUnsaved);
+      throw error;
     }
   }
 
@@ -97,6 +94,20 @@ export class Posts {
   #follow(last) {
     this.#last = last;
     this.#cursor?.write(last);
+  }
+}
+
+/**
+ * Sends a post until its fate is known.
+ * @param {(onsend: () => number) => Promise<Message>} send `onsend` counts the times that it has gone to a relay.
+ */
+export async function untilDecided(send) {
+  for (let sends = 0; ; await sleep(repostWait)) {
+    try {
+      return await send(() => ++sends);
+    } catch (error) {
+      if (!(error instanceof MeetingError && isUndecided(error, sends))) throw error;
+    }
   }
 }
 

@@ -156,3 +156,27 @@ test("a relay that lags announces no line from before the join after its author'
   activity.apply({ items: [by("bo", "second", 101)] });
   assert.deepEqual([fresh, texts(activity)], [["second", "beyond the cut"], ["first", "beyond the cut", "second"]]);
 });
+
+test("an anonymous question that a lost relay may have is sent on with its key", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [orders, first, second] = [new Orders(), home(), home()];
+  orders.turnTo(first);
+  const asked = new Activity((request, onsend) => orders.ask(request, 10_000, onsend), () => false).post({ kind: "question", text: "who?", anonymous: true });
+  orders.turnTo();
+  await settle(t.mock.timers.tick(10_000));
+  orders.turnTo(second);
+  await settle(t.mock.timers.tick(1000));
+  assert.deepEqual(second.sent.map(({ key, after }) => [key, after]), [[first.sent[0].key, undefined]]);
+  second.sent[0].resolve({ item: { id: "a", at: 9 } });
+  assert.equal((await asked).id, "a");
+});
+
+test("a deleted item that is posted anew after an erasure is shown", () => {
+  const activity = new Activity();
+  activity.apply({ begins: true, complete: true, items: [line("a", 1)], version: 1 });
+  activity.apply({ gone: ["a"], version: 5 });
+  activity.apply({ items: [line("a", 1)] });
+  assert.deepEqual(texts(activity), []);
+  activity.apply({ items: [line("a", 9)] });
+  assert.deepEqual(texts(activity), ["a"]);
+});

@@ -1,0 +1,62 @@
+// What somebody has written is in its box, or shown as on its way, until a relay has it. Both outlast a reload.
+
+import { randomKey } from "../src/activity.js";
+import { MeetingError } from "../src/index.js";
+import { element } from "./dom.js";
+import { memory, remember } from "./memory.js";
+
+/** @import { Draft } from "../src/activity.js" */
+/** @import { Meeting } from "../src/index.js" */
+/** @typedef {{key: string, draft: Draft}} Letter Relays take a key and a text only once. */
+/** @typedef {{text: string, key?: string, sending: Letter[]}} Writing `key` is that of a text which has come back, though a relay may have it. */
+
+/** These failures say nothing of an earlier page's try. */
+const undecided = ["disconnected", "unconfirmed", "no_quorum", "rate_limited"];
+
+export class Outbox {
+  node = element("div", { className: "outbox faint" });
+  #meeting;
+  #kind;
+
+  /**
+   * @param {Meeting} meeting
+   * @param {Draft["kind"]} kind
+   */
+  constructor(meeting, kind) {
+    this.#meeting = meeting;
+    this.#kind = kind;
+  }
+
+  /** @returns {Writing} */
+  get kept() {
+    return memory.writing[this.#kind] ?? { text: "", sending: [] };
+  }
+
+  /** @param {Partial<Writing>} change */
+  keep(change) {
+    if (this.#meeting.state === "ended") return; // as when the page is reloaded
+    remember({ writing: { ...memory.writing, [this.#kind]: { ...this.kept, ...change } } });
+  }
+
+  /** Takes a text out of the box. @param {Omit<Draft, "kind">} written @returns {Letter} */
+  seal(written) {
+    const { backstage, held } = this.#meeting;
+    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: written.backstage || (backstage && !held) } };
+    this.keep({ text: "", key: undefined, sending: [...this.kept.sending, letter] });
+    return letter;
+  }
+
+  /** @param {Letter} letter */
+  async send(letter) {
+    const line = this.node.appendChild(element("p", {}, "Sending: ", element("span", { dir: "auto" }, letter.draft.text)));
+    try {
+      return await this.#meeting.activity.post(letter.draft, letter.key);
+    } catch (error) {
+      if (error instanceof MeetingError && !error.applied && undecided.includes(error.reason)) this.keep({ key: letter.key });
+      throw error;
+    } finally {
+      line.remove();
+      this.keep({ sending: this.kept.sending.filter((other) => other !== letter) });
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package pagetest
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/signal/token"
+)
+
+func TestWhatIsWrittenOutlastsAReloadInAnOutage(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, gil := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Gil", token.Audience, "east-1")
+	gil.awaitCopy()
+	gil.press("Questions")
+	gil.tick("Ask anonymously")
+	hana.openTab("Q&A")
+
+	t.Log("the relay takes a question, whose answer never comes, and misses a chat line")
+	gil.Do("((activity, post = activity.post.bind(activity)) => void (activity.post = (...given) => new Promise(() => post(...given).then(() => (window.saved = true), () => {}))))(" + pageMeeting + ".activity)")
+	gil.say("Will there be layoffs?")
+	gil.Await("window.saved")
+	c.Process("east-1").Kill()
+	gil.openTab("Chat")
+	gil.say("Is anybody there?")
+	gil.Await("says('Sending: Is anybody there?')")
+	gil.Screenshot("sending")
+	gil.Act(chromedp.KeyEvent("Half a th"))
+	gil.reload()
+	gil.Await("says('keeps trying')")
+	rig.Must(0, c.Process("east-1").Start())(t)
+	gil.press("Chat")
+	gil.reads("#chat", "Is anybody there?")
+	gil.Await("!document.querySelector('.outbox p') && visible('textarea')[0].value.trim() === 'Half a th'")
+	gil.openTab("Q&A")
+	gil.say("And a rise?")
+	hana.reads("#questions", "And a rise?", "Will there be layoffs?")
+	hana.Expect("Anonymous,Anonymous", "names('#questions').join()")
+
+	t.Log("on small phones")
+	for _, size := range [][2]int64{{640, 340}, {320, 568}} {
+		gil.Act(chromedp.EmulateViewport(size[0], size[1], chromedp.EmulateMobile, chromedp.EmulateTouch))
+		gil.Await("visible('#questions .scroller')[0].clientHeight >= 96")
+		gil.Screenshot("questions-" + map[int64]string{640: "sideways", 320: "small"}[size[0]])
+	}
+}
+
+func TestTheSidePanelSaysWhatIsSo(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, gil := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Gil", token.Audience, "east-1")
+
+	t.Log("a poll that is prepared in an interval")
+	hana.Do(pageMeeting + ".host.goBackstage()")
+	gil.Await("says('We will be right back')")
+	gil.reload()
+	gil.Await("says('We will be right back')")
+	hana.openTab("Polls")
+	hana.tick("New poll")
+	hana.write("#polls input", " ")
+	hana.write("#polls textarea", "Lisbon\nToronto")
+	hana.press("Open the poll")
+	hana.Await("says('Write a question.') && says('Only the stage sees')")
+	hana.write("#polls input", "Where?")
+	hana.press("Open the poll")
+	hana.Await("says('stage only')")
+	hana.press("Go live")
+	hana.press("Open for everybody")
+	gil.press("Polls")
+	gil.reads("#polls", "Where?")
+	hana.Await("!button('Open for everybody')")
+	hana.Screenshot("poll-published")
+
+	t.Log("a question that is deleted unseen, and a rule that is lifted")
+	hana.Do(pageMeeting + ".activity.setRules({ approval: true, slow_seconds: 120 })")
+	gil.openTab("Q&A")
+	gil.say("Why?")
+	gil.Await("says('gone to the hosts')")
+	hana.openTab("Q&A")
+	hana.press("Delete this question")
+	hana.press("Delete")
+	gil.Await("!says('gone to the hosts')")
+	gil.openTab("Chat")
+	gil.say("One")
+	gil.say("Two")
+	gil.Await("says('slowed the chat')")
+	hana.Do(pageMeeting + ".activity.setRules({})")
+	gil.Await("!says('slowed the chat') && visible('textarea')[0].value === 'Two'")
+
+	t.Log("a host writes captions, and changes their region")
+	hana.press("Write captions")
+	hana.write("#caption-desk input", "en")
+	hana.say("Good morning")
+	gil.press("Settings")
+	gil.Await("says('Language of captions')")
+	gil.fill("[name=caption-language]", "en")
+	gil.press("Done")
+	gil.noteTexts("caption-lines")
+	hana.write("#caption-desk input", "en-US")
+	hana.say("Howdy")
+	gil.Await("noted.join().includes('Howdy')")
+
+	t.Log("somebody who was found leaves")
+	hana.openTab("People")
+	hana.typeIn("#find", "gil")
+	hana.Await("says('In the audience') && says('1 found')")
+	gil.press("Leave the meeting")
+	hana.Await("!says('In the audience') && says('Nobody of that name')")
+}
