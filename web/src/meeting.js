@@ -80,7 +80,7 @@ export class Meeting extends Emitter {
   constructor({ relays, token, slots = 10, voices = 3, codec = "VP8", backstageMark, activity = true, resume }) {
     super();
     this.#directory.standing.backstage = backstageMark;
-    this.#mostTiles = slots + voices;
+    this.#mostTiles = slots > 0 ? slots + voices : Infinity; // with no slot, a refusal costs no picture
     this.#tokens = new Tokens(token);
     this.#relays = new Relays(relays, slots + voices === 0);
     this.#session = new Session(this.#relays, this.#tokens, {

@@ -66,7 +66,7 @@ export class Posts {
       if (!(error instanceof MeetingError)) throw error;
       const { after = {}, acked = after } = this.#latest();
       if (error.item && (error.applied || sends > 1)) this.#follow({ after: placeOf(error.item), acked });
-      if (error.applied) this.#unsaved = [...this.#unsaved, post].slice(0, maxUnsaved);
+      if (error.applied) this.#unsaved = [...this.#unsaved, { ...post, version: error.item?.at }].slice(0, maxUnsaved); // by that date an erasure covers its repeats
       throw error;
     }
   }

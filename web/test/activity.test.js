@@ -84,6 +84,7 @@ test("each post of a burst names the last that was taken, and an unsaved one goe
   await reply(first, "rate_limited");
   await reply(first, "no_quorum", true);
   assert.deepEqual(posts(first), ["a", "b after a", "c after a", "c after a", "d after c"]);
+  assert.deepEqual(first.sent.map(({ version }) => version), [undefined, undefined, undefined, 1, undefined]);
 });
 
 for (const reason of ["no_quorum", "rate_limited", "forbidden"]) {
