@@ -84,7 +84,7 @@ export class Meeting extends Emitter {
     this.#tokens = new Tokens(token);
     this.#relays = new Relays(relays, slots + voices === 0);
     this.#session = new Session(this.#relays, this.#tokens, {
-      shape: () => ({ slots, voices, codec, sends: this.role !== "audience" }),
+      shape: () => ({ slots, voices, codec, sends: this.role !== "audience" || slots + voices === 0 }), // an offer needs a section
       backstage: () => this.#directory.standing.backstage,
       tracks: this.#tracks,
       follows: activity,
