@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -90,6 +91,18 @@ func TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne(t *testing.T) {
 
 func TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne(t *testing.T) {
 	virtual(t, func(w *world) { readmitLate(w, nil, nil) })
+}
+
+func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatDoesNotShow(t *testing.T) {
+	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) {
+		virtual(t, func(w *world) {
+			proxy := relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(must(url.Parse(w.HTTP("east-1")))) }})
+			w.connect("east-1")(removeBo, http.StatusNoContent)
+			time.Sleep(time.Second)
+			w.change(proxy, "POST", boPath+"/readmit", 0)
+			w.wantBoRemoved()
+		})
+	})
 }
 
 func TestARulingWhoseCallerHasHungUpIsNotMade(t *testing.T) {

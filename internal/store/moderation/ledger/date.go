@@ -103,12 +103,12 @@ func (n *Node) SteadyDate(now mono.Time) Date {
 	return min(low, n.table.proven.dateAt(now))
 }
 
-// prove follows a date that keeps pace with running time, or has been apart from that for provingSpan.
+// prove follows a date that is not ahead of running time, or has been for provingSpan.
 func (n *Node) prove(now mono.Time, date Date) {
 	if n.table.proven.date == 0 {
 		n.table.proven = clock{n.believed(now), now}
 	}
-	if expected := n.table.proven.dateAt(now); max(date, expected)-min(date, expected) <= clockSlack || now.Sub(n.table.proven.at) > provingSpan {
+	if date <= n.table.proven.dateAt(now)+clockSlack || now.Sub(n.table.proven.at) > provingSpan {
 		n.table.proven = clock{date, now}
 	}
 }

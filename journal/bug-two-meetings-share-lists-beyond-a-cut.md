@@ -1,0 +1,10 @@
+# Beyond a cut, two meetings of one name can share their lists
+
+**Open.** It is what [the fix for misplaced posts](bug-posts-go-to-an-ended-meeting.md) leaves, for tokens that name no generation.
+
+| Shows | Cause | Test |
+|---|---|---|
+| Until the heal, the next meeting's people read the ended one's lists. | Their token looks like a latecomer's, who is owed those lists. | `TestATokenWithNoGenerationOpensNoEarlierListBeyondACut` |
+| If its author's relay stops before the heal, an anonymous question stays in the ended meeting's export. | Only that relay knew when its author entered. On a disk the date would name them. | `TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone` |
+
+**Not built.** Hiding the history from every latecomer while two relays are out of reach: two dead relays would then empty the lists of most of an audience. Moving anonymous questions by their own dates: the ended meeting's would leak into the next.
