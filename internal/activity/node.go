@@ -38,12 +38,12 @@ const (
 
 // The first byte of a datagram. An unknown kind is ignored.
 const (
-	kindStream    = iota
-	kindWrite     // a topic, a number, and a record that the receiver is to commit
-	kindWritten   // that topic and number
-	kindReactions // counts
-	kindAskHeld   // a topic, a cursor in the sender's stream, and its boot
-	kindHeld      // that topic and cursor
+	kindStream      = iota
+	kindWrite       // a topic, a number, and a record that the receiver is to commit
+	kindWritten     // that topic and number
+	kindReactions   // counts
+	kindRound       // a topic, a number, and the sender's boot and cursor
+	kindRoundAnswer // the same
 )
 
 // Config is what a Node needs. Its functions must not call back.
@@ -117,10 +117,10 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveWrite(from, &r)
 	case kindWritten:
 		n.receiveWritten(&r)
-	case kindAskHeld:
-		n.receiveAskHeld(from, &r)
-	case kindHeld:
-		n.receiveHeld(from, &r)
+	case kindRound:
+		n.receiveRound(from, &r)
+	case kindRoundAnswer:
+		n.receiveRoundAnswer(from, &r)
 	case kindReactions:
 		n.receiveReactions(from, &r)
 	}

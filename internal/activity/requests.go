@@ -114,7 +114,7 @@ func (r *room) serveWaiting() mono.Time {
 	r.waiting = slices.DeleteFunc(r.waiting, r.try)
 	next := mono.Never
 	for _, q := range r.waiting {
-		next = min(next, q.due)
+		next = min(next, cmp.Or(r.askRound(q), q.due))
 	}
 	return next
 }
@@ -221,6 +221,9 @@ func (r *room) history(q *request) *refusal {
 }
 
 func (r *room) export(q *request) *refusal {
+	if !r.hasAll(q) {
+		return refusedBehind
+	}
 	r.board.Show(r.node.overdue, math.MaxInt)
 	q.ack.Activity = new(r.board.All())
 	q.ack.Activity.Items = r.withoutLater(q.ack.Activity.Items)

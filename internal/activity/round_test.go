@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -26,4 +27,19 @@ func TestAClosingAndRulesHoldInEveryRegionOnceAcknowledged(t *testing.T) {
 
 func TestAClosedPollTakesNoVoteBeyondACut(t *testing.T) {
 	known.Bug(t, "bug-a-cut-off-relay-misses-a-hosts-decision", `vote gets ""`, func(t *testing.T) { closeAndVoteFarAway(t, betweenRegions) })
+}
+
+func TestAnExportHasWhatAnyRelayInReachHasAcknowledged(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3, 3)
+	far := w.hosts[7].open("bo", protocol.Audience)
+	w.hosts[1].exported()
+	for i, apart := range []func(a, b *host) bool{never, betweenRegions} {
+		w.apart = apart
+		w.run(5 * time.Second)
+		far.expect("", chat(strconv.Itoa(i)))
+		w.apart = never
+		if got := w.hosts[1].exported(); got != i+1 {
+			t.Errorf("it has %d lines of %d", got, i+1)
+		}
+	}
 }
