@@ -32,7 +32,7 @@ type leader struct {
 	// Since when each relay has been out of reach, each member has had its stage, and each voter has been one.
 	absent, seated map[cluster.RelayID]mono.Time
 	staged         map[Member]mono.Time
-	failed         map[cluster.RelayID]bool // as a voter
+	failed         map[cluster.RelayID]mono.Time // until when one that fell silent is made no voter
 	busy           bool
 }
 
@@ -70,7 +70,7 @@ func (n *Node) lead(now mono.Time) {
 		return
 	}
 	if n.leader == nil {
-		n.leader = &leader{requests: map[string]pending{}, failed: map[cluster.RelayID]bool{}}
+		n.leader = &leader{requests: map[string]pending{}, failed: map[cluster.RelayID]mono.Time{}}
 	}
 	l := n.leader
 	var absent []cluster.RelayID

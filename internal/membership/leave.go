@@ -92,11 +92,14 @@ func (n *Node) handOver(now mono.Time) bool {
 		return true
 	}
 	holding := d.Holding()
-	if len(holding) == 0 {
-		if slices.Contains(n.log.Snapshot().Voters, n.id) {
-			return true
-		}
+	switch {
+	case len(holding) > 0:
+	case !slices.Contains(n.log.Snapshot().Voters, n.id):
 		d.boot, holding = d.HandOnSessions(), []string{"sessions"}
+	case n.log.Leader() != 0 && n.reachesMostVoters(): // to give up could cost the log its majority
+		holding = []string{"its vote"}
+	default:
+		return true
 	}
 	d.movedAt = now
 	if now >= d.reportAt {

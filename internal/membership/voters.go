@@ -40,7 +40,7 @@ func (n *Node) tendVoters(now mono.Time, layout *cluster.Layout) {
 	for _, id := range voters {
 		heard := n.log.HeardAt(id)
 		if id != n.id && now.Sub(max(heard, l.seated[id])) >= replaceAfter {
-			l.failed[id] = n.reaches(id)
+			l.failed[id] = now.Add(replaceAfter)
 			n.log.SetVoter(now, id, false)
 			return
 		}
@@ -50,7 +50,7 @@ func (n *Node) tendVoters(now mono.Time, layout *cluster.Layout) {
 		if !n.reaches(relay.ID) {
 			delete(l.failed, relay.ID) // it may come back mended
 		}
-		return !n.reaches(relay.ID) || l.failed[relay.ID]
+		return !n.reaches(relay.ID) || now < l.failed[relay.ID]
 	})
 	if unsure || len(able) == 0 {
 		return

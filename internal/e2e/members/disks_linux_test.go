@@ -108,3 +108,17 @@ func TestAFullDiskIsNotMadeAVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatOnceFellSilentTakesOverFromThoseThatLeave(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t)
+		mend := p.fill("east-3")
+		p.up("east-4")
+		time.Sleep(time.Minute)
+		mend()
+		p.awaitWhole("east-3", 4)
+		p.terminate("east-1", "east-2", "east-4")
+		p.awaitWhole("east-3", 1)
+		p.up("east-5")
+	})
+}
