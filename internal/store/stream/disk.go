@@ -71,7 +71,7 @@ func (n *Node) save(now mono.Time) mono.Time {
 	if snapshot {
 		d.size, d.unsaved = 0, ordered.Map[ID, *localCopy]{}
 		for e := n.changes.Back(); e != nil; e = e.Prev() {
-			if r := copyIn(e); r.end > r.first {
+			if r := copyIn(e); r.end > r.first || n.config.Scrub && r.first > 0 { // so that no old disk undoes the trim
 				r.saved = 0
 				d.unsaved.Set(r.id, r)
 			}

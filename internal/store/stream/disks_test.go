@@ -122,3 +122,28 @@ func TestANewDiskHasCaughtUpOnlyOnceItHasSyncedAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAScrubbedStreamStaysTrimmedThroughRestarts(t *testing.T) {
+	w := meshOf(3)
+	away := w.hosts[2]
+	away.write("m", 3)
+	id := away.stream("m")
+	w.run(5 * time.Second)
+	away.node = nil
+	for _, h := range w.hosts[:2] {
+		h.node.config.Scrub = true
+	}
+	w.hosts[0].node.Trim(id, w.hosts[0].node.Heads("m")[0].End)
+	w.relink(never)
+	w.run(5 * time.Second)
+	for _, h := range w.hosts {
+		h.start()
+	}
+	w.relink(never)
+	w.run(5 * time.Second)
+	for _, h := range w.hosts {
+		if records := h.read("m")[id]; len(records) > 0 {
+			t.Errorf("relay %d has %d erased records again", h.ID, len(records))
+		}
+	}
+}
