@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 
@@ -65,6 +66,7 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if len(layout.Nearest(0)) < len(layout.Regions) {
 		report += "warning: trunks do not connect all regions, so a meeting cannot span them all\n"
 	}
+	report += certificateWarnings(cluster)
 	advice, err := udp.BufferAdvice()
 	if err != nil {
 		return err
@@ -77,4 +79,18 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	return checkPeers(ctx, cluster, stdout)
+}
+
+// certificateWarnings are no errors, since a machine needs only its own relays' files.
+func certificateWarnings(cluster *config.Cluster) (warnings string) {
+	tried := map[config.TLS]bool{}
+	for _, relay := range cluster.Relays {
+		if files := relay.HTTP.TLS; files.CertFile != "" && !tried[files] {
+			tried[files] = true
+			if _, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile); err != nil {
+				warnings += fmt.Sprintf("warning: %s cannot start on this machine, for want of its certificate: %v\n", relay.Name, err)
+			}
+		}
+	}
+	return warnings
 }

@@ -75,7 +75,7 @@ func (r *Relay) unready() string {
 	case r.stopping.Load():
 		return string(protocol.Draining)
 	case r.members.View().Stage != cluster.Active:
-		return joiningTrouble
+		return joiningTrouble + r.advice()
 	case logs.Full(r.log):
 		return "its log cannot be written"
 	case uncertified != nil:
@@ -83,7 +83,7 @@ func (r *Relay) unready() string {
 	case !isClosed(r.backbone.Load().Ready()):
 		return "connecting to other relays"
 	case !r.sessions.CanSave():
-		return "most of the relays that save its sessions are out of reach, or their disks fail"
+		return "most of the relays that save its sessions are out of reach, or their disks fail" + r.advice()
 	}
 	if why := r.stores.Unready(); why != "" {
 		return why + r.advice()

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"trunkline/internal/config"
-	"trunkline/internal/config/certs"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
@@ -96,11 +95,10 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 		return nil, err
 	}
 	if self.HTTP.TLS.On() {
-		secure, err := certs.Listen(listener, self, r.log)
-		if err != nil {
+		if err := r.listenSecurely(self, listener); err != nil {
 			return nil, errors.Join(err, listener.Close())
 		}
-		listener = secure
+		listener = r.secure.Listener
 	}
 	mux := http.NewServeMux()
 	r.registerMembers(mux)

@@ -32,13 +32,21 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 	if !self.HTTP.TLS.On() {
 		return listener, nil
 	}
-	secure, err := certs.Listen(listener, self, r.log)
-	r.secure = secure
-	if err != nil || self.TURN() == "" {
-		return secure, err
+	if err := r.listenSecurely(self, listener); err != nil || self.TURN() == "" {
+		return r.secure, err
 	}
 	addresses := func() []netip.AddrPort { return r.whereabouts.Load().answerer.UDP }
-	return r.turn.Share(secure, max(maxSilent, leastLobby), turnserver.Media{Addresses: addresses, Serve: r.shards.ServeStream}), nil
+	return r.turn.Share(r.secure, max(maxSilent, leastLobby), turnserver.Media{Addresses: addresses, Serve: r.shards.ServeStream}), nil
+}
+
+// listenSecurely sets r.secure. A relay that has waited to join has one already, whose order of a certificate may be under way.
+func (r *Relay) listenSecurely(self config.Relay, listener net.Listener) (err error) {
+	if r.secure == nil {
+		r.secure, err = certs.Listen(listener, self, r.log)
+	} else {
+		r.secure.MoveTo(listener)
+	}
+	return err
 }
 
 func (r *Relay) uncertified() error {

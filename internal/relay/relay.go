@@ -387,6 +387,8 @@ func (r *Relay) stopParts() (err error) {
 	if r.server != nil {
 		_ = r.doors.Close() // the server may have begun to, so the port is free only once that has returned
 		r.serving.Wait()
+	} else if r.secure != nil {
+		_ = r.secure.Close() // only its attempts to get a certificate are left
 	}
 	if cache := r.replay.Load(); cache != nil {
 		cache.Close()

@@ -26,6 +26,7 @@ type Listener struct {
 	// current returns the certificate that a client would be given at once, or nil.
 	current func() *tls.Certificate
 	stop    context.CancelFunc
+	served  *tls.Config
 	host    string // that clients verify; empty if a proxy may stand between
 }
 
@@ -33,7 +34,7 @@ type Listener struct {
 // authority connects to it.
 func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener, error) {
 	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
-	l := &Listener{Listener: tls.NewListener(inner, served), stop: func() {}}
+	l := &Listener{Listener: tls.NewListener(inner, served), served: served, stop: func() {}}
 	if relay.HTTP.Direct() {
 		l.host = relay.HTTP.Host()
 	}
@@ -50,6 +51,9 @@ func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener
 	l.current = f.get
 	return l, nil
 }
+
+// MoveTo serves on another listener, with the same certificate and the same attempts to get one.
+func (l *Listener) MoveTo(inner net.Listener) { l.Listener = tls.NewListener(inner, l.served) }
 
 // Uncertified says why a client that connects now would get no valid certificate at once, or is nil.
 func (l *Listener) Uncertified() error { return check(l.current(), l.host) }
