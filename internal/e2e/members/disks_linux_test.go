@@ -122,3 +122,19 @@ func TestAVoterThatOnceFellSilentTakesOverFromThoseThatLeave(t *testing.T) {
 		p.up("east-5")
 	})
 }
+
+func TestARelayWhoseOwnDiskIsFullLeaves(t *testing.T) {
+	for _, name := range founders {
+		relaytest.Run(t, name, func(t *testing.T) {
+			p := install(t)
+			p.fill(name)
+			p.write(name, "another", 4)
+			p.terminate(name)
+			p.wipe(name)
+			stays := founders[(slices.Index(founders, name)+1)%len(founders)]
+			p.awaitWhole(stays, 2)
+			p.up(name)
+			p.read(name, "another", 4)
+		})
+	}
+}
