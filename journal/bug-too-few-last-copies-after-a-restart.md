@@ -48,7 +48,7 @@ Boots are odd. A copy that does not count states its boot less one, which that r
 It found two more causes. A void copy counted, and so replaced the good ones. And a rejoined relay that was in doubt did not count as heard.
 
 Its first version allowed a rejoin with an empty disk beside another bad disk. That lost a session in 10 of 800 seeds, all in cells of three: the two void the record, as when most of any cell lose their disks.
-A relay could take its last copies back as its log. We did not build that: after two such returns, a majority could be rolled back. Those seeds are now checked only for older views, and [the loss is open](bug-an-empty-rejoin-counts-as-a-lost-disk.md).
+A relay could take its last copies back as its log. We did not build that: after two such returns, a majority could be rolled back. Those seeds had [another fix](bug-an-empty-rejoin-counts-as-a-lost-disk.md).
 In one more seed a client missed the token of a move across a cut. It would restate its view, so the test's clients now always have their latest token.
 
 Planted faults that let a doubtful copy count passed 90 random seeds, so `unrecovered_test.go` has a case for each.

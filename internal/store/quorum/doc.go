@@ -31,10 +31,12 @@
 //
 //  1. A counter that orders changes, and 256 ended bits. Bit N, lowest first, is for the key that has N as its first byte,
 //     and then the note's first 15. With its last bit flipped, that key says that a record was copied in an outage. With an
-//     incarnation XORed into bytes 8 to 11, it says that a later incarnation is in use.
+//     incarnation XORed into bytes 8 to 11, it says that a later incarnation is in use; with the last bit but one flipped
+//     as well, that this incarnation made the copy.
 //  2. The age before which records may have been forgotten. Without this note, that is the frame's age.
 //  3. Relay ids:32 whose records this log has had in full.
 //  4. Those of them that it has on the word of others.
 //  5. The last copy of a member that has left, whose id is the cell's epoch: its boot:32, and the record with no value.
+//     With a boot of zero, it is what a member had when the record was lost.
 //  6. That copy's value.
 package quorum

@@ -51,7 +51,7 @@ func (pr *proposer) onLastCopy(now mono.Time, from *header, m *message) {
 	}
 	c, last := h.claim, &lastCopy{*m.record(), m.sources[0], uint32(m.digest)}
 	member := slices.Index(h.cell.Members(), last.member)
-	if member < 0 || !pr.roster.namesMakerOf(last) {
+	if member < 0 || !pr.roster.isCurrent(last) {
 		return
 	}
 	if last.promised.counter > h.entry.epoch.counter {
@@ -134,6 +134,6 @@ func (pr *proposer) mayInherit(h *Holder) bool {
 	logs := counting | kept | found.logged
 	recovers := bits.OnesCount8(logs) >= h.cell.Witnesses() && bits.OnesCount8(logs|c.heard|found.copies) > h.cell.mergeSources()
 	enough := found.copies != 0 && (bits.OnesCount8(counting) >= h.cell.majority() || recovers)
-	outdated := pr.endings.retired(h) || pr.endings.keys.has(outdatedKey(h.key, found.best.epoch.counter))
+	outdated := pr.endings.retiredFor(h, &found.best) || pr.endings.keys.has(outdatedKey(h.key, found.best.epoch.counter))
 	return enough && c.rival == (epoch{}) && !outdated && 2*len(pr.roster.absent) < len(pr.config.Layout.Relays())
 }

@@ -16,6 +16,9 @@ type lastCopy struct {
 	stamp uint32
 }
 
+// voidedStamp marks what a member that stays was sure of when its record became void. It takes no later write either.
+const voidedStamp = 0
+
 func (c *lastCopy) boot() uint32 { return c.stamp | 1 }
 
 func (c *lastCopy) counts() bool { return c.stamp == c.boot() }
@@ -30,9 +33,9 @@ func (c *lastCopy) message(kind kind) message {
 	return m
 }
 
-// namesMakerOf reports whether the layout names the process that made a copy.
-func (r *roster) namesMakerOf(c *lastCopy) bool {
-	return r.config.Layout.Departed[c.member] == c.boot()
+// isCurrent reports whether a copy is its member's last. That of a leaver is while the layout names the process that made it.
+func (r *roster) isCurrent(c *lastCopy) bool {
+	return c.stamp == voidedStamp || r.config.Layout.Departed[c.member] == c.boot()
 }
 
 // lastCopies are those that this relay keeps as an heir.
@@ -47,7 +50,7 @@ func (l *lastCopies) current(key Key) []*lastCopy {
 	if held == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(*held), func(c *lastCopy) bool { return !l.roster.namesMakerOf(c) })
+	return slices.DeleteFunc(slices.Clone(*held), func(c *lastCopy) bool { return !l.roster.isCurrent(c) })
 }
 
 func (l *lastCopies) onSeek(p *peer, m *message) {
@@ -74,6 +77,20 @@ func (l *lastCopies) keep(last *lastCopy) bool {
 		return false
 	}
 	return true
+}
+
+// keepVoided saves this member's copy of a record that is about to be void. One of those that have lost theirs may
+// have left before, and then its last copy and this one can still show the last write.
+func (l *lastCopies) keepVoided(rep *replica) {
+	self := l.config.Self
+	if rep.doubt != nil || rep.cell.count(l.roster.departed) == 0 || l.roster.departed(self) && rep.entry.blank() {
+		return
+	}
+	last := &lastCopy{rep.record, self, voidedStamp}
+	last.entry.value.Data = slices.Clone(last.entry.value.Data)
+	if l.keep(last) {
+		l.disk.lastCopies = append(l.disk.lastCopies, last)
+	}
 }
 
 func (l *lastCopies) all() (all []*lastCopy) {

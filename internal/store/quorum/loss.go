@@ -172,24 +172,35 @@ func (a *acceptor) onCopy(now mono.Time, p *peer, m *message) {
 
 // resolveAll ends the doubts that can be ended.
 func (a *acceptor) resolveAll(now mono.Time) {
-	inDoubt := map[cluster.RelayID]bool{}
+	inDoubt, unmarked := map[cluster.RelayID]bool{}, false
 	a.doubts = false
 	for rep := range a.replica.all() {
 		a.resolve(now, rep)
-		if rep.doubt != nil {
-			a.doubts = a.doubts || a.canBeVouchedFor(rep)
-			for _, member := range rep.cell.Members() {
+		if rep.doubt == nil {
+			continue
+		}
+		a.doubts = a.doubts || a.canBeVouchedFor(rep)
+		marked := rep.cell.count(a.marksDoubt) > 0
+		unmarked = unmarked || !marked
+		for _, member := range rep.cell.Members() {
+			if !marked || a.marksDoubt(member) {
 				inDoubt[member] = true
 			}
 		}
 	}
 	a.doubting = len(inDoubt) > 0
-	if a.partial && !a.doubting && !slices.ContainsFunc(a.cells, a.lacksVouchers) {
+	if a.partial && !unmarked && !a.doubts && !slices.ContainsFunc(a.cells, a.lacksVouchers) {
 		a.partial, a.disk.compact = false, true
 	}
 	if !a.partial {
 		a.addSources(inDoubt)
 	}
+}
+
+// marksDoubt reports whether a member has left the file, and is no source. That keeps its cells in doubt through
+// restarts, so this relay need not stay partial for them, and count as a lost disk in all others.
+func (a *acceptor) marksDoubt(member cluster.RelayID) bool {
+	return !a.roster.stays(member) && !a.sources[member]
 }
 
 func (a *acceptor) lacksVouchers(cell Cell) bool {

@@ -232,6 +232,9 @@ func (a *acceptor) storeIn(now mono.Time, rep *replica, news *record) *replica {
 		a.replica.insert(news.key, rep)
 		a.join(now, &news.cell)
 	}
+	if news.entry.void() && !rep.entry.void() {
+		a.lastCopies.keepVoided(rep)
+	}
 	if rep.entry.void() != news.entry.void() {
 		news = rep.meetVoid(news)
 	}

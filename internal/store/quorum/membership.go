@@ -55,7 +55,7 @@ func (pr *proposer) ShouldMove(now mono.Time) func(*Holder) bool {
 		if _, judged := outgrown[h.cell]; !judged {
 			outgrown[h.cell] = pr.outgrown(&h.cell)
 		}
-		return h.lost || outgrown[h.cell] || pr.acceptor.canSave && (pr.stranded(now, h) || pr.endings.retired(h))
+		return h.lost || outgrown[h.cell] || pr.acceptor.canSave && (pr.stranded(now, h) && !h.mayBeGivenUp() || pr.endings.retired(h))
 	}
 }
 
@@ -136,12 +136,14 @@ func (pr *proposer) handOverIfSafe(now mono.Time, h *Holder) {
 	awaited := func(member cluster.RelayID) bool {
 		return !pr.gone(now, member) && (pr.roster.present(member) || !h.unsaved())
 	}
-	if h.successor == nil || pr.exposed(h, awaited) || pr.leavesLastCopies(h) && !pr.retire(now, h) {
+	if h.successor == nil || pr.exposed(h, awaited) || pr.leavesLastCopies(h) && !pr.retireEverywhere(now, h) {
 		return
 	}
 	if pr.exposed(h, pr.roster.stays) {
 		h.heir = h.successor
-		pr.endings.setBit(retiredKey(h.key))
+		if h.awaited() && !pr.retireInNewCell(now, h) {
+			return
+		}
 	}
 	pr.release(h, ErrEnded)
 	for len(h.operations) > 0 {
@@ -169,9 +171,16 @@ func (pr *proposer) release(h *Holder, why error) {
 	if !errors.Is(why, ErrEnded) {
 		pr.close(successor, why)
 	} else if successor.closed == nil {
-		h.moved()
+		h.tellMoved()
 		pr.supersedeEarlier(successor)
 		pr.timer.driveBy(0)
+	}
+}
+
+func (h *Holder) tellMoved() {
+	if moved := h.moved; moved != nil {
+		h.moved = nil
+		moved()
 	}
 }
 

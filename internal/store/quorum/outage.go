@@ -95,6 +95,9 @@ func (pr *proposer) stranded(now mono.Time, h *Holder) bool {
 	return gone >= h.cell.Witnesses() || gone > 0 && stuck || h.unsaved() && !pr.roster.mostPresent(&h.cell) && pr.acceptor.Cell() != h.cell
 }
 
+// mayBeGivenUp reports whether the holder's client may be with a rival that has its counter. See contest.go.
+func (h *Holder) mayBeGivenUp() bool { return !h.inUse && h.incarnation > 1 }
+
 // retiredKey is the one whose ended bit says that a record has been copied behind its cell's back.
 func retiredKey(key Key) Key {
 	key[len(key)-1] ^= 1
@@ -102,3 +105,29 @@ func retiredKey(key Key) Key {
 }
 
 func (e *endings) retired(h *Holder) bool { return e.keys.has(retiredKey(h.key)) }
+
+// retirerKey is the one whose ended bit says that a holder with this counter has done so.
+func retirerKey(key Key, counter uint32) Key {
+	key[len(key)-1] ^= 2
+	return supersededKey(key, counter)
+}
+
+func (e *endings) setRetired(key Key, by epoch) {
+	e.setBit(retiredKey(key))
+	e.setBit(retirerKey(key, by.counter)) // the newest is told first
+}
+
+// retiredFor reports whether a retirement voids what a claim has found. It does not if both that write and the claim's
+// token come from later holders than the last that retired the record: that one had lost its client, and could not know.
+func (e *endings) retiredFor(h *Holder, found *entry) bool {
+	if !e.retired(h) {
+		return false
+	}
+	own := h.entry.epoch.counter
+	for by := own + maxSuperseded; by > 0 && by+maxSuperseded > own; by-- {
+		if e.keys.has(retirerKey(h.key, by)) {
+			return by >= min(found.epoch.counter, own-1)
+		}
+	}
+	return true
+}

@@ -11,7 +11,7 @@ import (
 //     Each also writes the way to the new key into its copies, for a client that misses its new token.
 //   - A holder that writes under the old key, since enough members stay or are back, sets a bit for the epoch that it found.
 
-// retirement is the progress of the first.
+// retirement is the progress of telling others the retired bit.
 type retirement struct {
 	began   mono.Time
 	retries map[cluster.RelayID]retry
@@ -24,15 +24,32 @@ func (pr *proposer) leavesLastCopies(h *Holder) bool {
 	return h.cell.count(pr.roster.departed) > 0 && (h.lost || pr.exposed(h, heard))
 }
 
-// retire reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.
-func (pr *proposer) retire(now mono.Time, h *Holder) bool {
+// retireEverywhere reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.
+func (pr *proposer) retireEverywhere(now mono.Time, h *Holder) bool {
+	return pr.retire(now, h, func(cluster.RelayID) bool { return true }) || now.Sub(h.retirement.began) >= giveUpAfter
+}
+
+// retireInNewCell reports whether the bit is as safe as the writes that the holder's successor will acknowledge.
+func (pr *proposer) retireInNewCell(now mono.Time, h *Holder) bool {
+	if !h.entry.ended {
+		return false // the message carries the tombstone
+	}
+	cell := &h.successor.cell
+	pr.retire(now, h, cell.has)
+	h.tellMoved() // the former key is of no more use
+	told := cell.count(func(member cluster.RelayID) bool { return h.retirement.told[member] })
+	return told >= cell.majority() || !pr.roster.mostPresent(cell) && pr.retireEverywhere(now, h)
+}
+
+// retire tells those of some relays that are present, and reports whether they all have answered.
+func (pr *proposer) retire(now mono.Time, h *Holder, among func(cluster.RelayID) bool) bool {
 	if h.retirement == nil {
 		h.retirement = &retirement{now, map[cluster.RelayID]retry{}, map[cluster.RelayID]bool{}}
-		pr.endings.setBit(retiredKey(h.key))
+		pr.endings.setRetired(h.key, h.entry.epoch)
 	}
 	all := true
 	for _, relay := range pr.config.Layout.Relays() {
-		if h.retirement.told[relay.ID] || !pr.roster.present(relay.ID) {
+		if !among(relay.ID) || h.retirement.told[relay.ID] || !pr.roster.present(relay.ID) {
 			continue
 		}
 		p, again := pr.peers.get(now, relay.ID), h.retirement.retries[relay.ID]
@@ -42,11 +59,11 @@ func (pr *proposer) retire(now mono.Time, h *Holder) bool {
 		all, h.retirement.retries[relay.ID] = false, again
 		pr.timer.driveBy(again.next(p))
 	}
-	return all || now.Sub(h.retirement.began) >= giveUpAfter
+	return all
 }
 
 func (a *acceptor) onRetire(now mono.Time, p *peer, m *message) {
-	a.endings.setBit(retiredKey(m.key))
+	a.endings.setRetired(m.key, m.entry.epoch)
 	m.entry.expires = 0
 	for _, last := range a.lastCopies.current(m.key) {
 		if m.entry.newerThan(&last.entry) {

@@ -48,7 +48,7 @@ func (c *claim) dormant() bool {
 // judge acts on what a majority has shown, as the table has it.
 func (pr *proposer) judge(now mono.Time, h *Holder) {
 	c := h.claim
-	found := (c.best.liveAt(c.age) || c.dormant() && h.attended()) && !pr.endings.retired(h)
+	found := (c.best.liveAt(c.age) || c.dormant() && h.attended()) && !pr.endings.retiredFor(h, &c.best)
 	c.postponed = false
 	switch {
 	case c.best.final():

@@ -195,18 +195,31 @@ func forEachChurn(t *testing.T, test func(t *testing.T, seed uint64)) {
 	}
 }
 
-// Each seed has a bad disk or rejoins with empty ones. For both, see journal/bug-an-empty-rejoin-counts-as-a-lost-disk.md.
 func TestNoSessionIsLostToLeavesRejoinsCutsPowerCutsAndOneBadDisk(t *testing.T) {
 	t.Parallel()
 	forEachChurn(t, func(t *testing.T, seed uint64) {
-		c := playChurn(t, seed, []faults{{badDisks: 1}, {badDisks: 1, rollsBack: true}, {emptyRejoins: true}}[seed%3])
-		for i, client := range c.clients {
-			home := c.any()
-			if _, err := c.resumeOn(home, client); err != nil && (!client.ending || !errors.Is(err, ErrEnded)) {
-				t.Fatalf("client %d on %d: %v", i, home.ID, err)
-			}
+		playChurn(t, seed, []faults{{badDisks: 1}, {badDisks: 1, rollsBack: true}, {emptyRejoins: true}}[seed%3]).wantAllSessions()
+	})
+}
+
+func TestNoSessionIsLostToEmptyRejoinsBesideOneBadDisk(t *testing.T) {
+	t.Parallel()
+	forEachChurn(t, func(t *testing.T, seed uint64) {
+		for _, rollsBack := range []bool{false, true} {
+			t.Run(fmt.Sprint("rollback=", rollsBack), func(t *testing.T) {
+				playChurn(t, seed, faults{badDisks: 1, rollsBack: rollsBack, emptyRejoins: true}).wantAllSessions()
+			})
 		}
 	})
+}
+
+func (c *churn) wantAllSessions() {
+	for i, client := range c.clients {
+		home := c.any()
+		if _, err := c.resumeOn(home, client); err != nil && (!client.ending || !errors.Is(err, ErrEnded)) {
+			c.t.Fatalf("client %d on %d: %v", i, home.ID, err)
+		}
+	}
 }
 
 func TestNoViewGoesBackThoughAnyDiskIsLostBesideLeaves(t *testing.T) {

@@ -80,3 +80,41 @@ func TestRejoinedRelaysThatLostASessionDoNotVouchForAnOlderView(t *testing.T) {
 		}
 	}
 }
+
+// rejoinBetweenPowerCuts has one of a cell of three leave and come back. Another loses its disk meanwhile.
+func rejoinBetweenPowerCuts(t *testing.T, empty bool) {
+	r := startVirtual(t, 3, 4)
+	token := r.away()
+	r.leave(r.relays[0])
+	r.relays[1].disk = nil
+	r.start(r.staying()...)
+	r.run(3 * time.Second)
+	r.comeBack(empty, r.relays[0])
+	r.run(3 * time.Second)
+	r.start(r.staying()...)
+	r.run(3 * time.Second)
+	r.wantFirstView(token)
+}
+
+func TestASessionOutlastsALostDiskAndALeaverThatIsBack(t *testing.T) {
+	rejoinBetweenPowerCuts(t, false)
+}
+
+func TestASessionOutlastsALostDiskAndALeaverThatIsBackEmpty(t *testing.T) {
+	rejoinBetweenPowerCuts(t, true)
+}
+
+// It stays unsure of a session from before its leave, since too few of that cell are left to vouch.
+func TestALeaverThatIsBackEmptyIsNoLostDiskForLaterSessions(t *testing.T) {
+	r := startVirtual(t, 3, 4)
+	r.away()
+	r.leave(r.relays[1:3]...)
+	r.comeBack(true, r.relays[1])
+	token := r.writeWithout(r.relays[0].store.Create(meeting, Events{}), 1, r.relays[1])
+	r.relays[0].disk = nil
+	r.start(r.staying()...)
+	r.run(3 * time.Second)
+	r.start(r.staying()...)
+	r.run(3 * time.Second)
+	r.wantFirstView(token)
+}
