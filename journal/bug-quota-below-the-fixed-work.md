@@ -36,8 +36,6 @@ All 20 have a quota under 25%. In five that we read, the relay had decided on th
 **A cheaper relay seemed to fail more,** since the lab's quota is a share of what a relay has used. So both builds were given a210a47d's quotas, in `short-of-cpu.yaml` cut to its first region's attendees, the 50% quota and the crash.
 In turn, a210a47d had 380 (void), 530 and 274 violations, and d72f4f24 had 3, 223 and 0. Under the 50% quota their stages played for 0.81 to 0.94 and 0.94 to 0.98 of the time.
 
-**Sessions that are given up.** In [one void run](thirteenth-runs.md), on a host that withheld half of all cores, `acks_survive` broke 76 times with no fault. The example that was kept is a Go client that left an acknowledged session for a new one.
-This is not reproduced, and no test shows it. The code has two ways there. A first join that is acknowledged, and gets media from no relay, ends with an error, after which the lab joins anew.
-Or the acknowledgement comes on a connection from which the client is already moving, which ignores it, and the next relay answers `no_quorum`.
+**Sessions that were given up** have [a page of their own](bug-a-client-gives-up-an-acknowledged-session.md).
 
 **Test.** `TestOpenBugs`, with the scenarios that `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt` names.

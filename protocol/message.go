@@ -151,6 +151,8 @@ type Message struct {
 	Role        Role   `json:"role,omitempty"`
 	Kind        Kind   `json:"kind,omitempty"`
 	Muted       []Kind `json:"muted,omitempty"`
+	// KeepsHand, in a Join, leaves the hand as Resume has it. It is for a client that continues another's session.
+	KeepsHand bool `json:"keeps_hand,omitempty"`
 	// Standby lets the audience state publications in a Join. They start when a host brings it on stage.
 	Standby bool     `json:"standby,omitempty"`
 	Raised  bool     `json:"raised,omitempty"` // also in a Join, since a hand drops with its connection

@@ -77,8 +77,9 @@ func New(config Config, transport Transport) (*Client, error) {
 	}
 	c.sender = send.New(config.Tracks, send.Hooks{Keyframe: c.wantKeyframe, NACKed: config.Hooks.NACKed}, random)
 	c.search.mode = inRounds
-	c.wishes.inherited, c.promised = config.Resume != "", config.Resume != ""
-	c.playout.Inherited = config.Resume != ""
+	if config.Resume != "" {
+		c.wishes.inherited, c.wishes.keepsHand, c.promised, c.playout.Inherited = true, true, true, true
+	}
 	return c, nil
 }
 

@@ -67,7 +67,7 @@ func (c *Client) waives(hello *protocol.Message) bool {
 	case protocol.Stranded:
 		return c.search.lastResort || c.state() == stranded && hello.Company.Relays > c.home.company.Relays
 	case protocol.Overloaded: // it refuses only new attendees
-		return !c.config.receives() || c.state().displaced()
+		return !c.config.receives() || c.state().displaced() || c.promised && c.search.lastResort
 	case protocol.Full: // those who only send are counted apart, and a resume takes the place of its session's last connection
 		return !c.config.receives() || c.resume != "" && hello.Relay != nil && hello.Relay.Name == c.heldOn
 	default:

@@ -80,6 +80,8 @@ func (c *Client) handleFormerMessage(f *former, message *protocol.Message, now m
 		c.home.takeOver(message.Marks, now)
 	case replied || message.Type == protocol.Closed:
 		c.dropFormer(now)
+	case message.Type == protocol.Ack && f.awaits(message.ID) >= 0:
+		c.noteAck(f.requests[f.awaits(message.ID)], message)
 	}
 	c.advanceHandover(now)
 	c.schedule()

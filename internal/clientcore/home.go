@@ -136,6 +136,7 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	join.Backstage = c.wishes.backstage
+	join.KeepsHand = c.wishes.keepsHand && c.wishes.latest(protocol.SetHand) == nil
 	join.Follows = c.config.Follows
 	join.Office = now >= c.directUntil
 	c.gone.state(join, now)
@@ -330,6 +331,9 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 	c.resume, c.publications, c.again = "", nil, true
+	if c.former != nil { // which might yet acknowledge it
+		c.dropFormer(now)
+	}
 	c.leaveHome(why, now)
 	if c.ended {
 		return

@@ -50,6 +50,7 @@ type wishes struct {
 	ruledUpTo  uint64        // the highest version of a ruling or a pin that it has been told of
 	sequence   uint64        // of its last request as a host
 	handRaised bool          // as last acknowledged
+	keepsHand  bool          // as an earlier client left it
 	role       protocol.Role // as last told
 	backstage  uint64        // the same
 }
@@ -257,8 +258,22 @@ func (c *Client) noteFloor(h *home, floor *protocol.Message, now mono.Time) {
 	}
 }
 
+// awaits returns the index of a request that has no reply yet, or -1.
+func (h *home) awaits(id uint64) int {
+	return slices.IndexFunc(h.requests, func(r request) bool { return r.id == id })
+}
+
+// noteAck takes note of what a relay has promised of the session, on whichever connection.
+func (c *Client) noteAck(sent request, ack *protocol.Message) {
+	w := &c.wishes
+	w.acked, c.promised = max(w.acked, sent.version), c.promised || sent.kind == protocol.Join
+	if ack.View != nil {
+		w.acked = max(w.acked, ack.View.Version)
+	}
+}
+
 func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) {
-	index := slices.IndexFunc(h.requests, func(r request) bool { return r.id == message.ID })
+	index := h.awaits(message.ID)
 	if index < 0 {
 		return
 	}
@@ -269,10 +284,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	if message.Type == protocol.Refused {
 		reply.Refusal, reason = refusalOf(message), message.Reason
 	} else {
-		w.saved, w.acked = max(w.saved, reply.Version), max(w.acked, reply.Version)
-		if reply.Held != nil {
-			w.acked = max(w.acked, reply.Held.Version)
-		}
+		w.saved = max(w.saved, reply.Version)
+		c.noteAck(sent, message)
 	}
 	if reason == "" || reason == protocol.NoQuorum {
 		w.noteTaken(reply.Version)
@@ -349,7 +362,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	case held.Version == w.view.Version:
 		reply.Version, h.viewSent, w.saved = held.Version, held.Version, held.Version
 	}
-	w.inherited, w.viewApart, h.joinSettled, c.promised = false, false, true, true
+	w.inherited, w.viewApart, h.joinSettled = false, false, true
 	if h.viewSent < w.version() {
 		c.sendView(now)
 	} else if unsaved {

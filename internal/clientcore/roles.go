@@ -75,7 +75,7 @@ func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal
 		c.config.Token, c.resume = o.message.Token, reply.Resume
 	}
 	if o.message.Type == protocol.SetHand && refusal == nil {
-		w.handRaised = o.message.Raised
+		w.handRaised, w.keepsHand = o.message.Raised, false
 	}
 	for _, o := range settled {
 		o.done(reply, refusal)
@@ -107,7 +107,7 @@ func (c *Client) noteStanding(standing *protocol.Message, now mono.Time) {
 	if !role.MaySend() || slices.Contains(standing.Muted, w.floorHeld) {
 		w.floorSince = 0
 	}
-	if role.MaySend() && w.role == protocol.Audience && w.hand() {
+	if role.MaySend() && w.role == protocol.Audience && (w.hand() || w.keepsHand) {
 		c.lowerHand(now)
 	}
 	w.role, w.backstage = role, standing.Backstage

@@ -261,8 +261,9 @@ func (c *Client) knock(now mono.Time) {
 
 func (c *Client) endRound(now mono.Time) {
 	s := &c.search
-	lastResort := !s.lastResort && (s.metStranded && !c.served() || s.metOverloaded && c.established && c.home == nil)
-	if s.badToken != nil || !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
+	lastResort := !s.lastResort && (s.metStranded && !c.served() || s.metOverloaded && (c.established || c.promised) && c.home == nil)
+	waits := c.config.Patient && (s.refusal == nil || c.promised)
+	if s.badToken != nil || !c.established && !lastResort && !waits {
 		switch {
 		case len(s.attempts) > 0:
 			s.nextDial = now.Add(roundGrace)

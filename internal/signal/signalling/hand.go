@@ -36,6 +36,13 @@ func (s *clientSession) setHand(raised bool) {
 	}
 }
 
+// statesHand reports whether a join has the hand up, by its word or by leaving it as its token has it.
+func (s *clientSession) statesHand(join *protocol.Message) bool {
+	carried := s.record.Carry(session.Hand{})
+	s.record.Carry(carried)
+	return join.Raised || join.KeepsHand && carried.At != 0
+}
+
 // beginHand takes the join's word, and the place that its token states.
 func (s *clientSession) beginHand(raised bool) {
 	s.hand.restated = raised
