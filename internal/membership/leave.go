@@ -72,7 +72,8 @@ func (n *Node) depart(now mono.Time) {
 	if !due || !d.Drain() {
 		return
 	}
-	if stage == cluster.Leaving && n.reachesAnHeir() && !n.handOver(now) {
+	if stage == cluster.Leaving && n.reachesAnHeir() && !n.handOver(now) && n.reachesMostVoters() {
+		d.movedAt = now
 		return
 	}
 	d.over = hopeless || now.Sub(d.movedAt) >= logPatience
@@ -96,12 +97,11 @@ func (n *Node) handOver(now mono.Time) bool {
 	case len(holding) > 0:
 	case !slices.Contains(n.log.Snapshot().Voters, n.id):
 		d.boot, holding = d.HandOnSessions(), []string{"sessions"}
-	case n.log.Leader() != 0 && n.reachesMostVoters(): // to give up could cost the log its majority
+	case n.log.Leader() != 0: // to give up could cost the log its majority
 		holding = []string{"its vote"}
 	default:
 		return true
 	}
-	d.movedAt = now
 	if now >= d.reportAt {
 		d.reportAt = now.Add(reportEvery)
 		n.config.Log.Warn("this relay leaves once others have saved what it holds", "holds", strings.Join(holding, ","),

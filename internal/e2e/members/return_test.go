@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
@@ -241,4 +242,47 @@ func TestEmptyDisksWaitForAllOfTheFilesRelaysOrForRecover(t *testing.T) {
 			p.read("east-1", "heckler", 4)
 		})
 	}
+}
+
+func TestALeaveEndsWhenMostVotersDieDuringIt(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		f.join("east-4")
+		time.Sleep(10 * time.Second)
+		time.AfterFunc(300*time.Millisecond, func() { f.cut("east-2", "east-3") })
+		f.terminate("east-4")
+	})
+}
+
+func TestFiveOfSixRelaysServeAfterTheirRacksStoppedInTurn(t *testing.T) {
+	known.Bug(t, "bug-racks-that-stop-in-turn", "is not ready", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			f := start(t, 6, 0)
+			time.Sleep(5 * time.Second)
+			f.terminate(names("east", 1, 3)...)
+			time.Sleep(4 * time.Second)
+			f.terminate(names("east", 4, 3)...)
+			for _, name := range names("east", 1, 5) {
+				f.Restart(name)
+			}
+			if time.Sleep(time.Minute); !f.Relays["east-4"].Ready() {
+				t.Error("east-4 is not ready")
+			}
+		})
+	})
+}
+
+func TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt(t *testing.T) {
+	known.Bug(t, "bug-recover-does-without-rulings", "lets heckler into", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			p, west := pods{fleet: start(t, 3, 3)}, names("west", 1, 3)
+			p.cut(west...)
+			time.Sleep(10 * time.Second)
+			p.write("west-1", "heckler", 1)
+			p.crash(west...)
+			p.call("east-1", "POST", admin.Prefix+"/recover", "")
+			p.awaitWhole("east-1", 3)
+			p.read("east-1", "heckler", 1)
+		})
+	})
 }

@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
+	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"
 )
 
@@ -242,8 +243,12 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 		_, err = c.ask(ctx, asked, take)
 	}
 	return s.call(func(now mono.Time) error {
-		s.alone = err != nil && !errors.Is(err, ErrRefused) && ctx.Err() == nil
-		if s.alone && now.Sub(s.openedAt) >= FoundAfter {
+		s.unanswered = consensus.Version{}
+		if err == nil || errors.Is(err, ErrRefused) || ctx.Err() != nil {
+			return err
+		}
+		s.unanswered = asked.Has
+		if now.Sub(s.openedAt) >= FoundAfter {
 			s.node.FoundWithFounders(now)
 		}
 		return err

@@ -52,8 +52,8 @@ type Service struct {
 	stop     func()
 	inbox    chan func(mono.Time)
 	openedAt mono.Time
-	// alone says that no member has answered the last application. Only the runner's turns use it.
-	alone bool
+	// unanswered is the list of members of which none has answered the last application, or zero. Only the runner's turns use it.
+	unanswered consensus.Version
 }
 
 // Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
@@ -158,7 +158,7 @@ func (s *Service) Stop(steps membership.Departure) {
 func (s *Service) Recover() ([]string, error) {
 	removed := make(chan []string, 1)
 	err := s.call(func(now mono.Time) error {
-		if !s.node.IsMember() && (!s.node.Founded() || !s.alone) {
+		if !s.node.IsMember() && (!s.node.Founded() || s.unanswered != s.node.Snapshot().Version) {
 			return fmt.Errorf("%s has not joined the cluster: ask a member", s.self.Name)
 		}
 		names, err := s.node.Recover(now)
