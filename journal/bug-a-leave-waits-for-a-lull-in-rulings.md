@@ -1,10 +1,13 @@
 # A leave waits for a lull in rulings
 
-**Open.** While callers of the API made about 40 rulings a second, [leaves](joining-and-leaving.md) took 20 and 43 s. With lagging trunks too, they had not ended after 60 s.
-Nothing is lost, and the log names the rulings as what is awaited. [The outside check](twelfth-check.md) shows it in `members-new`.
+**Found by** [the outside check](twelfth-check.md). During about 40 rulings a second, [leaves](joining-and-leaving.md) took 20 and 43 s. With lagging trunks too, they had not ended after 60 s.
 
-**Cause.** A replica's proof is that its digest equals the leaver's. Each new ruling in a partition voids all proofs for it, and a replica gives none while it is syncing.
+**Cause.** A replica's proof was that its digest equalled the leaver's. Each new ruling voided all proofs of its partition, and a replica gave none while it was syncing.
 
-**What to build.** Proofs could cover only what the leaver held when it began, as a stream's do. Issuers must then stop counting a leaver's disk, also those whose roster is old.
+**Fix.** A leaver tells no issuer that it has saved a ruling, so new ones void nothing. It walks a replica's table, and each ruling that it held must be listed there, or lie in the rest that both have alike. The replica sends the last page once it has synced.
 
-**Shown by** `TestARelayLeavesInAStreamOfRulings`.
+Equal digests at one instant would not do across a trunk, where some ruling is always on its way.
+
+**Cost.** A leaver's disk no longer counts towards a ruling's majority. A replica of an earlier release still needs a lull.
+
+**Shown by** `TestARelayLeavesInAStreamOfRulings`, `TestARegionsLastRelayHandsOverWhatItAloneHasInAStreamOfRulings` and `TestARelayThatIsLeavingCountsAsNoDisk`.

@@ -20,3 +20,4 @@ A new cluster is thus ready no sooner than 500 ms after its start.
 **What stays open.** If all that have joined are down or cut off for those 500 ms, the file's relays get the same inputs as a new cluster's, which must serve.
 They lack the earlier rulings and posts until they are told. The two then merge, and neither loses any: `TestAClusterThatBeganAgainMergesWithThoseThatHadJoined`.
 Only a command to found a cluster would close this, and a file alone has always been enough.
+A mark outside the data directory would too, but the unit and the chart let a relay write nowhere else. The same holds for `--founders`, which an operator can take away after the first start.

@@ -163,3 +163,11 @@ func TestTheChartsPodsBeginAClusterGrowRollAndShrink(t *testing.T) {
 	start(2)
 	c.Readiness.await(t, 0, 1, 2)
 }
+
+// A node's address may be IPv6, which needs brackets before a port.
+func TestTheChartJoinsNoNodesAddressToAPort(t *testing.T) {
+	text, err := helm(t, "template", "east", "--set", "image=trunkline,publicHost=$(NODE_NAME).example.com")
+	if err != nil || bytes.Contains(text, []byte("$(HOST_IP):")) || !bytes.Contains(text, []byte("--host=$(HOST_IP)")) {
+		t.Errorf("%v: %s", err, text)
+	}
+}
