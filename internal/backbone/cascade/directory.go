@@ -78,7 +78,7 @@ type listing struct {
 	floorAt uint64 // the version of its newest claim to the floor
 	yields  bool   // an encoder that is silent, or whose home drains
 	ahead   bool   // it takes the speaker's tree
-	// standsIn says that the claim is an encoder's, which no pin has called for.
+	// standsIn says that its claim, or a count's vacated one, is an encoder's, which no pin has called for.
 	standsIn bool
 	census
 	pin     countedPin

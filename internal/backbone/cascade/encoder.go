@@ -55,14 +55,23 @@ func (e *entry) outranks(encoder *entry) bool {
 	return !e.Encoder || later == (e.Participant == encoder.Participant)
 }
 
+// noteStandIn takes the entry that has brought the newest claim.
+func (m *meeting) noteStandIn(e *entry) {
+	if e.standsIn {
+		m.standIn = m.claim
+	}
+}
+
+func (m *meeting) claimStandsIn() bool { return m.claim.at != 0 && m.claim == m.standIn }
+
 // defendFloor gives the floor back to the source that had it, if this is its home and an encoder stands in for it needlessly.
 // The new claim is only just above the encoder's, so a person's that was made since still wins.
 func (a *arbiter) defendFloor(now mono.Time, m *meeting, had protocol.SourceID) {
-	if m.floor == had {
+	if m.floor == had || !m.claimStandsIn() {
 		return
 	}
 	own, holder := a.ownEntry(media.KeyOf(m.name, had)), m.entries.Get(entryKey{id: uint32(m.floor)})
-	if own == nil || holder == nil || !holder.standsIn || !own.outranks(holder) {
+	if own == nil || holder != nil && !own.outranks(holder) {
 		return
 	}
 	if !own.Encoder || !own.yields && !a.Mesh.Stranded(now) {

@@ -156,3 +156,19 @@ func TestTheLaterEncoderKeepsTheFloorInAnotherRoom(t *testing.T) {
 		w.expectFloor(mainFeed, 10*time.Millisecond, "a0")
 	}
 }
+
+func TestAnEncoderThatEndsBeyondACutLeavesAPersonTheFloor(t *testing.T) {
+	for _, untilTheHeal := range []time.Duration{time.Second, 30 * time.Second} { // its entry has expired by the second
+		w := newWorld(t, []int{2, 2}, "ab")
+		w.relays["a1"].publish(person, 1)
+		w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
+		w.relays["b0"].encode(mainFeed, "studio")
+		w.run(time.Second)
+		w.separate(inRegionB)
+		w.expectFloor(mainFeed, 25*time.Second, "b0")
+		w.relays["b0"].send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, mainFeed), Incarnation: 1, Ended: true})
+		w.run(untilTheHeal)
+		w.cut = nil
+		w.expectFloor(person, 5*time.Second, "a1", "b0")
+	}
+}

@@ -95,6 +95,7 @@ func (a *arbiter) judgeFloor(now mono.Time, m *meeting, e *entry) {
 			m.claimedBy = now
 		}
 		m.claim, floor = claim, e.ID
+		m.noteStandIn(e)
 	}
 	if e.ID == floor && (e.state == ended || e.floorAt != m.claim.at && a.vacatedElsewhere(m)) {
 		floor = 0
@@ -123,10 +124,11 @@ func (a *arbiter) vacatedElsewhere(m *meeting) bool {
 
 // adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source whose entry here still
 // carries the claim. If the entry has lost it, the source has ended and come back unseen.
-func (a *arbiter) adoptVacated(now mono.Time, m *meeting, claim choice) {
-	speaker := m.entries.Get(entryKey{id: uint32(m.floor)})
+func (a *arbiter) adoptVacated(now mono.Time, m *meeting, count *entry) {
+	claim, speaker := count.vacated, m.entries.Get(entryKey{id: uint32(m.floor)})
 	if claim.after(m.claim) || claim == m.claim && speaker != nil && speaker.floorAt != claim.at {
 		m.claim, m.claimedBy = claim, now
+		m.noteStandIn(count)
 		a.moveFloor(now, m, 0)
 	}
 }
@@ -156,7 +158,7 @@ func (a *arbiter) rejudgeFloor(now mono.Time, m *meeting) {
 		if e.source != nil {
 			a.judgeFloor(now, m, e)
 		} else if e.home != a.Mesh.Self() {
-			a.adoptVacated(now, m, e.vacated)
+			a.adoptVacated(now, m, e)
 		}
 	}
 }

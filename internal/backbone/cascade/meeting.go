@@ -33,6 +33,7 @@ type meeting struct {
 
 	floor   protocol.SourceID
 	claim   choice // the newest; a source that had the floor before never gets it back unasked
+	standIn choice // the last of those claims that stood in: see listing.standsIn
 	heads   headCount
 	moves   moves
 	sweptAt mono.Time // its entries were last renewed or expired

@@ -59,6 +59,7 @@ const (
 	entryTold
 	entryMislaidAt
 	entryMislaidSource
+	entryVacatedStandsIn
 )
 
 const (

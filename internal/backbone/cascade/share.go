@@ -121,7 +121,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source)).
 			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).Bool(entryPinInLedger, e.pin.inLedger).
 			Uint(entryUnsure, uint64(e.unsure)).Uint(entryAway, uint64(e.away)).Uint(entryTold, uint64(e.census.told)).
-			Uint(entryMislaidAt, e.mislaid.at).Uint32(entryMislaidSource, uint32(e.mislaid.source))
+			Uint(entryMislaidAt, e.mislaid.at).Uint32(entryMislaidSource, uint32(e.mislaid.source)).Bool(entryVacatedStandsIn, e.standsIn)
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
@@ -164,6 +164,7 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	n.hearPin(name, fresh.pin)
 	fresh.census = census{int(uint32(f.Uint(entryClients))), int(uint32(f.Uint(entryUnsure))), int(uint32(f.Uint(entryAway))), int(uint32(f.Uint(entryTold)))}
 	fresh.vacated = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}
+	fresh.standsIn = f.Bool(entryVacatedStandsIn)
 	fresh.mislaid = choice{f.Uint(entryMislaidAt), protocol.SourceID(f.Uint32(entryMislaidSource))}
 	known := f.Uint(entryKindOf) <= uint64(seatEntry) && fresh.key.kind != oldPinEntry
 	var claimAgeMs uint32
@@ -193,6 +194,6 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	claim, floor := fresh.meeting.claim, fresh.meeting.floor
 	n.update(now, &fresh)
 	n.noteClaimAge(now, &fresh, claimAgeMs, claim)
+	n.adoptVacated(now, fresh.meeting, &fresh)
 	n.defendFloor(now, fresh.meeting, floor)
-	n.adoptVacated(now, fresh.meeting, fresh.vacated)
 }
