@@ -20,6 +20,7 @@
 - "on air" is logged at the first picture that is sent.
 
 **What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so the wait now grows to a gap that recurs. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
+A tester of the fix killed the sound's ffmpeg, and the feed stayed silent. It now gets another: `TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame`.
 
 **Tests.** `TestSoundThatComesInBurstsIsEvenedOut`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear`, with ffmpeg 5.1 and 9.0.
 

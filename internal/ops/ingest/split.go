@@ -10,6 +10,8 @@ const (
 	// A timestamp has stepped if it is more than stepBack before its track's last, or leap further on than the time that has passed.
 	stepBack = time.Second / 2
 	leap     = 5 * time.Second
+	// restartEvery is how often a track whose ffmpeg fails may get another.
+	restartEvery = 2 * time.Second
 	// soundGap is the longest gap in the sound that ffmpeg fills with silence, which then comes in a burst.
 	soundGap = 2 * time.Second
 )
@@ -25,6 +27,7 @@ type track struct {
 	options []string // that tell ffmpeg of the container
 	header  []byte   // with which each part begins
 	part    io.WriteCloser
+	begunAt time.Time // of the part
 
 	offset, last time.Duration // what is added to its timestamps, and the last sum
 	lastAt       time.Time
@@ -61,8 +64,11 @@ func (s *splitter) write(k kind, data []byte) {
 	t := &s.tracks[k]
 	if t.part == nil {
 		t.part, data = s.begin(k, t.options), slices.Concat(t.header, data)
+		t.begunAt = time.Now()
 	}
-	_, _ = t.part.Write(data)
+	if _, err := t.part.Write(data); err != nil && time.Since(t.begunAt) > restartEvery {
+		s.end(k)
+	}
 }
 
 // end has the track's next write begin a new part.

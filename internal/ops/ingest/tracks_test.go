@@ -233,6 +233,25 @@ func TestOutputThatIsCutShortGivesNoOtherTrack(t *testing.T) {
 	}
 }
 
+func TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		begun := 0
+		tracks := splitter{begin: func(kind, []string) io.WriteCloser {
+			begun++
+			stream, pipe := io.Pipe()
+			_ = stream.Close()
+			return pipe
+		}}
+		for range 10 * time.Second / soundPacket {
+			tracks.write(sound, []byte("a frame"))
+			time.Sleep(soundPacket)
+		}
+		if begun < 3 || begun > 10 {
+			t.Errorf("%d have begun in 10 s", begun)
+		}
+	})
+}
+
 func TestAnEncoderThatSendsNoMediaIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, began := NewGate(key, quiet), time.Now()
