@@ -67,7 +67,7 @@ func (c *Conn) join(r request) *refusal {
 	}
 	c.session, s.diary = s, n.openDiary(claims, standing.Role, s)
 	s.setEntitled(shown.entitled)
-	s.beginHand(m.Raised)
+	s.beginHand(s.statesHand(m))
 	s.bind()
 
 	// The shard must know the session before the client's first check arrives.
