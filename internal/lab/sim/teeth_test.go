@@ -121,7 +121,7 @@ var mutants = []struct {
 		{"store/moderation/ledger/merge.go", "return other.Caller != 0 &&", "return false &&"},
 	}},
 	{"a conditional write loses to what it did not see", "rulings-in-six-parts", sim.RulingsHold, []edit{
-		{"store/moderation/ledger/merge.go", "order != 0 && ranked &&", "false && ranked &&"},
+		{"store/moderation/ledger/merge.go", "&& ranked &&", "&& false && ranked &&"},
 	}},
 	{"a relay starts from its log of rulings", "rulings-in-a-cut", sim.RulingsHold, []edit{
 		{"store/moderation/ledger/node.go", "			n.table.add(ruling)\n", ""},
