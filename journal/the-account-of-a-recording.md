@@ -17,8 +17,9 @@ A recorder that reaches neither most relays nor the recording's region does not 
 ## Gaps that are no loss
 
 After a power cut of the whole cluster nobody vouches for the time between, yet nothing was there to record. To call such a recording incomplete for good would fail every export of it.
-A gap is closed when every known holder has answered, two of their copies are older than the gap, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
-It is wrong if two recorders were down while a third, and whoever replaced the two, recorded and then all lost their disks.
+A gap is closed when every known holder has answered, as many copies are older than the gap as there are recorders, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
+At first two old copies were enough. In 1 of 80 runs of 16 random faults, that hid 4 s which only a replacement had, before it lost its disk.
+The rule is still wrong if all the recorders are down together, and every relay that replaced them loses its disk before they return.
 
 Nor is anything missing before the first copy of all, which on a busy relay can begin seconds after the ruling.
 

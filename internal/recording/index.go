@@ -76,7 +76,8 @@ type Note struct {
 // Index leaves out what lies after end, on the recording's clock. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration) *Index {
 	index, muted, lastKey := new(Index), m.mutes(), -1
-	edits, keyed := m.edits(muted)
+	retracted := m.retractions()
+	edits, keyed := m.edits(muted, retracted)
 	for i, s := range m {
 		edit := &edits[i]
 		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)
@@ -90,14 +91,14 @@ func (m Manifest) Index(end time.Duration) *Index {
 		if keyed[i] {
 			lastKey = len(index.Pieces)
 		}
-		index.addNotes(piece, s, muted)
+		index.addNotes(piece, s, muted, retracted)
 		index.Pieces, index.Duration, index.Bytes = append(index.Pieces, piece), index.Duration+edit.end, index.Bytes+int64(s.Bytes)
 	}
 	return index
 }
 
 // edits says which runs of each piece are played, and whether they have a keyframe.
-func (m Manifest) edits(muted mutes) (edits []Edit, keyed []bool) {
+func (m Manifest) edits(muted mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
 	edits, keyed = make([]Edit, len(m)), make([]bool, len(m))
 	for _, g := range m.cut(muted) {
 		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
@@ -111,17 +112,19 @@ func (m Manifest) edits(muted mutes) (edits []Edit, keyed []bool) {
 		for j, r := range s.Runs {
 			if limit := muted.limit(s.Window, &r); r.Track == Voice && limit < PieceSpan {
 				edits[i].shown = append(edits[i].shown, shownRun{j, limit})
+			} else if retracted(&r) {
+				edits[i].shown = append(edits[i].shown, shownRun{run: j})
 			}
 		}
 	}
 	return edits, keyed
 }
 
-func (x *Index) addNotes(piece Piece, s Summary, muted mutes) {
+func (x *Index) addNotes(piece Piece, s Summary, muted mutes, retracted func(*Run) bool) {
 	for _, r := range s.Runs {
 		note := Note{piece.Start + r.From, r.Text, r.Language}
 		switch {
-		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)):
+		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)) || retracted(&r):
 		case r.Track == Caption:
 			x.Captions = append(x.Captions, note)
 		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):

@@ -104,14 +104,15 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 }
 
 // unattended gives the gaps in which the recorders were down together, as in a power cut of the cluster. It takes the word of
-// every relay that is known to have held a copy, and of two whose copies are older than the gap.
+// every relay that is known to have held a copy, and needs as many copies that are older than the gap as there are recorders.
 func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 	for id, p := range j.peers {
 		if relay, listed := reach.layout.Find(id); listed && relay.Stage < cluster.Left && (p.holds() || p.suspected) && !p.answers() {
 			return nil
 		}
 	}
-	joint := jointAccount(all)
+	joint, live := jointAccount(all), j.info
+	live.State = recording.Live
 	for _, gap := range joint.Lacking() {
 		witnesses, before := 0, j.info.Started.Add(recording.StartOf(max(1, gap[0]-1)))
 		for _, s := range all {
@@ -119,7 +120,7 @@ func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 				witnesses++
 			}
 		}
-		if witnesses >= reach.wanted() {
+		if witnesses >= len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays()))) {
 			gaps = append(gaps, gap)
 		}
 	}

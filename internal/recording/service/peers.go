@@ -119,13 +119,17 @@ func (s *status) has(id cluster.RelayID, other status) bool {
 	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest && s.Meta.Lacking().Within(other.Meta.Covers) == nil
 }
 
-// poll asks the chosen relays, the holders, and those that a relay which knew of no holder would choose. So all holders meet.
-func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
-	var strangers []recording.Candidate
-	for _, relay := range cluster.ActiveOf(reach.relays) {
+// strangersOf gives the candidates among some relays, if none had a copy.
+func strangersOf(relays []cluster.Relay) (strangers []recording.Candidate) {
+	for _, relay := range cluster.ActiveOf(relays) {
 		strangers = append(strangers, recording.Candidate{Relay: relay})
 	}
-	natural := recording.Choose(reach.layout, j.described(), strangers)
+	return strangers
+}
+
+// poll asks the chosen relays, the holders, and those that a relay which knew of no holder would choose. So all holders meet.
+func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
+	natural := recording.Choose(reach.layout, j.described(), strangersOf(reach.relays))
 	for _, relay := range reach.relays {
 		chosen, p := j.rank(relay.ID) >= 0, j.peers[relay.ID]
 		matters := chosen || slices.Contains(natural, relay) || p != nil && (p.holds() || p.suspected || p.Unfit || !p.missedAt.IsZero())

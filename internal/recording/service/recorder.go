@@ -50,6 +50,7 @@ type recorder struct {
 	// The Service's lock guards these.
 	events   []feed.Event
 	captions []protocol.Item
+	deleted  []protocol.ItemID
 
 	noted    noted
 	pending  []dated
@@ -162,7 +163,10 @@ func (r *recorder) capture(ctx context.Context) {
 		running = sleep(ctx, capture.Tick)
 		r.Service.mu.Lock()
 		now, events, captions := mono.Now(), r.events, r.captions
-		r.events, r.captions = make([]feed.Event, 0, len(events)), nil
+		for _, id := range r.deleted {
+			r.pending = append(r.pending, dated{now, recording.Retraction(id)})
+		}
+		r.events, r.captions, r.deleted = make([]feed.Event, 0, len(events)), nil, nil
 		r.Service.mu.Unlock()
 		c.Advance(now, events, r.Backbone.Delays(meeting))
 		r.rolling.Store(c.Rolling())
@@ -220,6 +224,7 @@ func (r *recorder) followCaptions(generation uint64) (leave func()) {
 	member := &activity.Member{Who: who, Send: func(message *protocol.Message, _ []byte) {
 		r.Service.mu.Lock()
 		defer r.Service.mu.Unlock()
+		r.deleted = append(r.deleted, message.Activity.Gone...)
 		for _, item := range message.Activity.Items {
 			if item.Kind == protocol.Caption {
 				r.captions = append(r.captions, item)
@@ -233,8 +238,7 @@ func (r *recorder) followCaptions(generation uint64) (leave func()) {
 func (r *recorder) takeCaptions(now mono.Time, captions []protocol.Item) {
 	for _, item := range captions {
 		if posted := time.UnixMilli(int64(item.At)); posted.After(r.info.Started) {
-			stream := recording.Stream{Track: recording.Caption, Source: protocol.SourceID(item.ID >> 32), Incarnation: uint32(item.ID), Text: item.Text, Language: item.Language}
-			r.pending = append(r.pending, dated{now.Add(min(0, posted.Sub(r.Moderation.EarlierDate()))), recording.Sample{Stream: stream, Seq: 1}})
+			r.pending = append(r.pending, dated{now.Add(min(0, posted.Sub(r.Moderation.EarlierDate()))), recording.CaptionOf(item)})
 		}
 	}
 }

@@ -23,6 +23,7 @@ func (j *job) retire(reach *reach) {
 		j.drop(false)
 	case chosen || j.leaving.Load() || j.recorder.runs() || !j.recorder.saved() && (j.live.Load() || j.disk.Fit()) || j.vouchers(reach, own, time.Time{}) < 2:
 		j.droppingAt = time.Time{}
+	case !j.live.Load() && j.unattended(reach, j.sources(reach)) != nil: // the others need its word
 	case j.droppingAt.IsZero():
 		j.droppingAt = time.Now()
 	case j.vouchers(reach, own, j.droppingAt) >= 2:

@@ -1,0 +1,107 @@
+package event
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/lab/known"
+	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+func deleteACaption(t *testing.T, afterTheStop bool) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-1")}, Token: w.Token("hugo", token.Host), OnActivity: func(client.News) {}}))
+		t.Cleanup(host.Close)
+		wrong := must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Wrong"}))
+		must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Right"}))
+		time.Sleep(5 * time.Second)
+		if afterTheStop {
+			w.stop()
+		}
+		w.ok(host.SetState(t.Context(), wrong, protocol.ItemDeleted))
+		time.Sleep(time.Second)
+		w.stop()
+		played := slices.DeleteFunc(w.samples("west-1"), func(s recording.Sample) bool { return s.Track != recording.Caption })
+		if listed := w.contents("west-1").Captions; len(played) != 1 || len(listed) != 1 || listed[0].Text != "Right" {
+			t.Errorf("its pieces have %d captions, and it lists %v", len(played), listed)
+		}
+	})
+}
+
+func TestACaptionThatIsDeletedDuringARecordingIsLeftOut(t *testing.T) { deleteACaption(t, false) }
+
+func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) {
+	known.Bug(t, "bug-a-deleted-caption-stays-in-a-recording", "its pieces have 2 captions", func(t *testing.T) { deleteACaption(t, true) })
+}
+
+func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
+	known.Bug(t, "bug-a-muted-voice-stays-in-stored-pieces", "still has the voice", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.start()
+			w.cut(west...)
+			w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+			time.Sleep(12 * time.Second)
+			w.cut()
+			time.Sleep(5 * time.Second)
+			w.stop()
+			time.Sleep(time.Minute)
+			stored := must(recording.Parse(must(os.ReadFile(w.pieceOn(w.onDisk()[0], 4)))))
+			if slices.ContainsFunc(stored, func(s recording.Sample) bool { return s.Track == recording.Voice }) {
+				t.Error("a stored piece still has the voice")
+			}
+		})
+	})
+}
+
+func TestAPowerCutOfAllRecordersLosesNothingThatWasPlayed(t *testing.T) {
+	known.Bug(t, "bug-a-power-cut-loses-a-recordings-last-seconds", "on no disk", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.start()
+			time.Sleep(5 * time.Second)
+			var heard, saved uint32
+			w.locked(func() { heard = slices.Max(w.played[recording.Voice]) })
+			for _, relay := range w.onDisk() {
+				for _, s := range must(recording.Parse(must(os.ReadFile(w.pieceOn(relay, w.piecesOn(relay)-1))))) {
+					if s.Track == recording.Voice {
+						saved = max(saved, numberOf(s.Data))
+					}
+				}
+			}
+			if saved < heard {
+				t.Errorf("%d packets that were heard are on no disk", heard-saved)
+			}
+		})
+	})
+}
+
+func TestAGapThatOnlyALostDiskCoveredIsNotTakenForAPowerCut(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(8 * time.Second)
+		last := w.onDisk()[0]
+		w.cut(last)
+		for name := range w.Relays {
+			if name != last {
+				w.Crash(name)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		w.Crash(last)
+		w.ok(os.RemoveAll(w.folder(last)))
+		w.cut()
+		w.StartAll()
+		time.Sleep(15 * time.Second)
+		w.stop()
+		if got := w.contents("west-1"); got.State != "incomplete" {
+			t.Errorf("the API has %+v", got.Listing)
+		}
+	})
+}

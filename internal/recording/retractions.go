@@ -1,0 +1,35 @@
+package recording
+
+import (
+	"strconv"
+
+	"trunkline/protocol"
+)
+
+// retracted is the Topic of a ruling that deletes an item of the meeting's activity. It is none of the ledger's.
+const retracted = 255
+
+// CaptionOf is an item's sample.
+func CaptionOf(item protocol.Item) Sample {
+	return Sample{Stream: Stream{Track: Caption, Source: protocol.SourceID(item.ID >> 32), Incarnation: uint32(item.ID), Text: item.Text, Language: item.Language}, Seq: 1}
+}
+
+// Retraction says that an item has been deleted. If that was a caption, the Index leaves it out.
+func Retraction(id protocol.ItemID) Sample {
+	return Ruled{Matter{strconv.FormatUint(uint64(id), 10), retracted}, 1, true}.Sample(0)
+}
+
+// retractions gives a test for the runs of captions that were deleted.
+func (m Manifest) retractions() func(*Run) bool {
+	ids := map[string]bool{}
+	for _, s := range m {
+		for _, r := range s.Runs {
+			if r.Track == Ruling && r.Incarnation == retracted {
+				ids[r.Text] = true
+			}
+		}
+	}
+	return func(r *Run) bool {
+		return r.Track == Caption && ids[strconv.FormatUint(uint64(r.Source)<<32|uint64(r.Incarnation), 10)]
+	}
+}
