@@ -6,6 +6,6 @@
 
 **Fix.** They have no limit. The relay's unit also allows 900 s to stop, since a listed relay may leave.
 
-The same review read the chart. Its pods exited on nodes with IPv6 addresses, which were joined to a port without brackets. They now get `--host`. A pod also waits 5 s before it drains, for the load balancer.
+The same review read the chart. Its pods exited on nodes with IPv6 addresses, which were joined to a port without brackets. Any host may now have those. A pod also waits 5 s before it drains, for the load balancer.
 
-**Shown by** `TestSystemdNeverGivesUpOnAUnit` and `TestTheChartJoinsNoNodesAddressToAPort`. Neither systemd nor Kubernetes was run.
+**Shown by** `TestSystemdNeverGivesUpOnAUnit` and `TestANodesAddressMayBeOfEitherFamily`. Neither systemd nor Kubernetes was run.

@@ -164,10 +164,12 @@ func TestTheChartsPodsBeginAClusterGrowRollAndShrink(t *testing.T) {
 	c.Readiness.await(t, 0, 1, 2)
 }
 
-// A node's address may be IPv6, which needs brackets before a port.
-func TestTheChartJoinsNoNodesAddressToAPort(t *testing.T) {
-	text, err := helm(t, "template", "east", "--set", "image=trunkline,publicHost=$(NODE_NAME).example.com")
-	if err != nil || bytes.Contains(text, []byte("$(HOST_IP):")) || !bytes.Contains(text, []byte("--host=$(HOST_IP)")) {
-		t.Errorf("%v: %s", err, text)
+func TestANodesAddressMayBeOfEitherFamily(t *testing.T) {
+	_, rest, _ := strings.Cut(strings.Join(render(t)["StatefulSet"].Spec.Template.Spec.Containers[0].Args, " "), "--link-advertise=")
+	for _, ip := range []string{"192.0.2.1", "2001:db8::1"} {
+		var address config.Address
+		if err := address.UnmarshalText([]byte(strings.ReplaceAll(strings.Fields(rest)[0], "$(HOST_IP)", ip))); err != nil || address.Addr().String() != ip {
+			t.Errorf("%s gives %v, %v", ip, address, err)
+		}
 	}
 }

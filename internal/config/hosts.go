@@ -36,12 +36,12 @@ func (a *Address) UnmarshalText(text []byte) error {
 	if strings.HasPrefix(full, ":") {
 		full = "[::]" + full
 	}
-	if parsed, err := netip.ParseAddrPort(full); err == nil {
-		*a = Address{AddrPort: netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())}
+	host, digits, _ := net.SplitHostPort(full) // or there is no port; any host may have brackets, for templates
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if ip, notIP := netip.ParseAddr(host); err == nil && notIP == nil {
+		*a = Address{AddrPort: netip.AddrPortFrom(ip.Unmap(), uint16(port))}
 		return nil
 	}
-	host, digits, _ := strings.Cut(full, ":")
-	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil || !validHost.MatchString(host) {
 		return fmt.Errorf("%q is not an address and a port: write it like relay.example.com:7000, 192.0.2.1:7000, \"[2001:db8::1]:7000\" or \":7000\"", text)
 	}

@@ -39,11 +39,7 @@ spec: # the autoscaler sets replicas
             - --region={{ .Values.region }}
             - --zone=$(ZONE)
             - --link-listen={{ .Values.listenHost }}:{{ $ports.link }}
-            {{- if .Values.listenHost }}
-            - --link-advertise={{ .Values.linkHost }}:{{ $ports.link }}
-            {{- else }}
-            - --host={{ trimAll "[]" .Values.linkHost }} # of either family
-            {{- end }}
+            - --link-advertise=[{{ trimAll "[]" .Values.linkHost }}]:{{ $ports.link }}
             - --media-listen={{ .Values.listenHost }}:{{ $ports.media }}
             - --media-advertise={{ $public }}:{{ $ports.media }}
             - --http-listen={{ .Values.listenHost }}:{{ $ports.https }}
