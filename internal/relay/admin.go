@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
+	"trunkline/internal/store/custody"
 	"trunkline/internal/store/quorum"
 )
 
@@ -24,7 +25,7 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	})
 	r.webhooks.Store(reporter)
 	b.WatchChanges(reporter.Record) // no client has come yet
-	r.stores = r.gatherStores()
+	r.stores = custody.Of(r.listStores())
 	service.Stores = r.stores
 	r.admin.Store(service)
 }

@@ -2,10 +2,10 @@ package relay
 
 import "trunkline/internal/store/custody"
 
-// gatherStores lists every part that keeps data. Readiness, the status and a leave know of them only from here.
-func (r *Relay) gatherStores() *custody.Stores {
+// listStores has every part that keeps data. Readiness, the status and a leave know of them only from here.
+func (r *Relay) listStores() []custody.Store {
 	talk, visitLog, recordings, reporter := r.activity.Load(), r.visitLog.Load(), r.recordings.Load(), r.webhooks.Load()
-	return custody.Of([]custody.Store{
+	return []custody.Store{
 		{Contents: "the list of members", State: r.members.Custody},
 		{Contents: "sessions", State: r.sessions.Custody},
 		{Contents: "hosts' rulings", State: r.moderation.Custody, HandedOver: r.moderation.HandedOver},
@@ -13,5 +13,5 @@ func (r *Relay) gatherStores() *custody.Stores {
 		{Contents: "visits", State: visitLog.Custody, HandedOver: visitLog.HandedOver},
 		{Contents: "recordings", State: recordings.Custody, HandedOver: recordings.HandOn},
 		{Contents: "webhook events", State: reporter.Custody, HandedOver: reporter.HandedOver},
-	})
+	}
 }
