@@ -65,7 +65,7 @@ func readPiece(piece []byte, start T) (samples []Got) {
 		number()      // sequence number
 		number()      // and the one before
 		table.Next(2) // flags, level
-		if body := data.Next(number()); stream.track <= voiceTrack {
+		if body := data.Next(number()); stream.track <= voiceTrack && string(body) != black {
 			tag, whole := readSample(body, stream.track == voiceTrack)
 			g.Tag, g.Damaged = tag, !whole
 			samples = append(samples, g)
@@ -73,6 +73,10 @@ func readPiece(piece []byte, start T) (samples []Got) {
 	}
 	return samples
 }
+
+// black is the VP8 keyframe that a recording has in place of a source that has gone.
+const black = "\x30\x04\x00\x9d\x01\x2a\x80\x00\x48\x00\x00\x47\x08\x85\x85\x88\x85\x84\x88\x02\x02\x00\x06\x34" +
+	"\x19\x1a\xea\x6f\x71\x17\x96\x01\xae\xa6\xf7\x11\x79\x60\x1a\xea\x6f\x6d\x00\xfe\xff\xab\x50\x80"
 
 // readSample takes a frame apart into its packets, which are of one size and have lost their descriptors.
 func readSample(body []byte, sound bool) (tag Tag, whole bool) {
