@@ -94,7 +94,7 @@ export class Captions {
 
 /** The tab in which a captioner types. @param {Meeting} meeting */
 export function addCaptionDesk(meeting) {
-  const tab = panel.add({ id: "caption-desk", label: "Captions", button: "Write captions", icon: "pen", order: meeting.me?.role === "audience" ? 19 : 99 });
+  const tab = panel.add({ id: "caption-desk", label: "Captions", button: "Write captions", icon: "pen", order: meeting.me?.role === "audience" ? 19 : 29 });
   const problem = new Problem();
   const language = element("input", { name: "language", value: memory.captions.written || (navigator.language.split("-")[0] ?? "en"), autocomplete: "off" });
   language.onchange = () => remember({ captions: { ...memory.captions, written: language.value } });
