@@ -4,7 +4,9 @@ A tester of WHIP found both. After half of a region lost power, the rest answere
 
 **Cause.** A stranded relay [learns from its clients](survivors.md) whether there is a better one. A guest can neither be asked to move, nor say that it comes as a last resort.
 
-**Fix.** A guest that was turned away and calls again 5 s later has found nothing better, and is taken. After that the next is taken at once, unless the relay is unfit. A player whose picture has been out of a stranded relay's reach for 2 s is ended.
+**Fix.** A guest that keeps calling, three times over 5 s at least, has found nothing better, and is taken. After that the next is taken at once, unless the relay is unfit. A player whose picture has been out of a stranded relay's reach for 2 s is ended.
+
+At first any later call counted. A tester of the fix restarted an encoder that had been served elsewhere meanwhile, and the cut-off relay took it. A pause of 15 s now starts the count afresh.
 
 Two simpler rules were rejected. Taking every guest after 5 s would put an encoder on the lesser side of a real cut. Ending every guest of an unfit relay would end a working meeting on the only survivor.
 

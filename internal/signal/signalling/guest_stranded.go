@@ -13,17 +13,28 @@ import (
 // lackSpan is how long a backup encoder takes to get the stage.
 const lackSpan = 2 * time.Second
 
-// isLastResortFor notes a guest's call at a stranded relay. One that was turned away and calls again has found no better
-// relay, and once any client has shown that, neither would the next.
+// A guest has found no better relay once it has made leastCalls here over an evacuation's span, with no pause of servedAfter.
+const leastCalls, servedAfter = 3, 15 * time.Second
+
+// retries is a guest's calls since it may last have been served elsewhere.
+type retries struct {
+	first, last mono.Time
+	calls       int
+}
+
+// isLastResortFor notes a guest's call at a stranded relay. Once any client has found no better relay, neither would the next.
 func (n *Node) isLastResortFor(guest token.Claims) bool {
-	e, who := &n.evacuation, holder{guest.Meeting, guest.Subject}
 	if !n.stranded {
 		return false
 	}
-	if e.turnedAway.Get(who) == 0 {
-		e.turnedAway.Set(who, n.now)
+	e, who := &n.evacuation, holder{guest.Meeting, guest.Subject}
+	r := e.retries.Get(who)
+	if r.calls == 0 || n.now.Sub(r.last) >= servedAfter {
+		r = retries{first: n.now}
 	}
-	return e.refuge && n.Unfit() == "" || n.now.Sub(e.turnedAway.Get(who)) >= evacuationSpan
+	r.last, r.calls = n.now, r.calls+1
+	e.retries.Set(who, r)
+	return e.refuge && n.Unfit() == "" || r.calls >= leastCalls && n.now.Sub(r.first) >= evacuationSpan
 }
 
 // picture is what a player watches.

@@ -29,12 +29,15 @@ func TestAStrandedRelayTakesAGuestThatHasFoundNoBetterOne(t *testing.T) {
 		w, _ := strandedWith(t, 0)
 		w.company.Relays = relays
 		w.run(3 * evacuationSpan)
-		if _, err := w.play("hall"); !errors.Is(err, refusedStranded) {
-			t.Fatalf("of %d relays, the first call gets %v", relays, err)
+		// It plays elsewhere through the long pauses.
+		for call, pause := range []time.Duration{time.Minute, time.Minute, time.Minute, evacuationSpan, time.Second} {
+			if _, err := w.play("hall"); !errors.Is(err, refusedStranded) {
+				t.Fatalf("of %d relays, call %d gets %v", relays, call, err)
+			}
+			w.run(pause)
 		}
-		w.run(evacuationSpan)
 		if _, err := w.play("hall"); err != nil {
-			t.Fatalf("of %d relays, the second gets %v", relays, err)
+			t.Fatalf("of %d relays, the third in a row gets %v", relays, err)
 		}
 		if _, err := w.play("canteen"); (err == nil) != (w.node.Unfit() == "") {
 			t.Errorf("of %d relays, the next guest gets %v, and the relay is unfit for %q", relays, err, w.node.Unfit())

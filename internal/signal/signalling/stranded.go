@@ -18,8 +18,8 @@ type evacuation struct {
 	endsAt mono.Time
 	// refuge says that a client has come for want of a better relay.
 	refuge bool
-	// turnedAway has when each guest was first refused.
-	turnedAway ordered.Map[holder, mono.Time]
+	// retries has those of each guest.
+	retries ordered.Map[holder, retries]
 }
 
 // SetStranded tells whether the relay is cut off, and again when its company changes. While it is,
