@@ -10,7 +10,7 @@
 
 Three faults that a review of the design had suspected were then shown, and fixed:
 
-- Any token with `tid` and `oid` passed for Entra's, so its `preferred_username` counted as a verified address. The issuer must now name that tenant.
+- Any token with `tid` and `oid` passed for Entra's, so its `preferred_username` counted as a verified address. The issuer must now name that tenant. The first fix then took such a token's `email` at its word, which the outside recorder caught: it may be Entra's, which is any text.
 - An empty `groups` in the ID token hid those of the userinfo endpoint.
 - The oauth2 library tries the client's secret in a header, and then in the form. A provider may spend the code on the first try. The form is now used at once by a public client, and where the provider does not list the header.
 

@@ -31,10 +31,8 @@ func (c claims) hasVerdict() bool {
 	return c["email_verified"] != nil && string(c["email_verified"]) != "null"
 }
 
-// fromEntra looks for the tenant in the issuer too, since another provider may have claims of these names, or pass Entra's on.
-func (c claims) fromEntra() bool {
-	return c.text("tid") != "" && c.text("oid") != "" && strings.Contains(c.text("iss"), "/"+c.text("tid")+"/")
-}
+// fromEntra is also true of a provider that passes Entra's claims on.
+func (c claims) fromEntra() bool { return c.text("tid") != "" && c.text("oid") != "" }
 
 func (c claims) fromGoogle() bool {
 	return "https://"+strings.TrimPrefix(c.text("iss"), "https://") == google
@@ -84,7 +82,9 @@ func (c claims) addresses() (vouched []string) {
 	email := c.text("email")
 	switch {
 	case c.fromEntra(): // its user names are in domains that their tenant owns, and its email is any text unless xms_edov says so
-		vouched = append(c.texts("preferred_username"), c.texts("upn")...)
+		if strings.Contains(c.text("iss"), "/"+c.text("tid")+"/") { // another issuer has its own user names
+			vouched = append(c.texts("preferred_username"), c.texts("upn")...)
+		}
 		if c.yes("xms_edov") {
 			vouched = append(vouched, email)
 		}

@@ -28,7 +28,7 @@ func TestEachProvidersClaimsGiveTheRightRole(t *testing.T) {
 		"Entra's unchecked email":   {claims: entra + `"preferred_username": "eve@other.example", "email": "ada@firm.example"`, why: "eve@other.example"},
 		"Entra's checked email":     {claims: entra + `"upn": "a1@corp.example", "email": "ada@firm.example", "xms_edov": true`, role: protocol.Host},
 		"Entra's 201 groups":        {claims: entra + `"_claim_names": {"groups": "src1"}`, why: "too many groups"},
-		"Entra's claims, passed on": {claims: `"iss": "https://id.example/realms/firm", "tid": "t", "oid": "o", "preferred_username": "ada@firm.example"`},
+		"Entra's claims, passed on": {claims: `"iss": "https://id.example/realms/firm", "tid": "t", "oid": "o", "preferred_username": "ada@firm.example", "email": "ada@firm.example", "email_verified": true`},
 		"a group that is a number":  {claims: `"groups": [9007199254740993]`, role: protocol.Speaker},
 		"Google Workspace":          {claims: byGoogle + `"email": "bo@firm.example", "hd": "firm.example"`, role: protocol.Audience},
 		"Google's private account":  {claims: byGoogle + `"email": "ada@firm.example"`, why: "not verified"},
