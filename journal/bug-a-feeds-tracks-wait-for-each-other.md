@@ -19,8 +19,8 @@
 - A file is paced by its timestamps, and looped in Go, since ffmpeg would loop each track by its own length. Each ffmpeg also reads the other's track, or it would shift an MPEG-TS file to its own track's start.
 - "on air" is logged at the first picture that is sent.
 
-**What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so the wait now grows to a gap that recurs. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
-A tester of the fix killed the sound's ffmpeg, and the feed stayed silent. It now gets another: `TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame`.
+**What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so sound may now wait for the time between two pictures. Going by gaps in its arrival instead took stalls of the line for bursts, and a tester of the fix found the sound 2 s late. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
+A loop took its last picture to last as long as the still before it, and now takes the shortest. That tester also killed the sound's ffmpeg, and the feed stayed silent. It now gets another: `TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame`.
 
 **Tests.** `TestSoundThatComesInBurstsIsEvenedOut`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear`, with ffmpeg 5.1 and 9.0.
 

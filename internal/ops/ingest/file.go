@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,24 +42,23 @@ func (f file) play(ctx context.Context, p *Publisher, due chan<- packet) error {
 // encode gives the packets of every round in the order of their timestamps. A round lasts as long as its longer track.
 func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error {
 	for start := time.Duration(0); ; {
-		var ends [soundTrack + 1]time.Duration
-		last := map[int]time.Duration{}
+		// A track's last packet is taken to last as long as its shortest.
+		var last, shortest [soundTrack + 1]time.Duration
+		var seen [soundTrack + 1]bool
 		err := f.round(ctx, p, func(next packet) {
-			step := soundPacket
-			if before, has := last[next.track]; has {
-				step = next.at - before
+			if step := next.at - last[next.track]; seen[next.track] && step > 0 {
+				shortest[next.track] = min(step, cmp.Or(shortest[next.track], step))
 			}
-			last[next.track], next.at = next.at, start+next.at
-			ends[next.track] = next.at + step
+			last[next.track], seen[next.track], next.at = next.at, true, start+next.at
 			give(ctx, to, next)
 		})
-		if _, pictured := last[0]; err == nil && !pictured {
+		if err == nil && !seen[0] {
 			err = errNoTrack[picture]
 		}
 		if err != nil || !f.loop {
 			return err
 		}
-		start = slices.Max(ends[:])
+		start += max(last[0]+cmp.Or(shortest[0], soundPacket), last[soundTrack]+soundPacket)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 const (
 	// maxHold is how long a packet may wait for its time. It evens out the bursts of TCP and of the encoder.
 	maxHold = 300 * time.Millisecond
-	// Sound that keeps coming in bursts, as an encoder sends it between slow pictures, may also wait for the gap between them, up to maxBurst.
+	// An encoder may send its sound in a burst with each picture. So sound may also wait for the time between two, up to maxBurst.
 	maxBurst = 5 * time.Second
 	// maxSkew is how much longer a packet may wait for the other track, which keeps the sound with the picture.
 	maxSkew = time.Second
@@ -19,23 +20,8 @@ const (
 
 // playout maps one track's timestamps to the clock. It shifts only when a packet is late, or would wait too long.
 type playout struct {
-	zero    time.Time
-	burst   time.Duration
-	burstAt time.Time
-}
-
-// noteGap takes the time between two packets of sound. One stall is no run of bursts.
-func (p *playout) noteGap(gap time.Duration, now time.Time) {
-	recurs := now.Sub(p.burstAt) < 2*maxBurst
-	if !recurs {
-		p.burst = 0
-	}
-	if gap > maxHold && gap <= maxBurst {
-		p.burstAt = now
-		if recurs {
-			p.burst = max(p.burst, gap)
-		}
-	}
+	zero  time.Time
+	burst time.Duration
 }
 
 func (p *playout) due(at time.Duration, arrived time.Time) time.Time {
@@ -49,6 +35,7 @@ type lane struct {
 	playout
 	skew      time.Duration
 	arrivedAt time.Time
+	at, step  time.Duration // the last picture's timestamp, and how far that was from the one before
 	queue     []timed
 }
 
@@ -59,7 +46,9 @@ type timed struct {
 
 func (l *lane) add(next packet, now time.Time, other *lane, settled bool) {
 	if next.track == soundTrack {
-		l.noteGap(now.Sub(l.arrivedAt), now)
+		l.burst = min(cmp.Or(other.step, maxBurst), maxBurst)
+	} else if next.at > l.at {
+		l.at, l.step = next.at, next.at-l.at
 	}
 	due := l.due(next.at, now)
 	change := min(max(other.zero.Sub(l.zero), 0), maxSkew) - l.skew

@@ -143,6 +143,7 @@ func TestAFileLastsAsLongAsItsLongerTrackInEveryRound(t *testing.T) {
 	program := findFFmpeg(t)
 	for name, inputs := range map[string]string{
 		"short sound": "-t 2 " + somePicture + "-t 0.5 " + someSound, "short picture": "-t 0.5 " + somePicture + "-t 2 " + someSound,
+		"a still before the last picture": "-t 2 " + somePicture + "-t 2 " + someSound + "-vf select=lt(n\\,20)+eq(n\\,59) -fps_mode vfr ",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -212,12 +213,28 @@ func TestSoundThatComesInBurstsIsEvenedOut(t *testing.T) {
 	var sounds, pictures lane
 	began := time.Now()
 	for at := time.Duration(0); at < time.Minute; at += soundPacket {
+		if at%time.Second == 0 {
+			pictures.add(packet{at: at}, began.Add(at), &sounds, true)
+		}
 		sounds.add(packet{track: soundTrack, at: at}, began.Add(at.Truncate(time.Second)), &pictures, true)
 	}
 	for i, next := range sounds.queue {
 		if next.at > 3*time.Second && next.due.Sub(sounds.queue[i-1].due) != soundPacket {
 			t.Fatalf("the sound at %v comes %v after the last", next.at, next.due.Sub(sounds.queue[i-1].due))
 		}
+	}
+}
+
+func TestStallsOfTheLineLeaveTheTracksTogether(t *testing.T) {
+	var sounds, pictures lane
+	began := time.Now()
+	for at := time.Duration(0); at < time.Minute; at += soundPacket {
+		arrived := began.Add(max(at, at.Truncate(6*time.Second)+3*time.Second))
+		pictures.add(packet{at: at}, arrived, &sounds, true)
+		sounds.add(packet{track: soundTrack, at: at}, arrived, &pictures, true)
+	}
+	if apart := sounds.zero.Add(sounds.skew).Sub(pictures.zero.Add(pictures.skew)); apart.Abs() > soundPacket {
+		t.Error("the sound is behind by", apart)
 	}
 }
 
