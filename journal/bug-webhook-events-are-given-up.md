@@ -13,3 +13,6 @@ Batches of visits now wait in a stream, beside the facts. So they are copied, ha
 **Cost.** With `visits: true`, each batch that is not taken at once crosses the trunks, behind media. Events that have passed a refused one stay in the queue behind it, so a new reporter repeats them, and after 32,768 all wait again.
 
 A tester of the promises met the same loss after a 410, which only a restart ends. That relay had also gone on posting visits. A 410 or a `Retry-After` now holds for all of a relay's events.
+
+A tester of the fix found that one refused batch stopped its relay's visits for good. They have no order, so a batch that fails now moves to the end of the stream: `TestABatchThatIsAlwaysRefusedHoldsUpNoOther`.
+Each refused meeting also cost the others a round of 30 s. The reporter now goes on at once if the receiver has shown that it is up: `TestManyRefusedMeetingsDelayNoOther`.

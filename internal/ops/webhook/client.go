@@ -55,6 +55,7 @@ func (c client) post(ctx context.Context, event Event) reporter.Outcome {
 	return reporter.Outcome{
 		Err:        fmt.Errorf("the receiver answered %d", response.StatusCode),
 		RetryAfter: retryAfter(response.Header.Get("Retry-After")), Gone: response.StatusCode == http.StatusGone,
+		Refused: response.StatusCode/100 == 4 && response.StatusCode != http.StatusTooManyRequests,
 	}
 }
 

@@ -51,7 +51,7 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if !slices.Contains(r.tried, id) {
 		r.tried = append(r.tried, id)
 	}
-	if r.refusing {
+	if r.refusing || slices.ContainsFunc(event.Visits, func(v visits.Record) bool { return v.Participant == "unwanted" }) {
 		http.Redirect(w, request, "/elsewhere", http.StatusTemporaryRedirect)
 	} else if !slices.Contains(r.taken, id) {
 		r.visits = append(r.visits, event.Visits...)

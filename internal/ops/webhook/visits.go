@@ -3,6 +3,7 @@ package webhook
 import (
 	"crypto/rand"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"trunkline/internal/ops/visits"
@@ -28,6 +29,14 @@ type batches struct {
 	saveAt  mono.Time
 	posting bool
 	turn    int // counts the requests, so that each stream gets its share
+	moving  *move
+}
+
+// move is of a batch that has failed to the end of this relay's stream, so that it holds up no other.
+type move struct {
+	from stream.ID
+	// Its old place, which ends at trim, is given up once the stream is committed up to until.
+	trim, until stream.Cursor
 }
 
 // AddVisit does not wait for the receiver.
@@ -73,6 +82,10 @@ func (r *Reporter) tendVisits(now mono.Time) {
 		b.save(streams)
 	}
 	streams.Follow(visitsTopic, r.node.Reports())
+	if m := b.moving; m != nil && streams.Committed(visitsTopic, m.until) {
+		streams.Trim(m.from, m.trim)
+		b.moving = nil
+	}
 	if b.posting || !b.courier.Due(now) {
 		return
 	}
@@ -93,11 +106,15 @@ func (r *Reporter) postBatch(h stream.Head) {
 	for next, record := range r.node.Streams.Read(h.ID, h.First) {
 		var batch Event
 		_ = json.Unmarshal(record, &batch) // save wrote it
-		r.visits.posting = true
+		r.visits.posting, record = true, slices.Clone(record)
 		r.post(batch, func(now mono.Time, outcome reporter.Outcome) {
 			r.visits.posting = false
 			if r.visits.courier.Settle(now, batch.Event, outcome) {
 				r.node.Streams.Trim(h.ID, next)
+			} else if next < h.End && r.visits.moving == nil {
+				if until, err := r.node.Streams.Commit(visitsTopic, record); err == nil {
+					r.visits.moving = &move{h.ID, next, until}
+				}
 			}
 		})
 		break

@@ -94,3 +94,21 @@ func TestAVisitThatWaitsOutlastsItsRelay(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		app := &receiver{t: t}
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets, Visits: true}
+		c.StartAll()
+		for _, name := range []string{"unwanted", "ada", "bo"} {
+			viewer, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL("east-1")}, Token: c.Token(name, token.Audience)})
+			if err != nil || viewer.Leave(t.Context()) != nil {
+				t.Fatal(name, "has not come and gone:", err)
+			}
+			time.Sleep(70 * time.Second)
+		}
+		app.await("the other two", func() bool { return len(app.visits) == 2 })
+	})
+}

@@ -28,6 +28,8 @@ type Outcome struct {
 	RetryAfter time.Duration
 	// Gone says that it wants no more events.
 	Gone bool
+	// Refused says that it is up, and blames the request.
+	Refused bool
 }
 
 // Courier times the requests to the receiver. It never gives up an event.

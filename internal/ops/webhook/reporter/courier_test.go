@@ -3,6 +3,7 @@ package reporter
 import (
 	"io"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -34,6 +35,17 @@ func TestAnEventThatIsAlwaysRefusedHoldsUpOnlyItsMeeting(t *testing.T) {
 		if waiting := len(w.host("east-1").node.outbox.Queue); waiting > 0 {
 			t.Error(waiting, "events still wait")
 		}
+	})
+}
+
+func TestManyRefusedMeetingsDelayNoOther(t *testing.T) {
+	inWorldOf(t, 1, 0, func(t *testing.T, w *world) {
+		for i := range 100 {
+			w.unwanted = append(w.unwanted, strconv.Itoa(i))
+			w.after(time.Second, w.meet(w.unwanted[i], "east-1", 0))
+		}
+		w.after(stuckAfter, w.meet("plain", "east-1", 0))
+		w.expect(t, 2*time.Second, "meeting.started plain")
 	})
 }
 

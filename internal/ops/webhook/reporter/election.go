@@ -142,7 +142,7 @@ func (n *Node) takeOffice(now mono.Time, e *election, newest uint64) {
 	}
 	n.warnOnce(false, awaitWarning)
 	n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false
-	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]holding{}, bypass: bypass{held: map[string]bool{}, taken: map[string]bool{}}}
+	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]holding{}, bypass: bypass{held: map[string]mono.Time{}, taken: map[string]bool{}}}
 	n.outlook.heard.id, n.outlook.heard.first = 0, false
 	n.tenure.since = cmp.Or(n.tenure.since, now)
 	n.report(now)

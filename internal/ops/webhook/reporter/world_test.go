@@ -245,7 +245,7 @@ func (h *host) post(event facts.Event) {
 	w, outcome := h.w, h.w.answer
 	w.posts++
 	if w.refusing || slices.Contains(w.unwanted, event.Meeting) {
-		outcome.Err = io.ErrUnexpectedEOF
+		outcome.Err, outcome.Refused = io.ErrUnexpectedEOF, !w.refusing
 	}
 	if outcome.Err == nil && w.receiver.Take(event) {
 		w.story = append(w.story, event.Type+" "+event.Meeting)
