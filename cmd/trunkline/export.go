@@ -115,9 +115,7 @@ func (c *exportCommand) find(ctx context.Context, api meetingAPI) (id string, _ 
 	}
 	var list admin.Recordings
 	api.call(ctx, http.MethodGet, "recordings", "", &list)
-	if len(list.Unreached) > 0 {
-		_, _ = fmt.Fprintln(os.Stderr, "out of reach:", strings.Join(list.Unreached, ", "))
-	}
+	warnOfUnreached(list.Unreached)
 	if len(list.Recordings) == 0 {
 		return "", cmp.Or(api.err, fmt.Errorf("no relay in reach has a recording of %q", c.Meeting))
 	}

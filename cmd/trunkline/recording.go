@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -39,6 +40,8 @@ func (c *startRecordingCommand) Run(ctx context.Context, stdout io.Writer) error
 		api.call(ctx, http.MethodPut, "recording", "", nil)
 		api.call(ctx, http.MethodGet, "recording", "", &now)
 		_, _ = fmt.Fprintln(out, now.ID) // ask tells
+		warnOfUnreached(api.spreading.Unreached)
+		api.spreading.Unreached = nil
 	})
 }
 
@@ -71,6 +74,12 @@ func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error
 			}
 		}
 	})
+}
+
+func warnOfUnreached(relays []string) {
+	if len(relays) > 0 {
+		_, _ = fmt.Fprintln(os.Stderr, "out of reach:", strings.Join(relays, ", "))
+	}
 }
 
 // ask makes some requests, and prints their table if none has failed.

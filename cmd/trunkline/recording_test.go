@@ -36,3 +36,14 @@ func TestAMeetingIsRecordedFromTheCommandLine(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartPrintsOnlyTheIDThoughARelayIsDown(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+		c.Crash("east-3")
+		var out, errs strings.Builder
+		if code := run(t.Context(), []string{"recording", "start", "--config", c.File(), "--meeting", "m"}, &out, &errs); code != 0 || len(strings.Fields(out.String())) != 1 {
+			t.Errorf("it exits %d with %q", code, &out)
+		}
+	})
+}

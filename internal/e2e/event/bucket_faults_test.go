@@ -2,7 +2,9 @@ package event
 
 import (
 	"bytes"
+	"encoding/hex"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -85,7 +87,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *store){
 		"started again": startedAgainBeyondACut, "loses pieces": losesPieces, "shows a page": showsAPage, "is down": isDown, "hangs": hangs,
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
-		"keeps versions": keepsVersions, "stores late": storesLate,
+		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -278,4 +280,20 @@ func storesLate(t *testing.T, s *store) {
 	if left := s.pieces(); len(left) > 0 {
 		t.Errorf("the bucket has %v", left)
 	}
+}
+
+func outlivesKeysAndDisks(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.finish(3 * time.Second)
+	old, fresh := hex.EncodeToString(w.Config.Key[:]), config.NewKey()
+	keyFile := filepath.Join(t.TempDir(), "cluster.key")
+	for _, keys := range []string{old + "\n" + fresh, fresh + "\n" + old, fresh} {
+		w.ok(os.WriteFile(keyFile, []byte(keys+"\n"), 0o600))
+		w.Amend(func(f *config.File) { f.Key, f.KeyFile = "", keyFile })
+		w.keepFor(0)
+		time.Sleep(2 * time.Second)
+	}
+	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+	time.Sleep(10 * time.Second)
+	w.isReady()
 }

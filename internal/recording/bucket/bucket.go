@@ -30,8 +30,9 @@ import (
 )
 
 const (
-	format     = 1
-	recordName = "recording.json"
+	format        = 1
+	recordName    = "recording.json"
+	lineageSuffix = ".lineage"
 	// patience is for one object, and replyPatience for the first byte of a reply.
 	patience      = time.Minute
 	replyPatience = 15 * time.Second
@@ -104,10 +105,10 @@ func (b *Bucket) keyOf(info recording.Info, name string) string {
 
 func pieceName(window int, hash uint64) string { return fmt.Sprintf("%06d-%016x.piece", window, hash) }
 
-func (b *Bucket) get(ctx context.Context, info recording.Info, name string) (data []byte, tag string, err error) {
+func (b *Bucket) get(ctx context.Context, key string) (data []byte, tag string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	body, object, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.target.Bucket, b.keyOf(info, name), minio.GetObjectOptions{})
+	body, object, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.target.Bucket, key, minio.GetObjectOptions{})
 	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local == "" { // minio-go makes that code up for any 404
 		return nil, "", fmt.Errorf("read the bucket: %w", errNotS3)
 	} else if refusal.Code == minio.NoSuchKey {
@@ -120,11 +121,11 @@ func (b *Bucket) get(ctx context.Context, info recording.Info, name string) (dat
 	return data, object.ETag, err
 }
 
-func (b *Bucket) put(ctx context.Context, info recording.Info, name string, data []byte, options minio.PutObjectOptions) error {
+func (b *Bucket) put(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	options.SendContentMd5, options.DisableMultipart = true, true
-	stored, err := b.client.PutObject(ctx, b.target.Bucket, b.keyOf(info, name), bytes.NewReader(data), int64(len(data)), options)
+	stored, err := b.client.PutObject(ctx, b.target.Bucket, key, bytes.NewReader(data), int64(len(data)), options)
 	if err == nil && stored.ETag == "" {
 		return errNotS3
 	}
@@ -133,7 +134,7 @@ func (b *Bucket) put(ctx context.Context, info recording.Info, name string, data
 
 // Record needs only the Meeting and the ID.
 func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record, err error) {
-	text, tag, err := b.get(ctx, info, recordName)
+	text, tag, err := b.get(ctx, b.keyOf(info, recordName))
 	switch {
 	case err != nil:
 		return Record{}, err
@@ -156,7 +157,7 @@ func (r *Record) judge() {
 
 // Manifest reads the one that a Record names.
 func (b *Bucket) Manifest(ctx context.Context, record Record) (recording.Manifest, error) {
-	data, _, err := b.get(ctx, record.Info, record.Manifest)
+	data, _, err := b.get(ctx, b.keyOf(record.Info, record.Manifest))
 	if err != nil && !errors.Is(err, recording.ErrNotFound) {
 		return nil, err
 	}
@@ -226,11 +227,25 @@ func (b *Bucket) stockOf(ctx context.Context, info recording.Info) (stock, error
 
 // Piece reads a stored piece.
 func (b *Bucket) Piece(ctx context.Context, info recording.Info, window int, hash uint64) ([]byte, error) {
-	data, _, err := b.get(ctx, info, pieceName(window, hash))
+	data, _, err := b.get(ctx, b.keyOf(info, pieceName(window, hash)))
 	if errors.Is(err, recording.ErrNotFound) {
 		return nil, recording.ErrChanged
 	}
 	return data, err
+}
+
+// Lineage gives the values of Record.Cluster that a cluster has had besides one. They are in PREFIX/VALUE.lineage, one to a line.
+func (b *Bucket) Lineage(ctx context.Context, mark string) ([]string, error) {
+	text, _, err := b.get(ctx, b.target.Prefix+mark+lineageSuffix)
+	if errors.Is(err, recording.ErrNotFound) {
+		return nil, nil
+	}
+	return strings.Fields(string(text)), err
+}
+
+// SetLineage replaces them.
+func (b *Bucket) SetLineage(ctx context.Context, mark string, marks []string) error {
+	return b.put(ctx, b.target.Prefix+mark+lineageSuffix, []byte(strings.Join(marks, "\n")), minio.PutObjectOptions{})
 }
 
 // Folders gives the Meeting and ID of each recording, whole or not, of one meeting or with "" of all.

@@ -47,7 +47,7 @@ func (u *Upload) Ahead(ctx context.Context, pieces recording.Manifest) error {
 func (u *Upload) send(ctx context.Context, s recording.Summary, piece []byte) (err error) {
 	name := pieceName(s.Window, s.Hash)
 	if !u.stock.has(s) {
-		err = u.bucket.put(ctx, u.info, name, piece, minio.PutObjectOptions{})
+		err = u.bucket.put(ctx, u.bucket.keyOf(u.info, name), piece, minio.PutObjectOptions{})
 	}
 	if err == nil {
 		u.stock[name] = s.Bytes
@@ -140,7 +140,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 func (u *Upload) write(ctx context.Context, record Record, has recording.Manifest) error {
 	_, record.Duration, record.Bytes = has.Totals(record.End)
 	record.Manifest = manifestName(has)
-	if err := u.bucket.put(ctx, u.info, record.Manifest, has.Append(nil), minio.PutObjectOptions{}); err != nil {
+	if err := u.bucket.put(ctx, u.bucket.keyOf(u.info, record.Manifest), has.Append(nil), minio.PutObjectOptions{}); err != nil {
 		return err
 	}
 	options := minio.PutObjectOptions{ContentType: "application/json"}
@@ -150,7 +150,7 @@ func (u *Upload) write(ctx context.Context, record Record, has recording.Manifes
 		options.SetMatchETag(record.tag)
 	}
 	text, _ := json.MarshalIndent(record, "", "  ") // of plain data
-	return u.bucket.put(ctx, u.info, recordName, text, options)
+	return u.bucket.put(ctx, u.bucket.keyOf(u.info, recordName), text, options)
 }
 
 func (u *Upload) merge(ctx context.Context, has *recording.Manifest, s recording.Summary) error {

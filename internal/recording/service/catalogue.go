@@ -65,8 +65,8 @@ func (s *Service) NeverHad(ctx context.Context, meeting, id string) bool {
 	} else if s.Bucket == nil {
 		return true
 	}
-	record, _ := s.Bucket.Record(ctx, info) // or it is not foreign
-	return s.foreign(record) || s.Bucket.Lacks(ctx, info)
+	_, err := s.record(ctx, info)
+	return errors.Is(err, errForeign) || s.Bucket.Lacks(ctx, info)
 }
 
 // noted lists the recordings that the ledger knows of.

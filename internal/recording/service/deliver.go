@@ -59,7 +59,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 		err = c.upload.Ahead(ctx, slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }))
 	case own.Digest != meta.Digest: // so the account may be of other pieces
 	case meta.State.Over() && p.rank == 0:
-		return c.upload.Finish(ctx, own.Pieces, bucket.Record{Info: meta.Info, Account: meta.Account, Cluster: markOf(j.Keys()[0])})
+		return c.upload.Finish(ctx, own.Pieces, bucket.Record{Info: meta.Info, Account: meta.Account, Cluster: j.marks()[0]})
 	case meta.State.Over() || p.rank < 0:
 		return c.upload.Done(ctx, own.Pieces, meta.Account)
 	}

@@ -131,6 +131,7 @@ func Start(config Config) *Service {
 	s.running.Go(s.run)
 	s.running.Go(s.scrub)
 	s.running.Go(s.sweep)
+	s.running.Go(s.followKeys)
 	return s
 }
 

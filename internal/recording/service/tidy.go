@@ -2,14 +2,9 @@ package service
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
-	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"
@@ -48,29 +43,6 @@ func (j *job) check(held *replica.Replica, through bool) {
 	}
 }
 
-// markOf is the bucket.Record.Cluster of what is made under a key.
-func markOf(key cluster.Key) string {
-	mac := hmac.New(sha256.New, key[:])
-	mac.Write([]byte("the maker of a recording"))
-	return hex.EncodeToString(mac.Sum(nil)[:8])
-}
-
-// foreign reports whether another cluster has put a recording into the bucket.
-// The ledger's note outlasts a change of key, and the mark outlasts the loss of every disk.
-func (s *Service) foreign(record bucket.Record) bool {
-	return record.Cluster != "" && !s.Moderation.Noted(record.Meeting, record.ID) &&
-		!slices.ContainsFunc(s.Keys(), func(key cluster.Key) bool { return markOf(key) == record.Cluster })
-}
-
-// record is the bucket's, unless it is foreign.
-func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Record, error) {
-	record, err := s.Bucket.Record(ctx, info)
-	if s.foreign(record) {
-		return bucket.Record{}, recording.ErrNotFound
-	}
-	return record, err
-}
-
 // Purge removes a deleted recording from the bucket. Its holders see to their disks.
 func (s *Service) Purge(ctx context.Context, meeting, id string) error {
 	if s.Bucket == nil {
@@ -78,8 +50,9 @@ func (s *Service) Purge(ctx context.Context, meeting, id string) error {
 	}
 	info := recording.Info{Meeting: meeting, ID: id}
 	if !s.Moderation.Noted(meeting, id) {
-		record, err := s.Bucket.Record(ctx, info)
-		if s.foreign(record) || err != nil && !errors.Is(err, recording.ErrNotFound) && !errors.Is(err, bucket.ErrDamaged) {
+		if _, err := s.record(ctx, info); errors.Is(err, errForeign) {
+			return nil
+		} else if err != nil && !errors.Is(err, recording.ErrNotFound) && !errors.Is(err, bucket.ErrDamaged) {
 			return err
 		}
 	}
