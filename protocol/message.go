@@ -99,6 +99,8 @@ type Message struct {
 	KeyframeMessages bool `json:"keyframe_messages,omitempty"`
 	// SequenceMessages says that the client answers each Sequence.
 	SequenceMessages bool `json:"sequence_messages,omitempty"`
+	// ConfirmsLive says that it answers one on going live, with no Next.
+	ConfirmsLive bool `json:"confirms_live,omitempty"`
 	// ResumesAtUnmute says that the client resumes to send a kind that has been withheld, so this connection never forwards it again.
 	ResumesAtUnmute bool `json:"resumes_at_unmute,omitempty"`
 	// Next is the RTP sequence number that each layer's next packet will have, by its RID. A lone layer's is "".

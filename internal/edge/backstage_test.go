@@ -36,6 +36,36 @@ func TestWhatASlowLineHeldUpBackstageDoesNotGoLive(t *testing.T) {
 	}
 }
 
+// Every packet is 400 ms on its way, so none looks late. Packet n is made at 20n ms, and the relay goes live at 1 s.
+func TestWhatALongLineCarriesAtGoingLiveStaysBackstage(t *testing.T) {
+	for kind, ticks := range map[protocol.Kind]uint32{protocol.Microphone: 960, protocol.Camera: 1800} {
+		s := mutedSender(t, kind)
+		s.client.publisher.SequenceMessages, s.client.publisher.ConfirmsLive = false, true
+		publications := []protocol.Publication{{MID: "0", Kind: kind, Source: 1, Incarnation: 1}}
+		send := func(from, to uint16) {
+			for seq := from; seq < to; seq++ {
+				s.send(seq, ticks*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
+				s.run(20 * ms)
+			}
+		}
+		s.client.SetPhase(s.now, media.Rehearsing, publications)
+		send(10, 30)
+		s.client.SetPhase(s.now, media.Live, publications)
+		s.passed = nil
+		send(30, 70)
+		s.client.NextSequence(s.now, "0", nil)
+		send(70, 73)
+		s.run(time.Second)
+		s.wantPassed(string(kind), 70, 71, 72)
+
+		s.client.Publish(nil)
+		s.publish()
+		if asked := s.sequenceRequests(); asked != 1 {
+			t.Errorf("with an unmute of its own, a %s was asked %d times", kind, asked)
+		}
+	}
+}
+
 func TestASpeakerTakesFloorAndDateBackstageWhoeverIsMovedFirst(t *testing.T) {
 	for _, viewerFirst := range []bool{false, true} {
 		w := newWorld(t)

@@ -59,7 +59,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 			Conn: &c.Conn, Meeting: m.directory, Outbox: &c.outbox, Restate: c.subscriber.Restate, Silent: session.Silent,
 			Participant: session.Participant, Name: session.Name, FullName: session.FullName,
 			Resumed: session.Resumed, Encoder: session.Encoder, Formats: session.Up,
-			KeyframeMessages: session.KeyframeMessages, SequenceMessages: session.SequenceMessages,
+			KeyframeMessages: session.KeyframeMessages, SequenceMessages: session.SequenceMessages, ConfirmsLive: session.ConfirmsLive,
 		}, session.Tracks)
 	}
 	return c

@@ -35,6 +35,8 @@ type Session struct {
 	KeyframeMessages bool
 	// SequenceMessages says that it answers a protocol.Sequence.
 	SequenceMessages bool
+	// ConfirmsLive says that it answers one only on going live, and with no numbers.
+	ConfirmsLive bool
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
 	// GoneIn and StoodMs are the Join's.

@@ -28,7 +28,8 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 	}
 	pub.Publish(nil)
 	pub.Meeting, pub.Resumed = room, pub.Resumed && !slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.hasSent })
-	pub.Publish(publications)
+	_, backstage := media.MeetingOf(room.Name)
+	pub.publish(publications, pub.ConfirmsLive && !backstage)
 	if floor != 0 {
 		pub.TakeFloor(now, floor, 0, 0)
 	}
@@ -63,6 +64,12 @@ func (p *pace) move(now mono.Time, kind media.Kind) {
 	if p.at != 0 && now.Sub(p.at) < 2*paceSpan {
 		p.movedAt, p.movedFrom, p.moving = now, p.timestampAt(now, kind), true
 	}
+}
+
+// confirm takes the sender's word that it knows of the move. What comes with that word was made since, however long the line.
+func (p *pace) confirm(now mono.Time, kind media.Kind) {
+	p.move(now, kind)
+	p.moving = false
 }
 
 // restart forgets the pace, unless the track only moves. A browser's timestamps stand still while it has no track.

@@ -84,7 +84,9 @@ type Config struct {
 	KeyframeMessages bool
 	// SequenceMessages says that it answers a protocol.Sequence.
 	SequenceMessages bool
-	Formats          transport.Formats
+	// ConfirmsLive says that it answers one only on going live, and with no numbers.
+	ConfirmsLive bool
+	Formats      transport.Formats
 }
 
 // Publisher is the part of a client that sends media.

@@ -65,7 +65,10 @@ type track struct {
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
-func (pub *Publisher) Publish(publications []protocol.Publication) {
+func (pub *Publisher) Publish(publications []protocol.Publication) { pub.publish(publications, false) }
+
+// publish with confirm has a camera or a sound wait for its sender's answer.
+func (pub *Publisher) publish(publications []protocol.Publication, confirm bool) {
 	for _, t := range pub.tracks {
 		var p protocol.Publication
 		if i := slices.IndexFunc(publications, func(p protocol.Publication) bool { return p.MID == t.mid }); i >= 0 {
@@ -92,7 +95,7 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound},
 		}
 		t.expectedAt = 0
-		if t.lapsed && pub.SequenceMessages {
+		if t.lapsed && pub.SequenceMessages || confirm && p.Kind != protocol.Screen {
 			t.askSequence()
 			continue
 		}

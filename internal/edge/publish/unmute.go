@@ -35,6 +35,8 @@ func (pub *Publisher) NextSequence(now mono.Time, mid string, next map[string]ui
 	for _, u := range t.uplinks {
 		if number, stated := next[u.RID]; stated {
 			u.past = past{any: true, stated: true, number: number - 1}
+		} else if pub.ConfirmsLive {
+			u.pace.confirm(now, t.source.Kind)
 		}
 	}
 	if t.source.Kind != media.Microphone { // its opening keyframe may be among those dropped

@@ -41,8 +41,8 @@ type Attachment struct {
 	// UnaskedMs, GoneIn and StoodMs are the Join's.
 	UnaskedMs       map[string][]uint32
 	GoneIn, StoodMs map[protocol.SourceID]uint32
-	// KeyframeMessages and SequenceMessages are too.
-	KeyframeMessages, SequenceMessages bool
+	// KeyframeMessages, SequenceMessages and ConfirmsLive are too.
+	KeyframeMessages, SequenceMessages, ConfirmsLive bool
 	// Guest says that the client has no signalling. It cannot ask for the floor, and its end is told by DTLS, either way.
 	Guest bool
 	Peer  *rtc.Session
