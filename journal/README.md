@@ -134,6 +134,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Overload and bad input](overload-and-bad-input.md) | Everything that one client can cause has a limit, and joins are refused at 80% load. |
 | [Switches that are off by default](switches.md) | Why, for those that have no other page. |
 | [A first-time operator](a-first-time-operator.md) | What a trial from the README alone found, and its fixes. |
+| [One rule for every store](one-rule-for-every-store.md) | Each store says once whether it is caught up, saves and has handed over. Readiness, `status` and leaves read that. |
+| [The account of a recording](the-account-of-a-recording.md) | A copy accounts for every window, so a missing piece can be told from a silence. |
+| [The head count as a range](head-count-as-a-range.md) | How clients are counted while they move between relays. |
 
 ## Speed and cost
 
@@ -207,13 +210,18 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md)
 - [A few who leave a draining relay have a gap of over 300 ms](bug-a-gap-at-a-drain.md) **Open**
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
+- [`caption` dropped a rush of lines, and exited at a long one or an expired session](bug-a-captioner-drops-lines-and-exits.md)
+- [`drain` of a hung relay that had joined never returned](bug-drain-waits-for-a-hung-relay.md)
+- [`event set` changed more, or less, than its flags named](bug-event-set-changes-other-things.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
+- [`office add` printed an entry that made the cluster file invalid](bug-office-add-takes-a-bad-name.md)
 - [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
 - [`OnFrame` was still given some copies of a resting source's frames](bug-some-copies-are-handed-up.md)
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
+- [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
 - [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
 - [A browser held the library's dials back, and pictures came up to 13 s late](bug-a-browser-holds-dials-back.md) **Open**
@@ -252,6 +260,23 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A lab on many hosts raised false alarms of `ordered_once`](bug-false-alarms-of-order-on-many-hosts.md) **Open**
 - [A detour overflows an idle trunk in one burst](bug-a-detour-overflows-an-idle-trunk.md)
 - [`trunkline load` blamed relays for repairing a real network's loss](bug-load-blames-repairs.md)
+- [A browser client that only sends could not rejoin from the audience](bug-a-sender-in-the-audience-cannot-rejoin.md)
+- [A bucket kept the first end of a recording that was started again](bug-a-bucket-keeps-the-first-end.md)
+- [A bucket that was down hid the copies on disk, and held back the webhook](bug-a-silent-bucket-hides-recordings.md)
+- [A burst of calls left a client with no relay](bug-a-burst-of-calls-loses-the-relay.md)
+- [A busy relay refused encoders, though it took other senders](bug-a-busy-relay-refuses-encoders.md)
+- [A caption that was typed backstage reached the audience and the recording](bug-captions-from-backstage.md)
+- [A client that continued a rehearsing session went on air](bug-a-continued-rehearsal-goes-live.md)
+- [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
+- [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
+- [A crowd that joined a large meeting broke its office's link](bug-long-lists-break-an-offices-link.md)
+- [A damaged piece was left out, or failed every export](bug-a-damaged-piece-is-left-out.md)
+- [A deleted access list stayed on the relays' disks](bug-a-deleted-event-stays-on-disk.md)
+- [A deleted caption stays in a recording](bug-a-deleted-caption-stays-in-a-recording.md) **Open**
+- [A deleted recording played on, and other faults of the player](bug-a-deleted-recording-plays-on.md)
+- [A deletion under a mistyped name succeeded, and deleted nothing](bug-a-mistyped-deletion-succeeds.md)
+- [A failed write counted as a saved copy of the webhook events](bug-a-failed-write-counts-as-a-saved-outbox.md)
+- [A feed with an empty, late, short or slow track did not play](bug-a-feeds-tracks-wait-for-each-other.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
 - [A leave during a relay's pause or crash gave a wrong length, or no record](bug-a-leave-in-a-fault-misdates-its-visit.md)
@@ -265,7 +290,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
-- [A new webhook reporter can take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
+- [A new webhook reporter can take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md) **Open**
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
@@ -387,7 +412,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md) **Open**
 - [Beyond a cut, an earlier resume token can find an older view](bug-an-earlier-token-beyond-a-cut.md) **Open**
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
-- [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md)
+- [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
@@ -397,14 +422,35 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
 - [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md)
-- [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md) **Open**
-- [A leaver that is back with an empty disk counts as a lost disk](bug-an-empty-rejoin-counts-as-a-lost-disk.md) **Open**
+- [A voice that was muted beyond a cut was in the recording](bug-a-voice-muted-beyond-a-cut-is-recorded.md)
+- [A leaver that is back with an empty disk counts as a lost disk](bug-an-empty-rejoin-counts-as-a-lost-disk.md)
 - [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
-- [A start beyond a cut continues a deleted recording](bug-a-start-continues-a-deleted-recording.md) **Open**
-- [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md) **Open**
-- [A former connection retires a session](bug-a-former-connection-retires-a-session.md) **Open**
+- [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
+- [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
+- [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
+- [A half-copied file cuts `keep_days`, and deletes recordings](bug-a-cut-keep-days.md)
+- [A half-made copy was served as ready](bug-a-half-made-copy-is-ready.md)
+- [A holder's restart or crash stopped playback and exports](bug-pieces-have-one-copys-names.md)
+- [A host of an ended meeting ruled the next one, and a session outlived its ending](bug-an-ended-meetings-host-rules-the-next.md)
+- [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
+- [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
+- [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
+- [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
+- [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
+- [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
+- [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
+- [A region with no transit withholds acknowledged posts](bug-no-transit-withholds-posts.md)
+- [A relay cut a large meeting's first viewer off as a slow reader](bug-a-first-viewer-is-cut-as-slow.md)
+- [A relay is ready with a certificate that clients refuse](bug-certificates-that-clients-refuse.md)
+- [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
+- [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
+- [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
+- [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
+- [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
+- [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
+- [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)
@@ -417,6 +463,18 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
 - [Base layers suffer for a second when an office's viewers move](bug-a-second-after-a-move-in-an-office.md) **Open**
 - [A shared line overflows before it is known, and its tiles return slowly](bug-a-shared-line-is-found-late.md) **Open**
+- [A silent region's clients fill the next ones](bug-a-silent-region-fills-the-next.md) **Open**
+- [A silent SRT encoder kept the stage, and the command missed its removal](bug-ingest-keeps-a-silent-feed.md)
+- [A slide that a host had taken down stayed in the recording](bug-a-slide-stays-in-the-recording.md)
+- [A slow double tap on Mute turned the microphone back on](bug-a-double-tap-unmutes.md)
+- [A slow line is late out of a silent region](bug-a-slow-line-leaves-a-silent-region.md) **Open**
+- [A speaker who had muted before going live was unheard for as long](bug-a-voice-is-unheard-after-going-live.md)
+- [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
+- [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
+- [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
+- [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
+- [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
+- [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
 - [Beside a download, an office's stages stand and its tiles come late](bug-an-offices-stages-stand-beside-a-download.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
@@ -460,7 +518,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Regions disagreed about who speaks, after a camera went off and on in a cut](bug-floor-kept-across-a-blink.md)
 - [Relays admitted removed people on the word of the first to answer](bug-a-starting-relay-admits-the-removed.md)
 - [Relays disagree about who speaks, after a speaker has left](bug-vacated-floor.md)
-- [Rulings were not in force while most clocks were far ahead](bug-clocks-far-ahead-suspend-rulings.md) **Open**
+- [Rulings were not in force while most clocks were far ahead](bug-clocks-far-ahead-suspend-rulings.md)
 - [Sessions expired at once when a region began to borrow from an older one](bug-a-reload-expires-sessions.md)
 - [Somebody who was removed could keep a spare connection](bug-removed-keeps-a-spare.md)
 - [Sources that had left a full trunk kept its room from those that stayed](bug-leaving-sources-hold-a-trunks-room.md)
@@ -483,19 +541,62 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
+- [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
+- [After a rolling restart, an empty meeting's recording did not stop](bug-a-restart-forgets-an-empty-meeting.md)
+- [After an interval the stage was blank, if a viewer had come before the speaker](bug-an-interval-loses-the-floor.md)
+- [After racks stop in turn, one dead relay keeps the rest waiting](bug-racks-that-stop-in-turn.md) **Open**
+- [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)
+- [An ending from beyond a cut ends the next meeting too](bug-a-second-ending-ends-the-next-meeting.md) **Open**
+- [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
+- [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
+- [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
+- [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
+- [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
+- [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
+- [Beyond a cut, the next meeting's posts went to the ended one](bug-posts-go-to-an-ended-meeting.md)
+- [Beyond a cut, two meetings of one name can share their lists](bug-two-meetings-share-lists-beyond-a-cut.md) **Open**
+- [Copies were dropped on the word of old replies from the bucket](bug-copies-are-dropped-before-the-bucket-has-them.md)
+- [Copying every data directory dropped the webhook events that waited](bug-a-restore-drops-webhook-events.md)
+- [Deleted and expired recordings stayed in the bucket](bug-deleted-recordings-stay-in-the-bucket.md)
+- [Deleting a report lost visits that went on, and kept one that had ended](bug-a-deleted-report-misplaces-visits.md)
+- [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
+- [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
-- [The head count as a range](head-count-as-a-range.md)
+- [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
+- [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
+- [Once the relay of `--url` had died, no encoder could get on air](bug-ingest-forgets-the-relays.md)
+- [One bad disk stops posts and leaves on sound relays](bug-one-bad-disk-stops-the-rest.md)
+- [One bad sector in a log keeps a relay from starting](bug-a-bad-sector-stops-a-start.md)
+- [One cluster listed and deleted another's recordings](bug-two-clusters-share-a-bucket.md)
+- [One dead HTTP/2 connection kept a withdrawn key good, and stopped webhook events](bug-a-dead-connection-is-used-again.md)
+- [One unanswered request for keys ended sign-in on a relay](bug-one-hung-fetch-ends-sign-in.md)
+- [One viewer's views stopped an office's media](bug-unlisted-wants-displace-listed-ones.md)
+- [Replacing disks one by one destroyed recordings](bug-new-disks-destroy-recordings.md)
+- [RTMP cut off feeds that ffmpeg can play](bug-rtmp-cuts-off-codecs.md)
+- [Seconds after a heal, a relay still denied an acknowledged mute](bug-a-minoritys-ruling-spreads-slowly.md)
+- [Sign-in refused keys and claims that `token_issuers` takes](bug-sign-in-reads-keys-and-claims-its-own-way.md)
+- [Survivors refused WHIP and WHEP for good, and a cut-off player froze](bug-guests-on-a-stranded-relay.md)
+- [systemd gives up after five failed starts](bug-systemd-gives-up.md)
+- [Text on its way was invisible, lost at a reload, or posted twice](bug-text-on-its-way.md)
+- [The console called a hung relay well, and opened the wrong person](bug-the-console-misleads.md)
+- [The first region cannot come back from no relays](bug-the-first-region-cannot-return.md)
+- [The Go client gave up a session that had been acknowledged](bug-a-client-gives-up-an-acknowledged-session.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
 - [The judge missed a withheld tile behind a second that it excused](bug-an-excused-second-hides-a-withheld-tile.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
+- [The last backstage sound on a long line went live](bug-a-long-line-carries-the-rehearsal.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
+- [The lobby started devices at a host's press, and kept old news](bug-the-lobby-checks-once.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
 - [The manual's rotation emptied a key file that had a blank line](bug-rotation-empties-a-key-file.md)
 - [The next meeting of a name listed a camera of the one that was ended](bug-ended-meeting-leaves-a-camera.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
+- [The report gave a captioner the role `audience`](bug-a-captioner-is-reported-as-audience.md)
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
+- [The side panel said what was no longer so, and had dead ends](bug-the-panel-keeps-old-news.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
+- [The status leaves settings and stopped relays out](bug-the-status-leaves-settings-out.md)
 - [The test of padded packets failed on a busy machine](bug-the-padding-test-missed-a-stop.md)
 - [The webhook's tests now and then crashed the race detector](bug-the-race-detector-crashes-in-a-bubble.md)
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
@@ -505,19 +606,25 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
 - [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
+- [Two regions showed different speakers after a session was continued](bug-a-continued-speaker-splits-the-floor.md)
 - [Two restarts counted part of a visit twice](bug-two-restarts-repeat-a-visit.md)
+- [Two sources can draw one id, and one's picture has the other's name](bug-two-sources-draw-one-id.md) **Open**
 - [Two tests measured the machine](bug-two-tests-measured-the-machine.md)
 - [Two webhook reporters outbid each other, and nothing ended](bug-two-webhook-reporters-fight.md)
 - [Two who begin to speak together, far apart, both get the floor](bug-two-far-voices-both-get-the-floor.md) **Open**
+- [Typing a message turned on the microphone and the camera](bug-typing-turns-on-the-microphone.md)
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Under a quota, a trunk was taken for half of its capacity](bug-stopped-sender-halves-the-estimate.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
+- [Voters give up their leave, and take the majority along](bug-voters-give-up-their-leave.md)
 - [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
 - [What a person did as their relay died was lost](bug-requests-lost-in-a-failover.md)
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
+- [What was muted beyond a cut stays in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md) **Open**
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
+- [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
 - [With two providers, a removal was acknowledged and did not hold](bug-two-names-disagree.md)
