@@ -14,6 +14,6 @@ Each store now gives one state: whether it is behind, what it holds too few copi
 A stream has caught up when it has synced what each peer had on first listing its streams. Comparing with what peers have now would never end in a busy meeting.
 Visits that trickle in from other regions do not count while a neighbour has a whole copy, or a restart would wait for minutes.
 
-**Cost.** A relay is ready up to about a second later, since its streams look for peers once a second. A disk is known to fail only at its next write.
+**Cost.** A relay is ready up to about a second later, since its streams look for peers once a second. An idle store would not see its disk fail, so a request for the status or the metrics syncs one small file, at most every 2 s.
 
 **Shown by** `TestANewDiskHasCaughtUpOnlyOnceItHasSyncedAll`, `TestOnlyAStoreThatHasNeverCaughtUpHoldsReadiness` and `TestOneFullDiskCostsNoPostAndFailsTheStatus`.

@@ -1,11 +1,16 @@
 package relay
 
-import "trunkline/internal/store/custody"
+import (
+	"trunkline/internal/store/custody"
+	"trunkline/internal/store/persist"
+)
 
 // listStores has every part that keeps data. Readiness, the status and a leave know of them only from here.
 func (r *Relay) listStores() []custody.Store {
 	talk, visitLog, recordings, reporter := r.activity.Load(), r.visitLog.Load(), r.recordings.Load(), r.webhooks.Load()
+	probe := &persist.Probe{Dir: r.self.DataDir}
 	return []custody.Store{
+		{Contents: "new files", State: func() custody.State { return custody.State{Failure: probe.Failure()} }},
 		{Contents: "the list of members", State: r.members.Custody},
 		{Contents: "sessions", State: r.sessions.Custody},
 		{Contents: "hosts' rulings", State: r.moderation.Custody, HandedOver: r.moderation.HandedOver},

@@ -138,3 +138,18 @@ func TestARelayWhoseOwnDiskIsFullLeaves(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStatusTellsOfADiskThatIsLostWhileNothingIsWritten(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		f.awaitWhole("east-1", 3)
+		time.Sleep(time.Minute)
+		dir := f.joiner("east-2").Entry.DataDir
+		f.must(os.Rename(dir, dir+".unmounted"))
+		if troubles := f.status("east-1").Troubles(); len(troubles) != 1 || !strings.HasPrefix(troubles[0], "east-2: it cannot save") {
+			t.Errorf("the status has the troubles %q", troubles)
+		}
+		f.must(os.Rename(dir+".unmounted", dir))
+		f.awaitWhole("east-1", 3)
+	})
+}

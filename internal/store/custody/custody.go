@@ -25,7 +25,7 @@ type State struct {
 type Store struct {
 	// Contents is a plural noun for the operator.
 	Contents string
-	// State may be called from any goroutine. It waits for no disk, and for no other relay.
+	// State may be called from any goroutine. It waits for no other relay, and not long for a disk.
 	State func() State
 	// HandedOver reports whether relays that stay have saved what the store held at the first call, and what it has
 	// acknowledged since. It is polled after the drain, and does not block. It is nil if package membership hands the store over.
