@@ -11,7 +11,9 @@ For other tokens, each post and each change of rules carries its author's date o
 
 **Rejected.** Having the session write its posts again: its author may have left, or its relay died. Taking a token's claim for the ending itself: a wrong claim would end a meeting.
 
-**Tests.** `TestWhatTheNextMeetingPostsBeyondACutEndsUpInItsLists`, `TestAPostBeyondACutFindsItsMeetingThoughItsAuthorAndRelayHaveGone`, `TestATokenThatTellsOfAnEndingOpensNoEarlierList`.
+**What failed.** A tester of the promises found that this fix lost posts if the cut spanned two endings. Relays looked for posts after the last ending, and the export hid those after the first. They now go by the first, and an export hides only what the next meeting has.
+
+**Tests.** `TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo`, `TestWhatTheNextMeetingPostsBeyondACutEndsUpInItsLists`, `TestAPostBeyondACutFindsItsMeetingThoughItsAuthorAndRelayHaveGone`, `TestATokenThatTellsOfAnEndingOpensNoEarlierList`.
 
 **Cost.** 7 bytes in a post whose token claims no generation. Such a token still sees the old lists until the heal: nothing tells the relay otherwise.
 The date would name the author of an anonymous question, so only their relay has it, in memory. If that restarts during the cut, the question stays in the ended meeting's export.

@@ -22,10 +22,11 @@ const carryWithin = 10 * time.Second
 
 // ending is what a relay has noted of a topic's end.
 type ending struct {
-	// generation was the meeting's, and held the sum of the streams' ends, when the relay last looked.
-	generation uint64
-	held       stream.Cursor
-	askers     []asker
+	nextKept uint64 // the next generation of its name that has records, or zero
+	// generation was the name's, ended the date of the first ending since the topic's own, and held the sum of the streams' ends, when the relay last looked.
+	generation, ended uint64
+	held              stream.Cursor
+	askers            []asker
 }
 
 // asker is the author of an anonymous question.
@@ -55,12 +56,13 @@ func (n *Node) watchEnding(topic string) {
 	for _, head := range heads {
 		held += head.End
 	}
-	if e.generation == generation && e.held == held {
+	ended := min(generation, cmp.Or(e.nextKept, generation))
+	if e.generation == generation && e.ended == ended && e.held == held {
 		return
 	}
-	e.generation, e.held = generation, held
+	e.generation, e.ended, e.held = generation, ended, held
 	n.expireAt = min(n.expireAt, n.now.Add(holdOnLAN)) // a later generation's erasure may hold for what has come
-	if n.lastDate(heads) > generation {
+	if n.lastDate(heads) > ended {
 		n.room(n.now, topic).carries = true
 	}
 }
@@ -117,14 +119,20 @@ func (r *room) carryTo(meeting Meeting, write func(*room, *request)) {
 	})
 }
 
-// withoutLater leaves out the items that belong to the next meeting.
-func (r *room) withoutLater(items []protocol.Item) []protocol.Item {
+// withoutLater leaves out the items that have been carried to the next meeting. It reports false until it can tell.
+func (r *room) withoutLater(items []protocol.Item) (left []protocol.Item, known bool) {
 	r.node.watchEnding(r.topic)
-	_, late := r.successor()
-	return slices.DeleteFunc(items, func(item protocol.Item) bool {
-		p, _, _ := r.board.Find(item.ID)
-		return late(p.Entered)
+	next, late := r.successor()
+	known = true
+	left = slices.DeleteFunc(items, func(item protocol.Item) bool {
+		if p, _, _ := r.board.Find(item.ID); !late(p.Entered) {
+			return false
+		}
+		to := r.node.room(r.node.now, next.topic())
+		known = to.current
+		return known && !to.lacks(item.Place)
 	})
+	return left, known
 }
 
 // entered is for what a request writes. Nothing goes to the next meeting that was written before the ending.

@@ -80,7 +80,10 @@ func (n *Node) expire() {
 		_, kept := slices.BinarySearch(topics, topic)
 		return !kept && n.rooms.Get(topic) == nil
 	})
-	for _, topic := range topics {
+	for i, topic := range topics {
+		if i+1 < len(topics) && meetingOf(topics[i+1]).Name == meetingOf(topic).Name {
+			n.endingOf(topic).nextKept = meetingOf(topics[i+1]).Generation
+		}
 		n.watchEnding(topic)
 	}
 	for topic, r := range n.rooms.All() {

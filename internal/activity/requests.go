@@ -225,8 +225,11 @@ func (r *room) export(q *request) *refusal {
 		return refusedBehind
 	}
 	r.board.Show(r.node.overdue, math.MaxInt)
-	q.ack.Activity = new(r.board.All())
-	q.ack.Activity.Items = r.withoutLater(q.ack.Activity.Items)
-	q.ack.Activity.Version = r.dateAbove(0)
+	all := r.board.All()
+	items, known := r.withoutLater(all.Items)
+	if !known {
+		return refusedBehind
+	}
+	all.Items, all.Version, q.ack.Activity = items, r.dateAbove(0), &all
 	return nil
 }

@@ -183,3 +183,16 @@ func TestAVisitThatEndedJustBeforeADeletionBeyondACutIsDeleted(t *testing.T) {
 		w.api("east-1", "GET /report", "", http.StatusNotFound)
 	})
 }
+
+func TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.endBeyondACut()
+		w.ask(w.attend("east-1", w.Token("near", token.Audience)), "near")
+		w.ask(w.attend("west-1", w.Token("far", token.Audience)), "far")
+		w.api("west-1", "DELETE ", "", http.StatusAccepted)
+		w.heal()
+		if first, second := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "" || second != "near[0]far[0]" {
+			t.Errorf("the first meeting has %q, and the second %q", first, second)
+		}
+	})
+}
