@@ -1,6 +1,6 @@
 # Beyond a cut, an earlier resume token can find an older view
 
-**Open, and it cannot be known.** It is the price of [saving sessions through an outage](zones-and-stand-ins.md). `TestAnEarlierTokenGivesNoOlderViewBeyondACut` shows it.
+**Open.** It is the price of [saving sessions through an outage](zones-and-stand-ins.md). `TestAnEarlierTokenGivesNoOlderViewBeyondACut` shows it.
 
 **Shows.** A client's cell is cut off for over 5 s. Its session is saved again on the client's side, and it gets a new token and then an `ack` for a new view.
 While the cut lasts, it resumes on the cell's side with the token from before, and states no `saved`. It gets the view from before the cut.
@@ -38,3 +38,12 @@ So a relay can be right for a client that breaks *order* only by refusing one th
 | Refuse a resume with no `saved` while two relays have been absent for 5 s | While any region is silent, every such client anywhere is refused, though its cell is whole. An open connection proves nothing, since a client may hold two. |
 | Let tokens run out after a few seconds of an outage, and have the far side wait that long | The first run's client is still refused. It also orders by clocks, and needs a new token for each client every few seconds. |
 | Save again only for clients that state `saved` | Every client written to the first protocol goes unsaved in an outage, to protect those that break it. |
+
+## What was tried
+
+We built the first of those: `gone`, in `store/quorum/outage.go`, gave up no relay that is only absent. No session was then saved on both sides, and one that had left did not go on.
+The simulator's tests of splits, zones and lost regions broke none of lab.md's promises. But `TestALargeOutageRefusesNobodyAndSavesEveryChange` had 117 changes refused with a silent zone, and 8 with a silent region, where it allows none.
+So it was left out: clients that keep the protocol would pay for those that break it.
+
+To take it, withdraw the 10 s of P23 and the saving of P81 in `tools/recorder/promises.md`, with their judges, that test, and the session tests that save beyond a cut.
+Retired bits would stay, for relays that leave and for earlier releases. [A leave that all its hearers have lost](bug-a-session-that-goes-on-alone-forks.md) would still need P80 withdrawn too.

@@ -21,7 +21,8 @@ type retirement struct {
 // leavesLastCopies reports whether a resume could take the record from those, without meeting its tombstone.
 func (pr *proposer) leavesLastCopies(h *Holder) bool {
 	heard := func(member cluster.RelayID) bool { return pr.roster.stays(member) || pr.roster.departed(member) }
-	return h.cell.count(pr.roster.departed) > 0 && (h.lost || pr.exposed(h, heard))
+	mayBeVoid := h.lost || h.inherits || h.mayHaveEnded // such a member answers a tombstone, but does not keep it
+	return h.cell.count(pr.roster.departed) > 0 && (mayBeVoid || pr.exposed(h, heard))
 }
 
 // retireEverywhere reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.

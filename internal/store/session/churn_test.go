@@ -34,6 +34,7 @@ type faults struct {
 // churner is a client, with what its history allows: a view from the last that was acknowledged or found, to the last that it sent.
 type churner struct {
 	latest        *Session
+	tokens        []string // all that it has had
 	least, most   uint64
 	ending, ended bool
 }
@@ -73,10 +74,14 @@ func (c *churn) call(start func(done func(error))) (outcome error) {
 	return outcome
 }
 
-func (c *churn) resumeOn(home *virtualRelay, client *churner) (s *Session, outcome error) {
+func (c *churn) resumeOn(home *virtualRelay, client *churner) (*Session, error) {
+	return c.resumeWith(client.latest.Token(), home, client)
+}
+
+func (c *churn) resumeWith(token string, home *virtualRelay, client *churner) (s *Session, outcome error) {
 	outcome = c.call(func(done func(error)) {
 		var err error
-		s, err = home.store.Resume(client.latest.Token(), meeting, Events{}, func(got State, err error) {
+		s, err = home.store.Resume(token, meeting, Events{}, func(got State, err error) {
 			if version := got.View.Version; err == nil {
 				if client.ended || version < client.least || version > client.most {
 					c.t.Errorf("client %d gets view %d, where %d to %d is right; ended: %v", slices.Index(c.clients, client), version, client.least, client.most, client.ended)
@@ -87,6 +92,7 @@ func (c *churn) resumeOn(home *virtualRelay, client *churner) (s *Session, outco
 		})
 		must(c.t, err)
 		s.InUse()
+		client.tokens = append(client.tokens, token, s.Token())
 	})
 	return s, outcome
 }
@@ -101,6 +107,7 @@ func (c *churn) visit() {
 		s, err = c.resumeOn(home, client)
 	} else {
 		s = home.store.Create(meeting, Events{})
+		client.tokens = []string{s.Token()}
 	}
 	defer c.cutOff()()
 	switch {
@@ -230,4 +237,24 @@ func TestNoViewGoesBackThoughAnyDiskIsLostBesideLeaves(t *testing.T) {
 			_, _ = c.resumeOn(c.any(), client) // which checks what it finds
 		}
 	})
+}
+
+func TestNoEarlierTokenFindsAnOlderViewAfterChurn(t *testing.T) {
+	t.Parallel()
+	forEachChurn(t, tryEveryToken)
+}
+
+func TestAMoveFromVoidRecordsRetiresTheirLastCopies(t *testing.T) {
+	tryEveryToken(t, 154)
+	tryEveryToken(t, 651)
+}
+
+func tryEveryToken(t *testing.T, seed uint64) {
+	c := playChurn(t, seed, faults{badDisks: 1, rollsBack: seed%2 == 0, emptyRejoins: true})
+	for _, client := range c.clients {
+		for _, token := range slices.Compact(slices.Clone(client.tokens)) {
+			s, _ := c.resumeWith(token, c.any(), client) // which checks what it finds
+			s.Detach()
+		}
+	}
 }
