@@ -28,7 +28,9 @@ func (b *bypass) release() {
 
 // next is the place of the event to try, or negative.
 func (b *bypass) next(queue []facts.Event) int {
-	return slices.IndexFunc(queue, func(e facts.Event) bool { return e.Meeting != queue[0].Meeting && b.held[e.Meeting] == 0 && !b.taken[e.ID] })
+	return slices.IndexFunc(queue, func(e facts.Event) bool {
+		return e.Meeting != queue[0].Meeting && b.held[e.Meeting] == 0 && !b.taken[e.ID]
+	})
 }
 
 // post sends the next event that a majority has.
