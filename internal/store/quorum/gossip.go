@@ -28,6 +28,9 @@ type gossip struct {
 	sent   []*block
 	ticket ticket // of the message that had those
 	due    mono.Time
+	// From Drain on, owed are the blocks that it lacked then, and flights the messages that it has not answered.
+	owed    []*block
+	flights map[ticket][]*block
 }
 
 // chooseListeners is called when the relays in reach have changed.
@@ -62,6 +65,9 @@ func (e *endings) restartGossip(p *peer) {
 	if slices.Contains(e.listeners, p) {
 		p.gossip.untold = e.keys.oldestFirst()
 	}
+	if e.draining {
+		p.gossip.owe()
+	}
 }
 
 // driveGossip sends what is due, and returns when more will be. News is gathered for a pingInterval.
@@ -79,7 +85,10 @@ func (e *endings) driveGossip(now mono.Time) mono.Time {
 			unsaved := slices.DeleteFunc(g.sent, func(b *block) bool { return slices.Contains(g.untold, b) })
 			g.untold = slices.Concat(unsaved, g.untold)
 			rest := max(0, len(g.untold)-blocksPerPacket)
-			*g = gossip{untold: g.untold[:rest], sent: slices.Clone(g.untold[rest:]), ticket: e.tickets.next(now), due: now.Add(pingInterval)}
+			g.untold, g.sent, g.ticket, g.due = g.untold[:rest], slices.Clone(g.untold[rest:]), e.tickets.next(now), now.Add(pingInterval)
+			if len(g.owed) > 0 {
+				g.flights[g.ticket] = slices.Clone(g.sent)
+			}
 			m := message{kind: kindBits, ticket: g.ticket}
 			for _, b := range g.sent {
 				m.copies = append(m.copies, e.copyOfBlock(b))
@@ -90,6 +99,8 @@ func (e *endings) driveGossip(now mono.Time) mono.Time {
 	}
 	return next
 }
+
+func (g *gossip) owe() { g.owed, g.flights = slices.Concat(g.untold, g.sent), map[ticket][]*block{} }
 
 func (g *gossip) done() bool { return len(g.untold)+len(g.sent) == 0 }
 
@@ -106,13 +117,15 @@ func (e *endings) onBits(p *peer, m *message) {
 
 func (e *endings) onBitsSaved(now mono.Time, p *peer, m *message) {
 	g := &p.gossip
+	g.owed = slices.DeleteFunc(g.owed, func(b *block) bool { return slices.Contains(g.flights[m.ticket], b) })
+	delete(g.flights, m.ticket)
+	if e.tickets.issued(m.ticket, p.bootSeen) && m.digest == e.keys.digest() { // a slow trunk or disk answers only after the next has gone
+		g.untold, g.sent, g.owed = nil, nil, nil
+	}
 	if m.ticket != g.ticket {
 		return
 	}
 	g.sent = nil
-	if m.digest == e.keys.digest() {
-		g.untold = nil
-	}
 	if len(g.untold) >= blocksPerPacket || e.draining {
 		g.due = now
 	}
@@ -124,10 +137,11 @@ func (e *endings) Drain(now mono.Time) {
 	e.chooseListeners(now)
 	for _, p := range e.listeners {
 		p.gossip.due = now
+		p.gossip.owe()
 	}
 }
 
-// Drained reports whether the listeners whose disks work have saved every bit, since Drain.
+// Drained reports whether the listeners whose disks work have saved every bit that was here at Drain.
 func (e *endings) Drained() bool {
-	return e.draining && !slices.ContainsFunc(e.listeners, func(p *peer) bool { return !p.gossip.done() && !p.failing })
+	return e.draining && !slices.ContainsFunc(e.listeners, func(p *peer) bool { return len(p.gossip.owed) > 0 && !p.gossip.done() && !p.failing })
 }
