@@ -63,7 +63,7 @@ func (n *Node) knows(meeting string, f *following) bool {
 // vouch notes that a replica has given all its rulings of a meeting. It may have missed one, so the others
 // get time to answer, until they include one of every majority.
 func (n *Node) vouch(now mono.Time, f *following, replica cluster.RelayID, partition int) {
-	if f.known {
+	if f.known || n.config.Layout.Unadmitted { // nobody pushes to it yet
 		return
 	}
 	cell := &n.replicas[partition]

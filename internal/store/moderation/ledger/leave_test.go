@@ -66,3 +66,22 @@ func TestARelayThatIsLeavingCountsAsNoDisk(t *testing.T) {
 		t.Error("a ruling is acknowledged that one disk will keep")
 	}
 }
+
+func TestARelayThatHasLeftKnowsNoMeetingUntilItIsTakenBack(t *testing.T) {
+	w := withFullLogs(t, 1, 1, 4, 1)
+	file, back := w.layout, w.relays[3]
+	w.layout = file.Only(func(r cluster.Relay) bool { return r.ID != back.ID })
+	w.layout.Roster = 5
+	for _, r := range w.relays[:3] {
+		r.node.Reload(w.layout)
+	}
+	unadmitted := *file
+	unadmitted.Roster, unadmitted.Unadmitted = 6, true
+	for _, w.layout = range []*cluster.Layout{file, &unadmitted} {
+		back.disk = nil
+		w.start(back)
+		if w.until(5*time.Second, func() bool { return back.node.Knows(w.now, "all-hands") }) >= 0 {
+			t.Errorf("with roster %d it answers for a meeting, though nobody pushes to it", w.layout.Roster)
+		}
+	}
+}

@@ -111,6 +111,9 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	if m.meeting == "" && m.roster < n.config.Layout.Roster {
 		return // it would take itself for current without the replicas that it has not heard of
 	}
+	if _, member := n.regionOf[from]; m.meeting != "" && !member && m.roster <= n.config.Layout.Roster {
+		return // no push would keep it up to date
+	}
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.table.search(m.before)
