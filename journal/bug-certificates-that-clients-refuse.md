@@ -6,6 +6,7 @@
 
 **Fix.** Both dates and the host are checked. A pair replaces none that is better, and one that is not valid yet is taken up when it is. Readiness gives the cause.
 The host does not count for readiness if the URL has another port than the socket, since a proxy may then have the public certificate.
+A tester of this fix had such a proxy on the same port, and the relay was never ready. A relay cannot tell that from a mistake, so it now takes `media.tcp.off` for a proxy too, and says so.
 
 A second tester found three more:
 

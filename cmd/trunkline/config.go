@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 
 	"trunkline/internal/config"
+	"trunkline/internal/config/certs"
 	"trunkline/internal/sys/udp"
 )
 
@@ -83,13 +83,14 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 
 // certificateWarnings are no errors, since a machine needs only its own relays' files.
 func certificateWarnings(cluster *config.Cluster) (warnings string) {
-	tried := map[config.TLS]bool{}
+	told := map[string]bool{}
 	for _, relay := range cluster.Relays {
-		if files := relay.HTTP.TLS; files.CertFile != "" && !tried[files] {
-			tried[files] = true
-			if _, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile); err != nil {
-				warnings += fmt.Sprintf("warning: %s cannot start on this machine, for want of its certificate: %v\n", relay.Name, err)
-			}
+		if relay.HTTP.TLS.CertFile == "" {
+			continue
+		}
+		if err := certs.CheckFiles(relay); err != nil && !told[err.Error()] {
+			told[err.Error()] = true
+			warnings += fmt.Sprintf("warning: %s would have no valid certificate on this machine: %v\n", relay.Name, err)
 		}
 	}
 	return warnings

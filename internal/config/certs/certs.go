@@ -27,17 +27,14 @@ type Listener struct {
 	current func() *tls.Certificate
 	stop    context.CancelFunc
 	served  *tls.Config
-	host    string // that clients verify; empty if a proxy may stand between
+	host    string // that clients verify, or empty
 }
 
 // Listen puts TLS in front of inner. With ACME it sets about getting a certificate, for which the
 // authority connects to it.
 func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener, error) {
 	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
-	l := &Listener{Listener: tls.NewListener(inner, served), served: served, stop: func() {}}
-	if relay.HTTP.Direct() {
-		l.host = relay.HTTP.Host()
-	}
+	l := &Listener{Listener: tls.NewListener(inner, served), served: served, host: verifiedHost(relay), stop: func() {}}
 	if wanted.CertFile == "" {
 		l.serveACME(served, relay, log)
 		return l, nil
@@ -50,6 +47,23 @@ func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener
 	served.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return f.get(), nil }
 	l.current = f.get
 	return l, nil
+}
+
+// verifiedHost is empty if a proxy may stand between clients and the socket.
+func verifiedHost(relay config.Relay) string {
+	if !relay.HTTP.Direct() || relay.Media.TCP.Off {
+		return ""
+	}
+	return relay.HTTP.Host()
+}
+
+// CheckFiles says why a relay would not start, or not be ready, with its pair as it is on this machine.
+func CheckFiles(relay config.Relay) error {
+	pair, err := tls.LoadX509KeyPair(relay.HTTP.TLS.CertFile, relay.HTTP.TLS.KeyFile)
+	if err != nil {
+		return err
+	}
+	return check(&pair, verifiedHost(relay))
 }
 
 // MoveTo serves on another listener, with the same certificate and the same attempts to get one.
@@ -68,8 +82,8 @@ func check(certificate *tls.Certificate, host string) error {
 		return fmt.Errorf("its TLS certificate is not valid before %s", leaf.NotBefore.Format(time.RFC3339))
 	case !time.Now().Before(leaf.NotAfter):
 		return fmt.Errorf("its TLS certificate expired at %s", leaf.NotAfter.Format(time.RFC3339))
-	case host != "":
-		return leaf.VerifyHostname(host)
+	case host != "" && leaf.VerifyHostname(host) != nil:
+		return fmt.Errorf("%w (if a proxy has the public certificate, set media.tcp.off)", leaf.VerifyHostname(host))
 	}
 	return nil
 }

@@ -66,7 +66,9 @@ func TestBehindAProxyACertificateMayHaveAnyName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		relay := withFiles(t, "127.0.0.1:8443")
 		writePair(t, relay.HTTP.TLS, "relay.internal", 0)
-		if err := must(Listen(nil, relay, slog.Default())).Uncertified(); err != nil {
+		samePort := relay
+		samePort.HTTP.URL, samePort.Media.TCP.Off = relay.HTTP.URL+":8443", true
+		if err := errors.Join(must(Listen(nil, relay, slog.Default())).Uncertified(), CheckFiles(samePort)); err != nil {
 			t.Error(err)
 		}
 	})
