@@ -14,11 +14,15 @@ A copy is ready when its account reaches from the start to the stop. The reader'
 
 A recorder that reaches neither most relays nor the recording's region does not vouch for a silence.
 
+A window is the account's unit, so it does not show samples that a recorder missed within one. On starved cores, one ready copy had 0.8 MB and another, from which it had failed to take, 1.8 MB.
+So readers pass over a copy that has not taken from a larger one, and do not call it ready.
+
 ## Gaps that are no loss
 
 After a power cut of the whole cluster nobody vouches for the time between, yet nothing was there to record. To call such a recording incomplete for good would fail every export of it.
-A gap is closed when every known holder has answered, as many copies are older than the gap as there are recorders, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
+A gap is closed when every known holder has answered, as many copies are older than the gap as there were recorders, and none knows of a piece in it. `TestARecordingIsReadyAfterAPowerCutOfTheCluster` holds that.
 At first two old copies were enough. In 1 of 80 runs of 16 random faults, that hid 4 s which only a replacement had, before it lost its disk.
+Then the usual number of recorders was asked for. A tester of the fix showed that a pair with one relay down could never meet that, so each copy notes when it first knew of others.
 The rule is still wrong if all the recorders are down together, and every relay that replaced them loses its disk before they return.
 
 Nor is anything missing before the first copy of all, which on a busy relay can begin seconds after the ruling.

@@ -39,7 +39,7 @@ type Info struct {
 	// Duration is how long it plays.
 	Duration time.Duration `json:"duration_ns"`
 	Bytes    int64         `json:"bytes"`
-	// Holders names the relays in reach whose copies lack nothing that another has, the best first.
+	// Holders names the relays in reach that record it, or whose copies lack nothing that another has, the best first.
 	Holders  []string `json:"-"`
 	InBucket bool     `json:"-"`
 	// Missing has the windows that cannot be played, and may not have been silent.

@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
@@ -88,11 +90,13 @@ func TestAGapThatOnlyALostDiskCoveredIsNotTakenForAPowerCut(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		last := w.onDisk()[0]
 		w.cut(last)
+		var together sync.WaitGroup
 		for name := range w.Relays {
 			if name != last {
-				w.Crash(name)
+				together.Go(func() { w.Crash(name) })
 			}
 		}
+		together.Wait()
 		time.Sleep(10 * time.Second)
 		w.Crash(last)
 		w.ok(os.RemoveAll(w.folder(last)))
@@ -102,6 +106,26 @@ func TestAGapThatOnlyALostDiskCoveredIsNotTakenForAPowerCut(t *testing.T) {
 		w.stop()
 		if got := w.contents("west-1"); got.State != "incomplete" {
 			t.Errorf("the API has %+v", got.Listing)
+		}
+	})
+}
+
+func TestARecordingIsReadyAfterARestartOfItsOnlyRecorder(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}), t}}
+		w.join("east-1", "ada", token.Speaker)
+		w.Crash("east-2")
+		w.api("east-1", "PUT /recording", "", http.StatusServiceUnavailable)
+		time.Sleep(10 * time.Second)
+		w.Crash("east-1")
+		time.Sleep(5 * time.Second)
+		w.StartAll()
+		time.Sleep(5 * time.Second)
+		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+		time.Sleep(5 * time.Second)
+		if list := w.list("east-2").Recordings; list[0].State != "ready" {
+			t.Errorf("it lists %+v", list)
 		}
 	})
 }

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
 
 // finish records for a while, and gives the two relays that keep it, the best first.
@@ -305,5 +307,42 @@ func TestARelayThatLeavesKeepsItsCopyForABackup(t *testing.T) {
 		if copies := w.onDisk(); len(copies) != 3 {
 			t.Errorf("its copies are on %v", copies)
 		}
+	})
+}
+
+func TestAReaderPassesOverACopyThatCannotTakeAVoiceFromBeyondACut(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		eve := w.join("west-1", "eve", token.Speaker)
+		w.start()
+		w.cut(west...)
+		w.ok(w.host.Mute(t.Context(), "ada", protocol.Camera))
+		time.Sleep(10 * time.Second)
+		w.stop()
+		w.contents("east-1")
+		for _, relay := range []string{"east-1", "east-2", "east-3"} {
+			w.fill(relay)
+		}
+		for _, relay := range west {
+			w.Relays[relay].Recordings().HandOn()
+		}
+		w.cut()
+		time.Sleep(15 * time.Second)
+		for range 20 {
+			heard := slices.DeleteFunc(w.samples("east-1"), func(s recording.Sample) bool { return s.Source != eve.Source(protocol.Microphone) })
+			if len(heard) < 250 {
+				t.Fatalf("it has %d packets of the voice", len(heard))
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestARecordingThatWasWatchedLiveIsWholeWhenTheWebhookSaysSo(t *testing.T) {
+	inTaping(t, func(_ *testing.T, w *taping) {
+		w.start()
+		time.Sleep(10 * time.Second)
+		w.contents("east-3")
+		w.stop()
+		w.isReady()
 	})
 }

@@ -65,6 +65,12 @@ func jointAccount(sources []source) (joint recording.Account) {
 
 func (c *chores) busy() bool { return c.repairs.busy || c.deliveries.busy }
 
+func (l *lane) stop() {
+	if l.cancel != nil {
+		l.cancel()
+	}
+}
+
 func (l *lane) behind() bool { return l.failed || l.busy && time.Since(l.beganAt) > settle }
 
 // sources gives the other holders, and then this one if it has a copy.
@@ -85,8 +91,10 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	}
 	all := j.sources(reach)
 	own := all[len(all)-1]
+	due := recording.Before(endOf(all)).Without(own.Meta.Covers)
+	adds := func(s source) bool { return s.Meta.Covers.Within(due) != nil }
 	p.sources = slices.SortedStableFunc(slices.Values(all[:len(all)-1]), func(a, b source) int {
-		return cmp.Or(last(a.Unfit, b.Unfit), last(a.Region != own.Region, b.Region != own.Region))
+		return cmp.Or(last(!adds(a), !adds(b)), last(a.Unfit, b.Unfit), last(a.Region != own.Region, b.Region != own.Region))
 	})
 	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit })
@@ -104,7 +112,7 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 }
 
 // unattended gives the gaps in which the recorders were down together, as in a power cut of the cluster. It takes the word of
-// every relay that is known to have held a copy, and needs as many copies that are older than the gap as there are recorders.
+// every relay that is known to have held a copy, and needs as many copies that are older than the gap as there were recorders.
 func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 	for id, p := range j.peers {
 		if relay, listed := reach.layout.Find(id); listed && relay.Stage < cluster.Left && (p.holds() || p.suspected) && !p.answers() {
@@ -113,14 +121,18 @@ func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 	}
 	joint, live := jointAccount(all), j.info
 	live.State = recording.Live
+	usual := len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays())))
 	for _, gap := range joint.Lacking() {
-		witnesses, before := 0, j.info.Started.Add(recording.StartOf(max(1, gap[0]-1)))
+		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
+		witnesses, recorders := 0, 1
 		for _, s := range all {
-			if !s.Unfit && s.Meta.Since <= before.UnixMilli() {
-				witnesses++
+			if s.Unfit || s.Meta.Since > before {
+				continue
 			}
+			others, _ := slices.BinarySearch(s.Meta.Joined, before+recording.PieceSpan.Milliseconds())
+			witnesses, recorders = witnesses+1, max(recorders, 1+others)
 		}
-		if witnesses >= len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays()))) {
+		if witnesses >= usual || witnesses >= recorders && reach.missing() == 0 && j.heardAll(reach) {
 			gaps = append(gaps, gap)
 		}
 	}

@@ -40,8 +40,7 @@ type job struct {
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer
 	chosen    []cluster.Relay
-	chosenAt  time.Time // since when this relay has been
-	version   uint64    // of the last start
+	version   uint64 // of the last start
 	begunAt   time.Time
 	invitedAt time.Time
 	changedAt time.Time // when the State last did
@@ -126,9 +125,10 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 		}
 		return steadily
 	}
+	wasChosen := j.rank(j.Self) >= 0
 	j.chosen = recording.Choose(reach.layout, j.described(), j.candidates(reach))
-	if j.rank(j.Self) < 0 || j.chosenAt.IsZero() {
-		j.chosenAt = time.Now()
+	if wasChosen && j.rank(j.Self) < 0 {
+		j.chores.repairs.stop()
 	}
 	j.takeUp(ctx, reach)
 	j.steer(reach)
@@ -199,7 +199,7 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 
 func (j *job) beginCopy() {
 	j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli()}))
-	j.chores, j.chosenAt = chores{}, time.Now()
+	j.chores = chores{}
 }
 
 // followState ends the recorder at a stop, and takes from the other holders what they know of the end.

@@ -128,18 +128,18 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 	if age == 0 { // a piece was not where the view has it
 		v.name = ""
 	}
-	if time.Since(v.at) >= age {
+	version := s.Moderation.Recording(meeting).Version
+	if time.Since(v.at) >= age || v.version != version || v.index.State == recording.Finishing && age <= steadily {
 		v.at = time.Time{}
-		if err := s.refresh(ctx, v, info); err != nil {
+		if err := s.refresh(ctx, v, info, version); err != nil {
 			return view{}, err
 		}
-		v.at = time.Now()
+		v.at, v.version = time.Now(), version
 	}
 	return *v, nil
 }
 
-func (s *Service) refresh(ctx context.Context, v *view, info recording.Info) error {
-	version := s.Moderation.Recording(info.Meeting).Version
+func (s *Service) refresh(ctx context.Context, v *view, info recording.Info, version uint64) error {
 	holders, unheard := s.findHolders(ctx, v, info, version)
 	err := recording.ErrNotFound
 	if s.Bucket != nil && !s.isLive(info) {
@@ -147,7 +147,6 @@ func (s *Service) refresh(ctx context.Context, v *view, info recording.Info) err
 	}
 	switch {
 	case err == nil:
-		v.version = version
 		return nil
 	case len(holders) > 0:
 		v.name = ""

@@ -148,7 +148,7 @@ func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
 
 func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question) {
 	statuses, err := j.ask(ctx, id, q)
-	answeredAt, delay := time.Now(), j.Backbone.Delay(id)
+	answeredAt, date, delay := time.Now(), j.Moderation.Date(), j.Backbone.Delay(id)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	defer wake(j.woken)
@@ -171,6 +171,9 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 			switch _, listed := m.Taken[id]; {
 			case p.holds() && !listed:
 				m.SetTaken(id, 0)
+				if len(m.Joined) < min(2, len(m.Taken)) {
+					m.Joined = append(slices.Clip(m.Joined), date.UnixMilli())
+				}
 			case !p.holds() && listed:
 				m.Taken = maps.Clone(m.Taken)
 				delete(m.Taken, id)

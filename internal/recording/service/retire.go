@@ -69,11 +69,8 @@ func (j *job) drop(gone bool) {
 	if held == nil {
 		return
 	}
-	for _, l := range []*lane{&j.chores.repairs, &j.chores.deliveries} {
-		if l.busy {
-			l.cancel()
-		}
-	}
+	j.chores.repairs.stop()
+	j.chores.deliveries.stop()
 	if j.chores.busy() {
 		return
 	}

@@ -46,13 +46,26 @@ func (s *Service) survey(ctx context.Context, reach *reach, relays []cluster.Rel
 	for _, holders := range copies {
 		extent := s.extentOf(holders)
 		lack := func(s source) int { return extent.Without(s.Meta.Covers).Count() }
+		short := map[cluster.RelayID]bool{}
+		for _, holder := range holders {
+			short[holder.ID] = holder.outweighedBy(holders)
+		}
 		slices.SortFunc(holders, func(a, b source) int {
-			return cmp.Or(cmp.Compare(lack(a), lack(b)), last(!a.Meta.State.Over(), !b.Meta.State.Over()),
+			return cmp.Or(cmp.Compare(lack(a), lack(b)), last(short[a.ID], short[b.ID]), last(!a.Meta.State.Over(), !b.Meta.State.Over()),
 				last(!a.Saves, !b.Saves), last(a.Unfit, b.Unfit), last(a.Behind, b.Behind), last(abroad(a), abroad(b)),
 				cmp.Compare(a.Meta.Since, b.Meta.Since), cmp.Compare(a.ID, b.ID))
 		})
 	}
 	return copies, unheard
+}
+
+// outweighedBy reports whether a stopped copy has yet to take from a larger one. An account does not show that a recorder
+// has missed samples in a window which it attended, as it does on starved cores or beyond a cut.
+func (s source) outweighedBy(holders []source) bool {
+	most := s.Meta.Bytes + 128*int64(s.Meta.Pieces.Count()) // the same samples with other times take a few bytes more or less
+	return slices.ContainsFunc(holders, func(h source) bool {
+		return h.Meta.State != recording.Live && h.Meta.Bytes > most && s.Meta.Taken[h.ID] != h.Meta.Digest
+	})
 }
 
 // endOf is how far a recording is played. What is newer may yet be repaired.
@@ -91,13 +104,17 @@ func (s *Service) describe(from source, holders []source) recording.Info {
 	switch {
 	case s.isLive(info):
 		info.State = recording.Live
-	case !info.State.Over() || from.Meta.End.Time() != endOf(holders) || info.Missing.Within(jointAccount(holders).Covers) != nil:
+	case !info.State.Over() || from.outweighedBy(holders) || from.Meta.End.Time() != endOf(holders) ||
+		info.Missing.Within(jointAccount(holders).Covers) != nil:
 		info.State = recording.Finishing
 	case info.Missing != nil:
 		info.State = recording.Incomplete
 	}
-	for _, holder := range level(holders) {
-		info.Holders = append(info.Holders, holder.Name)
+	whole := level(holders)
+	for _, holder := range holders {
+		if holder.Saves || slices.ContainsFunc(whole, func(w source) bool { return w.ID == holder.ID }) {
+			info.Holders = append(info.Holders, holder.Name)
+		}
 	}
 	return info
 }
