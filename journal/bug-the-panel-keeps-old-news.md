@@ -12,6 +12,6 @@
 | Notes of a deleted question and of a lifted rule stayed | They now follow the deletion and the rule. |
 | Questions had no height on a small phone | The list has a least height, and the order and settings scroll with it. |
 
-**Not mended.** While a spotlit person's camera is off, a latecomer's stage has somebody else, since only hosts are told who has the pin.
+**Not mended.** While a spotlit person's camera is off, [a latecomer's stage has somebody else](bug-a-spotlight-with-no-camera.md).
 
 **Tests.** `TestTheSidePanelSaysWhatIsSo`, `TestASpotlightOutlastsItsCameraAndItsPage`, `TestWhatIsWrittenOutlastsAReloadInAnOutage`.
