@@ -9,7 +9,7 @@ The first plan was a new track of marks. That needed a rule in the index, the se
 
 A blank must not hide what the audience still saw:
 
-- It names its source, and ends only that source's picture. It ends none that another copy goes on with.
+- It names its source, and ends only that source's picture. It ends none that another copy goes on with. A first version allowed 150 ms of that, and so lost a camera's last picture in one run of 25.
 - A recorder that is cut off loses sources that live on. Its blank does not end a slide that was recorded from a better vantage.
 - A recorder that was stopped for seconds writes none.
 - A source that is listed again is asked for a new keyframe. A copy takes no sample twice, so the cached one would have left the stage black.

@@ -21,5 +21,6 @@ func (s Stream) Blank() bool { return s.Track.OnStage() && s.Text == blankText }
 // clears reports whether a blank ends the current picture. Its recorder may have lost a source that others still had.
 func (g *gop) clears(current *gop) bool {
 	alone := g.parts[0].vantage == CutOff && current.vantageAt(g.from) != CutOff
-	return g.Source == current.Source && current.to-g.from <= unnoticed && (!alone || current.Track == Camera)
+	follows := current.to < g.from || g.Layer == current.Layer && g.last == current.last // copies date one picture a little apart
+	return g.Source == current.Source && follows && (!alone || current.Track == Camera)
 }
