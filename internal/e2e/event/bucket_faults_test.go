@@ -88,6 +88,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"started again": startedAgainBeyondACut, "loses pieces": losesPieces, "shows a page": showsAPage, "is down": isDown, "hangs": hangs,
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
+		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

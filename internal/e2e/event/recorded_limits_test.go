@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"slices"
@@ -126,6 +127,41 @@ func TestARecordingIsReadyAfterARestartOfItsOnlyRecorder(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if list := w.list("east-2").Recordings; list[0].State != "ready" {
 			t.Errorf("it lists %+v", list)
+		}
+	})
+}
+
+func TestARecordingIsReadyWhenItsLastRecorderReturnsLateFromAPowerCut(t *testing.T) {
+	inTaping(t, returnsLate)
+}
+
+func returnsLate(t *testing.T, w *taping) {
+	w.start()
+	time.Sleep(5 * time.Second)
+	w.locked(func() { w.counts = false })
+	time.Sleep(2500 * time.Millisecond)
+	late := w.onDisk()[2]
+	var together sync.WaitGroup
+	for name := range w.Relays {
+		together.Go(func() { w.Crash(name) })
+	}
+	together.Wait()
+	time.Sleep(10 * time.Second)
+	for _, relay := range w.Config.Relays {
+		if relay.Name != late {
+			w.Restart(relay.Name)
+		}
+	}
+	time.Sleep(10 * time.Second)
+	w.api("east-1", "DELETE /recording", "", http.StatusAccepted)
+	w.ada.Close()
+	time.Sleep(80 * time.Second)
+	w.Restart(late)
+	time.Sleep(15 * time.Second)
+	w.isReady()
+	w.locked(func() {
+		if len(w.ready) != 1 || w.ready[0].Recording.State != "ready" {
+			t.Errorf("the webhook got %s", must(json.Marshal(w.ready)))
 		}
 	})
 }

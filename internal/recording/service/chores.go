@@ -98,7 +98,7 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	})
 	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit })
-	p.final = reach.missing() == 0 && p.readyFor > lingerFor || p.readyFor > longestWait
+	p.final = j.allPresent(reach) && !j.mayCloseGap(reach) && p.readyFor > lingerFor || p.readyFor > longestWait
 	if own.Running > 0 {
 		p.until = own.Clock - settle
 		p.unattended = j.unattended(reach, all).Within(recording.Before(p.until - settle))
@@ -109,34 +109,6 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	if r := j.chores.receipt; !r.isFor(own.Meta) || !told(own.Meta, r.record.State) || time.Since(r.at) > rarely {
 		j.startRound(ctx, &j.chores.deliveries, func(ctx context.Context) error { return j.deliver(ctx, p) })
 	}
-}
-
-// unattended gives the gaps in which the recorders were down together, as in a power cut of the cluster. It takes the word of
-// every relay that is known to have held a copy, and needs as many copies that are older than the gap as there were recorders.
-func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
-	for id, p := range j.peers {
-		if relay, listed := reach.layout.Find(id); listed && relay.Stage < cluster.Left && (p.holds() || p.suspected) && !p.answers() {
-			return nil
-		}
-	}
-	joint, live := jointAccount(all), j.info
-	live.State = recording.Live
-	usual := len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays())))
-	for _, gap := range joint.Lacking() {
-		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
-		witnesses, recorders := 0, 1
-		for _, s := range all {
-			if s.Unfit || s.Meta.Since > before {
-				continue
-			}
-			others, _ := slices.BinarySearch(s.Meta.Joined, before+recording.PieceSpan.Milliseconds())
-			witnesses, recorders = witnesses+1, max(recorders, 1+others)
-		}
-		if witnesses >= usual || witnesses >= recorders && reach.missing() == 0 && j.heardAll(reach) {
-			gaps = append(gaps, gap)
-		}
-	}
-	return gaps.Without(joint.Lost)
 }
 
 func (j *job) startRound(ctx context.Context, l *lane, work func(context.Context) error) {

@@ -18,7 +18,7 @@ type receipt struct {
 }
 
 func (r *receipt) isFor(meta replica.Meta) bool {
-	return r != nil && r.of.Digest == meta.Digest && r.of.End == meta.End
+	return r != nil && r.of.Digest == meta.Digest && r.of.End == meta.End && slices.Equal(r.of.Covers, meta.Covers)
 }
 
 // told reports whether the webhook has heard of a state.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/recording"
 )
 
 // retire stops the recorder of a relay that is not chosen, and then drops its copy.
@@ -19,11 +18,12 @@ func (j *job) retire(reach *reach) {
 		j.stopRecorder()
 	}
 	switch {
+	case j.mayCloseGap(reach):
+		j.droppingAt = time.Time{}
 	case !j.live.Load() && j.recorder.saved() && j.bucketRelieves(reach, own, chosen):
 		j.drop(false)
 	case chosen || j.leaving.Load() || j.recorder.runs() || !j.recorder.saved() && (j.live.Load() || j.disk.Fit()) || j.vouchers(reach, own, time.Time{}) < 2:
 		j.droppingAt = time.Time{}
-	case !j.live.Load() && j.unattended(reach, j.sources(reach)) != nil: // the others need its word
 	case j.droppingAt.IsZero():
 		j.droppingAt = time.Now()
 	case j.vouchers(reach, own, j.droppingAt) >= 2:
@@ -32,11 +32,9 @@ func (j *job) retire(reach *reach) {
 }
 
 // bucketRelieves reports whether a listing has just shown all of the copy, in a bucket that every relay reads.
-// The copy of an incomplete recording waits for the relays that are away, since it may be the witness of a gap.
 func (j *job) bucketRelieves(reach *reach, own status, chosen bool) bool {
 	r := j.chores.receipt
-	if !r.isFor(own.Meta) || j.behind() || len(j.otherBuckets(reach)) > 0 ||
-		chosen && (!told(own.Meta, r.record.State) || r.record.State != recording.Ready && reach.missing() > 0) {
+	if !r.isFor(own.Meta) || j.behind() || len(j.otherBuckets(reach)) > 0 || chosen && !told(own.Meta, r.record.State) {
 		return false
 	}
 	if time.Since(r.at) > overlap {

@@ -1,0 +1,57 @@
+package service
+
+import (
+	"slices"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+)
+
+// unattended gives the gaps in which the recorders were down together, as in a power cut of the cluster. It takes the word of
+// every relay that is known to have held a copy, and needs as many copies that are older than the gap as there were recorders.
+func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
+	if j.awaitsHolder(reach) {
+		return nil
+	}
+	joint, live := jointAccount(all), j.info
+	live.State = recording.Live
+	usual := len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays())))
+	for _, gap := range joint.Lacking() {
+		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
+		witnesses, recorders := 0, 1
+		for _, s := range all {
+			if s.Unfit || s.Meta.Since > before {
+				continue
+			}
+			others, _ := slices.BinarySearch(s.Meta.Joined, before+recording.PieceSpan.Milliseconds())
+			witnesses, recorders = witnesses+1, max(recorders, 1+others)
+		}
+		if witnesses >= usual || witnesses >= recorders && j.allPresent(reach) {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps.Without(joint.Lost)
+}
+
+// awaitsHolder reports whether a member that is known to have a copy has not answered.
+func (j *job) awaitsHolder(reach *reach) bool {
+	for id, p := range j.peers {
+		if relay, listed := reach.layout.Find(id); listed && relay.Stage < cluster.Left && (p.holds() || p.suspected) && !p.answers() {
+			return true
+		}
+	}
+	return false
+}
+
+// allPresent reports whether no relay that may have more is away or unheard.
+func (j *job) allPresent(reach *reach) bool {
+	return reach.missing() == 0 && j.heardAll(reach) && !j.awaitsHolder(reach)
+}
+
+// mayCloseGap reports whether this copy may yet be needed to show that a gap was unattended.
+func (j *job) mayCloseGap(reach *reach) bool {
+	all, r := j.sources(reach), j.chores.receipt
+	joint := jointAccount(all)
+	open := !j.live.Load() && joint.Lacking().Without(joint.Lost) != nil && (r == nil || r.record.State != recording.Ready)
+	return open && (!j.allPresent(reach) || j.unattended(reach, all) != nil)
+}
