@@ -6,7 +6,7 @@
 |---|---|---|---|
 | An item that was posted again was closed or hidden on one relay. | Boards and clients kept states through an erasure. | States go with the rest. A client takes a post that is dated after the deletion. | `TestAnErasureTakesTheStatesOfItems`, `TestADeletedItemComesBackOnlyIfItIsPostedAnew` |
 | An anonymous question just after it was lost. | Its date is rounded down to the second. | The acknowledgement waits until that second is over. | `TestAnAnonymousQuestionJustAfterAnErasureIsKept` |
-| A meeting that was held beyond a cut stayed. | Only generations that the relay knew were erased. | Replicas apply an erasure to earlier generations too. | `TestAnErasureHoldsForAGenerationThatWasBeyondACut` |
+| A meeting that was held beyond a cut stayed. | Only generations that the relay knew were erased. | Replicas apply an erasure to every generation. The first fix left out later ones. | `TestAnErasureHoldsForAGenerationThatWasBeyondACut`, `TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf` |
 | Erased text stayed on every disk. | It followed newer rules in its stream, which could not be trimmed. | A replica restates those rules in another erasure. | `TestRulesFromBeyondACutKeepNoErasedTextOnDisks` |
 | An erased post came back at a failover. | Its client repeats what was never acknowledged. | The repeat states its first date. | `TestTheRepeatOfAnErasedPostDoesNotBringItBack`, `TestTheRepeatOfAnAppliedPostStatesItsDate` |
 

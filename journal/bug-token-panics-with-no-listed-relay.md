@@ -4,6 +4,6 @@
 
 **Cause.** They asked the file's first relay for the generation.
 
-**Fix.** They ask the listed relays in turn, or else the `--url` of `links`. With neither, the token claims no generation.
+**Fix.** They ask the listed relays, or else the `--url` of `links`, and take the highest answer: a tester of the fixes showed that the first may hang or be cut off. With neither, the token claims no generation.
 
-**Test.** `TestATokenClaimsNoGenerationIfTheFileListsNoRelay`.
+**Tests.** `TestATokenStatesTheHighestGenerationOfBothSidesOfACut`, `TestATokenClaimsNoGenerationIfTheFileListsNoRelay`.

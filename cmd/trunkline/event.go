@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -88,34 +87,16 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 		var event protocol.Event
 		var list access.List
 		listTag, eventTag := api.call(ctx, http.MethodGet, "access", "", &list), api.call(ctx, http.MethodGet, "event", "", &event)
-		reopens := c.Open != nil && *c.Open != event.Open
 		if event == (protocol.Event{Open: true}) && api.header.Get(admin.SetHeader) != "true" { // it has none yet
 			event.Open = false
 		}
 		before := list
 		api.err = cmp.Or(api.err, c.change(&event, &list))
-		if reopens {
-			api.keepPhase(ctx)
-		}
 		api.call(ctx, http.MethodPut, "event", eventTag, event)
 		if !reflect.DeepEqual(list, before) {
 			api.call(ctx, http.MethodPut, "access", listTag, list)
 		}
 	})
-}
-
-// keepPhase rules that a meeting with somebody on stage stays as it is, so that only the next one begins otherwise.
-func (a *meetingAPI) keepPhase(ctx context.Context) {
-	var stage admin.People
-	var phase admin.Phase
-	a.call(ctx, http.MethodGet, "people", "", &stage)
-	switch tag := a.call(ctx, http.MethodGet, "backstage", "", &phase); {
-	case !slices.ContainsFunc(stage.People, func(p protocol.Person) bool { return p.Present && p.Role.MaySend() }):
-	case phase.Backstage:
-		a.call(ctx, http.MethodPut, "backstage", tag, nil)
-	default:
-		a.call(ctx, http.MethodDelete, "backstage", tag, nil)
-	}
 }
 
 // change applies the flags that were given.

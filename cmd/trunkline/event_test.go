@@ -4,10 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/client"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func TestAnEventIsSetUpAndRunFromTheCommandLine(t *testing.T) {
@@ -30,14 +28,6 @@ func TestAnEventIsSetUpAndRunFromTheCommandLine(t *testing.T) {
 		prints(0, "speakers group:a, *$", "set", "--speakers", "group:a,*")
 		prints(0, "now live speakers *$", "set", "--speakers", "*")
 		prints(0, "now backstage", "set", "--no-open")
-		host, err := relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{c.URL("east-2")}, Token: c.TokenFor("Q1/all hands", "ada", token.Host)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		prints(0, "now backstage", "set", "--open")
-		if err := host.EndMeeting(t.Context()); err != nil {
-			t.Fatal(err)
-		}
 		prints(0, "now live$", "delete")
 		prints(0, "/m/Q1%2Fall%20hands now backstage title Results starts Monday 1 February 2027, 16:00 +01:00 hosts a@x.example, group:Top team audience *$",
 			"set", "--title", "Results", "--starts", "2027-02-01 16:00+01:00", "--hosts", "a@x.example, group:Top team", "--audience", "*")

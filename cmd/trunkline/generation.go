@@ -32,16 +32,23 @@ func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluste
 	}
 	ctx, cancel := context.WithTimeout(ctx, generationPatience)
 	defer cancel()
-	for _, relay := range urls {
-		switch reply, err := askGeneration(ctx, relay, bearer, meeting); {
-		case err != nil:
-		case len(reply.Unreached) > 0:
-			return 0, reply.Generation
-		default:
+	replies := make(chan admin.Generation, len(urls))
+	for i, relay := range urls {
+		// The first one's answer is usually all it takes.
+		asking := time.AfterFunc(time.Duration(min(i, 1))*generationPatience/2, func() {
+			reply, _ := askGeneration(ctx, relay, bearer, meeting) // or zero
+			replies <- reply
+		})
+		defer asking.Stop()
+	}
+	for range urls {
+		reply := <-replies
+		if reply.Generation != 0 && len(reply.Unreached) == 0 {
 			return reply.Generation, 0
 		}
+		least = max(least, reply.Generation)
 	}
-	return 0, 0
+	return 0, least
 }
 
 func askGeneration(ctx context.Context, relay, bearer, meeting string) (reply admin.Generation, err error) {

@@ -43,3 +43,16 @@ func TestATokenClaimsNoGenerationIfTheFileListsNoRelay(t *testing.T) {
 		t.Errorf("it claims %d and %d", exact, least)
 	}
 }
+
+func TestATokenStatesTheHighestGenerationOfBothSidesOfACut(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+		relaytest.Network(t).Cut(c.Config.Relays[0].Link.Listen.AddrPort)
+		if _, err := c.Relays["east-2"].Moderation().Rule(t.Context(), "m", &protocol.Message{Type: protocol.EndMeeting}); err != nil {
+			t.Fatal(err)
+		}
+		if exact, least := (generationFlag{}).generationOf(t.Context(), c.Config, "", "m"); exact != 0 || least != c.Relays["east-2"].Moderation().Generation("m") {
+			t.Errorf("it claims %d and %d", exact, least)
+		}
+	})
+}

@@ -123,16 +123,16 @@ func (r *room) carryTo(meeting Meeting, write func(*room, *request)) {
 func (r *room) withoutLater(items []protocol.Item) (left []protocol.Item, known bool) {
 	r.node.watchEnding(r.topic)
 	next, late := r.successor()
-	known = true
-	left = slices.DeleteFunc(items, func(item protocol.Item) bool {
-		if p, _, _ := r.board.Find(item.ID); !late(p.Entered) {
-			return false
-		}
-		to := r.node.room(r.node.now, next.topic())
-		known = to.current
-		return known && !to.lacks(item.Place)
-	})
-	return left, known
+	later := r.board.Later(late).Posts
+	if len(later) == 0 {
+		return items, true
+	}
+	to := r.node.room(r.node.now, next.topic())
+	if !to.current {
+		return nil, false
+	}
+	copies := to.board.CopiesOf(later)
+	return slices.DeleteFunc(items, func(item protocol.Item) bool { return copies[item.ID] != 0 }), true
 }
 
 // entered is for what a request writes. Nothing goes to the next meeting that was written before the ending.

@@ -43,7 +43,7 @@ func (r *room) erase(q *request) *refusal {
 	if streams.Fullness(r.topic) >= 1 {
 		q.then()
 	}
-	cursor, err := r.eraseUpTo(date)
+	cursor, err := r.eraseUpTo(date, r.node.date())
 	if err != nil {
 		return refusedFull
 	}
@@ -53,8 +53,8 @@ func (r *room) erase(q *request) *refusal {
 	return nil
 }
 
-func (r *room) eraseUpTo(date uint64) (stream.Cursor, error) {
-	record := board.Record{At: date + 1, Erased: date, Rulings: []board.Ruling{r.board.Rules()}}
+func (r *room) eraseUpTo(date, asked uint64) (stream.Cursor, error) {
+	record := board.Record{At: date + 1, Erased: date, Asked: asked, Rulings: []board.Ruling{r.board.Rules()}}
 	cursor, err := r.node.streams.Commit(r.topic, record.Encode())
 	if err == nil {
 		r.rebuild(&record)
@@ -67,7 +67,7 @@ func (r *room) eraseUpTo(date uint64) (stream.Cursor, error) {
 func (r *room) completeErasure() {
 	date := max(r.erases, r.board.Erased())
 	if r.node.streams.Keeps() && r.board.Erases(&board.Record{Erased: date, Rulings: []board.Ruling{r.board.Rules()}}) {
-		_, _ = r.eraseUpTo(date) // expireTopics comes back to it
+		_, _ = r.eraseUpTo(date, 0) // expireTopics comes back to it
 	}
 	r.erases = 0
 }
@@ -118,14 +118,8 @@ func (n *Node) expireTopics() {
 		return
 	}
 	latest := map[string]uint64{}
-	erased := map[string]uint64{} // by name. An erasure holds for earlier generations too.
-	for _, topic := range slices.Backward(n.streams.Topics()) {
-		name := meetingOf(topic).Name
-		oldest, own := n.firstDates(topic)
-		erased[name] = max(erased[name], own)
-		if oldest <= erased[name] {
-			n.room(n.now, topic).erases = erased[name] // it trims as it folds
-		}
+	n.spreadErasures()
+	for _, topic := range n.streams.Topics() {
 		latest[topic] = n.latest[topic]
 		if !n.isOver(latest[topic]) {
 			continue
@@ -142,19 +136,39 @@ func (n *Node) expireTopics() {
 	n.latest = latest
 }
 
-// firstDates gives those of a topic's oldest record and of its last erasure, which is at the start of its stream.
-// An old disk or a cut can bring a record from before that.
-func (n *Node) firstDates(topic string) (oldest, erased uint64) {
-	oldest = math.MaxUint64
+// spreadErasures applies each erasure to all generations of its name. An old disk or a cut can bring records from before it.
+func (n *Node) spreadErasures() {
+	topics := n.streams.Topics()
+	dates, asked, erased := make([]erasureDates, len(topics)), map[string]uint64{}, map[string]uint64{}
+	for i, topic := range topics {
+		dates[i] = n.erasureDatesOf(topic)
+		if name := meetingOf(topic).Name; dates[i].asked <= n.date() {
+			asked[name] = max(asked[name], dates[i].asked)
+		}
+	}
+	for i, topic := range slices.Backward(topics) {
+		name := meetingOf(topic).Name
+		erased[name] = max(erased[name], asked[name], dates[i].erased)
+		if dates[i].oldest <= erased[name] {
+			n.room(n.now, topic).erases = erased[name] // it trims as it folds
+		}
+	}
+}
+
+// erasureDates are those of a topic's oldest record and of its last erasure, which is at the start of its stream.
+type erasureDates struct{ oldest, erased, asked uint64 }
+
+func (n *Node) erasureDatesOf(topic string) erasureDates {
+	d := erasureDates{oldest: math.MaxUint64}
 	for _, head := range n.streams.Heads(topic) {
 		for _, encoded := range n.streams.Read(head.ID, 0) {
 			record := board.Decode(encoded)
-			erased = max(erased, record.Erased)
+			d.erased, d.asked = max(d.erased, record.Erased), max(d.asked, record.Asked)
 			if record.Erased == 0 {
-				oldest = min(oldest, record.At)
+				d.oldest = min(d.oldest, record.At)
 				break
 			}
 		}
 	}
-	return oldest, erased
+	return d
 }

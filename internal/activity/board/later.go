@@ -41,18 +41,20 @@ func (b *Board) Later(late func(entered uint64) bool) (r Record) {
 // Lacking parts a record into single changes, and leaves out those that this board has, or has erased.
 // States come before their posts, so that nothing shows which was deleted.
 func (b *Board) Lacking(r *Record) (changes []Record) {
+	copies := b.CopiesOf(r.Posts)
 	for _, ruling := range r.Rulings {
 		if ruling.compare(b.rules.Stamp) > 0 {
 			changes = append(changes, Record{At: max(ruling.At, b.erased+1), Rulings: []Ruling{ruling}})
 		}
 	}
 	for _, m := range r.Marks {
+		m.Target = cmp.Or(copies[m.Target], m.Target)
 		if _, own, _ := b.Find(m.Target); m.replaces(own) {
 			changes = append(changes, Record{At: m.At, Marks: []Mark{m}})
 		}
 	}
 	for _, p := range r.Posts {
-		if _, _, found := b.Find(p.ID); !found {
+		if copies[p.ID] == 0 {
 			changes = append(changes, Record{At: p.At, Posts: []Post{p}})
 		}
 	}
@@ -62,6 +64,27 @@ func (b *Board) Lacking(r *Record) (changes []Record) {
 		}
 	}
 	return slices.DeleteFunc(changes, func(change Record) bool { return change.At <= b.erased })
+}
+
+// CopiesOf gives the ids that another generation's posts have here, if they were carried or their authors have repeated them.
+func (b *Board) CopiesOf(posts []Post) map[protocol.ItemID]protocol.ItemID {
+	type request struct {
+		key               uint32
+		participant, text string
+	}
+	own, copies := map[request]protocol.ItemID{}, map[protocol.ItemID]protocol.ItemID{}
+	for id, e := range b.entries {
+		if k := (request{e.Key, e.Participant, e.Text}); e.Key != 0 {
+			own[k] = max(own[k], id)
+		}
+	}
+	for _, p := range posts {
+		copies[p.ID] = own[request{p.Key, p.Participant, p.Text}]
+		if _, _, found := b.Find(p.ID); found {
+			copies[p.ID] = p.ID
+		}
+	}
+	return copies
 }
 
 // Births are the generations from which posts have been carried here.

@@ -28,6 +28,8 @@ type Post struct {
 	Entered uint64
 	// Born is the generation in which it was first written, if it has been carried to a later one.
 	Born uint64
+	// Key is a hash of its request's. Unlike the id, it is the same in every generation.
+	Key uint32
 }
 
 // Vote is one person's choice on one item.
@@ -62,6 +64,8 @@ type Record struct {
 	Rulings []Ruling
 	// Erased drops every item, vote and mark up to that date.
 	Erased uint64
+	// Asked is when that was asked for, which may be earlier. Up to then it holds for later generations too.
+	Asked uint64
 }
 
 // sameTarget is set in the choice of a vote that is on the same item as the one before.
@@ -90,7 +94,7 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(15, p.Entered).Uint(16, p.Born)
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(15, p.Entered).Uint(16, p.Born).Uint(17, uint64(p.Key))
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -102,7 +106,7 @@ func (r *Record) Encode() []byte {
 	for _, ruling := range r.Rulings {
 		w = w.Item(6, ruling.encode())
 	}
-	return w
+	return w.Uint(7, r.Asked)
 }
 
 // DateOf is the At of an encoded Record.
@@ -114,7 +118,7 @@ func DateOf(record []byte) uint64 {
 // Decode leaves out what it cannot read.
 func Decode(record []byte) *Record {
 	f, _ := tagged.Parse(record)
-	r := &Record{At: f.Uint(1), Erased: f.Uint(2)}
+	r := &Record{At: f.Uint(1), Erased: f.Uint(2), Asked: f.Uint(7)}
 	var v Vote
 	for votes := pack.NewReader(f.Bytes(3)); votes.More(); {
 		choice := votes.Byte()
@@ -147,7 +151,7 @@ func decodePost(f *tagged.Fields) Post {
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
 		},
 		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
-		Entered: f.Uint(15), Born: f.Uint(16),
+		Entered: f.Uint(15), Born: f.Uint(16), Key: uint32(f.Uint(17)),
 	}
 	if f.Bool(10) {
 		p.State = protocol.ItemPending

@@ -196,3 +196,30 @@ func TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo(t *testing.T) {
 		}
 	})
 }
+
+func TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const post = `{"type": "post", "key": "7b3e55c09d1f42a8b6e4", "item": {"kind": "question", "text": "why"}}`
+		w.endBeyondACut()
+		w.api("west-1", "POST /activity", post, http.StatusOK)
+		w.api("east-1", "POST /activity", post, http.StatusOK)
+		w.heal()
+		if got := listed(w.exported("east-1", "?generation=1").Items) + listed(w.exported("east-1", "").Items); got != "why[0]" {
+			t.Errorf("the exports have %q", got)
+		}
+	})
+}
+
+func TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.endBeyondACut()
+		near := w.attend("east-1", w.Token("near", token.Audience))
+		w.ask(near, "before")
+		w.api("west-1", "DELETE /activity", "", http.StatusNoContent)
+		w.ask(near, "after")
+		w.heal()
+		if got := listed(w.exported("west-1", "").Items); got != "after[0]" {
+			t.Errorf("the export has %q", got)
+		}
+	})
+}

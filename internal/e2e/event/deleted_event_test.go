@@ -51,3 +51,16 @@ func TestAResumeTokenStandsInForNoExpiredTokenOfAnotherMeeting(t *testing.T) {
 		}
 	})
 }
+
+func TestOpeningAnEventPutsNobodyOnAirWhoRehearses(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		w.api("east-1", "PUT /event", `{}`, http.StatusNoContent)
+		w.join("west-1", "sam", token.Speaker)
+		viewer := w.join("east-1", "eve", token.Audience)
+		w.api("east-1", "PUT /event", `{"open": true}`, http.StatusNoContent)
+		time.Sleep(3 * time.Second)
+		w.gotNothing(viewer)
+		w.api("east-1", "DELETE /backstage", "", http.StatusNoContent)
+		w.plays(viewer)
+	})
+}

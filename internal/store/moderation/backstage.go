@@ -21,6 +21,8 @@ type staging struct {
 	Backstage uint64
 	// versions are those of the ruling and of the event.
 	versions [2]ledger.Date
+	// open says that the meeting is live only because its event is open.
+	open bool
 }
 
 // stagingOf needs the lock.
@@ -36,6 +38,8 @@ func (s *Store) stagingOf(now mono.Time, meeting string) staging {
 		st.Backstage = 2 * uint64(version)
 	case !stands && event.Yes:
 		st.Backstage = 2*uint64(event.At) + 1
+	case !stands:
+		st.open = event.Value != ""
 	}
 	return st
 }
@@ -43,14 +47,21 @@ func (s *Store) stagingOf(now mono.Time, meeting string) staging {
 // forgotten is the value of a ruling that takes going live back, and leaves it to the next event how the meeting begins.
 const forgotten = "forgotten"
 
-// forgetLive follows an event's deletion. The caller holds the lock.
+// forgetLive follows a change of the event. It takes going live back at a deletion, and from then on keeps that ruling
+// in step with the event, since the last release obeys it. The caller holds the lock.
 func (s *Store) forgetLive(now mono.Time, meeting string, done func()) {
 	live := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Backstage})
-	if live.At == 0 || live.Yes || !s.stands(now, live) {
+	event := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event})
+	due := event.Value == "" && !live.Yes
+	if live.Value == forgotten {
+		due = live.Yes != event.Yes
+	}
+	if live.At == 0 || !due || !s.stands(now, live) {
 		done()
 		return
 	}
-	s.ledger.Issue(now, ledger.Ruling{Question: live.Question, At: live.At + 1, Value: forgotten, Stamp: ledger.Stamp{IfSeen: true, Over: live.At}}, func([]string, error) { done() })
+	next := ledger.Ruling{Question: live.Question, Yes: event.Yes, At: live.At + 1, Value: forgotten, Stamp: ledger.Stamp{IfSeen: true, Over: live.At}}
+	s.ledger.Issue(now, next, func([]string, error) { done() })
 }
 
 // Backstage reports whether a meeting that the store Knows is.
@@ -60,9 +71,11 @@ func (s *Store) Backstage(meeting string) bool {
 	return s.stagingOf(s.driver.Now(), meeting).Backstage != 0
 }
 
-// Restating is the standing of a client that was given a mark before.
+// Restating is the standing of a client that was given a mark before. Opening the event since then does not put it on air.
 func (s Standing) Restating(mark uint64) Standing {
-	if s.Role.MaySend() && s.versions[mark%2] < ledger.Date(mark/2) {
+	version := ledger.Date(mark / 2)
+	opened := s.open && mark != 0 && s.versions[0] <= version && version < s.versions[1]
+	if s.Role.MaySend() && (s.versions[mark%2] < version || opened) {
 		s.Backstage = mark
 	}
 	return s

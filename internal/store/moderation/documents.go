@@ -64,7 +64,7 @@ func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done fun
 	}
 	return s.ledger.WriteDocument(now, w, text, func(version ledger.Date, unreached []string, err error) {
 		outcome := Outcome{uint64(version), unreached, err}
-		if deleted := err == nil || outcome.Applied(); deleted && w.Topic == ledger.Event && len(text) == 0 {
+		if w.Topic == ledger.Event && (err == nil || outcome.Applied()) {
 			s.waits = append(s.waits, wait{task: func(now mono.Time, _ bool) { s.forgetLive(now, w.Meeting, func() { s.answer(done, outcome) }) }})
 			return
 		}
