@@ -19,9 +19,11 @@
 - A file is paced by its timestamps, and looped in Go, since ffmpeg would loop each track by its own length. Each ffmpeg also reads the other's track, or it would shift an MPEG-TS file to its own track's start.
 - "on air" is logged at the first picture that is sent.
 
-**What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so sound may now wait for the time between two pictures. Going by gaps in its arrival instead took stalls of the line for bursts, and a tester of the fix found the sound 2 s late. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
+**What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so sound now catches up only as far as the picture has gone. Holding it for gaps that recur took stalls of the line for bursts, and a tester of the fix found the sound 2 s late. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
 A loop took its last picture to last as long as the still before it, and now takes the shortest. That tester also killed the sound's ffmpeg, and the feed stayed silent. It now gets another: `TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame`.
 
-**Tests.** `TestSoundThatComesInBurstsIsEvenedOut`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceAndWaitsOnlyForAPictureThatIsNear`, with ffmpeg 5.1 and 9.0.
+**Tests.** `TestSoundStaysWithThePictureThroughStallsOfTheLine`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceBesideSlowPictures`, with ffmpeg 5.1 and 9.0.
 
 **Cost.** A second process. A decoder holds a few frames back, so a live feed of one picture a second shows each some seconds after its sound.
+
+**What is left.** After one of four lengths of stall, about 3 s each, the sound was 0.5 s late for 20 s, though the command sent both tracks in step. That is the most that a relay delays a voice for its picture, so the likely cause is a sender report that falls within the burst. The last release did not show it in the same four.

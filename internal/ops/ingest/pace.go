@@ -1,16 +1,14 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
 const (
 	// maxHold is how long a packet may wait for its time. It evens out the bursts of TCP and of the encoder.
 	maxHold = 300 * time.Millisecond
-	// An encoder may send its sound in a burst with each picture. So sound may also wait for the time between two, up to maxBurst.
-	maxBurst = 5 * time.Second
 	// maxSkew is how much longer a packet may wait for the other track, which keeps the sound with the picture.
 	maxSkew = time.Second
 	// After a feed's first settleFor, that wait changes by one part in slew, so a track that stalls does not break the other.
@@ -18,14 +16,11 @@ const (
 	slew      = 20
 )
 
-// playout maps one track's timestamps to the clock. It shifts only when a packet is late, or would wait too long.
-type playout struct {
-	zero  time.Time
-	burst time.Duration
-}
+// playout maps one track's timestamps to the clock. It shifts only when a packet is late, or would wait longer than maxHold.
+type playout struct{ zero time.Time }
 
 func (p *playout) due(at time.Duration, arrived time.Time) time.Time {
-	due := arrived.Add(min(max(p.zero.Add(at).Sub(arrived), 0), maxHold+p.burst))
+	due := arrived.Add(min(max(p.zero.Add(at).Sub(arrived), 0), maxHold))
 	p.zero = due.Add(-at)
 	return due
 }
@@ -35,8 +30,8 @@ type lane struct {
 	playout
 	skew      time.Duration
 	arrivedAt time.Time
-	at, step  time.Duration // the last picture's timestamp, and how far that was from the one before
 	queue     []timed
+	sent      timed // the last that has left
 }
 
 type timed struct {
@@ -45,11 +40,6 @@ type timed struct {
 }
 
 func (l *lane) add(next packet, now time.Time, other *lane, settled bool) {
-	if next.track == soundTrack {
-		l.burst = min(cmp.Or(other.step, maxBurst), maxBurst)
-	} else if next.at > l.at {
-		l.at, l.step = next.at, next.at-l.at
-	}
 	due := l.due(next.at, now)
 	change := min(max(other.zero.Sub(l.zero), 0), maxSkew) - l.skew
 	if most := now.Sub(l.arrivedAt) / slew; settled {
@@ -59,7 +49,18 @@ func (l *lane) add(next packet, now time.Time, other *lane, settled bool) {
 	l.queue = append(l.queue, timed{next, due})
 }
 
-func (l *lane) nextAt() time.Time { return l.queue[0].due.Add(l.skew) }
+// nextAt is when the first packet may leave. Sound is encoded much faster, and may come in a burst with each slow picture.
+// So it catches up only as far as the picture has gone.
+func (l *lane) nextAt(other *lane) time.Time {
+	next, earliest := l.queue[0], time.Time{}
+	if next.track == soundTrack {
+		earliest = l.sent.due.Add(next.at - l.sent.at)
+		if next.at <= other.sent.at {
+			earliest = other.sent.due
+		}
+	}
+	return slices.MaxFunc([]time.Time{next.due.Add(l.skew), earliest}, time.Time.Compare)
+}
 
 // pace passes a live feed's packets on at their times, until both tracks have ended.
 func pace(ctx context.Context, tracks [kinds]<-chan packet, due chan<- packet) {
@@ -77,14 +78,15 @@ func pace(ctx context.Context, tracks [kinds]<-chan packet, due chan<- packet) {
 	}
 	for {
 		var first *lane
-		for k := range lanes {
-			if l := &lanes[k]; len(l.queue) > 0 && (first == nil || l.nextAt().Before(first.nextAt())) {
-				first = l
+		var firstAt time.Time
+		for k := range kinds {
+			if l, other := &lanes[k], &lanes[k.other()]; len(l.queue) > 0 && (first == nil || l.nextAt(other).Before(firstAt)) {
+				first, firstAt = l, l.nextAt(other)
 			}
 		}
 		var alarm <-chan time.Time
 		if first != nil {
-			alarm = time.After(time.Until(first.nextAt()))
+			alarm = time.After(time.Until(firstAt))
 		} else if tracks[picture] == nil && tracks[sound] == nil {
 			return
 		}
@@ -95,7 +97,7 @@ func pace(ctx context.Context, tracks [kinds]<-chan packet, due chan<- packet) {
 			take(sound, next, more)
 		case <-alarm:
 			give(ctx, due, first.queue[0].packet)
-			first.queue = first.queue[1:]
+			first.sent, first.queue = timed{first.queue[0].packet, firstAt}, first.queue[1:]
 		case <-ctx.Done():
 			return
 		}
