@@ -46,7 +46,7 @@ func (r *Relay) newServer() *http.Server {
 
 func (r *Relay) serverFor(mux *http.ServeMux) *http.Server {
 	return admin.WatchConnections(&http.Server{
-		Handler:           admin.RefuseUnclean(mux),
+		Handler:           admin.RefuseUnclean(admin.RefuseMeetingsWhile(r.handedOver.Load, mux)),
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,
 		WriteTimeout:      writeTimeout,

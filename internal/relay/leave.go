@@ -17,7 +17,11 @@ func (r *Relay) depart(forGood bool) {
 		}()
 	})
 	r.members.Stop(membership.Departure{
-		ForGood: forGood, Holding: r.stores.Holding, HandOnSessions: r.sessions.HandOff,
+		ForGood: forGood, Holding: r.stores.Holding,
+		HandOnSessions: func() uint32 {
+			r.handedOver.Store(true)
+			return r.sessions.HandOff()
+		},
 		Drain: func() bool {
 			drain()
 			return isClosed(drained)

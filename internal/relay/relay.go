@@ -92,12 +92,13 @@ type Relay struct {
 	stopChores  func()
 	drained     chan struct{} // an operator has had it drain
 
-	self      config.Relay
-	member    membership.Member
-	joiner    *Joiner // nil for a relay of the file
-	members   *members.Service
-	reloading sync.Mutex
-	stopping  atomic.Bool
+	self       config.Relay
+	member     membership.Member
+	joiner     *Joiner // nil for a relay of the file
+	members    *members.Service
+	reloading  sync.Mutex
+	stopping   atomic.Bool
+	handedOver atomic.Bool // all but its sessions, so it may have left at any time
 
 	mu         sync.Mutex // the backbone reports on stranding before signalling has started
 	signalling *server.Server

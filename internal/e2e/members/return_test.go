@@ -286,3 +286,19 @@ func TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt(t *testing.T) {
 		})
 	})
 }
+
+// Others learn that it has left before it does, and then send it no more rulings.
+func TestALeaverStopsAnsweringForMeetingsWhileItIsStillAMember(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		f.join("east-4")
+		f.goAway("east-4", "ada", 3)
+		time.AfterFunc(2*time.Second, func() {
+			code, text := f.request(f.HTTP("east-4"), "GET", meetingPath(0)+"/attendees/heckler/removed", "")
+			if relay, _ := f.status("east-4").Relay("east-4"); code != 503 || relay.Name == "" {
+				t.Errorf("as it hands its sessions on, it answers %d %s", code, text)
+			}
+		})
+		f.terminate("east-4")
+	})
+}

@@ -74,6 +74,17 @@ func (s *Service) leave(r *http.Request) any {
 	return &Problem{code: http.StatusConflict, Message: s.Name + " has stopped and is still a member, since no other stays or most voters are out of reach: keep its disk"}
 }
 
+// RefuseMeetingsWhile is for the end of a leave. Other relays learn first that it has left, and then tell it of no more changes.
+func RefuseMeetingsWhile(leaving func() bool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if leaving() && strings.HasPrefix(r.URL.Path, Prefix+"/meetings/") {
+			reply(w, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is leaving the cluster, so nothing was done: ask another"})
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // Recovery names the relays that were taken out.
 type Recovery struct {
 	Removed []string `json:"removed"`
