@@ -11,6 +11,8 @@ A closing or new rules are acknowledged once every relay in reach has confirmed 
 
 **Rejected.** Hanging up on such requests, as on rulings: a short stall during a poll would move every voter. Dropping votes that are dated after the closing: they were acknowledged.
 
-**Tests.** `TestARelayThatWakesCatchesUpBeforeItAnswers`, `TestAClosingAndRulesHoldInEveryRegionOnceAcknowledged`.
+**What failed.** A tester of the fixes showed that the catch-up often beat the asker's hang-up, so an erased post came back. A post that is read just after a stop now waits for its client's pong.
+
+**Tests.** `TestAWokenRelayTakesNoPostOfAClientThatHasGivenUp`, `TestARelayThatWakesCatchesUpBeforeItAnswers`, `TestAClosingAndRulesHoldInEveryRegionOnceAcknowledged`.
 
 **Cost.** Requests wait a round trip after a stop of half a second. A closing takes the longest round trip, and 0.7 s beside an older relay. A relay with a board takes four turns a second at rest.

@@ -50,13 +50,17 @@ func (n *Node) watchEnding(topic string) {
 	}
 	generation := n.config.Generation(meeting.Name)
 	if generation <= meeting.Generation {
+		generation = 0
+	}
+	if generation == 0 && (n.endings[topic] == nil || n.endings[topic].nextKept == 0) {
 		return
 	}
 	e, heads, held := n.endingOf(topic), n.streams.Heads(topic), stream.Cursor(0)
 	for _, head := range heads {
 		held += head.End
 	}
-	ended := min(generation, cmp.Or(e.nextKept, generation))
+	generation = max(generation, e.generation)
+	ended := min(cmp.Or(generation, e.nextKept), cmp.Or(e.nextKept, generation))
 	if e.generation == generation && e.ended == ended && e.held == held {
 		return
 	}
@@ -64,6 +68,7 @@ func (n *Node) watchEnding(topic string) {
 	n.expireAt = min(n.expireAt, n.now.Add(holdOnLAN)) // a later generation's erasure may hold for what has come
 	if n.lastDate(heads) > ended {
 		n.room(n.now, topic).carries = true
+		n.config.FetchGeneration(meeting.Name) // a later topic proves no ending, and this relay need not keep the rulings
 	}
 }
 

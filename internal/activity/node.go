@@ -58,7 +58,9 @@ type Config struct {
 	SteadyDate func() time.Time
 	// Generation, if set, gives a meeting's, as far as the relay knows.
 	Generation func(meeting string) uint64
-	Random     *rand.Rand
+	// FetchGeneration has Generation know it soon.
+	FetchGeneration func(meeting string)
+	Random          *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)
 	// Save is stream.Config's. Its outcome goes to Saved.

@@ -84,27 +84,35 @@ var overruling = []protocol.Type{
 
 func overrules(in signalling.Input) bool { return slices.Contains(overruling, in.Message.Type) }
 
+// heldInput waits for release. If it is doubted, it also waits for a challenge.
+type heldInput struct {
+	signalling.Input
+	doubted bool
+}
+
 // receive passes a message on, unless it has to wait for release. A ping waits for nothing.
-func (k *socket) receive(now, readAt mono.Time, in signalling.Input) {
-	waits := in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in))
+// A post that has waited out a stop may have been made elsewhere since, and erased.
+func (k *socket) receive(now mono.Time, r *reading, in signalling.Input) {
+	doubted := overrules(in) || r.stale && in.Message.Type == protocol.Post
+	waits := in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || doubted)
 	if waits || in.Message.Type == protocol.Join {
-		in.ReadAt = readAt
+		in.ReadAt = r.at
 	}
 	if waits {
-		k.ahead = append(k.ahead, in)
+		k.ahead = append(k.ahead, heldInput{in, doubted})
 		return
 	}
 	k.conn.Receive(now, in)
 }
 
-// release acts on what has been read, up to a request that awaits a challenge. It drops overruling ones if their client has gone.
+// release acts on what has been read, up to a request that awaits a challenge. It drops doubted ones if their client has gone.
 func (k *socket) release(now mono.Time, gone, stale bool) {
 	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
-		switch in := k.ahead[0]; {
-		case !overrules(in):
+		switch in := k.ahead[0].Input; {
+		case !k.ahead[0].doubted:
 			k.conn.Receive(now, in)
 		case gone:
-		case stale, mono.Now() >= k.server.first.stops.freshUntil():
+		case overrules(in) && (stale || mono.Now() >= k.server.first.stops.freshUntil()):
 			k.conn.ReceiveStale(now)
 			gone = true
 		case k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():

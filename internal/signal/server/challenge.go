@@ -30,7 +30,7 @@ func (k *socket) sendChallenge(now mono.Time) {
 	if c := &k.challenge; c.asked == 0 {
 		c.asked, c.serial, c.sentAt = len(k.ahead), c.serial+1, now
 		k.SendControl(now, ws.OpPing, strconv.AppendUint(nil, c.serial, 10))
-		k.conn.Expect(k.ahead[0])
+		k.conn.Expect(k.ahead[0].Input)
 	}
 }
 

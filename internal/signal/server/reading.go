@@ -62,7 +62,7 @@ func (s *Server) handleOne(now mono.Time) bool {
 	if r := s.readings.pop(); s.queueJoin(r) {
 		for _, f := range r.frames {
 			if isPing(f) {
-				r.socket.receive(now, r.at, f.Input)
+				r.socket.receive(now, &r, f.Input)
 			}
 		}
 	} else {
@@ -77,7 +77,7 @@ func (s *Server) handle(now mono.Time, r reading) {
 	for _, f := range r.frames {
 		switch {
 		case f.Message != nil:
-			k.receive(now, r.at, f.Input)
+			k.receive(now, &r, f.Input)
 		case f.op == ws.OpPong && k.challenge.answered(now, f.payload):
 		case k.conn.ReceiveControl(now) && f.op == ws.OpPing:
 			k.SendControl(now, ws.OpPong, f.payload)

@@ -39,7 +39,7 @@ type socket struct {
 
 	// The first loop owns these.
 	conn       *signalling.Conn
-	ahead      []signalling.Input
+	ahead      []heldInput
 	challenge  challenge
 	amongJoins int // its readings in the Server's queue of those
 

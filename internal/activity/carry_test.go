@@ -1,0 +1,31 @@
+package activity
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+func TestAReplicaThatLacksAMeetingsRulingsFetchesThemToCarry(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	next, known := Meeting{allHands.Name, w.hosts[0].node.date()}, allHands.Generation
+	for _, h := range w.hosts {
+		h.node.config.Generation = func(string) uint64 { return known }
+		h.node.config.FetchGeneration = func(string) { known = next.Generation }
+	}
+	w.run(time.Second)
+	for _, meeting := range []Meeting{allHands, next} {
+		operator := &tab{Who: Who{Meeting: meeting, Role: protocol.Host, Entered: math.MaxUint64}, host: w.hosts[0]}
+		operator.expect("", chat(meeting.topic()))
+	}
+	w.run(expireEvery + time.Second)
+	all := w.hosts[1].call(func(n *Node, now mono.Time, _ Meeting, due mono.Time, done func(*protocol.Message)) {
+		n.Export(now, next, due, done)
+	})
+	if len(all.Activity.Items) != 2 {
+		t.Errorf("the next meeting has %+v", all.Activity.Items)
+	}
+}

@@ -1,0 +1,33 @@
+package changes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coder/websocket/wsjson"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// A client that does not read answers no ping, like one that has given up.
+func TestAWokenRelayTakesNoPostOfAClientThatHasGivenUp(t *testing.T) {
+	cluster, pause, wake := wakeable(t)
+	identity, err := rtc.NewIdentity()
+	must(t, err)
+	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
+	must(t, err)
+	old := cluster.Dial(victim)
+	old.Must(protocol.Message{Type: protocol.Join, Token: cluster.Token("ada", token.Audience), Offer: offer.SDP, Interaction: protocol.Interaction{Follows: true}})
+
+	pause()
+	time.Sleep(time.Second)
+	line := protocol.Interaction{Key: "0123456789abcdef", Item: &protocol.Item{Kind: protocol.Chat, Text: "erased since"}}
+	must(t, wsjson.Write(t.Context(), old.Socket, protocol.Message{Type: protocol.Post, ID: 2, Interaction: line}))
+	wake()
+	time.Sleep(5 * time.Second)
+	if reply := old.Next("an outcome", func(m protocol.Message) bool { return m.ID == 2 || m.Type == protocol.Closed }); reply.Type != protocol.Closed {
+		t.Errorf("the post gets %s %q", reply.Type, reply.Reason)
+	}
+}
