@@ -9,8 +9,9 @@
 | YILMAZ, lukasz and O'Brien found nobody | Lower case is not case folding, and Unicode does not take ł or ø apart. The hosts' page filtered the relays' finds again by its own rule, and now takes them as they come. |
 | Somebody in another meeting was "not found" | The other meetings are searched once for each text. |
 | The link "east" listed Eastwood and southeast | It was a text search. `region:` and `office:` match a whole name. |
+| A viewer whose connection was silent had "0.0% loss" for 15 s | The figures were the last reported. A connection now has `silent_s`, which the person's detail shows in their place. |
 | A double click saved two reports, and names stayed after Sign out | Neither was guarded. |
 
-**Not mended.** A viewer whose connection is silent looks healthy until the relay gives them up. The header names a failing upload by id alone.
+**Not mended.** The ranking does not mark a silent viewer. The header names a failing upload by id alone.
 
-**Tests.** `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestASearchFindsANameAsPeopleTypeIt`.
+**Tests.** `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestTheConsoleSaysThatAClientHasGoneSilent`, `TestASearchFindsANameAsPeopleTypeIt`.

@@ -24,7 +24,7 @@
  * @typedef {{unreached: string[], regions: Group[], offices: Group[], people: Person[], more: boolean}} Ranking
  * @typedef {{relays: {relay: string, office?: string, to: string, end: string}[], troubles: (Trouble & {picture: string, from: string, count: number})[]}} Visit
  * @typedef {{source: number, stage: boolean, asked: Layer, playing?: Layer, frozen?: boolean, reason?: string, path: Hop[]}} Slot
- * @typedef {Attendee & {connected: boolean, rate_bps: number, capacity_bps?: number, loss: number, slots: Slot[], upload?: {loss: number, stalled: boolean}}} Connection
+ * @typedef {Attendee & {connected: boolean, silent_s?: number, rate_bps: number, capacity_bps?: number, loss: number, slots: Slot[], upload?: {loss: number, stalled: boolean}}} Connection
  */
 
 const tokenKey = "trunkline-admin-token";

@@ -4,6 +4,9 @@
 import { html, show } from "./dom.js";
 import { percent, rate, seconds, sourceName, why, whyDetour } from "./format.js";
 
+/** In seconds. A client that sends or gets a picture is heard more often. */
+const longSilence = 3;
+
 /** @param {string} text */
 const note = (text) => html("p", { class: "faint" }, text);
 
@@ -60,9 +63,11 @@ export function drawAttendee(participant, connections, visits, sources) {
   drawHistory(visits);
   if (!participant) return show("attendee", note("Choose one to see what they get, by which path, and why."));
   if (!connections.length) return show("attendee", note(`${participant} is not connected.`));
-  show("attendee", ...connections.map(({ name, role, relay, connected, rate_bps: used, capacity_bps: limit, loss, slots, upload }) => html("div", { class: "connection" },
+  show("attendee", ...connections.map(({ name, role, relay, connected, silent_s: silent = 0, rate_bps: used, capacity_bps: limit, loss, slots, upload }) => html("div", { class: "connection" },
     html("p", {}, html("b", {}, name || participant), `, ${role}, on ${relay}`),
-    note(connected ? `Last mile: ${rate(used)}${limit ? ` of ${rate(limit)}` : ""}, ${percent(loss)} loss` : "Media is still connecting."),
+    silent >= longSilence && (upload || slots.some(({ playing }) => playing))
+      ? html("p", { class: "bad" }, `Nothing has come from them for ${silent} s. They may get none of what is sent.`)
+      : note(connected ? `Last mile: ${rate(used)}${limit ? ` of ${rate(limit)}` : ""}, ${percent(loss)} loss` : "Media is still connecting."),
     upload?.stalled ? html("p", { class: "warning" }, "Upload: nothing is arriving from their camera") : upload ? note(`Upload: ${percent(upload.loss)} loss`) : "",
     ...slots.map((slot) => drawSlot(slot, relay, sources.find((source) => source.id === slot.source), officeOn(relay))))));
 }

@@ -2,12 +2,16 @@ package pagetest
 
 import (
 	"fmt"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
@@ -48,4 +52,20 @@ func TestTheConsoleSaysWhoHadABadTime(t *testing.T) {
 	p.Await("visible('#map')[0].getBoundingClientRect().right <= 360")
 	c.Process("east-3").Kill()
 	p.Await("visible('#others a').some((link) => link.href === %s)", c.URL("east-2")+"/console/")
+}
+
+func TestTheConsoleSaysThatAClientHasGoneSilent(t *testing.T) {
+	t.Parallel()
+	feed := filepath.Join(t.TempDir(), "feed.mkv")
+	recordingtest.FFmpeg(t, "-f lavfi -i color=blue:320x180:15:d=5 -c:v libx264 %s", feed)
+	open, c := startChromium(t), startLoneRelay(t)
+	studio := exec.CommandContext(t.Context(), rig.Must(rig.Build())(t), "ingest", "--url", c.URL("east-1"), "--token", c.Token("Studio", token.Speaker), "--file", feed, "--loop")
+	rig.Must(0, studio.Start())(t)
+	t.Cleanup(func() { _ = studio.Wait() })
+	p := c.console(open, "east-1")
+	p.Await("visible('#attendees button').some((name) => (name.click(), true))")
+	p.Await("says('Upload: ') && !says('Nothing has come')")
+	p.Do("new MutationObserver(() => (window.warned ||= says('Nothing has come from them'))).observe(document.body, {subtree: true, childList: true})")
+	rig.Must(0, studio.Process.Signal(syscall.SIGSTOP))(t)
+	p.Await("window.warned")
 }

@@ -22,7 +22,13 @@ func read[T any](ctx context.Context, l *loop, function func(mono.Time) T) (resu
 
 // Inspect says what the client is sent. Unlike its other methods, it waits for the shard.
 func (c *Client) Inspect(ctx context.Context) (inspect.Reception, error) {
-	return read(ctx, c.loop, func(now mono.Time) inspect.Reception { return c.edge.Inspect(now) })
+	return read(ctx, c.loop, func(now mono.Time) inspect.Reception {
+		reception := c.edge.Inspect(now)
+		if reception.Connected {
+			reception.Silent = int(now.Sub(c.conn.Heard()).Seconds())
+		}
+		return reception
+	})
 }
 
 // Tally counts the slots of all shards, one shard after another.

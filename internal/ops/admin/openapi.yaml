@@ -986,6 +986,7 @@ components:
         relay: {type: string}
         office: {type: string, description: The office whose relay serves its media}
         connected: {type: boolean, description: Its media handshake is over}
+        silent_s: {type: integer, description: Whole seconds since its last packet came}
         rate_bps: {type: integer, format: int64, description: What its layers need}
         capacity_bps: {type: integer, format: int64, description: Absent until its last mile has shown a limit}
         line: {type: string, description: The address of the line that it shares}

@@ -158,6 +158,8 @@ type Attendee struct {
 // Reception is what one connection is sent.
 type Reception struct {
 	Connected bool `json:"connected"`
+	// Silent is the whole seconds since its last packet came.
+	Silent int `json:"silent_s,omitempty"`
 	// Rate is what its layers need, and Capacity is zero until its last mile has shown a limit.
 	// Both are in bits per second.
 	Rate     int64   `json:"rate_bps"`
