@@ -207,8 +207,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		h.answeredAt, c.heldOn = now, h.relay.Name
 		c.handleAnswer(h, message, now)
 	case protocol.Ack, protocol.Refused:
-		c.handleReply(h, message, now)
-		c.followReply(h, message, now)
+		c.takeReply(h, message, now)
 	case protocol.Sources:
 		c.gone.note(message, now)
 		c.noteDates(message.Sources)

@@ -47,3 +47,17 @@ func TestEachOfABurstOfCallsIsAnsweredOnOneConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedSearchFailsNoOtherKindOfCall(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").refuse = map[protocol.Type]protocol.Reason{protocol.Find: protocol.RateLimited}
+		last, _ := w.order(protocol.Message{Type: protocol.Find})
+		for i := range 85 {
+			last, _ = w.order(protocol.Message{Type: protocol.Mute, Participant: strconv.Itoa(i)})
+		}
+		if w.run(time.Second); *last != "ack" {
+			t.Errorf("the last mute has the outcome %q", *last)
+		}
+	})
+}

@@ -111,13 +111,16 @@ func (h *home) sendWaiting(now mono.Time) {
 	}
 }
 
-// followReply sends the next request that waits. Once the relay's rate is spent they are refused here, since it would hang up on so many.
-func (c *Client) followReply(h *home, reply *protocol.Message, now mono.Time) {
-	if reply.Reason == protocol.RateLimited {
-		first, last := h.sentID+1, h.lastID
-		h.sentID = last
-		for id := first; id <= last && c.home == h; id++ {
-			c.handleReply(h, &protocol.Message{Type: protocol.Refused, ID: id, Reason: reply.Reason, Detail: reply.Detail}, now)
+// takeReply sends the next request that waits. Those of a kind whose rate is spent are refused here, since the relay would hang up on so many.
+func (c *Client) takeReply(h *home, reply *protocol.Message, now mono.Time) {
+	var alike []request
+	if i := h.awaits(reply.ID); i >= 0 && reply.Reason == protocol.RateLimited {
+		alike = slices.DeleteFunc(slices.Clone(h.requests), func(r request) bool { return r.id <= h.sentID || r.kind != h.requests[i].kind })
+	}
+	c.handleReply(h, reply, now)
+	for _, r := range alike {
+		if c.home == h && r.id > h.sentID {
+			c.handleReply(h, &protocol.Message{Type: protocol.Refused, ID: r.id, Reason: reply.Reason, Detail: reply.Detail}, now)
 		}
 	}
 	if c.home == h {

@@ -148,9 +148,11 @@ export class Line {
     }
   }
 
-  /** Once the relay's rate is spent, the unsent are refused too, since it would hang up on so many. @param {Message} reply */
+  /** The unsent of a type whose rate is spent are refused too, since the relay would hang up on so many. @param {Message} reply */
   #settle(reply) {
-    for (const id of [reply.id ?? 0, ...(reply.reason === "rate_limited" ? this.#unsent.keys() : [])]) {
+    const spent = reply.reason === "rate_limited" && this.#waiting.get(reply.id ?? 0)?.type;
+    const alike = [...this.#unsent.keys()].filter((id) => this.#waiting.get(id)?.type === spent);
+    for (const id of [reply.id ?? 0, ...alike]) {
       if (reply.type === "refused") this.#waiting.get(id)?.reject(refusalOf(reply));
       else this.#waiting.get(id)?.resolve(reply);
       this.#waiting.delete(id);
