@@ -274,8 +274,8 @@ export class Session {
     this.#noteChange();
   }
 
-  /** Ends the home's part as a join begins. One that lingers plays on, and the result is its handover. */
-  #stepAside() {
+  /** Ends the home's part as a join begins. One that lingers plays on, and the result is its handover. @param {Home} [keptOpen] */
+  #stepAside(keptOpen) {
     const { home } = this;
     if (home) home.parting = home.serving && !home.silent && (home.leaving || home.lingers);
     if (this.#handover?.asked || this.#handover?.former.cause) {
@@ -283,6 +283,7 @@ export class Session {
       this.#handover = undefined;
     }
     if (!this.#handover && home?.lingers && home.connected && !home.cause) this.#handover = new Handover(home);
+    else if (home === keptOpen) home?.transport.send(new Map()).catch(() => {}); // it may have closed
     else if (home !== this.#handover?.former) home?.close();
     return this.#handover;
   }
@@ -302,7 +303,8 @@ export class Session {
       if (this.#cause) return door.line.close();
     }
     this.#orders.turnTo(undefined);
-    const handover = this.#stepAside();
+    const placeHolder = door.hello.reason === "full" ? this.home : undefined; // closed before the join, its place could go to a newcomer
+    const handover = this.#stepAside(placeHolder);
     this.#relays.drawFallback(door.hello, door.relay);
     const transport = new Transport({ ...this.#owner.shape(), screenSound: door.hello.has_screen_sound }, {
       watches: this.#owner.watches,
@@ -340,6 +342,8 @@ export class Session {
       if (home.officeFailed) this.#routes.passOverOffice();
       else this.#relays.shun(door);
       throw cause;
+    } finally {
+      if (placeHolder !== handover?.former) placeHolder?.close();
     }
     this.established = true;
     this.#tokenRefusals = 0;

@@ -281,3 +281,17 @@ test("a host stays on a draining relay for the reply to an ending", async ({ moc
   await world.pass(2500);
   assert.deepEqual([ending.state, world.cause?.reason], ["done", "meeting_ended"]);
 });
+
+test("on a full relay an unmuted speaker keeps the old connection until the join has arrived", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  void world.meeting.publish("microphone", trackOf("audio"));
+  await world.pass(1000);
+  const old = world.held.socket;
+  const openAtJoins = [];
+  world.greeting = "full";
+  world.refuses = ({ type }) => void (type === "join" && openAtJoins.push(world.sockets.has(old)));
+  for (const muted of [["microphone"], []]) old.tell({ type: "standing", role: "speaker", muted });
+  await world.pass(3000);
+  assertConnected(world);
+  assert.deepEqual([openAtJoins, world.sockets.has(old)], [[true], false]);
+});
