@@ -160,6 +160,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Saving a switch](saving-a-switch.md) | Write to a bare majority first, from the relay's loop. |
 | [The baseline](baseline.md) | The build against which later ones are timed, with its runs. |
 | [Earlier measurements](earlier-measurements.md) | No decision: tables that the manual no longer has. |
+| [The cost of proofs](the-cost-of-proofs.md) | Six void runs of the all-hands, before and after the fixes to recordings, endings and limits. |
 
 ## The lab
 
