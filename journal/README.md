@@ -448,6 +448,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
 - [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
+- [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
@@ -469,6 +470,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A slide that a host had taken down stayed in the recording](bug-a-slide-stays-in-the-recording.md)
 - [A slow double tap on Mute turned the microphone back on](bug-a-double-tap-unmutes.md)
 - [A slow line is late out of a silent region](bug-a-slow-line-leaves-a-silent-region.md) **Open**
+- [A slow trunk or disk keeps a relay from leaving](bug-a-slow-trunk-holds-a-leave.md)
 - [A speaker who had muted before going live was unheard for as long](bug-a-voice-is-unheard-after-going-live.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
@@ -545,12 +547,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
 - [After a rolling restart, an empty meeting's recording did not stop](bug-a-restart-forgets-an-empty-meeting.md)
 - [After an interval the stage was blank, if a viewer had come before the speaker](bug-an-interval-loses-the-floor.md)
+- [After empty rejoins, an earlier token could find an older view](bug-void-records-keep-no-tombstone.md)
 - [After racks stop in turn, one dead relay keeps the rest waiting](bug-racks-that-stop-in-turn.md) **Open**
 - [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)
 - [An ending from beyond a cut ends the next meeting too](bug-a-second-ending-ends-the-next-meeting.md) **Open**
 - [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
 - [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
+- [An export right after the stop lacked the last seconds](bug-an-export-at-the-stop-is-short.md)
 - [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
 - [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
 - [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
@@ -625,6 +629,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [What was muted beyond a cut stays in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md) **Open**
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
+- [While a spotlit person's camera is off, viewers have different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
