@@ -283,7 +283,8 @@ test("a host stays on a draining relay for the reply to an ending", async ({ moc
 });
 
 test("on a full relay an unmuted speaker keeps the old connection until the join has arrived", async ({ mock }) => {
-  const world = await joined(mock, "speaker");
+  const world = new World(mock, () => tokenFor(3600, "speaker"), { voices: 1 });
+  await world.pass(1000);
   void world.meeting.publish("microphone", trackOf("audio"));
   await world.pass(1000);
   const old = world.held.socket;
