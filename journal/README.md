@@ -629,7 +629,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [What was muted beyond a cut stays in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md) **Open**
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
-- [While a spotlit person's camera is off, viewers have different stages](bug-a-spotlight-with-no-camera.md)
+- [While a spotlit person's camera is off, viewers have different stages](bug-a-spotlight-with-no-camera.md) **Open**
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
