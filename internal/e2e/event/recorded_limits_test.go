@@ -91,13 +91,11 @@ func TestAGapThatOnlyALostDiskCoveredIsNotTakenForAPowerCut(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		last := w.onDisk()[0]
 		w.cut(last)
-		var together sync.WaitGroup
 		for name := range w.Relays {
 			if name != last {
-				together.Go(func() { w.Crash(name) })
+				w.Crash(name)
 			}
 		}
-		together.Wait()
 		time.Sleep(10 * time.Second)
 		w.Crash(last)
 		w.ok(os.RemoveAll(w.folder(last)))

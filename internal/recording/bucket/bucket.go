@@ -290,12 +290,15 @@ func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (ob
 
 // Delete removes all objects of a recording, in all their versions.
 func (b *Bucket) Delete(ctx context.Context, info recording.Info) error {
-	options := minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true, WithVersions: true}
-	objects, err := b.list(ctx, options)
-	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
-		options.WithVersions = false // which does for a bucket that keeps none
-		objects, err = b.list(ctx, options)
+	err := b.delete(ctx, info, true)
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.Code == minio.AccessDenied || refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
+		return b.delete(ctx, info, false) // which does for a bucket that keeps none
 	}
+	return err
+}
+
+func (b *Bucket) delete(ctx context.Context, info recording.Info, versions bool) error {
+	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true, WithVersions: versions})
 	if err != nil {
 		return err
 	}
@@ -307,8 +310,8 @@ func (b *Bucket) Delete(ctx context.Context, info recording.Info) error {
 	}
 	for result := range results {
 		err = cmp.Or(err, result.Err)
-		if err == nil && result.DeleteMarker && !options.WithVersions {
-			err = errors.New("the bucket keeps old versions, which this key may not list")
+		if err == nil && result.DeleteMarker && !versions {
+			err = errors.New("the bucket keeps old versions, which this key may not list and delete")
 		}
 	}
 	return cmp.Or(err, ctx.Err())

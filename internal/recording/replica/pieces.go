@@ -245,15 +245,16 @@ func (r *Replica) readOrSetAside(s recording.Summary) ([]byte, error) {
 
 // Recover takes back the lost pieces that can be read again, as after a passing fault of the disk, or from a backup.
 func (r *Replica) Recover() error {
-	lost := r.Meta().Lost
-	if lost == nil {
+	meta := r.Meta()
+	if meta.Lost == nil {
 		return nil
 	}
 	var entries []fs.DirEntry
 	r.disk.watch(func() { entries, _ = os.ReadDir(r.dir) }) // or they stay lost
 	for _, entry := range entries {
-		window, err := strconv.Atoi(strings.TrimSuffix(strings.TrimSuffix(entry.Name(), asideSuffix), pieceSuffix))
-		if err != nil || !lost.Has(window) {
+		name, aside := strings.CutSuffix(entry.Name(), asideSuffix)
+		window, err := strconv.Atoi(strings.TrimSuffix(name, pieceSuffix))
+		if err != nil || !meta.Lost.Has(window) || !aside && meta.Pieces.Has(window) { // that has only what came since the loss
 			continue
 		}
 		piece, _ := r.readPiece(filepath.Join(r.dir, entry.Name())) // Parse fails too

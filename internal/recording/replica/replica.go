@@ -37,8 +37,10 @@ type Meta struct {
 	// Digest is of its pieces. Taken has, for each other holder, the last digest of which this copy has everything, or zero.
 	Digest uint64                     `json:"digest,omitempty"`
 	Taken  map[cluster.RelayID]uint64 `json:"taken,omitempty"`
-	// Joined has when it first knew of one other copy, and of two, in Unix milliseconds.
-	Joined []int64 `json:"joined,omitempty"`
+	// Others has the Since of each other holder's copy.
+	Others map[cluster.RelayID]int64 `json:"others,omitempty"`
+	// Doubted has the windows that it lacked when a copy was found gone which may have had them.
+	Doubted recording.Windows `json:"doubted,omitempty"`
 	// FromStart says that it covers the start. It is all that a release with no Account knows.
 	FromStart bool `json:"from_start,omitempty"`
 	// Announced says that the webhook has been told that it is ready, and Warned that it is incomplete.

@@ -64,3 +64,14 @@ func TestADiskThatHangsIsUnfitAndStillServes(t *testing.T) {
 		t.Errorf("it lists %d pieces: %v, %v", len(changes.Pieces), unlisted, err)
 	}
 }
+
+func TestALateSampleDoesNotStandForALostPiece(t *testing.T) {
+	r := openFixture(t)
+	_, unlisted := r.Changes(Cursor{})
+	unharmed := os.Truncate(r.pathOf(3), 30)
+	_, _ = r.Piece(3)
+	late := []recording.Sample{{Stream: recording.Stream{Track: recording.Chapter}, Seq: 1}}
+	if err := errors.Join(unlisted, unharmed, r.Add(3, late), r.Recover()); err != nil || r.Meta().Covers.Has(3) {
+		t.Errorf("it covers %v: %v", r.Meta().Covers, err)
+	}
+}

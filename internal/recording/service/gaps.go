@@ -1,6 +1,7 @@
 package service
 
 import (
+	"maps"
 	"slices"
 
 	"trunkline/internal/config/cluster"
@@ -23,12 +24,15 @@ func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 			if s.Unfit || s.Meta.Since > before {
 				continue
 			}
-			others, _ := slices.BinarySearch(s.Meta.Joined, before+recording.PieceSpan.Milliseconds())
-			witnesses, recorders = witnesses+1, max(recorders, 1+others)
+			others := slices.DeleteFunc(slices.Collect(maps.Values(s.Meta.Others)), func(since int64) bool { return since > before })
+			witnesses, recorders = witnesses+1, max(recorders, 1+len(others))
 		}
 		if witnesses >= usual || witnesses >= recorders && j.allPresent(reach) {
 			gaps = append(gaps, gap)
 		}
+	}
+	for _, s := range all {
+		gaps = gaps.Without(s.Meta.Doubted)
 	}
 	return gaps.Without(joint.Lost)
 }

@@ -167,17 +167,27 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 		}
 	}
 	if held := j.held.Load(); held != nil {
-		held.Update(func(m *replica.Meta) {
-			switch _, listed := m.Taken[id]; {
-			case p.holds() && !listed:
-				m.SetTaken(id, 0)
-				if len(m.Joined) < min(2, len(m.Taken)) {
-					m.Joined = append(slices.Clip(m.Joined), date.UnixMilli())
-				}
-			case !p.holds() && listed:
-				m.Taken = maps.Clone(m.Taken)
-				delete(m.Taken, id)
-			}
-		})
+		held.Update(func(m *replica.Meta) { noteHolder(m, id, p.Meta.Since, date) })
+	}
+}
+
+// noteHolder takes since when another relay has had its copy, or zero. If an earlier one has gone, it may have taken along
+// what this copy lacks of its time.
+func noteHolder(m *replica.Meta, id cluster.RelayID, since int64, now time.Time) {
+	_, listed := m.Taken[id]
+	if m.Others[id] == since && listed == (since != 0) {
+		return
+	}
+	if gone := m.Others[id]; gone != 0 && gone != since {
+		span := recording.Before(now.Sub(m.Started)).Without(recording.Before(time.UnixMilli(gone).Sub(m.Started)))
+		m.Doubted = m.Doubted.With(span).Within(m.Lacking())
+	}
+	m.SetTaken(id, m.Taken[id])
+	others := map[cluster.RelayID]int64{}
+	maps.Copy(others, m.Others)
+	others[id], m.Others = since, others
+	if since == 0 {
+		delete(m.Taken, id)
+		delete(m.Others, id)
 	}
 }
