@@ -4,9 +4,10 @@
 
 **Cause.** Only the end date was checked, and only for readiness.
 
-**Fix.** Both dates and the host are checked. A pair replaces none that is better, and one that is not valid yet is taken up when it is. Readiness gives the cause.
-The host does not count for readiness if the URL has another port than the socket, since a proxy may then have the public certificate.
-A tester of this fix had such a proxy on the same port, and the relay was never ready. A relay cannot tell that from a mistake, so it now takes `media.tcp.off` for a proxy too, and says so.
+**Fix.** Both dates and the host are checked. A pair replaces none that is better, and one that is not valid yet is taken up when it is. Readiness goes by the dates, and gives the cause.
+
+At first another name made a relay unready too. A tester of this fix put a proxy with the public certificate on the same port, and the relay was never ready.
+A relay cannot tell that from a mistake. So `trunkline status` tries each URL as a client would.
 
 A second tester found three more:
 
@@ -14,4 +15,4 @@ A second tester found three more:
 - A relay that joined ran two ACME clients at once, which spoiled each other's challenges. It now keeps the first.
 - `check` passed a `cert_file` that did not exist. It now warns.
 
-**Shown by** `TestAPairThatClientsWouldRefuseIsNamedAndReplacesNoGoodOne`, `TestACMEAgainstALocalMock` and `TestCheckTellsOfACertificateThatCannotBeRead`. The two clients were checked only on real processes, against Pebble.
+**Shown by** `TestAPairThatClientsWouldRefuseIsNamedAndReplacesNoGoodOne`, `TestACertificateOfAnotherNameFailsTheStatusAndLeavesItsRelayReady`, `TestACMEAgainstALocalMock` and `TestCheckTellsOfACertificateThatCannotBeRead`. The two clients were checked only on real processes, against Pebble.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,4 +21,20 @@ func TestCheckTellsOfACertificateThatCannotBeRead(t *testing.T) {
 		}
 		c.WriteCertificate(files)
 	}
+}
+
+func TestACertificateOfAnotherNameFailsTheStatusAndLeavesItsRelayReady(t *testing.T) {
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2})
+	files := config.TLS{CertFile: filepath.Join(t.TempDir(), "cert.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem")}
+	c.WriteCertificate(files)
+	c.Amend(func(f *config.File) {
+		second := &f.Regions[0].Relays[1].HTTP
+		second.TLS, second.URL = files, fmt.Sprint("https://localhost:", second.Listen.Port())
+	})
+	c.StartAll()
+	relaytest.Await(t, "the status to name the certificate", func() bool {
+		var stdout, stderr strings.Builder
+		code := run(t.Context(), []string{"status", "--config", c.File()}, &stdout, &stderr)
+		return code == exitFailed && strings.Contains(stdout.String(), "east-2: clients refuse its certificate")
+	})
 }

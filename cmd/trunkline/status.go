@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"trunkline/internal/config"
@@ -48,6 +50,7 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if cluster != nil {
 		status.Expect(cluster)
 	}
+	verifyNames(ctx, status)
 	if c.Restarting {
 		status.ExpectRestarts()
 	}
@@ -62,6 +65,28 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{code: exitFailed}
 	}
 	return err
+}
+
+// verifyNames finds certificates for other hosts. Only a client can, since a proxy may have the public one.
+func verifyNames(ctx context.Context, status *admin.Status) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience/2)
+	defer cancel()
+	var trying sync.WaitGroup
+	for _, relay := range status.Relays {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, relay.URL+"/healthz", nil)
+		if err != nil || relay.Health == nil || request.URL.Scheme != "https" {
+			continue
+		}
+		trying.Go(func() {
+			response, err := http.DefaultClient.Do(request)
+			if wrong, is := errors.AsType[x509.HostnameError](err); is {
+				relay.Health.Risks = append(relay.Health.Risks, "clients refuse its certificate: "+wrong.Error())
+			} else if err == nil {
+				_ = response.Body.Close() // it was not read
+			}
+		})
+	}
+	trying.Wait()
 }
 
 func (c *statusCommand) access(cluster *config.Cluster) (urls []string, bearer string, err error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -127,12 +126,8 @@ func TestTheChartsPodsBeginAClusterGrowRollAndShrink(t *testing.T) {
 	volumes := map[string]string{"config": t.TempDir(), "secrets": t.TempDir(), "tls": t.TempDir()}
 	rig.Must(c, os.WriteFile(filepath.Join(volumes["config"], "cluster.yaml"), []byte(objects["ConfigMap"].Data["cluster.yaml"]), 0o600))(t)
 	rig.Must(c, os.WriteFile(filepath.Join(volumes["secrets"], "cluster.key"), []byte(config.NewKey()), 0o600))(t)
-	var nodes []net.IP
-	for ordinal := range 5 {
-		nodes = append(nodes, net.ParseIP(nodeIP(ordinal)))
-	}
 	relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "unused", Relays: 1}).
-		WriteCertificate(config.TLS{CertFile: filepath.Join(volumes["tls"], "tls.crt"), KeyFile: filepath.Join(volumes["tls"], "tls.key")}, nodes...)
+		WriteCertificate(config.TLS{CertFile: filepath.Join(volumes["tls"], "tls.crt"), KeyFile: filepath.Join(volumes["tls"], "tls.key")})
 
 	pods, disks := map[int]*exec.Cmd{}, t.TempDir()
 	start := func(ordinals ...int) {

@@ -83,7 +83,7 @@ func (r *Relay) fillTCP(at strictyaml.Place) error {
 	}
 	own := tcp.Listen.IsValid()
 	tcp.Listen = cmp.Or(tcp.Listen, r.HTTP.Listen)
-	if len(tcp.Advertise) == 0 && (own || r.HTTP.Direct()) {
+	if len(tcp.Advertise) == 0 && (own || r.HTTP.direct()) {
 		tcp.Advertise = r.publicAddresses(tcp.Listen)
 	}
 	for i, address := range tcp.Advertise {
@@ -94,8 +94,8 @@ func (r *Relay) fillTCP(at strictyaml.Place) error {
 	return nil
 }
 
-// Direct reports whether the URL has the socket's own scheme and port.
-func (h *HTTP) Direct() bool {
+// direct reports whether the URL has the socket's own scheme and port.
+func (h *HTTP) direct() bool {
 	parsed, _ := url.Parse(h.URL)
 	port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 	return (parsed.Scheme == "https") == h.TLS.On() && port == strconv.Itoa(int(h.Listen.Port()))

@@ -27,14 +27,13 @@ type Listener struct {
 	current func() *tls.Certificate
 	stop    context.CancelFunc
 	served  *tls.Config
-	host    string // that clients verify, or empty
 }
 
 // Listen puts TLS in front of inner. With ACME it sets about getting a certificate, for which the
 // authority connects to it.
 func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener, error) {
 	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
-	l := &Listener{Listener: tls.NewListener(inner, served), served: served, host: verifiedHost(relay), stop: func() {}}
+	l := &Listener{Listener: tls.NewListener(inner, served), served: served, stop: func() {}}
 	if wanted.CertFile == "" {
 		l.serveACME(served, relay, log)
 		return l, nil
@@ -49,28 +48,21 @@ func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener
 	return l, nil
 }
 
-// verifiedHost is empty if a proxy may stand between clients and the socket.
-func verifiedHost(relay config.Relay) string {
-	if !relay.HTTP.Direct() || relay.Media.TCP.Off {
-		return ""
-	}
-	return relay.HTTP.Host()
-}
-
 // CheckFiles says why a relay would not start, or not be ready, with its pair as it is on this machine.
 func CheckFiles(relay config.Relay) error {
 	pair, err := tls.LoadX509KeyPair(relay.HTTP.TLS.CertFile, relay.HTTP.TLS.KeyFile)
 	if err != nil {
 		return err
 	}
-	return check(&pair, verifiedHost(relay))
+	return check(&pair, "")
 }
 
 // MoveTo serves on another listener, with the same certificate and the same attempts to get one.
 func (l *Listener) MoveTo(inner net.Listener) { l.Listener = tls.NewListener(inner, l.served) }
 
 // Uncertified says why a client that connects now would get no valid certificate at once, or is nil.
-func (l *Listener) Uncertified() error { return check(l.current(), l.host) }
+// Any name will do, since a proxy may have the public certificate.
+func (l *Listener) Uncertified() error { return check(l.current(), "") }
 
 // check leaves out an empty host, and whether clients trust the issuer.
 func check(certificate *tls.Certificate, host string) error {
@@ -82,8 +74,8 @@ func check(certificate *tls.Certificate, host string) error {
 		return fmt.Errorf("its TLS certificate is not valid before %s", leaf.NotBefore.Format(time.RFC3339))
 	case !time.Now().Before(leaf.NotAfter):
 		return fmt.Errorf("its TLS certificate expired at %s", leaf.NotAfter.Format(time.RFC3339))
-	case host != "" && leaf.VerifyHostname(host) != nil:
-		return fmt.Errorf("%w (if a proxy has the public certificate, set media.tcp.off)", leaf.VerifyHostname(host))
+	case host != "":
+		return leaf.VerifyHostname(host)
 	}
 	return nil
 }

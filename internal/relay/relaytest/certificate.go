@@ -16,14 +16,11 @@ import (
 	"trunkline/internal/config"
 )
 
-// WriteCertificate saves a self-signed pair for 127.0.0.1 and more addresses, and returns a client that trusts it alone.
-func (c *Cluster) WriteCertificate(files config.TLS, more ...net.IP) *http.Client {
-	if network := Network(c.t); network != nil {
-		more = append(more, network.Addr().AsSlice())
-	}
+// WriteCertificate saves a self-signed pair for 127.0.0.1, and returns a client that trusts it alone.
+func (c *Cluster) WriteCertificate(files config.TLS) *http.Client {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	c.must(err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: append(more, net.IPv4(127, 0, 0, 1))}
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, certErr := x509.CreateCertificate(rand.Reader, template, template, &key.PublicKey, key)
 	private, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	text, roots := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), x509.NewCertPool()

@@ -15,16 +15,16 @@ type evidence struct {
 	// These count the tables that have all that their relays ever confirmed, and those of them that have caught up.
 	whole, wholeHere, running, runningHere int
 
-	ownWhole                       bool
-	heardCell, heardNear, heardAll bool
+	ownWhole            bool
+	heardCell, heardAll bool
 }
 
 func (n *Node) evidenceOn(partition int) evidence {
 	cell, heard, home := &n.replicas[partition], n.start.heard, n.regionOf[n.config.Self]
-	e, replicas, near := evidence{witnesses: cell.Witnesses(), heardAll: len(heard) > len(n.others)}, 0, 0
+	e, replicas := evidence{witnesses: cell.Witnesses(), heardAll: len(heard) > len(n.others)}, 0
 	for relay, says := range heard {
 		keeps, isNear := slices.Contains(cell.Members(), relay), n.regionOf[relay] == home
-		replicas, near = replicas+count(keeps), near+count(isNear)
+		replicas += count(keeps)
 		if says.past < Kept || !says.of.has(partition) {
 			continue
 		}
@@ -33,7 +33,7 @@ func (n *Node) evidenceOn(partition int) evidence {
 		e.running, e.runningHere = e.running+count(runs), e.runningHere+count(runs && here)
 		e.ownWhole = e.ownWhole || relay == n.config.Self
 	}
-	e.heardCell, e.heardNear = replicas == len(cell.Members()), near > len(n.near)
+	e.heardCell = replicas == len(cell.Members())
 	return e
 }
 
