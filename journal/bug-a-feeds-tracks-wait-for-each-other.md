@@ -21,6 +21,7 @@
 
 **What the first version missed.** An encoder with slow pictures sends its sound in bursts itself, so sound now catches up only as far as the picture has gone. Holding it for gaps that recur took stalls of the line for bursts, and a tester of the fix found the sound 2 s late. And an ffmpeg that a pipe holds back is in mid-frame when it is killed, which made the Matroska reader panic.
 A loop took its last picture to last as long as the still before it, and now takes the shortest. That tester also killed the sound's ffmpeg, and the feed stayed silent. It now gets another: `TestATrackWhoseFFmpegHasDiedGetsAnotherButNotAtEveryFrame`.
+On a busy machine a file of slow pictures still stalled: ffmpeg 9 let one layer run a second ahead of another, which then seemed late. It now interleaves strictly: `TestTheLayersOfSlowPicturesStayInOrder`.
 
 **Tests.** `TestSoundStaysWithThePictureThroughStallsOfTheLine`, `TestOutputThatIsCutShortGivesNoOtherTrack`, `TestOddLiveFeedsPlay`, `TestAFileLastsAsLongAsItsLongerTrackInEveryRound` and `TestSoundKeepsItsPaceBesideSlowPictures`, with ffmpeg 5.1 and 9.0.
 

@@ -75,7 +75,7 @@ func (q Quality) options() []string {
 		%[2]s -g 1000 -force_key_frames:v expr:isnan(prev_forced_t)+gte(t,prev_forced_t+0.99)
 		-b:v:0 150k -bufsize:v:0 150k -b:v:1 500k -bufsize:v:1 500k -b:v:2 %[1]dk -bufsize:v:2 %[1]dk
 		-minrate:v:0 150k -maxrate:v:0 150k -minrate:v:1 500k -maxrate:v:1 500k -minrate:v:2 %[1]dk -maxrate:v:2 %[1]dk
-		-max_interleave_delta 1000000`, q.Kbps, encoders[q.Codec].options))...)
+		-max_interleave_delta 0`, q.Kbps, encoders[q.Codec].options))...)
 }
 
 // encode runs ffmpeg on one track of an input, until that ends. The stream may be nil.

@@ -174,6 +174,22 @@ func TestAFileLastsAsLongAsItsLongerTrackInEveryRound(t *testing.T) {
 	}
 }
 
+// A frame out of order would seem late, and the whole file would wait for as long.
+func TestTheLayersOfSlowPicturesStayInOrder(t *testing.T) {
+	program, path := findFFmpeg(t), filepath.Join(t.TempDir(), "slides.mp4")
+	must(t, run(t.Context(), program, "-f lavfi -i testsrc2=1280x720:r=0.5 -t 120 "+h264AndAAC+path, io.Discard))
+	packets := make(chan packet, 1024)
+	must(t, file{path: path}.encode(t.Context(), &Publisher{FFmpeg: program, Top: usual}, packets))
+	close(packets)
+	var latest time.Duration
+	for next := range packets {
+		if next.at < latest {
+			t.Fatalf("layer %d has %v after %v", next.track, next.at, latest)
+		}
+		latest = next.at
+	}
+}
+
 // arrival says when the packet with a timestamp comes out of its ffmpeg.
 type arrival func(at time.Duration) time.Duration
 
