@@ -5,7 +5,7 @@
 | It showed as | Cause and fix |
 |---|---|
 | "All is well" for as long as the operator kept clicking | Each click began a round, and an older round's timeout was dropped. Any failure since the last drawn round now counts. The warning sticks to the top of a scrolled page. |
-| 8 of 20 clicks opened somebody else | Elements were reused by place. They now have keys, and a list keeps its order while it is aimed at. |
+| 8 of 20 clicks opened somebody else | Elements were reused by place. They now have keys, and a list keeps its order while it is aimed at. A first version held the menu for as long as it had the focus, and a tester found ended meetings in it. It now holds only while open. |
 | YILMAZ, lukasz and O'Brien found nobody | Lower case is not case folding, and Unicode does not take ł or ø apart. The hosts' page filtered the relays' finds again by its own rule, and now takes them as they come. |
 | Somebody in another meeting was "not found" | The other meetings are searched once for each text. |
 | The link "east" listed Eastwood and southeast | It was a text search. `region:` and `office:` match a whole name. |

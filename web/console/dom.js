@@ -39,8 +39,8 @@ let pointedAt = -Infinity;
 addEventListener("pointermove", () => (pointedAt = performance.now()));
 addEventListener("input", () => (pointedAt = -Infinity));
 
-/** @param {Element} list */
-const isAimedAt = (list) => list.matches("select:focus") || (list.matches(":has(> [data-key]):hover") && performance.now() - pointedAt < aimMs);
+/** `:is` lets a browser not know `:open`. @param {Element} list */
+const isAimedAt = (list) => list.matches(":is(select:open)") || (list.matches(":has(> [data-key]):hover") && performance.now() - pointedAt < aimMs);
 
 /** @type {(parent: Element) => Map<string | number, ChildNode>} By key, or else by place. */
 const childrenOf = (parent) => new Map([...parent.childNodes].map((node, index) => [(node instanceof Element && node.getAttribute("data-key")) || index, node]));

@@ -50,10 +50,14 @@ export class Composer {
     dress(submit, "send", button, "on");
     this.form = element("form", { className: "composer" }, outbox.node, box, submit);
     const keepText = (box.oninput = () => outbox.keep({ text: box.value }));
+    let returned = ""; // in the order of writing
     const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
       const { text } = letter.draft;
       if (await problem.attempt(outbox.send(letter).then((item) => sent?.({ ...item, text })))) return;
-      box.value = `${text} ${box.value}`.trim();
+      if (!box.value.startsWith(returned)) returned = "";
+      const rest = box.value.slice(returned.length).trimStart();
+      returned = `${returned} ${text}`.trim();
+      box.value = `${returned} ${rest}`.trim();
       keepText();
     };
     outbox.kept.sending.forEach(send);
@@ -66,7 +70,7 @@ export class Composer {
       event.preventDefault();
       const text = box.value.trim();
       if (!fits(text)) return setText(problem.node, "That is too long. Shorten it, or send it in parts.");
-      box.value = "";
+      box.value = returned = "";
       if (text) void send(outbox.seal({ ...details(), text }));
     };
   }

@@ -112,6 +112,13 @@ func TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale(t *testing.T) {
 	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0))
 	p.Await("!button('Bo')")
 
+	t.Log("a menu that is closed holds nothing, though it has the focus")
+	p.Do("visible('#meeting')[0].focus()")
+	leave = c.seat("brief", "Eve", "east-1")
+	p.Await("says('brief (1)')")
+	leave()
+	p.Await("!says('brief')")
+
 	p.fill("#search", "priya")
 	p.press("Priya, in small")
 	p.Await("says('Priya, audience')")

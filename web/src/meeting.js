@@ -259,7 +259,7 @@ export class Meeting extends Emitter {
    * @returns {Status | undefined}
    */
   status(source) {
-    if (this.#surplus.includes(source)) return { reason: "no_slot" };
+    if (this.#surplus.includes(source) && !this.#watched.includes(source)) return { reason: "no_slot" };
     const told = this.#directory.statuses.get(source);
     return this.#stalls.has(source) && (!told || told.layer) ? { reason: "not_arriving" } : told;
   }
