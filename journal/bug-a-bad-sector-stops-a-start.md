@@ -1,11 +1,10 @@
 # One bad sector in a log keeps a relay from starting
 
-**Found by** a review of the design. The manual says that a damaged log is refilled.
+**Found by** a review of the design. The manual says that a damaged log is refilled, but a failed read makes the relay exit.
 
-**Cause.** A failed checksum counted as damage, and a failed read as a reason to exit.
+**Tried, and undone.** We took an I/O error for damage, and kept the file under a second name. A tester of that fix gave a cluster of one an error that passed. It started with no rulings, and admitted a removed person.
+Relays on shared storage could all do the same at once.
 
-**Fix.** An I/O error in reading counts as damage too. The file keeps a second name, since the error may pass, and a cluster of one has no other copy.
+A failed read proves no damage, and a relay that stays down costs no more than a dead one. So it still exits, and now says what to do.
 
-**Cost.** No erasure reaches that file, so the operator must delete it.
-
-**Shown by** `TestALogWithABadSectorCountsAsDamagedAndIsKept`.
+**Shown by** `TestALogThatCannotBeReadIsRefusedAndLeftAlone`.

@@ -76,23 +76,12 @@ func read(path string) (Contents, error) {
 	}
 	data, err := io.ReadAll(file)
 	id, synced := identity(file), markedSize(file)
-	if err := errors.Join(err, file.Close()); errors.Is(err, unix.EIO) {
-		return Contents{Corrupt: true}, keepDamaged(path)
-	} else if err != nil {
-		return Contents{}, err
+	if err := errors.Join(err, file.Close()); err != nil { // which may pass, so it is no proof of damage
+		return Contents{}, fmt.Errorf("%w: if that lasts and other relays have the data, move this file away", err)
 	}
 	contents, err := parse(data, id)
 	contents.Copied = contents.Copied || !contents.Corrupt && len(data) < synced
 	return contents, err
-}
-
-// keepDamaged gives a second name to a log that cannot be read, since the disk may yet give it back.
-func keepDamaged(path string) error {
-	_ = os.Remove(path + ".damaged") // or the link fails
-	if err := os.Link(path, path+".damaged"); err != nil {
-		return fmt.Errorf("it cannot be read, nor set aside: %w", err)
-	}
-	return nil
 }
 
 // Replace makes data the only frame. A crash leaves either the old log or the new one.
