@@ -11,5 +11,6 @@ We did not take addresses from hellos, since with all relays moved nobody knows 
 
 **Also.** After a scale to zero the last member may be a pod that is not started again. The others then rightly wait, but named nobody and could not be recovered.
 They now name the members that they miss, and serve `recover` while no member answers them.
+At first the relay that was asked became a cluster alone. A tester asked the one that had left first, and it admitted somebody who was removed later. All that wait now become members together.
 
 **Shown by** `TestAClusterStartsAgainAtOtherAddresses`, `TestMembersThatHaveMovedServeWhileAVoterIsAway` and `TestRelaysThatHaveLeftRecoverWhenTheLastMemberIsGone`.

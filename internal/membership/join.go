@@ -83,23 +83,26 @@ func (n *Node) found(now mono.Time, relays []cluster.Relay, first *Roster) {
 
 // Recover is the operator's word that the relays out of reach are gone for good. It founds the log anew among
 // the rest, and returns the names of those that it has taken out. One that does come back joins again.
-func (n *Node) Recover(now mono.Time) (removed []string, err error) {
+// A relay that is no member becomes one, together with those that wait like it, since each may have rulings that it lacks.
+func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err error) {
 	n.look(now)
 	if n.departure != nil || n.IsMember() && n.reachable == nil {
 		return nil, fmt.Errorf("%s is starting or stopping: ask another relay", n.config.Self.Name)
 	}
 	index, state := n.log.Snapshot().Index+1, encode(n.Placed())
-	if own, _ := n.roster.Find(n.config.Self.Name); !n.IsMember() {
-		self := n.config.Self
-		self.Boot = own.Boot
-		state = apply(state, index, encode(command{Member: self}))
+	admitted := map[cluster.RelayID]bool{}
+	for _, m := range append(slices.Clip(waiting), n.config.Self) {
+		if former, _ := n.roster.Find(m.Name); !n.IsMember() {
+			m.Boot, admitted[m.ID()] = former.Boot, true
+			state = apply(state, index, encode(command{Member: m}))
+		}
 	}
 	_, linked := parseRoster(state).Over(n.config.File(), n.config.Self)
 	var running []cluster.Relay
 	for _, relay := range linked.Relays() {
 		switch m := n.memberFor(relay); {
 		case relay.Stage == cluster.Left:
-		case n.reaches(relay.ID):
+		case n.reaches(relay.ID) || admitted[relay.ID]:
 			running = append(running, relay)
 		default:
 			m.Stage, removed = cluster.Left, append(removed, m.Name)

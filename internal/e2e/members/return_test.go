@@ -164,7 +164,9 @@ func TestFoundersWithNoDisksBeginNoClusterBesideAnotherRegion(t *testing.T) {
 func TestRelaysThatHaveLeftRecoverWhenTheLastMemberIsGone(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		p := install(t, "east-4")
-		p.terminate(founders...)
+		p.terminate("east-2")
+		p.write("east-1", "later", 4)
+		p.terminate("east-1", "east-3")
 		p.terminate("east-4")
 		if _, err := p.try(t.Context(), p.joiners("east-1")[0]); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("a join with no member running: %v", err)
@@ -175,7 +177,15 @@ func TestRelaysThatHaveLeftRecoverWhenTheLastMemberIsGone(t *testing.T) {
 				t.Errorf("recover: %d %s", code, text)
 			}
 		})
+		p.cut("east-2") // which lacks the later rulings
+		time.AfterFunc(15*time.Second, func() {
+			if code, text := p.request(url, "GET", meetingPath(0)+"/attendees/later/removed", ""); code == 200 {
+				t.Errorf("before it has heard the others that waited, it answers %s", text)
+			}
+			p.cut()
+		})
 		p.up(founders...)
+		p.read("east-2", "later", 4)
 		p.awaitWhole("east-1", 3)
 		p.write("east-1", "another", 2)
 		p.read("east-3", "another", 2)

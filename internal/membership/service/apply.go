@@ -222,7 +222,11 @@ func (s *Service) application() application {
 func (s *Service) Apply(ctx context.Context, c Client) error {
 	asked := s.application()
 	var newer []byte
+	var waiting []membership.Member
 	take := func(reply *answer) error {
+		if reply.Outsider && len(reply.Moves) > 0 {
+			waiting = append(waiting, reply.Moves[0])
+		}
 		if snapshot := s.snapshotFor(reply.Has); snapshot != nil {
 			newer = snapshot
 		}
@@ -247,7 +251,7 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 		if err == nil || errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return err
 		}
-		s.unanswered = asked.Has
+		s.unanswered, s.waiting = asked.Has, waiting
 		if now.Sub(s.openedAt) >= FoundAfter {
 			s.node.FoundWithFounders(now)
 		}

@@ -54,6 +54,7 @@ type Service struct {
 	openedAt mono.Time
 	// unanswered is the list of members of which none has answered the last application, or zero. Only the runner's turns use it.
 	unanswered consensus.Version
+	waiting    []membership.Member // the relays that did answer it
 }
 
 // Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
@@ -161,7 +162,7 @@ func (s *Service) Recover() ([]string, error) {
 		if !s.node.IsMember() && (!s.node.Founded() || s.unanswered != s.node.Snapshot().Version) {
 			return fmt.Errorf("%s has not joined the cluster: ask a member", s.self.Name)
 		}
-		names, err := s.node.Recover(now)
+		names, err := s.node.Recover(now, s.waiting)
 		removed <- names
 		return err
 	})
