@@ -163,3 +163,31 @@ func returnsLate(t *testing.T, w *taping) {
 		}
 	})
 }
+
+func TestAGapThatOnlyLostReplacementsCoveredIsNamed(t *testing.T) {
+	known.Bug(t, "bug-a-gap-is-taken-for-a-power-cut", "with nothing missing", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.start()
+			time.Sleep(8 * time.Second)
+			recorders := w.onDisk()
+			w.cut(recorders...)
+			for _, relay := range recorders {
+				w.Crash(relay)
+			}
+			time.Sleep(15 * time.Second)
+			for relay := range w.Relays {
+				if !slices.Contains(recorders, relay) {
+					w.Crash(relay)
+					w.ok(os.RemoveAll(w.folder(relay)))
+				}
+			}
+			w.cut()
+			w.StartAll()
+			time.Sleep(15 * time.Second)
+			w.stop()
+			if got := w.contents("west-1"); got.Missing == nil {
+				t.Errorf("it has %v s, with nothing missing", got.Seconds)
+			}
+		})
+	})
+}
