@@ -12,7 +12,7 @@ For other tokens, each post and each change of rules carries its author's date o
 **Rejected.** Having the session write its posts again: its author may have left, or its relay died. Taking a token's claim for the ending itself: a wrong claim would end a meeting.
 
 **What failed.** A tester of the promises found that this fix lost posts if the cut spanned two endings. Relays looked for posts after the last ending, and the export hid those after the first. They now go by the first, and an export hides only what the next meeting has.
-A tester of the fixes found that a post showed twice if it was repeated across the cut before it was carried, since an id depends on the generation. Each post now has 6 bytes more, for a hash of its key (`TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce`).
+A tester of the fixes found that a post showed twice if it was repeated across the cut before it was carried, since an id depends on the generation. Each post now has 6 bytes more, for a hash of its key (`TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce`). Merely not carrying it lost its votes, and raced with the other side. So it is deleted, and its state and votes go to the repeat.
 The same tester found that nobody carried in a region of 12, whose replicas of the streams did not keep the meeting's rulings. They now fetch them (`TestAReplicaThatLacksAMeetingsRulingsFetchesThemToCarry`).
 
 **Tests.** `TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo`, `TestWhatTheNextMeetingPostsBeyondACutEndsUpInItsLists`, `TestAPostBeyondACutFindsItsMeetingThoughItsAuthorAndRelayHaveGone`, `TestATokenThatTellsOfAnEndingOpensNoEarlierList`.

@@ -217,8 +217,9 @@ func (r *room) vote(q *request) *refusal {
 	if p.Born != 0 {
 		voter = q.who.voterIn(p.Born)
 	}
-	if i := slices.IndexFunc(r.board.Votes(voter), func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
-		standing = r.board.Votes(voter)[i]
+	own := r.votesOf(&q.who)
+	if i := slices.IndexFunc(own, func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
+		standing, voter = own[i], own[i].Voter
 	}
 	stamp, why := r.stamp(q, standing.Stamp)
 	switch repeat := standing.Target != 0 && int(standing.Choice) == q.Choice; {

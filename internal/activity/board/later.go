@@ -39,7 +39,7 @@ func (b *Board) Later(late func(entered uint64) bool) (r Record) {
 }
 
 // Lacking parts a record into single changes, and leaves out those that this board has, or has erased.
-// States come before their posts, so that nothing shows which was deleted.
+// States come before their posts, so that nothing shows which was deleted. A post gives way to its author's repeat here.
 func (b *Board) Lacking(r *Record) (changes []Record) {
 	copies := b.CopiesOf(r.Posts)
 	for _, ruling := range r.Rulings {
@@ -54,11 +54,16 @@ func (b *Board) Lacking(r *Record) (changes []Record) {
 		}
 	}
 	for _, p := range r.Posts {
-		if copies[p.ID] == 0 {
+		_, mark, found := b.Find(p.ID)
+		if repeated := cmp.Or(copies[p.ID], p.ID) != p.ID; repeated && mark.State != protocol.ItemDeleted { // another relay may have carried it
+			changes = append(changes, Record{At: p.At, Marks: []Mark{{Stamp{p.At, p.At}, p.ID, protocol.ItemDeleted}}})
+		}
+		if !found {
 			changes = append(changes, Record{At: p.At, Posts: []Post{p}})
 		}
 	}
 	for _, v := range r.Votes {
+		v.Target = cmp.Or(copies[v.Target], v.Target)
 		if !slices.ContainsFunc(b.ballots[v.Voter], func(own Vote) bool { return own.Target == v.Target && own.compare(v.Stamp) >= 0 }) {
 			changes = append(changes, Record{At: v.At, Votes: []Vote{v}})
 		}
@@ -74,13 +79,13 @@ func (b *Board) CopiesOf(posts []Post) map[protocol.ItemID]protocol.ItemID {
 	}
 	own, copies := map[request]protocol.ItemID{}, map[protocol.ItemID]protocol.ItemID{}
 	for id, e := range b.entries {
-		if k := (request{e.Key, e.Participant, e.Text}); e.Key != 0 {
+		if k := (request{e.Key, e.Participant, e.Text}); e.Key != 0 && e.Born == 0 {
 			own[k] = max(own[k], id)
 		}
 	}
 	for _, p := range posts {
 		copies[p.ID] = own[request{p.Key, p.Participant, p.Text}]
-		if _, _, found := b.Find(p.ID); found {
+		if _, _, found := b.Find(p.ID); found && copies[p.ID] == 0 {
 			copies[p.ID] = p.ID
 		}
 	}

@@ -203,9 +203,14 @@ func TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce(t *testing.T) {
 		w.endBeyondACut()
 		w.api("west-1", "POST /activity", post, http.StatusOK)
 		w.api("east-1", "POST /activity", post, http.StatusOK)
-		w.heal()
-		if got := listed(w.exported("east-1", "?generation=1").Items) + listed(w.exported("east-1", "").Items); got != "why[0]" {
-			t.Errorf("the exports have %q", got)
+		voter := w.attend("west-1", w.Token("voter", token.Audience))
+		time.Sleep(2 * time.Second)
+		for range 2 {
+			w.ok(voter.Vote(t.Context(), voter.Items(protocol.Question)[0].ID, 1))
+			w.heal()
+			if got := listed(w.exported("east-1", "?generation=1").Items) + listed(w.exported("east-1", "").Items); got != "why[1]" {
+				t.Errorf("the exports have %q", got)
+			}
 		}
 	})
 }
