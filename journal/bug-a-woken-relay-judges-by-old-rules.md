@@ -11,7 +11,7 @@ A closing or new rules are acknowledged once every relay in reach has confirmed 
 
 **Rejected.** Hanging up on such requests, as on rulings: a short stall during a poll would move every voter. Dropping votes that are dated after the closing: they were acknowledged.
 
-**What failed.** A tester of the fixes showed that the catch-up often beat the asker's hang-up, so an erased post came back. A post that is read just after a stop now waits for its client's pong.
+**What failed.** A tester of the fixes showed that the catch-up often beat the asker's hang-up, so an erased post came back. A post that is read just after a stop now waits for its client's pong, and at the API it gets 503 (`TestAWokenRelayRefusesAPostThatHasWaitedAtItsAPI`).
 
 **Tests.** `TestAWokenRelayTakesNoPostOfAClientThatHasGivenUp`, `TestARelayThatWakesCatchesUpBeforeItAnswers`, `TestAClosingAndRulesHoldInEveryRegionOnceAcknowledged`.
 

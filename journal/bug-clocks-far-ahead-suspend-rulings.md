@@ -63,6 +63,6 @@ An occupied meeting escapes this because the promise differs: there the mute hol
 ## Mutes wait for a proven date
 
 One of the two answers must be wrong, and the harmless one is a mute that lasts too long. Mutes now lapse by [the date that stores delete by](bug-a-leaping-clock-deletes-data.md). Places on stage and pins still follow the clocks.
-`TestAMuteHoldsInAnEmptyMeetingWhileMostClocksAreDaysAhead` passes. `TestMutesAreForgottenAfterTheirDay` now lets the days pass in place of moving the clock.
+`TestAMuteHoldsInAnEmptyMeetingWhileMostClocksAreDaysAhead` passes. `TestMutesAreForgottenAfterTheirDay` now lets the days pass in place of moving the clock, and `TestAMuteIsForgottenADayAfterTheClocksLeapPastIt` has its leap. `TestNothingLapsesInAnOccupiedMeetingWhenClocksLeap` runs that day before its last check.
 
 **Cost.** After machines were paused, or the cluster was off for over two days, a mute lasts up to 24 more hours.

@@ -1,11 +1,15 @@
 package changes_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket/wsjson"
 
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -29,5 +33,21 @@ func TestAWokenRelayTakesNoPostOfAClientThatHasGivenUp(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	if reply := old.Next("an outcome", func(m protocol.Message) bool { return m.ID == 2 || m.Type == protocol.Closed }); reply.Type != protocol.Closed {
 		t.Errorf("the post gets %s %q", reply.Type, reply.Reason)
+	}
+}
+
+func TestAWokenRelayRefusesAPostThatHasWaitedAtItsAPI(t *testing.T) {
+	cluster, pause, wake := wakeable(t)
+	cluster.Dial(victim).Must(protocol.Message{Type: protocol.GetICEServers, Token: cluster.Token("ada", token.Audience)})
+	body := strings.NewReader(`{"type": "post", "item": {"kind": "chat", "text": "erased since"}}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.HTTP(victim)+admin.Prefix+"/meetings/m/activity", body)
+	must(t, err)
+	bearer, err := token.IssueAdmin(cluster.Config.Key, token.Admin, time.Now().Add(time.Hour))
+	must(t, err)
+	request.Header.Set("Authorization", "Bearer "+bearer)
+	pause()
+	time.AfterFunc(2*time.Second, wake)
+	if code, reply, err := relaytest.Call(request); code != http.StatusServiceUnavailable {
+		t.Errorf("the post gets %d %s %v", code, reply, err)
 	}
 }

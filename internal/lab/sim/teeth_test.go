@@ -117,7 +117,7 @@ var mutants = []struct {
 	{"a ruling goes above the version that its host saw", "rulings-in-a-cut", sim.RulingsHold, []edit{
 		{"store/moderation/ledger/write.go", "max(version, n.credible(now, w.Seen))\n", "version\n"},
 	}},
-	{"a request that was held up loses to its caller's next", "rulings-in-a-cut", sim.RulingsHold, []edit{
+	{"a request that was held up loses to its caller's next", "rulings-held-up", sim.RulingsHold, []edit{
 		{"store/moderation/ledger/merge.go", "return other.Caller != 0 &&", "return false &&"},
 	}},
 	{"a conditional write loses to what it did not see", "rulings-in-six-parts", sim.RulingsHold, []edit{

@@ -138,6 +138,8 @@ func (s *Service) postActivity(r *http.Request) any {
 	ask := func(s *Service, r *http.Request) any { return s.askActivity(r, &m) }
 	if m.Type != protocol.Post {
 		ask = whileFresh(ask)
+	} else if s.Signalling.JustWoke() { // it may have been made elsewhere since, and erased
+		return unavailable(moderation.ErrStale)
 	}
 	return ask(s, r)
 }
