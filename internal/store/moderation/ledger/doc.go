@@ -2,6 +2,7 @@
 // it is backstage or has ended. It is a state machine: it has no clock, socket, disk, goroutine or lock.
 //
 // A register holds one Ruling, which has a value and a version. Of two writes to it (write.go, merge.go):
+//   - one by a host of an ended meeting loses to any of the present one (entry.go);
 //   - one whose relay or caller knew of the other has the higher version;
 //   - of one caller's, the one with the higher sequence number stands, wherever and whenever they arrive;
 //   - one that was made on condition of a version loses to any with a higher one that it did not see;
@@ -19,6 +20,7 @@
 // whole cluster was off for that long, removals and endings go by running time until a relay has run for 90 days. One
 // that is made meanwhile can last longer by the leap. After a leap of over 90 days all rulings go by running time. A ruling
 // whose time is over stays on disk for another week of running, and comes back if the clocks do.
+// Mutes, and what other stores delete by age, follow a leap only once it has stood for a day of running.
 //
 // # Endings
 //
