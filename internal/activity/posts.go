@@ -160,7 +160,7 @@ func (r *room) post(q *request) *refusal {
 
 // dated gives an anonymous question nothing that would tie it to its author's other posts, or to this relay.
 func (r *room) dated(q *request, item protocol.Item) board.Post {
-	p := board.Post{Item: item, Key: uint32(hash(q.Key, item.Participant, item.Text))}
+	p := board.Post{Item: item, Key: uint32(hash(item.Participant, item.Text, q.Key))}
 	if item.Anonymous {
 		p.At = max(r.node.date()/1000*1000, r.board.Erased()+1)
 		return p

@@ -46,8 +46,14 @@ func TestAWokenRelayRefusesAPostThatHasWaitedAtItsAPI(t *testing.T) {
 	must(t, err)
 	request.Header.Set("Authorization", "Bearer "+bearer)
 	pause()
-	time.AfterFunc(2*time.Second, wake)
-	if code, reply, err := relaytest.Call(request); code != http.StatusServiceUnavailable {
-		t.Errorf("the post gets %d %s %v", code, reply, err)
+	codes := make(chan int, 1)
+	go func() {
+		code, _, _ := relaytest.Call(request)
+		codes <- code
+	}()
+	time.Sleep(2 * time.Second)
+	wake()
+	if code := <-codes; code != http.StatusServiceUnavailable {
+		t.Errorf("the post gets %d", code)
 	}
 }
