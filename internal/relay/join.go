@@ -72,7 +72,7 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
 		return self, BadJoiner{err}
 	}
-	if err := r.openMembers(c, self); err != nil || r.members.View().Admitted {
+	if err := r.openMembers(c, self); err != nil || r.isStillAdmitted(ctx) {
 		return self, err
 	}
 	stop, err := r.serveWhileJoining(host, self)
@@ -81,6 +81,16 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	}
 	defer stop()
 	return self, r.members.Join(ctx, r.clusterAt(c.URLs()))
+}
+
+// isStillAdmitted goes by the disk, unless a cluster that has gone on without this relay says otherwise at once.
+func (r *Relay) isStillAdmitted(ctx context.Context) bool {
+	if r.members.View().Admitted {
+		ctx, cancel := context.WithTimeout(ctx, rejoinEvery)
+		defer cancel()
+		_ = r.members.Apply(ctx, r.clusterAt(nil)) // all may be down
+	}
+	return r.members.View().Admitted
 }
 
 // clusterAt is a client for some relays, and for the addresses at which this one joined.

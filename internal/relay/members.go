@@ -21,6 +21,8 @@ const (
 	relayoutEvery = 100 * time.Millisecond
 	// A relay that has joined, and misses others, tries up to soughtAtOnce of them every rejoinEvery.
 	rejoinEvery, soughtAtOnce = 2 * time.Second, 4
+	// One that misses none asks every confirmEvery, since the cluster may have gone on without all that it knows.
+	confirmEvery = 10 * time.Second
 	// While relays that could found a cluster are out of reach, the first tellers of each region try them in turn,
 	// tellsPerWait times in the time that those wait.
 	tellers, tellsPerWait = 2, 5
@@ -134,12 +136,14 @@ func wait(ctx context.Context, span time.Duration) bool {
 // stayAMember has a relay join again that was taken out while it was down or cut off. No link would tell it so.
 // It also reaches the relays with which it can get no link, since one of the two has moved or has too old a roster.
 func (r *Relay) stayAMember(ctx context.Context) {
+	askedAt := time.Now()
 	for pause := relayoutEvery; wait(ctx, pause) && !r.stopping.Load(); pause = min(2*pause, rejoinEvery) {
 		c := r.cluster.Load()
 		missing := r.urlsOutOfReach(c, func(a, b cluster.Relay) bool { return a.ID == b.ID })
-		if len(missing) == 0 && r.members.View().Admitted {
+		if len(missing) == 0 && r.members.View().Admitted && time.Since(askedAt) < confirmEvery {
 			continue
 		}
+		askedAt = time.Now()
 		var seeking sync.WaitGroup
 		for _, i := range rand.Perm(len(missing))[:min(len(missing), soughtAtOnce)] {
 			seeking.Go(func() { _ = r.members.Apply(ctx, members.Client{Key: c.Key, URLs: missing[i : i+1]}) }) // it may be down

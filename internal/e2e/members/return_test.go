@@ -312,3 +312,33 @@ func TestALeaverStopsAnsweringForMeetingsWhileItIsStillAMember(t *testing.T) {
 		f.terminate("east-4")
 	})
 }
+
+func TestTheLastMemberReturnsToAClusterThatWentOnWithoutIt(t *testing.T) {
+	for _, othersRun := range []bool{true, false} {
+		relaytest.Run(t, fmt.Sprint(othersRun), func(t *testing.T) {
+			p, others := install(t, "east-4", "west-1"), append(slices.Clone(founders), "west-1")
+			p.terminate(founders...)
+			p.write("west-1", "in-west", 2)
+			p.terminate("west-1")
+			p.terminate("east-4")
+			url := p.HTTP("east-1")
+			time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
+			p.up(others...)
+			if members := p.status("east-1").Relays; members[0].Member != members[len(members)-1].Member {
+				t.Error("west-1, which nobody asks, was not recovered with the rest")
+			}
+			p.write("east-1", "later", 2)
+			if !othersRun {
+				p.crash(others...)
+			}
+			p.up("east-4")
+			if !othersRun {
+				p.up(others...)
+				p.awaitWhole("east-4", 5)
+				time.Sleep(10 * time.Second) // it has served alone, so rulings merge as after a cut
+			}
+			p.read("east-4", "later", 2)
+			p.read("east-1", "in-west", 2)
+		})
+	}
+}

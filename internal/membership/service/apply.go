@@ -222,16 +222,15 @@ func (s *Service) application() application {
 func (s *Service) Apply(ctx context.Context, c Client) error {
 	asked := s.application()
 	var newer []byte
-	var waiting []membership.Member
 	take := func(reply *answer) error {
-		if reply.Outsider && len(reply.Moves) > 0 {
-			waiting = append(waiting, reply.Moves[0])
-		}
 		if snapshot := s.snapshotFor(reply.Has); snapshot != nil {
 			newer = snapshot
 		}
 		return s.call(func(now mono.Time) error {
 			s.adopt(now, reply.Snapshot, reply.Moves)
+			if reply.Outsider && len(reply.Moves) > 0 {
+				s.noteWaiting(now, reply.Moves[0])
+			}
 			switch {
 			case reply.Unfounded:
 				return membership.ErrUnfounded
@@ -251,7 +250,7 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 		if err == nil || errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return err
 		}
-		s.unanswered, s.waiting = asked.Has, waiting
+		s.unanswered = asked.Has
 		if now.Sub(s.openedAt) >= FoundAfter {
 			s.node.FoundWithFounders(now)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,7 @@ type Service struct {
 	openedAt mono.Time
 	// unanswered is the list of members of which none has answered the last application, or zero. Only the runner's turns use it.
 	unanswered consensus.Version
-	waiting    []membership.Member // the relays that did answer it
+	waiting    map[membership.Member]mono.Time // when each other relay that is no member was last heard; likewise
 }
 
 // Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
@@ -64,7 +65,7 @@ func Open(config membership.Config, dir string) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{self: config.Self, log: config.Log, changed: make(chan struct{}, 1), stopped: make(chan struct{}), inbox: make(chan func(mono.Time), maxInbox)}
-	s.openedAt = mono.Now()
+	s.openedAt, s.waiting = mono.Now(), map[membership.Member]mono.Time{}
 	s.stop = sync.OnceFunc(func() { close(s.stopped) })
 	s.runner = persist.New(persist.Config{
 		Log: log, Logger: config.Log, Contents: "the cluster's members", Turn: s.turn,
@@ -162,7 +163,8 @@ func (s *Service) Recover() ([]string, error) {
 		if !s.node.IsMember() && (!s.node.Founded() || s.unanswered != s.node.Snapshot().Version) {
 			return fmt.Errorf("%s has not joined the cluster: ask a member", s.self.Name)
 		}
-		names, err := s.node.Recover(now, s.waiting)
+		maps.DeleteFunc(s.waiting, func(_ membership.Member, heard mono.Time) bool { return now.Sub(heard) > 2*patience })
+		names, err := s.node.Recover(now, slices.Collect(maps.Keys(s.waiting)))
 		removed <- names
 		return err
 	})
@@ -170,6 +172,12 @@ func (s *Service) Recover() ([]string, error) {
 		return nil, err
 	}
 	return <-removed, nil
+}
+
+func (s *Service) noteWaiting(now mono.Time, other membership.Member) {
+	if !s.node.IsMember() {
+		s.waiting[other] = now
+	}
 }
 
 // Close stops it.

@@ -95,7 +95,11 @@ func (s *Service) sponsor(asked application, source *config.Source, hasFile bool
 	}
 	err := s.call(func(now mono.Time) error {
 		s.adopt(now, asked.Snapshot, asked.Moves)
-		return s.node.Sponsor(now, *asked.Member, asked.Has.Generation != 0)
+		err := s.node.Sponsor(now, *asked.Member, asked.Has.Generation != 0)
+		if err == nil {
+			s.noteWaiting(now, *asked.Member)
+		}
+		return err
 	})
 	reply.Unfounded = errors.Is(err, membership.ErrUnfounded)
 	if err != nil && !reply.Unfounded && !errors.Is(err, errClosed) {
