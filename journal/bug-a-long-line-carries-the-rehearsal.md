@@ -11,6 +11,6 @@ A new connection, as for a screen, would be exact, but takes the whole second th
 
 **What is left** is the time from capture to the network, some tens of milliseconds before the page hears that it is live. A WHIP encoder cannot be asked, and an older page is not.
 
-**Cost.** A browser goes live one round trip later.
+**Cost.** A browser goes live one round trip later. So does its first unmute afterwards, if it was muted then: that `publish` may have been sent backstage. The first version missed this, and a tester heard 540 ms.
 
-**Test.** `TestWhatALongLineCarriesAtGoingLiveStaysBackstage`, in virtual time. It was not shown with a real browser on such a line.
+**Test.** `TestWhatALongLineCarriesAtGoingLiveStaysBackstage` and `TestAMicrophoneThatIsPublishedAcrossGoingLiveWaitsToo`. With Chromium on such a line, a tester heard 820 ms of the rehearsal before, and 20 ms after.

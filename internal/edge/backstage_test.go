@@ -66,6 +66,18 @@ func TestWhatALongLineCarriesAtGoingLiveStaysBackstage(t *testing.T) {
 	}
 }
 
+func TestAMicrophoneThatIsPublishedAcrossGoingLiveWaitsToo(t *testing.T) {
+	s := mutedSender(t, protocol.Microphone)
+	s.client.publisher.SequenceMessages, s.client.publisher.ConfirmsLive = false, true
+	s.client.SetPhase(s.now, media.Rehearsing, nil)
+	s.client.SetPhase(s.now, media.Live, nil)
+	s.publish()
+	s.sendWhole(2)
+	s.client.NextSequence(s.now, "0", nil)
+	s.sendWhole(3)
+	s.wantPassed("after its answer", 3)
+}
+
 func TestASpeakerTakesFloorAndDateBackstageWhoeverIsMovedFirst(t *testing.T) {
 	for _, viewerFirst := range []bool{false, true} {
 		w := newWorld(t)

@@ -16,7 +16,9 @@ import (
 // One that had the floor takes it along.
 func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications []protocol.Publication, floor protocol.SourceID) {
 	publications = slices.Clone(publications)
+	_, backstage := media.MeetingOf(room.Name)
 	for _, t := range pub.tracks {
+		t.unconfirmed = pub.ConfirmsLive && !backstage
 		for _, u := range t.uplinks {
 			if t.announced && t.source.Kind != media.Screen { // which may repeat a slide under an old timestamp
 				u.pace.move(now, t.source.Kind)
@@ -28,8 +30,7 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 	}
 	pub.Publish(nil)
 	pub.Meeting, pub.Resumed = room, pub.Resumed && !slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.hasSent })
-	_, backstage := media.MeetingOf(room.Name)
-	pub.publish(publications, pub.ConfirmsLive && !backstage)
+	pub.Publish(publications)
 	if floor != 0 {
 		pub.TakeFloor(now, floor, 0, 0)
 	}

@@ -62,13 +62,12 @@ type track struct {
 	lastCodec  media.Codec
 	lapsed     bool // it has been left out of one
 	unanswered int  // see askSequence
+	// unconfirmed says that its sender may not know that it is live. Its next publication waits for an answer.
+	unconfirmed bool
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
-func (pub *Publisher) Publish(publications []protocol.Publication) { pub.publish(publications, false) }
-
-// publish with confirm has a camera or a sound wait for its sender's answer.
-func (pub *Publisher) publish(publications []protocol.Publication, confirm bool) {
+func (pub *Publisher) Publish(publications []protocol.Publication) {
 	for _, t := range pub.tracks {
 		var p protocol.Publication
 		if i := slices.IndexFunc(publications, func(p protocol.Publication) bool { return p.MID == t.mid }); i >= 0 {
@@ -95,7 +94,8 @@ func (pub *Publisher) publish(publications []protocol.Publication, confirm bool)
 			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound},
 		}
 		t.expectedAt = 0
-		if t.lapsed && pub.SequenceMessages || confirm && p.Kind != protocol.Screen {
+		if t.lapsed && pub.SequenceMessages || t.unconfirmed && p.Kind != protocol.Screen {
+			t.unconfirmed = false
 			t.askSequence()
 			continue
 		}
@@ -142,7 +142,7 @@ func (t *track) unpublish(ended bool) {
 	}
 	*t = track{
 		pub: t.pub, mid: t.mid, uplinks: t.uplinks, layers: t.layers, warned: t.warned,
-		hasSent: t.hasSent, lastCodec: t.lastCodec, lapsed: t.lapsed, unanswered: t.unanswered,
+		hasSent: t.hasSent, lastCodec: t.lastCodec, lapsed: t.lapsed, unanswered: t.unanswered, unconfirmed: t.unconfirmed,
 	}
 }
 
