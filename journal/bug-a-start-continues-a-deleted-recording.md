@@ -9,6 +9,8 @@ During a cut, a caller stopped and deleted the live recording on one side, and t
 
 **Not chosen.** A new id for every start, or for one with relays unreached, would let a repeated request split a recording.
 
-**Cost.** At the heal one recorder closes before the next opens. In the test that lost three frames, and at first 200 ms of clock, which the heir now inherits. Its picture begins at the first keyframe after the deletion.
+**Cost.** At the heal one recorder closes before the next opens. In the test that lost three frames. Its picture begins at the first keyframe after the deletion.
+
+**A wrong guess.** The heir's clock sometimes ran ahead, so it was handed the old recorder's, which only made that rarer. A new recorder starts no earlier than its copy's length, and that counted the last window as full.
 
 **Test.** `TestAStartBeyondACutOutlivesAnEarlierDeletion`. `TestADeletionStopsARecordingWhoseStartWasRepeated` is its control.

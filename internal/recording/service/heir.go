@@ -39,9 +39,6 @@ func (j *job) bequeaths(ctx context.Context, ruled moderation.Recorded) bool {
 	heir.Started = heir.Started.Add(recording.StartOf(recording.WindowOf(from)))
 	heir.ID = recording.NewID(heir.Started, uint32(xxh3.HashString(j.info.ID)))
 	if ruled.Deleted == j.info.ID {
-		if j.recorder != nil {
-			j.jobFor(heir, nil).inherited.Store(j.recorder.origin.Load() + int64(heir.Started.Sub(j.info.Started)))
-		}
 		j.Moderation.ResumeRecording(heir, ruled.Version)
 	}
 	if held == nil || j.bequeathed.Load() || j.Moderation.Deleted(heir.Meeting, heir.ID) {

@@ -35,7 +35,6 @@ type job struct {
 	live  atomic.Bool
 	// bequeathed says that the heir has its part of this copy.
 	bequeathed atomic.Bool
-	inherited  atomic.Int64 // an heir's clock, as a recorder's origin, or zero
 
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer

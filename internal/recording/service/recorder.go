@@ -125,10 +125,8 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]uint64{}}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
-	if origin := j.inherited.Load(); origin != 0 {
-		r.origin.Store(origin)
-	} else if !j.begins() {
-		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration))
+	if !j.begins() {
+		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
 	}
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
