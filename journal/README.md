@@ -435,6 +435,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A half-made copy was served as ready](bug-a-half-made-copy-is-ready.md)
 - [A holder's restart or crash stopped playback and exports](bug-pieces-have-one-copys-names.md)
 - [A host of an ended meeting ruled the next one, and a session outlived its ending](bug-an-ended-meetings-host-rules-the-next.md)
+- [A lost stretch of a recording is taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md) **Open**
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
@@ -590,6 +591,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The judge missed a withheld tile behind a second that it excused](bug-an-excused-second-hides-a-withheld-tile.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
 - [The last backstage sound on a long line went live](bug-a-long-line-carries-the-rehearsal.md)
+- [The last member returns as a second cluster](bug-the-last-member-is-a-second-cluster.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The lobby started devices at a host's press, and kept old news](bug-the-lobby-checks-once.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
