@@ -342,3 +342,20 @@ func TestTheLastMemberReturnsToAClusterThatWentOnWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown(t *testing.T) {
+	known.Bug(t, "bug-recover-does-without-rulings", "lets later into", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			p := install(t, "east-4")
+			p.terminate(founders...)
+			p.terminate("east-4")
+			url := p.HTTP("east-1")
+			time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
+			p.up(founders...)
+			p.write("east-1", "later", 1)
+			p.crash(founders...)
+			p.up("east-4")
+			p.read("east-4", "later", 1)
+		})
+	})
+}
