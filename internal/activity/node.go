@@ -20,6 +20,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -60,7 +61,9 @@ type Config struct {
 	Generation func(meeting string) uint64
 	// FetchGeneration has Generation know it soon.
 	FetchGeneration func(meeting string)
-	Random          *rand.Rand
+	// CaptionDeleted, if set, is told of each that a host deletes here.
+	CaptionDeleted func(meeting string, id protocol.ItemID)
+	Random         *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)
 	// Save is stream.Config's. Its outcome goes to Saved.

@@ -268,6 +268,9 @@ func (r *room) setState(q *request) *refusal {
 		return why
 	}
 	r.write(q, &board.Record{At: stamp.At, Marks: []board.Mark{{Stamp: stamp, Target: q.Target, State: q.State}}})
+	if tell := r.node.config.CaptionDeleted; tell != nil && p.Kind == protocol.Caption && q.State == protocol.ItemDeleted {
+		tell(q.who.Meeting.Name, q.Target)
+	}
 	if q.State == protocol.ItemClosed {
 		q.round = r.node.newRound()
 	}
