@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -23,6 +22,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/ports"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -48,21 +48,23 @@ func startSeaweedFS(t *testing.T) (address string) {
 	}
 	arguments := strings.Fields(`server -dir . -ip 127.0.0.1 -ip.bind 127.0.0.1 -master.telemetry=false -master.peers none -master.volumeSizeLimitMB 8
 		-volume.max 32 -volume.minFreeSpace 0 -filer.localSocket filer.sock -s3 -s3.config s3.json -s3.localSocket s3.sock -s3.port.iceberg 0`)
-	var held []net.Listener
 	for _, port := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		held = append(held, must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")))
-		address = held[len(held)-1].Addr().String()
-		arguments = append(arguments, "-"+port, strings.TrimPrefix(address, "127.0.0.1:"))
-	}
-	for _, listener := range held {
-		_ = listener.Close()
+		pair := must(ports.Reserve(ports.Loopback))
+		t.Cleanup(func() { _ = pair.Release() })
+		address = pair.Clients.String()
+		arguments = append(arguments, "-"+port, fmt.Sprint(pair.Clients.Port()))
 	}
 	weed := exec.CommandContext(t.Context(), "weed", arguments...)
-	weed.Dir = dir
+	var said bytes.Buffer
+	weed.Dir, weed.Stderr = dir, &said
 	if err := weed.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = weed.Wait() })
+	t.Cleanup(func() {
+		if _ = weed.Wait(); t.Failed() {
+			t.Log("SeaweedFS said:", said.String())
+		}
+	})
 	relaytest.Await(t, "SeaweedFS to store an object", func() bool {
 		_ = s3Client(address).MakeBucket(t.Context(), "shows", minio.MakeBucketOptions{})
 		_, err := s3Client(address).PutObject(t.Context(), "shows", "another", strings.NewReader("x"), 1, minio.PutObjectOptions{})
