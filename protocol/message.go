@@ -121,6 +121,8 @@ type Message struct {
 	Shut bool `json:"shut,omitempty"`
 	// Fetching, in an Overloaded refusal, says that the relay is fetching the token's key, and may have it at the next try.
 	Fetching bool `json:"fetching,omitempty"`
+	// Spent, in a RateLimited refusal, says that the limit is the connection's, so that any other request would be refused too.
+	Spent bool `json:"spent,omitempty"`
 	// Shares, in a Hello or a Fallback, say where to go when this relay fails.
 	Shares Shares `json:"shares,omitempty"`
 	// Starting says that the relay has not found the rest of the cluster yet.

@@ -58,6 +58,7 @@ type home struct {
 	requests    []request // that have no reply yet
 	lastID      uint64
 	sentID      uint64 // those above it wait for room in flight
+	narrowedBy  int    // how much of that room is shut
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
 	incarnation uint32 // of the session, from the Answer

@@ -27,6 +27,7 @@ func TestEachOfABurstOfCallsIsAnsweredOnOneConnection(t *testing.T) {
 			w.wantHome(soon, "east-1")
 			if want != "ack" {
 				w.relay("east-1").refuse = map[protocol.Type]protocol.Reason{protocol.Mute: want}
+				w.relay("east-1").spent = true
 			}
 			outcomes := make([]*protocol.Reason, 1000)
 			for i := range outcomes {

@@ -101,9 +101,9 @@ func (h *home) request(message *protocol.Message, now mono.Time) {
 	h.sendWaiting(now)
 }
 
-// sendWaiting sends requests in order, until maxInFlight await their replies.
+// sendWaiting sends requests in order, while there is room in flight.
 func (h *home) sendWaiting(now mono.Time) {
-	for i := range min(len(h.requests), maxInFlight) {
+	for i := range min(len(h.requests), maxInFlight-h.narrowedBy) {
 		if r := &h.requests[i]; r.id > h.sentID {
 			r.at, h.sentID = now, r.id
 			h.transport.SendMessage(h.id, r.message)
@@ -111,14 +111,17 @@ func (h *home) sendWaiting(now mono.Time) {
 	}
 }
 
-// takeReply sends the next request that waits. Those of a kind whose rate is spent are refused here, since the relay would hang up on so many.
+// takeReply sends the next request that waits. Once the connection's rate is spent, those are refused here and
+// later ones begin one at a time, since the relay would hang up on many refusals.
 func (c *Client) takeReply(h *home, reply *protocol.Message, now mono.Time) {
-	var alike []request
-	if i := h.awaits(reply.ID); i >= 0 && reply.Reason == protocol.RateLimited {
-		alike = slices.DeleteFunc(slices.Clone(h.requests), func(r request) bool { return r.id <= h.sentID || r.kind != h.requests[i].kind })
+	var unsent []request
+	h.narrowedBy = max(0, h.narrowedBy-1)
+	if reply.Spent {
+		h.narrowedBy = maxInFlight - 1
+		unsent = slices.DeleteFunc(slices.Clone(h.requests), func(r request) bool { return r.id <= h.sentID })
 	}
 	c.handleReply(h, reply, now)
-	for _, r := range alike {
+	for _, r := range unsent {
 		if c.home == h && r.id > h.sentID {
 			c.handleReply(h, &protocol.Message{Type: protocol.Refused, ID: r.id, Reason: reply.Reason, Detail: reply.Detail}, now)
 		}

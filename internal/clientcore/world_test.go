@@ -69,6 +69,7 @@ type fakeRelay struct {
 	company             protocol.Company
 	forgetful           bool          // it finds no session to resume
 	lacksQuorum         bool          // it reaches too few copies of one
+	spent               bool          // its refusals are for the connection's rate
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
@@ -251,7 +252,7 @@ func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 		}
 	}
 	if reason != "" {
-		reply = protocol.Message{Type: protocol.Refused, ID: message.ID, Reason: reason}
+		reply = protocol.Message{Type: protocol.Refused, ID: message.ID, Reason: reason, Spent: conn.relay.spent}
 	} else if message.View != nil && (w.held == nil || message.View.Version > w.held.Version) {
 		w.held = message.View
 	}

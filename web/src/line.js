@@ -35,6 +35,7 @@ export class Line {
   #waiting = new Map();
   /** The texts of those that wait for room in flight. @type {Map<number, string>} */
   #unsent = new Map();
+  #room = mostInFlight;
   #checkedAt = 0;
   #largest = 0;
   /** The client's own name. @type {string | undefined} */
@@ -66,7 +67,8 @@ export class Line {
     } else {
       const text = JSON.stringify({ ...request, id: ++this.#lastId });
       this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, parts: request.type === "leave" || this.bars(request), length: text.length, sentAt: Infinity }));
-      this.#unsent.set(this.#lastId, text);
+      if (request.type === "ping") this.#send(this.#lastId, text);
+      else this.#unsent.set(this.#lastId, text);
       this.#sendUnsent();
     }
     return reply.promise;
@@ -138,21 +140,29 @@ export class Line {
     this.closed.resolve(cause);
   }
 
+  /** @param {number} id @param {string} text */
+  #send(id, text) {
+    const waiter = this.#waiting.get(id);
+    if (waiter) waiter.sentAt = performance.now();
+    this.#unsent.delete(id);
+    this.#socket.send(text);
+  }
+
   #sendUnsent() {
     for (const [id, text] of this.#unsent) {
-      const waiter = this.#waiting.get(id);
-      if (!waiter || (waiter.type !== "ping" && this.#waiting.size - this.#unsent.size >= mostInFlight)) continue;
-      waiter.sentAt = performance.now();
-      this.#unsent.delete(id);
-      this.#socket.send(text);
+      if (this.#waiting.size - this.#unsent.size >= this.#room) return;
+      this.#send(id, text);
     }
   }
 
-  /** The unsent of a type whose rate is spent are refused too, since the relay would hang up on so many. @param {Message} reply */
+  /**
+   * Once the connection's rate is spent, the unsent are refused too and later ones begin one at a time,
+   * since the relay would hang up on many refusals.
+   * @param {Message} reply
+   */
   #settle(reply) {
-    const spent = reply.reason === "rate_limited" && this.#waiting.get(reply.id ?? 0)?.type;
-    const alike = [...this.#unsent.keys()].filter((id) => this.#waiting.get(id)?.type === spent);
-    for (const id of [reply.id ?? 0, ...alike]) {
+    this.#room = reply.spent ? 1 : Math.min(mostInFlight, this.#room + 1);
+    for (const id of [reply.id ?? 0, ...(reply.spent ? this.#unsent.keys() : [])]) {
       if (reply.type === "refused") this.#waiting.get(id)?.reject(refusalOf(reply));
       else this.#waiting.get(id)?.resolve(reply);
       this.#waiting.delete(id);

@@ -103,6 +103,7 @@
  * @property {boolean} [pinned]
  * @property {number} [version]
  * @property {boolean} [applied]
+ * @property {boolean} [spent]
  * @property {import("./activity.js").Notice} [activity]
  * @property {import("./activity.js").Item} [item]
  * @property {number} [claim]

@@ -19,7 +19,7 @@ function fullRelays(allowed) {
     }
     send(text) {
       const { id } = JSON.parse(text);
-      this.tell(sent.push(id) <= allowed ? { type: "ack", id } : { type: "refused", id, reason: "rate_limited" });
+      this.tell(sent.push(id) <= allowed ? { type: "ack", id } : { type: "refused", id, reason: "rate_limited", spent: true });
     }
     close() {}
   };
@@ -45,5 +45,15 @@ test("each of a burst of requests is answered, and too few are sent for the rela
   await line.hello.promise;
   const outcomes = await Promise.all(Array.from({ length: 1000 }, () => line.request({ type: "mute" }).then(({ type }) => type, ({ reason }) => reason)));
   assert.deepEqual(outcomes, [...Array(100).fill("ack"), ...Array(900).fill("rate_limited")]);
+  assert.ok(sent.length < 200, `${sent.length} were sent`);
+});
+
+test("bursts of several types in a row draw too few refusals for the relay to hang up", async () => {
+  const sent = fullRelays(100);
+  const line = new Line("ws://east-1");
+  await line.hello.promise;
+  for (let burst = 0; burst < 5; burst++) {
+    await Promise.allSettled(Array.from({ length: 600 }, (_, i) => line.request({ type: ["remove", "readmit", "lower_hand"][Math.floor(i / 200)] })));
+  }
   assert.ok(sent.length < 200, `${sent.length} were sent`);
 });

@@ -2,7 +2,6 @@ package signalling
 
 import (
 	"cmp"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -170,18 +169,19 @@ func (c *Conn) ReceiveUnconfirmed(now mono.Time) {
 // Disconnected says that the WebSocket has ended.
 func (c *Conn) Disconnected() { c.close(nil) }
 
+var refusedSpent = &refusal{protocol.RateLimited, "more messages a second than max_messages_per_second allows"}
+
 // meter counts one message, and refuses it if it is over the rate. It closes a connection that goes on so.
 func (c *Conn) meter() *refusal {
 	if c.node.allow(c.limiter) {
 		c.excess = max(0, c.excess-1)
 		return nil
 	}
-	why := &refusal{protocol.RateLimited, fmt.Sprintf("more than %v messages a second", c.limiter.Limit())}
 	c.excess++
 	if c.excess > c.limiter.Burst() {
-		c.close(why)
+		c.close(refusedSpent)
 	}
-	return why
+	return refusedSpent
 }
 
 func (c *Conn) releaseHeld() {
@@ -261,7 +261,7 @@ func (c *Conn) ack(id uint64) { c.send(&protocol.Message{Type: protocol.Ack, ID:
 
 func (c *Conn) refuse(id uint64, why *refusal) {
 	c.node.refusals[why.reason]++
-	c.send(&protocol.Message{Type: protocol.Refused, ID: id, Reason: why.reason, Detail: why.detail, Fetching: why == refusedKeyless})
+	c.send(&protocol.Message{Type: protocol.Refused, ID: id, Reason: why.reason, Detail: why.detail, Fetching: why == refusedKeyless, Spent: why == refusedSpent})
 }
 
 // reply sends ack, or a refusal in its place if the store gave an error.
