@@ -1,10 +1,10 @@
-# A relay that is cut off misses a removal, new rules or a poll's closing
+# A relay that is cut off misses a removal or new rules
 
-**Open.** The manual has always said so. A review of its caveats counted it as a bug.
+**Open, and it cannot be known.** A review of the manual's caveats counted it as a bug.
 
-**Shows.** A removed person watches on beyond a cut, and votes there count though the poll is closed. `TestARemovalHoldsBeyondACut` and `TestAClosedPollTakesNoVoteBeyondACut` show it.
+**Shows.** A removed person watches on beyond a cut, and chat there follows the old rules. `TestARemovalHoldsBeyondACut` and `TestNewRulesHoldBeyondACut` show it.
 
-**Cause.** That side sees the same as when the other side is dead.
+**Proof.** That side has the same inputs whether a host has removed Ann, has removed Bo, or has died with the other side. To be right in the first two it must shut both out, and so everybody, in every cut. But media must go on in a cut. The same holds for chat.
+The host is told: a removal's reply names those relays as `unreached`.
 
-**Why it is not fixed.** Shutting everybody out there would stop media in every cut and after every loss of a region. Refusing votes on the smaller side would not help when the host is on it, or the sides are equal.
-Dropping late votes at the heal would lose acknowledged ones. None of these was built.
+Refusing only new joins on the smaller side would leave her watching, and lock everybody else out at a reload. [Votes](bug-a-closed-poll-takes-votes-beyond-a-cut.md) can wait, so they are refused there.

@@ -23,7 +23,7 @@ func TestAPersonHasOneVoteOverTabsRelaysAndCuts(t *testing.T) {
 	w.apart = betweenRegions
 	east.expect("", vote(id, 1, east.version+1))
 	w.run(settle)
-	host.expect("", setState(id, protocol.ItemClosed))
+	host.expect(protocol.NoQuorum, setState(id, protocol.ItemClosed))
 	w.run(settle)
 	east.expect(protocol.Forbidden, vote(id, 3, east.version+1))
 	reloaded := w.hosts[3].open("bo", protocol.Audience)
@@ -54,7 +54,10 @@ func TestARequestThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 	moved.expect(protocol.Superseded, vote(id, 1, seen+1))
 	w.run(settle)
 	old.expect("", vote(id, 1, seen+1))
-	old.expect("", closing)
+	old.expect(protocol.NoQuorum, closing)
+	if w.run(settle); old.items[id].State != protocol.ItemClosed {
+		t.Fatal("the closing was not applied")
+	}
 	w.apart = never
 	if w.run(settle); !slices.Equal(old.items[id].Votes, []int{0, 1}) || old.items[id].State != "" {
 		t.Errorf("the poll is %+v", old.items[id])

@@ -35,10 +35,11 @@ func (r *room) erase(q *request) *refusal {
 		r.fold(head.ID) // or rules that have just come would be trimmed, and not restated
 	}
 	date := r.dateAbove(0)
-	q.then = func() {
+	q.then = func() *refusal {
 		for _, head := range heads {
 			streams.Trim(head.ID, head.End)
 		}
+		return nil
 	}
 	if streams.Fullness(r.topic) >= 1 {
 		q.then()

@@ -36,6 +36,7 @@ type Member struct {
 	begun   bool
 	owed    int
 	pagedAt mono.Time
+	partial bool // its pages leave something out
 }
 
 // broadcast is what a room has yet to tell its members.
@@ -48,6 +49,7 @@ type broadcast struct {
 	audiences [board.Sights][]*Member
 	regroup   bool
 	newcomers []*Member
+	wanting   []*Member // have had their last page, and it was not complete
 }
 
 // Enter has a member sent what its meeting holds, and from then on the news.
@@ -77,11 +79,27 @@ func (n *Node) Leave(now mono.Time, m *Member) {
 
 func (r *room) restartMembers() {
 	b := &r.broadcast
-	b.newcomers, b.regroup = nil, true
+	b.newcomers, b.wanting, b.regroup = nil, nil, true
 	for m := range r.members.All() {
 		m.begun, b.newcomers = false, append(b.newcomers, m)
 	}
 	r.tellSoon()
+}
+
+// completeLists starts those members again who can now be given all.
+func (r *room) completeLists() {
+	b := &r.broadcast
+	b.wanting = slices.DeleteFunc(b.wanting, func(m *Member) bool {
+		if m.room == nil {
+			return true
+		}
+		if r.node.mayBeLater(&m.Who) || !r.node.streams.Current(r.topic) || r.node.streams.Partial(r.topic) {
+			return false
+		}
+		m.begun, b.newcomers, b.regroup = false, append(b.newcomers, m), true
+		r.tellSoon()
+		return true
+	})
 }
 
 func (r *room) tellSoon() {
@@ -180,23 +198,26 @@ type page struct {
 	left int
 }
 
+type pageKey struct {
+	sight          board.Sight
+	owed           int
+	empty, partial bool
+}
+
 // tellNewcomers gives each the next page that it has waited for. A page is as the board is now, so it undoes no news.
 func (r *room) tellNewcomers() {
-	type key struct {
-		sight board.Sight
-		owed  int
-	}
-	b, now, pages := &r.broadcast, r.node.now, map[key]page{}
+	b, now, pages := &r.broadcast, r.node.now, map[pageKey]page{}
 	b.newcomers = slices.DeleteFunc(b.newcomers, func(m *Member) bool {
 		if m.room == nil {
 			return true
 		}
+		k := pageKey{sight: m.sight(), owed: m.owed, partial: m.partial}
 		if !m.begun {
-			m.owed = 0
+			k.owed, k.empty = 0, r.node.mayBeLater(&m.Who)
+			k.partial = k.empty || r.node.streams.Partial(r.topic)
 		}
-		k := key{m.sight(), m.owed}
 		if _, made := pages[k]; !made {
-			pages[k] = r.page(k.sight, k.owed)
+			pages[k] = r.page(k)
 		}
 		p := pages[k]
 		due := m.pagedAt.Add(time.Duration(len(p.text)) * pageByteTime)
@@ -204,21 +225,28 @@ func (r *room) tellNewcomers() {
 			r.send(p.notice, []*Member{m})
 			if !m.begun {
 				r.tellVotes(r.votesOf(&m.Who), []*Member{m})
-				b.regroup = true
+				b.regroup, m.partial = true, k.partial
 			}
 			m.begun, m.owed, m.pagedAt = true, p.left, max(due, now.Add(-tellEvery))
 		}
-		return m.begun && m.owed == 0
+		done := m.begun && m.owed == 0
+		if done && m.partial {
+			b.wanting = append(b.wanting, m)
+		}
+		return done
 	})
 }
 
 // page is the first, if none is owed yet.
-func (r *room) page(sight board.Sight, owed int) page {
-	if owed > 0 {
-		return page{r.encode(r.board.OlderPage(owed-1, sight)), owed - 1}
+func (r *room) page(k pageKey) page {
+	a, left := protocol.Activity{Begins: true, Rules: new(r.board.Rules().Rules)}, 0
+	if k.owed > 0 {
+		a, left = r.board.OlderPage(k.owed-1, k.sight), k.owed-1
+	} else if !k.empty {
+		a, left = r.board.FirstPage(k.sight)
 	}
-	first, older := r.board.FirstPage(sight)
-	return page{r.encode(first), older}
+	a.Complete = a.Complete && !k.partial
+	return page{r.encode(a), left}
 }
 
 func (r *room) encode(a protocol.Activity) notice {

@@ -90,6 +90,8 @@ type Node struct {
 	apartAt, splitAt         mono.Time // when one relay was last out of reach, and when two were
 	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
+	side                     side
+	prevailedAt              uint64 // the date when its side last did, or else of its start
 
 	errands   ordered.Map[errand, stream.Cursor]
 	reactions reactions
@@ -207,12 +209,18 @@ func (n *Node) look() {
 	if layout == nil {
 		return
 	}
+	n.side = sideOf(layout, reachable)
+	if n.side.prevails() || n.prevailedAt == 0 {
+		n.prevailedAt = n.date()
+	}
+	n.streams.SetUnreached(n.side.away)
 	n.streams.SetNeighbours(n.now, layout, neighbours)
-	n.advanceOverdue(len(layout.Regions), cluster.CountMembers(layout.Relays())-cluster.CountMembers(reachable))
+	n.advanceOverdue(len(layout.Regions), n.side.away)
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
-	for topic := range n.rooms.All() {
+	for topic, r := range n.rooms.All() {
 		n.watchEnding(topic)
+		r.completeLists()
 	}
 	if n.now >= n.expireAt {
 		n.expireAt = n.now.Add(expireEvery)

@@ -232,6 +232,8 @@ func (r *room) vote(q *request) *refusal {
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)
 	case why != nil:
 		return why
+	case r.node.side.outnumbered() && r.node.knownBeyond(&p):
+		return refusedOutnumbered
 	}
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {
 		return why
@@ -272,7 +274,7 @@ func (r *room) setState(q *request) *refusal {
 		tell(q.who.Meeting.Name, q.Target)
 	}
 	if q.State == protocol.ItemClosed {
-		q.round = r.node.newRound()
+		r.spreadClosing(q, &p)
 	}
 	return nil
 }

@@ -36,12 +36,12 @@ type request struct {
 	serve     func(*room, *request) *refusal
 	ack       protocol.Interaction
 	written   bool
-	notBefore mono.Time     // for the ack
-	round     *round        // nil unless the ack waits for every relay
-	cursor    stream.Cursor // zero until its batch is in the stream
-	proxy     *proxy        // nil unless another relay writes it
-	then      func()        // if set, it is called before the ack
-	failed    func()        // if set, the request is the relay's own, and has no done
+	notBefore mono.Time       // for the ack
+	round     *round          // nil unless the ack waits for every relay
+	cursor    stream.Cursor   // zero until its batch is in the stream
+	proxy     *proxy          // nil unless another relay writes it
+	then      func() *refusal // if set, it is called before the ack
+	failed    func()          // if set, the request is the relay's own, and has no done
 }
 
 type refusal struct {
@@ -97,7 +97,7 @@ func (r *room) try(q *request) bool {
 		why = q.serve(r, q)
 	}
 	switch {
-	case (why == refusedBehind || why == refusedUnknown && len(r.waiting) <= maxWaiting) && r.node.now < q.due:
+	case (why == refusedBehind || (why == refusedUnknown || why == refusedOutnumbered) && len(r.waiting) <= maxWaiting) && r.node.now < q.due:
 		return false
 	case why == nil && (q.written || q.proxy != nil):
 		r.saving = append(r.saving, q)
@@ -128,7 +128,7 @@ func (r *room) reply(q *request, why *refusal) {
 	}
 	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack}
 	if why != nil {
-		reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, why.reason, why.detail, why == refusedUnsaved
+		reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, why.reason, why.detail, why == refusedUnsaved || why == refusedOpenBeyond
 	}
 	r.node.outbox = append(r.node.outbox, func() { q.done(reply) })
 }
@@ -197,10 +197,11 @@ func (r *room) save() mono.Time {
 			next = min(next, heldUntil)
 			return false
 		case q.cursor != 0 && r.node.streams.Committed(r.topic, q.cursor), q.proxy != nil && q.proxy.written:
+			var why *refusal
 			if q.then != nil {
-				q.then()
+				why = q.then()
 			}
-			r.reply(q, nil)
+			r.reply(q, why)
 		case now >= q.due:
 			r.reply(q, refusedUnsaved)
 		default:
@@ -213,6 +214,9 @@ func (r *room) save() mono.Time {
 }
 
 func (r *room) history(q *request) *refusal {
+	if r.node.mayBeLater(&q.who) {
+		return refusedOutnumbered
+	}
 	if why := r.spend(q, usePage); why != nil {
 		return why
 	}

@@ -134,7 +134,8 @@ func (l *Log) turn() mono.Time {
 	if now >= l.lookAt {
 		l.noteDelay(now)
 		l.lookAt = now.Add(lookEvery)
-		if layout, _, neighbours := l.config.Reach(); layout != nil {
+		if layout, reachable, neighbours := l.config.Reach(); layout != nil {
+			l.streams.SetUnreached(cluster.CountMembers(layout.Relays()) - cluster.CountMembers(reachable))
 			l.streams.SetNeighbours(now, layout, neighbours)
 			l.expire(now)
 		}

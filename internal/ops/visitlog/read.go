@@ -45,7 +45,7 @@ type Contents struct {
 func (l *Log) Read(ctx context.Context, meeting string, marks map[cluster.RelayID]Mark) (contents Contents, err error) {
 	err = l.fetch(ctx, meeting, marks, func() {
 		topic, cutoff := visitsOf+meeting, l.cutoff(meeting)
-		contents.Short, contents.Full = !l.hasAll(meeting, marks), l.streams.Fullness(topic) >= 1
+		contents.Short, contents.Full = !l.hasAll(meeting, marks) || l.streams.Partial(topic), l.streams.Fullness(topic) >= 1
 		for _, mark := range marks {
 			contents.Full = contents.Full || mark.Stuck
 			contents.Rewriting = contents.Rewriting || !mark.Stuck && !mark.Open.IsZero() && !mark.Open.After(cutoff)

@@ -7,12 +7,15 @@ import (
 )
 
 // follower is a topic that the node has been told to Follow.
-type follower struct{ aimed, current bool }
+type follower struct{ aimed, current, partial bool }
 
 // Current reports whether the node has fetched all that its peers had of a topic when it began to follow that.
 // A relay that starts may have an old or empty disk, so it must not answer from a topic before.
 func (n *Node) Current(name string) bool {
 	f := n.follows[name]
+	if f != nil && f.current && f.partial && n.reachesHistory() {
+		f.aimed, f.current = false, false
+	}
 	if f == nil || f.current || !n.informed || !n.hearsOfAll() || n.doubts() {
 		return f != nil && f.current
 	}
@@ -24,6 +27,9 @@ func (n *Node) Current(name string) bool {
 		f.current = f.current && !n.short(r)
 	}
 	f.aimed = true
+	if f.current {
+		f.partial = !n.reachesHistory()
+	}
 	return f.current
 }
 
@@ -37,7 +43,7 @@ type doubt struct {
 // Heads that have waited meanwhile prove nothing, so it asks from one version earlier, which only the answers start from.
 func (n *Node) Doubt(now mono.Time) {
 	for _, f := range n.follows {
-		*f = follower{}
+		f.aimed, f.current = false, false
 	}
 	n.doubted = map[*peer]doubt{}
 	for _, p := range n.peers.All() {
@@ -79,6 +85,9 @@ func (n *Node) hearsOfAll() bool {
 
 // catchUp notes how far the node has come since its start, or since it or all its peers became replicas.
 func (n *Node) catchUp() {
+	if n.whole && !n.hasHistory && n.reachesHistory() {
+		n.informed, n.whole = false, false
+	}
 	informed := n.whole || n.hearsOfAll()
 	for e := n.changes.Front(); informed && !n.informed && e != nil; e = e.Next() {
 		copyIn(e).target = copyIn(e).offered()
@@ -93,6 +102,7 @@ func (n *Node) catchUp() {
 		}
 	}
 	n.whole = true
+	n.setHistory(n.reachesHistory())
 	for _, s := range n.subscribers.All() {
 		s.owed, s.nextAt = true, 0
 	}

@@ -28,6 +28,7 @@ type disk struct {
 	writing []*localCopy // in the frame that is on its way
 	awaited bool         // a writer waits for something unsaved
 	stale   bool         // the log has trimmed records that must go
+	due     bool         // a frame, though no stream has changed
 	savedAt mono.Time
 }
 
@@ -58,7 +59,7 @@ func (n *Node) Saving() bool { return !n.disk.failed && (n.disk.busy || n.disk.u
 // save replaces the log when the node is empty too, so that no trimmed record stays behind.
 func (n *Node) save(now mono.Time) mono.Time {
 	d := &n.disk
-	if d.busy || d.unsaved.Len() == 0 && !d.failed {
+	if d.busy || d.unsaved.Len() == 0 && !d.failed && !d.due {
 		return mono.Never
 	}
 	if now < d.retryAt {
@@ -83,7 +84,8 @@ func (n *Node) save(now mono.Time) mono.Time {
 		frame = appendID(frame, r.id).Uint(uint64(r.first)).Uint(uint64(from)).Bytes(r.between(from, r.end))
 		r.saved, d.writing = r.end, append(d.writing, r)
 	}
-	d.savedAt, d.awaited, d.stale = now, false, false
+	frame = withPartial(frame, !n.hasHistory)
+	d.savedAt, d.awaited, d.stale, d.due = now, false, false, false
 	d.size, d.busy = d.size+len(frame), true
 	n.config.Save(frame, snapshot)
 	return mono.Never
@@ -94,7 +96,7 @@ func (n *Node) restore(frame []byte) {
 	if fields.Byte() != format {
 		return
 	}
-	for len(fields.Rest()) > 0 {
+	for len(fields.Rest()) > 1 {
 		id, first, at, data := readID(&fields), Cursor(fields.Uint()), Cursor(fields.Uint()), fields.Bytes()
 		if !fields.OK() {
 			return
@@ -104,4 +106,5 @@ func (n *Node) restore(frame []byte) {
 			n.insert(r, at, data)
 		}
 	}
+	n.hasHistory = len(fields.Rest()) == 0
 }

@@ -167,7 +167,7 @@ func (n *Node) sendHeads(to cluster.RelayID, s *subscriber, pages int) {
 				c.pushed = max(c.pushed, end)
 			}
 		}
-		n.config.Send(to, pack.Writer{kindHeads}.Uint(n.config.Boot).Uint(s.sent).Uint(upTo).Bool(e == nil).Bool(n.whole).Fixed(heads))
+		n.config.Send(to, pack.Writer{kindHeads}.Uint(n.config.Boot).Uint(s.sent).Uint(upTo).Bool(e == nil).Bool(n.whole).Fixed(withPartial(heads, n.whole && !n.hasHistory)))
 		s.sent = upTo
 		if e == nil {
 			return
@@ -191,9 +191,10 @@ func (n *Node) receiveHeads(now mono.Time, p *peer, r *pack.Reader) {
 	} else { // some have been lost
 		p.pollAt = min(p.pollAt, max(now, p.polledAt.Add(pollAgain)))
 	}
-	for len(r.Rest()) > 0 {
+	for len(r.Rest()) > 1 {
 		n.takeHead(p.id, r, false)
 	}
+	p.partial = !whole || len(r.Rest()) == 1
 	if p.told && !told {
 		n.noteListed(p)
 	}

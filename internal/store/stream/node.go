@@ -118,6 +118,8 @@ type Node struct {
 	handOver    *handOver                // nil unless it is leaving
 	// informed says that it knows which streams there are, and whole that it has fetched them since it became a replica.
 	informed, whole bool
+	// hasHistory says that it has been whole and not partial, maybe before a restart, and a replica ever since.
+	hasHistory bool
 }
 
 type topic struct {

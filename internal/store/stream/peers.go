@@ -22,13 +22,14 @@ const (
 
 // place is where a node stands in the cluster.
 type place struct {
-	layout  *cluster.Layout
-	region  int
-	regions [][]cluster.RelayID // the neighbours in each, and this relay, in order
-	keeps   bool
-	first   cluster.RelayID   // replica of the region
-	savers  []cluster.RelayID // the others to which it commits
-	quorum  int
+	layout    *cluster.Layout
+	region    int
+	regions   [][]cluster.RelayID // the neighbours in each, and this relay, in order
+	keeps     bool
+	first     cluster.RelayID   // replica of the region
+	savers    []cluster.RelayID // the others to which it commits
+	quorum    int
+	unreached int // members
 	// failing has the relays whose disks fail or hang, each until it has not said so for silentAfter.
 	failing map[cluster.RelayID]mono.Time
 }
@@ -40,10 +41,10 @@ type peer struct {
 	boot    uint64
 	version uint64 // it has told of all its changes up to this one
 	// told says that it has listed all its streams once, and whole that it has caught up as a replica.
-	told, whole, silent bool
-	heardAt             mono.Time
-	polledAt, pollAt    mono.Time
-	window              window
+	told, whole, partial, silent bool
+	heardAt                      mono.Time
+	polledAt, pollAt             mono.Time
+	window                       window
 	// listed is how far this replica must sync each stream to have caught up with the peer.
 	listed map[*localCopy]Cursor
 }
@@ -118,6 +119,7 @@ func (n *Node) choosePeers(now mono.Time) {
 		}
 	}
 	n.chooseSavers()
+	n.setHistory(n.hasHistory && keeps)
 	if keeps != n.place.keeps {
 		n.place.keeps, n.informed, n.whole = keeps, false, false
 		n.reconsider()

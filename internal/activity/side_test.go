@@ -1,0 +1,116 @@
+package activity
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+func lastRegionApart(a, b *host) bool {
+	last := len(a.w.layout.Regions) - 1
+	return (a.Region == last) != (b.Region == last)
+}
+
+func TestAClosedPollTakesNoVoteBeyondACut(t *testing.T) {
+	for wait := time.Duration(0); wait < time.Second; wait += 110 * time.Millisecond {
+		w := newWorld(t, 1, 3, 3, 3)
+		chair, far := w.hosts[1].open("ann", protocol.Host), w.hosts[7].open("bo", protocol.Audience)
+		id, asked := chair.expect("", poll("yes", "no")).ID, chair.expect("", question("why?")).ID
+		w.run(2*time.Second + wait)
+		w.apart = lastRegionApart
+		chair.expect("", setState(id, protocol.ItemClosed))
+		far.expect(protocol.NoQuorum, vote(id, 1, 0))
+		far.expect("", vote(asked, 1, 0))
+		w.apart = never
+		w.run(settle)
+		if votes := chair.items[id].Votes; votes[0] != 0 {
+			t.Errorf("the totals are %v", votes)
+		}
+	}
+}
+
+func TestOnlyTheLargerSideAcknowledgesAClosing(t *testing.T) {
+	for _, regions := range [][]int{{3, 3}, {3, 3, 3}} {
+		w := newWorld(t, 1, regions...)
+		last := w.hosts[len(w.hosts)-1]
+		chair, bo := last.open("ann", protocol.Host), last.open("bo", protocol.Audience)
+		id := chair.expect("", poll("yes", "no")).ID
+		w.run(2 * time.Second)
+		w.apart = lastRegionApart
+		if reply := chair.ask(setState(id, protocol.ItemClosed)); reply.Reason != protocol.NoQuorum || !reply.Applied {
+			t.Errorf("the closing gets %+v", reply)
+		}
+		bo.expect(protocol.Forbidden, vote(id, 1, 0))
+		w.run(time.Second)
+		own := chair.expect("", poll("tea", "coffee")).ID
+		bo.expect("", vote(own, 1, 0))
+		chair.expect("", setState(own, protocol.ItemClosed))
+	}
+}
+
+func TestHalfOfTheRelaysGoOnVoting(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	chair := w.hosts[4].open("ann", protocol.Host)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.apart = lastRegionApart
+	w.run(settle)
+	chair.expect("", vote(id, 1, 0))
+}
+
+func TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	far := w.hosts[7]
+	far.open("ann", protocol.Host).expect("", chat("secret"))
+	enter := func(h *host, entered uint64) *tab {
+		t := h.open("bo", protocol.Audience)
+		t.Entered = entered
+		return t
+	}
+	before := far.node.date()
+	w.run(settle)
+	w.apart = lastRegionApart
+	w.run(settle)
+	next, former, near := enter(far, far.node.date()), enter(far, before), enter(w.hosts[1], far.node.date())
+	w.run(settle)
+	if len(next.items) != 0 || next.complete || len(former.items) != 1 || len(near.items) != 1 {
+		t.Errorf("they have %v, %v and %v", next.order, former.order, near.order)
+	}
+	next.expect(protocol.NoQuorum, protocol.Message{Type: protocol.GetHistory})
+	next.expect("", chat("hello"))
+	w.apart = never
+	w.run(settle)
+	if len(next.items) != 2 || !next.complete {
+		t.Errorf("a latecomer has %v after the heal", next.order)
+	}
+}
+
+func TestNoListIsCompleteWhileAllWhoHoldItAreDown(t *testing.T) {
+	w := newWorld(t, 1, 5, 5)
+	w.hosts[0].open("ann", protocol.Host).expect("", question("why?"))
+	w.run(settle)
+	holders := []*host{w.hosts[0], w.hosts[1], w.hosts[2], w.hosts[5], w.hosts[6], w.hosts[7]}
+	for _, h := range holders {
+		h.node = nil
+	}
+	var tabs []*tab
+	for range 2 { // and after a restart
+		w.run(settle)
+		for _, i := range []int{3, 4, 8, 9} {
+			w.hosts[i].start()
+		}
+		tabs = []*tab{w.hosts[3].open("bo", protocol.Host), w.hosts[9].open("cy", protocol.Host)}
+		w.run(settle)
+		tabs[0].expect("", question("how?"))
+		if tabs[0].complete || tabs[1].complete {
+			t.Fatal("a list that lacks a question is complete")
+		}
+	}
+	holders[1].start()
+	w.run(settle)
+	for _, tab := range tabs {
+		if !tab.complete || len(tab.items) != 2 {
+			t.Errorf("with a holder back, %s has %v, and complete is %t", tab.Participant, tab.order, tab.complete)
+		}
+	}
+}
