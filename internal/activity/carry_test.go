@@ -14,6 +14,7 @@ func TestAReplicaThatLacksAMeetingsRulingsFetchesThemToCarry(t *testing.T) {
 	next, known := Meeting{allHands.Name, w.hosts[0].node.date()}, allHands.Generation
 	for _, h := range w.hosts {
 		h.node.config.Generation = func(string) uint64 { return known }
+		h.node.config.Began = h.node.config.Generation
 		h.node.config.FetchGeneration = func(string) { known = next.Generation }
 	}
 	w.run(time.Second)

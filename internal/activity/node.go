@@ -57,8 +57,8 @@ type Config struct {
 	Date func(now mono.Time) time.Time
 	// SteadyDate, if set, is the date by which things expire.
 	SteadyDate func() time.Time
-	// Generation, if set, gives a meeting's, as far as the relay knows.
-	Generation func(meeting string) uint64
+	// Generation, if set, gives a meeting's, as far as the relay knows. Those from Began up to that are one meeting.
+	Generation, Began func(meeting string) uint64
 	// FetchGeneration has Generation know it soon.
 	FetchGeneration func(meeting string)
 	// CaptionDeleted, if set, is told of each that a host deletes here.

@@ -10,7 +10,9 @@ import (
 // Later gives what belongs to a later meeting than this board's: the posts and rules whose Entered date is late, with the
 // states and votes of those posts.
 func (b *Board) Later(late func(entered uint64) bool) (r Record) {
-	goes := func(id protocol.ItemID) bool { return b.entries[id] != nil && late(b.entries[id].Entered) }
+	goes := func(id protocol.ItemID) bool {
+		return b.entries[id] != nil && b.entries[id].posted() && late(b.entries[id].Entered)
+	}
 	if late(b.rules.Entered) {
 		r.Rulings = []Ruling{b.rules}
 	}

@@ -33,21 +33,6 @@ func TestARemovalHoldsBeyondACut(t *testing.T) {
 	})
 }
 
-func TestAHostOfAnEndedMeetingDoesNotEndTheNext(t *testing.T) {
-	known.Bug(t, "bug-a-second-ending-ends-the-next-meeting", "the next meeting is over", func(t *testing.T) {
-		openBug(t, func(t *testing.T, w *world) {
-			former := w.attend("west-1", w.Token("former", token.Host))
-			w.endBeyondACut()
-			next := w.attend("east-1", w.Token("next", token.Host))
-			w.ok(former.EndMeeting(t.Context()))
-			w.heal()
-			if next.Err() != nil {
-				t.Error("the next meeting is over")
-			}
-		})
-	})
-}
-
 func TestATokenWithNoGenerationOpensNoEarlierListBeyondACut(t *testing.T) {
 	known.Bug(t, "bug-two-meetings-share-lists-beyond-a-cut", "the next meeting reads", func(t *testing.T) {
 		openBug(t, func(t *testing.T, w *world) {

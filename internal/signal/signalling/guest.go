@@ -144,7 +144,7 @@ func (g *Guest) HeldBy(now mono.Time, signed string) bool {
 }
 
 func (g *Guest) review() {
-	g.standing = g.node.config.Rulings.Standing(g.claims).Keeping(g.standing)
+	g.standing = g.node.standingSince(&g.claims, g.standing)
 	if standing := g.standing; standing.Barred != "" {
 		g.close(barred(standing))
 	} else {

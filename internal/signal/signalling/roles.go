@@ -101,7 +101,7 @@ func (c *Conn) review() {
 	if s.leaving {
 		return
 	}
-	before, now := s.standing, s.node.config.Rulings.Standing(s.claims).Keeping(s.standing)
+	before, now := s.standing, s.node.standingSince(&s.claims, s.standing)
 	s.standing = now
 	if why := barred(now); why != nil {
 		s.conn.close(why)

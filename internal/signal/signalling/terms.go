@@ -3,6 +3,7 @@ package signalling
 import (
 	"time"
 
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 )
@@ -12,16 +13,29 @@ import (
 
 // standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
 func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
+	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
+	if entry.Generation == 0 && terms.Issued == uint64(entry.Issued) { // the token that it began with
+		shown.claims.Generation, entry.Generation = terms.Generation, terms.Generation
+	}
 	standing, why := n.standingOf(shown.claims)
 	if why != nil {
 		return standing, why
 	}
-	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
 	if terms.Issued != 0 && (terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
 		shown.claims.Issued, shown.claims.Generation = time.UnixMilli(int64(terms.Issued)), terms.Generation
 		standing, why = n.standingOf(shown.claims)
 	}
 	return standing.Restating(terms.Backstage), why
+}
+
+// standingSince is that of a client who is connected. Its claims come to name its meeting, if that outlasts a repeated ending.
+func (n *Node) standingSince(claims *token.Claims, before moderation.Standing) moderation.Standing {
+	standing := n.config.Rulings.Standing(*claims)
+	if generation := standing.Continuing(before); generation != 0 {
+		claims.Generation = generation
+		standing = n.config.Rulings.Standing(*claims)
+	}
+	return standing.Keeping(before)
 }
 
 // bind reports whether the client needs a new resume token.

@@ -45,6 +45,7 @@ func TestFormat1IsStillRead(t *testing.T) {
 		{"over", "anybody", ruled.Add(time.Minute), Standing{}},
 	} {
 		c.want.generation = store.Generation(c.meeting)
+		c.want.began = c.want.generation
 		if got := store.Standing(token.Claims{Meeting: c.meeting, Subject: c.subject, Issued: c.issued}); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s in %s: got %+v, want %+v", c.subject, c.meeting, got, c.want)
 		}

@@ -53,6 +53,13 @@ func (s *Store) Generation(meeting string) uint64 {
 	return s.ledger.Generation(meeting)
 }
 
+// Began is ledger.Node's.
+func (s *Store) Began(meeting string) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Began(meeting)
+}
+
 // Version is the highest that this relay knows in a meeting.
 func (s *Store) Version(meeting string) uint64 {
 	s.mu.Lock()

@@ -158,7 +158,7 @@ func (r Request) write() (ledger.Write, error) {
 	if err := cmp.Or(err, badSequence); err != nil {
 		return w, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if !r.setsUp() && w.Topic != ledger.Ended { // those outlast the meeting
+	if !r.setsUp() { // those outlast the meeting
 		w.Stamp.Entry = r.Entry
 	}
 	if w.Participant != "" {

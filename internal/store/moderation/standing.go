@@ -23,7 +23,7 @@ type Standing struct {
 	Event       *protocol.Event // shared
 	Recording   protocol.Recording
 	staging
-	generation uint64
+	generation, began uint64
 }
 
 // EntryOf is that of a token's holder.
@@ -45,7 +45,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 			standing.LoweredUpTo = max(standing.LoweredUpTo, uint64(lowered.At))
 		}
 	}
-	standing.generation = s.ledger.Generation(claims.Meeting)
+	standing.generation, standing.began = s.ledger.Generation(claims.Meeting), s.ledger.Began(claims.Meeting)
 	if s.ledger.Over(claims.Meeting, EntryOf(claims)) {
 		standing.Barred = protocol.MeetingEnded
 	}
@@ -97,10 +97,18 @@ func (s *Standing) stage(on bool) {
 	}
 }
 
+// Continuing gives the generation in which a connection was, if a repeated ending has voided its token and not ended that. Otherwise it is zero.
+func (s Standing) Continuing(before Standing) uint64 {
+	if s.Barred != protocol.MeetingEnded || before.Barred != "" || before.generation < s.began || before.generation == s.generation {
+		return 0
+	}
+	return before.generation
+}
+
 // Keeping is the standing of a connection that had another before. A ruling that has lapsed still holds for it,
 // but not one that turns out to be an earlier meeting's.
 func (s Standing) Keeping(before Standing) Standing {
-	if s.generation > before.generation {
+	if s.began > before.generation {
 		return s.Restating(before.Backstage)
 	}
 	if !s.Staged && !s.SentBack && (before.Staged || before.SentBack) {

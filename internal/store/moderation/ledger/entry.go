@@ -31,16 +31,20 @@ func (b *table) generation(meeting string) uint64 {
 	return max(FirstGeneration, uint64(b.lookup(Question{Meeting: meeting, Topic: Ended}).At))
 }
 
-// over goes by the date for a claim of a later generation than is known here, or a wrong claim would outlive every ending.
-func (b *table) over(meeting string, e Entry) bool {
-	generation := b.generation(meeting)
+// endedBy goes by the date for a claim of a later generation than the ending's, or a wrong claim would outlive every ending.
+func (e Entry) endedBy(generation uint64, voidUpTo Date) bool {
 	switch {
 	case e == Entry{} || generation == FirstGeneration || e.Generation == generation:
 		return false
 	case e.Generation != 0 && e.Generation < generation:
 		return true
 	}
-	return e.Issued <= max(Date(generation), b.lookup(Question{Meeting: meeting, Topic: Voided}).At)
+	return e.Issued <= voidUpTo
+}
+
+func (b *table) over(meeting string, e Entry) bool {
+	generation := b.generation(meeting)
+	return e.endedBy(generation, max(Date(generation), b.lookup(Question{Meeting: meeting, Topic: Voided}).At)) && !b.continues(meeting, e.Generation)
 }
 
 func (b *table) reopened(meeting string) Date {
@@ -50,15 +54,18 @@ func (b *table) reopened(meeting string) Date {
 }
 
 func (b *table) present(r *Ruling) bool {
-	return r.Rank() > b.reopened(r.Meeting) && !b.over(r.Meeting, r.Stamp.Entry)
+	return b.continues(r.Meeting, r.Stamp.Known) || r.Rank() > b.reopened(r.Meeting) && !b.over(r.Meeting, r.Stamp.Entry)
 }
 
 // merge lets no host of an ended meeting displace a ruling of the present one.
 func (b *table) merge(r, other Ruling) Ruling {
-	if b.over(r.Meeting, r.Stamp.Entry) {
+	if r.Topic == Ended {
+		return merge(r, other)
+	}
+	if b.over(r.Meeting, r.Stamp.Entry) && !b.present(&r) {
 		r, other = other, r
 	}
-	if !b.over(other.Meeting, other.Stamp.Entry) || !b.present(&r) || r.origin() == other.origin() && r.Yes == other.Yes { // or is its copy
+	if !b.over(other.Meeting, other.Stamp.Entry) || !b.present(&r) || b.present(&other) || r.origin() == other.origin() && r.Yes == other.Yes { // or is its copy
 		return merge(r, other)
 	}
 	r = succeed(r, other)

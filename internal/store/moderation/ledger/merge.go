@@ -22,6 +22,8 @@ type Stamp struct {
 	Origin Date
 	// Entry is that of the host who wrote it. The ruling ends with that meeting, whatever its date.
 	Entry Entry
+	// Known is the generation that its relay knew, or zero for the first.
+	Known uint64
 	// Earlier has the last writes of the other callers who have most lately written to the register, as encoded marks.
 	Earlier string
 }
@@ -35,14 +37,17 @@ type mark struct {
 	at               Date
 }
 
-// encode writes an Entry as a first mark with no caller, which earlier releases ignore.
+// encode writes an Entry as a first mark with no caller, and Known as a second, which earlier releases ignore.
 func (s Stamp) encode() string {
 	if s == (Stamp{}) {
 		return ""
 	}
 	w := pack.Writer{}.Uint(s.Caller).Uint(s.Sequence).Bool(s.IfSeen).Uint(uint64(s.Over)).Uint(uint64(s.Origin))
-	if s.Entry != (Entry{}) {
+	if s.Entry != (Entry{}) || s.Known != 0 {
 		w = w.Uint(0).Uint(s.Entry.Generation).Uint(uint64(s.Entry.Issued))
+	}
+	if s.Known != 0 {
+		w = w.Uint(0).Uint(s.Known).Uint(0)
 	}
 	return string(w) + s.Earlier
 }
@@ -55,9 +60,16 @@ func decodeStamp(encoded string) Stamp {
 	if r.More() && r.Uint() == 0 {
 		s.Entry = Entry{Generation: r.Uint(), Issued: Date(r.UintUpTo(lastDate))}
 		s.Earlier = string(r.Rest())
+		if r.More() && r.Uint() == 0 {
+			s.Known, _ = r.Uint(), r.Uint()
+			s.Earlier = string(r.Rest())
+		}
 	}
 	return s
 }
+
+// placeOnly keeps what says to which meeting the ruling belongs.
+func (s Stamp) placeOnly() Stamp { return Stamp{Entry: s.Entry, Known: s.Known} }
 
 func (s Stamp) marks() (marks []mark) {
 	for r := pack.NewReader([]byte(s.Earlier)); r.More(); {
@@ -111,11 +123,11 @@ func merge(high, low Ruling) Ruling {
 		high, low = low, high
 	}
 	// A relay of the last release passes rulings on without their stamps, so a bare one may be a copy of one that was raised.
-	ranked := low.Stamp != Stamp{Entry: low.Stamp.Entry} || high.Stamp.IfSeen
+	ranked := low.Stamp != low.Stamp.placeOnly() || high.Stamp.IfSeen
 	switch {
 	case high.Topic == Ended: // it has acted already
 	case order == 0 && high.Value == low.Value:
-		high.Stamp.Entry = cmp.Or(high.Stamp.Entry, low.Stamp.Entry)
+		high.Stamp.Entry, high.Stamp.Known = cmp.Or(high.Stamp.Entry, low.Stamp.Entry), max(high.Stamp.Known, low.Stamp.Known)
 	case high.Stamp.follows(low.Stamp):
 		return succeed(high, low).replacing(low)
 	case low.Stamp.follows(high.Stamp):

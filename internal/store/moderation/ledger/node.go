@@ -166,6 +166,9 @@ func (n *Node) Rulings(meeting string) []Ruling {
 func (n *Node) Lookup(question Question) Ruling { return n.table.lookup(question) }
 
 func (n *Node) learn(ruling Ruling) {
+	if ruling.Topic == Ended {
+		n.compareEndings(ruling)
+	}
 	ruling, news := n.table.add(ruling)
 	if !news {
 		return

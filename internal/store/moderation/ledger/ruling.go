@@ -36,6 +36,7 @@ const (
 	Part        // of a document
 	Recording   // of the whole meeting: its value names the one that is live
 	RecordingDeleted
+	Continued // of the whole meeting: the ending of its version has not ended the generation that is its value
 )
 
 func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }

@@ -115,11 +115,14 @@ func differs(w Write, r Ruling) bool {
 
 func (n *Node) stamp(w Write, over Date) Stamp {
 	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen, Over: over, Entry: w.Stamp.Entry}
+	if !n.Over(w.Meeting, stamp.Entry) {
+		stamp.Known = uint64(n.Lookup(Question{Meeting: w.Meeting, Topic: Ended}).At)
+	}
 	switch standing, version := n.Register(w.Question, w.Aliases); {
 	case w.IfSeen:
 		stamp.Over = w.Seen
 	case stamp.Caller == 0:
-		return Stamp{Entry: stamp.Entry}
+		return stamp.placeOnly()
 	case stamp.follows(standing.Stamp) && version == standing.At:
 		stamp.Over = standing.Stamp.Over
 	}
