@@ -84,3 +84,39 @@ func TestASignInEndsOnAnyRelayAndOnlyForThoseOnTheList(t *testing.T) {
 		finish(form, http.StatusServiceUnavailable)
 	})
 }
+
+func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, provider := describe(t), mockprovider.Start(t)
+		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
+		w.StartAll()
+		signIn := func(name string) string {
+			provider.Next(name, "all staff")
+			return w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token
+		}
+		expect := func(signed string, want protocol.Reason) {
+			t.Helper()
+			if got := w.refusalOf("west-2", signed); got != want {
+				t.Errorf("the token gets %q, not %q", got, want)
+			}
+		}
+		w.api("east-1", "PUT /access", `{"hosts": ["hana@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
+		hana, gil := signIn("Hana Sato"), signIn("Gil")
+		present := w.attend("east-3", hana)
+		w.api("east-1", "PUT /access", `{"hosts": ["ada@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
+		expect(hana, protocol.BadToken)
+		expect(gil, "")
+		expect(signIn("Hana Sato"), "")
+		w.cut(west...)
+		time.Sleep(10 * time.Second)
+		w.api("east-1", "PUT /access", `{"hosts": ["gil@firm.example"]}`, http.StatusAccepted)
+		expect(signIn("Gil"), "")
+		w.api("east-1", "DELETE /access", "", http.StatusAccepted)
+		w.heal()
+		expect(gil, protocol.BadToken)
+		w.Crash(present.Relay().Name)
+		time.Sleep(5 * time.Second)
+		w.ok(present.Err())
+	})
+}

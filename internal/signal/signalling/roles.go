@@ -35,6 +35,9 @@ func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
 		return moderation.Standing{}, refusedUnfetched
 	}
 	standing := n.config.Rulings.Standing(claims)
+	if standing.Unlisted && standing.Barred == "" {
+		return standing, &refusal{protocol.BadToken, "this meeting's access list has changed: sign in again"}
+	}
 	return standing, barred(standing)
 }
 

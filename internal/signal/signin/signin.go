@@ -85,6 +85,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 type attempt struct {
 	meeting  string
 	list     access.List
+	version  uint64 // of the list
 	provider *provider
 	field    func(string) string
 }
@@ -123,10 +124,11 @@ func (s *Service) open(ctx context.Context, field func(string) string) (attempt,
 	if err := s.Rulings.Await(ctx, a.meeting); err != nil {
 		return a, err
 	}
-	text, _, err := s.Rulings.Document(a.meeting, moderation.SetAccess)
+	text, version, err := s.Rulings.Document(a.meeting, moderation.SetAccess)
 	if err != nil {
 		return a, err
 	}
+	a.version = version
 	if json.Unmarshal(text, &a.list) != nil {
 		return a, errNoMeeting
 	}
@@ -173,7 +175,7 @@ func (s *Service) finish(ctx context.Context, a attempt) (Reply, error) {
 		return Reply{}, refusal{http.StatusForbidden, stated.whyNotInvited(who)}
 	}
 	signed, err := token.Issue(s.Cluster().Key, token.Claims{
-		Meeting: a.meeting, Subject: who.ID, Name: who.Name, Role: role, Captions: a.list.Captions(who),
+		Meeting: a.meeting, Subject: who.ID, Name: who.Name, Role: role, Captions: a.list.Captions(who), Grounds: a.list.Grounds(who, a.version),
 		Issued: s.Rulings.Date(), Expires: s.Rulings.Date().Add(tokenLife), Generation: s.Rulings.Generation(a.meeting),
 	})
 	return Reply{Token: signed}, err

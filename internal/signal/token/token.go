@@ -75,6 +75,8 @@ type Claims struct {
 	LeastGeneration uint64
 	// Captions lets the holder post them, whatever the role.
 	Captions bool
+	// Grounds, in a sign-in's token, are what the meeting's access list must still say.
+	Grounds string
 	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
@@ -120,6 +122,7 @@ type Payload struct {
 	Generation      uint64 `json:"meeting_generation,omitempty"`
 	LeastGeneration uint64 `json:"least_meeting_generation,omitempty"`
 	Captions        bool   `json:"meeting_captions,omitempty"`
+	Grounds         string `json:"meeting_grounds,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -171,7 +174,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 		Meeting:    claims.Meeting,
 		Name:       claims.Name,
 		Role:       claims.Role,
-		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions,
+		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions, Grounds: claims.Grounds,
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
 		},
@@ -200,7 +203,7 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 func (read *Payload) Judge(now time.Time) (Claims, error) {
 	claims := Claims{
 		Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role,
-		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions,
+		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions, Grounds: read.Grounds,
 	}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"trunkline/internal/signal/access"
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -15,7 +17,7 @@ const SetAccess protocol.Type = "set_access"
 // MaxDocument is in bytes.
 const MaxDocument = ledger.MaxDocument
 
-// maxParsed is how many events the store keeps parsed.
+// maxParsed is how many documents of a kind the store keeps parsed.
 const maxParsed = 1024
 
 var documentTopics = map[protocol.Type]ledger.Topic{protocol.SetEvent: ledger.Event, SetAccess: ledger.Access}
@@ -29,21 +31,41 @@ func (s *Store) Document(meeting string, kind protocol.Type) (text []byte, versi
 	return text, uint64(at), err
 }
 
-// eventOf is shared, and nil unless the relay has all of it. The caller holds the lock.
-func (s *Store) eventOf(meeting string) *protocol.Event {
-	ruling := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event})
-	event := s.events[ruling.Value]
-	if event != nil || ruling.Value == "" {
-		return event
+// parsed has documents by their registers' values.
+type parsed[T any] map[string]*T
+
+// of is shared, and nil unless the relay has all of the document that a ruling names.
+func (p parsed[T]) of(n *ledger.Node, ruling ledger.Ruling) *T {
+	document := p[ruling.Value]
+	if document != nil || ruling.Value == "" {
+		return document
 	}
-	if text, err := s.ledger.Document(ruling); err != nil || json.Unmarshal(text, &event) != nil {
+	if text, err := n.Document(ruling); err != nil || json.Unmarshal(text, &document) != nil {
 		return nil
 	}
-	if s.events == nil || len(s.events) >= maxParsed {
-		s.events = map[string]*protocol.Event{}
+	if len(p) >= maxParsed {
+		clear(p)
 	}
-	s.events[ruling.Value] = event
-	return event
+	p[ruling.Value] = document
+	return document
+}
+
+// eventOf needs the lock.
+func (s *Store) eventOf(meeting string) *protocol.Event {
+	return s.events.of(s.ledger, s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event}))
+}
+
+// unlisted reports whether the access list no longer gives what a sign-in's token says. The caller holds the lock.
+func (s *Store) unlisted(claims token.Claims) bool {
+	if claims.Grounds == "" {
+		return false
+	}
+	ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Access})
+	list := s.lists.of(s.ledger, ruling)
+	if ruling.Value == "" {
+		list = new(access.List)
+	}
+	return list != nil && !list.Upholds(claims.Grounds, uint64(ruling.At))
 }
 
 // partChanged tells of an event whose parts have come after it, and takes an emptied part off the disk. The caller holds the lock.

@@ -13,7 +13,9 @@ import (
 type Standing struct {
 	// Barred is protocol.Removed, protocol.MeetingEnded or empty.
 	Barred protocol.Reason
-	Role   protocol.Role
+	// Unlisted says that the token is of a sign-in which the access list no longer allows. It begins no session.
+	Unlisted bool
+	Role     protocol.Role
 	// Staged and SentBack say that a host has brought the holder on stage, or taken them off it.
 	Staged, SentBack bool
 	// A kind is in neither of these if no ruling on it stands.
@@ -38,7 +40,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	defer s.mu.Unlock()
 	standing := s.ruledOn(claims)
 	standing.staging, standing.Event = s.stagingOf(s.driver.Now(), claims.Meeting), s.eventOf(claims.Meeting)
-	standing.Recording = s.toldRecording(claims.Meeting, claims.Role)
+	standing.Recording, standing.Unlisted = s.toldRecording(claims.Meeting, claims.Role), s.unlisted(claims)
 	for _, whose := range [...]string{"", claims.Subject} {
 		lowered := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered})
 		if !s.ledger.Over(claims.Meeting, lowered.Stamp.Entry) {

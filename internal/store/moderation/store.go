@@ -17,6 +17,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/access"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"
@@ -102,8 +103,9 @@ type Store struct {
 	calls   []func() // to make without the lock
 	waits   []wait
 	lastKey uint64
-	events  map[string]*protocol.Event // by their registers' values
-	copies  map[string]*int            // by recording
+	events  parsed[protocol.Event]
+	lists   parsed[access.List]
+	copies  map[string]*int // by recording
 }
 
 // wait is a task that is due at an instant, or sooner once the store knows a meeting.
@@ -117,6 +119,7 @@ type wait struct {
 func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	s = &Store{config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
+	s.events, s.lists = parsed[protocol.Event]{}, parsed[access.List]{}
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.board = attendance.New(attendance.Config{
 		Listen: config.Listen, Send: config.SendAttendance, Date: func(now mono.Time) uint64 { return uint64(driver.Date(now)) },
