@@ -108,11 +108,11 @@ The proof shows only that a relay cannot make every prompt request. So a request
 | It comes | It is no older than | If the opposite or an ending has come since |
 |---|---|---|
 | On a kept connection | The last reply on that | 307 to the same URL. A caller that is still there follows it, and one that gave up does not. |
-| With a proxy's header, or as HTTP/1.0 | 15 minutes, by TCP's patience | 428: name a version. |
+| With a proxy's header, as HTTP/1.0, or to a relay whose `http.url` only a proxy can serve | 15 minutes, by TCP's patience | 428: name a version. |
 
 **Rejected.** 428 for every request with no version: it would break each `curl` line in the manual, with nothing in doubt. 307 through a proxy: `curl -f` takes it for success.
 
 **Cost.** Behind a proxy, reversing a ruling within 15 minutes needs a header. So does ending a meeting that soon after a ruling, or ruling that soon after an ending. A caller that keeps connections and follows no redirect must repeat the request.
-A proxy that speaks HTTP/1.1, adds no header and opens a connection for each request still looks like a prompt caller. A relay that has not heard of the later ruling cannot judge by it.
+A proxy that the cluster file does not show, and that speaks HTTP/1.1, adds no header and opens a connection for each request, still looks like a prompt caller. Only 428 for every reversal would stop it, and that would break each direct `curl` that mutes and then unmutes. A relay that has not heard of the later ruling cannot judge by it.
 
-**Tests.** `TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne`, `TestARequestThatIsHeldUpOnAKeptConnectionUndoesNoLaterOne`.
+**Tests.** `TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne`, `TestARequestThatIsHeldUpOnAKeptConnectionUndoesNoLaterOne`, `TestADelayedRulingUndoesNoLaterOneThroughAProxyThatOnlyTheFileShows`.

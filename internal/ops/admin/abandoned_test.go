@@ -93,16 +93,32 @@ func TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne(t *testing.T) {
 	virtual(t, func(w *world) { readmitLate(w, nil, nil) })
 }
 
-func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatDoesNotShow(t *testing.T) {
-	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) {
-		virtual(t, func(w *world) {
-			proxy := relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(must(url.Parse(w.HTTP("east-1")))) }})
-			w.connect("east-1")(removeBo, http.StatusNoContent)
-			time.Sleep(time.Second)
-			w.change(proxy, "POST", boPath+"/readmit", 0)
-			w.wantBoRemoved()
+// readmitThroughABareProxy is readmitLate for one that adds no header.
+func readmitThroughABareProxy(w *world) {
+	socket := &url.URL{Scheme: "http", Host: w.Config.Relays[0].HTTP.Listen.AddrPort.String()}
+	proxy := relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(socket) }})
+	must(w.Relays["east-1"].Moderation().Rule(w.t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
+	time.Sleep(time.Second)
+	w.change(proxy, "POST", boPath+"/readmit", 0)
+	if !must(w.Relays["east-1"].Moderation().Read(meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"})).Yes {
+		w.t.Error("the older request has won")
+	}
+}
+
+func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatOnlyTheFileShows(t *testing.T) {
+	for _, public := range []string{"https://meet.example", "http://example.com/meet"} {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w := &world{t: t, Cluster: relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+			w.Amend(func(f *config.File) { f.Regions[0].Relays[0].HTTP.URL = public })
+			w.StartAll()
+			w.admin = w.adminToken(token.Admin, time.Hour)
+			readmitThroughABareProxy(w)
 		})
-	})
+	}
+}
+
+func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatDoesNotShow(t *testing.T) {
+	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) { virtual(t, readmitThroughABareProxy) })
 }
 
 func TestARulingWhoseCallerHasHungUpIsNotMade(t *testing.T) {

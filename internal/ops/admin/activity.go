@@ -158,6 +158,9 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 			who.Meeting = meeting
 			n.Ask(now, who, m, due, done)
 		})
+	if m.Type != protocol.Post {
+		s.Log.Info("admin request", "to", string(m.Type), "meeting", meeting, "which", string(m.State), "saved", problem == nil)
+	}
 	switch {
 	case problem != nil:
 		return problem

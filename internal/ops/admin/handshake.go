@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,10 +41,10 @@ func WatchConnections(server *http.Server) *http.Server {
 }
 
 // heldSince returns the earliest that a request can have been sent, or zero if it is surely new. With idle, nothing suggests a delay.
-func heldSince(r *http.Request, arrived mono.Time) (since mono.Time, idle bool) {
+func (s *Service) heldSince(r *http.Request, arrived mono.Time) (since mono.Time, idle bool) {
 	conn := r.Context().Value(connKey{}).(*acceptedConn)
 	switch replied := mono.Time(conn.repliedAt.Load()); {
-	case isProxied(r):
+	case s.isProxied(r):
 		since, idle = arrived.Add(-longestDelay), true
 	case replied != 0:
 		since, idle = replied, true
@@ -56,18 +57,23 @@ func heldSince(r *http.Request, arrived mono.Time) (since mono.Time, idle bool) 
 	return since, idle
 }
 
-// isProxied also goes by the version, since nginx adds no header unless it is told to.
-func isProxied(r *http.Request) bool {
+// isProxied also goes by the version, and by a URL that only a proxy can serve, since many add no header unless they are told to.
+func (s *Service) isProxied(r *http.Request) bool {
+	if self, err := s.Cluster().Relay(s.Name); err == nil {
+		if own, _ := url.Parse(self.HTTP.URL); own.Scheme == "https" && r.TLS == nil || own.Path != "" { // the file's check has parsed it
+			return true
+		}
+	}
 	has := func(name string) bool { return r.Header.Get(name) != "" }
 	return !r.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"}, has)
 }
 
 // askAgain has the caller show that it still wants a request. One that has given up follows no redirect.
 // Through a proxy the repeat would be in the same doubt, so it must name a version.
-func askAgain(r *http.Request, problem *Problem) any {
-	if isProxied(r) {
+func (s *Service) askAgain(r *http.Request, problem *Problem) any {
+	if s.isProxied(r) {
 		return &Problem{code: http.StatusPreconditionRequired, Message: "this would undo a recent change, and may have been held up in front of a proxy, so nothing was done: " +
-			"send it with If-Match, or with " + SequenceHeader + ": NAME:NUMBER"}
+			"send it with an ETag in If-Match, or with " + SequenceHeader + ": NAME:NUMBER"}
 	}
 	return func(w http.ResponseWriter) {
 		w.Header().Set("Location", r.URL.RequestURI())

@@ -46,7 +46,7 @@ func fresh(handle func(*Service, *http.Request, moderation.Request) any) func(*S
 			return problem
 		}
 		if !change.IfSeen && change.Sequence == "" {
-			change.HeldSince, change.Idle = heldSince(r, arrived)
+			change.HeldSince, change.Idle = s.heldSince(r, arrived)
 		}
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
 		select {
@@ -59,7 +59,7 @@ func fresh(handle func(*Service, *http.Request, moderation.Request) any) func(*S
 		}
 		outcome := handle(s, r, change)
 		if problem, is := outcome.(*Problem); is && problem.overtaken && change.Idle {
-			return askAgain(r, problem)
+			return s.askAgain(r, problem)
 		}
 		return outcome
 	}
