@@ -66,8 +66,9 @@ type Config struct {
 	Random         *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)
-	// Save is stream.Config's. Its outcome goes to Saved.
-	Save func(frame []byte, snapshot bool)
+	// Save and Discard are stream.Config's. The outcome of a Save goes to Saved.
+	Save    func(frame []byte, snapshot bool)
+	Discard func(failure error) bool
 	// Deliver runs a task, after those before it, where a Member's Send and a request's done may be called.
 	Deliver func(task func())
 }
@@ -104,7 +105,7 @@ type Node struct {
 func New(config Config, saved [][]byte) *Node {
 	n := &Node{config: config, boot: config.Random.Uint64() >> 15, endings: map[string]*ending{}}
 	n.streams = stream.New(stream.Config{
-		Self: config.Self, Boot: n.boot, Save: config.Save,
+		Self: config.Self, Boot: n.boot, Save: config.Save, Discard: config.Discard,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
 		Send: func(to cluster.RelayID, datagram []byte) {
 			n.scratch = append(append(n.scratch[:0], kindStream), datagram...)

@@ -58,6 +58,7 @@ func Open(config activity.Config, dir string, logger *slog.Logger) (*Service, er
 	})
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	config.Save = func(frame []byte, snapshot bool) { s.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) }
+	config.Discard = log.Discard
 	s.node = activity.New(config, contents.Frames)
 	return s, nil
 }

@@ -95,7 +95,7 @@ func TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne(t *testing.T) {
 
 // readmitThroughABareProxy is readmitLate for one that adds no header.
 func readmitThroughABareProxy(w *world) {
-	socket := &url.URL{Scheme: "http", Host: w.Config.Relays[0].HTTP.Listen.AddrPort.String()}
+	socket := &url.URL{Scheme: "http", Host: w.Config.Relays[0].HTTP.Listen.String()}
 	proxy := relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(socket) }})
 	must(w.Relays["east-1"].Moderation().Rule(w.t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
 	time.Sleep(time.Second)

@@ -99,7 +99,7 @@ func Open(config Config) (*Log, error) {
 		Saved: func(err error) { l.do(func() { l.streams.Saved(mono.Now(), err) }) },
 	})
 	l.streams = stream.New(stream.Config{
-		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Trickle: true,
+		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Discard: disk.Discard, Trickle: true,
 		Save: func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 	}, contents.Frames)
 	l.runner.Start()

@@ -21,27 +21,31 @@ const (
 
 type disk struct {
 	unsaved ordered.Map[ID, *localCopy]
-	size    int  // of the log, or zero if the next frame must replace it
-	busy    bool // until Saved
-	failed  bool
+	size    int   // of the log, or zero if the next frame must replace it
+	busy    bool  // until Saved
+	failure error // of the last frame
 	retryAt mono.Time
 	writing []*localCopy // in the frame that is on its way
 	awaited bool         // a writer waits for something unsaved
 	stale   bool         // the log has trimmed records that must go
+	scrubs  bool         // the frame that is on its way takes those off
 	due     bool         // a frame, though no stream has changed
 	savedAt mono.Time
 }
 
 func (d *disk) failing(now mono.Time) bool {
-	return d.failed || d.busy && now.Sub(d.savedAt) >= hungAfter
+	return d.failure != nil || d.busy && now.Sub(d.savedAt) >= hungAfter
 }
 
 // Saved gives the outcome of Config.Save. After a failure the records are still served from memory.
 func (n *Node) Saved(now mono.Time, err error) {
 	d := &n.disk
-	d.busy, d.failed = false, err != nil
-	if d.failed {
-		d.size, d.retryAt, d.writing = 0, now.Add(saveAgain), nil
+	if d.failure != nil && err == nil {
+		n.handOver = nil
+	}
+	d.busy, d.failure = false, err
+	if d.failure != nil {
+		d.size, d.retryAt, d.writing, d.stale = 0, now.Add(saveAgain), nil, d.stale || d.scrubs
 	}
 	for _, r := range d.writing {
 		waits := r.awaited > r.synced
@@ -54,12 +58,14 @@ func (n *Node) Saved(now mono.Time, err error) {
 }
 
 // Saving reports whether something is on its way to a disk that works.
-func (n *Node) Saving() bool { return !n.disk.failed && (n.disk.busy || n.disk.unsaved.Len() > 0) }
+func (n *Node) Saving() bool {
+	return n.disk.failure == nil && (n.disk.busy || n.disk.unsaved.Len() > 0)
+}
 
 // save replaces the log when the node is empty too, so that no trimmed record stays behind.
 func (n *Node) save(now mono.Time) mono.Time {
 	d := &n.disk
-	if d.busy || d.unsaved.Len() == 0 && !d.failed && !d.due {
+	if d.busy || d.unsaved.Len() == 0 && d.failure == nil && !d.due {
 		return mono.Never
 	}
 	if now < d.retryAt {
@@ -68,6 +74,7 @@ func (n *Node) save(now mono.Time) mono.Time {
 	if due := d.savedAt.Add(n.config.SaveEvery); now < due && !d.awaited {
 		return due
 	}
+	n.makeRoom(now)
 	snapshot := d.stale || d.size == 0 || d.size > 2*n.bytes+rewriteSlack || n.bytes == 0
 	if snapshot {
 		d.size, d.unsaved = 0, ordered.Map[ID, *localCopy]{}
@@ -85,10 +92,22 @@ func (n *Node) save(now mono.Time) mono.Time {
 		r.saved, d.writing = r.end, append(d.writing, r)
 	}
 	frame = withPartial(frame, !n.hasHistory)
-	d.savedAt, d.awaited, d.stale, d.due = now, false, false, false
+	d.savedAt, d.awaited, d.scrubs, d.stale, d.due = now, false, d.stale, false, false
 	d.size, d.busy = d.size+len(frame), true
 	n.config.Save(frame, snapshot)
 	return mono.Never
+}
+
+// makeRoom discards a log that has trimmed records, since its replacement needs room beside it.
+func (n *Node) makeRoom(now mono.Time) {
+	d := &n.disk
+	if d.failure == nil || !d.stale || n.config.Discard == nil || len(n.heirs()) <= replicas/2 || !n.HandedOver(now) || !n.config.Discard(d.failure) {
+		return
+	}
+	n.handOver, d.stale = nil, false
+	for _, r := range n.streams {
+		r.synced = 0
+	}
 }
 
 func (n *Node) restore(frame []byte) {

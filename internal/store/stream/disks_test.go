@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -33,9 +34,9 @@ func (h *host) spoil(hangs bool) {
 	}
 }
 
-// onDisk reports whether a host would have so many streams of a topic after a restart.
-func (h *host) onDisk(topic string, streams int) bool {
-	return len(New(Config{}, h.disk).Heads(topic)) == streams
+// onDisk reports whether a host would have a topic's one stream after a restart.
+func (h *host) onDisk(topic string) bool {
+	return len(New(Config{}, h.disk).Heads(topic)) == 1
 }
 
 func TestADiskThatFailsOrHangsCostsNoMoreThanADeadRelay(t *testing.T) {
@@ -55,7 +56,7 @@ func TestADiskThatFailsOrHangsCostsNoMoreThanADeadRelay(t *testing.T) {
 						t.Fatalf("relay %d commits nothing", h.ID)
 					}
 					for i := relays - 2; i < relays; i++ {
-						if sound := w.hosts[(run/2+i)%relays]; !sound.onDisk(topic, 1) {
+						if sound := w.hosts[(run/2+i)%relays]; !sound.onDisk(topic) {
 							t.Fatalf("relay %d has committed what is on one disk", h.ID)
 						}
 					}
@@ -74,7 +75,7 @@ func TestARelayHandsOverBesideDisksThatFail(t *testing.T) {
 		leaver.write("m", 3)
 		leaver.Stage, w.layout.Regions[0].Relays[0].Stage = cluster.Leaving, cluster.Leaving
 		w.relink(never)
-		if w.await(func() bool { return leaver.node.HandedOver(w.now) }) > 20*time.Second || !w.hosts[3].onDisk("m", 1) || !w.hosts[4].onDisk("m", 1) {
+		if w.await(func() bool { return leaver.node.HandedOver(w.now) }) > 20*time.Second || !w.hosts[3].onDisk("m") || !w.hosts[4].onDisk("m") {
 			t.Errorf("%v: it has not handed over to the two sound disks", regions)
 		}
 	}
@@ -144,6 +145,40 @@ func TestAScrubbedStreamStaysTrimmedThroughRestarts(t *testing.T) {
 	for _, h := range w.hosts {
 		if records := h.read("m")[id]; len(records) > 0 {
 			t.Errorf("relay %d has %d erased records again", h.ID, len(records))
+		}
+	}
+}
+
+func TestAFullDiskForgetsWhatIsTrimmedOnceOthersHaveTheRest(t *testing.T) {
+	for _, full := range []int{1, 2, 3} {
+		w := meshOf(3)
+		writer := w.hosts[0]
+		erased := writer.write("erased", 1)[0]
+		writer.write("kept", 1)
+		w.run(5 * time.Second)
+		for _, h := range w.hosts[:full] {
+			save := h.node.config.Save
+			h.node.config.Scrub, h.node.config.Discard = true, func(error) bool {
+				h.disk = nil
+				return true
+			}
+			h.node.config.Save = func(frame []byte, snapshot bool) {
+				if h.disk == nil {
+					save(frame, snapshot)
+					return
+				}
+				w.agenda.Add(w.now, func() {
+					h.node.Saved(w.now, errors.New("no space left"))
+					h.advance()
+				})
+			}
+		}
+		writer.node.Trim(writer.stream("erased"), writer.node.Heads("erased")[0].End)
+		w.run(10 * time.Second)
+		for _, h := range w.hosts[:full] {
+			if has := bytes.Contains(bytes.Join(h.disk, nil), []byte(erased)); has != (full > 1) || !h.onDisk("kept") {
+				t.Errorf("of %d full disks, one has the erased record: %t, and the other: %t", full, has, h.onDisk("kept"))
+			}
 		}
 	}
 }

@@ -85,6 +85,8 @@ type Config struct {
 	SaveEvery time.Duration
 	// Scrub replaces the log soon after a trim, so that the disk forgets too.
 	Scrub bool
+	// Discard, if set, is disklog.Log's. It is called when a Scrub has failed, and two others have all that the log holds.
+	Discard func(failure error) bool
 	// Trickle fetches from other regions at about 200 kbps a trunk, but for a Hurry. Turn it on where much is
 	// written in bursts and seldom read. See journal/control-on-a-trunk.md.
 	Trickle bool
