@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/trouble"
 	"trunkline/internal/ops/visits"
@@ -150,4 +151,28 @@ func TestAReportLacksNoStoppedRelaysRecordsUnawares(t *testing.T) {
 			t.Errorf("the records count as whole: %v", err)
 		}
 	})
+}
+
+// expectWrittenLately checks how much of their stay a crash would take from so many people.
+func expectWrittenLately(t *testing.T, people int) {
+	runLone(t, func(l *lone) {
+		for range people {
+			defer l.arrive(1, 0).Closed("", true)
+		}
+		time.Sleep(heartbeat - time.Second)
+		contents, err := l.Read(l.t.Context(), "m", nil)
+		if err != nil {
+			l.t.Fatal(err)
+		}
+		records := contents.Streams[0].Records
+		if age := time.Since(dateOf(records[len(records)-1])); age > WriteEvery {
+			l.t.Errorf("a crash would lose %v", age)
+		}
+	})
+}
+
+func TestACrashLosesOnlyTheLastSweepOfACrowdsStay(t *testing.T) { expectWrittenLately(t, crowd) }
+
+func TestACrashLosesOnlyTheLastSweepOfOnePersonsStay(t *testing.T) {
+	known.Bug(t, "bug-what-a-report-miscounts", "a crash would lose", func(t *testing.T) { expectWrittenLately(t, 1) })
 }

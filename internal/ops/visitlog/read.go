@@ -39,12 +39,15 @@ type Contents struct {
 	Short, Full bool
 	// Rewriting says that a relay has yet to write its open connections anew, after an erasure.
 	Rewriting bool
+	// Cutoff is the date up to which records have been erased, or have expired.
+	Cutoff time.Time
 }
 
 // Read fetches a meeting's records, up to the marks of the relays that run.
 func (l *Log) Read(ctx context.Context, meeting string, marks map[cluster.RelayID]Mark) (contents Contents, err error) {
 	err = l.fetch(ctx, meeting, marks, func() {
 		topic, cutoff := visitsOf+meeting, l.cutoff(meeting)
+		contents.Cutoff = cutoff
 		contents.Short, contents.Full = !l.hasAll(meeting, marks) || l.streams.Partial(topic), l.streams.Fullness(topic) >= 1
 		for _, mark := range marks {
 			contents.Full = contents.Full || mark.Stuck

@@ -16,8 +16,8 @@ import (
 const (
 	// A meeting's two topics are its name after these.
 	visitsOf, erasuresOf = "v", "e"
-	// heartbeat is the longest that a relay with open connections writes nothing.
-	heartbeat = 30 * time.Second
+	// heartbeat is the longest that a relay with open connections writes nothing. With a crowd of them it writes at every sweep.
+	heartbeat, crowd = 30 * time.Second, 10
 	// batchSize entries fit a record, with the longest names and every cause.
 	batchSize = 32
 	// closingSpan is how far apart the closings of one batch may be. A request to erase takes longer.
@@ -114,7 +114,7 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed, l.last)
 	})
 	for meeting, w := range l.writers {
-		due := len(w.open) > 0 && (l.last || l.stood > 0 || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
+		due := len(w.open) >= crowd || len(w.open) > 0 && (l.last || l.stood > 0 || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
 		if due || len(w.entries)+len(w.trouble.Causes) > 0 || w.stuck {
 			w.writtenAt = now
 			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Span: now.Sub(l.sweptAt), Stood: l.stood, Trouble: w.trouble, Last: l.last})

@@ -60,9 +60,9 @@ type history struct {
 	unreadable       int
 }
 
-func fold(streams []visitlog.Stream) *history {
+func fold(contents visitlog.Contents) *history {
 	h, sessions := new(history), map[uint64]*visit{}
-	for _, s := range streams {
+	for _, s := range contents.Streams {
 		for _, c := range h.foldStream(s) {
 			if sessions[c.Session] == nil {
 				sessions[c.Session] = new(visit)
@@ -73,6 +73,7 @@ func fold(streams []visitlog.Stream) *history {
 	}
 	for _, v := range h.visits {
 		v.settle()
+		v.headless = v.headless && v.connections[0].From.After(contents.Cutoff) // or that record was meant to go
 	}
 	slices.SortFunc(h.visits, func(a, b *visit) int {
 		return cmp.Or(a.From.Compare(b.From), cmp.Compare(a.connections[0].Session, b.connections[0].Session))

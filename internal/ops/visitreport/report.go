@@ -79,7 +79,7 @@ type Input struct {
 
 // Make returns nil if there is no visit.
 func Make(in Input) *Report {
-	h := fold(in.Streams)
+	h := fold(in.Contents)
 	if len(h.visits) == 0 {
 		return nil
 	}

@@ -127,3 +127,15 @@ func TestEveryKnownLackIsStated(t *testing.T) {
 		}
 	}
 }
+
+func TestAVisitLacksNothingForAConnectionThatWasErased(t *testing.T) {
+	moved := stay(1, "ada", 100, 300)
+	moved.Arrival.Incarnation, moved.Arrival.Joined = 2, at(0)
+	for cutoff, want := range map[int]bool{50: true, 200: false} {
+		in := of(written("east", 300, moved))
+		in.Cutoff = at(cutoff)
+		if r := Make(in); r.People[0].Incomplete != want || (len(r.Lacks) > 0) != want {
+			t.Errorf("after an erasure at %d s, the report lacks %v", cutoff, r.Lacks)
+		}
+	}
+}

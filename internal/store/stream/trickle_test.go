@@ -3,6 +3,8 @@ package stream
 import (
 	"testing"
 	"time"
+
+	"trunkline/internal/lab/known"
 )
 
 // backlog has one of two regions write a megabyte at once. It returns the first replica of each.
@@ -48,4 +50,13 @@ func TestWhoeverWaitsForABacklogGetsItAtOnce(t *testing.T) {
 			t.Errorf("%s waited %v", name, took)
 		}
 	}
+}
+
+func TestABurstOutlastsTheDisksOfItsRegion(t *testing.T) {
+	known.Bug(t, "bug-what-a-report-miscounts", "has crossed", func(t *testing.T) {
+		w, near, far := backlog()
+		if w.run(5 * time.Second); far.node.Size() < near.node.Size() {
+			t.Errorf("only %d of %d has crossed", far.node.Size(), near.node.Size())
+		}
+	})
 }
