@@ -37,13 +37,13 @@ type truth struct {
 type agreement struct {
 	*judge
 	truths     [][]truth // by meeting and item
-	unpromised mono.Time
-	// broken has the authors of posts that need not have survived. Their later ones may wait for those.
-	broken map[int]bool
+	unpromised unpromised
+	// broken has when each author first sent a post that need not have survived. Their later ones may wait for that.
+	broken map[int]mono.Time
 }
 
 func (j *judge) messageFigures() MessageFigures {
-	records, a := &j.records.Messages, &agreement{judge: j, unpromised: j.unpromised(), broken: map[int]bool{}}
+	records, a := &j.records.Messages, &agreement{judge: j, unpromised: j.unpromised(), broken: map[int]mono.Time{}}
 	for _, meeting := range j.cast.Meetings {
 		a.truths = append(a.truths, make([]truth, len(meeting.Items)))
 	}
@@ -91,12 +91,15 @@ func (a *agreement) learnDeeds() (refused int64) {
 		}
 		switch {
 		case deed.Type == protocol.Post:
-			t.post, a.broken[deed.Attendee] = deed, a.broken[deed.Attendee] || deed.Acked != 0 && deed.Acked <= a.unpromised
+			t.post = deed
+			if deed.Acked != 0 && !a.unpromised.owes(deed) {
+				a.broken[deed.Attendee] = cmp.Or(a.broken[deed.Attendee], deed.Sent)
+			}
 		case deed.Type == protocol.SetState:
 			t.closing = deed
 		case !deed.Void:
 			note(false, &t.sent[deed.Choice-1], deed.Sent)
-			if deed.Acked > a.unpromised {
+			if a.unpromised.owes(deed) {
 				note(true, &t.acked[deed.Choice-1], deed.Acked)
 			}
 		}
@@ -132,14 +135,15 @@ func (a *agreement) learnPlaces() {
 func (a *agreement) flawOf(board *Board) string {
 	holder, settled := &a.cast.Attendees[board.Holders[0]], board.At.Add(-AgreeWithin)
 	m, totals := &a.cast.Meetings[holder.Meeting], board.Totals
-	owed := func(deed *Deed) bool { return deed != nil && deed.Acked > a.unpromised && deed.Acked <= settled }
+	owed := func(deed *Deed) bool { return deed != nil && a.unpromised.owes(deed) && deed.Acked <= settled }
 	for i := range m.Items {
 		item, t := &m.Items[i], &a.truths[holder.Meeting][i]
 		own := totals[:choicesOf(item)]
 		totals = totals[len(own):]
 		if !board.Held.has(i) {
 			listed := item.Kind != protocol.Caption && (item.Kind != protocol.Chat || t.place.ID == 0 || t.place.Compare(board.Earlier) >= 0)
-			if listed && owed(t.post) && maySee(holder, item) && !a.broken[item.Author] {
+			due := owed(t.post) && t.post.Sent < cmp.Or(a.broken[item.Author], mono.Never)
+			if listed && maySee(holder, item) && (due || a.othersHave(board, i)) {
 				return fmt.Sprintf("it lacks %s, which was acknowledged at %s", describeItem(a.cast, m, i), a.timeline.Stamp(t.post.Acked))
 			}
 			continue
@@ -156,6 +160,17 @@ func (a *agreement) flawOf(board *Board) string {
 		}
 	}
 	return ""
+}
+
+// othersHave reports whether another board of the same instant has an item that was acknowledged AgreeWithin before.
+func (a *agreement) othersHave(board *Board, item int) bool {
+	meeting := a.cast.Attendees[board.Holders[0]].Meeting
+	if post := a.truths[meeting][item].post; post == nil || post.Acked == 0 || post.Acked > board.At.Add(-AgreeWithin) {
+		return false
+	}
+	return slices.ContainsFunc(a.records.Messages.Boards, func(other *Board) bool {
+		return other.At == board.At && a.cast.Attendees[other.Holders[0]].Meeting == meeting && other.Held.has(item)
+	})
 }
 
 func choicesOf(item *cast.Item) int {

@@ -90,7 +90,7 @@ func TestTheCrashOfABoxExcusesNoLostMessage(t *testing.T) {
 	})
 	r.strike(0)
 	r.strike(1)
-	if r.collector.unpromised() != 0 {
+	if r.collector.unpromised() != nil {
 		t.Error("it counts as a second lost disk")
 	}
 }

@@ -155,9 +155,16 @@ func (b *Collector) leaves(event audit.Event) bool {
 	return event.Kind == scenario.Drain && slices.ContainsFunc(b.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay && r.Added })
 }
 
-// unpromised is the last instant at which a second disk went while another was gone or just back, or a cluster lost its only one.
-// What was acknowledged before need not survive.
-func (b *Collector) unpromised() (until mono.Time) {
+// unpromised has the times whose acknowledgements need not survive.
+type unpromised audit.Spans
+
+func (u unpromised) owes(deed *Deed) bool {
+	return deed.Acked != 0 && !slices.ContainsFunc(u, func(s audit.Span) bool { return s.From <= deed.Acked && deed.Acked <= s.To })
+}
+
+// unpromised has a span for each second disk that went while another was gone or just back, and for a cluster's only one.
+// If some region has kept a replica, it has only what may not have spread there.
+func (b *Collector) unpromised() (spans unpromised) {
 	var losses []audit.Event
 	for _, event := range b.timeline.Events {
 		stated := event.Stated(b.cast.Scenario)
@@ -170,10 +177,43 @@ func (b *Collector) unpromised() (until mono.Time) {
 		together := func(other audit.Event) bool {
 			return event.Start < max(other.Start, other.End).Add(AgreeWithin) || other.End == 0 && len(b.cast.Relays) <= len(losses)+1
 		}
-		if len(b.cast.Relays) == 1 || slices.ContainsFunc(losses, together) {
-			until = event.Start.Add(time.Second) // an ack may be on its way
-		}
+		first := slices.IndexFunc(losses, together)
 		losses = append(losses, event)
+		if first < 0 && len(b.cast.Relays) > 1 {
+			continue
+		}
+		span := audit.Span{To: event.Start.Add(time.Second)} // an ack may be on its way
+		if b.replicaOutlasts(losses) {
+			span.From = b.spreadBefore(losses[first].Start)
+		}
+		spans = append(spans, span)
 	}
-	return until
+	return spans
+}
+
+// replicaOutlasts reports whether a region has lost fewer disks than it has replicas.
+func (b *Collector) replicaOutlasts(losses []audit.Event) bool {
+	const replicas = 3
+	lost := make([]int, len(b.cast.Scenario.Regions))
+	for _, relay := range b.cast.Relays {
+		if slices.ContainsFunc(losses, func(e audit.Event) bool { return e.Relay == relay.Name }) {
+			lost[relay.Region]++
+		}
+	}
+	for i, region := range b.cast.Scenario.Regions {
+		if lost[i] < min(replicas, region.Relays) {
+			return true
+		}
+	}
+	return false
+}
+
+// spreadBefore is the time up to which all that was acknowledged had reached every relay before an instant, or zero.
+func (b *Collector) spreadBefore(instant mono.Time) (upTo mono.Time) {
+	for _, event := range b.timeline.Events {
+		if event.Start <= instant && b.mustAgree(event.Start-1) {
+			upTo = max(upTo, event.Start.Add(-AgreeWithin))
+		}
+	}
+	return upTo
 }

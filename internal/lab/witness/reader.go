@@ -237,7 +237,7 @@ func (r *Reader) Check(at mono.Time) {
 	}
 	unpromised := b.unpromised()
 	for _, vote := range r.votes {
-		if got := r.mine[r.ID(vote.Item)]; vote.Acked > unpromised && vote.Acked <= settled && got != vote.Choice {
+		if got := r.mine[r.ID(vote.Item)]; unpromised.owes(vote) && vote.Acked <= settled && got != vote.Choice {
 			r.violate(at, "its choice %d on %s was acknowledged, and is now %d", vote.Choice, describeItem(b.cast, r.meeting, vote.Item), got)
 			break
 		}
