@@ -11,19 +11,13 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
-	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 
 // A client that does not read answers no ping, like one that has given up.
 func TestAWokenRelayTakesNoPostOfAClientThatHasGivenUp(t *testing.T) {
 	cluster, pause, wake := wakeable(t)
-	identity, err := rtc.NewIdentity()
-	must(t, err)
-	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
-	must(t, err)
-	old := cluster.Dial(victim)
-	old.Must(protocol.Message{Type: protocol.Join, Token: cluster.Token("ada", token.Audience), Offer: offer.SDP, Interaction: protocol.Interaction{Follows: true}})
+	old := joinVictim(t, cluster, cluster.Token("ada", token.Audience), true)
 
 	pause()
 	time.Sleep(time.Second)

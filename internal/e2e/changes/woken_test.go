@@ -21,12 +21,8 @@ import (
 // This host's hang-up never arrives.
 func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest(t *testing.T) {
 	cluster, pause, wake := wakeable(t)
-	identity, err := rtc.NewIdentity()
-	must(t, err)
-	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
-	must(t, err)
-	old, entry := cluster.Dial(victim), cluster.Token("host", token.Host)
-	old.Must(protocol.Message{Type: protocol.Join, Token: entry, Offer: offer.SDP})
+	entry := cluster.Token("host", token.Host)
+	old := joinVictim(t, cluster, entry, false)
 
 	pause()
 	time.Sleep(time.Second)
@@ -48,6 +44,16 @@ func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest(t *testing.T) {
 			t.Errorf("%s answers the heckler with %s %q", name, reply.Type, reply.Reason)
 		}
 	}
+}
+
+func joinVictim(t *testing.T, cluster *relaytest.Cluster, entry string, follows bool) *relaytest.Signal {
+	identity, err := rtc.NewIdentity()
+	must(t, err)
+	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
+	must(t, err)
+	old := cluster.Dial(victim)
+	old.Must(protocol.Message{Type: protocol.Join, Token: entry, Offer: offer.SDP, Interaction: protocol.Interaction{Follows: follows}})
+	return old
 }
 
 // wakeable starts three relays, of which the victim can be paused.
