@@ -103,14 +103,43 @@ func (n *Node) SteadyDate(now mono.Time) Date {
 	return min(low, n.table.proven.dateAt(now))
 }
 
+// proving is what the disk keeps of that, since a cluster may never run for provingSpan on end.
+type proving struct {
+	leap   Date // the first date that was seen of one that has yet to stand, or zero
+	proven Date // to a day, or zero unless it is ahead of the believed one
+}
+
 // prove follows a date that is not ahead of running time, or has been for provingSpan.
 func (n *Node) prove(now mono.Time, date Date) {
-	if n.table.proven.date == 0 {
-		n.table.proven = clock{n.believed(now), now}
+	proven, p := &n.table.proven, n.disk.proving
+	if proven.date == 0 {
+		*proven, n.earlierLeap = clock{max(n.believed(now), goOn(p.proven, date)), now}, p.leap
 	}
-	if date <= n.table.proven.dateAt(now)+clockSlack || now.Sub(n.table.proven.at) > provingSpan {
-		n.table.proven = clock{date, now}
+	switch {
+	case date <= proven.dateAt(now)+clockSlack || now.Sub(proven.at) > provingSpan:
+		*proven, p.leap = clock{date, now}, 0
+	case p.leap == 0 || date+clockSlack < p.leap:
+		p.leap = date
+	case p.leap == n.earlierLeap && date >= p.leap+Date(provingSpan.Milliseconds()):
+		*proven, p.leap = clock{goOn(p.leap, date), now}, 0
 	}
+	if proven.date <= n.believed(now)+day {
+		p.proven = 0
+	} else if max(proven.date, p.proven)-min(proven.date, p.proven) > day {
+		p.proven = proven.date
+	}
+	if p != n.disk.proving {
+		n.disk.proving = p
+		n.rewrite()
+	}
+}
+
+// goOn is the date after a stop, unless that is a leap from the one before it.
+func goOn(before, date Date) Date {
+	if before == 0 || leaps(before, date) {
+		return before
+	}
+	return date
 }
 
 // believed is zero until the relay has a date to go by.

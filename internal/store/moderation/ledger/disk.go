@@ -34,6 +34,7 @@ type disk struct {
 	room         int // bytes that may be appended; with none, the next commit is a snapshot
 	retryAt      mono.Time
 	date         Date // that was believed at the last snapshot, or zero
+	proving      proving
 }
 
 func (d *disk) owe(r receipt) {
@@ -68,6 +69,17 @@ func appendProvenAt(w pack.Writer, date Date) pack.Writer {
 	return (&Ruling{Question: Question{Participant: "0", Topic: Ended}, Yes: true, At: date}).append(w)
 }
 
+// The participants of the statements of a proving. They come before appendProvenAt, for the same reason.
+const statesLeap, statesProven = "00", "000"
+
+func (p proving) append(w pack.Writer) pack.Writer {
+	if p == (proving{}) {
+		return w
+	}
+	w = (&Ruling{Question: Question{Participant: statesLeap, Topic: Ended}, At: p.leap}).append(w)
+	return (&Ruling{Question: Question{Participant: statesProven, Topic: Ended}, At: p.proven}).append(w)
+}
+
 func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 	r := pack.NewReader(data)
 	for r.More() {
@@ -75,6 +87,10 @@ func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 		switch {
 		case ruling.Topic != Ended || ruling.Participant == "":
 			rulings = append(rulings, ruling)
+		case ruling.Meeting == "" && ruling.Participant == statesLeap:
+			n.disk.proving.leap = ruling.At
+		case ruling.Meeting == "" && ruling.Participant == statesProven:
+			n.disk.proving.proven = ruling.At
 		case ruling.Meeting == "" && ruling.Yes:
 			n.provenAt = ruling.At
 		case ruling.Meeting == "":
@@ -92,10 +108,11 @@ func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 
 func (d *disk) idle() bool { return !d.busy && len(d.unsaved)+len(d.owed) == 0 }
 
-// rewrite has a snapshot written, even an empty one.
+// rewrite has a snapshot written, even an empty one, and even if one is on its way.
 func (n *Node) rewrite() {
-	n.disk.room = 0
-	n.disk.owe(receipt{to: n.config.Self})
+	own := receipt{to: n.config.Self}
+	n.disk.room, n.disk.saving = 0, slices.DeleteFunc(n.disk.saving, func(r receipt) bool { return r == own })
+	n.disk.owe(own)
 }
 
 // commit leaves a log that is Lost or Blank as it is until the relay has caught up, so that a restart finds the same Past.
@@ -111,7 +128,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
 		d.date = n.believed(now)
-		commit.Data = appendPartitions(appendProvenAt(nil, n.provenAt), n.word().of, d.date)
+		commit.Data = appendPartitions(appendProvenAt(d.proving.append(nil), n.provenAt), n.word().of, d.date)
 		for _, l := range n.table.lines {
 			if n.held.has(l.partition) || n.leaving {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)

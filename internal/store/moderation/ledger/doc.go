@@ -20,7 +20,7 @@
 // whole cluster was off for that long, removals and endings go by running time until a relay has run for 90 days. One
 // that is made meanwhile can last longer by the leap. After a leap of over 90 days all rulings go by running time. A ruling
 // whose time is over stays on disk for another week of running, and comes back if the clocks do.
-// Mutes, and what other stores delete by age, follow a leap only once it has stood for a day of running.
+// Mutes, and what other stores delete by age, follow a leap only once it has stood for a day.
 //
 // # Endings
 //

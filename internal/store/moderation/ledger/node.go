@@ -73,7 +73,8 @@ type Node struct {
 	clocks  clocks
 	steady  clock // the last date that was believed
 	// provenAt is a week after the date that a first start took on trust. Until then an earlier one can replace it.
-	provenAt Date
+	provenAt    Date
+	earlierLeap Date // that an earlier process saw
 
 	gossipAt mono.Time
 	topicsOf map[cluster.RelayID]Topic // as in each relay's last message
