@@ -72,3 +72,27 @@ func TestThePictureOfAVoiceThatIsHeardNeverJumpsBack(t *testing.T) {
 		t.Errorf("it plays %v", playing)
 	}
 }
+
+func TestAReportInTheMiddleOfABurstDelaysNoLaterSound(t *testing.T) {
+	p := newParty(t, 2, 1)
+	who := p.people[0]
+	who.reportEncoding(0)
+	p.talk(time.Second)
+	who.reportEncoding(0)
+	who.began = who.began.Add(-3 * time.Second) // its sound catches up after a stall
+	p.talk(time.Second)
+	who.reportEncoding(0)
+	p.talk(time.Second)
+	passed := 0
+	p.onSound = func(packet *media.Packet) {
+		if sound, _ := media.ParseSound(packet.Payload); sound.Level == usual {
+			passed++
+			if waited := p.now.Sub(mono.Time(binary.BigEndian.Uint64(sound.Opus))); waited > 15*time.Millisecond {
+				t.Fatalf("a packet waited %v", waited)
+			}
+		}
+	}
+	if p.talk(time.Second, usual); passed == 0 {
+		t.Error("no sound passed")
+	}
+}

@@ -231,7 +231,7 @@ func (u *uplink) ingest(now mono.Time, packet *rtp.Packet, format media.Codec, r
 	if !resent {
 		u.reception.Record(number, packet.Timestamp, codec.ClockRate(format), now)
 		if payload != nil {
-			u.transit.note(now, u.clock, packet.Timestamp, int64(codec.ClockRate(format)))
+			u.transit.note(now, u.reception.SenderReportAt(), u.clock, packet.Timestamp, int64(codec.ClockRate(format)))
 		}
 	}
 	if t.microphone != nil {

@@ -27,12 +27,15 @@ type transit struct {
 	at    mono.Time // zero while it is unknown
 }
 
-func (t *transit) note(now mono.Time, clock senderClock, timestamp uint32, rate int64) {
+func (t *transit) note(now, reportAt mono.Time, clock senderClock, timestamp uint32, rate int64) {
 	if clock.ntp == 0 {
 		return
 	}
 	reported := time.Duration(clock.ntp>>32)*time.Second + time.Duration(clock.ntp&(1<<32-1))*time.Second>>32
 	sample := time.Duration(now) - reported - time.Duration(int32(timestamp-clock.timestamp))*time.Second/time.Duration(rate)
+	if t.at != 0 && reportAt != 0 { // a packet that seems quicker than its report is of a burst, which the report did not foresee
+		sample = max(sample, min(t.least, time.Duration(reportAt)-reported))
+	}
 	if t.at != 0 {
 		sample = min(sample, t.least+now.Sub(t.at)/transitCreep)
 	}

@@ -45,6 +45,9 @@ func (r *Reception) SenderReport(ntp uint64, at mono.Time) {
 	r.senderReport, r.senderReportAt = uint32(ntp>>16), at
 }
 
+// SenderReportAt is when the last sender report came, or zero.
+func (r *Reception) SenderReportAt() mono.Time { return r.senderReportAt }
+
 // Pending reports whether a packet has come since the last report.
 func (r *Reception) Pending() bool { return r.received != r.receivedBefore }
 
