@@ -16,4 +16,6 @@ A resume that its client had given up did the same, and has the live one's incar
 
 **Cost.** One more bit for each session that is saved again in an outage.
 
-**Tests.** `TestAConnectionThatWasLeftBeyondACutRetiresNoLaterView` and `TestAResumeThatWasGivenUpBeyondACutRetiresNoLaterView` failed before. `TestTheLatestOfTwoRetirementsHolds` checks that no more is spared.
+**Tests.** `TestAConnectionThatWasLeftBeyondACutRetiresNoLaterView` and `TestAResumeThatWasGivenUpBeyondACutRetiresNoLaterView` failed before.
+
+**Since then** [no session is saved away from its cell](bug-an-earlier-token-beyond-a-cut.md). Only a move from relays that have left sets these bits.

@@ -14,3 +14,5 @@ Bits are gathered before they are passed on, and acknowledgements did not wait f
 **Cost.** One more round trip and sync within the new cell, once for each session that moves in an outage.
 
 **Test.** `TestARetirementOutlastsTheDiskOfItsRelay`. It passed without the fix until other sessions kept the relay's news waiting.
+
+**Since then** [no session is saved away from its cell](bug-an-earlier-token-beyond-a-cut.md), so this wait and its test are deleted.

@@ -1,17 +1,32 @@
-# Beyond a cut, an earlier resume token can find an older view
+# Beyond a cut, an earlier resume token found an older view
 
-**Open.** It is the price of [saving sessions through an outage](zones-and-stand-ins.md). `TestAnEarlierTokenGivesNoOlderViewBeyondACut` shows it.
+**Found by.** A reader of the change that [saved sessions through an outage](zones-and-stand-ins.md). The release before that had refused instead.
 
-**Shows.** A client's cell is cut off for over 5 s. Its session is saved again on the client's side, and it gets a new token and then an `ack` for a new view.
-While the cut lasts, it resumes on the cell's side with the token from before, and states no `saved`. It gets the view from before the cut.
+**Showed.** A client's cell was cut off for over 5 s. Its session was saved again on the client's side, and a new view had an `ack`.
+On the cell's side, the token from before then gave the view from before the cut. Likewise, a client that had left on one side could restate its session on the other.
 
-The protocol asks for the latest token, and both of our clients also state `saved`. Either is enough. Once the cut has healed, the earlier token finds nothing.
+**Cause.** Each side took the other's silence for its death, so one session had two records.
 
-Likewise, a client that leaves on one side can restate its session on the other, and has acknowledgements until the cut heals. `TestASessionThatLeftIsNotSavedAgainBeyondACut` shows that.
+**Fix.** A holder does without a relay only once that has left the cluster. So *saving*, below, is withdrawn: media goes on, and changes are refused until the cell is back or removed.
+The timer, the move from an absent cell, and the wait for its retired bit are deleted.
 
-## Why no relay can know
+A new seeded test tries every token in long cuts, and found two more ways to two records:
 
-Three things are promised.
+| Seeds | Fault | Fix |
+|---|---|---|
+| 4 of 400 | A session left a stand-in of two with its tombstone on one. The other, beyond a cut, answered a resume alone. | A move from a pair waits for both. |
+| 5 of 3,000 | A resume followed the way to a copy that only a minority had. The rest still served the former record. | It first writes the way to the members, within its claim. Earlier releases store that too. |
+
+All 3,000 then passed.
+
+**Tests.** `TestNoTokenGivesAnOlderViewBeyondACut`, `TestASessionThatLeftIsNotSavedAgainBeyondACut` and `TestNoTokenIsAnsweredWronglyInLongCuts` failed before.
+
+**Cost.** While most of a cell is down, its sessions get `no_quorum`. So does one that begins there in the second before its relay has seen the outage.
+At a twentieth of the audience, the simulator refuses 117 changes in `zone-silent` and 8 in `large-region-silent`, where it refused none. It refuses no join, ends no session, and breaks none of the lab's promises.
+
+## Why saving had to go
+
+Three things were promised.
 
 - **Saving.** When any one region goes silent, the largest too, its clients' changes are saved again within 10 s, and no session ends.
 - **Resuming.** A token alone finds its last view while its cell is whole. lab.md excuses a refusal only for "the sessions that the outage touched".
@@ -38,12 +53,6 @@ So a relay can be right for a client that breaks *order* only by refusing one th
 | Refuse a resume with no `saved` while two relays have been absent for 5 s | While any region is silent, every such client anywhere is refused, though its cell is whole. An open connection proves nothing, since a client may hold two. |
 | Let tokens run out after a few seconds of an outage, and have the far side wait that long | The first run's client is still refused. It also orders by clocks, and needs a new token for each client every few seconds. |
 | Save again only for clients that state `saved` | Every client written to the first protocol goes unsaved in an outage, to protect those that break it. |
+| Let the half of a cell of four that has its first member go on | Its tombstone is then on two disks. If one is emptied while the other is cut off, three members serve the old view. |
 
-## What was tried
-
-We built the first of those: `gone`, in `store/quorum/outage.go`, gave up no relay that is only absent. No session was then saved on both sides, and one that had left did not go on.
-The simulator's tests of splits, zones and lost regions broke none of lab.md's promises. But `TestALargeOutageRefusesNobodyAndSavesEveryChange` had 117 changes refused with a silent zone, and 8 with a silent region, where it allows none.
-So it was left out: clients that keep the protocol would pay for those that break it.
-
-To take it, withdraw the 10 s of P23 and the saving of P81 in `tools/recorder/promises.md`, with their judges, that test, and the session tests that save beyond a cut.
-Retired bits would stay, for relays that leave and for earlier releases. [A leave that all its hearers have lost](bug-a-session-that-goes-on-alone-forks.md) would still need P80 withdrawn too.
+The first was taken. Each that lets one side go on makes the other refuse sessions whose cell is whole, which is a wider refusal than the doubt.

@@ -30,6 +30,8 @@ And a refilled log took a relay that was down as a source on the word of others,
 
 ## Sessions whose cell is out of reach
 
+**Overturned:** this [gave wrong answers](bug-an-earlier-token-beyond-a-cut.md), and sessions wait for their cell again.
+
 A holder already went on alone when its cell had left the file. A relay that has been absent for 5 s now counts the same, so there is no new kind of move.
 The holder must have been able to save for 3 s, or a relay whose own cut heals would give up the far regions, which it reaches last.
 

@@ -7,7 +7,8 @@ type session struct {
 	*Person
 	acked           uint64 // the highest view
 	joined, leaving bool
-	cell            int // the region where it began
+	cell            int  // the region where it began
+	standsIn        bool // that region's cell was out then
 	views           map[uint64]string
 }
 
@@ -27,7 +28,7 @@ func (c *checker) checkRequests(p *Person) {
 	for _, l := range p.Log {
 		key := [2]uint64{uint64(l.Conn), l.M.ID}
 		if l.Out {
-			requests[key] = s.sent(l)
+			requests[key] = c.sent(s, l)
 			continue
 		}
 		if l.M.Type == "closed" || l.M.Type == "refused" {
@@ -56,9 +57,10 @@ func (c *checker) checkRequests(p *Person) {
 	}
 }
 
-func (s *session) sent(l Logged) *request {
+func (c *checker) sent(s *session, l Logged) *request {
 	if l.M.Type == "join" && l.M.Resume == "" {
 		s.acked, s.joined, s.cell = 0, false, regionOf(s.Conns[l.Conn].Relay)
+		s.standsIn = c.cellOut(s.cell, s.Conns[l.Conn].Relay, l.At-limit, l.At)
 	}
 	s.leaving = s.leaving || l.M.Type == "leave"
 	if l.M.View != nil {
@@ -81,13 +83,14 @@ func (c *checker) judgeNoQuorum(s *session, r *request, l Logged) {
 		return // half of a pair saves no change, and this join has one
 	}
 	relay := s.Conns[l.Conn].Relay
-	if !slices.ContainsFunc(c.cells(s, r.At, l.At), func(region int) bool { return c.cellOut(region, relay, r.At-limit, l.At) }) {
+	if !slices.ContainsFunc(c.cells(s, l.At), func(region int) bool { return c.cellOut(region, relay, r.At-limit, l.At) }) {
 		c.violate("acks_survive", l.At, "%s: a needless no_quorum on %s for a %s of %s, whose cell in %s was in reach", s.Person, relayName(relay), r.M.Type, stamp(r.At), regionName(s.cell))
 	}
 }
 
-// cells are the regions where a session may be saved: where it began or was copied, or where it was when most of such a cell came back without their disks.
-func (c *checker) cells(s *session, asked, at T) []int {
+// cells are the regions where a session may be saved: where it began, or where it was when most of such a cell came back without their disks.
+// One that began on a stand-in follows its client.
+func (c *checker) cells(s *session, at T) []int {
 	regions := []int{s.cell}
 	for _, f := range c.Faults {
 		lost := 0
@@ -100,30 +103,12 @@ func (c *checker) cells(s *session, asked, at T) []int {
 			}
 		}
 	}
-	regions[0] = c.copiedTo(s, asked)
-	return regions
-}
-
-// copiedTo is where a session began, until a relay gives it a new token 5 s into an outage of that cell. The copy then follows its client.
-func (c *checker) copiedTo(s *session, at T) int {
-	region, copied := s.cell, false
-	for i, l := range s.Log {
-		if l.M.Type != "resume_token" || l.At >= at || refusedNext(s.Log[i:]) {
-			continue
-		}
-		relay, since := s.Conns[l.Conn].Relay, l.At-5*second
-		outage := c.cellOut(s.cell, relay, since, since) && c.cellOut(s.cell, relay, l.At-limit, l.At)
-		if (copied || outage) && !c.cellOut(regionOf(relay), relay, l.At, l.At) {
-			region, copied = regionOf(relay), true
+	for _, k := range s.Conns {
+		if s.standsIn && k.From <= at {
+			regions = append(regions, regionOf(k.Relay))
 		}
 	}
-	return region
-}
-
-// refusedNext reports whether a connection's next reply is no_quorum. Its new token was then not that of a copy.
-func refusedNext(log []Logged) bool {
-	i := slices.IndexFunc(log, func(l Logged) bool { return l.M.Type == "ack" || l.M.Type == "refused" })
-	return i >= 0 && log[i].Conn == log[0].Conn && log[i].M.Reason == "no_quorum"
+	return regions
 }
 
 func (c *checker) judgeAck(s *session, r *request, l Logged) {

@@ -1,24 +1,32 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"trunkline/internal/lab/scenario"
 )
 
-func TestALargeOutageRefusesNobodyAndSavesEveryChange(t *testing.T) {
+// Changes wait for their cell, so all are saved in time only if the outage ends.
+func TestALargeOutageRefusesNobodyAndSavesEveryChangeAtItsEnd(t *testing.T) {
 	for _, name := range []string{"zone-silent", "large-region-silent"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load("../../../scenarios/outages/" + name + ".yaml")
-			if err != nil {
-				t.Fatal(err)
-			}
-			s.ScaleAudience(0.05)
-			result := run(s)
-			if c := result.Clients; result.Failure() != "" || c.Refused+c.ChangesRefused+c.SessionsEnded > 0 {
-				t.Errorf("%d joins and %d changes were refused, and %d sessions ended. %s", c.Refused, c.ChangesRefused, c.SessionsEnded, result.Failure())
-			}
-		})
+		for _, lasts := range []time.Duration{0, 7 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", lasts), func(t *testing.T) {
+				t.Parallel()
+				s, err := scenario.Load("../../../scenarios/outages/" + name + ".yaml")
+				if err != nil {
+					t.Fatal(err)
+				}
+				s.ScaleAudience(0.05)
+				for i := range s.Events {
+					s.Events[i].Lasts = lasts
+				}
+				result := run(s)
+				if c := result.Clients; result.Failure() != "" || c.Refused+c.SessionsEnded > 0 || lasts > 0 && c.ChangesRefused > 0 {
+					t.Errorf("%d joins and %d changes were refused, and %d sessions ended. %s", c.Refused, c.ChangesRefused, c.SessionsEnded, result.Failure())
+				}
+			})
+		}
 	}
 }

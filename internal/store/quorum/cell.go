@@ -91,6 +91,14 @@ func (c *Cell) outlastsAZone(layout *cluster.Layout) bool {
 
 func (c *Cell) majority() int { return int(c.size)/2 + 1 }
 
+// readers is how few members can answer a resume. See readAlone.
+func (c *Cell) readers() int {
+	if c.size == 2 {
+		return 1
+	}
+	return c.majority()
+}
+
 // Witnesses is how many members it takes to include one of every majority.
 func (c *Cell) Witnesses() int { return int(c.size) - c.majority() + 1 }
 

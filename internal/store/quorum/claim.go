@@ -66,6 +66,8 @@ type claim struct {
 	heard     uint8          // a bit for each member that has told what it holds
 	unsure    uint8          // and for each whose word did not count yet, when it last did
 	able      uint8          // and for each whose word then counted, or was about to
+	closed    uint8          // and for each that has shown a tombstone
+	paves     bool           // see pave
 	promises  [MaxCell]entry // what each member held, by its latest answer that counted
 	ages      [MaxCell]age   // and its age then
 	postponed bool           // it waits for its client: see judge
@@ -110,7 +112,7 @@ func (pr *proposer) adopt(now mono.Time, h *Holder) {
 	switch {
 	case pr.awaitsLastCopies(now, h):
 		return
-	case pr.led(h):
+	case h.led():
 		pr.follow(now, h)
 		return
 	case c.best.void():

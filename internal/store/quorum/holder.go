@@ -67,7 +67,6 @@ type Holder struct {
 
 	// In a move, these link the two holders until the former record is out of the way. See Forward.
 	former, successor *Holder
-	heir              *Holder // the successor, after that: a retired record gets its tombstone only while that one lives
 	moved             func()
 	harmless          uint8  // a bit for each member that has the tombstone, or whose word does not count
 	endedAt           ticket // requests from then on carry the tombstone

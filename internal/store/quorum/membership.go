@@ -49,13 +49,13 @@ func (a *acceptor) changeCell() {
 }
 
 // ShouldMove returns a test of whether a holder's record should now be copied to this relay's Cell.
-func (pr *proposer) ShouldMove(now mono.Time) func(*Holder) bool {
+func (pr *proposer) ShouldMove() func(*Holder) bool {
 	outgrown := map[Cell]bool{}
 	return func(h *Holder) bool {
 		if _, judged := outgrown[h.cell]; !judged {
 			outgrown[h.cell] = pr.outgrown(&h.cell)
 		}
-		return h.lost || outgrown[h.cell] || pr.acceptor.canSave && (pr.stranded(now, h) && !h.mayBeGivenUp() || pr.endings.retired(h))
+		return h.lost || outgrown[h.cell] || pr.acceptor.canSave && pr.endings.retired(h)
 	}
 }
 
@@ -83,23 +83,23 @@ func (pr *proposer) exposed(h *Holder, among func(cluster.RelayID) bool) bool {
 		}
 	}
 	onlyCopy := h.cell.size > minCell && having == 1 && lacking >= h.cell.mergeSources() // which a rollback could undo
-	return (!h.lost || h.abandoned) && (lacking >= h.cell.majority() || onlyCopy)
+	return (!h.lost || h.abandoned) && (lacking >= h.cell.readers() || onlyCopy)
 }
 
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
 func (h *Holder) Settled() (value Value, version uint64, ok bool) {
-	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && h.former == nil && (h.lost || (h.established || h.unsaved()) && h.round.rivals == 0)
+	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && h.former == nil && (h.lost || (h.established || h.born != 0) && h.round.rivals == 0)
 }
 
-// abandon gives up a claim that cannot end, because the members that it needs are gone. The holder's own write goes on.
+// abandon gives up a claim that cannot end, because the members that it needs have left the file. The holder's own write goes on.
 func (pr *proposer) abandon(now mono.Time, h *Holder) {
 	c := h.claim
-	if c == nil || !h.selfSufficient() || c.rival != (epoch{}) || pr.goneFrom(now, &h.cell) == 0 {
+	if c == nil || !h.selfSufficient() || c.rival != (epoch{}) || h.cell.count(pr.roster.stays) == int(h.cell.size) {
 		return
 	}
 	staying, able, silent := 0, 0, false
 	for i, member := range h.cell.Members() {
-		if !pr.gone(now, member) {
+		if pr.roster.stays(member) {
 			staying++
 			if c.able&(1<<i) != 0 && !pr.peers.byID[member].failing {
 				able++
@@ -109,7 +109,7 @@ func (pr *proposer) abandon(now mono.Time, h *Holder) {
 	}
 	switch waited := now.Sub(c.began) >= Timeout; {
 	case able >= h.cell.majority(), staying >= h.cell.majority() && (silent || !waited), silent && !waited:
-	case pr.led(h), c.best.final(): // only a majority, or its bit, can say whether that end holds
+	case h.led(), c.best.final(): // only a majority, or its bit, can say whether that end holds
 	default:
 		seenLive := staying >= h.cell.majority() && c.best.liveAt(c.age) // by one of every majority
 		pr.goOnAlone(now, h, !seenLive && (!h.established || c.mayMissAnEnd(now)))
@@ -123,7 +123,7 @@ func (pr *proposer) Forward(now mono.Time, h, successor *Holder, moved func(), d
 	h.successor, h.moved, successor.former = successor, moved, h
 	pr.handOverIfSafe(now, h)
 	var way Value
-	if h.mayHaveEnded || pr.stranded(now, h) {
+	if h.mayHaveEnded {
 		way.Data = slices.Clone(guard)
 	}
 	way.Data = successor.cell.Append(pack.Writer(way.Data).Fixed(successor.key[:]))
@@ -133,17 +133,8 @@ func (pr *proposer) Forward(now mono.Time, h, successor *Holder, moved func(), d
 
 // handOverIfSafe does not wait for the tombstone of a record that is not exposed. Its waiting operations succeed by the copy.
 func (pr *proposer) handOverIfSafe(now mono.Time, h *Holder) {
-	awaited := func(member cluster.RelayID) bool {
-		return !pr.gone(now, member) && (pr.roster.present(member) || !h.unsaved())
-	}
-	if h.successor == nil || pr.exposed(h, awaited) || pr.leavesLastCopies(h) && !pr.retireEverywhere(now, h) {
+	if h.successor == nil || pr.exposed(h, pr.roster.stays) || pr.leavesLastCopies(h) && !pr.retire(now, h) {
 		return
-	}
-	if pr.exposed(h, pr.roster.stays) {
-		h.heir = h.successor
-		if h.awaited() && !pr.retireInNewCell(now, h) {
-			return
-		}
 	}
 	pr.release(h, ErrEnded)
 	for len(h.operations) > 0 {
@@ -171,16 +162,9 @@ func (pr *proposer) release(h *Holder, why error) {
 	if !errors.Is(why, ErrEnded) {
 		pr.close(successor, why)
 	} else if successor.closed == nil {
-		h.tellMoved()
+		h.moved()
 		pr.supersedeEarlier(successor)
 		pr.timer.driveBy(0)
-	}
-}
-
-func (h *Holder) tellMoved() {
-	if moved := h.moved; moved != nil {
-		h.moved = nil
-		moved()
 	}
 }
 
@@ -196,28 +180,36 @@ func (e *entry) hasWay() bool { return e.ended && len(e.value.Data) > 0 && !e.la
 func (e *entry) forwards() bool { return e.hasWay() && !bytes.HasPrefix(e.value.Data, guard) }
 
 // led reports whether a resume has come upon the way to a copy of its record, and may take it.
-func (pr *proposer) led(h *Holder) bool {
+func (h *Holder) led() bool {
 	c := h.claim
-	return c.held == (epoch{}) && c.best.hasWay() && (pr.wayHolds(h) || h.attended() && h.selfSufficient()) && !h.forwarding
+	return c.held == (epoch{}) && (c.best.forwards() || c.best.hasWay() && h.attended() && h.selfSufficient()) && !h.forwarding
 }
 
-// wayHolds reports whether a way has no guard, and no majority that is unheard can have gone on with the record instead.
-func (pr *proposer) wayHolds(h *Holder) bool {
-	unheard := h.cell.count(func(member cluster.RelayID) bool {
-		return pr.roster.stays(member) && h.claim.heard&(1<<slices.Index(h.cell.Members(), member)) == 0
+// pave reports whether every other resume must meet the way too. Until then the claim's requests carry it to the members.
+func (pr *proposer) pave(now mono.Time, h *Holder) bool {
+	c := h.claim
+	lacking := h.cell.count(func(member cluster.RelayID) bool {
+		return pr.roster.stays(member) && c.closed&(1<<slices.Index(h.cell.Members(), member)) == 0
 	})
-	return h.claim.best.forwards() && unheard < h.cell.majority()
+	if !c.paves {
+		c.paves = true
+		pr.ask(now, h)
+	}
+	return lacking < h.cell.readers()
 }
 
-// follow has a resume claim the copy that its record was handed over to.
+// follow has a resume claim the copy that its record was handed over to, once the way is paved.
 func (pr *proposer) follow(now mono.Time, h *Holder) {
+	if !pr.pave(now, h) {
+		return
+	}
 	r := pack.NewReader(bytes.TrimPrefix(h.claim.best.value.Data, guard))
 	key, cell := readKey(&r), ReadCell(&r)
 	if !r.OK() {
 		pr.close(h, ErrEnded)
 		return
 	}
-	if !pr.wayHolds(h) {
+	if !h.claim.best.forwards() {
 		h.AtLeast(h.entry.value.Rank)
 	}
 	if h.seated {

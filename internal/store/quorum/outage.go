@@ -2,22 +2,13 @@ package quorum
 
 import (
 	"math"
-	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
-// No relay can tell a cut from a death, so each side of one acts as if the other were dead.
-//
-//   - While most of its own cell is absent, a relay creates records in a stand-in: a cell of relays that are present.
-//   - A holder whose cell stays out of reach copies its own value to a new key, and does not wait for the tombstone.
-//
-// A record is still read and written only by a majority of its one cell. So each key gives its last acknowledged value,
-// or none. The former key can give an older one beyond the cut, until that side has the tombstone or the retired bit.
-
-// giveUpAfter is how long a relay is absent before holders do without it. A restart or a trunk's handover is shorter.
-const giveUpAfter = 5 * time.Second
+// While most of its own cell is absent, a relay creates records in a stand-in: a cell of relays that are present.
+// A record that exists waits for its cell. No relay can tell a cut from a death, and members beyond a cut still serve it.
 
 // These take the place of a layout's epoch in a cell's Membership, which tokens of every release carry.
 const (
@@ -69,34 +60,6 @@ func (a *acceptor) chooseStandIn(now mono.Time) {
 		a.join(now, &a.standIn)
 	}
 }
-
-// gone reports whether holders do without a relay. One that cannot save, or has only just begun to, gives up no absent one.
-func (pr *proposer) gone(now mono.Time, relay cluster.RelayID) bool {
-	if since, absent := pr.roster.absent[relay]; absent && pr.acceptor.canSave && now.Sub(since) >= giveUpAfter && now.Sub(pr.acceptor.unableAt) >= reachSpan {
-		return true
-	}
-	return !pr.roster.stays(relay)
-}
-
-func (pr *proposer) goneFrom(now mono.Time, cell *Cell) int {
-	return cell.count(func(member cluster.RelayID) bool { return pr.gone(now, member) })
-}
-
-// unsaved reports whether the holder has created its record, and has had nothing acknowledged.
-func (h *Holder) unsaved() bool { return h.born != 0 && !h.established }
-
-// stranded reports whether a holder needs a cell in reach. One that has nothing to lose does not wait for giveUpAfter.
-func (pr *proposer) stranded(now mono.Time, h *Holder) bool {
-	if len(pr.roster.absent) == 0 {
-		return false
-	}
-	gone := pr.goneFrom(now, &h.cell)
-	stuck := h.active && now.Sub(max(h.round.waitsSince, h.confirmed)) >= giveUpAfter // the rest may be unable to recover
-	return gone >= h.cell.Witnesses() || gone > 0 && stuck || h.unsaved() && !pr.roster.mostPresent(&h.cell) && pr.acceptor.Cell() != h.cell
-}
-
-// mayBeGivenUp reports whether the holder's client may be with a rival that has its counter. See contest.go.
-func (h *Holder) mayBeGivenUp() bool { return !h.inUse && h.incarnation > 1 }
 
 // retiredKey is the one whose ended bit says that a record has been copied behind its cell's back.
 func retiredKey(key Key) Key {

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"time"
+
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -10,6 +12,9 @@ import (
 //   - A holder that moves its record and leaves such copies behind acknowledges nothing until all relays in reach have the retired bit.
 //     Each also writes the way to the new key into its copies, for a client that misses its new token.
 //   - A holder that writes under the old key, since enough members stay or are back, sets a bit for the epoch that it found.
+
+// retireSpan is how long a relay can be silent before it counts as cut off.
+const retireSpan = 5 * time.Second
 
 // retirement is the progress of telling others the retired bit.
 type retirement struct {
@@ -25,32 +30,15 @@ func (pr *proposer) leavesLastCopies(h *Holder) bool {
 	return h.cell.count(pr.roster.departed) > 0 && (mayBeVoid || pr.exposed(h, heard))
 }
 
-// retireEverywhere reports whether all have been told. A relay that stays silent for giveUpAfter counts as cut off.
-func (pr *proposer) retireEverywhere(now mono.Time, h *Holder) bool {
-	return pr.retire(now, h, func(cluster.RelayID) bool { return true }) || now.Sub(h.retirement.began) >= giveUpAfter
-}
-
-// retireInNewCell reports whether the bit is as safe as the writes that the holder's successor will acknowledge.
-func (pr *proposer) retireInNewCell(now mono.Time, h *Holder) bool {
-	if !h.entry.ended {
-		return false // the message carries the tombstone
-	}
-	cell := &h.successor.cell
-	pr.retire(now, h, cell.has)
-	h.tellMoved() // the former key is of no more use
-	told := cell.count(func(member cluster.RelayID) bool { return h.retirement.told[member] })
-	return told >= cell.majority() || !pr.roster.mostPresent(cell) && pr.retireEverywhere(now, h)
-}
-
-// retire tells those of some relays that are present, and reports whether they all have answered.
-func (pr *proposer) retire(now mono.Time, h *Holder, among func(cluster.RelayID) bool) bool {
+// retire reports whether all relays that are present have been told.
+func (pr *proposer) retire(now mono.Time, h *Holder) bool {
 	if h.retirement == nil {
 		h.retirement = &retirement{now, map[cluster.RelayID]retry{}, map[cluster.RelayID]bool{}}
 		pr.endings.setRetired(h.key, h.entry.epoch)
 	}
 	all := true
 	for _, relay := range pr.config.Layout.Relays() {
-		if !among(relay.ID) || h.retirement.told[relay.ID] || !pr.roster.present(relay.ID) {
+		if h.retirement.told[relay.ID] || !pr.roster.present(relay.ID) {
 			continue
 		}
 		p, again := pr.peers.get(now, relay.ID), h.retirement.retries[relay.ID]
@@ -60,7 +48,7 @@ func (pr *proposer) retire(now mono.Time, h *Holder, among func(cluster.RelayID)
 		all, h.retirement.retries[relay.ID] = false, again
 		pr.timer.driveBy(again.next(p))
 	}
-	return all
+	return all || now.Sub(h.retirement.began) >= retireSpan
 }
 
 func (a *acceptor) onRetire(now mono.Time, p *peer, m *message) {

@@ -87,7 +87,7 @@ func (pr *proposer) expire(now mono.Time, h *Holder) mono.Time {
 	next := min(seekAt, pr.reclaim(now, h), pr.settleOverdue(now, h), now.Add(maxTimeout))
 	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
 	// would revive it, so the holder reads first.
-	lapsed := now.Sub(h.confirmed) > Lease || h.heir != nil && h.heir.closed != nil
+	lapsed := now.Sub(h.confirmed) > Lease
 	if lapsed && len(h.operations) == 0 && (h.detached || h.leaving) && !h.awaited() {
 		pr.close(h, ErrNoQuorum)
 	} else if lapsed && h.claim == nil && !h.lost {
@@ -98,7 +98,7 @@ func (pr *proposer) expire(now mono.Time, h *Holder) mono.Time {
 			return min(next, guess)
 		}
 		h.offer()
-		if pr.led(h) { // the former cell may have no majority any more
+		if h.led() { // the former cell may have no majority any more
 			pr.follow(now, h)
 		}
 	}
@@ -170,6 +170,8 @@ func (pr *proposer) request(now mono.Time, h *Holder) mono.Time {
 				m.kind, m.promised, m.entry, m.fresh = kindAccept, epoch{}, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
 				m.claimed = !h.cell.has(pr.config.Self) && p.bootSeen < h.round.began
 				m.entry.expires = pr.ageOfPeer(now, p) + ageOf(Lease)
+			} else if h.claim.paves && h.claim.best.hasWay() {
+				m.entry, m.entry.expires = h.claim.best, 0
 			}
 			p.outbox.add(&m)
 		}
@@ -221,6 +223,9 @@ func (pr *proposer) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		}
 		if m.unsure {
 			c.unsure |= 1 << member
+		}
+		if m.entry.ended {
+			c.closed |= 1 << member
 		}
 		c.inherited.notePromise(member, m)
 		c.best.absorb(&m.entry)

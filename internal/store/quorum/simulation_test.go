@@ -303,6 +303,9 @@ func (s *simulation) aftermath() error {
 		if held, stored := r.node.Size(); held+stored+len(r.node.active) > 0 || r.savedRecords() > 0 {
 			return fmt.Errorf("%s still has %d holders, %d records and %d commits", r.Name, held, stored, len(r.disk))
 		}
+		if size := len(slices.Concat(r.disk...)); size > 8+(len(s.sessions)+3)*blockSize { // each key has a block here, and there are three other notes
+			return fmt.Errorf("%s still has %d bytes for %d sessions", r.Name, size, len(s.sessions))
+		}
 	}
 	if len(s.relays) > 1 {
 		s.restart(victim, backup)

@@ -30,11 +30,6 @@ func (c *calamity) eventsOf(s *stayer, session **Session) Events {
 			c.t.Fatalf("a connected session was told: %v", err)
 		}
 	}}
-	events.Moved = func() {
-		if s.session != *session {
-			c.unread = append(c.unread, *session)
-		}
-	}
 	if c.disks == "rolled back" {
 		events.Saved = s.saved
 	}
@@ -64,7 +59,7 @@ func (c *calamity) arrive() {
 // move resumes with the last token that the client has had. The connection before it may linger.
 func (c *calamity) move(s *stayer) {
 	var session *Session
-	home, check, former := c.anyUp().store, c.expectOf(&s.guest, &session), s.session
+	home, check, former := c.anyUp().store, c.expect(&s.guest), s.session
 	session, err := home.Resume(former.Token(), meeting, c.eventsOf(s, &session), func(got State, err error) {
 		if check(got.View.Version, err); errors.Is(err, ErrNoQuorum) && s.session == session && !s.gone {
 			session.Alive(c.date())
@@ -93,7 +88,7 @@ func (c *calamity) live(s *stayer) {
 		c.arrive()
 		return
 	case dice < 40:
-		check := c.expectOf(&s.guest, new(s.session))
+		check := c.expect(&s.guest)
 		s.session.Recall(func(got State, err error) { check(got.View.Version, err) })
 	case dice < 80:
 		c.change(&s.guest)

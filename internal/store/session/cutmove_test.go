@@ -17,9 +17,7 @@ func (s *seasons) changeInACut() {
 	leaver := s.join()
 	_, _ = s.move(leaver) // so that its cell may be another region's
 	gone := pick(s, s.among(func(r *virtualRelay) bool { return r.store != leaver.home }))
-	cutAt := s.now
 	steps := []func(){func() { s.remove(gone); s.failOver() }, func() {
-		cutAt = s.now
 		for _, r := range s.relays {
 			r.cut = s.dice.IntN(2) == 0
 		}
@@ -34,17 +32,10 @@ func (s *seasons) changeInACut() {
 		steps[i]()
 		s.run(time.Duration(s.dice.Int64N(int64(1200 * time.Millisecond))))
 	}
-	good := 0 // the first token that must not resume while the cut lasts
-	left := s.await(func(done func(error)) {
-		leaver.session.End(func(err error) {
-			if done(err); s.now.Sub(cutAt) >= 5*time.Second { // see TestAnEarlierTokenGivesNoOlderViewBeyondACut
-				good = len(leaver.tokens) - 1
-			}
-		})
-	}) == nil
+	left := s.await(leaver.session.End) == nil
 	for _, r := range s.awake() {
 		if left {
-			back, version, err := s.resume(r, pick(s, leaver.tokens[good:]), Events{})
+			back, version, err := s.resume(r, pick(s, leaver.tokens), Events{})
 			if back.Detach(); err == nil {
 				s.t.Fatalf("a session that had left resumes on relay %d with view %d", r.ID, version)
 			}

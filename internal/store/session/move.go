@@ -24,7 +24,7 @@ func (s *Store) Reload(layout *cluster.Layout, keys []cluster.Key) {
 // review moves the sessions whose records are no longer good enough.
 func (s *Store) review(now mono.Time) {
 	var due []*Session
-	shouldMove := s.node.ShouldMove(now)
+	shouldMove := s.node.ShouldMove()
 	for session := range s.held {
 		if session.successor == nil && shouldMove(session.holder) {
 			due = append(due, session)

@@ -22,7 +22,6 @@ type shakeUp struct {
 	backups [][][]byte    // of the one relay whose disk is rolled back
 	unsound *virtualRelay // nil in half of the runs
 	guests  []*guest
-	unread  []*Session // connections that got a new token after their client had left them
 }
 
 type guest struct {
@@ -71,16 +70,6 @@ func (s *shakeUp) expect(g *guest) func(version uint64, err error) {
 	}
 }
 
-// expectOf is expect for an outcome on one connection. A client that has missed a token there misses what follows it too.
-func (s *shakeUp) expectOf(g *guest, session **Session) func(version uint64, err error) {
-	check := s.expect(g)
-	return func(version uint64, err error) {
-		if !slices.Contains(s.unread, *session) {
-			check(version, err)
-		}
-	}
-}
-
 func (s *shakeUp) eventsOf(g *guest, session **Session) Events {
 	return Events{Moved: func() { g.tokens = append(g.tokens, (*session).Token()) }}
 }
@@ -99,7 +88,7 @@ func (s *shakeUp) change(g *guest) {
 		return // see TestALeaveOutlivesEveryRelayThatHeardOfIt
 	}
 	g.sent++
-	version, check := g.sent, s.expectOf(g, new(g.session))
+	version, check := g.sent, s.expect(g)
 	g.session.Write(stateWith(version, 1), func(err error) { check(version, err) })
 }
 

@@ -3,11 +3,8 @@ package session
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
-
-	"trunkline/internal/lab/known"
 )
 
 // savedWithin has the client change its view every second, and requires an acknowledgement by then.
@@ -46,36 +43,58 @@ func eachOutage(t *testing.T, test func(r *virtualRig, dead, alive []*virtualRel
 	}
 }
 
-func TestASessionIsSavedAgainWhereItsClientIs(t *testing.T) {
-	eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
-		moved, stayed := r.connect(dead[0]), r.connect(alive[len(alive)-1])
-		r.stop(dead...)
-		moved.moveTo(alive[0], moved.session.Token())
-		moved.savedWithin(7 * time.Second)
-		stayed.savedWithin(time.Second)
-		r.run(10 * time.Minute)
-		moved.requireFound(alive[1])
-		stayed.requireFound(alive[0])
-
-		r.rebuild(dead, 0)
-		r.run(5 * time.Second)
-		r.stop(alive[1])
-		moved.requireFound(alive[0])
-		moved.savedWithin(time.Second)
-	})
+// refusedFor has the client change its view again and again, and requires that each change is refused and the session goes on.
+func (c *client) refusedFor(span time.Duration) {
+	c.t.Helper()
+	for end := c.now.Add(span); c.now < end; c.session.Alive(c.date()) {
+		c.view++
+		if err := c.write(c.session, c.view); !errors.Is(err, ErrNoQuorum) || c.fenced != nil {
+			c.t.Fatalf("with its cell out of reach a change gives %v, and it is told: %v", err, c.fenced)
+		}
+	}
 }
 
+func TestASessionWaitsForItsCellAndIsThenSavedAgain(t *testing.T) {
+	for name, mend := range map[string]func(r *virtualRig, dead []*virtualRelay){
+		"back":    func(r *virtualRig, dead []*virtualRelay) { r.start(dead...) },
+		"rebuilt": func(r *virtualRig, dead []*virtualRelay) { r.rebuild(dead, 0) },
+		"removed": func(r *virtualRig, dead []*virtualRelay) { r.remove(dead...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
+				moved := r.connect(dead[0])
+				r.stop(dead...)
+				moved.moveTo(alive[0], moved.session.Token())
+				moved.refusedFor(10 * time.Minute)
+				mend(r, dead)
+				moved.savedWithin(7 * time.Second)
+				moved.requireFound(alive[1])
+				moved.savedWithin(time.Second)
+			})
+		})
+	}
+}
+
+// The first of them come before their relays have seen the outage, so they may belong to the cell that it has hit.
 func TestNewcomersAreSavedThroughAnOutage(t *testing.T) {
 	eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
 		r.stop(dead...)
+		for _, relay := range alive {
+			relay.store.Create(meeting, Events{}).Write(stateWith(1, 1), func(err error) {
+				if !errors.Is(err, ErrNoQuorum) {
+					must(r.t, err)
+				}
+			})
+			relay.store.HandleUndeliverable(dead[0].ID)
+		}
 		for range 50 {
+			r.run(200 * time.Millisecond)
 			for _, relay := range alive {
 				relay.store.Create(meeting, Events{}).Write(stateWith(1, 1), func(err error) { must(r.t, err) })
 				if !relay.store.CanSave() {
 					r.t.Fatalf("relay %d is not ready", relay.ID)
 				}
 			}
-			r.run(200 * time.Millisecond)
 		}
 		r.run(3 * time.Second)
 	})
@@ -121,146 +140,13 @@ func TestZonesThatAreAddedToARunningClusterSpreadItsSessions(t *testing.T) {
 	away.requireFound(r.relays[8])
 }
 
-// savedBeyondACut returns a client whose session has been saved again beyond a cut from its first cell, and its token from before.
-func savedBeyondACut(t *testing.T) (c *client, earlier string) {
+func TestASessionThatBeganOnAStandInGoesHomeWithItsClient(t *testing.T) {
 	r := startVirtual(t, 3, 3)
-	c = r.connect(r.relays[0])
-	c.stay(time.Second)
-	c.cutFirstRegion(true)
-	c.moveTo(r.relays[3], c.session.Token())
-	earlier = c.session.Token()
-	c.savedWithin(7 * time.Second)
-	return c, earlier
-}
-
-func (c *client) cutFirstRegion(cut bool) {
-	for _, relay := range c.relays[:3] {
-		relay.cut = cut
-	}
-}
-
-func TestNoOlderViewIsServedBeyondACut(t *testing.T) {
-	for _, statesSaved := range []bool{false, true} {
-		c, earlier := savedBeyondACut(t)
-		token, events := c.session.Token(), Events{Found: func(got State) { t.Errorf("it plays view %d", got.View.Version) }}
-		if statesSaved {
-			token, events.Saved = earlier, c.view
-		}
-		if _, version, err := c.resume(c.relays[0], token, events); !errors.Is(err, ErrNoQuorum) {
-			t.Errorf("with saved %d, a resume gives view %d and error %v", events.Saved, version, err)
-		}
-	}
-}
-
-func TestAnEarlierTokenGivesNoOlderViewBeyondACut(t *testing.T) {
-	known.Bug(t, "bug-an-earlier-token-beyond-a-cut", "a resume gives view", func(t *testing.T) {
-		c, earlier := savedBeyondACut(t)
-		if _, version, err := c.resume(c.relays[0], earlier, Events{}); err == nil && version != c.view {
-			t.Errorf("a resume gives view %d", version)
-		}
-	})
-}
-
-// The relay that made the copy restarts, so the former cell never gets a tombstone.
-func TestAnEarlierTokenGivesNoOlderViewOnceItsRegionIsBack(t *testing.T) {
-	c, earlier := savedBeyondACut(t)
-	c.stop(c.relays[:3]...)
-	c.cutFirstRegion(false)
-	c.start(c.relays[3])
-	c.run(time.Hour)
-	c.start(c.relays[:3]...)
-	c.run(time.Second)
-	if _, version, err := c.resume(c.relays[0], earlier, Events{}); err == nil {
-		t.Errorf("a resume gives view %d", version)
-	}
-}
-
-// The client has gone back to its first cell, and the relay that it left beyond the cut has not noticed.
-func TestACopyThatNobodyUsesCostsItsClientNothing(t *testing.T) {
-	c, earlier := savedBeyondACut(t)
-	c.session = c.relays[0].store.Create(meeting, Events{}) // so that the move does not detach the copy
-	c.moveTo(c.relays[0], earlier)
-	c.savedWithin(time.Second)
-	c.cutFirstRegion(false)
-	c.run(3 * time.Second)
-	c.requireFound(c.relays[1])
-}
-
-func TestALeaveOnEitherSideOfACutEndsTheOtherAtItsEnd(t *testing.T) {
-	for _, firstLeaves := range []bool{false, true} {
-		c, earlier := savedBeyondACut(t)
-		other := &client{virtualRig: c.virtualRig, session: c.relays[0].store.Create(meeting, Events{})}
-		other.moveTo(c.relays[0], earlier)
-		both := []*client{c, other}
-		if firstLeaves {
-			slices.Reverse(both)
-		}
-		must(t, c.await(both[0].session.End))
-		c.cutFirstRegion(false)
-		if c.run(2 * time.Second); !errors.Is(both[1].fenced, ErrEnded) {
-			t.Errorf("the other side's holder is told %v", both[1].fenced)
-		}
-	}
-}
-
-func TestASessionGoesHomeWithItsClient(t *testing.T) {
-	c, _ := savedBeyondACut(t)
-	c.cutFirstRegion(false)
-	c.requireFound(c.relays[0])
+	r.stop(r.relays[1:3]...)
+	r.run(5 * time.Second)
+	c := r.connect(r.relays[0])
+	c.start(c.relays[1:3]...)
+	c.run(5 * time.Second)
 	c.stop(c.relays[3:]...)
 	c.requireFound(c.relays[1])
-}
-
-// The relay that the client has left makes a copy, and only the two on its side have the way to it.
-func TestAWayThatOnlyAMinorityHasLeadsToNoOlderView(t *testing.T) {
-	r := startVirtual(t, 5)
-	c := r.connect(r.relays[0])
-	c.stay(5 * time.Second)
-	token := c.session.Token()
-	r.relays[0].cut, r.relays[1].cut = true, true
-	c.session = r.relays[2].store.Create(meeting, Events{}) // so that the move does not detach the first
-	c.moveTo(r.relays[2], token)
-	c.savedWithin(time.Second)
-	c.run(10 * time.Second)
-	c.moveTo(r.relays[1], c.session.Token())
-	c.goesOn()
-}
-
-// The first connection stays open on its cell's side. Either side's holder, or both, may make a copy.
-func TestAResumeBeyondACutShutsTheOldConnectionOutAtItsEnd(t *testing.T) {
-	for _, homes := range [][2]int{{0, 3}, {3, 0}} {
-		for _, away := range []bool{false, true} {
-			r := startVirtual(t, 3, 3)
-			old := r.connect(r.relays[0])
-			old.requireFound(r.relays[homes[0]])
-			old.cutFirstRegion(true)
-			c := &client{virtualRig: r, view: 1, session: r.relays[0].store.Create(meeting, Events{})}
-			c.moveTo(r.relays[homes[1]], old.session.Token())
-			c.run(10 * time.Second)
-			c.savedWithin(time.Second)
-			if away {
-				c.session.Detach()
-			}
-			c.cutFirstRegion(false)
-			if c.run(2 * time.Second); !errors.Is(old.fenced, ErrSuperseded) || c.fenced != nil {
-				t.Errorf("%v: the old connection is told %v, and the new one %v", homes, old.fenced, c.fenced)
-			}
-			if _, version, err := r.resume(r.relays[1], old.session.Token(), Events{}); err == nil {
-				t.Errorf("%v: the old connection's token gives view %d", homes, version)
-			}
-		}
-	}
-}
-
-func TestASessionThatLeftIsNotSavedAgainBeyondACut(t *testing.T) {
-	known.Bug(t, "bug-an-earlier-token-beyond-a-cut", "a session that had left goes on", func(t *testing.T) {
-		r := startVirtual(t, 3, 3)
-		c := r.connect(r.relays[0])
-		c.cutFirstRegion(true)
-		must(t, c.await(c.session.End))
-		c.moveTo(r.relays[3], c.session.Token())
-		if c.run(10 * time.Second); c.write(c.session, 2) == nil {
-			t.Error("a session that had left goes on")
-		}
-	})
 }
