@@ -48,6 +48,8 @@ type Config struct {
 	Founders []string
 	// File is the cluster file's layout, with the regions that list no relay.
 	File func() *cluster.Layout
+	// ListedAt names the file's relay with a link address, if there is one.
+	ListedAt func(link string) string
 	// Reach gives the layout that the links go by, and the relays to which there is a path. All are nil before there are links.
 	Reach  func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
 	Random *rand.Rand

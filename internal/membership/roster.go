@@ -161,6 +161,10 @@ func (n *Node) refusal(applicant Member) error {
 	if err := CheckApplicant(n.config.File(), applicant); err != nil {
 		return err
 	}
+	const taken = "%s is running at %s: each relay needs its own name and address"
+	if listed := (Member{Name: n.config.ListedAt(applicant.Link)}); listed.Name != "" && n.reaches(listed.ID()) {
+		return fmt.Errorf(taken, listed.Name, applicant.Link)
+	}
 	for _, m := range n.Placed().Members {
 		switch same := m.Name == applicant.Name; {
 		case m.Stage >= cluster.Left:
@@ -169,7 +173,7 @@ func (n *Node) refusal(applicant Member) error {
 		case !same && m.ID() == applicant.ID():
 			return fmt.Errorf("the names %q and %q have the same hash, which relays know each other by: change one", m.Name, applicant.Name)
 		case same != (m.Link == applicant.Link) && n.reaches(m.ID()):
-			return fmt.Errorf("%s is running at %s: each relay needs its own name and address", m.Name, m.Link)
+			return fmt.Errorf(taken, m.Name, m.Link)
 		}
 	}
 	for _, region := range n.layout.Regions {

@@ -37,6 +37,14 @@ func (r *Relay) openMembers(c *config.Cluster, self config.Relay) (err error) {
 	r.members, err = members.Open(membership.Config{
 		Self: r.member, Founders: r.founders(), Send: r.sender(memberChannel), Log: r.log,
 		File: func() *cluster.Layout { return r.cluster.Load().Declared() },
+		ListedAt: func(link string) (name string) {
+			for _, listed := range r.cluster.Load().Listed().Relays {
+				if listed.Link.Advertise.String() == link {
+					return listed.Name
+				}
+			}
+			return ""
+		},
 		Reach: func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay) {
 			if b := r.backbone.Load(); b != nil {
 				return b.InReach()
@@ -215,8 +223,10 @@ func (r *Relay) whereFoundersMayBe(c *config.Cluster) (lists [][]string, theyWai
 
 // followSettings is SIGHUP for a relay that has no file.
 func (r *Relay) followSettings(ctx context.Context) {
+	r.joiner.keepSponsors(r.cluster.Load().URLs())
 	for wait(ctx, settingsEvery) {
 		old := r.cluster.Load()
+		r.joiner.keepSponsors(old.URLs())
 		source := r.clusterAt(old.URLs()).ChangedSettings(ctx, old.Source)
 		if source == nil {
 			continue

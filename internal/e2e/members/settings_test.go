@@ -1,6 +1,7 @@
 package members
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -106,5 +108,28 @@ func TestTheStatusMissesListedRelaysThatHaveStoppedTogether(t *testing.T) {
 			f.Restart(name)
 		}
 		f.awaitWhole("east-1", 6)
+	})
+}
+
+func TestARelayWithNoFileRestartsWhileItsSponsorIsDown(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		f.join("east-4")
+		time.Sleep(time.Second)
+		f.Crash("east-1")
+		f.Crash("east-4")
+		f.join("east-4")
+	})
+}
+
+func TestAJoinerCannotTakeAListedRelaysAddress(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 3, 0)
+		j := f.joiner("east-4")
+		j.Entry.Link.Advertise = f.Config.Relays[1].Link.Advertise
+		_, err := f.try(t.Context(), j)
+		if _, bad := errors.AsType[relay.BadJoiner](err); !bad || !strings.Contains(err.Error(), "east-2 is running") {
+			t.Error(err)
+		}
 	})
 }

@@ -1,0 +1,29 @@
+package relay
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+// sponsorsFile lists the relays that one with no cluster file can ask for its settings at its next start.
+const sponsorsFile = "sponsors"
+
+// sponsors are those on its disk. Without --data-dir only the settings say where that is.
+func (j *Joiner) sponsors() []string {
+	if j.Entry.DataDir == "" {
+		return nil
+	}
+	text, _ := os.ReadFile(filepath.Join(j.Entry.DataDir, sponsorsFile)) // --join is left
+	return strings.Fields(string(text))
+}
+
+func (j *Joiner) keepSponsors(urls []string) {
+	if dir := j.Entry.DataDir; dir != "" && !slices.Equal(urls, j.sponsors()) {
+		// The next call tries again, and the stores report a bad disk.
+		_ = renameio.WriteFile(filepath.Join(dir, sponsorsFile), []byte(strings.Join(urls, "\n")), 0o600, renameio.WithTempDir(dir))
+	}
+}
