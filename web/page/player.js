@@ -83,7 +83,7 @@ export class Player {
   /** @param {number} time In seconds. */
   seek(time) {
     this.#projector.stop();
-    this.#sound.currentTime = Math.max(0, Math.min(time, this.contents.duration));
+    this.#sound.currentTime = Math.max(0, Math.min(time, this.contents.duration - 0.1)); // Firefox never ends a seek to the very end
   }
 
   #load() {
@@ -124,12 +124,13 @@ export class Player {
     // What the first picture needs has the line to itself.
     const urgent = [...new Set([...lacking(placeOf(currentTime - 0.1), placeOf(currentTime + 0.5)), ...lacking(first, now)])];
     const last = placeOf(currentTime + ahead * Math.max(1, playbackRate));
-    this.#drop((place) => place > last || place < Math.min(first, placeOf(currentTime - behind)));
+    const oldest = Math.min(first, placeOf(currentTime - behind));
+    this.#drop((place) => place > last || place < oldest);
     for (const place of urgent.length ? urgent : lacking(now, last)) if (this.#fetches.size < mostFetches && !this.#fetches.has(place)) void this.#fetch(place);
     if (!projector.cued && !document.hidden && !lacking(keyed, now).length) projector.cue(keyed, now);
     projector.advance();
     if (!live && projector.place === tags.length) projector.drain();
-    this.#feedSound();
+    this.#feedSound(oldest * span, (last + 1) * span);
     const refreshEvery = this.#outdated ? retryAfter : live && duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
     if (performance.now() - this.#refreshedAt > refreshEvery) void this.#refresh();
   };
@@ -172,13 +173,22 @@ export class Player {
     this.#tend();
   }
 
-  /** The buffer takes one thing at a time. The browser itself evicts old sound. */
-  #feedSound() {
+  /**
+   * The buffer takes one thing at a time. Sound far from the wanted stretch is removed, since a browser's own eviction can fail.
+   * @param {number} from
+   * @param {number} to
+   */
+  #feedSound(from, to) {
     const [buffer, media, { duration, live, tags }] = [this.#buffer, this.#media, this.contents];
     if (!buffer || buffer.updating || media.readyState === "closed") return;
     if (media.readyState === "open" && duration > 0 && !(media.duration >= duration)) media.duration = duration;
     const [, next] = [...this.#segments].sort(([a], [b]) => a - b).find(([, segment]) => !this.#appended.has(segment)) ?? [];
-    if (next) {
+    const held = buffer.buffered;
+    if (held.length && held.start(0) < from - 2 * behind) {
+      buffer.remove(0, from - behind);
+    } else if (held.length && held.end(held.length - 1) > to + 2 * behind) {
+      buffer.remove(to + behind, Infinity);
+    } else if (next) {
       buffer.appendBuffer(this.#hasHead ? next.sound : next.head);
       if (this.#hasHead) this.#appended.add(next);
       this.#hasHead = true;

@@ -14,7 +14,7 @@ const framed = parent !== window;
 const pageAddress = location.origin + location.pathname;
 const query = new URLSearchParams(location.search);
 
-/** The provider gives the state back: a random word, a dot and the meeting's name. */
+/** The provider gives the state back: a random word, which begins with `framed` if the page is, a dot and the meeting's name. */
 const returnedState = query.has("code") || query.has("error") ? query.get("state") : null;
 
 /** The meeting that the page's address names, if any. */
@@ -22,6 +22,9 @@ export const linkedMeeting = returnedState?.slice(returnedState.indexOf(".") + 1
 
 /** The last account was not invited, so the provider is to ask for another. */
 let choose = false;
+
+/** A provider's page can cut a pop-up off from its frame. The pop-up then leaves the reply here, and the frame's next pop-up fetches it. */
+const leftReply = `trunkline-sign-in:${location.pathname}`;
 
 /**
  * @param {"start" | "finish"} step
@@ -56,19 +59,57 @@ async function finish(returned, verifier) {
   remember({ token });
 }
 
+/**
+ * Sends a window to an address, and resolves with the reply that it passes on. A later visit takes its place.
+ * @param {Window} visitor
+ * @param {string} url
+ * @param {string} state
+ * @returns {Promise<URLSearchParams>}
+ */
+function visit(visitor, url, state) {
+  visitor.location.replace(url);
+  return new Promise((resolve) => {
+    window.onmessage = ({ origin, data }) => {
+      const reply = new URLSearchParams(String(data));
+      if (origin === location.origin && reply.get("state") === state) resolve(reply);
+    };
+  });
+}
+
+/** Runs in a frame's pop-up. @param {string} state */
+function passOn(state) {
+  if (!window.opener) {
+    localStorage.setItem(leftReply, `${query}`);
+    throw new SignInError("To finish, close this window, and press Sign in once more where you began.");
+  }
+  let reply = `${query}`;
+  try {
+    const left = localStorage.getItem(leftReply) ?? "";
+    if (new URLSearchParams(left).get("state") === state) reply = left;
+    localStorage.removeItem(leftReply);
+  } catch {
+    // Where storage is blocked, nothing was left.
+  }
+  window.opener.postMessage(reply, location.origin);
+}
+
 /** Resolves once the tab remembers a new token. Outside a frame it never does, since the page goes to the provider. */
 export async function signIn() {
   const popup = framed ? open("", "trunkline-sign-in", "width=520,height=680") : undefined;
   if (popup === null) throw new SignInError("Your browser has blocked the window for signing in. Allow pop-ups for this page.");
-  const state = `${crypto.getRandomValues(new Uint32Array(4)).join("-")}.${linkedMeeting}`;
   try {
+    const earlier = memory.signingIn;
+    if (popup && earlier) {
+      const left = await visit(popup, `${pageAddress}?${new URLSearchParams({ error: "fetch", state: earlier.state })}`, earlier.state);
+      remember({ signingIn: null });
+      if (left.get("error") !== "fetch") return await finish(left, earlier.verifier);
+    }
+    const state = `${framed ? "framed-" : ""}${crypto.getRandomValues(new Uint32Array(4)).join("-")}.${linkedMeeting}`;
     const { url, verifier } = await ask("start", { state, choose: choose ? "1" : "" });
     if (!remember({ signingIn: { state, verifier } }) && !popup) throw new SignInError("Signing in needs this site's storage. Allow its cookies.");
-    (popup ?? window).location.replace(url);
-    const returned = await new Promise((resolve) => {
-      addEventListener("message", ({ origin, data }) => origin === location.origin && new URLSearchParams(String(data)).get("state") === state && resolve(data));
-    });
-    await finish(new URLSearchParams(returned), verifier);
+    const returned = await visit(popup ?? window, url, state);
+    remember({ signingIn: null });
+    await finish(returned, verifier);
   } finally {
     popup?.close();
   }
@@ -82,9 +123,9 @@ export async function signIn() {
 export async function followLink(returns) {
   const { signingIn } = memory;
   if (returnedState) {
-    window.opener?.postMessage(location.search, location.origin);
     history.replaceState(null, "", `?${new URLSearchParams({ m: linkedMeeting })}`);
     remember({ token: "", signingIn: null });
+    if (returnedState.startsWith("framed-")) return passOn(returnedState);
     // Another tab's code may be another person's.
     if (signingIn?.state === returnedState) await finish(query, signingIn.verifier);
   } else if (!(returns || framed) || !hasToken()) {

@@ -122,6 +122,14 @@ func TestARecordingPlaysAndSeeks(t *testing.T) {
 		}
 		p.Do("seek(5399)")
 		p.Await("sound.ended && button('Play')")
+
+		t.Log("far sound is let go, since a browser's own eviction can fail")
+		p.Await("sound.buffered.start(0) > 5000")
+		p.Do("key('Home')")
+		p.Await("sound.buffered.length && sound.buffered.end(sound.buffered.length - 1) < 100")
+		p.press("Play")
+		p.Do("key('End')")
+		p.Await("sound.ended && button('Play')")
 		p.press("Close")
 		p.Await("!visible('#replay').length && !sound.src")
 	})

@@ -80,4 +80,15 @@ func TestOneLinkSignsPeopleIn(t *testing.T) {
 	provider.Next("Gil", "staff")
 	outer.Do(join + ".click()")
 	outer.Await("frames[0].document.body.innerText.includes('You join as Gil, to watch')")
+
+	t.Log("in a frame, whose pop-up the provider cuts off")
+	provider.Isolates.Store(true)
+	outer = open(c.URL("east-2") + "/healthz")
+	outer.Do("document.body.append(Object.assign(document.createElement('iframe'), { src: %s }))", link("east-2"))
+	outer.Await(join + "?.innerText === 'Sign in'")
+	provider.Next("Ida", "staff")
+	outer.Do(join + ".click()")
+	outer.Await("localStorage['trunkline-sign-in:/']")
+	outer.Do(join + ".click()")
+	outer.Await("frames[0].document.body.innerText.includes('You join as Ida, to watch')")
 }

@@ -25,6 +25,8 @@ type Provider struct {
 	// SignIn is for the cluster file.
 	SignIn *config.SignIn
 	asks   atomic.Bool
+	// Isolates has its pages cut a pop-up off from its opener.
+	Isolates atomic.Bool
 }
 
 // Start serves on loopback, or on the test's virtual network, until the test ends.
@@ -60,6 +62,9 @@ func (p *Provider) AskNothing() { p.asks.Store(false) }
 
 func (p *Provider) ask(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.Isolates.Load() {
+			w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
+		}
 		if !p.asks.Load() || r.URL.Path != mockoidc.AuthorizationEndpoint || r.FormValue("asked") != "" {
 			next.ServeHTTP(w, r)
 			return
