@@ -101,7 +101,7 @@ func TestAPlainPlayerIsGivenTCPAfterAPathHasPassedOnlyChecks(t *testing.T) {
 }
 
 func TestAPlainPlayerThatNeverRetriesPlaysWhereOnlyChecksPass(t *testing.T) {
-	known.TimedBug(t, "bug-a-stalled-handshake-and-tcp", func(t *testing.T) { playWhereOnlyChecksPass(t, false) })
+	known.Bug(t, "bug-a-stalled-handshake-and-tcp", "has failed with no picture", func(t *testing.T) { playWhereOnlyChecksPass(t, false) })
 }
 
 func playWhereOnlyChecksPass(t *testing.T, retries bool) {
@@ -114,7 +114,7 @@ func playWhereOnlyChecksPass(t *testing.T, retries bool) {
 	began := time.Now()
 	player.Do(`(async function play() {
 		const connection = new RTCPeerConnection();
-		window.meeting = { sources: [], stats: () => connection.getStats() };
+		window.meeting = { sources: [], stats: () => connection.getStats(), connection };
 		connection.oniceconnectionstatechange = () => {
 			if (connection.iceConnectionState !== "disconnected" || !%s) return;
 			connection.close();
@@ -126,7 +126,11 @@ func playWhereOnlyChecksPass(t *testing.T, retries bool) {
 		const reply = await fetch(%s, { method: "POST", headers, body: connection.localDescription.sdp });
 		await connection.setRemoteDescription({ type: "answer", sdp: await reply.text() });
 	})()`, retries, w.Token("player", token.Audience), w.URL("east-1")+"/whep/"+rig.MeetingName)
-	player.Await("[...(await meeting.stats()).values()].some(({ framesDecoded }) => framesDecoded > 0)")
+	const plays = "[...(await meeting.stats()).values()].some(({ framesDecoded }) => framesDecoded > 0)"
+	player.Await(plays+" || !%s && ['disconnected', 'failed'].includes(meeting.connection.iceConnectionState)", retries)
+	if !rig.Eval[bool](player, plays) {
+		t.Fatal("its connection has failed with no picture")
+	}
 	player.Expect("tcp", transport)
 	t.Logf("it played over TCP after %v", time.Since(began))
 }
