@@ -90,3 +90,21 @@ func TestASenderWhoseKeyframeTakesMostOfASecondShowsAPicture(t *testing.T) {
 		}
 	})
 }
+
+func TestAStillScreenOfNearlyTwoMegabytesStaysWithinTheRelaysRate(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		relays := []string{cluster.HTTP("east-1")}
+		sender := join(t, client.Config{Relays: relays, Token: cluster.Token("speaker", token.Speaker), Tracks: []client.Track{{Kind: protocol.Screen, Layers: 1}}, SendOnly: true})
+		must(t, sender.WriteFrame(protocol.Screen, protocol.Low, 0, make([]byte, 1_900_000)))
+		time.Sleep(5 * time.Second)
+		var shown atomic.Bool
+		join(t, client.Config{
+			Relays: relays, Token: cluster.Token("viewer", token.Audience),
+			View:    &protocol.View{Tiles: []protocol.Tile{{Source: sender.Source(protocol.Screen)}}},
+			OnFrame: func(client.Frame) { shown.Store(true) },
+		})
+		relaytest.Await(t, "the slide", shown.Load)
+	})
+}

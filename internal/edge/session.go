@@ -88,4 +88,4 @@ type (
 )
 
 // MaxSendRate is all that one client may send.
-const MaxSendRate = publish.MaxSendRate
+const MaxSendRate = media.MaxSendRate

@@ -26,7 +26,7 @@ const (
 )
 
 // control fits the layers into one connection's uplink. Until that shows a limit, every packet
-// leaves as it is written.
+// leaves as it is written, within what a relay takes.
 type control struct {
 	estimator congestion.Estimator
 	pacer     congestion.Pacer
@@ -34,6 +34,7 @@ type control struct {
 	prober    int  // the track whose repair stream carries probes
 	waiting   bool // packets wait for the pacer
 	meteredAt mono.Time
+	paidAt    mono.Time // when all that has left would have, at the most that a relay takes
 	wants     []congestion.Want
 
 	reference int64 // of the latest feedback, extended past its wrap
@@ -48,9 +49,17 @@ func newControl(uplinks []Uplink, now mono.Time) *control {
 func (c *control) deadline() mono.Time {
 	deadline := min(c.meteredAt.Add(meterStep), c.estimator.NextProbe())
 	if c.waiting {
-		return min(deadline, c.pacer.Next())
+		return min(deadline, c.nextAt())
 	}
 	return deadline
+}
+
+// nextAt is when a packet may leave. Half of a relay's burst is left for repairs, and for a line that bunches packets.
+func (c *control) nextAt() mono.Time { return max(c.pacer.Next(), c.paidAt.Add(-media.SendBurst/2)) }
+
+func (c *control) spend(now mono.Time, bytes int) {
+	c.pacer.Spend(now, bytes)
+	c.paidAt = max(c.paidAt, now).Add(media.MaxSendRate.Time(bytes))
 }
 
 // meter measures what the application offers on a layer, whether or not it is sent.
@@ -98,7 +107,7 @@ func (s *Sender) pump(now mono.Time) {
 				continue
 			}
 			for l := &t.layers[index]; l.unsent != l.next; l.unsent++ {
-				s.control.waiting = !s.control.pacer.Ready(now)
+				s.control.waiting = now < s.control.nextAt()
 				if s.control.waiting {
 					return
 				}

@@ -19,7 +19,8 @@ const reportInterval = time.Second
 type Track struct {
 	Kind   protocol.Kind
 	Codec  media.Codec
-	Layers int // 1 to 3
+	Layers int  // 1 to 3
+	Rests  bool // as in protocol.Publication
 }
 
 // Hooks tell of feedback. Either may be nil.
@@ -194,7 +195,7 @@ func (s *Sender) emit(t *track, h header, body []byte, now mono.Time) {
 	h.transportSeq = s.transportSeq
 	s.header = t.uplink.appendHeader(s.header[:0], h)
 	s.control.estimator.Sent(now, s.transportSeq, len(body)+packetOverhead)
-	s.control.pacer.Spend(now, len(body)+packetOverhead)
+	s.control.spend(now, len(body)+packetOverhead)
 	s.wire.SendRTP(s.header, body)
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/units"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
@@ -16,11 +15,7 @@ import (
 	"trunkline/protocol"
 )
 
-// MaxSendRate is all that one client may send. What is beyond it for more than a moment is dropped.
-const MaxSendRate = 20 * units.Mbps
-
 const (
-	sendBurst = 500 * time.Millisecond
 	// leastCharge is the least that a packet, or a unit of an H.264 aggregate, counts towards MaxSendRate.
 	leastCharge    = 400
 	overRateNotice = 5 * time.Second
@@ -36,7 +31,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	if pub.Conn.Link == nil || packet.Unmarshal(plain) != nil {
 		return
 	}
-	if !pub.rate.Take(now, MaxSendRate.Time(max(len(plain), leastCharge)), sendBurst) {
+	if !pub.rate.Take(now, media.MaxSendRate.Time(max(len(plain), leastCharge)), media.SendBurst) {
 		pub.warnOverRate(now)
 		return
 	}
@@ -90,7 +85,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 }
 
 // charge counts bytes that a packet has cost beyond its own. Later packets pay for them.
-func (pub *Publisher) charge(bytes int) { pub.rate.Charge(MaxSendRate.Time(max(bytes, 0))) }
+func (pub *Publisher) charge(bytes int) { pub.rate.Charge(media.MaxSendRate.Time(max(bytes, 0))) }
 
 func (pub *Publisher) warnOverRate(now mono.Time) {
 	pub.overRateAt = now

@@ -56,6 +56,7 @@ type packet struct {
 	track int
 	at    time.Duration
 	data  []byte
+	key   bool
 }
 
 // fit scales a picture down into a 16:9 box, with square pixels and even sides.
@@ -85,7 +86,7 @@ func (p *Publisher) encode(ctx context.Context, k kind, input []string, stream i
 		options, first = strings.Fields(soundOptions), soundTrack
 	}
 	err := p.FFmpeg.Run(ctx, slices.Concat(input, options, strings.Fields(output)), stream, func(from io.Reader) error {
-		return matroska.Read(from, func(b matroska.Block) { give(ctx, to, packet{first + b.Track - 1, b.At, b.Data}) })
+		return matroska.Read(from, func(b matroska.Block) { give(ctx, to, packet{first + b.Track - 1, b.At, b.Data, b.Key}) })
 	})
 	if err != nil && strings.Contains(err.Error(), "matches no streams") {
 		return errNoTrack[k]

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"trunkline/protocol"
 )
 
 // readAhead is how many packets of a file are encoded before their time. They cover the start of a loop's next round.
@@ -45,7 +47,11 @@ func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error 
 		// A track's last packet is taken to last as long as its shortest.
 		var last, shortest [soundTrack + 1]time.Duration
 		var seen [soundTrack + 1]bool
-		err := f.round(ctx, p, func(next packet) {
+		var opening []packet
+		err := f.round(ctx, p, start > 0, func(next packet) {
+			if len(opening) <= protocol.LayerCount {
+				opening = append(opening, next)
+			}
 			if step := next.at - last[next.track]; seen[next.track] && step > 0 {
 				shortest[next.track] = min(step, cmp.Or(shortest[next.track], step))
 			}
@@ -58,11 +64,26 @@ func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error 
 		if err != nil || !f.loop {
 			return err
 		}
+		if len(opening) == protocol.LayerCount {
+			return repeat(ctx, opening, to)
+		}
 		start += max(last[0]+cmp.Or(shortest[0], soundPacket), last[soundTrack]+soundPacket)
 	}
 }
 
-func (f file) round(ctx context.Context, p *Publisher, take func(packet)) error {
+// repeat gives one picture each second.
+func repeat(ctx context.Context, layers []packet, to chan<- packet) error {
+	for ctx.Err() == nil {
+		for i := range layers {
+			layers[i].at += time.Second
+			give(ctx, to, layers[i])
+		}
+	}
+	return ctx.Err()
+}
+
+// round plays the file once. A later round of a file with no sound goes on for ever, since that may be too short to start ffmpeg for.
+func (f file) round(ctx context.Context, p *Publisher, later bool, take func(packet)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	input := []string{"-protocol_whitelist", "file", "-i", "file:" + f.path}
 	// ffmpeg shifts and mends timestamps by the tracks that it reads, so each reads the other's too.
@@ -79,7 +100,7 @@ func (f file) round(ctx context.Context, p *Publisher, take func(packet)) error 
 	options := input
 	if sounding {
 		options = beside("0:a:0")
-	} else if f.loop { // which may be of one picture, too short to start ffmpeg for
+	} else if later {
 		options = slices.Concat([]string{"-stream_loop", "-1"}, input)
 	}
 	for frame := range produce(group, 1, func(to chan<- packet) error { return p.encode(ctx, picture, options, nil, to) }) {

@@ -8,11 +8,13 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,14 +44,16 @@ type Publisher struct {
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
 
-	relays []string // that the last session knew of
+	relays []string    // that the last session knew of
+	moved  atomic.Bool // the session's relay has had no keyframe yet
 }
 
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
 		Relays: p.relays, Again: again, SendOnly: true,
-		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
+		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount, Rests: true}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
+			p.moved.Store(lost == nil)
 			if lost != nil {
 				p.Log.Warn("lost the relay, and looking for another", "relay", relay.Name, "error", lost)
 			}
@@ -133,10 +137,20 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 	defer stop()
 	go takeFreeFloor(ctx, c)
 	meter, announce := opuslevel.New(media.Silence), sync.OnceFunc(func() { p.Log.Info("on air") })
-	for err == nil {
+	write := func(frame packet) error {
+		return c.WriteFrame(protocol.Camera, protocol.Layer(frame.track), frame.at, frame.data)
+	}
+	var last lastPicture
+	for still := time.NewTicker(time.Second); err == nil; {
 		select {
 		case <-c.Done():
 			return c.Err()
+		case <-still.C:
+			if p.moved.Swap(false) {
+				for _, frame := range last.recall() {
+					err = cmp.Or(err, write(frame))
+				}
+			}
 		case next, more := <-due:
 			switch {
 			case !more:
@@ -145,7 +159,12 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 				err = c.WriteSound(next.at, uint8(meter.Level(mono.Time(next.at), next.data)), next.data)
 			default:
 				announce()
-				err = c.WriteFrame(protocol.Camera, protocol.Layer(next.track), next.at, next.data)
+				if next.key && next.track == 0 {
+					p.moved.Store(false)
+				}
+				last.add(next)
+				still.Reset(time.Second)
+				err = write(next)
 			}
 		}
 	}

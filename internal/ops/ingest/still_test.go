@@ -1,0 +1,81 @@
+package ingest
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+// slide moves for ten frames, whose last byte numbers them, and then rests.
+type slide struct{}
+
+func (slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
+	for i := range byte(10) {
+		for layer := range protocol.LayerCount {
+			data := make([]byte, 100)
+			data[0], data[99] = min(i, 1), i
+			give(ctx, due, packet{track: layer, at: time.Duration(i) * time.Second / 10, data: data, key: i == 0})
+		}
+		time.Sleep(time.Second / 10)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
+		ctx, stop := context.WithCancel(t.Context())
+		publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
+		publisher.Top.Codec = client.VP8
+		go func() { ended <- publisher.Publish(ctx, slide{}) }()
+		defer func() { stop(); <-ended }()
+		comeLate := func(relay string) {
+			time.Sleep(20 * time.Second)
+			var last atomic.Int32
+			viewer, err := relaytest.Join(t.Context(), client.Config{
+				Relays: []string{cluster.URL(relay)}, Token: cluster.Token(relay, token.Audience), View: &protocol.View{Stage: &protocol.Tile{}},
+				OnFrame: func(f client.Frame) { last.Store(int32(f.Data[99])) },
+			})
+			must(t, err)
+			defer viewer.Close()
+			if time.Sleep(3 * time.Second); last.Load() != 9 {
+				t.Errorf("a latecomer on %s has frame %d", relay, last.Load())
+			}
+		}
+		comeLate("west-1")
+		cluster.Crash("east-1")
+		comeLate("west-2")
+	})
+}
+
+func TestOnePictureIsShownInALoop(t *testing.T) {
+	program := findFFmpeg(t)
+	for _, name := range []string{"slide.jpg", "slide.png"} {
+		path := filepath.Join(t.TempDir(), name)
+		must(t, run(t.Context(), program, somePicture+"-frames:v 1 "+path, io.Discard))
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		packets, frames := make(chan packet), 0
+		go func() {
+			defer close(packets)
+			_ = file{path, true}.encode(ctx, &Publisher{FFmpeg: program, Top: usual}, packets)
+		}()
+		for range packets {
+			if frames++; frames == 30 {
+				stop()
+			}
+		}
+		if stop(); frames < 30 {
+			t.Errorf("%s gave %d frames", name, frames)
+		}
+	}
+}
