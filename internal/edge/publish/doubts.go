@@ -21,6 +21,11 @@ func (pub *Publisher) senderDoubted(event feed.SenderDoubted) {
 // has left may still be kept alive, so that vouches only for a screen, which may rest, or an encoder, which never moves.
 // For any other silent source it starts a check that the session is still held here.
 func (pub *Publisher) Heard(arrived mono.Time) {
+	for _, t := range pub.tracks {
+		for _, u := range t.uplinks {
+			u.gate.hear(arrived)
+		}
+	}
 	pub.settleDoubts(arrived, func(source media.SourceKey) bool {
 		return pub.Encoder || slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.key == source && t.source.MayRest() })
 	})

@@ -113,7 +113,7 @@ func (u *uplink) repeatKept(now mono.Time) {
 	}
 	u.losses.forgetBefore(u.lastKey) // their numbers have gone to the copies
 	u.shift, t.newest[u.layer] = u.shift+seq-t.newest[u.layer], seq
-	u.gate.keyframe(now, u.kept[0].Seq)
+	u.gate.serve(now, u.kept[0].Seq)
 }
 
 // copiesOf returns whole frames marked as copies, the last of them dated at a timestamp.

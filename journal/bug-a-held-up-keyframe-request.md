@@ -1,0 +1,28 @@
+# A keyframe request that was held up came within a second of the next
+
+**Open** only where nothing shows the delay.
+
+**Found by.** The outside check, in [three](seventh-check.md) [of its](ninth-check.md) [runs](tenth-check.md): requests 846 to 993 ms apart, mostly while its own process stalled. That had been put down to the check.
+
+**How it showed.** It is real. With twelve real relays, we stopped the senders' process 14 times for 0.7 s.
+
+| | Requests | Under 1 s after the last | Least gap |
+|---|---|---|---|
+| Before, with no stops | 136 | 0 | 1,079 ms |
+| Before | 214 | 11 | 616 ms |
+| After | 211 | 0 | 1,008 ms |
+
+| Cause | Fix |
+|---|---|
+| The gate stayed shut for a second after the answer, but at most until 1.3 s after the request. So any delay of over 0.3 s broke the promise. | The limit is gone. It served nothing, since the late keyframe is itself in the caches. |
+| A keyframe that the sender made by itself was taken for the answer, and the true one was ignored. | Each keyframe in the interval after it counts too. |
+| An unanswered request was repeated into a stalled sender or line, and both came together. | The first silence of 0.3 s after a request keeps the gate shut, until a second after it ends. |
+
+**What is left.** A request that is only late looks like one that was lost, and a lost one must be repeated. So two can come closer if the way down alone holds one for over a second, or if a sender that ignores requests has a line whose delay falls by over 80 ms.
+So can a `keyframe` message that a blocked page takes after over 5 s, and the PLI that replaced it.
+
+**Not built.** Asking always by message would give a receipt for each request, but only from senders that take messages, and it puts each change of speaker behind a page's main thread.
+
+**Cost.** After a sender's stall, or a lost request to a screen at rest, the next request can be up to a second later.
+
+**Tests.** `TestRequestsComeASecondApartThoughOneIsHeldUp` failed before. `TestRequestsComeASecondApartThoughNothingShowsThatOneIsHeldUp` is expected to fail.
