@@ -16,7 +16,7 @@ We guessed that the move had shut the new speaker's keyframe gate. It had not: h
 
 **Seed 23.** All four pictures of one viewer stand during its move. Not traced.
 
-**Tests.** Seeds 2 to 5 hold the limit. `TestADrainBesideAChangeOfSpeakerLeavesNoGap` is expected to fail, and tries seeds until one does.
+**Tests.** Seeds 1 to 24 hold the limit on the p99 again. Of seeds 1 to 330, three were over it, by at most 4 ms. `TestNoneWhoLeavesADrainingRelayHasAGap` holds every viewer to it, and is expected to fail.
 
 With the speaker's frames off the slow tick it showed in one of 36 seeds, and later in 5 of 330.
 
@@ -37,4 +37,17 @@ The rest is open. In one of the 75 a viewer moved as asked to a relay that had j
 
 ## All relays at once
 
-When the nine relays of a file [drain together](joining-and-leaving.md#clients-that-move-twice), gaps are about a second. That is not traced either. `TestAllListedRelaysDrainAtOnceWithNoLongGap` shows it, on 2 of its first 8 seeds.
+When the nine relays of a file [drain together](joining-and-leaving.md#clients-that-move-twice), whole regions had gaps of about a second. One sender's move is enough for that.
+
+**Cause.** A relay that heard that a sender's connection was gone took its demand back at once. The sender was back 30 ms later, so its opening keyframe crossed the trunk while that word went the other way.
+The next frame then met no demand. The relay had had its keyframe, and asked for no rest, so it waited for a repair that never came, and then at the gate.
+
+**Fix.** Demand stays for up to a second while a sender is away, as after any change of parent. `TestASenderThatIsBackWithinATrunksRoundTripLosesNoPacket` failed before.
+
+| Seeds 1 to 60 | With a gap of over 0.5 s |
+|---|---|
+| Before | 24 |
+| The demand stays for its whole second. It then drew tickets to the old home, which could not pass them on. | 24 |
+| It ends when the sender is back | 6 |
+
+The rest is not traced. `TestAllListedRelaysDrainAtOnceWithNoLongGap` shows it.

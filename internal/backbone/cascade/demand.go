@@ -197,6 +197,9 @@ func (fw *forwarder) relist(now mono.Time, s *source) {
 			}
 		}
 		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
+		if s.parent == nil {
+			s.leaveFormer() // it has only bridged the sender's absence
+		}
 	}
 	fw.announce(s)
 	early := s.early

@@ -33,7 +33,8 @@ func (fw *forwarder) turn(now mono.Time, s *source) {
 		s.leaveFormer()
 		s.former, s.formerAsked, s.formerUntil = s.parent, s.asked, now.Add(formerLinger)
 	}
-	if home == nil || home == fw.Mesh.Self() {
+	// A sender that moves is often back before its parent could hear of a change in demand, and would lose packets to it.
+	if moves := s.entry != nil && s.entry.state == lost; home == nil && !moves || home == fw.Mesh.Self() {
 		s.leaveFormer()
 	} else if parent != nil {
 		s.formerUntil = max(s.formerUntil, now.Add(fw.Mesh.RoundTrip(s.tree, home)+formerLinger/2))

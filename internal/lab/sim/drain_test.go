@@ -8,30 +8,42 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
 
+const drainGapMs = 300
+
 func TestThoseWhoLeaveADrainingRelayKeepTheirPictures(t *testing.T) {
-	for seed := uint64(2); seed <= 5; seed++ {
+	last := uint64(6)
+	if *wide {
+		last = 24
+	}
+	for seed := uint64(1); seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			restartInTurn(t, seed)
+			if gaps := restartInTurn(t, seed); gaps.Count < 100 || gaps.P99 == nil || *gaps.P99 > drainGapMs {
+				text, _ := json.Marshal(gaps)
+				t.Errorf("gaps in ms: %s", text)
+			}
 		})
 	}
 }
 
-func TestADrainBesideAChangeOfSpeakerLeavesNoGap(t *testing.T) {
-	known.Bug(t, "bug-a-gap-at-a-drain", "just over the target", func(t *testing.T) {
-		for seed := uint64(226); seed <= 330 && !t.Failed(); seed++ { // any change reshuffles which of them show it
-			restartInTurn(t, seed)
+func TestNoneWhoLeavesADrainingRelayHasAGap(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-a-gap-at-a-drain", "a gap of", func(t *testing.T) {
+		for seed := uint64(1); seed <= 300; seed++ { // about one in 25 shows it
+			if longest := restartInTurn(t, seed).Max; longest != nil && *longest > drainGapMs {
+				t.Fatalf("seed %d: a gap of %.0f ms", seed, *longest)
+			}
 		}
 	})
 }
 
-func restartInTurn(t *testing.T, seed uint64) {
-	const target = 300 // ms
+func restartInTurn(t *testing.T, seed uint64) audit.Summary {
 	s, err := scenario.Load("../../../scenarios/faults/rolling-restart.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -42,13 +54,7 @@ func restartInTurn(t *testing.T, seed uint64) {
 	if failure := result.Failure(); failure != "" {
 		t.Fatal(failure)
 	}
-	gaps := result.Clients.DrainGapDisplaced
-	switch text, _ := json.Marshal(gaps); {
-	case gaps.Count < 100 || gaps.P99 == nil || *gaps.P99 > target+50:
-		t.Errorf("gaps in ms: %s", text)
-	case *gaps.P99 > target:
-		t.Errorf("just over the target, in ms: %s", text)
-	}
+	return result.Clients.DrainGapDisplaced
 }
 
 func TestARelayThatADrainWillCutOffSaysSoBeforeItEnds(t *testing.T) {

@@ -14,7 +14,7 @@ func TestAllListedRelaysDrainAtOnceWithNoLongGap(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for s.Seed = 1; s.Seed <= 60; s.Seed++ { // about one in four shows it
+		for s.Seed = 1; s.Seed <= 150; s.Seed++ { // about one in ten shows it
 			if longest := run(s).Clients.DrainGapDisplaced.Max; longest == nil {
 				t.Fatalf("seed %d: a picture never plays again", s.Seed)
 			} else if *longest > 500 {
