@@ -21,8 +21,10 @@ A third fault, in which a trunk was taken for thin under a quota, no longer show
 On real processes, two of five seeds of `short-of-cpu.yaml` had tiles return 3.0 to 3.2 s after a relay began to stutter. In the one that was traced, the region had two relays.
 The sound one took the region for split, and gave its trunks to the one that stuttered. That case [is mended](bug-stutterer-outranks-its-neighbour.md).
 
-## A long stall just after a join
+## A long stall just after a join: mended
 
-`TestStallsNeverPutHigherLayersBeforeBaseLayers` keeps frames for 1.3 s, where a relay keeps them for 1.9. With 1.9, stalls of up to 2.5 s from a viewer's join on break `base_last` on lines of 1.4 and 6 Mbps.
-On the latter, 32 of 69 base packets overflow beside 4 higher ones. We think that the whole backlog leaves before the line has been measured. It is not traced, and 93fcb809 has it too.
-`TestALongStallJustAfterAJoinOverflowsNoThinLine` shows it.
+`TestStallsNeverPutHigherLayersBeforeBaseLayers` kept frames for 1.3 s, where a relay keeps them for 1.9. With 1.9, stalls of up to 2.5 s from a viewer's join on broke `base_last` on lines of 1.4 and 6 Mbps: 32 of 69 base packets overflowed.
+The whole backlog left at once, before the line had been measured. The longer keep is meant for replays that are under way.
+
+Now a camera's slot that has sent nothing for 1.3 s starts again at a keyframe, unless a pacer holds its line. The test keeps frames as a relay does.
+On 28 seeds of each of its ten cases, four runs failed before and one after. That one, seed 21 with medium tiles, lacks a source for a second with either keep, and is not traced.

@@ -10,7 +10,6 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -87,7 +86,7 @@ func TestStallsNeverPutHigherLayersBeforeBaseLayers(t *testing.T) {
 			t.Run(fmt.Sprint(c.name, " ", longest), func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(7) {
-					if broken := stallAtRandom(t, seed, longest, feed.CacheSpan, c.shape, c.tiles, c.layer); broken != "" {
+					if broken := stallAtRandom(t, seed, longest, c.shape, c.tiles, c.layer); broken != "" {
 						t.Errorf("seed %d: %s", seed, broken)
 					}
 				}
@@ -96,20 +95,10 @@ func TestStallsNeverPutHigherLayersBeforeBaseLayers(t *testing.T) {
 	}
 }
 
-func TestALongStallJustAfterAJoinOverflowsNoThinLine(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "bug-stops-cost-a-link-its-media", "base packets overflowed", func(t *testing.T) {
-		line := netem.Shape{Capacity: 6 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms}
-		if broken := stallAtRandom(t, 0, 2500*ms, feed.FrameSpan, line, 8, protocol.Low); broken != "" {
-			t.Error(broken)
-		}
-	})
-}
-
 // stallAtRandom has a viewer change its stage every 3 s, on a shard that runs for a few moments between stalls.
-func stallAtRandom(t *testing.T, seed uint64, longest, keptFor time.Duration, shape netem.Shape, tiles int, layer protocol.Layer) string {
+func stallAtRandom(t *testing.T, seed uint64, longest time.Duration, shape netem.Shape, tiles int, layer protocol.Layer) string {
 	w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
-	w.keptFor = keptFor
+	w.keptFor = feed.FrameSpan
 	w.addCameras(tiles + 2)
 	w.governor = new(shedding.Governor)
 	if seed%4 != 0 {

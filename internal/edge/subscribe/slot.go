@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/edge/cursor"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/switching"
@@ -193,6 +194,9 @@ func (s *slot) playOn(now mono.Time) bool {
 		return false
 	}
 	frame := s.Next(s.stream())
+	if frame != nil && s.leftByStall(now, frame) {
+		frame = nil
+	}
 	if frame == nil || frame.Previous != s.Last {
 		s.shortfall.NoteBreak(now, s.frameAt, s.sentAt)
 	}
@@ -207,6 +211,12 @@ func (s *slot) playOn(now mono.Time) bool {
 	}
 	s.begin(now, frame, frame.Previous != s.Last)
 	return true
+}
+
+// leftByStall reports whether a camera's frame has waited out a stall of the relay, and is now older than any that a slot
+// would start at. No pacer holds such a backlog back on a line whose limit has not been found.
+func (s *slot) leftByStall(now mono.Time, frame *media.Frame) bool {
+	return now.Sub(frame.Ready) > feed.CacheSpan && now.Sub(s.sentAt) > feed.CacheSpan && !s.source.MayRest() && !s.sub.mile.limited
 }
 
 // start switches to a layer if the client can decode it from a frame in the cache.
