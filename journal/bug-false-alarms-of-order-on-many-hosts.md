@@ -25,7 +25,7 @@ The two viewers' alarms, on different hosts, are 985 ms apart. That fits correct
 
 **A wrong guess.** That the restart or the silent crash mattered. They only began hundreds of handovers on each host.
 
-## 411 alarms of media between hosts: fixed, but for outside relays
+## 411 alarms of media between hosts: fixed
 
 **Cause.** Feedback about a packet that the lab never saw allows a repair only if the client's socket has dropped something. A drop between hosts was not counted there.
 So the audit blamed an honest repair of such a loss, unless a NACK also asked for it.
@@ -47,4 +47,5 @@ It first sent each datagram by itself, and [200 viewers filled a tunnel](runs-on
 
 **Test.** `TestBetweenHostsARelayIsBlamedOnlyForWhatItDid` has four faults of the network and five of the relay.
 
-**Open.** No proxy runs beside a relay that is [outside](../docs/hosts.md#a-real-loss-of-power). `TestAnOutsideRelaysRepairOfALossIsNotBlamed` is expected to fail.
+**A relay that is [outside](../docs/hosts.md#a-real-loss-of-power)** has no proxy, so the lab cannot know who skipped a number. There the reported repair of such a number counts as the lab's drop, and voids the run.
+So that run neither passes nor blames. A second repair, or one with no report, is still blamed (`TestAnOutsideRelaysRepairOfALossVoidsTheRun`). This has not run on several hosts.

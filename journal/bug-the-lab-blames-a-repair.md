@@ -50,11 +50,11 @@ Of [the 78 in an old collapse](bug-foreign-ssrc-alarm.md#the-other-alarms-of-ord
 With spells of no numbers it blamed 240 of 1,152 (458 before, 236 after the first fix). No seed gave one.
 With overtaking and moves it blames 320 of 10,569 (880 before, 222 after the second fix), and 78 of those passed before. Where missing numbers cannot place a drop, the audit blames.
 
-A search of short scripts found two causes. `TestTheRepairOfWhatTheLabDroppedIsNeverBlamed` has both, and is expected to fail. We have not shown that they explain every case above.
+A search of short scripts found two causes. We have not shown that they explain every case above.
 
-| Cause | Why it stays |
+| Cause | State |
 |---|---|
-| The audit remembers only the last spell of no numbers. A drop beside one that is reported after the next allows nothing. | Remembering more would excuse more, and no seed needs it. |
-| The dropped packets were all that their stream sent in that slot. | The audit is given the same as when another stream was dropped there, and the relay repairs a packet that it had left out. |
+| The audit remembered only the last spell of no numbers. A drop beside one that was reported after the next allowed nothing. | Mended: it keeps each for its second, and each allows only as many repairs as it lost. `TestADropMayBeReportedAfterASecondSpellOfNoNumbers` |
+| The dropped packets were all that their stream sent in that slot. | It stays. The audit is given the same as when another stream was dropped there, and the relay repairs a packet that it had left out. Such a run is void anyway. `TestTheRepairOfWhatTheLabDroppedIsNeverBlamed` is expected to fail. |
 
 **Cost.** None to the product.

@@ -74,7 +74,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 
 func (a *attendee) joining(c *call) {
 	c.witness = witness.NewLastMile(a.viewer, c.Relay)
-	c.witness.LabDropped = func() bool { return a.loop.RealNetwork || c.dropped() }
+	c.witness.LabDropped = func() bool { return a.loop.RealNetwork || c.dropped() || a.loop.mayHaveLost(c) }
 	a.ears.Brief(c.witness)
 	if a.bare && a.admitted {
 		a.viewer.Unheard()

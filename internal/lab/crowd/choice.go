@@ -22,7 +22,12 @@ type choice struct {
 
 type listing struct {
 	id      protocol.SourceID
+	since   uint64
 	present bool
+}
+
+func (l listing) outdates(source protocol.Source) bool {
+	return l.present && l.id != source.ID && l.since > source.Since
 }
 
 func newChoice(c *cast.Cast, attendee *cast.Attendee) choice {
@@ -44,13 +49,14 @@ func (c *choice) slots() int {
 	return c.meeting.Tiles(c.view) + 1
 }
 
-// list notes a sender's source, and reports whether the sender is of this meeting.
-func (c *choice) list(sender int, id protocol.SourceID) bool {
+// list notes a sender's source, and reports false if the sender is not of this meeting or has a later one.
+// After a cut, the source of a session that it has given up can be listed for a moment.
+func (c *choice) list(sender int, source protocol.Source) bool {
 	place := sender - c.meeting.FirstSender
-	if place < 0 || place >= len(c.listings) {
+	if place < 0 || place >= len(c.listings) || c.listings[place].outdates(source) {
 		return false
 	}
-	c.listings[place] = listing{id, true}
+	c.listings[place] = listing{source.ID, source.Since, true}
 	return true
 }
 
@@ -63,7 +69,7 @@ func (c *choice) hear(message *protocol.Message, senders map[string]int, listed 
 		return
 	}
 	for _, source := range message.Sources {
-		if sender, known := senders[source.Participant]; known && source.Kind == protocol.Camera && c.list(sender, source.ID) {
+		if sender, known := senders[source.Participant]; known && source.Kind == protocol.Camera && c.list(sender, source) {
 			listed(sender, source.ID, true)
 		}
 	}

@@ -193,6 +193,15 @@ func (l *loop) fail(who string, err error) {
 	l.strain.Failure = cmp.Or(l.strain.Failure, fmt.Sprintf("the lab could not run %s: %v", who, err))
 }
 
+// mayHaveLost is asked when a relay repairs a packet that the lab never saw. With no proxy to number its datagrams,
+// the lab cannot tell the network's loss from the relay's fault. So that counts as a drop, which voids the run.
+func (l *loop) mayHaveLost(c *call) bool {
+	if c.unnumbered {
+		l.strain.Drops++
+	}
+	return c.unnumbered
+}
+
 func (l *loop) countDrops(c *call) {
 	if c.socket != nil {
 		l.strain.Drops += c.socket.Drops() + c.socket.Unsent() + c.flow.Drops()

@@ -43,11 +43,13 @@ type call struct {
 	cancel            context.CancelFunc
 	webSocket         *polledws.Conn
 
-	socket  *udp.Socket
-	path    udp.Path
-	flow    *mediaproxy.Flow // nil unless its path leads to another host's proxy
-	layout  layout
-	witness *witness.LastMile // nil but for an attendee
+	socket *udp.Socket
+	path   udp.Path
+	flow   *mediaproxy.Flow // nil unless its path leads to another host's proxy
+	// unnumbered says that its relay is outside the lab, so that its media crosses a network with no proxy.
+	unnumbered bool
+	layout     layout
+	witness    *witness.LastMile // nil but for an attendee
 }
 
 func (c *call) dropped() bool {
@@ -119,6 +121,7 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 		return
 	}
 	c.socket, c.path = socket, udp.Path{Remote: remote}
+	c.unnumbered = t.loop.isOutside(remote)
 	if proxy := t.loop.proxyFor(c.Relay, remote); proxy.IsValid() && !t.sends {
 		c.path.Remote, c.flow = proxy, mediaproxy.NewFlow(t.loop.Placement.Self, remote.Port())
 	}

@@ -69,6 +69,12 @@ func (v *venue) proxyFor(relay int, media netip.AddrPort) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// isOutside reports whether a relay of a lab on several hosts is on none of them.
+func (v *venue) isOutside(media netip.AddrPort) bool {
+	at := media.Addr()
+	return len(v.Hosts) > 0 && !at.IsLoopback() && !slices.ContainsFunc(v.Hosts, func(host netip.AddrPort) bool { return host.Addr() == at })
+}
+
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,

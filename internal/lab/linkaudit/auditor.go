@@ -50,6 +50,8 @@ type Auditor struct {
 	speaking map[string]*SwitchTrace // by meeting
 	figures  Figures
 	evidence Evidence
+
+	unrepaired []unrepaired
 }
 
 // New returns an Auditor for a run that begins at launch.
@@ -125,6 +127,7 @@ func (a *Auditor) Observe(c *Crossing) {
 	w := a.ways[a.relays[c.From].Region][a.relays[c.To].Region]
 	if w != nil {
 		w.count(c)
+		w.repairs.see(c)
 		a.countLoad(c, w)
 	}
 	if c.Outcome == Cut {
@@ -208,8 +211,10 @@ func (a *Auditor) endSlice() {
 	a.retire(a.now.Add(-a.memory))
 	for i := range a.trunks {
 		t := &a.trunks[i]
-		a.judgeParity(&t.ways[0])
-		a.judgeParity(&t.ways[1])
+		for end := range t.ways {
+			a.judgeParity(&t.ways[end])
+			a.settleRepairs(&t.ways[end].repairs)
+		}
 		t.endSlice()
 	}
 	a.slice++

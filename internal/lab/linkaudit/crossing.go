@@ -1,6 +1,8 @@
 package linkaudit
 
 import (
+	"encoding/binary"
+
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/lab/netem"
@@ -39,6 +41,8 @@ type Crossing struct {
 	Header   media.Header // of Media; the trail is left out, since no check may trust it
 	From, To uint16       // places in Scenario.Relays
 	Bytes    uint16       // with its IP and UDP headers
+	LinkSeq  uint16       // of Media, or the first that Parity combines
+	Combined uint8        // by Parity
 	Class    Class
 	Outcome  Outcome
 }
@@ -56,9 +60,12 @@ func (c *Crossing) Read(packet []byte) {
 		// A header that does not parse stays zero, and so matches nothing that was sent.
 		header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
 		c.Header = header.Header
+		c.LinkSeq = binary.BigEndian.Uint16(packet[wire.PrefixSize:])
 	case wire.Parity:
 		c.Class = Parity
-		if header, err := wire.ParseParityHeader(packet[wire.PrefixSize:]); err != nil || header.Count < 2 {
+		header, err := wire.ParseParityHeader(packet[wire.PrefixSize:])
+		c.LinkSeq, c.Combined = header.First, header.Count
+		if err != nil || header.Count < 2 {
 			c.Class = SingleParity
 		}
 	case wire.Probe:

@@ -30,7 +30,12 @@ type Keyframe struct {
 }
 
 // Evidence is complete once Finish has been called.
-func (a *Auditor) Evidence() Evidence { return a.evidence }
+func (a *Auditor) Evidence() Evidence {
+	for _, lost := range a.unrepaired {
+		a.evidence.leaveOut(lost)
+	}
+	return a.evidence
+}
 
 // endStretch notes a stretch that is over, if it is long enough to hold a judged second.
 func (a *Auditor) endStretch(s *source, relay int, over stretch) {

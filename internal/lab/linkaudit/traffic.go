@@ -71,6 +71,7 @@ type trunk struct {
 
 // way is one direction of a trunk.
 type way struct {
+	repairs repairs
 	WayFigures
 	trunk     int
 	from, to  int // regions

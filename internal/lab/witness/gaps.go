@@ -118,8 +118,8 @@ func (m *LastMile) count(offer *Offer) {
 		}
 	case !m.counting:
 		if skipped := int(int16(offer.Number-m.number)) - 1; skipped >= 0 {
-			m.leftOut = leftOut{gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}, skipped - m.unnumbered}
-			m.unseen += max(0, m.leftOut.unseen)
+			spell := leftOut{gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}, skipped - m.unnumbered}
+			m.leftOut, m.unseen = append(m.leftOut, spell), m.unseen+max(0, spell.unseen)
 		}
 		m.counting, m.number, m.unnumbered = true, offer.Number, 0
 	case offer.Number == m.number+1:

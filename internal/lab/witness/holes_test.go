@@ -51,17 +51,14 @@ func TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen(t *testing.T) {
 	}
 }
 
+func TestADropMayBeReportedAfterASecondSpellOfNoNumbers(t *testing.T) {
+	repairAfter(t, "1a1 2b1 1a2? ~2b2 2b3 ~1a3 1a4 2b4", "a2").expect(audit.OrderedOnce)
+}
+
 func TestTheRepairOfWhatTheLabDroppedIsNeverBlamed(t *testing.T) {
-	for name, script := range map[string]string{
-		"reported after a second spell of no numbers": "1a1 2b1 1a2? ~2b2 2b3 ~1a3 1a4 2b4",
-		"all that its stream sent in that slot":       "1a1 2b1 2a2? 2b2 1a3 2b3",
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "bug-the-lab-blames-a-repair", "without having asked", func(t *testing.T) {
-				repairAfter(t, script, "a2").expect(audit.OrderedOnce)
-			})
-		})
-	}
+	known.Bug(t, "bug-the-lab-blames-a-repair", "without having asked", func(t *testing.T) {
+		repairAfter(t, "1a1 2b1 2a2? 2b2 1a3 2b3", "a2").expect(audit.OrderedOnce)
+	})
 }
 
 func repairAfter(t *testing.T, script, resent string) *rig {

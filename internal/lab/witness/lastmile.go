@@ -86,7 +86,7 @@ type LastMile struct {
 	number     uint16   // the highest transport-wide number
 	counting   bool     // the last packet had one
 	unnumbered int      // packets of video since the last that had one
-	leftOut    leftOut
+	leftOut    []leftOut
 	strays     []uint32 // SSRCs
 	room       [usualSlots]slotOrder
 }
@@ -336,6 +336,7 @@ func (m *LastMile) endSlice() {
 	oldest := m.sliceEnds.Add(-reportMemory)
 	m.gaps.forget(oldest)
 	m.holes.forget(oldest)
+	m.leftOut = slices.DeleteFunc(m.leftOut, func(spell leftOut) bool { return m.sliceEnds.Sub(spell.at) > time.Second })
 	m.drops.missing.forget(oldest)
 	m.overtaken = slices.DeleteFunc(m.overtaken, func(late gapEnd) bool { return late.sent.at < oldest })
 	copy(m.slices[:], m.slices[1:])

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -135,12 +136,14 @@ func (m *LastMile) NACKed(at mono.Time, ssrc uint32, seq uint16) {
 
 // Missed records that the client's transport-wide feedback named a number as not received.
 func (m *LastMile) Missed(at mono.Time, number uint16) {
-	if m.leftOut.holds(0, number) && at.Sub(m.leftOut.at) < time.Second { // these come by the thousand
-		if m.leftOut.unseen > 0 {
-			m.leftOut.unseen--
-			m.resends.allow(at, neverSeen)
+	for i := range slices.Backward(m.leftOut) {
+		if spell := &m.leftOut[i]; spell.holds(0, number) && at.Sub(spell.at) < time.Second { // these come by the thousand
+			if spell.unseen > 0 {
+				spell.unseen--
+				m.resends.allow(at, neverSeen)
+			}
+			return
 		}
-		return
 	}
 	if lost, seen := m.resends.byNumber[number]; seen {
 		m.resends.allow(at, lost.packetName)
