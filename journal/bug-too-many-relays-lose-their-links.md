@@ -22,4 +22,6 @@ It had also gained little: 100 relays on a core lost 44 and 174 links with it, a
 **Cost.** A relay that hangs, where it or its neighbour has lately waited for a core, is found after 1.2 s, and not 0.4. Beside an idle link with a long lease, no gateway is suspected early.
 An older relay takes the slower heartbeats for quiet, so it dials more standbys until it is upgraded.
 
-**Test of what is open.** `TestManyRelaysOnOneCoreKeepTheirLinks` starts 50 relays on one core at the lowest priority. It can pass on an idle core, and does not beside other work.
+**Why it stays.** To its neighbours, a relay that waits for longer than the long lease is one that hangs, and a longer lease is what failed above.
+
+**Test of what is open.** `TestLinksOutlastAWaitForACoreOfOverALongLease`, on virtual time, is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/sys/mono"
 )
 
@@ -89,6 +90,20 @@ func TestLinksOutlastASuddenWaitForACore(t *testing.T) {
 	if w.lost() == 0 {
 		t.Error("on a machine that has room again, a relay that hangs is not found within a lease")
 	}
+}
+
+func TestLinksOutlastAWaitForACoreOfOverALongLease(t *testing.T) {
+	known.Bug(t, "bug-too-many-relays-lose-their-links", "link lost", func(t *testing.T) {
+		w := newMachine()
+		for i, wait := range []time.Duration{600 * time.Millisecond, link.HaltingLease + 300*time.Millisecond} {
+			w.run(wait, w.relays[:i])
+			w.queued += wait
+			w.run(100*time.Millisecond, w.relays)
+		}
+		if w.lost() > 0 {
+			t.Error(&w.log)
+		}
+	})
 }
 
 func TestARelayThatIsCutOffSoonKnowsItBesideOneThatHasWaitedLong(t *testing.T) {

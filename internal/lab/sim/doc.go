@@ -24,10 +24,11 @@
 //	    -sound, -thin           adds sound, or thin links
 //	    -harsh                  adds policers, stutters and throttles
 //	    -relays 400             adds size
-//	-run TestSplits             one partition through many regions; this and the next six take -seeds too
+//	-run TestSplits             one partition through many regions; this and the next seven take -seeds too
 //	-run TestLag                trunks that fall seconds behind
 //	-run TestStallsCost         stops of 1 ms to 40 s inside a relay's turn, under the promises that have no deadline
 //	-run TestNoTimeout          the same with absurdly short timeouts
+//	-run TestTooLittleCPU       every relay on 2 to 20% of its CPU, and a crash, under those promises too
 //	-run TestFullSockets        clients whose sockets overflow, so that the audit misses packets too
 //	-run TestRulings            hosts and API callers rule under clocks up to 25 s off, and a fifth of their requests are held up
 //	-run TestWebhooks           short meetings, and a webhook whose receiver fails now and then

@@ -52,6 +52,8 @@ var modes = map[string]mode{
 	"webhooks":  {32, 128, "-run TestWebhooks", withWebhooks, []string{sim.Reported, sim.KeepsRunning, sim.NothingLeft}},
 	"moderated": {24, 96, "-run TestRulings", moderated, []string{sim.RulingsHold, sim.KeepsRunning, sim.NothingLeft, sim.EntersOnce, audit.OrderedOnce}},
 	"overflows": {8, 32, "-run TestFullSockets", overflowing, []string{audit.OrderedOnce}},
+	"starved": {8, 32, "-run TestTooLittleCPU", starved,
+		[]string{sim.KeepsRunning, sim.EntersOnce, audit.OneCopy, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
 	"stalls": {16, 64, "-run TestStallsCost", stalled,
 		[]string{sim.KeepsRunning, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
 }
