@@ -1,15 +1,18 @@
 # A silent region's clients fill the next ones
 
-**Open.** In `outages/region-into-full.yaml`, 120 displaced clients need the spare room of three regions. The last of them play after 3.2 to 3.4 s.
+**Found by.** `outages/region-into-full.yaml`, where 120 displaced clients need the spare room of three regions. The last of them played after 3.2 to 3.4 s.
 
-A trace of the slowest: silence takes 0.5 s to tell, and the dead neighbours 0.3 s. Both listed relays of the next region say `full`. One of the second says hello, and is full by the time of the join.
-The third region takes the client after 1.7 to 1.9 s. Earlier arrivals have just had their keyframes, so it waits up to a second at the gate.
+**Cause.** The third region takes a client after 1.7 to 1.9 s. Earlier arrivals have just had their keyframes, which are in the cache. But a client with no marks might have had those from its last relay, so it waited up to a second for the next.
 
-| Tried in the simulator, seeds 1 to 4 | `resume_3s` | Worst, ms |
+**Fix.** A join says in `quiet_ms` how long the client has had no packet at all. It cannot have had one that its source's home dates within that time, so it starts from the cache. A join that is delayed only makes the relay more careful.
+
+| In the simulator | Breaches of `resume_3s` | Seeds |
 |---|---|---|
-| As it is | 22, 26, 6, 43 | 3,417 |
-| One `full` sends the rest of that region to the end of the round | 11, 14, 15, 34 | 3,305 |
+| Before | 275 | 12 of 12 |
+| With `quiet_ms` | 0 | 0 of 12 |
 
-That is too little for another rule. The cure is to deal far shares beforehand, as `shares` does within a region. Relays would have to report their room across trunks.
+**Wrong guesses.** We took the search for the cause. Sending a region to the end of the round at its first `full` spared a quarter of the breaches, and the next idea was to report room across trunks.
 
-**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-a-silent-region-fills-the-next.txt).
+**Cost.** One more field, which older relays ignore. A client that sends neither it nor marks still waits.
+
+**Tests.** `TestAMovedViewerStartsAtACachedKeyframeOnlyFromItsTimeWithNoMedia`, and the scenario among the simulator's regressions.

@@ -18,7 +18,9 @@ The scenario itself, cut to 36 s with its three crashes, now holds in the simula
 On real processes at a quarter, seeds 110 to 112 had 4, 2 and 0 breaches, and a worst resume of 3.17 s. All three were void, on a busy host.
 Four more at a fifth, two at a time on that machine, were void too, and had 1,400 to 9,800 violations.
 
-**What is left.** Silence takes 0.65 s to tell, the dead neighbours 0.25 s, and the far dial and join 0.35 s. The gate, and a round trip to a far sender, bring that to 2.8 s. One lost packet or TCP segment then adds 0.2 s.
+Since a client [says how long it has had no media](bug-a-silent-region-fills-the-next.md), it seldom needs a new keyframe. The test's scenario went from 29 breaches on 12 seeds to between 3 and 6.
+
+**What is left.** Silence takes 0.65 s to tell, the dead neighbours 0.25 s, and the far dial and join 0.35 s. Where no cached keyframe will do, the gate and a round trip to a far sender bring that to 2.8 s. One lost packet or TCP segment then adds 0.2 s.
 The browser's dials do not race yet.
 
 **Test.** `TestOpenBugs`.

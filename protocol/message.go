@@ -82,6 +82,8 @@ type Message struct {
 	Deflates bool   `json:"deflates,omitempty"`
 	// StoodMs, in a Join, has how long each picture of the view has stood with no notice, so that the relay gives one in time.
 	StoodMs map[SourceID]uint32 `json:"stood_ms,omitempty"`
+	// QuietMs, in a Join, is how long the session has had no media packet at all. Streams may start at a keyframe from that time.
+	QuietMs uint32 `json:"quiet_ms,omitempty"`
 	// UnaskedMs, in a Join, has by MID how long each offered layer has had no keyframe request. No earlier relay may be able to send one.
 	UnaskedMs map[string][]uint32 `json:"unasked_ms,omitempty"`
 	// LastResort says that no other relay would take the client, so a stranded one should.

@@ -136,6 +136,9 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 		Marks: c.playout.Marks(), LastResort: lastResort, Raised: c.wishes.hand(),
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
+	if !h.held {
+		join.QuietMs = uint32(min(c.playout.Quiet(now), time.Minute).Milliseconds())
+	}
 	join.Backstage = c.wishes.backstage
 	join.KeepsHand = c.wishes.keepsHand && c.wishes.latest(protocol.SetHand) == nil
 	join.Follows = c.config.Follows

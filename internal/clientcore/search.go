@@ -188,6 +188,9 @@ func (c *Client) advanceSearch(now mono.Time) {
 		if !more || !c.suspectsOutage() {
 			wait += helloTrips * c.roundTrip
 		}
+		if more && c.findsAllDown(now) {
+			wait = retrySpacing
+		}
 		s.nextDial = now.Add(wait)
 		switch far := !c.relays.isNear(relay); {
 		case !c.established, far && relay == c.relays.fallback: // this is the relay wanted, and its round trip is unknown
@@ -226,6 +229,14 @@ func (c *Client) hasUntried() bool {
 func (c *Client) suspectsOutage() bool {
 	pending := len(c.search.attempts)
 	return c.established && !c.served() && 1 < pending && pending < freeRivals
+}
+
+// findsAllDown reports whether a whole round has failed, and nothing says that relays are only busy, or the line slow.
+// Then no dial waits for the one before, since each far refusal takes a round trip.
+func (c *Client) findsAllDown(now mono.Time) bool {
+	s := &c.search
+	slow := len(s.attempts) > 0 && now.Sub(s.attempts[0].dialed) >= roundGrace
+	return s.retrying && !s.lastResort && !slow && s.refusal == nil && c.home == nil && c.backoff.extra(now) == 0
 }
 
 // isNearSilent reports whether freeRivals of the nearest region are silent, counting the home that was lost.

@@ -77,6 +77,7 @@ type fakeRelay struct {
 	office              string // "up" or "unreachable", if a join that asks is given an office relay
 	shares              protocol.Shares
 	dial                time.Duration   // until its Hello, if not two round trips
+	reset               time.Duration   // until a dial fails while it is down, if not one round trip
 	opening             []byte          // an RTP header, sent as soon as the relay has its keys
 	marks               []protocol.Mark // its reply to a HandOver
 	refuse              map[protocol.Type]protocol.Reason
@@ -203,7 +204,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 	relay := w.relay(target.URL)
 	w.conns[id], w.dials = &fakeConn{relay: relay}, append(w.dials, relay.Name)
 	if relay.down {
-		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
+		w.after(max(relay.reset, 2*oneWay), func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
 	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Shut: relay.shut, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer, Shares: relay.shares}

@@ -39,8 +39,9 @@ type Session struct {
 	ConfirmsLive bool
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
-	// GoneIn and StoodMs are the Join's.
+	// GoneIn, StoodMs and QuietMs are the Join's.
 	GoneIn, StoodMs map[protocol.SourceID]uint32
+	QuietMs         uint32
 
 	// CNAME is what the answer calls the relay's streams.
 	CNAME string

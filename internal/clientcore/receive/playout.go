@@ -57,12 +57,19 @@ func NewPlayout(hooks Hooks) *Playout { return &Playout{hooks: hooks} }
 // Mute ends the calls of hooks.
 func (p *Playout) Mute() { p.hooks = Hooks{} }
 
+func (p *Playout) newest() (at mono.Time) {
+	for _, s := range p.streams {
+		at = max(at, s.at)
+	}
+	return at
+}
+
+// Quiet is how long ago the last packet of any stream was handed up. It is zero before the first, since another client may have had some.
+func (p *Playout) Quiet(now mono.Time) time.Duration { return max(0, now.Sub(cmp.Or(p.newest(), now))) }
+
 // Marks lists the last packet of each stream that played lately.
 func (p *Playout) Marks() []protocol.Mark {
-	var newest mono.Time
-	for _, s := range p.streams {
-		newest = max(newest, s.at)
-	}
+	newest := p.newest()
 	var marks []protocol.Mark
 	for _, s := range p.streams {
 		if s.at != 0 && newest.Sub(s.at) <= markSpan {

@@ -1,7 +1,7 @@
 // Package cursor remembers how far a client has got in each stream, in whatever slot and on whatever relay.
 //
 // No packet may reach a client twice. So a stream goes on only beyond its position, or, where a client that has
-// moved has none, from a packet that the source's home has dated after the move.
+// moved has none, from a packet that the source's home has dated after the last that the client can have had.
 package cursor
 
 import (
@@ -46,7 +46,8 @@ type Cursor [protocol.LayerCount]Position
 // Set is one client's cursors. The zero value is that of a new client.
 type Set struct {
 	cursors map[protocol.SourceID]*Cursor
-	movedAt mono.Time // when its last relay stopped sending to it
+	movedAt mono.Time     // when its last relay stopped sending to it
+	quiet   time.Duration // for how long it had had no packet by then
 	marked  bool
 	// complete says that it has had nothing lately of a stream with no mark.
 	complete bool
@@ -79,13 +80,16 @@ func (s *Set) Move(now mono.Time, marks []protocol.Mark) {
 	for _, c := range s.cursors {
 		*c = Cursor{}
 	}
-	s.movedAt, s.marked, s.complete = now, len(marks) > 0, len(marks) > 0 && marks[0].Complete
+	s.movedAt, s.quiet, s.marked, s.complete = now, 0, len(marks) > 0, len(marks) > 0 && marks[0].Complete
 	for _, mark := range marks {
 		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
 			s.Of(mark.Source)[layer] = Position{Origin: mark.Origin, Intact: mark.Intact, FullRate: mark.FullRate, Elsewhere: mark.Playing, At: now}
 		}
 	}
 }
+
+// NoteQuiet follows Move, with the client's word that it had had no packet for so long.
+func (s *Set) NoteQuiet(quiet time.Duration) { s.quiet = min(quiet, Span) }
 
 // Moved reports whether the client has come from another relay.
 func (s *Set) Moved() bool { return s.movedAt != 0 }
@@ -130,9 +134,9 @@ func (s *Set) Marked(now mono.Time, id protocol.SourceID, layer protocol.Layer) 
 
 // MayHaveHad reports whether another relay may have sent the client a packet of a stream for which it has no position.
 func (s *Set) MayHaveHad(now mono.Time, datings []feed.Dating, seq media.Seq) bool {
-	until := s.movedAt
-	if s.complete && now.Sub(until) < Span {
-		until = until.Add(-marksCover)
+	until := s.movedAt.Add(-s.quiet)
+	if s.complete && now.Sub(s.movedAt) < Span {
+		until = min(until, s.movedAt.Add(-marksCover))
 	}
-	return s.movedAt != 0 && !slices.ContainsFunc(datings, func(d feed.Dating) bool { return d.After >= until && seq >= d.From })
+	return s.movedAt != 0 && !slices.ContainsFunc(datings, func(d feed.Dating) bool { return d.After != 0 && d.After >= until && seq >= d.From })
 }

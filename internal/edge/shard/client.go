@@ -38,9 +38,10 @@ type Attachment struct {
 	Waited  time.Duration
 	Gone    []protocol.SourceID
 	Overlap bool
-	// UnaskedMs, GoneIn and StoodMs are the Join's.
+	// UnaskedMs, GoneIn, StoodMs and QuietMs are the Join's.
 	UnaskedMs       map[string][]uint32
 	GoneIn, StoodMs map[protocol.SourceID]uint32
+	QuietMs         uint32
 	// KeyframeMessages, SequenceMessages and ConfirmsLive are too.
 	KeyframeMessages, SequenceMessages, ConfirmsLive bool
 	// Guest says that the client has no signalling. It cannot ask for the floor, and its end is told by DTLS, either way.

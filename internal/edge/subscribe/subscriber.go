@@ -93,8 +93,9 @@ type Config struct {
 	Marks          []protocol.Mark
 	// Waited is the least time since that move.
 	Waited time.Duration
-	// StoodMs is the Join's.
+	// StoodMs and QuietMs are the Join's.
 	StoodMs map[protocol.SourceID]uint32
+	QuietMs uint32
 	// Troubled, if set, is an inspect.Diary's.
 	Troubled func([]inspect.Trouble)
 }
@@ -150,6 +151,7 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	if config.Moved {
 		sub.arrivedAt = now
 		sub.cursors.Move(now.Add(-config.Waited), config.Marks)
+		sub.cursors.NoteQuiet(time.Duration(config.QuietMs) * time.Millisecond)
 		m.NoteMove(now)
 	}
 	sub.takeStood(now, config.StoodMs)

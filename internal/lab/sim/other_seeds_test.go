@@ -20,6 +20,7 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"one_link/two-links-after-a-short-partition-7501532":                27,
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
+		"resume_3s/a-silent-region-fills-the-next":                          4,
 		"resume_3s/two-equal-sides":                                         12,
 		"resume_3s/a-hub-and-a-refuge-crash-601374":                         6,
 		"resume_3s/a-pause-beside-a-split-602082":                           12,
