@@ -59,6 +59,10 @@ Two smaller cases follow by the same argument, for a sender with no RTX:
 | of at most 255 bytes a packet | loses as many packets of padding, and counts their octets |
 | before its first report at rest | loses an opening keyframe, makes another, and rests. A stream's first number is random, so no gap shows. |
 
-**The choice.** The relay says `source_still`. Chromium's probes are lost on any lossy line, and Chromium answers a NACK for a slide, so run A is common and run B needs a sender that breaks [the protocol](../docs/protocol.md#media).
+**A third answer.** The proof rests on there being two notices. If octets are missing, three NACKs have brought nothing, and the sender has never been seen to repeat a packet, viewers now get `source_unconfirmed`. That is true in both runs, and the slide stays lost.
+It costs one more tagged field. Viewers behind an older relay get `source_still`.
 
-**Tests.** `TestALostProbeOfASenderWithRTXMakesNoScreenStale` and `TestAWhollyLostSlideOfASenderThatPadsShows` give the home the same bytes, and ask for opposite answers. The second is expected to fail.
+**What is left.** Of a sender that has repeated packets, the relay says `source_still`. Chromium's probes are lost on any lossy line, and Chromium answers a NACK for a slide, so run A is common and run B needs a sender that breaks [the protocol](../docs/protocol.md#media).
+The third answer would there stand on nearly every healthy screen.
+
+**Tests.** `TestAScreenThatMayHaveLostASlideIsUnconfirmed` and `TestViewersAreToldThatAScreenIsUnconfirmed`. `TestAWhollyLostSlideShowsThoughItsSenderHasRepeatedPackets` is expected to fail.

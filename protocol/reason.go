@@ -26,8 +26,9 @@ const (
 	LayerNotSent      Reason = "layer_not_sent" // the sender does not send the layer asked for
 	SourceUnknown     Reason = "source_unknown" // it has ended, or never was
 	SourceUnreachable Reason = "source_unreachable"
-	SourceStalled     Reason = "source_stalled" // no media is arriving
-	SourceStill       Reason = "source_still"   // a screen sends nothing new, and its last picture stands
+	SourceStalled     Reason = "source_stalled"     // no media is arriving
+	SourceStill       Reason = "source_still"       // a screen sends nothing new, and its last picture stands
+	SourceUnconfirmed Reason = "source_unconfirmed" // a screen rests, and its last picture may have been lost
 	NoSlot            Reason = "no_slot"
 	CodecUnsupported  Reason = "codec_unsupported"
 )

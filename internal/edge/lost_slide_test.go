@@ -6,6 +6,8 @@ import (
 
 	"github.com/pion/rtp"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/lab/known"
 	"trunkline/protocol"
@@ -96,9 +98,32 @@ func TestALostProbeOfASenderWithRTXMakesNoScreenStale(t *testing.T) {
 	}
 }
 
-func TestAWhollyLostSlideOfASenderThatPadsShows(t *testing.T) {
+func TestAScreenThatMayHaveLostASlideIsUnconfirmed(t *testing.T) {
+	for script, want := range map[string]bool{"KP....": false, "KP.pp....": false, "KP.s.": false, "KP.s....": true, "KP.s....K..": false} {
+		s := &paddingScreen{loneSender: newLoneSender(t, protocol.Screen, false)}
+		s.play(script)
+		if got := s.client.meeting.directory.Listed[0].Unconfirmed != 0; got != want {
+			t.Errorf("%s: unconfirmed is %v", script, got)
+		}
+	}
+}
+
+func TestViewersAreToldThatAScreenIsUnconfirmed(t *testing.T) {
+	s := newSlides(t, viewerSession(1))
+	s.toldAfter(5)
+	s.change(2, func(e *feed.SourceChanged) { e.Unconfirmed = media.AllLayers })
+	if told := s.toldAfter(2); told != protocol.SourceUnconfirmed {
+		t.Errorf("they were told %s", told)
+	}
+}
+
+func TestAWhollyLostSlideShowsThoughItsSenderHasRepeatedPackets(t *testing.T) {
 	known.Bug(t, "bug-a-lost-slide-looks-still", "taken for a rest", func(t *testing.T) {
-		if !probedOrLost(t) {
+		s := &paddingScreen{loneSender: newLoneSender(t, protocol.Screen, false)}
+		s.play("K")
+		s.count, s.octets = 0, 0 // so that one comes again
+		s.play("KP.s....")
+		if e := s.client.meeting.directory.Listed[0]; e.Stale|e.Unconfirmed == 0 {
 			t.Error("a lost slide is taken for a rest")
 		}
 	})

@@ -7,7 +7,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -87,14 +86,6 @@ func beginTogether(t *testing.T, roundTrip time.Duration) {
 func TestOfTwoWhoBeginTogetherOneClaimsTheFloor(t *testing.T) {
 	for _, roundTrip := range []time.Duration{100 * ms, 140 * ms} {
 		beginTogether(t, roundTrip)
-	}
-}
-
-func TestOfTwoWhoBeginTogetherFarApartOneClaimsTheFloor(t *testing.T) {
-	for _, roundTrip := range []time.Duration{180 * ms, 220 * ms, 300 * ms} {
-		t.Run(roundTrip.String(), func(t *testing.T) {
-			known.Bug(t, "bug-two-far-voices-both-get-the-floor", "both have claimed", func(t *testing.T) { beginTogether(t, roundTrip) })
-		})
 	}
 }
 

@@ -171,6 +171,7 @@ func (d *directory) publish(now mono.Time, tap Tap, described feed.Source) {
 		// A sender that resumes may be here before its entry is, so it gives its date back.
 		fresh.Since = min(cmp.Or(described.Since, math.MaxUint64), d.Mesh.Version(now, newest))
 	}
+	d.dateSpeech(now, &fresh.Voice, old)
 	moved := described.Incarnation > 1 && (old == nil || old.home != d.Mesh.Self() || old.heralded)
 	if e := d.originate(now, m, key, fresh); e != nil {
 		e.tap, e.heralded = tap, moved
@@ -249,6 +250,9 @@ func (d *directory) update(now mono.Time, fresh *entry) *entry {
 	}
 	if e.home == nil || e.Incarnation != fresh.Incarnation {
 		e.born = fresh.born
+	}
+	if fresh.Voice.Began != 0 {
+		fresh.Voice.Region = uint8(fresh.home.Region)
 	}
 	changed := e.listing != fresh.listing || e.home != fresh.home
 	e.outdate(fresh)

@@ -37,7 +37,7 @@ func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
 
 func (a *arbiter) floorIsFreeFor(now mono.Time, e *entry) bool {
 	m := e.meeting
-	holder := m.entries.Get(entryKey{id: uint32(m.floor)})
+	holder := m.holder()
 	switch {
 	case m.floor == 0 || holder == nil:
 		return true
@@ -70,7 +70,7 @@ func (a *arbiter) defendFloor(now mono.Time, m *meeting, had protocol.SourceID) 
 	if m.floor == had || !m.claimStandsIn() {
 		return
 	}
-	own, holder := a.ownEntry(media.KeyOf(m.name, had)), m.entries.Get(entryKey{id: uint32(m.floor)})
+	own, holder := a.ownEntry(media.KeyOf(m.name, had)), m.holder()
 	if own == nil || holder != nil && !own.outranks(holder) {
 		return
 	}

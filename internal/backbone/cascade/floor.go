@@ -105,6 +105,9 @@ func (a *arbiter) judgeFloor(now mono.Time, m *meeting, e *entry) {
 	}
 }
 
+// holder is the entry of the source that has the floor, or nil.
+func (m *meeting) holder() *entry { return m.entries.Get(entryKey{id: uint32(m.floor)}) }
+
 // vacated is the newest claim, if its source has gone.
 func (m *meeting) vacated() choice {
 	if m.floor != 0 {
@@ -125,7 +128,7 @@ func (a *arbiter) vacatedElsewhere(m *meeting) bool {
 // adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source whose entry here still
 // carries the claim. If the entry has lost it, the source has ended and come back unseen.
 func (a *arbiter) adoptVacated(now mono.Time, m *meeting, count *entry) {
-	claim, speaker := count.vacated, m.entries.Get(entryKey{id: uint32(m.floor)})
+	claim, speaker := count.vacated, m.holder()
 	if claim.after(m.claim) || claim == m.claim && speaker != nil && speaker.floorAt != claim.at {
 		m.claim, m.claimedBy = claim, now
 		m.noteStandIn(count)
@@ -135,7 +138,7 @@ func (a *arbiter) adoptVacated(now mono.Time, m *meeting, count *entry) {
 
 // mislaid is the newest claim, if its source has resumed on a relay that never heard of it.
 func (m *meeting) mislaid() choice {
-	if speaker := m.entries.Get(entryKey{id: uint32(m.floor)}); speaker == nil || speaker.floorAt == m.claim.at {
+	if speaker := m.holder(); speaker == nil || speaker.floorAt == m.claim.at {
 		return choice{}
 	}
 	return m.claim

@@ -80,17 +80,18 @@ const (
 	listingEncoder
 	listingYields
 	listingAbsent
-	listingRate       // one tag for each layer
-	listingVoice      = listingRate + protocol.LayerCount
-	listingTurns      = listingVoice + 1
-	listingAhead      = listingTurns + 1
-	listingSince      = listingAhead + 1
-	listingClaimAgeMs = listingSince + 1
-	listingStale      = listingClaimAgeMs + 1
-	listingHost       = listingStale + 1
-	listingFullName   = listingHost + 1
-	listingStandsIn   = listingFullName + 1
-	listingRests      = listingStandsIn + 1
+	listingRate        // one tag for each layer
+	listingVoice       = listingRate + protocol.LayerCount
+	listingTurns       = listingVoice + 1
+	listingAhead       = listingTurns + 1
+	listingSince       = listingAhead + 1
+	listingClaimAgeMs  = listingSince + 1
+	listingStale       = listingClaimAgeMs + 1
+	listingHost        = listingStale + 1
+	listingFullName    = listingHost + 1
+	listingStandsIn    = listingFullName + 1
+	listingRests       = listingStandsIn + 1
+	listingUnconfirmed = listingRests + 1
 )
 
 const (
@@ -102,6 +103,7 @@ const (
 	voiceProgramme       = voiceCameraTimestamp + tagged.Tag(protocol.LayerCount)
 	voiceMeasured        = voiceProgramme + 1
 	voiceScreen          = voiceMeasured + 1
+	voiceBegan           = voiceScreen + 1
 )
 
 const (

@@ -65,13 +65,24 @@ func (fw *forwarder) serveOpening(now mono.Time, s *source) {
 	}
 }
 
+// dateSpeech says when a voice of this relay's began to speak. Its last entry may be nil.
+func (d *directory) dateSpeech(now mono.Time, voice *feed.Voice, last *entry) {
+	if voice.Loudness == 0 {
+		return
+	}
+	voice.Began = d.Mesh.Version(now, 0)
+	if last != nil && last.state == live && last.Voice.Began != 0 {
+		voice.Began = last.Voice.Began
+	}
+}
+
 func writeVoice(voice *feed.Voice) []byte {
 	w := tagged.Writer(nil).Uint(voiceLoudness, uint64(voice.Loudness)).Uint32(voiceCamera, uint32(voice.Camera)).
 		Uint(voiceTimed, uint64(voice.Timed)).Uint32(voiceTimestamp, voice.Timestamp)
 	for layer, timestamp := range voice.CameraTimestamps {
 		w = w.Uint32(voiceCameraTimestamp+tagged.Tag(layer), timestamp)
 	}
-	return w.Bool(voiceProgramme, voice.Programme).Bool(voiceMeasured, voice.Measured).Bool(voiceScreen, voice.Screen)
+	return w.Bool(voiceProgramme, voice.Programme).Bool(voiceMeasured, voice.Measured).Bool(voiceScreen, voice.Screen).Uint(voiceBegan, voice.Began)
 }
 
 func readVoice(message []byte) feed.Voice {
@@ -79,7 +90,7 @@ func readVoice(message []byte) feed.Voice {
 	voice := feed.Voice{
 		Loudness: uint8(f.Uint(voiceLoudness)), Camera: protocol.SourceID(f.Uint32(voiceCamera)),
 		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp), Programme: f.Bool(voiceProgramme),
-		Measured: f.Bool(voiceMeasured), Screen: f.Bool(voiceScreen),
+		Measured: f.Bool(voiceMeasured), Screen: f.Bool(voiceScreen), Began: f.Uint(voiceBegan),
 	}
 	for layer := range voice.CameraTimestamps {
 		voice.CameraTimestamps[layer] = f.Uint32(voiceCameraTimestamp + tagged.Tag(layer))

@@ -20,6 +20,7 @@ func TestAVoiceWaitsOnlyBrieflyForALostPacket(t *testing.T) {
 	home.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Publish{Source: source})
 	far.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Want{Meeting: meeting, Source: microphone, Layers: 1})
 	source.Since = home.Mesh.Version(w.now, 0)
+	source.Voice.Began = source.Since
 	if w.run(time.Second); far.sources[microphone].Source != source {
 		t.Fatalf("the far relay lists %+v", far.sources[microphone])
 	}
@@ -43,6 +44,22 @@ func TestAVoiceWaitsOnlyBrieflyForALostPacket(t *testing.T) {
 	}
 	if want := []media.Seq{1, 2, 3, 4, 6, 7, 8, 20, 22}; !slices.Equal(order, want) || home.asked[protocol.Low] > 0 {
 		t.Errorf("got %v, not %v, and %d keyframe requests", order, want, home.asked[protocol.Low])
+	}
+}
+
+func TestSpeechKeepsItsDateUntilItEnds(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	home, far := w.relays["b0"], w.relays["a0"]
+	home.send(feed.Watch{Meeting: meeting, Clients: 1})
+	far.send(feed.Watch{Meeting: meeting, Clients: 1})
+	speak := func(loudness uint8) feed.Voice {
+		home.send(feed.Publish{Source: feed.Source{Meeting: meeting, ID: 9, Incarnation: 1, Kind: media.Microphone, Codec: media.Opus, Voice: feed.Voice{Loudness: loudness}}})
+		w.run(time.Second)
+		return far.sources[9].Voice
+	}
+	first, louder, silent, again := speak(90), speak(95), speak(0), speak(90)
+	if first.Region != uint8(home.Mesh.Self().Region) || louder.Began != first.Began || silent.Began != 0 || again.Began != first.Began+3000 {
+		t.Errorf("the far relay had %+v, %+v, %+v and %+v", first, louder, silent, again)
 	}
 }
 

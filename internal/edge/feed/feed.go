@@ -99,6 +99,8 @@ type Source struct {
 	Absent media.LayerSet
 	// Stale are the layers of a resting screen whose last picture has not reached its home.
 	Stale media.LayerSet
+	// Unconfirmed are those of which that cannot be told.
+	Unconfirmed media.LayerSet
 	// Turns is by how many quarters its pictures are to be turned clockwise, for viewers whose packets cannot say so.
 	Turns uint8
 	// Since is when it began to be sent, in Unix milliseconds, and later than any that its home knew of. The cascade sets it, unless a resuming sender has.

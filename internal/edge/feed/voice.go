@@ -9,6 +9,9 @@ import (
 type Voice struct {
 	// Loudness is how far its holder's speech is above media.Silence, in decibels. It is zero while they do not speak.
 	Loudness uint8
+	// Began is when that speech began, in Unix milliseconds, and Region is where. The cascade sets them, unless an older relay is on the way.
+	Began  uint64
+	Region uint8
 	// Camera is the one that shares its connection, or zero.
 	Camera protocol.SourceID
 	// Programme says that it is of an encoder that has a picture too, even one that is withheld.

@@ -25,8 +25,8 @@ const (
 
 	// newsTime lets two who begin together learn of each other, across most trunks, before either claims the floor.
 	newsTime = 120 * time.Millisecond
-	// A rival who began sooner may have claimed it before the news came. That claim is awaited for a round trip and
-	// a packet, but for no longer than lets a speaker have the floor in half a second.
+	// News of a far rival is awaited for its way here and a packet, and a known rival's claim for a round trip and a packet.
+	// Neither is awaited for longer than lets a speaker have the floor in half a second.
 	usualPacket    = 20 * time.Millisecond
 	longestRivalry = 160 * time.Millisecond
 	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
@@ -47,6 +47,7 @@ type speech struct {
 
 	stated   uint8
 	statedAt mono.Time
+	began    mono.Time // when it was first stated
 
 	louderSince, claimedAt mono.Time
 }
@@ -75,6 +76,9 @@ func (s *speech) loudness(now mono.Time) uint8 {
 		s.stated = 0
 	case s.stated == 0 && s.heard >= speechNeeded,
 		s.stated != 0 && max(fresh, s.stated)-min(fresh, s.stated) >= loudnessStep && now.Sub(s.statedAt) >= restateEvery:
+		if s.stated == 0 {
+			s.began = now
+		}
 		s.stated, s.statedAt = fresh, now
 	}
 	return s.stated
@@ -93,9 +97,10 @@ func (m *microphone) claimFloor(now mono.Time) {
 		s.louderSince = 0
 		return
 	}
-	holders, rivals, louder := t.otherVoices(holder)
-	if louder {
-		return // it is their turn
+	var space [4]contender
+	holders, all := t.contenders(holder, space[:0])
+	if next(all, holders == 0 && now.Sub(s.began) < together).id != t.source.ID {
+		return
 	}
 	if own.Loudness < holders+talkOverBy {
 		s.louderSince = 0
@@ -105,32 +110,18 @@ func (m *microphone) claimFloor(now mono.Time) {
 		s.louderSince = now
 	}
 	held := holder != nil && now.Sub(meeting.FloorSince) < floorHold
-	needed := newsTime
+	way := meeting.Farthest / 2
+	if len(all) > 1 {
+		way = meeting.Farthest
+	}
+	needed := min(max(newsTime, way+usualPacket), longestRivalry)
 	if holders != 0 {
 		needed = talkOverFor
-	} else if rivals {
-		needed = min(max(newsTime, meeting.Farthest+usualPacket), longestRivalry)
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
 		t.pub.TakeFloor(0, own.Camera, 0, 0)
 	}
-}
-
-// otherVoices returns how loudly the floor's holder speaks, whether anybody else who could claim it does, and whether one of those comes before a microphone.
-func (t *track) otherVoices(holder *directory.Entry) (holders uint8, rivals, louder bool) {
-	own := t.source.Voice.Loudness
-	for _, other := range t.pub.Meeting.Listed {
-		theirs := other.Voice.Loudness
-		switch {
-		case theirs == 0 || other.Unreachable || other.Key == t.key:
-		case holder != nil && other.Participant == holder.Participant:
-			holders = max(holders, theirs)
-		case other.Voice.Camera != 0 && !other.Voice.Programme:
-			rivals, louder = true, louder || theirs > own || theirs == own && other.ID > t.source.ID
-		}
-	}
-	return holders, rivals, louder
 }
 
 // speaksFor reports whether a picture goes with the client's voice: it is of the same connection, or else

@@ -47,7 +47,8 @@ func (u *uplink) judgeRest(now mono.Time, reported counts) {
 	pub, lacksMedia := u.track.pub, u.octets.lacksMedia(reported, u.losses.highest)
 	lost := u.tally.short && !pub.pads && !pub.repeats || lacksMedia && !pub.mayRepeatMedia()
 	if u.verdicts.Take(now, verdictCost, feed.RestsAfter) {
-		u.setStale(lost || len(u.held) > 0 || u.keptBroken())
+		// What is missing may be a probe. That is believed only of a sender that has been seen to repeat a packet.
+		u.setVerdict(lost || len(u.held) > 0 || u.keptBroken(), lacksMedia && !pub.repeats && u.dismissed)
 	}
 }
 
@@ -62,10 +63,15 @@ func (s *still) keptBroken() bool {
 	return false
 }
 
-func (u *uplink) setStale(stale bool) {
-	t := u.track
-	if t.source.Stale.Has(u.layer) != stale {
-		t.source.Stale ^= media.Only(u.layer)
-		t.pub.pool.request(feed.Publish{Source: t.source})
+func (u *uplink) setVerdict(stale, unconfirmed bool) {
+	u.mark(&u.track.source.Stale, stale)
+	u.mark(&u.track.source.Unconfirmed, unconfirmed)
+}
+
+// mark puts the layer into one of its source's sets, or takes it out.
+func (u *uplink) mark(set *media.LayerSet, in bool) {
+	if set.Has(u.layer) != in {
+		*set ^= media.Only(u.layer)
+		u.track.pub.pool.request(feed.Publish{Source: u.track.source})
 	}
 }

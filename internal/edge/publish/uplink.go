@@ -163,7 +163,7 @@ func (u *uplink) noteMedia(now mono.Time, header *media.Header, bytes int) {
 		t.frames++
 		u.noteFrame(now, u.clock.videoDate(header.Timestamp))
 	}
-	u.setStale(false)
+	u.setVerdict(false, false)
 	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe
 	if t.source.Rates[u.layer] == 0 {
 		t.source.Rates[u.layer] = usualRates[u.layer]

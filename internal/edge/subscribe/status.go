@@ -88,6 +88,8 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStalled}
 	case s.thinned != "":
 		return notice.Status{Layer: s.target, Reason: s.thinned}
+	case still && src.Unconfirmed.Has(s.Playing):
+		return notice.Status{Layer: s.Playing, Reason: protocol.SourceUnconfirmed}
 	case still:
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStill}
 	case s.playsDue() && s.shortfall.Retrying(now, s.frameAt, s.Playing):

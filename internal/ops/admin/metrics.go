@@ -23,7 +23,7 @@ var (
 	}
 	slotReasons = []protocol.Reason{
 		protocol.TrunkCongested, protocol.LastMileCongested, protocol.Overloaded, protocol.LayerNotSent, protocol.SourceUnknown,
-		protocol.SourceUnreachable, protocol.SourceStalled, protocol.SourceStill, protocol.CodecUnsupported,
+		protocol.SourceUnreachable, protocol.SourceStalled, protocol.SourceStill, protocol.SourceUnconfirmed, protocol.CodecUnsupported,
 	}
 )
 
