@@ -180,18 +180,7 @@ func (c *Client) advanceSearch(now mono.Time) {
 			continue
 		}
 		c.dial(relay, inTurn, now)
-		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
-		_, more := c.nextToDial()
-		if !more && !s.metStranded {
-			wait = roundGrace
-		}
-		if !more || !c.suspectsOutage() {
-			wait += helloTrips * c.roundTrip
-		}
-		if more && c.findsAllDown(now) {
-			wait = retrySpacing
-		}
-		s.nextDial = now.Add(wait)
+		s.nextDial = now.Add(c.dialSpacing(now))
 		switch far := !c.relays.isNear(relay); {
 		case !c.established, far && relay == c.relays.fallback: // this is the relay wanted, and its round trip is unknown
 			s.nextDial = now.Add(roundGrace)
@@ -203,6 +192,23 @@ func (c *Client) advanceSearch(now mono.Time) {
 	if s.mode != idle && s.knockAt != 0 && now >= s.knockAt {
 		c.knock(now)
 	}
+}
+
+// dialSpacing is how long the dial that was just made has before the next.
+func (c *Client) dialSpacing(now mono.Time) time.Duration {
+	s := &c.search
+	_, more := c.nextToDial()
+	if more && c.findsAllDown(now) {
+		return retrySpacing
+	}
+	wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
+	if !more && !s.metStranded {
+		wait = roundGrace
+	}
+	if !more || !c.suspectsOutage() {
+		wait += helloTrips * c.roundTrip
+	}
+	return wait
 }
 
 // nextToDial is the best relay that this round has not tried, and that the client could take.

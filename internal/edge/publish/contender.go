@@ -21,8 +21,8 @@ type contender struct {
 }
 
 // contenders returns how loudly the floor's holder speaks, and all who could claim it, with the track's own voice first.
-func (t *track) contenders(holder *directory.Entry, space []contender) (holders uint8, all []contender) {
-	all = append(space, contender{id: t.source.ID, loudness: t.source.Voice.Loudness})
+func (t *track) contenders(holder *directory.Entry) (holders uint8, all []contender) {
+	all = []contender{{id: t.source.ID, loudness: t.source.Voice.Loudness}}
 	for _, e := range t.pub.Meeting.Listed {
 		switch voice := &e.Voice; {
 		case voice.Loudness == 0 || e.Unreachable:

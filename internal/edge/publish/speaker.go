@@ -97,8 +97,7 @@ func (m *microphone) claimFloor(now mono.Time) {
 		s.louderSince = 0
 		return
 	}
-	var space [4]contender
-	holders, all := t.contenders(holder, space[:0])
+	holders, all := t.contenders(holder)
 	if next(all, holders == 0 && now.Sub(s.began) < together).id != t.source.ID {
 		return
 	}
