@@ -1,6 +1,6 @@
-# A new webhook reporter can take two meetings of one name for one
+# A new webhook reporter could take two meetings of one name for one
 
-**Mended** by [facts](facts-for-webhooks.md), but for the case in the last section.
+**Mended** by [facts](facts-for-webhooks.md), and by the dates in the last section.
 
 **Found by.** The fix for [meetings that merged while events waited](bug-long-cut-of-the-books-holders.md), by reading.
 
@@ -32,5 +32,13 @@ So only a cut that outlasts the wait cannot be known. [The reporter waits 30 s](
 After that we now take A, and [say that the end is presumed](bug-an-end-by-silence-is-stated-as-a-fact.md). What was on X counts for 5 s after X was last heard, unless its source has resumed elsewhere. So a failover still makes no event.
 The tests are `TestMeetingsOfOneNameStayApartThoughTheFirstEndedBeyondALongCut` and `TestAFailoverFromARelayThatNeverComesBackMakesNoEvent`.
 
-**Open.** A reporter that takes office during the cut does not know when X was last heard, and counts from its own start. A meeting that began before that is still taken for the earlier one.
-Counting from X's last fact instead would end every meeting whose viewers had failed over. `TestMeetingsOfOneNameStayApartThoughTheReporterRestartsInALongCut` is expected to fail.
+## A change of reporter during the cut
+
+**Showed.** A reporter that took office during the cut did not know when X was last heard, and counted from its own start. A meeting that had begun before that was taken for the earlier one.
+
+**Fix.** The book has the date at which each missing relay was last in reach. Every relay also remembers that, and states it with its vote, which covers a time with no reporter. The latest date counts.
+Only if no reporter had noted it, and all voters have restarted, does the new reporter count from its own start. Counting from X's last fact instead would end every meeting whose viewers had failed over.
+
+**Tests.** All five cases of `TestMeetingsOfOneNameStayApartThoughTheReporterChangesInALongCut` failed before. `TestAFailoverMakesNoEventThoughTheReporterChangesInALongCut` is their control.
+
+**Cost.** One more change of the book when a relay goes missing or returns. Earlier releases skip both new fields.

@@ -7,5 +7,3 @@
 **Fix.** Such an end carries `"presumed": true`. Waiting for the relay was set aside: with a dead one, its meetings would never end, and no later meeting of those names could start.
 
 **Test.** `TestAnEndThatRestsOnSilenceSaysSo`.
-
-**What is left.** [Two meetings of one name](bug-a-new-reporter-merges-meetings.md) across a long cut can still be reported as one, if the reporter changes meanwhile.

@@ -33,8 +33,11 @@ type Standing struct {
 	Boot          uint64
 	// Heard says that this was learnt just now.
 	Heard bool
-	// LastAt is when it was last in touch.
+	// LastAt is when it was last in touch, or when the reporter began, if that is later.
 	LastAt Date
+	// Away says that it is out of reach. LostAt is when the last relay that remembers it lost it, or zero.
+	Away   bool
+	LostAt Date
 }
 
 // Horizon is the dates up to which the relays have been heard.
@@ -163,7 +166,7 @@ func (f *Fold) judge(meeting, key string, s *span, relay Standing) {
 		f.put(meeting, key, nil)
 	case s.isOpen() && f.silent(relay):
 		closed := *s
-		closed.State, closed.Until, closed.Due = presumed, max(s.From, relay.LastAt), f.now
+		closed.State, closed.Until, closed.Due = presumed, max(s.From, min(relay.LastAt, cmp.Or(f.table.Lost[s.Writer.Relay], never))), f.now
 		if !f.resumed(meeting, s) { // so that a later meeting of the name is not taken for this one
 			closed.Due = min(f.now, closed.Until.Add(EmptyFor))
 		}
@@ -184,6 +187,7 @@ func (f *Fold) resumed(meeting string, s *span) bool {
 // Finish makes the events that are due by a horizon. The standings are of every relay that has a cursor or is listed.
 func (f *Fold) Finish(horizon Horizon, standings map[cluster.RelayID]Standing) (result Result) {
 	f.horizon = horizon
+	f.noteLost(standings)
 	for _, meeting := range f.unsettled(standings) {
 		for key, s := range f.table.Spans[meeting] {
 			if s.isOpen() || s.State == presumed || s.State == dormant {
@@ -206,10 +210,27 @@ func (f *Fold) Finish(horizon Horizon, standings map[cluster.RelayID]Standing) (
 	for _, event := range f.events {
 		result.Events = append(result.Events, event.Event)
 	}
-	if len(f.change.Spans)+len(f.change.Cursors) > 0 {
+	if f.change.Size() > 0 {
 		f.table.At, f.change.At, result.Change = f.now, f.now, &f.change
 	}
 	return result
+}
+
+// noteLost keeps the dates at which relays went missing, for a later reporter.
+func (f *Fold) noteLost(standings map[cluster.RelayID]Standing) {
+	f.change.Lost = map[cluster.RelayID]Date{}
+	for id := range f.table.Lost {
+		if !standings[id].Away {
+			f.change.Lost[id] = 0
+		}
+	}
+	for id, relay := range standings {
+		// The clock's corrections move a date a little.
+		if noted := f.table.Lost[id]; relay.Away && (noted == 0 || relay.LostAt > noted.Add(time.Second)) {
+			f.change.Lost[id] = cmp.Or(relay.LostAt, relay.LastAt)
+		}
+	}
+	f.table.applyLost(f.change.Lost)
 }
 
 // unsettled lists the meetings to look at. One whose stays are all open needs no look until it changes, or a relay restarts or falls silent.

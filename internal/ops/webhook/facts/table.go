@@ -2,6 +2,7 @@ package facts
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"strconv"
 	"strings"
@@ -30,6 +31,8 @@ type Table struct {
 	Spans map[string]map[string]*span `json:"spans,omitempty"`
 	// Cursors say how far each stream has been folded.
 	Cursors map[Writer]*cursor `json:"cursors,omitempty"`
+	// Lost says when each relay that is out of reach was last in it. In a change, zero deletes.
+	Lost map[cluster.RelayID]Date `json:"lost,omitempty"`
 	// At is the date of the last change.
 	At Date `json:"at"`
 	// Before is the date of the last event that was made by polling, or zero.
@@ -126,7 +129,7 @@ func (t *Table) Cursor(of Writer) (at stream.Cursor, gap bool) {
 
 // Size counts its entries.
 func (t *Table) Size() int {
-	size := len(t.Cursors)
+	size := len(t.Cursors) + len(t.Lost)
 	for _, spans := range t.Spans {
 		size += len(spans)
 	}
@@ -148,6 +151,15 @@ func (t *Table) Apply(change *Table) {
 			delete(t.Cursors, writer)
 		}
 	}
+	t.applyLost(change.Lost)
+}
+
+func (t *Table) applyLost(change map[cluster.RelayID]Date) {
+	if t.Lost == nil {
+		t.Lost = map[cluster.RelayID]Date{}
+	}
+	maps.Copy(t.Lost, change)
+	maps.DeleteFunc(t.Lost, func(_ cluster.RelayID, at Date) bool { return at == 0 })
 }
 
 func (t *Table) set(meeting, key string, s *span) {

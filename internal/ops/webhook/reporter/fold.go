@@ -43,7 +43,7 @@ func (n *Node) fold(now mono.Time, clock clock) {
 		if p.whole && p.pending == nil {
 			p.touchedAt, p.awaitedAt = now, now
 		}
-		standing := n.standing(clock, p)
+		standing := n.standing(now, clock, relay.ID)
 		standing.Listed, standing.Heard = true, heard
 		standings[relay.ID], horizon.All = standing, min(horizon.All, standing.Known)
 		answers := p.inReach && !p.silent && n.within(now, p.awaitedAt)
@@ -59,7 +59,7 @@ func (n *Node) fold(now mono.Time, clock clock) {
 		func(id cluster.RelayID) bool { return standings[id].Listed }, func(writer facts.Writer) bool { return !stored[writer] })
 	for writer := range n.outbox.Table.Cursors {
 		if !standings[writer.Relay].Listed {
-			standings[writer.Relay] = n.standing(clock, n.peer(now, writer.Relay))
+			standings[writer.Relay] = n.standing(now, clock, writer.Relay)
 		}
 	}
 	folded := f.Finish(horizon, standings)
@@ -72,10 +72,11 @@ func (n *Node) within(now, since mono.Time) bool {
 	return now.Sub(max(since, n.tenure.since)) < facts.UnreachedFor
 }
 
-func (n *Node) standing(clock clock, p *peer) facts.Standing {
+func (n *Node) standing(now mono.Time, clock clock, relay cluster.RelayID) facts.Standing {
+	p := n.peer(now, relay)
 	return facts.Standing{
 		Known: clock.date(p.known.askedAt), Boot: p.known.Boot, BootAt: clock.date(p.known.answeredAt).Add(-p.known.Uptime),
-		LastAt: clock.date(max(p.touchedAt, n.tenure.since)),
+		LastAt: clock.date(max(p.touchedAt, n.tenure.since)), Away: !p.inReach, LostAt: clock.date(n.reachedAt[relay]),
 	}
 }
 

@@ -70,6 +70,7 @@ type Node struct {
 
 	relays, reachable []cluster.Relay // of the file, and in reach, at the last tick
 	peers             map[cluster.RelayID]*peer
+	reachedAt         map[cluster.RelayID]mono.Time // when each was last in reach, of this relay or of one that has voted for it
 
 	outbox   *outbox
 	votes    votes
@@ -100,7 +101,7 @@ func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 		config: config, startedAt: now, tickAt: now.Add(tick), dormant: config.Passive,
 		// The date puts a relay's boots in order. Only the random bits need to keep them apart.
 		boot:  uint64(max(0, config.Date(now).UnixMilli()))<<20 | config.Random.Uint64N(1<<20),
-		peers: map[cluster.RelayID]*peer{}, fetching: map[cluster.RelayID]bool{}, warned: map[string]bool{},
+		peers: map[cluster.RelayID]*peer{}, reachedAt: map[cluster.RelayID]mono.Time{}, fetching: map[cluster.RelayID]bool{}, warned: map[string]bool{},
 	}
 	n.courier = n.NewCourier()
 	n.Streams = stream.New(stream.Config{Self: config.Self, Boot: n.boot, Send: config.SendStreams, Save: config.SaveStreams}, streams)

@@ -71,12 +71,31 @@ func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {
 func (n *Node) noteReach(now mono.Time) {
 	inReach := make(map[cluster.RelayID]bool, len(n.reachable))
 	for _, relay := range n.reachable {
-		inReach[relay.ID] = true
+		inReach[relay.ID], n.reachedAt[relay.ID] = true, now
 	}
 	for id, p := range n.peers {
 		p.inReach = inReach[id]
 		if !p.inReach {
 			p.pending, p.whole, p.silent, p.awaitedAt = nil, false, false, now
+		}
+	}
+}
+
+// lost says how long ago the relays of the file that are out of reach were last in it, as far as this one knows.
+func (n *Node) lost(now mono.Time) map[cluster.RelayID]time.Duration {
+	ago := map[cluster.RelayID]time.Duration{}
+	for _, relay := range n.relays {
+		if at, known := n.reachedAt[relay.ID]; known && placeOf(n.reachable, relay.ID) < 0 {
+			ago[relay.ID] = now.Sub(at)
+		}
+	}
+	return ago
+}
+
+func (n *Node) noteLost(now mono.Time, lost map[cluster.RelayID]time.Duration) {
+	for id, ago := range lost {
+		if at, known := n.reachedAt[id]; !known || now.Add(-ago) > at {
+			n.reachedAt[id] = now.Add(-ago)
 		}
 	}
 }

@@ -61,6 +61,8 @@ type reply struct {
 	Follows rank `json:"follows,omitzero"`
 	// Defers says that it declines for a relay that polls.
 	Defers bool `json:"defers,omitempty"`
+	// Lost comes with a vote. See Node.lost.
+	Lost map[cluster.RelayID]time.Duration `json:"lost,omitempty"`
 	// Claim is nil from a relay that polls.
 	Claim *claim `json:"claim,omitempty"`
 }
@@ -83,6 +85,7 @@ func (n *Node) ask(now mono.Time, to cluster.RelayID, mine offer, then func(mono
 			p.calls--
 			p.noteReply(asked, now, theirs)
 			if theirs != nil {
+				n.noteLost(now, theirs.Lost)
 				n.takeReply(to, theirs)
 			}
 			then(now, theirs)
@@ -160,6 +163,9 @@ func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved, Failing: n.disk.failing(now), Passive: n.config.Passive,
 	}
 	mine.Declines = n.office == nil && (!n.outlook.first || mine.Defers)
+	if theirs.Promised != 0 && !theirs.Copy {
+		mine.Lost = n.lost(now)
+	}
 	if theirs.Copy && mine.Update == nil {
 		mine.Version = saved
 	}

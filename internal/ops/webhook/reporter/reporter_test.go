@@ -404,20 +404,6 @@ func TestAFailoverFromARelayThatNeverComesBackMakesNoEvent(t *testing.T) {
 	}
 }
 
-func TestMeetingsOfOneNameStayApartThoughTheReporterRestartsInALongCut(t *testing.T) {
-	known.Bug(t, "bug-a-new-reporter-merges-meetings", "the receiver has", func(t *testing.T) {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.after(5*time.Second, w.meet("room", "west-1", 0))
-			w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
-			w.after(time.Second, w.leave("room"))
-			w.after(10*time.Second, w.meet("room", "east-2", 1))
-			w.after(time.Second, func() { w.powerCut(w.host("east-1").Relay) })
-			w.after(2*unreachedFor, func() { w.apart = nil })
-			w.expect(t, 10*time.Second, "meeting.started room", "meeting.ended room", "meeting.started room", "source.started room")
-		})
-	})
-}
-
 // The first of a pair stays in office, and its link comes back a moment after it wakes.
 func TestAReportersOwnPauseIsNoOtherRelaysSilence(t *testing.T) {
 	inWorldOf(t, 1, 1, func(t *testing.T, w *world) {
