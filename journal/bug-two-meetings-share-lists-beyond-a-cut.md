@@ -7,6 +7,6 @@
 | If half of the relays or more miss the ending, the next meeting's people read the ended one's lists there, until the heal. | Their token looks like a latecomer's, who is owed those lists. | `TestATokenWithNoGenerationOpensNoEarlierListBeyondACut` |
 | If its author's relay stops before the heal, an anonymous question stays in the ended meeting's export. | Only that relay knew when its author entered. On a disk the date would name them. | `TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone` |
 
-**Fixed on the smaller side.** A relay that reaches under half of the cluster gives no history to somebody whose token was issued after the cut began. They get the news, and the rest at the heal if it is theirs. A true latecomer pays for that. `TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting` shows it.
+**Fixed on the smaller side.** A relay that reaches under half of the cluster gives no items from before the cut to somebody whose token was issued after it began. A true latecomer gets those at the heal. At first all history was hidden, which would have cost every meeting its lists for as long as most relays were off. `TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting` shows it.
 
 **Not built.** Hiding the history from every latecomer while two relays are out of reach: two dead relays would then empty the lists of most of an audience. Moving anonymous questions by their own dates: the ended meeting's would leak into the next.

@@ -93,7 +93,7 @@ func (r *room) completeLists() {
 		if m.room == nil {
 			return true
 		}
-		if r.node.mayBeLater(&m.Who) || !r.node.streams.Current(r.topic) || r.node.streams.Partial(r.topic) {
+		if r.hiddenUpTo(&m.Who) != 0 || !r.node.streams.Current(r.topic) || r.node.streams.Partial(r.topic) {
 			return false
 		}
 		m.begun, b.newcomers, b.regroup = false, append(b.newcomers, m), true
@@ -199,9 +199,10 @@ type page struct {
 }
 
 type pageKey struct {
-	sight          board.Sight
-	owed           int
-	empty, partial bool
+	sight   board.Sight
+	owed    int
+	hidden  uint64
+	partial bool
 }
 
 // tellNewcomers gives each the next page that it has waited for. A page is as the board is now, so it undoes no news.
@@ -211,11 +212,11 @@ func (r *room) tellNewcomers() {
 		if m.room == nil {
 			return true
 		}
-		k := pageKey{sight: m.sight(), owed: m.owed, partial: m.partial}
+		k := pageKey{sight: m.sight(), owed: m.owed, hidden: r.hiddenUpTo(&m.Who), partial: m.partial}
 		if !m.begun {
-			k.owed, k.empty = 0, r.node.mayBeLater(&m.Who)
-			k.partial = k.empty || r.node.streams.Partial(r.topic)
+			k.owed, k.partial = 0, r.node.streams.Partial(r.topic)
 		}
+		k.partial = k.partial || k.hidden != 0
 		if _, made := pages[k]; !made {
 			pages[k] = r.page(k)
 		}
@@ -225,9 +226,9 @@ func (r *room) tellNewcomers() {
 			r.send(p.notice, []*Member{m})
 			if !m.begun {
 				r.tellVotes(r.votesOf(&m.Who), []*Member{m})
-				b.regroup, m.partial = true, k.partial
+				b.regroup = true
 			}
-			m.begun, m.owed, m.pagedAt = true, p.left, max(due, now.Add(-tellEvery))
+			m.begun, m.partial, m.owed, m.pagedAt = true, k.partial, p.left, max(due, now.Add(-tellEvery))
 		}
 		done := m.begun && m.owed == 0
 		if done && m.partial {
@@ -239,14 +240,14 @@ func (r *room) tellNewcomers() {
 
 // page is the first, if none is owed yet.
 func (r *room) page(k pageKey) page {
-	a, left := protocol.Activity{Begins: true, Rules: new(r.board.Rules().Rules)}, 0
+	a, left := protocol.Activity{}, k.owed-1
 	if k.owed > 0 {
-		a, left = r.board.OlderPage(k.owed-1, k.sight), k.owed-1
-	} else if !k.empty {
+		a = r.board.OlderPage(left, k.sight)
+	} else {
 		a, left = r.board.FirstPage(k.sight)
 	}
 	a.Complete = a.Complete && !k.partial
-	return page{r.encode(a), left}
+	return page{r.encode(withoutUpTo(k.hidden, a)), left}
 }
 
 func (r *room) encode(a protocol.Activity) notice {

@@ -214,13 +214,10 @@ func (r *room) save() mono.Time {
 }
 
 func (r *room) history(q *request) *refusal {
-	if r.node.mayBeLater(&q.who) {
-		return refusedOutnumbered
-	}
 	if why := r.spend(q, usePage); why != nil {
 		return why
 	}
-	q.ack.Activity = new(r.board.ChatBefore(q.Before, q.who.sight()))
+	q.ack.Activity = new(withoutUpTo(r.hiddenUpTo(&q.who), r.board.ChatBefore(q.Before, q.who.sight())))
 	return nil
 }
 

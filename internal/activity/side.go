@@ -1,13 +1,15 @@
 package activity
 
 import (
+	"slices"
+
 	"trunkline/internal/activity/board"
 	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 
 // Hosts may go on deciding beyond a cut. So its smaller side takes no vote in a poll that they may have closed, and gives
-// the lists to nobody who may have come after an ending. Only the larger side acknowledges a closing.
+// earlier items to nobody who may have come after an ending. Only the larger side acknowledges a closing.
 
 // noticeWithin is about how long a relay takes to see a cut, in milliseconds.
 const noticeWithin = 1000
@@ -58,8 +60,20 @@ func (n *Node) sideNow() side {
 	return sideOf(layout, reachable)
 }
 
-// mayBeLater reports whether somebody may belong to a meeting that has begun beyond a cut.
-func (n *Node) mayBeLater(who *Who) bool {
-	cut := n.prevailedAt - noticeWithin
-	return n.side.outnumbered() && who.Entered > cut && who.Meeting.began() <= cut
+// hiddenUpTo is the date of a cut, if there are items from before it, and somebody may belong to a meeting that has begun beyond it. Otherwise it is zero.
+func (r *room) hiddenUpTo(who *Who) uint64 {
+	n := r.node
+	earliest, latest := n.prevailedAt-noticeWithin, n.prevailedAt+noticeWithin
+	if n.side.outnumbered() && who.Entered > earliest && who.Meeting.began() <= earliest && r.board.HasUpTo(latest) {
+		return latest
+	}
+	return 0
+}
+
+func withoutUpTo(date uint64, page protocol.Activity) protocol.Activity {
+	page.Items = slices.DeleteFunc(page.Items, func(item protocol.Item) bool { return item.At <= date })
+	if page.Earlier != nil && page.Earlier.At <= date {
+		page.Earlier = nil
+	}
+	return page
 }

@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,13 +72,15 @@ func TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting(t *testing.T) {
 	w.run(settle)
 	w.apart = lastRegionApart
 	w.run(settle)
+	far.open("cy", protocol.Audience).expect("", chat("since"))
 	next, former, near := enter(far, far.node.date()), enter(far, before), enter(w.hosts[1], far.node.date())
 	w.run(settle)
-	if len(next.items) != 0 || next.complete || len(former.items) != 1 || len(near.items) != 1 {
+	if !slices.Equal(next.order, []string{"since"}) || next.complete || len(former.items) != 2 || len(near.items) != 1 {
 		t.Errorf("they have %v, %v and %v", next.order, former.order, near.order)
 	}
-	next.expect(protocol.NoQuorum, protocol.Message{Type: protocol.GetHistory})
-	next.expect("", chat("hello"))
+	if lines := next.ask(protocol.Message{Type: protocol.GetHistory}).Activity.Items; len(lines) != 1 {
+		t.Errorf("the history has %v", lines)
+	}
 	w.apart = never
 	w.run(settle)
 	if len(next.items) != 2 || !next.complete {

@@ -31,6 +31,7 @@ type Board struct {
 	erased   uint64
 	restated Stamp // of the rules, by that erasure
 	latest   uint64
+	earliest uint64 // of an item, or zero
 	births   []uint64
 	held     []*entry // posted, and not yet shown
 	lists    map[protocol.ItemKind]*list
@@ -110,6 +111,7 @@ func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted }
 
 func (b *Board) post(p Post) {
 	e := b.entry(p.ID)
+	b.earliest = min(cmp.Or(b.earliest, p.At), p.At)
 	if !e.posted() {
 		e.Post, b.held = p, append(b.held, e)
 		if !e.deleted() {
@@ -227,6 +229,9 @@ func (b *Board) Void(r *Record) bool {
 
 // Latest is the highest date of any record, and is above Erased.
 func (b *Board) Latest() uint64 { return b.latest }
+
+// HasUpTo reports whether any item has a date or an earlier one.
+func (b *Board) HasUpTo(date uint64) bool { return b.earliest != 0 && b.earliest <= date }
 
 // Rules are those that stand.
 func (b *Board) Rules() Ruling { return b.rules }

@@ -158,7 +158,7 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 			who.Meeting = meeting
 			n.Ask(now, who, m, due, done)
 		})
-	if m.Type != protocol.Post {
+	if m.Item == nil || m.Item.Kind != protocol.Caption { // which come many times a second
 		s.Log.Info("admin request", "to", string(m.Type), "meeting", meeting, "which", string(m.State), "saved", problem == nil)
 	}
 	switch {
