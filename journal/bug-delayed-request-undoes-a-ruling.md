@@ -116,3 +116,5 @@ The proof shows only that a relay cannot make every prompt request. So a request
 A proxy that the cluster file does not show, and that speaks HTTP/1.1, adds no header and opens a connection for each request, still looks like a prompt caller. Only 428 for every reversal would stop it, and that would break each direct `curl` that mutes and then unmutes. A relay that has not heard of the later ruling cannot judge by it.
 
 **Tests.** `TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne`, `TestARequestThatIsHeldUpOnAKeptConnectionUndoesNoLaterOne`, `TestADelayedRulingUndoesNoLaterOneThroughAProxyThatOnlyTheFileShows`.
+
+**Open.** A request with no `If-Match` that is held up, and reaches a relay which is cut off, undoes another caller's later ruling. That relay gets the same bytes as from a new request, and cannot know of anything to refuse it for. `TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut` shows it.

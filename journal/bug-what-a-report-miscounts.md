@@ -11,3 +11,5 @@
 Doing so in every meeting would fill the store with small meetings about five times as fast, and whole reports would then be lost.
 
 **Also fixed.** A tester of fixes saw that after `report --delete`, somebody who had changed relay was called incomplete for the connection that was deleted (`TestAVisitLacksNothingForAConnectionThatWasErased`).
+
+**With no test.** `trunkline caption` and `ingest` count as people, since nothing in their token or join says otherwise. A sender's outage counts only if they return, since it looks like a leave.

@@ -61,3 +61,15 @@ func TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone(t *testing.T) {
 		})
 	})
 }
+
+func TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut(t *testing.T) {
+	known.Bug(t, "bug-delayed-request-undoes-a-ruling", `lacks "removed":true`, func(t *testing.T) {
+		openBug(t, func(_ *testing.T, w *world) {
+			w.cut(west...)
+			w.api("east-1", "DELETE /attendees/bo", "", http.StatusAccepted)
+			w.api("west-1", "POST /attendees/bo/readmit", "", http.StatusAccepted, "Trunkline-Sequence", "held-up:1")
+			w.heal()
+			w.answers("/attendees/bo/removed", `"removed":true`)
+		})
+	})
+}
