@@ -3,13 +3,15 @@ package visitreport
 import (
 	"bytes"
 	"encoding/csv"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"trunkline/internal/ops/stafflist"
 )
 
-// CSV has a row for each person, the worst off first.
+// CSV has a row for each person, the worst off first, and a last one if some may be missing.
 func (r *Report) CSV() []byte {
 	sheet := bytes.NewBufferString("\ufeff") // or Excel would not read it as UTF-8
 	w := csv.NewWriter(sheet)
@@ -25,6 +27,9 @@ func (r *Report) CSV() []byte {
 		row(stafflist.Defuse(p.Participant), stafflist.Defuse(p.Name), string(p.Role), stafflist.Defuse(p.Region), stafflist.Defuse(p.Office),
 			p.periods[0].From.Format(time.DateTime), p.periods[len(p.periods)-1].To.Format(time.DateTime), seconds(p.Seconds), strconv.Itoa(p.Visits),
 			seconds(p.Frozen), seconds(p.Downgraded), strconv.Itoa(p.RelaysLost), strconv.FormatBool(p.Bad(p.Seconds)), reason, strconv.FormatBool(!p.Incomplete))
+	}
+	if r.mayLackPeople {
+		row(slices.Concat([]string{"", strings.Join(r.Lacks, " "), "missing"}, make([]string, 11), []string{"false"})...)
 	}
 	w.Flush()
 	return sheet.Bytes()

@@ -48,6 +48,8 @@ func (r *Report) addLacks(in Input, h *history) {
 			headless++
 		}
 	}
+	// The clients of one relay that is dead or alone move to the others.
+	r.mayLackPeople = len(in.Unreached) > 1 || len(in.Older)+r.within(h.trimmed)+r.within(h.refused)+h.unreadable > 0 || in.Full || in.Short
 	lack(len(outages) > 0, "Records break off on %s. Those who did not come back count as leaving then. The freeze of that failure is not timed, and their own earlier troubles may be understated.", some(outages))
 	lack(len(stalls) > 0, "A relay that stands still cannot time the freeze which that causes. It happened on %s.", some(stalls))
 	lack(len(in.Unreached) > 0, "No answer came from %s. Visits there are missing unless they had been copied to other relays.", some(in.Unreached))

@@ -37,6 +37,8 @@ type Report struct {
 	Timeline []Step           `json:"timeline"`
 	// People has everybody, the worst off first.
 	People []*Person `json:"-"`
+
+	mayLackPeople bool
 }
 
 // Outage is a relay that stopped writing At a time, with so many Connections open.

@@ -139,3 +139,12 @@ func TestAVisitLacksNothingForAConnectionThatWasErased(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSpreadsheetSaysThatPeopleMayBeMissing(t *testing.T) {
+	in := of(written("east", 300, stay(1, "ada", 0, 100)))
+	in.Unreached = []string{"west-1", "west-2"}
+	rows, err := csv.NewReader(strings.NewReader(string(Make(in).CSV()))).ReadAll()
+	if err != nil || len(rows) != 3 || rows[2][2] != "missing" || !strings.Contains(rows[2][1], "west-2") {
+		t.Errorf("got %q, %v", rows, err)
+	}
+}

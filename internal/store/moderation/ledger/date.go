@@ -89,7 +89,7 @@ func (n *Node) steadyDate(now mono.Time, date Date) Date {
 		if n.steady.date == 0 {
 			n.provenAt = date + Date(lapsedSpan/time.Millisecond)
 		}
-		n.steady = clock{date: date, at: now}
+		n.steady, n.ranSteadily = clock{date: date, at: now}, true
 	}
 	if n.caughtUp() && max(date, n.disk.date)-min(date, n.disk.date) > day {
 		n.rewrite()
@@ -165,7 +165,9 @@ func (n *Node) Recent(now mono.Time, ruling Ruling) bool {
 	if ruling.onMute() && n.table.proven.date != 0 { // it had better last too long than too short
 		date = min(date, n.SteadyDate(now))
 	}
-	if believed := n.believed(now); n.endsAll(now, date) && ruling.At < believed+day && ruling.At+stageSpan > believed {
+	// A relay that has started after such a leap may have been off for that long, and must then put nobody on air.
+	airs := ruling.Topic == Backstage || ruling.Topic == Recording || ruling.Topic == OnStage && ruling.Yes
+	if believed := n.believed(now); (n.ranSteadily || !airs) && n.endsAll(now, date) && ruling.At < believed+day && ruling.At+stageSpan > believed {
 		return true
 	}
 	return ruling.At > n.lapsedUpTo(ruling.Meeting, date)

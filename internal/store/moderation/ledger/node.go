@@ -74,6 +74,7 @@ type Node struct {
 	steady  clock // the last date that was believed
 	// provenAt is a week after the date that a first start took on trust. Until then an earlier one can replace it.
 	provenAt    Date
+	ranSteadily bool // it has believed the clocks since its start
 	earlierLeap Date // that an earlier process saw
 
 	gossipAt mono.Time
