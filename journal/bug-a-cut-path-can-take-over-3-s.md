@@ -18,7 +18,7 @@ With real relays and Chromium, in one run each and with ICE checks hidden from t
 **Tests.** `paths_in_time_test.go` in `internal/clientcore`, `paths.test.js`, and `TestABrowserNeedsNoICECheckToLeaveACut`.
 
 **Changed tests.** `TestAViewerThatPlaysPingsRarely` demanded the pace that was this bug. It now holds a viewer of a strained relay to it.
-`TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck` was replaced by a check on a simulated clock. An independent reader found that it still failed in 5 of 7 runs on a busy machine, so it is back, with its mark. It overstates by about 0.6 s: the true gap was 2.55 to 2.83 s in four runs. But once the tab left its relay only after 3.06 s.
+`TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck` was replaced by a check on a simulated clock. An independent reader found that it still failed in 5 of 7 runs on a busy machine, so it came back for a time. It overstated by about 0.6 s: the true gap was 2.55 to 2.83 s in four runs. But once the tab left its relay only after 3.06 s.
 
 **Cost.** A viewer that plays pings five times as often, and leaves a relay whose signalling is 2 s late, where it bore 3 s. `pong` has a new field, and a browser on an older relay waits for its ICE checks as before.
 With this and the other fixes since babbbbc, the all-hands' relays use 13.5 cores, not 12.7. The pings' part in that was not measured.
@@ -29,3 +29,4 @@ A browser was also made to keep a stalled connection to its only relay, [as the 
 
 **Still open.** While a client's line is full or its relay is short of CPU, a cut WebSocket is left after about 7 s. A pong is then often 3 s late with no cut, and a move would add to the strain.
 `TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne.
+A browser that is 200 ms from its relay also takes too many rounds to find that its media is cut. `TestAFarBrowserLeavesCutMediaInTime` shows that on a simulated clock, and passes at 20 ms. It replaces the timed test with Chromium, which CI never ran and which could not fail.

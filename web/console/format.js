@@ -57,6 +57,7 @@ const reasons = {
   source_unreachable: "There is no path to the sender",
   source_stalled: "No media is arriving from the sender",
   source_still: "The screen is still, so its last picture stands",
+  source_unconfirmed: "The picture is still, and a later one may have been lost",
   no_slot: "The client has no free slot",
   codec_unsupported: "The client cannot decode the sender's codec",
   media_blocked: "Their firewall lets no media through",

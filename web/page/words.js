@@ -11,6 +11,7 @@ const statuses = {
   overloaded: ["Lower quality: the meeting's server is busy", "Video paused: the meeting's server is too busy"],
   layer_not_sent: ["Lower quality: this is the best that they send", "They are sending no video"],
   source_stalled: ["Waiting for a sharper picture", "Waiting for their video"],
+  source_unconfirmed: ["This may not be their latest picture", "Waiting for their video"],
   source_unreachable: ["", "Their connection is interrupted"],
   source_unknown: ["", "Their video has ended"],
   not_arriving: ["", "Waiting for their video"],

@@ -82,7 +82,7 @@ export class Directory {
       case "status":
         if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer, ...(thinned && { thinned }) });
         else this.statuses.delete(source);
-        if (reason === "source_still") this.#still.add(source);
+        if (reason === "source_still" || reason === "source_unconfirmed") this.#still.add(source);
         else this.#still.delete(source);
         break;
       default:

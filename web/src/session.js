@@ -80,6 +80,7 @@ export class Session {
   #handover;
   #floor = new FloorClaim();
   #answeredAt = 0;
+  #frameAt = 0;
   #orders = new Orders();
   #statements = new Statements(
     (ack) => this.#noteSourceIds(ack),
@@ -310,6 +311,7 @@ export class Session {
       watches: this.#owner.watches,
       cameraOf: this.#owner.cameraOf,
       onframe: (frame) => {
+        this.#frameAt = performance.now();
         if (!frame.late) home.noteFrame();
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
@@ -330,7 +332,9 @@ export class Session {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.forJoin(performance.now());
       const publish = stated.publish?.map((sent) => ({ ...sent, since: this.#since.get(sent.kind) }));
-      return { ...stated, publish, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
+      // A packet that made no frame was not seen. A hidden page is told of no frames.
+      const quiet = handover || !this.#frameAt || globalThis.document?.hidden ? undefined : Math.floor(performance.now() - this.#frameAt);
+      return { ...stated, publish, quiet_ms: quiet, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
     };
     try {
       if (!this.#leaving) await transport.send(this.#owner.tracks);

@@ -22,6 +22,10 @@ func TestPicturesComeBackWhenARelayFails(t *testing.T) {
 	viewer.Do("watch('stage', %s)", rig.Large)
 	viewer.Plays("stage", "red", rig.HighWidth)
 	source := rig.Eval[int](viewer, "sourceOf('red').id")
+	viewer.Do(`void ((send) => (window.joins = [], WebSocket.prototype.send = function (text) {
+		if (JSON.parse(text).type === "join") joins.push(JSON.parse(text));
+		send.call(this, text);
+	}))(WebSocket.prototype.send)`)
 
 	for _, fault := range []string{"killed", "paused", "drained"} {
 		for _, victim := range []struct {
@@ -49,6 +53,7 @@ func TestPicturesComeBackWhenARelayFails(t *testing.T) {
 		}
 	}
 	viewer.Expect(source, "meeting.floor.id")
+	viewer.Expect(true, "joins.some((join) => join.quiet_ms >= 0) && !joins.some((join) => join.overlap && join.quiet_ms)")
 	viewer.Expect([]string{"joining", "connected", "reconnecting", "connected"}, "states.slice(0, 4)")
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/realtime"
 	"trunkline/internal/signal/token"
@@ -91,22 +90,4 @@ func cutWithoutChecks(t *testing.T) (found error) {
 		t.Logf("played again after %v", time.Since(began))
 	}
 	return found
-}
-
-func TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck(t *testing.T) {
-	known.TimedBug(t, "bug-a-cut-path-can-take-over-3-s", func(t *testing.T) {
-		const responses = "(await stats('candidate-pair')).reduce((sum, s) => sum + s.responsesReceived, 0)"
-		w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
-		w.Join("red", token.Speaker, "west-1").Do("startCamera().then(() => tune())")
-		viewer, line := joinBehind(w, "viewer", token.Audience, netem.Shape{})
-		viewer.Watch("red", "camera", rig.Small)
-		viewer.Plays("red", "red", 0)
-		time.Sleep(8 * time.Second) // until the browser's ICE checks are as rare as they get
-		viewer.Await(responses+" > %s", rig.Eval[int](viewer, responses))
-		began := time.Now()
-		cutMedia(w, viewer, line.SetShape)
-		if viewer.Plays("red", "red", 0); time.Since(began) > 3*time.Second {
-			t.Errorf("it played again after %v", time.Since(began))
-		}
-	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	openBugMark = regexp.MustCompile(`known\.(?:Timed)?Bug\(t, "(bug-[^"]+)"`)
+	openBugMark = regexp.MustCompile(`known\.Bug\(t, "(bug-[^"]+)"`)
 	bugLink     = regexp.MustCompile(`\(journal/(bug-[^)]+)\.md\)`)
 )
 

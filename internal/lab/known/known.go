@@ -28,17 +28,6 @@ func Bug(t *testing.T, page, symptom string, test func(*testing.T)) {
 	}
 }
 
-// TimedBug is Bug for a test whose result depends on timing. It reports and never fails, so it runs only if -run names it.
-func TimedBug(t *testing.T, page string, test func(*testing.T)) {
-	t.Helper()
-	if !apart.Named() {
-		t.Skipf("name it with -run to see whether journal/%s.md shows", page)
-	}
-	if out, failed, marked := run(t, test); marked {
-		t.Logf("journal/%s.md showed: %v\n%s", page, failed, out)
-	}
-}
-
 // run runs the calling test again in a process of its own, where it may fail or panic. There it calls
 // test, and marked is false.
 func run(t *testing.T, test func(*testing.T)) (out string, failed, marked bool) {

@@ -3,7 +3,6 @@ package known
 import (
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 )
 
@@ -12,7 +11,7 @@ func TestMarked(t *testing.T) {
 	behaviour := os.Getenv("KNOWN_BEHAVIOUR")
 	body := func(t *testing.T) {
 		switch behaviour {
-		case "passes", "passes, timed":
+		case "passes":
 		case "fails otherwise":
 			t.Error("something else")
 		case "panics":
@@ -21,16 +20,12 @@ func TestMarked(t *testing.T) {
 			t.Error("the symptom")
 		}
 	}
-	if strings.HasSuffix(behaviour, "timed") {
-		TimedBug(t, "bug-example", body)
-		return
-	}
 	Bug(t, "bug-example", "the symptom", body)
 }
 
 func TestAMarkHoldsOnlyWhileItsBugShows(t *testing.T) {
 	for behaviour, green := range map[string]bool{
-		"fails": true, "panics": true, "passes": false, "fails otherwise": false, "fails, timed": true, "passes, timed": true,
+		"fails": true, "panics": true, "passes": false, "fails otherwise": false,
 	} {
 		cmd := exec.Command(os.Args[0], "-test.run=^TestMarked$")
 		cmd.Env = append(os.Environ(), "KNOWN_BEHAVIOUR="+behaviour)
