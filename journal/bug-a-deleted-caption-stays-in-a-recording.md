@@ -1,11 +1,12 @@
-# A deleted caption stays in a recording
+# A deleted caption stayed in a recording
 
-**Open.** A caption that a host deletes after a recording has stopped is still played and exported. The manual admitted this for every deletion, and a reading of its caveats listed it.
+**Found by** a reading of the manual's caveats. A caption that a host had deleted was still played and exported.
 
 **Cause.** A recorder copies each caption into a piece, and nothing tied that copy to the item.
 
-**Mended so far.** A running recorder notes each deletion, as it notes a mute. The index then leaves the caption out. `TestACaptionThatIsDeletedDuringARecordingIsLeftOut` shows it.
+**Fix.** A running recorder notes each deletion in its pieces, as it notes a mute. After the stop no recorder follows the meeting, and the pieces may be only in a bucket.
+So the relay that takes a deletion also notes it in the ledger, if the meeting has had a recording. The index leaves out what either names. The first also holds after all disks are lost.
 
-**What is left.** After the stop no recorder follows the meeting, and the pieces may be only in a bucket. The deletion would have to be a lasting ruling, which every reader applies.
+**Cost.** One lasting ruling for each deleted caption of a recorded meeting. The text stays in the stored piece, and a relay of an earlier release plays it.
 
-`TestACaptionThatIsDeletedAfterARecordingIsLeftOut` shows it.
+**Tests.** `TestACaptionThatIsDeletedDuringARecordingIsLeftOut` and `TestACaptionThatIsDeletedAfterARecordingIsLeftOut`.

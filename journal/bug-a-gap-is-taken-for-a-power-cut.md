@@ -1,12 +1,15 @@
-# A lost stretch of a recording is taken for a power cut
+# A lost stretch of a recording was taken for a power cut
 
-**Open.** All the recorders go down together, and others replace them. Every replacement then loses its disk before the first ones return. What only the replacements had is lost, and the recording is `ready` with nothing `missing`.
-A run of 16 random faults on virtual time showed it, with 11 s lost.
+**Found by** a run of 16 random faults on virtual time. All the recorders went down together, and others replaced them. Every replacement then lost its disk before the first ones returned.
+The 11 s that only the replacements had were lost, and the recording was `ready` with nothing `missing`.
 
-**Cause.** To the recorders that return, this looks like [a power cut of the cluster](the-account-of-a-recording.md#gaps-that-are-no-loss). Nothing that survives knows of the replacements.
+**Cause.** To the recorders that return, this looks like [a power cut of the cluster](the-account-of-a-recording.md#gaps-that-are-no-loss). Nothing that survived knew of the replacements.
 
 **Tried.** Counting more witnesses, and doubting the time of a copy that is found gone. Both need a survivor that had heard of the lost copy.
 
-**What to build.** Each new recorder could note itself in the ledger, which outlives its disk.
+**Fix.** A recorder that begins late notes in the ledger the window of the first piece that it has saved. A gap with such a window in it is never closed.
+A note of the copy itself would have had to be withdrawn at each rightful drop. A window needs no such thing: once another copy has taken it, it is in no gap.
 
-`TestAGapThatOnlyLostReplacementsCoveredIsNamed` shows it.
+**Cost.** One lasting ruling for each recorder that is replaced or restarted. A relay of an earlier release writes none, and heeds none.
+
+**Test.** `TestAGapThatOnlyLostReplacementsCoveredIsNamed`.

@@ -18,6 +18,6 @@ A mute's span leaves a blank in, however late that comes.
 
 The same mistake stood in one more place. When a second share ended, the first one's picture kept its old date, and so replaced the second's resting slide too early.
 
-**Not mended.** Recordings that were made before have no blanks. A source that is stopped beyond a cut keeps its last picture until the cut heals.
+**Not mended.** Recordings that were made before have no blanks.
 
 **Tests.** `TestAPictureLeavesTheStageWithItsSource`, `TestABlankEndsOnlyAPictureThatTheAudienceLost`, `TestAScreenThatIsListedAgainIsAskedForANewKeyframe`, and with browsers, the player and both exports `TestARecordingHasNothingThatWasKeptFromTheAudience`.

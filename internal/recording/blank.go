@@ -1,5 +1,7 @@
 package recording
 
+import "time"
+
 // A player keeps a picture until the next, since a screen may rest. So the end of a source's time on stage is a picture too.
 
 const (
@@ -23,4 +25,27 @@ func (g *gop) clears(current *gop) bool {
 	alone := g.parts[0].vantage == CutOff && current.vantageAt(g.from) != CutOff
 	follows := current.to < g.from || g.Layer == current.Layer && g.last == current.last // copies date one picture a little apart
 	return g.Source == current.Source && follows && (!alone || current.Track == Camera)
+}
+
+// takenDown finds where the first of a stage's gops would still stand after a host has stopped its source. Beyond a cut that
+// source lives on, so no recorder has put a blank there.
+func (m Manifest) takenDown(stage []*gop, muted mutes) (place int, at time.Duration, is bool) {
+	g, next, stop := stage[0], Forever, Forever
+	if len(stage) > 1 {
+		next = stage[1].from
+	}
+	for _, span := range muted[g.Source] {
+		if !g.Blank() && g.to <= span[0] && span[0] < span[1] {
+			stop = min(stop, span[0])
+		}
+	}
+	if stop >= next {
+		return 0, 0, false
+	}
+	for place, _ = m.search(WindowOf(stop)); place < len(m); place++ {
+		if start := StartOf(m[place].Window); m[place].played() {
+			return place, max(0, stop-start), start < next
+		}
+	}
+	return 0, 0, false
 }

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -29,6 +30,33 @@ func TestABlankEndsOnlyAPictureThatTheAudienceLost(t *testing.T) {
 		played := new(memoryCopy).add(test.shots...).play(t, time.Hour)
 		if got := played[len(played)-1].Blank(); got != test.ends {
 			t.Errorf("%s: the stage ends blank: %v", name, got)
+		}
+	}
+}
+
+func TestASlideThatWasTakenDownBeyondACutEndsWithTheRuling(t *testing.T) {
+	const s = time.Second
+	matter := Matter{Name: "sam"}
+	ruling := Ruled{matter, 1, true}.Sample(9)
+	ruling.At = 3500 * ms
+	voice := shot(Stream{Track: Voice, Source: 3}, 0, 20*s, 0, AtHome)
+	for name, test := range map[string]struct {
+		shots   [][]Sample
+		blankAt []time.Duration
+	}{
+		"it rests":                 {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*ms, 0, AtHome)}, []time.Duration{4500 * ms}},
+		"it moves":                 {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*s, 0, AtHome)}, []time.Duration{4500 * ms}},
+		"it is another's":          {[][]Sample{shot(Stream{Track: Screen, Source: 2}, 0, 20*ms, 0, AtHome)}, nil},
+		"another's has come since": {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*ms, 0, AtHome), shot(Stream{Source: 2}, 4*s, 9*s, 0, AtHome)}, nil},
+	} {
+		var got []time.Duration
+		for _, sample := range new(memoryCopy).add(append(test.shots, voice, []Sample{matter.Sample(1), ruling})...).play(t, time.Hour) {
+			if sample.Blank() || got != nil && sample.Track.OnStage() {
+				got = append(got, sample.At)
+			}
+		}
+		if !slices.Equal(got, test.blankAt) {
+			t.Errorf("%s: the blank and the pictures after it are at %v", name, got)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/pack"
+	"trunkline/protocol"
 )
 
 // State is how far a recording has got.
@@ -73,10 +74,10 @@ type Note struct {
 	Text, Language string
 }
 
-// Index leaves out what lies after end, on the recording's clock. Of the Info it sets Duration and Bytes.
-func (m Manifest) Index(end time.Duration) *Index {
+// Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
+func (m Manifest) Index(end time.Duration, deleted ...protocol.ItemID) *Index {
 	index, muted, lastKey := new(Index), m.mutes(), -1
-	retracted := m.retractions()
+	retracted := m.retractions(deleted)
 	edits, keyed := m.edits(muted, retracted)
 	for i, s := range m {
 		edit := &edits[i]
@@ -100,7 +101,11 @@ func (m Manifest) Index(end time.Duration) *Index {
 // edits says which runs of each piece are played, and whether they have a keyframe.
 func (m Manifest) edits(muted mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
 	edits, keyed = make([]Edit, len(m)), make([]bool, len(m))
-	for _, g := range m.cut(muted) {
+	stage := m.cut(muted)
+	for i, g := range stage {
+		if place, at, is := m.takenDown(stage[i:], muted); is {
+			edits[place].shown, keyed[place] = append(edits[place].shown, shownRun{addedBlank, at}), true
+		}
 		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
 		for _, p := range g.parts {
 			if s := &m[p.piece]; p.from < g.until {
@@ -147,6 +152,9 @@ type shownRun struct {
 	until time.Duration
 }
 
+// addedBlank, in place of a run, puts a blank at that time.
+const addedBlank = math.MaxInt32
+
 func (e *Edit) name() string {
 	w := pack.Writer{}.Uint64(e.Hash).Uint(uint64(e.end.Microseconds()))
 	for _, s := range e.shown {
@@ -181,17 +189,28 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 	if summary.Hash != e.Hash {
 		return nil, ErrChanged
 	}
-	if slices.ContainsFunc(e.shown, func(s shownRun) bool { return s.run >= len(summary.Runs) }) {
+	if slices.ContainsFunc(e.shown, func(s shownRun) bool { return s.run >= len(summary.Runs) && s.run != addedBlank }) {
 		return nil, ErrNotFound
 	}
 	played := slices.DeleteFunc(samples, func(s Sample) bool {
 		i := slices.IndexFunc(e.shown, func(shown shownRun) bool {
+			if shown.run == addedBlank {
+				return false
+			}
 			r := &summary.Runs[shown.run]
 			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last
 		})
 		return s.At >= e.end || s.Track >= Sender || i < 0 && s.Track.OnStage() || i >= 0 && s.At >= e.shown[i].until
 	})
-	if len(played) == len(samples) {
+	whole := len(played) == len(samples)
+	for _, s := range e.shown {
+		if s.run == addedBlank {
+			blank := BlankAfter(Sample{Seq: 1})
+			blank.At = s.until
+			played, whole = append(played, blank), false
+		}
+	}
+	if whole {
 		return stored, nil
 	}
 	return Encode(played), nil

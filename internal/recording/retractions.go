@@ -19,9 +19,12 @@ func Retraction(id protocol.ItemID) Sample {
 	return Ruled{Matter{strconv.FormatUint(uint64(id), 10), retracted}, 1, true}.Sample(0)
 }
 
-// retractions gives a test for the runs of captions that were deleted.
-func (m Manifest) retractions() func(*Run) bool {
+// retractions gives a test for the runs of captions that were deleted: some, and those that its recorders noted.
+func (m Manifest) retractions(deleted []protocol.ItemID) func(*Run) bool {
 	ids := map[string]bool{}
+	for _, id := range deleted {
+		ids[Retraction(id).Text] = true
+	}
 	for _, s := range m {
 		for _, r := range s.Runs {
 			if r.Track == Ruling && r.Incarnation == retracted {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,6 +89,8 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"started again": startedAgainBeyondACut, "loses pieces": losesPieces, "shows a page": showsAPage, "is down": isDown, "hangs": hangs,
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
+		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation,
+		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -283,18 +286,70 @@ func storesLate(t *testing.T, s *store) {
 	}
 }
 
-func outlivesKeysAndDisks(t *testing.T, s *store) {
-	w := tape(t, s.kept)
-	w.finish(3 * time.Second)
+func (w *taping) rotateKey() {
 	old, fresh := hex.EncodeToString(w.Config.Key[:]), config.NewKey()
-	keyFile := filepath.Join(t.TempDir(), "cluster.key")
+	keyFile := filepath.Join(w.t.TempDir(), "cluster.key")
 	for _, keys := range []string{old + "\n" + fresh, fresh + "\n" + old, fresh} {
 		w.ok(os.WriteFile(keyFile, []byte(keys+"\n"), 0o600))
 		w.Amend(func(f *config.File) { f.Key, f.KeyFile = "", keyFile })
 		w.keepFor(0)
 		time.Sleep(2 * time.Second)
 	}
+}
+
+func outlivesKeysAndDisks(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.finish(3 * time.Second)
+	w.rotateKey()
 	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
 	time.Sleep(10 * time.Second)
 	w.isReady()
+}
+
+func (w *taping) crashAll() {
+	var together sync.WaitGroup
+	for name := range w.Relays {
+		together.Go(func() { w.Crash(name) })
+	}
+	together.Wait()
+}
+
+func missesARotation(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.finish(3 * time.Second)
+	s.showPage(http.StatusServiceUnavailable)
+	w.rotateKey()
+	w.crashAll()
+	w.StartAll()
+	s.answer(s.proxy.ServeHTTP)
+	time.Sleep(10 * time.Second)
+	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+	time.Sleep(10 * time.Second)
+	w.isReady()
+}
+
+// The backup is from the middle of the recording.
+func outlivesABackup(t *testing.T, s *store) {
+	w, backup := tape(t, s.kept), t.TempDir()
+	w.start()
+	time.Sleep(5 * time.Second)
+	w.crashAll()
+	for _, relay := range w.Config.Relays {
+		w.ok(os.CopyFS(filepath.Join(backup, relay.Name), os.DirFS(relay.DataDir)))
+	}
+	w.StartAll()
+	time.Sleep(15 * time.Second)
+	w.locked(func() { w.played = [len(w.played)][]uint32{} })
+	time.Sleep(5 * time.Second)
+	w.stop()
+	w.awaitDrop()
+	w.crashAll()
+	for _, relay := range w.Config.Relays {
+		w.ok(os.RemoveAll(relay.DataDir))
+		w.ok(os.Rename(filepath.Join(backup, relay.Name), relay.DataDir))
+	}
+	w.StartAll()
+	time.Sleep(15 * time.Second)
+	w.isReady()
+	w.awaitDrop()
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -41,9 +40,7 @@ func deleteACaption(t *testing.T, afterTheStop bool) {
 
 func TestACaptionThatIsDeletedDuringARecordingIsLeftOut(t *testing.T) { deleteACaption(t, false) }
 
-func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) {
-	known.Bug(t, "bug-a-deleted-caption-stays-in-a-recording", "its pieces have 2 captions", func(t *testing.T) { deleteACaption(t, true) })
-}
+func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) { deleteACaption(t, true) }
 
 func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
 	known.Bug(t, "bug-a-muted-voice-stays-in-stored-pieces", "still has the voice", func(t *testing.T) {
@@ -139,11 +136,7 @@ func returnsLate(t *testing.T, w *taping) {
 	w.locked(func() { w.counts = false })
 	time.Sleep(2500 * time.Millisecond)
 	late := w.onDisk()[2]
-	var together sync.WaitGroup
-	for name := range w.Relays {
-		together.Go(func() { w.Crash(name) })
-	}
-	together.Wait()
+	w.crashAll()
 	time.Sleep(10 * time.Second)
 	for _, relay := range w.Config.Relays {
 		if relay.Name != late {
@@ -165,29 +158,40 @@ func returnsLate(t *testing.T, w *taping) {
 }
 
 func TestAGapThatOnlyLostReplacementsCoveredIsNamed(t *testing.T) {
-	known.Bug(t, "bug-a-gap-is-taken-for-a-power-cut", "with nothing missing", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.start()
-			time.Sleep(8 * time.Second)
-			recorders := w.onDisk()
-			w.cut(recorders...)
-			for _, relay := range recorders {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(8 * time.Second)
+		recorders := w.onDisk()
+		w.cut(recorders...)
+		for _, relay := range recorders {
+			w.Crash(relay)
+		}
+		time.Sleep(15 * time.Second)
+		for relay := range w.Relays {
+			if !slices.Contains(recorders, relay) {
 				w.Crash(relay)
+				w.ok(os.RemoveAll(w.folder(relay)))
 			}
-			time.Sleep(15 * time.Second)
-			for relay := range w.Relays {
-				if !slices.Contains(recorders, relay) {
-					w.Crash(relay)
-					w.ok(os.RemoveAll(w.folder(relay)))
-				}
-			}
-			w.cut()
-			w.StartAll()
-			time.Sleep(15 * time.Second)
-			w.stop()
-			if got := w.contents("west-1"); got.Missing == nil {
-				t.Errorf("it has %v s, with nothing missing", got.Seconds)
-			}
-		})
+		}
+		w.cut()
+		w.StartAll()
+		time.Sleep(15 * time.Second)
+		w.stop()
+		if got := w.contents("west-1"); got.Missing == nil {
+			t.Errorf("it has %v s, with nothing missing", got.Seconds)
+		}
 	})
+}
+
+func TestAnExpiredRecordingStaysGoneWhenKeepDaysIsRaised(t *testing.T) { inTaping(t, staysExpired) }
+
+func staysExpired(t *testing.T, w *taping) {
+	w.finish(3 * time.Second)
+	w.keepFor(time.Second)
+	time.Sleep(time.Minute)
+	w.keepFor(time.Hour)
+	if list := w.list("west-1").Recordings; len(list) > 0 {
+		t.Errorf("it lists %+v", list)
+	}
+	w.api("west-1", "GET /recordings/"+w.id, "", http.StatusNotFound)
 }

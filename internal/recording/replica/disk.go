@@ -96,7 +96,7 @@ func (d *Disk) note(err error) error {
 	return err
 }
 
-// write replaces a file and syncs it. A crash leaves the old one or the new one.
+// write is Replace, unless the disk is nearly full.
 func (d *Disk) write(path string, data []byte) (err error) {
 	d.watch(func() { err = d.replace(path, data) })
 	return d.note(err)
@@ -111,6 +111,11 @@ func (d *Disk) replace(path string, data []byte) error {
 	if unix.Statfs(dir, &stat) == nil && stat.Bavail < min(reserve/uint64(stat.Bsize), stat.Blocks/10) {
 		return errFull
 	}
+	return Replace(path, data)
+}
+
+// Replace writes a file and syncs it. A crash leaves the old one or the new one.
+func Replace(path string, data []byte) error {
 	draft := path + ".new"
 	err := os.WriteFile(draft, data, 0o600)
 	if err == nil {

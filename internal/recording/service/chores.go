@@ -26,7 +26,10 @@ type chores struct {
 	receipt             *receipt // or nil
 
 	readers map[cluster.RelayID]*reader // belongs to the round of repairs
-	upload  *bucket.Upload              // belongs to the round of deliveries
+
+	// These belong to the round of deliveries.
+	upload   *bucket.Upload
+	lookedAt time.Time // for a stop in the bucket
 }
 
 // lane runs one round at a time.
@@ -101,9 +104,9 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	p.final = j.allPresent(reach) && !j.mayCloseGap(reach) && p.readyFor > lingerFor || p.readyFor > longestWait
 	if own.Running > 0 {
 		p.until = own.Clock - settle
-		p.unattended = j.unattended(reach, all).Within(recording.Before(p.until - settle))
+		p.unattended = j.unattended(reach, all, recording.Before(p.until-settle))
 	} else if p.mayEnd {
-		p.unattended = j.unattended(reach, all)
+		p.unattended = j.unattended(reach, all, recording.Before(recording.Forever))
 	}
 	j.startRound(ctx, &j.chores.repairs, func(ctx context.Context) error { return cmp.Or(j.repair(ctx, p), p.held.Save()) })
 	if r := j.chores.receipt; !r.isFor(own.Meta) || !told(own.Meta, r.record.State) || time.Since(r.at) > rarely {

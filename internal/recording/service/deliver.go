@@ -56,6 +56,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	switch {
 	case err != nil:
 	case meta.State == recording.Live:
+		j.heedStoredStop(ctx, meta.End.Of)
 		err = c.upload.Ahead(ctx, slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }))
 	case own.Digest != meta.Digest: // so the account may be of other pieces
 	case meta.State.Over() && p.rank == 0:
@@ -64,6 +65,20 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 		return c.upload.Done(ctx, own.Pieces, meta.Account)
 	}
 	return none, err
+}
+
+// heedStoredStop ends a recording that the bucket says a host has stopped. A backup from before that brings it back live,
+// and nothing after the stop would be kept.
+func (j *job) heedStoredStop(ctx context.Context, version uint64) {
+	if time.Since(j.chores.lookedAt) < rarely {
+		return
+	}
+	j.chores.lookedAt = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	if record, err := j.Bucket.Record(ctx, j.info); err == nil && record.End < recording.Forever && record.Account.End.Of >= version {
+		j.Moderation.RepeatStop(j.info.Meeting, version)
+	}
 }
 
 func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {

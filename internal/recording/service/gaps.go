@@ -10,7 +10,8 @@ import (
 
 // unattended gives the gaps in which the recorders were down together, as in a power cut of the cluster. It takes the word of
 // every relay that is known to have held a copy, and needs as many copies that are older than the gap as there were recorders.
-func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
+// The ledger must know of no piece in it.
+func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gaps recording.Windows) {
 	if j.awaitsHolder(reach) {
 		return nil
 	}
@@ -29,6 +30,16 @@ func (j *job) unattended(reach *reach, all []source) (gaps recording.Windows) {
 		}
 		if witnesses >= usual || witnesses >= recorders && j.allPresent(reach) {
 			gaps = append(gaps, gap)
+		}
+	}
+	gaps = gaps.Within(due)
+	if gaps == nil {
+		return nil
+	}
+	takenUp := j.Moderation.TakenUp(j.info)
+	for _, gap := range joint.Lacking() {
+		if whole := (recording.Windows{gap}); whole.Within(takenUp) != nil {
+			gaps = gaps.Without(whole)
 		}
 	}
 	for _, s := range all {
@@ -57,5 +68,5 @@ func (j *job) mayCloseGap(reach *reach) bool {
 	all, r := j.sources(reach), j.chores.receipt
 	joint := jointAccount(all)
 	open := !j.live.Load() && joint.Lacking().Without(joint.Lost) != nil && (r == nil || r.record.State != recording.Ready)
-	return open && (!j.allPresent(reach) || j.unattended(reach, all) != nil)
+	return open && (!j.allPresent(reach) || j.unattended(reach, all, joint.Extent()) != nil)
 }

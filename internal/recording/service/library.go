@@ -206,7 +206,7 @@ func (s *Service) refreshFromHolders(ctx context.Context, v *view, holders []sou
 			err = errUnreached
 			continue
 		}
-		v.show(s.describe(from, holders), endOf(holders))
+		s.show(v, s.describe(from, holders), endOf(holders))
 		return nil
 	}
 	return err
@@ -240,12 +240,12 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 	if slices.Equal(stated, record.Missing) {
 		v.name = record.Manifest
 	}
-	v.show(record.Info, record.End)
+	s.show(v, record.Info, record.End)
 	return nil
 }
 
-func (v *view) show(info recording.Info, end time.Duration) {
-	v.index = v.manifest.Index(end)
+func (s *Service) show(v *view, info recording.Info, end time.Duration) {
+	v.index = v.manifest.Index(end, s.Moderation.RetractedCaptions(info.Meeting)...)
 	info.Duration, info.Bytes = v.index.Duration, v.index.Bytes
 	v.index.Info = info
 }

@@ -7,10 +7,14 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
+	"trunkline/internal/recording/replica"
 )
 
 // A recording in the bucket is this cluster's if the ledger has noted it, or it has the mark of one of the cluster's keys,
@@ -38,15 +42,31 @@ func (s *Service) withPast(ctx context.Context, marks []string) (all []string, e
 	return slices.Compact(all), err
 }
 
-// followKeys tells the bucket of each rotation.
+// rotationsFile, in the data directory, has the marks of the keys that the relay has gone through, one to a line.
+const rotationsFile = "key-marks"
+
+// recallMarks leaves out those of a disk that was copied from another cluster.
+func (s *Service) recallMarks() []string {
+	text, _ := os.ReadFile(filepath.Join(s.Dir, rotationsFile)) // other relays have it too
+	own, past := s.marks(), strings.Fields(string(text))
+	if slices.ContainsFunc(own, func(mark string) bool { return slices.Contains(past, mark) }) {
+		return past
+	}
+	return own
+}
+
+// followKeys tells the bucket of each rotation, also if that is down until after a restart.
 func (s *Service) followKeys() {
-	seen := s.marks()
-	var saved []string
+	seen := s.recallMarks()
+	var saved, kept []string
 	for s.Bucket != nil && sleep(s.stopping, steadily) {
 		marks := s.marks()
 		seen = slices.Compact(slices.Sorted(slices.Values(append(seen, marks...))))
 		if len(seen) == 1 || slices.Equal(marks, saved) {
 			continue
+		}
+		if !slices.Equal(seen, kept) && replica.Replace(filepath.Join(s.Dir, rotationsFile), []byte(strings.Join(seen, "\n"))) == nil {
+			kept = seen
 		}
 		if all, err := s.withPast(s.stopping, seen); err == nil && s.Bucket.SetLineage(s.stopping, marks[0], all) == nil {
 			saved = marks

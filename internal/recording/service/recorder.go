@@ -137,7 +137,8 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
 	j.running.Go(func() { r.capture(capturing) })
-	j.running.Go(func() { r.write(ctx) })
+	late := !j.begins()
+	j.running.Go(func() { r.write(ctx, late) })
 }
 
 func (j *job) stopRecorder() {
@@ -277,11 +278,17 @@ func (r *recorder) flush(before time.Duration) {
 	}
 }
 
-func (r *recorder) write(ctx context.Context) {
+// write has the ledger note a late recorder's first piece, since no other holder may ever hear of its copy.
+func (r *recorder) write(ctx context.Context, late bool) {
 	defer wake(r.woken)
 	defer r.done.Store(true)
 	for p := range r.pieces {
-		r.account(p, p.kept && r.save(ctx, p))
+		saved := p.kept && r.save(ctx, p)
+		r.account(p, saved)
+		if late && saved && p.covered {
+			late = false
+			r.Moderation.NoteTakenUp(r.info, p.window)
+		}
 	}
 }
 

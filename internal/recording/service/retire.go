@@ -75,6 +75,9 @@ func (j *job) drop(gone bool) {
 	j.held.Store(nil)
 	j.dropped, j.droppedAt, j.droppingAt, j.changedAt = held.Meta(), time.Now(), time.Time{}, time.Now()
 	j.chores = chores{repairs: lane{busy: true}}
+	if gone {
+		j.Moderation.NoteExpiry(j.info.Meeting, j.info.ID)
+	}
 	j.running.Go(func() {
 		if err := held.Remove(); err != nil {
 			j.Log.Error("a recording cannot be removed from the disk, which is tried again at the next start", "recording", j.info.ID, "error", err)

@@ -77,6 +77,7 @@ func (s *Service) sweep() {
 		folders, err := s.Bucket.Folders(s.stopping, "")
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
+				s.Moderation.NoteExpiry(info.Meeting, info.ID)
 				err = errors.Join(err, s.Purge(s.stopping, info.Meeting, info.ID))
 			}
 		}

@@ -66,6 +66,11 @@ func (s *Store) AbandonRecording(meeting string, version uint64) {
 	s.replaceRecording(meeting, version, false, abandoned)
 }
 
+// RepeatStop stops a recording for a host whose stop of that version the ledger lacks.
+func (s *Store) RepeatStop(meeting string, version uint64) {
+	s.replaceRecording(meeting, version, false, "")
+}
+
 // ResumeRecording overrules the version that has Abandoned a recording.
 func (s *Store) ResumeRecording(info recording.Info, version uint64) {
 	s.replaceRecording(info.Meeting, version, true, valueOf(info.ID, info.Started, info.Region))

@@ -2,48 +2,119 @@ package moderation
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
-// The ledger notes for good that each recording was made, so one whose copies are all out of reach is not taken for none.
+// The ledger keeps notes on recordings for good, since it outlives their holders' disks.
 // A note has the topic of deletions, which every release keeps, and a key of its own, so it never undoes one.
-// Its value is the generation, the start in Unix milliseconds and the region, parted by spaces.
 
-const notePrefix = "\x01"
+// noteKind begins a note's key.
+type noteKind string
 
-func noteOf(meeting, id string) ledger.Question {
-	return ledger.Question{Meeting: meeting, Participant: notePrefix + id, Topic: ledger.RecordingDeleted}
+const (
+	// made is followed by an id, so that a recording whose copies are all out of reach is not taken for none. Its value is the
+	// generation, the start in Unix milliseconds and the region, parted by spaces. Yes says that it has expired.
+	made noteKind = "\x01"
+	// takenUp is followed by an id, a space, and the first window that a later recorder has saved.
+	takenUp noteKind = "\x02"
+	// retracted is followed by the id of a caption that has been deleted.
+	retracted noteKind = "\x03"
+)
+
+func (k noteKind) of(meeting, key string) ledger.Question {
+	return ledger.Question{Meeting: meeting, Participant: string(k) + key, Topic: ledger.RecordingDeleted}
+}
+
+// notes gives those whose keys have a prefix, by the rest of their keys.
+func (s *Store) notes(prefix ledger.Question) map[string]ledger.Ruling {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	notes := map[string]ledger.Ruling{}
+	for _, r := range s.ledger.Rulings(prefix.Meeting) {
+		if rest, is := strings.CutPrefix(r.Participant, prefix.Participant); is && r.Topic == prefix.Topic {
+			notes[rest] = r
+		}
+	}
+	return notes
+}
+
+func (s *Store) noteOn(meeting, id string) ledger.Ruling {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Lookup(made.of(meeting, id))
 }
 
 // Noted reports whether this cluster has made a recording, in a meeting that the store Knows.
-func (s *Store) Noted(meeting, id string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ledger.Lookup(noteOf(meeting, id)).At != 0
-}
+func (s *Store) Noted(meeting, id string) bool { return s.noteOn(meeting, id).At != 0 }
 
-// NoteRecording does nothing if it is Noted.
+// NoteRecording says that a relay keeps it. A repeat writes nothing.
 func (s *Store) NoteRecording(info recording.Info) {
-	if !s.Noted(info.Meeting, info.ID) {
-		s.tryWrite(ledger.Write{Question: noteOf(info.Meeting, info.ID), Value: fmt.Sprintf("%d %d %.64s", info.Generation, info.Started.UnixMilli(), info.Region)})
+	if note := s.noteOn(info.Meeting, info.ID); note.At == 0 || note.Yes {
+		s.tryWrite(ledger.Write{Question: made.of(info.Meeting, info.ID), Value: fmt.Sprintf("%d %d %.64s", info.Generation, info.Started.UnixMilli(), info.Region)})
 	}
 }
 
-// NotedRecordings lists them all, with those that have been deleted.
+// NoteExpiry says that a recording is not missed if no copy is found. Unlike a deletion, it takes none from a relay that keeps it longer.
+func (s *Store) NoteExpiry(meeting, id string) {
+	if note := s.noteOn(meeting, id); note.At != 0 && !note.Yes && !s.Deleted(meeting, id) {
+		s.tryWrite(ledger.Write{Question: note.Question, Yes: true})
+	}
+}
+
+// NotedRecordings lists all that have not expired, with those that have been deleted.
 func (s *Store) NotedRecordings(meeting string) (noted []recording.Info) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, r := range s.ledger.Rulings(meeting) {
-		if id, is := strings.CutPrefix(r.Participant, notePrefix); is && r.Topic == ledger.RecordingDeleted {
-			info, started := recording.Info{ID: id, Meeting: meeting}, int64(0)
-			_, _ = fmt.Sscan(r.Value, &info.Generation, &started, &info.Region) // only a relay writes it
-			info.Started = time.UnixMilli(started).UTC()
-			noted = append(noted, info)
+	for id, r := range s.notes(made.of(meeting, "")) {
+		if r.Yes {
+			continue
 		}
+		info, started := recording.Info{ID: id, Meeting: meeting}, int64(0)
+		_, _ = fmt.Sscan(r.Value, &info.Generation, &started, &info.Region) // only a relay writes it
+		info.Started = time.UnixMilli(started).UTC()
+		noted = append(noted, info)
 	}
 	return noted
+}
+
+// NoteTakenUp says that a recorder which began late has saved its first piece.
+func (s *Store) NoteTakenUp(info recording.Info, window int) {
+	s.tryWrite(ledger.Write{Question: takenUp.of(info.Meeting, fmt.Sprint(info.ID, " ", window))})
+}
+
+// TakenUp has the windows of those pieces.
+func (s *Store) TakenUp(info recording.Info) (windows recording.Windows) {
+	for text := range s.notes(takenUp.of(info.Meeting, info.ID+" ")) {
+		window, _ := strconv.Atoi(text) // only a relay writes it
+		windows = windows.With(recording.Window(window))
+	}
+	return windows
+}
+
+// RetractCaption has a meeting's recordings played without it, if it has any.
+func (s *Store) RetractCaption(meeting string, id protocol.ItemID) {
+	s.do(func(now mono.Time) {
+		s.whenKnown(now, meeting, func(now mono.Time, unknown error) {
+			recorded := func(r ledger.Ruling) bool { return r.Topic == ledger.RecordingDeleted }
+			if unknown != nil || slices.ContainsFunc(s.ledger.Rulings(meeting), recorded) {
+				note := ledger.Write{Question: retracted.of(meeting, strconv.FormatUint(uint64(id), 10))}
+				_, _ = s.ledger.Write(now, note, func([]string, error) {}) // it has no condition
+			}
+		})
+	})
+}
+
+// RetractedCaptions is right for a meeting that the store Knows.
+func (s *Store) RetractedCaptions(meeting string) (ids []protocol.ItemID) {
+	for text := range s.notes(retracted.of(meeting, "")) {
+		id, _ := strconv.ParseUint(text, 10, 64) // only a relay writes it
+		ids = append(ids, protocol.ItemID(id))
+	}
+	return ids
 }
