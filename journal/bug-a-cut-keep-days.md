@@ -5,9 +5,12 @@
 **Cause.** A reload looked for a cut only among relays and trunks.
 
 **Fix.** It refuses a file whose last byte is a digit of a `keep_days` that deletes sooner than the running one.
+A pattern found that at first, and a tester of the fix got past it with a YAML anchor. The file is now parsed again with one more digit.
+
+A start had nothing to compare with. The relay now saves the number in `keep-recordings` in its data directory. It starts with that one instead, and logs an error, and the status fails.
 
 Asking for a higher epoch would break the documented way to lower it. Refusing every file with no last new line would refuse what many editors save.
 
-**What stays.** A relay that starts with such a file has nothing to compare with. A cut between two lines looks like a setting that was taken out. The status shows both.
+**What stays.** A relay with a new disk has nothing to compare with. A cut between two lines looks like a setting that was taken out. The status shows both.
 
-**Shown by** `TestAReloadRefusesAFileThatIsCutWithinKeepDays`.
+**Shown by** `TestAReloadRefusesAFileThatIsCutWithinKeepDays` and `TestAStartTakesNoKeepDaysThatMayBeCut`.

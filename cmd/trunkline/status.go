@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,6 +48,9 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if c.URL == "" || cluster != nil && len(cluster.Relays) == 0 {
+		status = inFull(ctx, status, bearer)
+	}
 	if cluster != nil {
 		status.Expect(cluster)
 	}
@@ -65,6 +69,32 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{code: exitFailed}
 	}
 	return err
+}
+
+// inFull asks the other relays if one of an older release has answered, since that leaves out the risks that they report.
+func inFull(ctx context.Context, status *admin.Status, bearer string) *admin.Status {
+	isFull := func(s *admin.Status) bool {
+		return s != nil && slices.ContainsFunc(s.Relays, func(r admin.Relay) bool { return r.Health != nil && r.Health.Digests != nil })
+	}
+	if isFull(status) {
+		return status
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(status.Relays), func(r admin.Relay) bool { return r.Health == nil || r.Name == status.AnsweredBy })
+	answers := make(chan *admin.Status, len(others))
+	for _, relay := range others {
+		go func() {
+			other, _ := fetchStatus(ctx, relay.URL, bearer) // or nil
+			answers <- other
+		}()
+	}
+	for range others {
+		if other := <-answers; isFull(other) {
+			return other
+		}
+	}
+	return status
 }
 
 // verifyNames finds certificates for other hosts. Only a client can, since a proxy may have the public one.

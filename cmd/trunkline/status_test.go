@@ -1,10 +1,15 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -43,4 +48,17 @@ func TestStatusTellsOfARelayThatStillTrustsWhatTheFileDoesNot(t *testing.T) {
 			relaytest.Await(t, "all to be well again", func() bool { code, _ := status(); return code == 0 })
 		})
 	}
+}
+
+func TestStatusHasTheRisksThatAnOlderRelayLeavesOut(t *testing.T) {
+	serve := func(status *admin.Status) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status) }))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	health := &inspect.Health{Digests: map[string]string{"limits": "1"}, Risks: []string{"one copy"}}
+	newer := serve(&admin.Status{Coverage: admin.Coverage{AnsweredBy: "east-2"}, Relays: []admin.Relay{{Name: "east-2", Health: health}}})
+	older := serve(&admin.Status{Coverage: admin.Coverage{AnsweredBy: "east-1"}, Relays: []admin.Relay{{Name: "east-2", URL: newer, Health: new(inspect.Health)}}})
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east"})
+	command(t, []string{"status", "--config", c.File(), "--url", older}, exitFailed, "one copy")
 }

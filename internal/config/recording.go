@@ -3,7 +3,7 @@ package config
 import (
 	"cmp"
 	"net/url"
-	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,11 +35,20 @@ type BucketTarget struct {
 	Secure                                          bool
 }
 
-var endsInKeepDays = regexp.MustCompile(`keep_days["']?\s*:\s+\d+\z`)
-
-// EndsInKeepDays reports whether that number may lack digits, in a file that is half copied.
-func (c *Cluster) EndsInKeepDays() bool {
-	return c.Source != nil && endsInKeepDays.Match(c.Source.Text)
+// MayCutKeepDays reports whether that number deletes sooner than before, and may lack digits, in a file that is half copied.
+func (c *Cluster) MayCutKeepDays(before time.Duration) bool {
+	if c.Source == nil || c.KeepRecordings == 0 || before != 0 && c.KeepRecordings >= before {
+		return false
+	}
+	daysWith := func(more string) *int {
+		var file File
+		if _, err := strictyaml.Decode("", slices.Concat(c.Source.Text, []byte(more)), &file); err != nil {
+			return nil
+		}
+		return file.Recordings.KeepDays
+	}
+	stated, longer := daysWith(""), daysWith("0")
+	return stated != nil && longer != nil && *stated != *longer
 }
 
 func (c *checker) setRecordings(at strictyaml.Place, r Recordings) error {

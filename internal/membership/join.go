@@ -100,7 +100,7 @@ func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err e
 	_, linked := parseRoster(state).Over(n.config.File(), n.config.Self)
 	var running []cluster.Relay
 	for _, relay := range linked.Relays() {
-		switch m := n.memberFor(relay); {
+		switch m := n.memberFor(linked, relay); {
 		case relay.Stage == cluster.Left:
 		case n.reaches(relay.ID) || admitted[relay.ID]:
 			running = append(running, relay)
@@ -118,10 +118,10 @@ func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err e
 }
 
 // memberFor also describes one of the file's relays that the roster does not mention.
-func (n *Node) memberFor(relay cluster.Relay) Member {
+func (n *Node) memberFor(layout *cluster.Layout, relay cluster.Relay) Member {
 	m, found := n.roster.Find(relay.Name)
 	if !found {
-		m = Member{Name: relay.Name, Region: n.layout.Regions[relay.Region].Name}
+		m = Member{Name: relay.Name, Region: layout.Regions[relay.Region].Name}
 	}
 	_, m.Listed = n.config.File().Find(relay.ID)
 	return m

@@ -16,7 +16,8 @@
 // # The stored format
 //
 // A copy is the folder recordings/ID. Its recording.json has format (1), meeting, started, state, end.at_ns, which is the largest
-// number until a host's stop, and as ranges of windows its pieces and what it covers. spare.json is read if that file is damaged.
+// number until a host's stop, and as ranges of windows its pieces and what it covers. Its first line has the XXH3 of the rest.
+// spare.json is read if that file is damaged.
 // NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
 // take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
 // A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet.

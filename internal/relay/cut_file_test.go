@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
@@ -50,12 +51,33 @@ func TestAReloadRefusesAFileThatIsCutWithinKeepDays(t *testing.T) {
 		for _, step := range []struct {
 			days  string
 			taken bool
-		}{{"36", false}, {"365\n", true}, {"3", false}, {"365", true}, {"400", true}, {"30 # a month", true}, {"3\r\n", true}} {
+		}{{"36", false}, {"365\n", true}, {"3", false}, {"&k 3", false}, {"# a year\n    3", false}, {"365", true}, {"400", true}, {"30 # a month", true}, {"3\r\n", true}} {
 			ok(t, os.WriteFile(c.File(), []byte(string(start)+"recordings:\n  keep_days: "+step.days), 0o600))
 			stated, err := config.Load(c.File())
 			ok(t, err)
 			if err := c.Relays["east-1"].Reload(stated); (err == nil) != step.taken {
 				t.Errorf("a file that ends with %q gives %v", step.days, err)
+			}
+		}
+	})
+}
+
+func TestAStartTakesNoKeepDaysThatMayBeCut(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		start, err := os.ReadFile(c.File())
+		ok(t, err)
+		for _, step := range []struct {
+			days string
+			want time.Duration
+		}{{"365", 365}, {"3", 365}, {"36", 365}, {"30\n", 30}, {"30", 30}} {
+			ok(t, os.WriteFile(c.File(), []byte(string(start)+"recordings:\n  keep_days: "+step.days), 0o600))
+			c.Config, err = config.Load(c.File())
+			ok(t, err)
+			c.Restart("east-1")
+			if got := c.Relays["east-1"].KeepsRecordings() / (24 * time.Hour); got != step.want {
+				t.Errorf("a file that ends with %q keeps recordings for %d days", step.days, got)
 			}
 		}
 	})

@@ -72,25 +72,38 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
 		return self, BadJoiner{err}
 	}
-	if err := r.openMembers(c, self); err != nil || r.isStillAdmitted(ctx) {
+	if err := r.openMembers(c, self); err != nil {
 		return self, err
+	}
+	admitted, unsure := r.isStillAdmitted(ctx)
+	if admitted && !unsure {
+		return self, nil
 	}
 	stop, err := r.serveWhileJoining(host, self)
 	if err != nil {
 		return self, err
 	}
 	defer stop()
+	if unsure && !wait(ctx, members.FoundAfter) {
+		return self, ctx.Err()
+	}
 	return self, r.members.Join(ctx, r.clusterAt(c.URLs()))
 }
 
 // isStillAdmitted goes by the disk, unless a cluster that has gone on without this relay says otherwise at once.
-func (r *Relay) isStillAdmitted(ctx context.Context) bool {
-	if r.members.View().Admitted {
-		ctx, cancel := context.WithTimeout(ctx, rejoinEvery)
-		defer cancel()
-		_ = r.members.Apply(ctx, r.clusterAt(nil)) // all may be down
+// It is unsure if no member answers, and it knows none in some region. Such a cluster may be there, and only that can make itself known.
+func (r *Relay) isStillAdmitted(ctx context.Context) (is, unsure bool) {
+	if !r.members.View().Admitted {
+		return false, false
 	}
-	return r.members.View().Admitted
+	ctx, cancel := context.WithTimeout(ctx, rejoinEvery)
+	defer cancel()
+	err := r.members.Apply(ctx, r.clusterAt(nil)) // all may be down
+	view, file := r.members.View(), r.cluster.Load().Declared()
+	deserted := func(region cluster.Region) bool {
+		return !slices.ContainsFunc(view.Roster.Members, func(m membership.Member) bool { return m.Region == region.Name && m.Stage < cluster.Left })
+	}
+	return view.Admitted, err != nil && len(file.Relays()) == 0 && slices.ContainsFunc(file.Regions, deserted)
 }
 
 // clusterAt is a client for some relays, and for the addresses at which this one joined.

@@ -15,7 +15,7 @@ import (
 // startRecordings needs the backbone and the activity. No client has come yet.
 func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error) {
 	described := recordings.Config{
-		Self: cluster.IDOf(self.Name), Dir: self.DataDir, Backbone: r.backbone.Load(), Moderation: r.moderation, Activity: r.activity.Load().Do,
+		Self: cluster.IDOf(self.Name), Dir: self.DataDir, NewDisk: r.newDisk, Backbone: r.backbone.Load(), Moderation: r.moderation, Activity: r.activity.Load().Do,
 		Keep: func() time.Duration { return r.cluster.Load().KeepRecordings },
 		Keys: func() []cluster.Key { return r.cluster.Load().Keys() },
 		Send: r.sender(recordingChannel), SendBulk: r.bulkSender(pieceChannel), Log: r.log,

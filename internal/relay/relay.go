@@ -93,6 +93,7 @@ type Relay struct {
 	drained     chan struct{} // an operator has had it drain
 
 	self       config.Relay
+	newDisk    bool // no relay has run on its data directory
 	member     membership.Member
 	joiner     *Joiner // nil for a relay of the file
 	members    *members.Service
@@ -137,6 +138,8 @@ func (r *Relay) start(host schedule.Host, self config.Relay) (*Relay, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
+	r.newDisk = !moderation.HasUsed(self.DataDir)
+	r.guardKeepDays()
 	c, linked := r.withMembers(r.cluster.Load())
 	r.cluster.Store(c)
 	r.lines, r.turn = r.newLines(), turnserver.New()

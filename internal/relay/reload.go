@@ -12,6 +12,7 @@ import (
 
 // Reload takes a changed cluster file while the relay serves on. After an error nothing has changed.
 func (r *Relay) Reload(stated *config.Cluster) error {
+	defer r.saveKeepDays() // with no lock, since the disk may hang
 	r.reloading.Lock()
 	defer r.reloading.Unlock()
 	old := r.cluster.Load().Listed()
@@ -51,8 +52,8 @@ func checkChange(old, fresh *config.Cluster) error {
 		return fmt.Errorf("the file is of epoch %d, and this relay already has %d: to go back, raise the old file's epoch", fresh.Layout.Epoch, old.Layout.Epoch)
 	case fresh.Layout.Epoch == old.Layout.Epoch && !fresh.Declared().Covers(old.Declared()):
 		return fmt.Errorf("the file lacks a relay or a trunk, and is still of epoch %d: if it is whole, raise its epoch", fresh.Layout.Epoch)
-	case fresh.EndsInKeepDays() && (old.KeepRecordings == 0 || fresh.KeepRecordings < old.KeepRecordings):
-		return errors.New("the file ends in a keep_days that would delete recordings sooner: if it is whole, end it with a new line")
+	case fresh.MayCutKeepDays(old.KeepRecordings):
+		return errCutKeepDays
 	case !slices.Contains(old.Keys(), fresh.Key):
 		return errors.New("the first cluster key is new, so other relays may not have it: put it second, and reload every relay first")
 	}

@@ -16,12 +16,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
 )
 
 // store is a folder of a bucket, behind a proxy that can misbehave.
@@ -89,7 +91,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"started again": startedAgainBeyondACut, "loses pieces": losesPieces, "shows a page": showsAPage, "is down": isDown, "hangs": hangs,
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
-		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation,
+		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation, "owes an event": owesAnEvent, "outlives an ending": outlivesAnEnding,
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {
@@ -333,14 +335,11 @@ func outlivesABackup(t *testing.T, s *store) {
 	w, backup := tape(t, s.kept), t.TempDir()
 	w.start()
 	time.Sleep(5 * time.Second)
-	w.crashAll()
+	synctest.Wait()
 	for _, relay := range w.Config.Relays {
 		w.ok(os.CopyFS(filepath.Join(backup, relay.Name), os.DirFS(relay.DataDir)))
 	}
-	w.StartAll()
-	time.Sleep(15 * time.Second)
-	w.locked(func() { w.played = [len(w.played)][]uint32{} })
-	time.Sleep(5 * time.Second)
+	time.Sleep(10 * time.Second)
 	w.stop()
 	w.awaitDrop()
 	w.crashAll()
@@ -352,4 +351,25 @@ func outlivesABackup(t *testing.T, s *store) {
 	time.Sleep(15 * time.Second)
 	w.isReady()
 	w.awaitDrop()
+}
+
+func outlivesAnEnding(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	first := func() string {
+		return must(token.Issue(w.Config.Key, token.Claims{
+			Meeting: relaytest.Meeting, Subject: "eve", Role: token.Audience, Generation: 1, Issued: time.Now(), Expires: time.Now().Add(time.Hour),
+		}))
+	}
+	void := first()
+	w.ok(w.host.EndMeeting(t.Context()))
+	time.Sleep(10 * time.Second)
+	w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
+	w.finish(3 * time.Second)
+	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+	time.Sleep(10 * time.Second)
+	for bearer, want := range map[string]int{first(): http.StatusOK, void: http.StatusGone} {
+		if code, _ := w.ask("west-1", bearer, "/"+w.id); code != want {
+			t.Errorf("a viewer gets %d, not %d", code, want)
+		}
+	}
 }

@@ -119,6 +119,21 @@ func TestACopyOutlivesDamageToItsDescription(t *testing.T) {
 	})
 }
 
+func TestAFlippedBitInOneDescriptionShortensNothing(t *testing.T) {
+	inTaping(t, func(_ *testing.T, w *taping) {
+		holder := w.finish(5 * time.Second)[0]
+		w.Crash(holder)
+		path := filepath.Join(w.folder(holder), "recording.json")
+		const field = `"at_ns": `
+		text := must(os.ReadFile(path))
+		text[strings.Index(string(text), field)+len(field)] ^= 4
+		w.ok(os.WriteFile(path, text, 0o600))
+		w.Restart(holder)
+		time.Sleep(40 * time.Second)
+		w.isReady()
+	})
+}
+
 func TestWhatBothCopiesHaveLostIsNamed(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		holders := w.finish(8 * time.Second)

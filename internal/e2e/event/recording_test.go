@@ -209,13 +209,11 @@ func TestARecordingIsReadEverywhereRightAfterItsHolderAndAnotherRelayFallSilent(
 }
 
 func TestARelayThatLeavesHandsItsCopyOn(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTaping(t, func(_ *testing.T, w *taping) {
 		w.start()
 		time.Sleep(10 * time.Second)
 		leaving := w.onDisk()
-		relaytest.Await(t, "all three to hand on at once", func() bool {
-			return len(slices.DeleteFunc(slices.Clone(leaving), func(name string) bool { return w.Relays[name].Recordings().HandOn() })) == 0
-		})
+		w.handOn(leaving...)
 		w.stop()
 		for _, name := range leaving {
 			w.Crash(name)

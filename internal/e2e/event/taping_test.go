@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ type taping struct {
 	*world
 	host, ada *person
 	id        string
+	refuses   atomic.Bool // the webhook's receiver does
 
 	mu     sync.Mutex
 	counts bool // between the start and the stop
@@ -46,9 +48,11 @@ func inTaping(t *testing.T, test func(*testing.T, *taping)) {
 func tape(t *testing.T, kept config.Recordings) *taping {
 	w, secret := &taping{world: describe(t)}, filepath.Join(t.TempDir(), "secret")
 	w.ok(os.WriteFile(secret, []byte(strings.Repeat("A", 32)), 0o600))
-	hook := relaytest.Serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := relaytest.Serve(t, http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		var event webhook.Event
-		if body, _ := io.ReadAll(r.Body); json.Unmarshal(body, &event) == nil && event.Type == webhook.RecordingReady {
+		if w.refuses.Load() {
+			reply.WriteHeader(http.StatusServiceUnavailable)
+		} else if body, _ := io.ReadAll(r.Body); json.Unmarshal(body, &event) == nil && event.Type == webhook.RecordingReady {
 			w.locked(func() { w.ready = append(w.ready, event) })
 		}
 	}))
@@ -98,10 +102,7 @@ func (w *taping) stop() time.Duration {
 	w.locked(func() { w.counts = false })
 	pressed := time.Now()
 	w.ok(w.host.StopRecording(w.t.Context()))
-	relaytest.Await(w.t, "the webhook", func() (has bool) {
-		w.locked(func() { has = len(w.ready) > 0 && w.ready[len(w.ready)-1].Recording.ID == w.id })
-		return has
-	})
+	w.awaitReady()
 	return time.Since(pressed)
 }
 

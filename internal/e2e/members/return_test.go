@@ -13,6 +13,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
+	"trunkline/internal/membership"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
@@ -357,5 +358,58 @@ func TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown(t *testing.T)
 			p.up("east-4")
 			p.read("east-4", "later", 1)
 		})
+	})
+}
+
+// Nothing leads east to west, which must tell it.
+func TestTheFirstRegionsLastMemberServesOnlyOnceItCanHaveBeenTold(t *testing.T) {
+	for phase := range 3 {
+		relaytest.Run(t, fmt.Sprint(phase), func(t *testing.T) {
+			west := names("west", 1, 3)
+			p := install(t, west...)
+			for _, name := range append(slices.Clone(west), "east-3", "east-2", "east-1") {
+				p.terminate(name)
+			}
+			url, joiners := p.HTTP("west-1"), p.joiners(west...)
+			for i := range joiners {
+				joiners[i].URLs = append(slices.Clone(joiners[i].URLs), url)
+			}
+			time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
+			p.joinAs(joiners...)
+			p.write("west-1", "later", 2)
+			time.Sleep(time.Duration(phase) * 200 * time.Millisecond)
+			p.up("east-1")
+			p.read("east-1", "later", 2)
+		})
+	}
+}
+
+func TestOneOfThreeRelaysLeavesOnceADeadOneIsTakenOut(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t)
+		p.crash("east-1")
+		ended, end := context.WithCancel(t.Context())
+		end()
+		exit := make(chan error, 1)
+		go func() { exit <- p.Relays["east-3"].Run(ended) }()
+		time.Sleep(membership.DeadAfter + 30*time.Second)
+		if len(exit) == 0 {
+			t.Fatal("it has not left")
+		}
+		p.awaitWhole("east-2", 1)
+		p.read("east-2", "heckler", 4)
+	})
+}
+
+func TestANewRelayIsRecoveredWithThoseThatWait(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t)
+		p.terminate("east-1", "east-2")
+		p.crash("east-3")
+		url := p.HTTP("east-2")
+		time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
+		p.up("east-1", "east-2", "east-4")
+		p.awaitWhole("east-4", 3)
+		p.read("east-4", "heckler", 4)
 	})
 }

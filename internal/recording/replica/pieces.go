@@ -182,6 +182,19 @@ func (r *Replica) Changes(since Cursor) (c Changes, err error) {
 	return c, err
 }
 
+// BytesFrom is the size of the pieces from a window on, or of all while they are not in memory. It never waits for the disk.
+func (r *Replica) BytesFrom(window int) (bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.epoch == 0 {
+		return r.meta.Bytes
+	}
+	for i := len(r.manifest) - 1; i >= 0 && r.manifest[i].Window >= window; i-- {
+		bytes += int64(r.manifest[i].Bytes)
+	}
+	return bytes
+}
+
 // Lacks is recording.Manifest's.
 func (r *Replica) Lacks(theirs recording.Summary) (spans []recording.Span, lacks bool, err error) {
 	err = r.read(func() { spans, lacks = r.manifest.Lacks(theirs) })

@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"reflect"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
@@ -85,20 +88,35 @@ func (d *Disk) Create(meta Meta) *Replica {
 func (d *Disk) open(id string) (*Replica, error) {
 	meta, err := d.readMeta(id, metaFile)
 	spare, noSpare := d.readMeta(id, spareFile)
-	saved := meta
-	if err != nil && (noSpare != nil || meta.Format > metaFormat) {
+	r := &Replica{disk: d, dir: filepath.Join(d.root, id), meta: meta}
+	switch {
+	case err != nil && (noSpare != nil || meta.Format > metaFormat):
 		return nil, err
-	} else if err != nil {
-		meta = spare
+	case err != nil:
+		r.meta = spare
+	case noSpare == nil: // or both are written again
+		r.saved = meta
 	}
-	meta.Upgrade(meta.Duration)
-	return &Replica{disk: d, dir: filepath.Join(d.root, id), meta: meta, saved: saved}, nil
+	r.meta.Upgrade(r.meta.Duration)
+	return r, nil
+}
+
+// sumField begins the file, unless an earlier release wrote it. Its value is the XXH3 of the lines that follow.
+const sumField = `{"sum": `
+
+// withSum replaces the first line.
+func withSum(text []byte) []byte {
+	_, rest, _ := bytes.Cut(text, []byte("\n"))
+	return fmt.Appendf(nil, "%s\"%016x\",\n%s", sumField, xxh3.Hash(rest), rest)
 }
 
 func (d *Disk) readMeta(id, name string) (meta Meta, _ error) {
 	text, err := os.ReadFile(filepath.Join(d.root, id, name))
 	if err := cmp.Or(err, json.Unmarshal(text, &meta)); err != nil {
 		return Meta{}, err
+	}
+	if bytes.HasPrefix(text, []byte(sumField)) && !bytes.Equal(text, withSum(text)) {
+		return Meta{}, fmt.Errorf("%s is damaged", name)
 	}
 	if meta.Format != metaFormat || meta.ID != id {
 		return meta, fmt.Errorf("it has format %d and the id %q", meta.Format, meta.ID)
@@ -155,7 +173,7 @@ func (r *Replica) save() error {
 	}
 	text, _ := json.MarshalIndent(meta, "", "  ") // of plain data
 	for _, name := range []string{metaFile, spareFile} {
-		if err := r.disk.write(filepath.Join(r.dir, name), text); err != nil {
+		if err := r.disk.write(filepath.Join(r.dir, name), withSum(text)); err != nil {
 			return err
 		}
 	}

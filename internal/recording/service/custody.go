@@ -14,26 +14,42 @@ import (
 // noBucket is the name of a relay's bucket if it has none. An older release gives no name at all.
 const noBucket = "none"
 
-func (s *Service) bucketName() string {
-	if s.Bucket == nil {
-		return noBucket
-	}
-	return s.Bucket.Name()
+// outlets says where a relay delivers recordings. Relays differ in that while they are restarted in turn with a changed file.
+type outlets struct {
+	Bucket  string `json:"bucket,omitempty"`
+	Webhook bool   `json:"webhook,omitempty"`
 }
 
-func (s *Service) noteBucket(of cluster.RelayID, name string) {
+func (s *Service) ownOutlets() outlets {
+	own := outlets{noBucket, s.Announce != nil}
+	if s.Bucket != nil {
+		own.Bucket = s.Bucket.Name()
+	}
+	return own
+}
+
+func (s *Service) noteOutlets(of cluster.RelayID, theirs outlets) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.buckets[of] = name
+	s.outlets[of], s.metAt[of] = theirs, cmp.Or(s.metAt[of], time.Now())
 }
 
-// otherBuckets names those of the relays in reach that differ from this one's, as they do while the file is being changed.
+// missesWebhook reports whether this relay has none, and another has one or is yet to be greeted.
+func (s *Service) missesWebhook() bool {
+	starting := s.behind()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	has := func(relay cluster.Relay) bool { return relay.Stage < cluster.Left && s.outlets[relay.ID].Webhook }
+	return s.Announce == nil && (starting || slices.ContainsFunc(s.reach.Load().layout.Relays(), has))
+}
+
+// otherBuckets names those of the relays in reach that differ from this one's.
 func (s *Service) otherBuckets(reach *reach) (names []string) {
-	own := s.bucketName()
+	own := s.ownOutlets().Bucket
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, relay := range reach.relays {
-		if name := s.buckets[relay.ID]; name != "" && name != own {
+		if name := s.outlets[relay.ID].Bucket; name != "" && name != own {
 			names = append(names, name)
 		}
 	}
@@ -75,7 +91,8 @@ func (j *job) greeted(from cluster.RelayID, started time.Time) (owes bool) {
 		p.answeredAt, p.suspected, p.owed = time.Time{}, true, p.owed || p.holds()
 		wake(j.woken)
 	}
-	thin := j.thin(j.reach.Load())
+	reach := j.reach.Load()
+	thin := j.thin(reach) && !includes(level(j.sources(reach)), from)
 	p.owed = p.owed && thin
 	return thin && (p.owed || j.rank(from) >= 0) && (len(j.chosen) >= 2 || !p.answers())
 }
@@ -83,22 +100,36 @@ func (j *job) greeted(from cluster.RelayID, started time.Time) (owes bool) {
 // wanted is how many copies a recording is to have.
 func (r *reach) wanted() int { return min(2, len(cluster.ActiveOf(r.layout.Relays()))) }
 
+// dueAfter is when each copy should have a live piece.
+const dueAfter = 2 * settle
+
 // level gives the copies that lack nothing which another has. The newest windows of a live recording are still on their way.
 func level(all []source) []source {
 	joint := jointAccount(all)
 	due := joint.Covers.Within(joint.Extent())
 	for _, s := range all {
 		if s.Running > 0 {
-			due = due.Within(recording.Before(s.Clock - 2*settle))
+			due = due.Within(recording.Before(s.Clock - dueAfter))
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(all), func(s source) bool { return due.Without(s.Meta.Covers) != nil })
+	return slices.DeleteFunc(slices.Clone(all), func(s source) bool {
+		return due.Without(s.Meta.Covers) != nil || s.outweighedBy(all) || s.trails(all)
+	})
 }
 
-// thin reports whether this relay holds a recording that the loss of one more disk could shorten.
+// trails is outweighedBy for a live copy.
+func (s source) trails(holders []source) bool {
+	return slices.ContainsFunc(holders, func(h source) bool { return h.DueBytes > s.mostBytes() })
+}
+
+func includes(sources []source, id cluster.RelayID) bool {
+	return slices.ContainsFunc(sources, func(s source) bool { return s.ID == id })
+}
+
+// thin reports whether this relay holds or watches a recording that the loss of one more disk could shorten.
 func (j *job) thin(reach *reach) bool {
 	held := j.held.Load()
-	return held != nil && !j.begins() && !j.chores.receipt.isFor(held.Meta()) && len(level(j.sources(reach))) < reach.wanted()
+	return (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
 }
 
 // Custody is Behind until the relays in reach have made again the copies that this one has come back without.
@@ -112,6 +143,9 @@ func (s *Service) Custody() custody.State {
 			thin = append(thin, j.info)
 		}
 		j.mu.Unlock()
+	}
+	if s.awaitsOlderHolders() {
+		state.Thin = "its disk is new, and relays of an older release have yet to say which recordings it had"
 	}
 	if len(thin) > 0 {
 		newest := slices.MaxFunc(thin, func(a, b recording.Info) int { return cmp.Compare(a.ID, b.ID) })

@@ -82,7 +82,7 @@ func (j *job) heedStoredStop(ctx context.Context, version uint64) {
 }
 
 func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
-	if !p.held.Meta().State.Over() {
+	if !p.held.Meta().State.Over() || j.missesWebhook() {
 		return
 	}
 	_ = p.held.Save() // for its totals; a round of repairs saves again

@@ -46,6 +46,7 @@ type job struct {
 	waiters   []func()
 	recorder  *recorder // the last one, or nil
 	chores    chores
+	watches   bool // for a holder of an older release
 	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
 	droppingAt, droppedAt time.Time
 	dropped               replica.Meta
@@ -119,6 +120,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	}
 	if j.gone(reach, j.info) {
 		j.stopRecorder()
+		j.watches = false
 		if !j.bequeaths(ctx, ruled) {
 			j.drop(true)
 		}
@@ -134,6 +136,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	j.followState(reach, ruled)
 	pace := j.pace()
 	j.poll(ctx, reach, pace)
+	j.endWatch(reach)
 	j.retire(reach)
 	j.startChores(ctx, reach)
 	return pace
@@ -143,7 +146,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 func (j *job) concerned(reach *reach) bool {
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
-	return j.held.Load() != nil || time.Since(j.invitedAt) < lingerFor || j.live.Load() && (j.hosted[j.info.Meeting] || reach.sends[j.info.Meeting])
+	return j.held.Load() != nil || j.watches || time.Since(j.invitedAt) < lingerFor || j.live.Load() && (j.hosted[j.info.Meeting] || reach.sends[j.info.Meeting])
 }
 
 // gone reports whether a recording has been deleted, or has had its time. A relay that is cut off does not go by its own date.
@@ -318,6 +321,7 @@ func (j *job) status() status {
 	s.Behind = j.chores.repairs.behind()
 	if r := j.recorder; r.runs() {
 		s.Running, s.Clock, s.Saves, s.Rolling = time.Since(r.began)+1, r.clock(), j.disk.Fit(), r.rolling.Load()
+		s.DueBytes = s.Meta.Bytes - held.BytesFrom(recording.WindowOf(s.Clock-dueAfter))
 	}
 	return s
 }

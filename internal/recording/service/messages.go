@@ -28,8 +28,7 @@ type question struct {
 	Begins bool `json:"begins,omitempty"`
 	// Up makes it a greeting, from a relay that has run for so long.
 	Up time.Duration `json:"up,omitempty"`
-	// Bucket names the asker's.
-	Bucket string `json:"bucket,omitempty"`
+	outlets
 }
 
 // status is a relay's part in one recording. Its Meta is zero unless it holds a copy.
@@ -44,11 +43,13 @@ type status struct {
 	Rolling bool `json:"rolling,omitempty"`
 	// Behind says that it may lack much of what the others have.
 	Behind bool `json:"behind,omitempty"`
+	// DueBytes is the size of the part of a live copy that the others should have by now.
+	DueBytes int64 `json:"due_bytes,omitempty"`
 	// Dropping says that nobody may rely on its copy.
 	Dropping bool `json:"dropping,omitempty"`
 	// The last status of an answer is the relay's own, and has these two. Owes answers a greeting: a copy is yet to be made again.
-	Owes   bool   `json:"owes,omitempty"`
-	Bucket string `json:"bucket,omitempty"`
+	Owes bool `json:"owes,omitempty"`
+	outlets
 }
 
 func (s *status) holds() bool { return s.Meta.Since != 0 }
@@ -78,7 +79,7 @@ func excerptOf(id string, window int, spans []recording.Span) request {
 func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (statuses []status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	q.Bucket = s.bucketName()
+	q.outlets = s.ownOutlets()
 	text, _ := json.Marshal(q) // of plain data
 	if to == s.Self {
 		text = s.answer(ctx, to, text)
@@ -89,7 +90,7 @@ func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (stat
 	for i := range statuses {
 		statuses[i].Meta.Upgrade(max(statuses[i].Meta.Duration, statuses[i].Clock-settle))
 		if i == len(statuses)-1 {
-			s.noteBucket(to, statuses[i].Bucket)
+			s.noteOutlets(to, statuses[i].outlets)
 		}
 	}
 	return append(statuses, status{}), err
@@ -98,12 +99,14 @@ func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (stat
 func (s *Service) answer(_ context.Context, from cluster.RelayID, text []byte) []byte {
 	var q question
 	_ = json.Unmarshal(text, &q) // what is malformed matches nothing
-	if _, valid := recording.ParseID(q.ID); valid && q.Invites {
+	s.noteOutlets(from, q.outlets)
+	if _, valid := recording.ParseID(q.ID); valid && s.mayHaveHeld(from, q) {
+		s.jobFor(q.Info, nil).watch(from)
+	} else if valid && q.Invites {
 		s.jobFor(q.Info, nil)
 	}
-	s.noteBucket(from, q.Bucket)
 	var statuses []status
-	own := status{Unfit: s.unfit(), Bucket: s.bucketName()}
+	own := status{Unfit: s.unfit(), outlets: s.ownOutlets()}
 	for _, j := range s.allJobs() {
 		if q.Up > 0 && j.greeted(from, time.Now().Add(-q.Up)) {
 			own.Owes = true

@@ -14,13 +14,14 @@ func (j *job) retire(reach *reach) {
 		return
 	}
 	own, chosen := j.status(), j.rank(j.Self) >= 0
-	if !chosen && len(j.chosen) >= 2 && !slices.ContainsFunc(j.chosen, func(r cluster.Relay) bool { return j.statusOf(r.ID).Running < overlap }) {
+	enough := len(j.chosen) >= 2 || len(j.chosen) == 1 && j.leaving.Load()
+	if !chosen && enough && !slices.ContainsFunc(j.chosen, func(r cluster.Relay) bool { return j.statusOf(r.ID).Running < overlap }) {
 		j.stopRecorder()
 	}
 	switch {
 	case j.mayCloseGap(reach):
 		j.droppingAt = time.Time{}
-	case !j.live.Load() && j.recorder.saved() && j.bucketRelieves(reach, own, chosen):
+	case !j.live.Load() && j.recorder.saved() && j.bucketRelieves(reach, own):
 		j.drop(false)
 	case chosen || j.leaving.Load() || j.recorder.runs() || !j.recorder.saved() && (j.live.Load() || j.disk.Fit()) || j.vouchers(reach, own, time.Time{}) < 2:
 		j.droppingAt = time.Time{}
@@ -32,9 +33,10 @@ func (j *job) retire(reach *reach) {
 }
 
 // bucketRelieves reports whether a listing has just shown all of the copy, in a bucket that every relay reads.
-func (j *job) bucketRelieves(reach *reach, own status, chosen bool) bool {
+// Only a copy says that the webhook is yet to be told.
+func (j *job) bucketRelieves(reach *reach, own status) bool {
 	r := j.chores.receipt
-	if !r.isFor(own.Meta) || j.behind() || len(j.otherBuckets(reach)) > 0 || chosen && !told(own.Meta, r.record.State) {
+	if !r.isFor(own.Meta) || j.behind() || len(j.otherBuckets(reach)) > 0 || !told(own.Meta, r.record.State) {
 		return false
 	}
 	if time.Since(r.at) > overlap {

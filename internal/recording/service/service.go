@@ -41,6 +41,7 @@ import (
 type Config struct {
 	Self       cluster.RelayID
 	Dir        string // this relay's data directory
+	NewDisk    bool   // that was empty at the start
 	Backbone   *backbone.Backbone
 	Moderation *moderation.Store
 	Activity   func(task func(mono.Time, *activity.Node))
@@ -79,8 +80,9 @@ type Service struct {
 	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
 	hosted    map[string]bool
 	views     map[[2]string]*view
-	buckets   map[cluster.RelayID]string // by name
-	awaited   map[cluster.RelayID]bool   // those that are yet to be greeted: true unless they are silent
+	outlets   map[cluster.RelayID]outlets
+	metAt     map[cluster.RelayID]time.Time // when each was first heard
+	awaited   map[cluster.RelayID]bool      // those that are yet to be greeted: true unless they are silent
 }
 
 // reach is the cluster as this relay last saw it.
@@ -107,8 +109,9 @@ func Start(config Config) *Service {
 	s := &Service{
 		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
+		metAt: map[cluster.RelayID]time.Time{},
 	}
-	s.started, s.buckets, s.awaited = time.Now(), map[cluster.RelayID]string{}, map[cluster.RelayID]bool{}
+	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
 	s.tap = config.Backbone.Tap(s.deliver)

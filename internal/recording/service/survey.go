@@ -60,13 +60,15 @@ func (s *Service) survey(ctx context.Context, reach *reach, relays []cluster.Rel
 }
 
 // outweighedBy reports whether a stopped copy has yet to take from a larger one. An account does not show that a recorder
-// has missed samples in a window which it attended, as it does on starved cores or beyond a cut.
+// has missed samples in a window which it attended, as it does on starved cores, behind a thin trunk or beyond a cut.
 func (s source) outweighedBy(holders []source) bool {
-	most := s.Meta.Bytes + 128*int64(s.Meta.Pieces.Count()) // the same samples with other times take a few bytes more or less
 	return slices.ContainsFunc(holders, func(h source) bool {
-		return h.Meta.State != recording.Live && h.Meta.Bytes > most && s.Meta.Taken[h.ID] != h.Meta.Digest
+		return h.Meta.State != recording.Live && h.Meta.Bytes > s.mostBytes() && s.Meta.Taken[h.ID] != h.Meta.Digest
 	})
 }
+
+// mostBytes allows for the few bytes more that the same samples take with other times.
+func (s source) mostBytes() int64 { return s.Meta.Bytes + 128*int64(s.Meta.Pieces.Count()) }
 
 // endOf is how far a recording is played. What is newer may yet be repaired.
 func endOf(holders []source) time.Duration {
@@ -112,7 +114,7 @@ func (s *Service) describe(from source, holders []source) recording.Info {
 	}
 	whole := level(holders)
 	for _, holder := range holders {
-		if holder.Saves || slices.ContainsFunc(whole, func(w source) bool { return w.ID == holder.ID }) {
+		if holder.Saves || includes(whole, holder.ID) {
 			info.Holders = append(info.Holders, holder.Name)
 		}
 	}

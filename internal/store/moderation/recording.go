@@ -53,7 +53,7 @@ func (s *Store) recordingOf(now mono.Time, meeting string) Recorded {
 	}
 	date, region, _ := strings.Cut(rest, " ")
 	started, _ := strconv.ParseInt(date, 10, 64) // only a relay writes it
-	generation := s.ledger.Generation(meeting)
+	generation := s.ledger.Began(meeting)
 	return Recorded{Info: recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, Version: uint64(version)}
 }
 

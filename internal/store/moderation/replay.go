@@ -17,8 +17,8 @@ func (s *Store) MayWatch(claims token.Claims, generation uint64) bool {
 			removal = ruling
 		}
 	}
-	present := s.ledger.Generation(claims.Meeting)
-	if removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
+	present := s.ledger.Began(claims.Meeting)
+	if s.unlisted(claims) || removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
 		return false
 	}
 	// A generation is the date of the ending before it.
@@ -27,5 +27,6 @@ func (s *Store) MayWatch(claims token.Claims, generation uint64) bool {
 		voidUpTo = max(generation, uint64(s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Voided}).At))
 	}
 	voidByDate := generation > ledger.FirstGeneration && uint64(ledger.DateOf(claims.Issued)) <= voidUpTo
-	return claims.Generation == generation || !voidByDate && (claims.Generation == 0 || claims.Generation > generation)
+	// After a restore, the bucket can have a generation that the ledger has never had.
+	return claims.Generation == generation || !voidByDate && (claims.Generation == 0 || claims.Generation >= min(generation, present))
 }

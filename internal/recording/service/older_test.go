@@ -1,0 +1,43 @@
+package service
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+)
+
+func TestARelayWithANewDiskWatchesOverWhatAnOlderHolderAsksAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := []cluster.Relay{{ID: 1, Stage: cluster.Active}, {ID: 2, Stage: cluster.Active}, {ID: 3, Stage: cluster.Active}}
+		all := &reach{layout: &cluster.Layout{Regions: []cluster.Region{{Relays: relays}}}, relays: relays}
+		s := &Service{Config: Config{Self: 1, NewDisk: true}, outlets: map[cluster.RelayID]outlets{}, metAt: map[cluster.RelayID]time.Time{}}
+		s.reach.Store(all)
+		s.noteOutlets(3, outlets{Bucket: noBucket})
+		if s.awaitsOlderHolders() {
+			t.Error("it waits for a relay of its own release")
+		}
+		s.noteOutlets(2, outlets{})
+		time.Sleep(rarely)
+		if !s.awaitsOlderHolders() || !s.mayHaveHeld(2, question{Holds: true}) {
+			t.Error("it does not wait for the older relay's next question")
+		}
+		j := &job{Service: s, peers: map[cluster.RelayID]*peer{}}
+		j.watch(2)
+		for _, step := range []struct {
+			holder cluster.RelayID
+			covers time.Duration
+			thin   bool
+		}{{2, time.Minute, true}, {3, time.Second, true}, {3, time.Minute, false}} {
+			time.Sleep(rarely)
+			p := j.peer(step.holder)
+			p.answeredAt, p.Meta.Since, p.Meta.Covers = time.Now(), 1, recording.Before(step.covers)
+			j.endWatch(all)
+			if j.thin(all) != step.thin || s.awaitsOlderHolders() {
+				t.Errorf("after %+v it is thin: %v", step, j.thin(all))
+			}
+		}
+	})
+}

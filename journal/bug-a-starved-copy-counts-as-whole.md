@@ -1,0 +1,14 @@
+# A copy that a thin trunk had starved counted as whole
+
+**Found by** a tester of the operator's tools. Behind a trunk of 1 Mbps, the far recorder had only the lowest layer. It was among the `holders`, and `status` exited 0. Replacing disks by the manual then destroyed the best layer.
+
+**Cause.** Copies were counted by [their accounts](the-account-of-a-recording.md). A recorder covers each window that it attends, whatever the trunk sheds.
+
+**Fix.** A stopped copy does not count while it has yet to take from a larger one, as readers already held. A live one does not count while it is smaller than what another had 9 s ago.
+A relay whose own copy lacks nothing no longer waits at its start for another's.
+
+**Tried.** For live copies, each holder said what it was still fetching. That missed a holder whose very questions stood in the trunk's queue, in 1 run of 30. Sizes need no word from it.
+
+**Cost.** Behind such a trunk `status` fails until the copy is made, which took 224 s for a minute of 2 Mbps. Hosts are warned of one copy if the region has no second recorder.
+
+**Test.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted`.
