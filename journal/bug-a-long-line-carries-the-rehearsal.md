@@ -9,7 +9,7 @@ The answer comes over the same line, so the delay cancels out. Packets that a st
 
 A new connection, as for a screen, would be exact, but takes the whole second that going live has. `sequence_messages` would cost a round trip at each of the person's own unmutes.
 
-**What is left** is the time from capture to the network, some tens of milliseconds before the page hears that it is live. A WHIP encoder cannot be asked, and an older page is not.
+**What is left** is the time from capture to the network, some tens of milliseconds before the page hears that it is live. An older page is not asked. A WHIP encoder cannot be, so [its sound waits 0.3 s](bug-a-muted-packet-comes-late.md#an-encoders-voice).
 
 **Cost.** A browser goes live one round trip later. So does its first unmute afterwards, if it was muted then: that `publish` may have been sent backstage. The first version missed this, and a tester heard 540 ms.
 

@@ -39,6 +39,18 @@ It resumes at the host's unmute, and not when the person turns the device on, so
 
 **Test.** `TestWhatABrowserSentDuringAMuteIsNotShownAfterIt` films green in a mute, and holds those datagrams through the unmute. A viewer saw green in Chromium and in Firefox before the fix.
 
+## An encoder's voice
+
+Each unmute passed the sound that a WHIP encoder's line held, which after a stall was seconds. Going live passed the line's least delay.
+
+The home now follows the encoder's sound timestamps through a mute too. At an unmute, or on going live, it drops what they date before then, and 300 ms more for the line. Timestamps only ever refuse a packet here, so a wrong clock lets no more through than before.
+
+**Cost.** The encoder is heard 0.3 s later. If its clock goes back just then, it is up to 10 s.
+
+**Not done for pictures.** A slide can be repeated under an old timestamp, and a dropped keyframe may have no successor. A late picture shows only if it is a keyframe.
+
+**Test.** `TestAnEncodersVoiceFromBeforeAnUnmuteOrGoingLiveIsNotHeard`.
+
 ## What cannot be known
 
 A WHIP encoder is never told of a mute.

@@ -10,6 +10,6 @@
 | Removed people were told to paste their link | All refusals shared one layout. A host's now comes first, with no field. |
 | After the end, or a reload in an interval, the slide said "Starting soon" | The page forgot that it had seen the event live. And a token from sign-in has the date of the last ending, which it now compares with the start. |
 
-**Cost.** One request every 5 s for each visible lobby. An event with no start time, or a token made by hand, still gets "Starting soon" after its end.
+**Cost.** One request every 5 s for each visible lobby. An event with no start time says "Not live just now", before and after.
 
 **Tests.** `TestTheLobbyFollowsTheHostsAndStartsNoDevice`, `TestWhatIsWrittenOutlastsAReloadInAnOutage`, `TestTheSidePanelSaysWhatIsSo`.

@@ -17,8 +17,8 @@ export const startWords = (starts) =>
  */
 export function waitWords(starts, now) {
   const seconds = Math.ceil((Date.parse(starts ?? "") - now) / 1000);
-  if (seconds < -hour) return "Not live just now";
-  if (!(seconds > 0)) return "Starting soon";
+  if (!(seconds >= -hour)) return "Not live just now";
+  if (seconds <= 0) return "Starting soon";
   return seconds >= hour ? "Not started yet" : `Starting in ${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }
 

@@ -55,9 +55,12 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 })
 		return
 	}
+	if t.returning && t.source.Kind == media.Microphone {
+		t.bringBack(now)
+	}
 	if t.withheld() || u.pace.predatesMove(now, packet.Timestamp) {
 		if !resent {
-			t.noteWithheld(u, packet, format.Codec)
+			t.noteWithheld(now, u, packet, format.Codec)
 		}
 		return
 	}

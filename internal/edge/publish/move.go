@@ -39,6 +39,9 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 // paceSpan is longer than a line holds a packet before its sender fails over, and too short for clocks to drift apart.
 const paceSpan = 10 * time.Second
 
+// longestLine is one way's delay over a geostationary satellite.
+const longestLine = 300 * time.Millisecond
+
 // pace tells by its timestamp that a packet was made in the last room, and has been on the sender's line since.
 // It goes by the quickest recent packet, which was made before it came. So it never takes a later one for such.
 type pace struct {

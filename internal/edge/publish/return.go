@@ -30,9 +30,12 @@ func (t *track) shelve(u *uplink) *uplink {
 }
 
 // noteWithheld takes a packet that came while its track was not published.
-func (t *track) noteWithheld(u *uplink, packet *rtp.Packet, format media.Codec) {
+func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, format media.Codec) {
 	if u.shelved != nil && !u.past.has(packet.SequenceNumber) && !u.shelved.seal.cutsFrame(packet.Timestamp) {
 		u.shelved = nil
+	}
+	if t.pub.Encoder && format == media.Opus && len(packet.Payload) > 0 {
+		u.pace.note(now, packet.Timestamp, media.Microphone)
 	}
 	u.past.note(packet.SequenceNumber)
 	t.lastCodec, t.hasSent = format, true
@@ -41,6 +44,10 @@ func (t *track) noteWithheld(u *uplink, packet *rtp.Packet, format media.Codec) 
 func (t *track) bringBack(now mono.Time) {
 	t.returning = false
 	if t.announced {
+		return
+	}
+	if t.source.Kind == media.Microphone { // an encoder's, which cannot say when it knows
+		t.layers[protocol.Low].pace.confirm(now.Add(longestLine), media.Microphone)
 		return
 	}
 	for _, u := range t.layers {

@@ -99,7 +99,7 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 			t.askSequence()
 			continue
 		}
-		t.returning = t.hasSent && p.Kind != protocol.Microphone
+		t.returning = t.hasSent && (p.Kind != protocol.Microphone || pub.Encoder && t.lapsed)
 		if t.returning {
 			pub.wake(0)
 		}
