@@ -10,6 +10,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
@@ -78,4 +79,25 @@ func TestOnePictureIsShownInALoop(t *testing.T) {
 			t.Errorf("%s gave %d frames", name, frames)
 		}
 	}
+}
+
+func TestALiveFeedsLastPictureWaitsForNoLaterOne(t *testing.T) {
+	program := findFFmpeg(t)
+	known.Bug(t, "bug-a-slow-live-picture-lags", "of 12 pictures have left", func(t *testing.T) {
+		gate, due := NewGate(key, quiet), make(chan packet, 12*protocol.LayerCount)
+		ctx, admitted, err := gate.admit(t.Context(), nil, true)
+		must(t, err)
+		admitted.setSilentSince(time.Time{}) // while the programme is made
+		go func() { _ = (<-gate.feeds).play(t.Context(), &Publisher{FFmpeg: program, Top: usual, Log: quiet}, due) }()
+		admitted.carry(ctx, func(to *splitter) error {
+			err := byRTMP("-an -r 1 -c:v libx264 -tune zerolatency", nil)(t, to)
+			for until := time.Now().Add(4 * time.Second); len(due) < cap(due) && time.Now().Before(until); {
+				time.Sleep(time.Second / 10)
+			}
+			if len(due) < cap(due) {
+				t.Errorf("%d of 12 pictures have left", len(due)/protocol.LayerCount)
+			}
+			return err
+		})
+	})
 }
