@@ -107,7 +107,14 @@ func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
 		w.api("east-1", "PUT /access", `{"hosts": ["ada@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
 		expect(hana, protocol.BadToken)
 		expect(gil, "")
-		expect(signIn("Hana Sato"), "")
+		time.Sleep(time.Second)
+		demoted := w.Attend("east-2", protocol.Message{Type: protocol.Join, Token: signIn("Hana Sato")})
+		resumed := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: hana, Resume: demoted.Expect(protocol.Answer).Resume})
+		if renewed := demoted.Ask(protocol.Message{Type: protocol.Renew, Token: hana}); renewed.Reason != protocol.BadToken || resumed.Reason != protocol.BadToken {
+			t.Errorf("in a later session, the old token gets %q at a renewal and %q at a resume", renewed.Reason, resumed.Reason)
+		}
+		w.api("east-1", "PUT /access", `{"audience": ["*"]}`, http.StatusNoContent)
+		expect(gil, "")
 		w.cut(west...)
 		time.Sleep(10 * time.Second)
 		w.api("east-1", "PUT /access", `{"hosts": ["gil@firm.example"]}`, http.StatusAccepted)

@@ -27,7 +27,10 @@ func (l *List) Upholds(grounds string, version uint64) bool {
 	}
 	for _, line := range lines[1:] {
 		role, rule, _ := strings.Cut(line, " ")
-		if !slices.ContainsFunc(l.grants(), func(g grant) bool { return string(g.role) == role && slices.Contains(g.rules, rule) }) {
+		upholds := func(g grant) bool {
+			return string(g.role) == role && (slices.Contains(g.rules, rule) || slices.Contains(g.rules, "*"))
+		}
+		if !slices.ContainsFunc(l.grants(), upholds) {
 			return false
 		}
 	}

@@ -22,6 +22,8 @@ var barredDetails = map[protocol.Reason]string{
 	protocol.MeetingEnded: "a host has ended this meeting",
 }
 
+var refusedUnlisted = &refusal{protocol.BadToken, "this meeting's access list has changed: sign in again"}
+
 func barred(standing moderation.Standing) *refusal {
 	if standing.Barred == "" {
 		return nil
@@ -36,7 +38,7 @@ func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
 	}
 	standing := n.config.Rulings.Standing(claims)
 	if standing.Unlisted && standing.Barred == "" {
-		return standing, &refusal{protocol.BadToken, "this meeting's access list has changed: sign in again"}
+		return standing, refusedUnlisted
 	}
 	return standing, barred(standing)
 }
@@ -186,7 +188,11 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 		return tokenRefusal(err)
 	}
 	claims.Subject, claims.Issuer, claims.Sub = s.claims.Subject, s.claims.Issuer, s.claims.Sub
-	if n.config.Rulings.Standing(claims).Barred == "" { // else the review closes it
+	standing := n.config.Rulings.Standing(claims)
+	if standing.Unlisted {
+		return refusedUnlisted
+	}
+	if standing.Barred == "" { // else the review closes it
 		claims.Issued, claims.Generation = s.claims.Issued, s.claims.Generation
 	}
 	s.claims = claims

@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/signal/token"
@@ -14,11 +15,9 @@ import (
 // standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
 func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
 	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
-	if terms.Issued != 0 { // a mistake in the access list must not take the stage off the air
-		shown.claims.Grounds = ""
-	}
-	if entry.Generation == 0 && terms.Issued == uint64(entry.Issued) { // the token that it began with
-		shown.claims.Generation, entry.Generation = terms.Generation, terms.Generation
+	if terms.Issued == uint64(entry.Issued) { // the token that it began with outlasts the access list, and a repeated ending
+		entry.Generation = cmp.Or(entry.Generation, terms.Generation)
+		shown.claims.Grounds, shown.claims.Generation = "", entry.Generation
 	}
 	standing, why := n.standingOf(shown.claims)
 	if why != nil {
