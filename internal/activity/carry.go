@@ -27,6 +27,7 @@ type ending struct {
 	generation, ended uint64
 	held              stream.Cursor
 	askers            []asker
+	goesOn            bool // under that generation, since the ending repeated an earlier one
 }
 
 // asker is the author of an anonymous question.
@@ -61,12 +62,13 @@ func (n *Node) watchEnding(topic string) {
 	}
 	generation = max(generation, e.generation)
 	ended := min(cmp.Or(generation, e.nextKept), cmp.Or(e.nextKept, generation))
-	if e.generation == generation && e.ended == ended && e.held == held {
+	goesOn := generation != 0 && n.config.Began(meeting.Name) <= meeting.Generation && n.config.Generation(meeting.Name) == generation
+	if e.generation == generation && e.ended == ended && e.held == held && e.goesOn == goesOn {
 		return
 	}
-	e.generation, e.ended, e.held = generation, ended, held
+	e.generation, e.ended, e.held, e.goesOn = generation, ended, held, goesOn
 	n.expireAt = min(n.expireAt, n.now.Add(holdOnLAN)) // a later generation's erasure may hold for what has come
-	if n.lastDate(heads) > ended {
+	if goesOn || n.lastDate(heads) > ended {
 		n.room(n.now, topic).carries = true
 		n.config.FetchGeneration(meeting.Name) // a later topic proves no ending, and this relay need not keep the rulings
 	}
@@ -78,6 +80,9 @@ func (r *room) successor() (next Meeting, late func(entered uint64) bool) {
 	next = Meeting{own.Name, n.endingOf(r.topic).generation}
 	if next.Generation == 0 {
 		return next, func(uint64) bool { return false }
+	}
+	if n.endingOf(r.topic).goesOn {
+		return next, func(uint64) bool { return true }
 	}
 	for _, generation := range n.Generations(own.Name) {
 		if generation > own.Generation {

@@ -13,6 +13,51 @@ func (w *world) refusalOf(relay, signed string) protocol.Reason {
 	return w.Dial(relay).Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}).Reason
 }
 
+func TestASecondEndingOfAMeetingDoesNotEndTheNext(t *testing.T) {
+	for _, by := range []string{"a host", "If-Match"} {
+		t.Run(by, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				former := w.attend("west-1", w.Token("former", token.Host))
+				w.ask(former, "secret")
+				w.endBeyondACut()
+				next, unused := w.attend("east-1", w.Token("next", token.Host)), w.Token("late", token.Audience)
+				w.ok(next.Vote(t.Context(), w.ask(next, "named"), 1))
+				w.ask(next, "anonymous")
+				w.ok(next.Remove(t.Context(), "heckler"))
+				w.api("east-2", "PUT /backstage", "", http.StatusAccepted)
+				w.api("west-2", "DELETE /attendees/bo", "", http.StatusAccepted)
+				w.ok(former.Readmit(t.Context(), "heckler"))
+				if by == "a host" {
+					w.ok(former.EndMeeting(t.Context()))
+				} else {
+					w.api("west-2", "DELETE ", "", http.StatusAccepted, "If-Match", `"1"`)
+				}
+				time.Sleep(2 * time.Second)
+				far := w.attend("west-1", w.Token("far", token.Audience))
+				w.ask(far, "far")
+				w.heal()
+				w.Crash(next.Relay().Name)
+				time.Sleep(5 * time.Second)
+				w.ok(next.Err())
+				w.ok(far.Err())
+				const want = "named[1]anonymous[0]far[0]"
+				if near, far := listed(next.Items(protocol.Question)), listed(far.Items(protocol.Question)); near != want || far != want {
+					t.Errorf("the lists have %s and %s", near, far)
+				}
+				w.answers("/attendees/heckler/removed", `"removed":true`)
+				w.answers("/attendees/bo/removed", `"removed":false`)
+				w.answers("/backstage", `"backstage":true`)
+				if got := w.refusalOf("west-3", unused); got != protocol.MeetingEnded {
+					t.Errorf("a token from before the second ending gets %q", got)
+				}
+				w.ok(next.EndMeeting(t.Context()))
+				if time.Sleep(time.Second); far.Err() == nil {
+					t.Error("the next meeting cannot be ended")
+				}
+			})
+		})
+	}
+}
 
 func TestAnEndingThatNamesNoMeetingEndsTheNextToo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
