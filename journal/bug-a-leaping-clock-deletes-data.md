@@ -8,7 +8,7 @@
 
 **Rejected.** The date by which removals lapse. It doubts a leap for 90 days of unbroken running, so one long weekend with the cluster off would delay every deletion for months.
 
-**What failed.** Only one process's running time counted. A tester of the operator's tools showed that a cluster which is off at night deleted nothing after its first weekend. The disk now has the leap, and a later start believes it once the clocks have gone on for a day (`TestALeapStandsThoughNoRelayRunsForADayOnEnd`). That test also showed that a rewrite of the log was skipped if another was on its way, which could leave a deleted access list on disk.
+**What failed.** Only one process's running time counted. A tester of the operator's tools showed that a cluster which is off at night deleted nothing after its first weekend. The disk now has the leap, and a later start believes it once the clocks have gone on for a day (`TestALeapStandsThoughNoRelayRunsForADayOnEnd`). Relays pass that date on, or each new one would wait a day again. That test also showed that a rewrite of the log was skipped if another was on its way, which could leave a deleted access list on disk.
 
 **Tests.** `TestTheDateToDeleteByFollowsALeapOnlyOnceThatHasStood`, `TestWhatIsDatedWhileTheClocksAreBehindIsNotDeletedAsTheyReturn`.
 

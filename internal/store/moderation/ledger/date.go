@@ -134,6 +134,13 @@ func (n *Node) prove(now mono.Time, date Date) {
 	}
 }
 
+// hearProven spares a relay that is new, or has been off, the wait for a leap that has stood on another.
+func (n *Node) hearProven(now mono.Time, date Date) {
+	if own := &n.table.proven; own.date != 0 && date > own.dateAt(now)+clockSlack {
+		*own = clock{date, now}
+	}
+}
+
 // goOn is the date after a stop, unless that is a leap from the one before it.
 func goOn(before, date Date) Date {
 	if before == 0 || leaps(before, date) {

@@ -32,6 +32,7 @@ type message struct {
 	date     Date // its sender's, by its own clock
 	steady   Date // that by which its sender's rulings lapse
 	provenAt Date // its sender's
+	proven   Date // in a kindDate: the date that its sender deletes by, if that is ahead of steady
 	// asked is its sender's monotonic time, which the answer has as echo.
 	asked, echo mono.Time
 	unsaved     bool
@@ -73,6 +74,7 @@ const (
 	tagTopics
 	tagRoster
 	tagLeaving
+	tagProven
 )
 
 const (
@@ -95,7 +97,7 @@ func (m *message) encode() []byte {
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
-	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster).Bool(tagLeaving, m.leaving)
+	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster).Bool(tagLeaving, m.leaving).Uint(tagProven, uint64(m.proven))
 	if m.steady < m.provenAt {
 		w = w.Uint(tagProvenAt, uint64(m.provenAt))
 	}
@@ -124,6 +126,7 @@ func decode(packet []byte) (message, error) {
 		without: partitions(f.Uint64(tagWithout)), unsure: partitions(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
 		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
 		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)), roster: f.Uint(tagRoster), leaving: f.Bool(tagLeaving),
+		proven: min(Date(f.Uint(tagProven)), lastDate),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

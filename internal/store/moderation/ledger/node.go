@@ -228,6 +228,9 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 
 func (n *Node) send(to cluster.RelayID, m message) {
 	m.date, m.steady, m.provenAt = n.config.Date(n.table.now), n.believed(n.table.now), n.provenAt
+	if m.kind == kindDate && n.disk.proving.proven != 0 && n.table.proven.date != 0 {
+		m.proven = n.SteadyDate(n.table.now)
+	}
 	m.topics = RecordingDeleted
 	n.config.Send(to, m.encode())
 }
@@ -241,6 +244,7 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 	n.hearDate(now, from, &m)
 	n.hearSteady(now, &m)
 	n.followDate(now)
+	n.hearProven(now, m.proven)
 	switch m.kind {
 	case kindPush:
 		for _, ruling := range m.rulings {
