@@ -55,10 +55,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 })
 		return
 	}
-	if t.returning && t.source.Kind == media.Microphone {
-		t.bringBack(now)
-	}
-	if t.withheld() || u.pace.predatesMove(now, packet.Timestamp) {
+	if t.withholds(now, u, packet.Timestamp) {
 		if !resent {
 			t.noteWithheld(now, u, packet, format.Codec)
 		}
@@ -85,6 +82,13 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		pub.settleDoubts(now, func(media.SourceKey) bool { return true })
 	}
 	u.ingest(now, packet, format.Codec, resent)
+}
+
+func (t *track) withholds(now mono.Time, u *uplink, timestamp uint32) bool {
+	if t.returning && t.source.Kind == media.Microphone { // its bound is not set yet
+		t.bringBack(now)
+	}
+	return t.withheld() || u.pace.predatesMove(now, timestamp)
 }
 
 // charge counts bytes that a packet has cost beyond its own. Later packets pay for them.

@@ -24,7 +24,7 @@ func (p *process) openMembers() {
 	p.members = must(membership.New(membership.Config{
 		Self: h.member(), File: func() *cluster.Layout { return h.layout }, Send: p.sender(memberChannel),
 		ListedAt: func(string) string { return "" },
-		Random: rand.New(rand.NewPCG(h.random.Uint64(), 0)), Log: h.logger(),
+		Random:   rand.New(rand.NewPCG(h.random.Uint64(), 0)), Log: h.logger(),
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			all, neighbours := p.cascade.Mesh.InReach()
 			return p.linked, all, neighbours

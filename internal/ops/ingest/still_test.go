@@ -39,7 +39,7 @@ func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
 		publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
 		publisher.Top.Codec = client.VP8
 		go func() { ended <- publisher.Publish(ctx, slide{}) }()
-		defer func() { stop(); <-ended }()
+		defer func() { stop(); must(t, <-ended) }()
 		comeLate := func(relay string) {
 			time.Sleep(20 * time.Second)
 			var last atomic.Int32
