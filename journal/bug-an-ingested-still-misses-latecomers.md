@@ -8,6 +8,6 @@ A tester of the connectors played a slide show that had a frame every 40 s. Late
 
 **Not chosen.** ffmpeg's `fps` filter fills a gap only once it has ended, which is too late for a live feed. Repeating a keyframe by the clock would run ahead of a feed that has only stalled.
 
-**Cost.** One field in a publication and in a listing. An older home ignores it. As for a WHIP encoder, the feed's frame rate is never thinned.
+**Cost.** One field in a publication and in a listing. An older home ignores it. As for a WHIP encoder, the feed's frame rate is never thinned. Viewers still get `source_stalled` over a still picture, since nobody can tell it from an encoder that hangs.
 
 **Test.** `TestAStillPictureReachesLatecomersAlsoAfterAFailover`.
