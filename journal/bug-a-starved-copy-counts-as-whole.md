@@ -5,7 +5,6 @@
 **Cause.** Copies were counted by [their accounts](the-account-of-a-recording.md). A recorder covers each window that it attends, whatever the trunk sheds.
 
 **Fix.** A stopped copy does not count while it has yet to take from a larger one, as readers already held. A live one does not count while it is smaller than what another had 9 s ago.
-A relay whose own copy lacks nothing no longer waits at its start for another's.
 
 **Tried.** For live copies, each holder said what it was still fetching. That missed a holder whose very questions stood in the trunk's queue, in 1 run of 30. Sizes need no word from it.
 

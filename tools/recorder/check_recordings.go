@@ -44,6 +44,7 @@ func (c *checker) checkRecordings() {
 			if p.ID != take.ID {
 				continue
 			}
+			c.judgeMissing(take, p)
 			has := c.judgeSamples(take, p)
 			maps.DeleteFunc(earlier, func(id sampleID, _ bool) bool { return has[id] || id.layer != voice })
 			if len(earlier) > 0 {
@@ -61,6 +62,21 @@ func (c *checker) checkRecordings() {
 		}
 		if c.Webhook && !take.Deleted && !slices.ContainsFunc(c.Events, func(e Event) bool { return e.Taken && e.Recording.ID == take.ID }) {
 			c.violate("recordings", take.To, "no webhook says that %s is ready", take.ID)
+		}
+	}
+}
+
+// judgeMissing lets a recording name only a power cut that has also cost a disk. That takes the last 2.5 s,
+// and nobody can say that the lost disk had no more. A gap has whole pieces.
+func (c *checker) judgeMissing(take *Take, p Playback) {
+	const piece = 2 * second
+	for _, gap := range p.Missing {
+		from, to := take.From+T(gap.From*float64(second)), take.From+T(gap.To*float64(second))
+		if gap.To == 0 || !slices.ContainsFunc(c.Faults, func(f Fault) bool {
+			lost := slices.ContainsFunc(f.Disks, func(disk string) bool { return disk != "kept" })
+			return lost && c.dark(f.From, f.To) && from > f.From-2500*ms-piece && to < f.To+2*piece
+		}) {
+			c.violate("recordings", from, "%s is incomplete from %v s to %v s", p, gap.From, gap.To)
 		}
 	}
 }

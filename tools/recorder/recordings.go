@@ -19,7 +19,7 @@ type Take struct {
 	Deleted   bool     // somebody has asked for that
 }
 
-// Playback is all pieces of a ready recording, as one relay gave them. A sample's At is its place in the recording.
+// Playback is all pieces of a finished recording, as one relay gave them. A sample's At is its place in the recording.
 type Playback struct {
 	Span
 	Relay   int
@@ -27,11 +27,19 @@ type Playback struct {
 	Samples []Got
 	Final   bool
 	Earlier bool // some relay ran the earlier release
+	Missing []Gap
+}
+
+// Gap is in seconds since a recording began. With no To, it goes on to the end.
+type Gap struct {
+	From float64 `json:"from_s"`
+	To   float64 `json:"to_s"`
 }
 
 type contents struct {
 	State    string
 	Holders  []string
+	Missing  []Gap
 	InBucket bool `json:"in_bucket"`
 	Pieces   []struct {
 		Name  string
@@ -134,6 +142,9 @@ func (r *run) playBack(take Take, final bool) {
 		if got == "200 finishing" && r.now() > until {
 			r.expect("recordings", "the state of "+take.ID+" after 40 s", "200 ready", got)
 			got = "200 ready"
+		}
+		if got == "200 incomplete" && len(index.Missing) > 0 && r.now() > until {
+			p.Missing, got = index.Missing, "200 ready"
 		}
 		for i := 0; i < len(index.Pieces) && got == "200 ready"; i++ {
 			status, piece := r.request(p.Relay, http.MethodGet, "/api/v1"+take.path()+"/pieces/"+index.Pieces[i].Name, r.cluster.adminToken(), "", "")

@@ -8,7 +8,6 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func (w *taping) handOn(leaving ...string) {
@@ -27,12 +26,7 @@ func (w *taping) awaitReady() {
 }
 
 func TestALiveRecordingIsHandedToTheOnlyRelayThatStays(t *testing.T) {
-	t.Parallel()
-	relaytest.Virtual(t, func(t *testing.T) {
-		w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}), t}}
-		w.join("east-1", "ada", token.Speaker)
-		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
-		time.Sleep(10 * time.Second)
+	inPair(t, func(t *testing.T, w *taping) {
 		w.handOn("east-2")
 		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
 		w.Crash("east-2")

@@ -11,13 +11,14 @@ import (
 	"trunkline/client"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 
-// speakRichly sends 40 kbps and 2 Mbps.
-func (w *world) speakRichly(relay string) *client.Client {
+// speakRichly sends a layer of 40 kbps, and one of some Mbps.
+func (w *world) speakRichly(relay string, mbps int) *client.Client {
 	var wantKey [protocol.High + 1]atomic.Bool
 	speaker := must(relaytest.Join(relaytest.Context(w.t), client.Config{
 		Relays: []string{w.URL(relay)}, Token: w.Token("ada", token.Speaker), Tracks: []client.Track{{Layers: 2}},
@@ -27,7 +28,7 @@ func (w *world) speakRichly(relay string) *client.Client {
 	go func() {
 		const interval = 100 * time.Millisecond
 		for number := uint32(1); speaker.Err() == nil; number++ {
-			for layer, size := range []int{500, 25000} {
+			for layer, size := range []int{500, 12500 * mbps} {
 				data := binary.BigEndian.AppendUint32(make([]byte, size), number)
 				if !wantKey[layer].Swap(false) {
 					data[0] = 1
@@ -41,17 +42,53 @@ func (w *world) speakRichly(relay string) *client.Client {
 	return speaker
 }
 
+func recordOverAThinTrunk(t *testing.T, relay string) *taping {
+	w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 1}), t}}
+	w.Amend(func(f *config.File) { f.Trunks[0].Cap = new(units.Mbps) })
+	w.StartAll()
+	w.ada = &person{Client: w.speakRichly(relay, 2)}
+	w.api(relay, "PUT /recording", "", http.StatusNoContent)
+	time.Sleep(30 * time.Second)
+	return w
+}
+
+func loseTheOnlyGoodHolder(t *testing.T, withItsDisk bool) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := recordOverAThinTrunk(t, "west-1")
+		w.api("west-1", "DELETE /recording", "", http.StatusNoContent)
+		w.ada.Close()
+		time.Sleep(3 * time.Second)
+		w.Crash("west-1")
+		if withItsDisk {
+			w.wipe("west-1")
+		}
+		time.Sleep(90 * time.Second)
+		if got := w.list("east-1").Recordings[0]; got.State == "ready" {
+			t.Fatalf("with %d bytes it is ready", got.Bytes)
+		} else if withItsDisk {
+			return
+		}
+		w.Restart("west-1")
+		time.Sleep(20 * time.Second)
+		if got := w.list("east-1").Recordings[0]; got.Bytes < 7e6 {
+			t.Errorf("it lists %+v", got)
+		}
+	})
+}
+
+func TestAStarvedCopyIsNotReadyWhileTheGoodOneIsAway(t *testing.T) { loseTheOnlyGoodHolder(t, false) }
+
+func TestAStarvedCopyIsNotReadyOnceTheGoodOneIsLost(t *testing.T) {
+	known.Bug(t, "bug-a-starved-copy-is-ready", "bytes it is ready", func(t *testing.T) { loseTheOnlyGoodHolder(t, true) })
+}
+
 func TestACopyThatAThinTrunkHasStarvedIsNotCounted(t *testing.T) {
 	for name, stops := range map[string]bool{"live": false, "stopped": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			relaytest.Virtual(t, func(t *testing.T) {
-				w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 1}), t}}
-				w.Amend(func(f *config.File) { f.Trunks[0].Cap = new(units.Mbps) })
-				w.StartAll()
-				w.speakRichly("east-1")
-				w.api("east-1", "PUT /recording", "", http.StatusNoContent)
-				time.Sleep(30 * time.Second)
+				w := recordOverAThinTrunk(t, "east-1")
 				if stops {
 					w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
 					time.Sleep(3 * time.Second)
@@ -69,4 +106,41 @@ func TestACopyThatAThinTrunkHasStarvedIsNotCounted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHolderThatLacksNothingIsReadyBeforeTheOthersHaveCopiedIt(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := recordOverAThinTrunk(t, "west-1")
+		w.api("west-1", "DELETE /recording", "", http.StatusNoContent)
+		time.Sleep(time.Second)
+		w.wipe("east-1", "east-2")
+		time.Sleep(5 * time.Second)
+		w.Crash("west-1")
+		w.Restart("west-1")
+		time.Sleep(10 * time.Second)
+		if w.Relays["west-1"].Recordings().Custody().Behind {
+			t.Error("it is still fetching recordings")
+		}
+	})
+}
+
+func TestACopyIsMadeOverATrunkThatTakesMinutesForAFewPieces(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 1}), t}}
+		speaker := w.speakRichly("east-1", 8)
+		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
+		time.Sleep(9 * time.Second)
+		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+		speaker.Close()
+		w.id = w.list("east-1").Recordings[0].ID
+		w.Amend(func(f *config.File) { f.Trunks[0].Cap = new(units.Mbps) })
+		w.keepFor(0)
+		w.wipe("west-1")
+		time.Sleep(8 * time.Minute)
+		if has, all := w.piecesOn("west-1"), w.piecesOn("east-1"); has != all {
+			t.Errorf("it has %d of %d pieces", has, all)
+		}
+	})
 }

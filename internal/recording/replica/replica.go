@@ -42,6 +42,8 @@ type Meta struct {
 	Taken  map[cluster.RelayID]uint64 `json:"taken,omitempty"`
 	// Others has the Since of each other holder's copy.
 	Others map[cluster.RelayID]int64 `json:"others,omitempty"`
+	// Ahead has a least size of each other holder's copy that is well ahead of this one.
+	Ahead map[cluster.RelayID]int64 `json:"ahead,omitempty"`
 	// Doubted has the windows that it lacked when a copy was found gone which may have had them.
 	Doubted recording.Windows `json:"doubted,omitempty"`
 	// FromStart says that it covers the start. It is all that a release with no Account knows.
@@ -52,6 +54,9 @@ type Meta struct {
 	// Losses counts the times that it has had to compare everything anew, since the relay started.
 	Losses int `json:"-"`
 }
+
+// MostBytes allows for the few bytes more that the same samples take with other times.
+func (m *Meta) MostBytes() int64 { return m.Bytes + 128*int64(m.Pieces.Count()) }
 
 // Upgrade gives an Account to the Meta of a release that kept none. It takes the copy's word, up to its end or else a time.
 func (m *Meta) Upgrade(until time.Duration) {
@@ -166,7 +171,7 @@ func (r *Replica) save() error {
 	meta, saved := r.Meta(), r.saved
 	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) {
 		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
-		saved.Pieces, saved.Covers = meta.Pieces, meta.Covers
+		saved.Pieces, saved.Covers, saved.Ahead = meta.Pieces, meta.Covers, meta.Ahead
 	}
 	if reflect.DeepEqual(meta, saved) {
 		return nil

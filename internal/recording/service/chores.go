@@ -25,7 +25,9 @@ type chores struct {
 	repairs, deliveries lane
 	receipt             *receipt // or nil
 
-	readers map[cluster.RelayID]*reader // belongs to the round of repairs
+	// These belong to the round of repairs.
+	readers map[cluster.RelayID]*reader
+	overrun time.Duration // lengthens the next, since one that is cut short loses the pieces that are under way
 
 	// These belong to the round of deliveries.
 	upload   *bucket.Upload
@@ -99,7 +101,7 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	p.sources = slices.SortedStableFunc(slices.Values(all[:len(all)-1]), func(a, b source) int {
 		return cmp.Or(last(!adds(a), !adds(b)), last(a.Unfit, b.Unfit), last(a.Region != own.Region, b.Region != own.Region))
 	})
-	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) &&
+	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) && !awaitsLarger(reach, all) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit })
 	p.final = j.allPresent(reach) && !j.mayCloseGap(reach) && p.readyFor > lingerFor || p.readyFor > longestWait
 	if own.Running > 0 {

@@ -113,13 +113,21 @@ func level(all []source) []source {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(s source) bool {
-		return due.Without(s.Meta.Covers) != nil || s.outweighedBy(all) || s.trails(all)
+		return s.catchesUp(all) || due.Without(s.Meta.Covers) != nil || s.outweighedBy(all) || s.trails(all)
+	})
+}
+
+// catchesUp reports whether a recorder lacks what an earlier one has from before it began, however recent that is.
+func (s source) catchesUp(holders []source) bool {
+	past := recording.Before(s.Clock - s.Running).Without(s.Meta.Covers)
+	return s.Running > 0 && s.Running < dueAfter && slices.ContainsFunc(holders, func(h source) bool {
+		return past.Within(h.Meta.Covers) != nil || past.Has(max(1, recording.WindowOf(s.Clock-s.Running))) && h.Running > s.Running+overlap/2
 	})
 }
 
 // trails is outweighedBy for a live copy.
 func (s source) trails(holders []source) bool {
-	return slices.ContainsFunc(holders, func(h source) bool { return h.DueBytes > s.mostBytes() })
+	return slices.ContainsFunc(holders, func(h source) bool { return h.DueBytes > s.Meta.MostBytes() })
 }
 
 func includes(sources []source, id cluster.RelayID) bool {

@@ -70,3 +70,17 @@ func (j *job) mayCloseGap(reach *reach) bool {
 	open := !j.live.Load() && joint.Lacking().Without(joint.Lost) != nil && (r == nil || r.record.State != recording.Ready)
 	return open && (!j.allPresent(reach) || j.unattended(reach, all, joint.Extent()) != nil)
 }
+
+// awaitsLarger reports whether a member is away that has much more than any of the copies in reach.
+func awaitsLarger(reach *reach, all []source) bool {
+	var most, awaited int64
+	for _, s := range all {
+		most = max(most, s.Meta.MostBytes())
+		for id, bytes := range s.Meta.Ahead {
+			if relay, listed := reach.layout.Find(id); listed && relay.Stage < cluster.Left && !includes(all, id) {
+				awaited = max(awaited, bytes)
+			}
+		}
+	}
+	return awaited > most
+}

@@ -63,7 +63,7 @@ func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
 	j := &job{Service: s, info: info, woken: make(chan struct{}, 1), peers: map[cluster.RelayID]*peer{}, changedAt: time.Now()}
 	if held != nil {
 		j.held.Store(held)
-		j.recallPeers(held.Meta())
+		held.Update(j.recallPeers)
 	}
 	if s.stopping.Err() == nil {
 		s.jobs[info.ID] = j

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -43,10 +44,15 @@ func (j *job) peer(id cluster.RelayID) *peer {
 	return j.peers[id]
 }
 
-// recallPeers takes the holders that a copy on disk knew of to be there still.
-func (j *job) recallPeers(meta replica.Meta) {
-	for id := range meta.Taken {
-		j.peer(id).Meta.Since = meta.Since
+// recallPeers takes the holders that a copy on disk knew of to be there still. If the disk was another's, this relay can be among them.
+func (j *job) recallPeers(m *replica.Meta) {
+	if _, moved := m.Taken[j.Self]; moved {
+		m.Taken, m.Others = maps.Clone(m.Taken), maps.Clone(m.Others)
+		delete(m.Taken, j.Self)
+		delete(m.Others, j.Self)
+	}
+	for id := range m.Taken {
+		j.peer(id).Meta.Since = m.Since
 	}
 }
 
@@ -167,7 +173,10 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 		}
 	}
 	if held := j.held.Load(); held != nil {
-		held.Update(func(m *replica.Meta) { noteHolder(m, id, p.Meta.Since, date) })
+		held.Update(func(m *replica.Meta) {
+			noteHolder(m, id, p.Meta.Since, date)
+			noteAhead(m, id, p.status)
+		})
 	}
 }
 
@@ -189,5 +198,16 @@ func noteHolder(m *replica.Meta, id cluster.RelayID, since int64, now time.Time)
 	if since == 0 {
 		delete(m.Taken, id)
 		delete(m.Others, id)
+	}
+}
+
+// noteAhead takes how much another relay has, if this copy trails it. What that was while it recorded holds after the stop.
+func noteAhead(m *replica.Meta, id cluster.RelayID, theirs status) {
+	ahead := map[cluster.RelayID]int64{}
+	maps.Copy(ahead, m.Ahead)
+	ahead[id] = cmp.Or(theirs.DueBytes, min(ahead[id], theirs.Meta.Bytes))
+	maps.DeleteFunc(ahead, func(_ cluster.RelayID, bytes int64) bool { return bytes <= m.MostBytes() })
+	if !maps.Equal(ahead, m.Ahead) {
+		m.Ahead = ahead
 	}
 }

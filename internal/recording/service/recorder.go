@@ -46,6 +46,9 @@ type recorder struct {
 	informed   atomic.Bool
 	attendedAt atomic.Int64 // the mono.Time at which it last saw anybody, or zero
 	held       *replica.Replica
+	// first is the window in which it began. junior says that another ran then.
+	first  int
+	junior atomic.Bool
 
 	// The Service's lock guards these.
 	events   []feed.Event
@@ -102,6 +105,9 @@ func (j *job) steer(reach *reach) {
 		}
 	}
 	age, doubt := senior.age(time.Now())
+	if senior.Running > 0 && senior.Running+age > time.Since(r.began)+lateness && r.first > 0 {
+		r.junior.Store(true)
+	}
 	if senior.Running > 0 && senior.Running+age > time.Since(r.began) && (senior.Clock+age-r.clock()).Abs() > doubt+leeway {
 		r.setClock(senior.Clock + age)
 	}
@@ -128,6 +134,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	if !j.begins() {
 		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
 	}
+	r.first = recording.WindowOf(r.clock())
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
 	if j.recorders[j.info.Meeting] != nil {
@@ -269,6 +276,9 @@ func (r *recorder) flush(before time.Duration) {
 		}
 		return at < before
 	})
+	if p := pieces[r.first]; p != nil && r.junior.Load() { // another has how it began
+		p.covered = false
+	}
 	for _, window := range slices.Sorted(maps.Keys(pieces)) {
 		select {
 		case r.pieces <- *pieces[window]:

@@ -35,7 +35,7 @@ func (j *job) repair(ctx context.Context, p plan) error {
 	if p.rank < 0 {
 		return err
 	}
-	round, cancel := context.WithTimeout(ctx, shift)
+	round, cancel := context.WithTimeout(ctx, shift+j.chores.overrun)
 	defer cancel()
 	for _, from := range p.sources {
 		if failure := j.takeFrom(round, p, from); !from.Unfit {
@@ -43,8 +43,10 @@ func (j *job) repair(ctx context.Context, p plan) error {
 		}
 	}
 	if round.Err() != nil {
+		j.chores.overrun += shift
 		return context.Canceled // which is no fault
 	}
+	j.chores.overrun = 0
 	p.held.Update(func(m *replica.Meta) {
 		m.Cover(p.unattended.Without(m.Lost))
 		if err == nil && p.mayEnd && m.State != recording.Live && m.Lacking().Within(jointAccount(p.sources).Covers) == nil {

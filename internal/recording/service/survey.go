@@ -63,12 +63,9 @@ func (s *Service) survey(ctx context.Context, reach *reach, relays []cluster.Rel
 // has missed samples in a window which it attended, as it does on starved cores, behind a thin trunk or beyond a cut.
 func (s source) outweighedBy(holders []source) bool {
 	return slices.ContainsFunc(holders, func(h source) bool {
-		return h.Meta.State != recording.Live && h.Meta.Bytes > s.mostBytes() && s.Meta.Taken[h.ID] != h.Meta.Digest
+		return h.Meta.State != recording.Live && h.Meta.Bytes > s.Meta.MostBytes() && s.Meta.Taken[h.ID] != h.Meta.Digest
 	})
 }
-
-// mostBytes allows for the few bytes more that the same samples take with other times.
-func (s source) mostBytes() int64 { return s.Meta.Bytes + 128*int64(s.Meta.Pieces.Count()) }
 
 // endOf is how far a recording is played. What is newer may yet be repaired.
 func endOf(holders []source) time.Duration {
