@@ -8,6 +8,6 @@ A tester of limits muted 1,000 people at once with the Go client. Most calls got
 
 **What failed.** The clients first guessed which limit a `rate_limited` meant. Taking each for the connection's lost a tester 23 mutes to one refused search. Taking each for its own type's let a burst of three types, or three bursts in a row, end the connection.
 
-**Cost.** A 65th request waits for a reply. A refusal has one more field.
+**Cost.** A 65th request waits for a reply. A refusal has one more field. An older relay lacks it, and still hangs up on such a burst.
 
 **Tests.** `TestEachOfABurstOfCallsIsAnsweredOnOneConnection`, `TestMixedBurstsInARowCostNoConnection` and `web/test/limits.test.js`.

@@ -29,4 +29,4 @@ A browser was also made to keep a stalled connection to its only relay, [as the 
 
 **Still open.** While a client's line is full or its relay is short of CPU, a cut WebSocket is left after about 7 s. A pong is then often 3 s late with no cut, and a move would add to the strain.
 `TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne.
-A browser that is 200 ms from its relay also takes too many rounds to find that its media is cut. `TestAFarBrowserLeavesCutMediaInTime` shows that on a simulated clock, and passes at 20 ms. It replaces the timed test with Chromium, which CI never ran and which could not fail.
+A browser that is 200 ms from its relay also takes too many rounds to find that its media is cut. `TestAFarBrowserLeavesCutMediaInTime` shows that on a simulated clock, and passes at 20 ms. It replaces the timed test with Chromium, which CI never ran and which could not fail. No test now times that cut in a real browser.

@@ -45,7 +45,9 @@ Each unmute passed the sound that a WHIP encoder's line held, which after a stal
 
 The home now follows the encoder's sound timestamps through a mute too. At an unmute, or on going live, it drops what they date before then, and 300 ms more for the line. Timestamps only ever refuse a packet here, so a wrong clock lets no more through than before.
 
-**Cost.** The encoder is heard 0.3 s later. If its clock goes back just then, it is up to 10 s.
+**What failed.** A browser's timestamps stand still while it has no track, and a tester of the fix lost 6.5 s of speech so. After 300 ms the home now drops only what comes a quarter faster than it was made. A backlog that drains more slowly passes.
+
+**Cost.** The encoder is heard 0.3 s later.
 
 **Not done for pictures.** A slide can be repeated under an old timestamp, and a dropped keyframe may have no successor. A late picture shows only if it is a keyframe.
 

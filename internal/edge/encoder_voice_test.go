@@ -39,3 +39,20 @@ func TestAnEncodersVoiceFromBeforeAnUnmuteOrGoingLiveIsNotHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) {
+	s := newLoneSender(t, protocol.Microphone, true)
+	s.client.Publish(nil)
+	for seq := range uint16(150) {
+		if seq == 50 {
+			s.run(6 * time.Second)
+			s.publish()
+			s.run(time.Second)
+		}
+		s.send(seq, 960*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
+		s.run(20 * ms)
+	}
+	if len(s.passed) < 80 {
+		t.Errorf("%d of 100 packets were heard", len(s.passed))
+	}
+}

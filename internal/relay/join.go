@@ -53,7 +53,7 @@ func Join(ctx context.Context, host schedule.Host, j Joiner, log *slog.Logger) (
 func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, error) {
 	j, c := r.joiner, r.joiner.File
 	if c == nil {
-		source, err := members.Client{Key: j.Keys[0], URLs: slices.Concat(j.URLs, j.sponsors())}.Settings(ctx, r.log)
+		source, err := members.Client{Key: j.Keys[0], URLs: j.URLs}.Settings(ctx, j.sponsors(), r.log)
 		if err == nil {
 			c, err = source.Load(j.Keys)
 		}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	members "trunkline/internal/membership/service"
 )
 
 // sponsorsFile lists the relays that one with no cluster file can ask for its settings at its next start.
@@ -18,7 +20,10 @@ func (j *Joiner) sponsors() []string {
 		return nil
 	}
 	text, _ := os.ReadFile(filepath.Join(j.Entry.DataDir, sponsorsFile)) // --join is left
-	return strings.Fields(string(text))
+	return slices.DeleteFunc(strings.Fields(string(text)), func(url string) bool {
+		_, err := members.ParseURL(url)
+		return err != nil
+	})
 }
 
 func (j *Joiner) keepSponsors(urls []string) {

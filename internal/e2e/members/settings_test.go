@@ -118,6 +118,9 @@ func TestARelayWithNoFileRestartsWhileItsSponsorIsDown(t *testing.T) {
 		time.Sleep(time.Second)
 		f.Crash("east-1")
 		f.Crash("east-4")
+		sponsors := filepath.Join(f.dir, "east-4", "sponsors")
+		text, err := os.ReadFile(sponsors)
+		f.must(errors.Join(err, os.WriteFile(sponsors, append(text, "\nhttp://[damaged"...), 0o600)))
 		f.join("east-4")
 	})
 }

@@ -48,6 +48,10 @@ type pace struct {
 	at, movedAt          mono.Time
 	timestamp, movedFrom uint32
 	moving               bool
+	// doubts says that its sender's clock may have stood still. The first late packet is then noted.
+	doubts bool
+	lateAt mono.Time
+	late   uint32
 }
 
 func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
@@ -85,5 +89,23 @@ func (p *pace) restart() {
 }
 
 func (p *pace) predatesMove(now mono.Time, timestamp uint32) bool {
-	return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan && int32(timestamp-p.movedFrom) < 0
+	return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp))
+}
+
+// assume is confirm for an encoder's voice, which gives no word.
+func (p *pace) assume(now mono.Time) {
+	p.confirm(now.Add(longestLine), media.Microphone)
+	p.doubts, p.lateAt = true, 0
+}
+
+// catchesUp tells a line's backlog, which comes faster than it was made, from a clock that has stood still.
+func (p *pace) catchesUp(now mono.Time, timestamp uint32) bool {
+	if p.lateAt == 0 {
+		p.lateAt, p.late = now, timestamp
+	}
+	took, made := now.Sub(p.lateAt), time.Duration(int32(timestamp-p.late))*time.Second/rewrite.AudioClockRate
+	if took >= longestLine && made < took*5/4 {
+		p.movedAt = 0
+	}
+	return p.movedAt != 0
 }

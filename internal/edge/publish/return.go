@@ -46,8 +46,8 @@ func (t *track) bringBack(now mono.Time) {
 	if t.announced {
 		return
 	}
-	if t.source.Kind == media.Microphone { // an encoder's, which cannot say when it knows
-		t.layers[protocol.Low].pace.confirm(now.Add(longestLine), media.Microphone)
+	if t.source.Kind == media.Microphone { // an encoder's
+		t.layers[protocol.Low].pace.assume(now)
 		return
 	}
 	for _, u := range t.layers {

@@ -187,10 +187,20 @@ func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err err
 	}
 }
 
-// Settings waits for the cluster's settings, for a relay that has no file.
-func (c Client) Settings(ctx context.Context, log *slog.Logger) (source *config.Source, err error) {
+// Settings waits for the cluster's settings, for a relay that has no file. If none of its URLs answers, it asks the others.
+// Those of them with no file come last, since they may not have followed a change yet.
+func (c Client) Settings(ctx context.Context, others []string, log *slog.Logger) (source *config.Source, err error) {
 	err = retry(ctx, log, func() (bool, error) {
-		reply, err := c.ask(ctx, application{Source: noSource}, func(*answer) error { return nil })
+		anybody := func(*answer) error { return nil }
+		reply, err := c.ask(ctx, application{Source: noSource}, anybody)
+		for _, fits := range []func(*answer) error{readsAFile, anybody} {
+			if err == nil || len(others) == 0 {
+				break
+			}
+			if other, failed := (Client{c.Key, others}).ask(ctx, application{Source: noSource}, fits); failed == nil {
+				reply, err = other, nil
+			}
+		}
 		if err == nil {
 			source = reply.Source
 		}
@@ -199,14 +209,16 @@ func (c Client) Settings(ctx context.Context, log *slog.Logger) (source *config.
 	return source, err
 }
 
+func readsAFile(reply *answer) error {
+	if !reply.HasFile {
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
 // ChangedSettings returns those of a relay that reads its own file, if one answers and they differ.
 func (c Client) ChangedSettings(ctx context.Context, old *config.Source) *config.Source {
-	reply, err := c.ask(ctx, application{Source: old.Digest()}, func(reply *answer) error {
-		if !reply.HasFile {
-			return errors.ErrUnsupported
-		}
-		return nil
-	})
+	reply, err := c.ask(ctx, application{Source: old.Digest()}, readsAFile)
 	if err != nil {
 		return nil
 	}

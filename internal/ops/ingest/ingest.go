@@ -44,16 +44,16 @@ type Publisher struct {
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
 
-	relays []string    // that the last session knew of
-	moved  atomic.Bool // the session's relay has had no keyframe yet
+	relays []string                         // that the last session knew of
+	asked  [protocol.LayerCount]atomic.Bool // for a keyframe
 }
 
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
 		Relays: p.relays, Again: again, SendOnly: true,
-		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount, Rests: true}, {Kind: protocol.Microphone}},
+		Tracks:            []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount, Rests: true}, {Kind: protocol.Microphone}},
+		OnKeyframeRequest: func(_ protocol.Kind, layer protocol.Layer) { p.asked[layer].Store(true) },
 		OnConnection: func(relay protocol.Relay, lost error) {
-			p.moved.Store(lost == nil)
 			if lost != nil {
 				p.Log.Warn("lost the relay, and looking for another", "relay", relay.Name, "error", lost)
 			}
@@ -140,15 +140,17 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 	write := func(frame packet) error {
 		return c.WriteFrame(protocol.Camera, protocol.Layer(frame.track), frame.at, frame.data)
 	}
-	var last lastPicture
+	hidden := func() bool { return c.Muted(protocol.Camera) || c.Backstage() }
+	var last [protocol.LayerCount]lastPicture
 	for still := time.NewTicker(time.Second); err == nil; {
 		select {
 		case <-c.Done():
 			return c.Err()
 		case <-still.C:
-			if p.moved.Swap(false) {
-				for _, frame := range last.recall() {
-					err = cmp.Or(err, write(frame))
+			for layer := range last {
+				last[layer].rest(hidden())
+				if p.asked[layer].Swap(false) {
+					err = cmp.Or(err, last[layer].recall(hidden(), write))
 				}
 			}
 		case next, more := <-due:
@@ -159,10 +161,10 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 				err = c.WriteSound(next.at, uint8(meter.Level(mono.Time(next.at), next.data)), next.data)
 			default:
 				announce()
-				if next.key && next.track == 0 {
-					p.moved.Store(false)
+				if next.key {
+					p.asked[next.track].Store(false)
 				}
-				last.add(next)
+				last[next.track].add(next, hidden())
 				still.Reset(time.Second)
 				err = write(next)
 			}

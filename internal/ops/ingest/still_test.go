@@ -56,6 +56,13 @@ func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
 		comeLate("west-1")
 		cluster.Crash("east-1")
 		comeLate("west-2")
+		host, err := relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.URL("west-1")}, Token: cluster.Token("ada", token.Host)})
+		must(t, err)
+		defer host.Close()
+		must(t, host.Mute(t.Context(), "studio", protocol.Camera))
+		time.Sleep(2 * time.Second)
+		must(t, host.Unmute(t.Context(), "studio", protocol.Camera))
+		comeLate("west-3")
 	})
 }
 
@@ -100,4 +107,19 @@ func TestALiveFeedsLastPictureWaitsForNoLaterOne(t *testing.T) {
 			return err
 		})
 	})
+}
+
+func TestOfHiddenFramesOnlyThePresentPictureIsRecalled(t *testing.T) {
+	for frames, want := range map[int]int{1: 1, 2: 0} {
+		var last lastPicture
+		for i := range frames {
+			last.add(packet{key: i == 0}, false)
+		}
+		last.rest(true)
+		written := 0
+		must(t, last.recall(false, func(packet) error { written++; return nil }))
+		if written != want {
+			t.Errorf("%d of %d hidden frames were sent", written, frames)
+		}
+	}
 }
