@@ -21,8 +21,8 @@ func (j *Joiner) sponsors() []string {
 	}
 	text, _ := os.ReadFile(filepath.Join(j.Entry.DataDir, sponsorsFile)) // --join is left
 	return slices.DeleteFunc(strings.Fields(string(text)), func(url string) bool {
-		_, err := members.ParseURL(url)
-		return err != nil
+		parsed, err := members.ParseURL(url)
+		return err != nil || parsed != url
 	})
 }
 
