@@ -214,12 +214,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`caption` dropped a rush of lines, and exited at a long one or an expired session](bug-a-captioner-drops-lines-and-exits.md)
 - [`drain` of a hung relay that had joined never returned](bug-drain-waits-for-a-hung-relay.md)
 - [`event set` changed more, or less, than its flags named](bug-event-set-changes-other-things.md)
+- [`ingest --file slide.jpg --loop` sent nothing, and ffmpeg spun](bug-a-looped-jpeg-spins.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
 - [`office add` printed an entry that made the cluster file invalid](bug-office-add-takes-a-bad-name.md)
 - [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
 - [`OnFrame` was still given some copies of a resting source's frames](bug-some-copies-are-handed-up.md)
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
+- [`recover` crashed a relay that waited to join](bug-recover-panics.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
 - [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
@@ -258,9 +260,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md) **Open**
-- [A lab on many hosts raised false alarms of `ordered_once`](bug-false-alarms-of-order-on-many-hosts.md) **Open**
+- [A lab on many hosts raised false alarms of `ordered_once`](bug-false-alarms-of-order-on-many-hosts.md)
 - [A detour overflows an idle trunk in one burst](bug-a-detour-overflows-an-idle-trunk.md)
 - [`trunkline load` blamed relays for repairing a real network's loss](bug-load-blames-repairs.md)
+- [A backup made a finished recording live again](bug-a-backup-makes-a-finished-recording-live.md)
 - [A browser client that only sends could not rejoin from the audience](bug-a-sender-in-the-audience-cannot-rejoin.md)
 - [A bucket kept the first end of a recording that was started again](bug-a-bucket-keeps-the-first-end.md)
 - [A bucket that was down hid the copies on disk, and held back the webhook](bug-a-silent-bucket-hides-recordings.md)
@@ -268,8 +271,11 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A busy relay refused encoders, though it took other senders](bug-a-busy-relay-refuses-encoders.md)
 - [A caption that was typed backstage reached the audience and the recording](bug-captions-from-backstage.md)
 - [A client that continued a rehearsing session went on air](bug-a-continued-rehearsal-goes-live.md)
+- [A closed poll took votes beyond a cut](bug-a-closed-poll-takes-votes-beyond-a-cut.md)
 - [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
 - [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
+- [A copy that a thin trunk had starved counted as whole](bug-a-starved-copy-counts-as-whole.md)
+- [A copy that a thin trunk has starved is called ready](bug-a-starved-copy-is-ready.md)
 - [A crowd that joined a large meeting broke its office's link](bug-long-lists-break-an-offices-link.md)
 - [A damaged piece was left out, or failed every export](bug-a-damaged-piece-is-left-out.md)
 - [A deleted access list stayed on the relays' disks](bug-a-deleted-event-stays-on-disk.md)
@@ -291,7 +297,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
-- [A new webhook reporter can take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md) **Open**
+- [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
@@ -321,7 +327,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that restarted quickly kept its dead sources alive for 20 s](bug-restarted-home-keeps-dead-sources.md)
 - [A relay that stuttered told its clients to move seconds late](bug-a-stutterer-says-move-too-late.md)
 - [A relay that was cut off and then paused no longer sent its clients away](bug-a-pause-makes-a-stranded-relay-forget.md)
-- [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md)
+- [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
 - [A relay that woke from a short stop threw away the media in its socket](bug-a-woken-relay-drops-its-media.md)
@@ -383,7 +389,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stutter was taken for a quota, and clients went back to the relay that stuttered](bug-stutter-taken-for-a-quota.md)
 - [A third of "port unreachable" answers were never read](bug-unread-refusals.md)
 - [A tile played a lower layer for 3 s with no notice](bug-lowered-with-no-notice.md)
-- [A tile stands for just over a second when its repair dies with a gateway](bug-a-repair-dies-with-its-gateway.md) **Open**
+- [The lab blamed a relay for a repair that died with a gateway](bug-a-repair-dies-with-its-gateway.md)
 - [A token from a fast clock, which no relay had seen, outlived an ending](bug-unseen-token-outlives-an-ending.md) **Open**
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
 - [A viewer and its senders leave a stranded relay for different regions](bug-a-viewer-skips-its-senders-refuge.md)
@@ -411,7 +417,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
 - [After a removal, a session resumed though it had been told `ended`](bug-an-end-on-one-disk.md)
 - [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md) **Open**
-- [Beyond a cut, an earlier resume token can find an older view](bug-an-earlier-token-beyond-a-cut.md) **Open**
+- [Beyond a cut, an earlier resume token found an older view](bug-an-earlier-token-beyond-a-cut.md)
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
@@ -431,16 +437,28 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
+- [A framed page could not sign in at a provider that isolates its pages](bug-a-framed-sign-in-loses-its-pop-up.md)
+- [A full disk kept erased text](bug-a-full-disk-keeps-erased-text.md)
 - [A half-copied file cuts `keep_days`, and deletes recordings](bug-a-cut-keep-days.md)
 - [A half-made copy was served as ready](bug-a-half-made-copy-is-ready.md)
+- [A holder that lacked nothing stayed unready](bug-a-sound-holder-is-unready.md)
+- [A holder with no webhook swallowed `recording.ready`](bug-a-holder-with-no-webhook-swallows-the-event.md)
 - [A holder's restart or crash stopped playback and exports](bug-pieces-have-one-copys-names.md)
 - [A host of an ended meeting ruled the next one, and a session outlived its ending](bug-an-ended-meetings-host-rules-the-next.md)
+- [A joiner with a listed relay's address was admitted, again and again](bug-a-joiner-takes-a-listed-address.md)
+- [A key's rotation during a bucket's outage was forgotten](bug-a-rotation-in-a-buckets-outage-is-forgotten.md)
+- [A keyframe request that was held up came within a second of the next](bug-a-held-up-keyframe-request.md) **Open**
+- [A leave never ended during a recording if one relay stayed](bug-a-leave-waits-for-a-second-recorder.md)
+- [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
+- [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
 - [A lost stretch of a recording is taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md) **Open**
+- [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
 - [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
+- [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
 - [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
 - [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
 - [A region with no transit withholds acknowledged posts](bug-no-transit-withholds-posts.md)
@@ -451,6 +469,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
+- [A report can lack the last of some visits](bug-what-a-report-miscounts.md) **Open**
+- [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
@@ -466,16 +486,20 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
 - [Base layers suffer for a second when an office's viewers move](bug-a-second-after-a-move-in-an-office.md) **Open**
 - [A shared line overflows before it is known, and its tiles return slowly](bug-a-shared-line-is-found-late.md) **Open**
-- [A silent region's clients fill the next ones](bug-a-silent-region-fills-the-next.md) **Open**
+- [A silent region's clients fill the next ones](bug-a-silent-region-fills-the-next.md)
 - [A silent SRT encoder kept the stage, and the command missed its removal](bug-ingest-keeps-a-silent-feed.md)
+- [A slide of 1.9 MB from the Go client reached nobody](bug-a-large-slide-exceeds-the-relays-rate.md)
 - [A slide that a host had taken down stayed in the recording](bug-a-slide-stays-in-the-recording.md)
+- [A slide that was taken down beyond a cut stayed in the recording](bug-a-slide-taken-down-beyond-a-cut-stays.md)
 - [A slow double tap on Mute turned the microphone back on](bug-a-double-tap-unmutes.md)
 - [A slow line is late out of a silent region](bug-a-slow-line-leaves-a-silent-region.md) **Open**
 - [A slow trunk or disk keeps a relay from leaving](bug-a-slow-trunk-holds-a-leave.md)
 - [A speaker who had muted before going live was unheard for as long](bug-a-voice-is-unheard-after-going-live.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
+- [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md)
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
+- [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
 - [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
@@ -546,17 +570,25 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
+- [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
+- [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)
 - [After a rolling restart, an empty meeting's recording did not stop](bug-a-restart-forgets-an-empty-meeting.md)
+- [After a stall of an encoder's line, its sound was half a second late](bug-sound-is-late-after-a-burst.md)
 - [After an interval the stage was blank, if a viewer had come before the speaker](bug-an-interval-loses-the-floor.md)
 - [After empty rejoins, an earlier token could find an older view](bug-void-records-keep-no-tombstone.md)
 - [After racks stop in turn, one dead relay keeps the rest waiting](bug-racks-that-stop-in-turn.md) **Open**
 - [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)
-- [An ending from beyond a cut ends the next meeting too](bug-a-second-ending-ends-the-next-meeting.md) **Open**
+- [An ending from beyond a cut ended the next meeting too](bug-a-second-ending-ends-the-next-meeting.md)
 - [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
 - [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
+- [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
 - [An export right after the stop lacked the last seconds](bug-an-export-at-the-stop-is-short.md)
+- [An item that a host deletes stays on the relays' disks](bug-a-deleted-item-stays-on-disks.md) **Open**
 - [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
+- [An upgrade onto new disks lost recordings](bug-an-upgrade-onto-new-disks-loses-recordings.md)
+- [Any two lost disks excused every earlier post](bug-two-lost-disks-excuse-every-post.md)
+- [At a heal, a former connection moved a session away from its latest token](bug-a-former-connection-moves-at-a-heal.md)
 - [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
 - [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
 - [Beyond a cut, the next meeting's posts went to the ended one](bug-posts-go-to-an-ended-meeting.md)
@@ -568,6 +600,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
 - [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
+- [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
 - [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
 - [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
 - [Once the relay of `--url` had died, no encoder could get on air](bug-ingest-forgets-the-relays.md)
@@ -575,21 +608,27 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [One bad sector in a log keeps a relay from starting](bug-a-bad-sector-stops-a-start.md)
 - [One cluster listed and deleted another's recordings](bug-two-clusters-share-a-bucket.md)
 - [One dead HTTP/2 connection kept a withdrawn key good, and stopped webhook events](bug-a-dead-connection-is-used-again.md)
+- [One flipped bit shortened every copy of a recording](bug-a-flipped-bit-shortens-every-copy.md)
 - [One unanswered request for keys ended sign-in on a relay](bug-one-hung-fetch-ends-sign-in.md)
 - [One viewer's views stopped an office's media](bug-unlisted-wants-displace-listed-ones.md)
+- [Over a thin trunk, a lost copy was never made again](bug-a-copy-never-advances-over-a-thin-trunk.md)
+- [Replacing disks by the manual lost seconds of a live recording](bug-replacing-disks-loses-seconds-of-a-live-recording.md)
 - [Replacing disks one by one destroyed recordings](bug-new-disks-destroy-recordings.md)
 - [RTMP cut off feeds that ffmpeg can play](bug-rtmp-cuts-off-codecs.md)
 - [Seconds after a heal, a relay still denied an acknowledged mute](bug-a-minoritys-ruling-spreads-slowly.md)
 - [Sign-in refused keys and claims that `token_issuers` takes](bug-sign-in-reads-keys-and-claims-its-own-way.md)
+- [Somebody who was taken off the access list could still join](bug-a-token-outlives-the-access-list.md)
 - [Survivors refused WHIP and WHEP for good, and a cut-off player froze](bug-guests-on-a-stranded-relay.md)
 - [systemd gives up after five failed starts](bug-systemd-gives-up.md)
 - [Text on its way was invisible, lost at a reload, or posted twice](bug-text-on-its-way.md)
 - [The console called a hung relay well, and opened the wrong person](bug-the-console-misleads.md)
 - [The first region cannot come back from no relays](bug-the-first-region-cannot-return.md)
+- [The first region's last member admitted a removed person as it returned](bug-the-first-regions-last-member-serves-too-soon.md)
 - [The Go client gave up a session that had been acknowledged](bug-a-client-gives-up-an-acknowledged-session.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
 - [The judge missed a withheld tile behind a second that it excused](bug-an-excused-second-hides-a-withheld-tile.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
+- [The lab's attendee lost track of a sender that had two sources](bug-the-crowd-loses-a-senders-later-source.md)
 - [The last backstage sound on a long line went live](bug-a-long-line-carries-the-rehearsal.md)
 - [The last member returns as a second cluster](bug-the-last-member-is-a-second-cluster.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
@@ -599,6 +638,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The next meeting of a name listed a camera of the one that was ended](bug-ended-meeting-leaves-a-camera.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
+- [The player stopped for good after ten minutes](bug-the-player-stops-after-ten-minutes.md)
 - [The report gave a captioner the role `audience`](bug-a-captioner-is-reported-as-audience.md)
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
 - [The side panel said what was no longer so, and had dead ends](bug-the-panel-keeps-old-news.md)
@@ -609,6 +649,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
+- [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
