@@ -146,7 +146,8 @@ export class Lobby {
   /** @param {unknown} error */
   #bar(error) {
     const review = ++this.#reviews;
-    this.#refuse(failureWords(error), reasonOf(error) !== "bad_token");
+    const byHost = reasonOf(error) !== "bad_token";
+    this.#refuse(linkedMeeting && !byHost ? "Your sign-in is no longer valid. Sign in again." : failureWords(error), byHost);
     if (!isRemoval(error)) return;
     this.#devices.dropForbidden(); // or they would start when a host lets the person back in
     void awaitReadmission(tokenIn(this.#token.value), () => review === this.#reviews, () => this.#review());
