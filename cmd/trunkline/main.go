@@ -21,6 +21,7 @@ type commands struct {
 	Init      initCommand      `cmd:"" help:"Write a commented cluster file and a new key."`
 	Relay     relayCommand     `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
 	Office    officeCommand    `cmd:"" help:"Run a relay inside an office, so that each stream crosses its line once."`
+	Reload    reloadCommand    `cmd:"" help:"Send a relay on this machine SIGHUP. Exits 1 unless it takes its cluster file."`
 	Drain     drainCommand     `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
 	Recover   recoverCommand   `cmd:"" help:"Take out the relays that are out of reach, after most of the voters are lost for good."`
 	Token     tokenCommand     `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`

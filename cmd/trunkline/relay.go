@@ -62,9 +62,11 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 	go threads.Follow(ctx, running.Loops, running.Quotas(), running.Contended)
 	go func() {
 		for range hangups {
-			if err := c.reload(running); err != nil {
+			err := c.reload(running)
+			if err != nil {
 				log.Error("the cluster file is refused, and the relay runs on as it was", "relay", c.Name, "cause", err)
 			}
+			go answerReload(running.DataDir(), err) // the disk may hang
 		}
 	}()
 	return running.Run(ctx)

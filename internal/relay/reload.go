@@ -33,6 +33,9 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 	return nil
 }
 
+// DataDir is the one that the relay started with.
+func (r *Relay) DataDir() string { return r.self.DataDir }
+
 func checkPlace(fresh *config.Cluster, self membership.Member) error {
 	is, stays := fresh.Layout.Find(self.ID())
 	switch name, from := self.Name, self.Region; {
