@@ -224,6 +224,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`recover` crashed a relay that waited to join](bug-recover-panics.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
+- [`systemctl reload` succeeded for a file that the relay refused](bug-a-refused-reload-succeeds.md)
 - [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
 - [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
@@ -275,11 +276,11 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
 - [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
 - [A copy that a thin trunk had starved counted as whole](bug-a-starved-copy-counts-as-whole.md)
-- [A copy that a thin trunk has starved is called ready](bug-a-starved-copy-is-ready.md)
+- [A copy that a thin trunk has starved is called ready](bug-a-starved-copy-is-ready.md) **Open**
 - [A crowd that joined a large meeting broke its office's link](bug-long-lists-break-an-offices-link.md)
 - [A damaged piece was left out, or failed every export](bug-a-damaged-piece-is-left-out.md)
 - [A deleted access list stayed on the relays' disks](bug-a-deleted-event-stays-on-disk.md)
-- [A deleted caption stays in a recording](bug-a-deleted-caption-stays-in-a-recording.md) **Open**
+- [A deleted caption stayed in a recording](bug-a-deleted-caption-stays-in-a-recording.md)
 - [A deleted recording played on, and other faults of the player](bug-a-deleted-recording-plays-on.md)
 - [A deletion under a mistyped name succeeded, and deleted nothing](bug-a-mistyped-deletion-succeeds.md)
 - [A failed write counted as a saved copy of the webhook events](bug-a-failed-write-counts-as-a-saved-outbox.md)
@@ -451,7 +452,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leave never ended during a recording if one relay stayed](bug-a-leave-waits-for-a-second-recorder.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A lost stretch of a recording is taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md) **Open**
+- [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)

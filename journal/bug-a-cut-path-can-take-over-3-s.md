@@ -28,5 +28,5 @@ A client whose own ICE takes over 1.5 s everywhere joins up to 3 s later, and ma
 A browser was also made to keep a stalled connection to its only relay, [as the Go client does](bug-stalled-media-is-given-up.md). A tester of this fix blocked its UDP, and it stood for 8 s, since only a new connection falls back to TCP. That was undone, and it stands for 2.3 s.
 
 **Still open.** While a client's line is full or its relay is short of CPU, a cut WebSocket is left after about 7 s. A pong is then often 3 s late with no cut, and a move would add to the strain.
-`TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne.
+`TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne. A search after the usual 2 s on a full line too passed the first and failed the second, so it was dropped.
 A browser that is 200 ms from its relay also takes too many rounds to find that its media is cut. `TestAFarBrowserLeavesCutMediaInTime` shows that on a simulated clock, and passes at 20 ms. It replaces the timed test with Chromium, which CI never ran and which could not fail. No test now times that cut in a real browser.

@@ -8,4 +8,4 @@ A tester of the clients watched a live recording from its start. Near its end th
 
 **Cost.** None: it fetched a stretch again after a seek before too.
 
-**Test.** `TestARecordingPlaysAndSeeks` checks that far sound is let go.
+**Test.** `TestARecordingPlaysAndSeeks` checks that far sound is let go. The tester's case stuck at 10:15 before, and now plays all its 15 minutes.
