@@ -62,7 +62,7 @@ func (b *batches) save(streams *stream.Node) {
 		record, _ := json.Marshal(Event{Event: event, Visits: some}) // it is plain data
 		switch {
 		case len(record) <= stream.MaxRecord:
-			if streams.Append(visitsTopic, record) != nil {
+			if _, err := streams.Commit(visitsTopic, record); err != nil {
 				return
 			}
 			b.unsaved = b.unsaved[len(some):]

@@ -112,3 +112,33 @@ func TestABatchThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
 		app.await("the other two", func() bool { return len(app.visits) == 2 })
 	})
 }
+
+// A visit whose tab has closed is written only as its relay stops.
+func TestAVisitThatIsWrittenAtAStopOutlastsItsDisk(t *testing.T) {
+	t.Parallel()
+	for _, home := range []string{"east-1", "east-3"} {
+		relaytest.Run(t, home, func(t *testing.T) {
+			app := &receiver{t: t, refusing: true}
+			c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+			c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets, Visits: true}
+			c.StartAll()
+			first, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL(home)}, Token: c.Token("ada", token.Audience)})
+			if err != nil || first.Leave(t.Context()) != nil {
+				t.Fatal("ada has not come and gone:", err)
+			}
+			last, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL(home)}, Token: c.Token("bo", token.Audience)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(20 * time.Second) // so that the relay rests between tries
+			stopped := last.Relay().Name
+			last.Close()
+			if err := c.Relays[stopped].Close(); err != nil {
+				t.Fatal(err)
+			}
+			app.await("the receiver to recover", func() bool { app.refusing = false; return true })
+			time.Sleep(time.Minute)
+			app.await("both records", func() bool { return len(app.visits) == 2 })
+		})
+	}
+}

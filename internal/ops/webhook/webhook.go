@@ -5,6 +5,7 @@ package webhook
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -191,7 +192,7 @@ func (r *Reporter) turn() mono.Time {
 		r.tendVisits(mono.Now())
 	}
 	next := r.node.Advance(mono.Now())
-	if r.flushed != nil && !r.visits.posting && !r.node.Streams.Saving() {
+	if r.flushed != nil && !r.visits.posting && !r.node.Streams.Saving() && r.node.Streams.Committed(visitsTopic, math.MaxUint64) {
 		close(r.flushed)
 		r.flushed = nil
 	}
@@ -207,7 +208,7 @@ func (r *Reporter) post(event Event, then func(mono.Time, reporter.Outcome)) {
 	})
 }
 
-// Close saves the last facts, tries once more to send the visits, and stops reporting. What still waits is left to the next reporter.
+// Close saves the last facts, has the visits copied and tried once more, and stops reporting. What still waits is left to the next reporter.
 func (r *Reporter) Close() {
 	flushed := make(chan struct{})
 	r.later(func(now mono.Time) {
