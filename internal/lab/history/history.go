@@ -90,8 +90,7 @@ func (r *Registers) Check(register string, reading Reading) error {
 		if slices.ContainsFunc(made, func(later *Write) bool { return later.Acknowledged != 0 && later.supersedes(w) }) {
 			continue
 		}
-		// A write that was held up competes with strangers' on behalf of its caller's latest.
-		if !overruled(w) || slices.ContainsFunc(made, func(earlier *Write) bool { return w.supersedes(earlier) && !overruled(earlier) }) {
+		if !overruled(w) {
 			standing = append(standing, w)
 		}
 	}
