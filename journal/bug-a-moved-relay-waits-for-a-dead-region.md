@@ -1,5 +1,7 @@
 # A relay that was moved out of a dead region refused joins for two minutes
 
+**Open** for a cell of four that loses two relays to a move. `TestTwoRelaysThatAreMovedOutOfADeadCellOfFourAreReady` shows it. The two that stay are no majority, so they cannot settle their age among themselves.
+
 **Found by.** A tester of the operator's tools. It came with [the fix for reloads that expired sessions](bug-a-reload-expires-sessions.md).
 
 **Showed.** One relay of a region of four was moved to an older region while the other three were down. It gave `no_quorum` for 120 s, though its new cell was up.

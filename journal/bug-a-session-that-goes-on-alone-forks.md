@@ -17,6 +17,9 @@ Its bit [spreads to every relay](decided-ends.md) in reach, so that takes a cut,
 The session goes on under a new key, which no earlier token reads without restating it too. Its sources keep their ids, since a change would blank every tile of a sender who has only escaped a dead region.
 The client needs a token that a relay takes, and gains nothing over having stayed. A host's removal is kept elsewhere.
 
+Likewise, if most of a cell is removed while it is only cut off, it does not hear of that, and serves earlier tokens until the heal. Relays that have joined are removed so after 3 minutes.
+`TestRelaysThatWereRemovedBeyondACutServeNoOlderView` shows it. Not to remove them would leave their sessions unsaved for good if they are dead.
+
 ## Why it cannot be known
 
 Two things are promised. A session whose leave was acknowledged stays ended. A session that stays connected is saved again, though its cell is lost for good.
@@ -33,3 +36,9 @@ Waiting adds nothing, and more copies only make S larger. A client could say tha
 The proof needs the loss to come before any other relay can be told.
 
 Trunkline keeps the second promise. To keep the first would end every session that has escaped a lost region.
+
+## What was tried
+
+We had `goOnAlone` go on refusing whenever the session may have ended. The marked test then passed, and 13 others failed, each of which has a session go on without its record.
+Unlike [a refusal in a cut](bug-an-earlier-token-beyond-a-cut.md), this one never ends: after a region is rebuilt or removed, none of its sessions is saved again. To answer `ended` instead would stop the media of every released client.
+So it was left out. It needs clients that begin a new session by themselves, and the second promise withdrawn.

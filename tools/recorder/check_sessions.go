@@ -7,8 +7,9 @@ type session struct {
 	*Person
 	acked           uint64 // the highest view
 	joined, leaving bool
-	cell            int  // the region where it began
-	standsIn        bool // that region's cell was out then
+	cell            int   // the region where it began
+	standIns        []int // the regions that were in reach, if that one was not
+	began           T
 	views           map[uint64]string
 }
 
@@ -60,7 +61,7 @@ func (c *checker) checkRequests(p *Person) {
 func (c *checker) sent(s *session, l Logged) *request {
 	if l.M.Type == "join" && l.M.Resume == "" {
 		s.acked, s.joined, s.cell = 0, false, regionOf(s.Conns[l.Conn].Relay)
-		s.standsIn = c.cellOut(s.cell, s.Conns[l.Conn].Relay, l.At-limit, l.At)
+		s.began, s.standIns = l.At, c.standInsFor(s.Conns[l.Conn].Relay, l.At)
 	}
 	s.leaving = s.leaving || l.M.Type == "leave"
 	if l.M.View != nil {
@@ -89,23 +90,33 @@ func (c *checker) judgeNoQuorum(s *session, r *request, l Logged) {
 }
 
 // cells are the regions where a session may be saved: where it began, or where it was when most of such a cell came back without their disks.
-// One that began on a stand-in follows its client.
+// One that began on a stand-in follows its client once a fault has ended.
 func (c *checker) cells(s *session, at T) []int {
 	regions := []int{s.cell}
+	if s.standIns != nil {
+		regions = slices.Clone(s.standIns)
+	}
 	for _, f := range c.Faults {
 		lost := 0
 		for i, disk := range f.Disks {
 			lost += int(bit(disk != "kept" && slices.Contains(regions, regionOf(f.Relays[i])), 0))
 		}
 		for _, k := range s.Conns {
-			if lost >= 2 && f.To < at && k.overlaps(f.To, f.To+rulingSpreads) {
+			follows := s.standIns != nil && f.To > s.began-limit && k.overlaps(f.To, at)
+			if f.To < at && (follows || lost >= 2 && k.overlaps(f.To, f.To+rulingSpreads)) {
 				regions = append(regions, regionOf(k.Relay))
 			}
 		}
 	}
-	for _, k := range s.Conns {
-		if s.standsIn && k.From <= at {
-			regions = append(regions, regionOf(k.Relay))
+	return regions
+}
+
+// standInsFor lists the regions that may save a relay's new session in place of its own.
+func (c *checker) standInsFor(relay int, at T) (regions []int) {
+	outAt := func(region int, at T) bool { return c.cellOut(region, relay, at, at) }
+	for region := range c.Regions {
+		if c.cellOut(regionOf(relay), relay, at-limit, at) && (!outAt(region, at) || !outAt(region, at-limit)) {
+			regions = append(regions, region)
 		}
 	}
 	return regions
