@@ -90,7 +90,11 @@ func (r *Registers) Check(register string, reading Reading) error {
 		if slices.ContainsFunc(made, func(later *Write) bool { return later.Acknowledged != 0 && later.supersedes(w) }) {
 			continue
 		}
-		if !overruled(w) {
+		// A write that was acknowledged in a cut competes with strangers' on behalf of its caller's latest.
+		competes := func(earlier *Write) bool {
+			return w.supersedes(earlier) && earlier.Acknowledged != 0 && !earlier.Reached && !overruled(earlier)
+		}
+		if !overruled(w) || slices.ContainsFunc(made, competes) {
 			standing = append(standing, w)
 		}
 	}
