@@ -48,6 +48,10 @@ type mark struct {
 	replayedAt    mono.Time
 }
 
+func (m *mark) askKeyframe(after media.Seq, aside bool) {
+	m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, 0, aside
+}
+
 func (st *stream) askKeyframe(after media.Seq) {
 	st.need.keyframe, st.need.keyframeAfter = true, max(st.need.keyframeAfter, after, st.keyframe)
 }
@@ -117,7 +121,7 @@ func (fw *forwarder) receiveNeed(from *neighbour, f *tagged.Fields) {
 	if m := &b.marks[layer]; rest {
 		m.needsRest, m.had, m.bridged = true, had, f.Bool(needBridged)
 	} else {
-		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, 0, f.Bool(needBridged)
+		m.askKeyframe(after, f.Bool(needBridged))
 	}
 	fw.touch(s)
 }
@@ -154,6 +158,9 @@ func (fw *forwarder) serveRest(now mono.Time, s *source, layer protocol.Layer, b
 	from := m.had.after + 1
 	for i := range media.Seq(bits.Len64(m.had.missing)) {
 		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
+			if c.Seq >= st.keyframe && !s.reaches(c, b) && !m.bridged { // it was lost on a link that has ended, so no repair can come
+				m.askKeyframe(m.had.after, false)
+			}
 			fw.replayOne(now, s, b, c)
 		}
 	}
@@ -174,7 +181,7 @@ func (fw *forwarder) serveRest(now mono.Time, s *source, layer protocol.Layer, b
 	case m.bridged, from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It gets the gap by its old way, or is ahead of this relay, which is live.
 	default:
-		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, m.had.after, 0, false
+		m.askKeyframe(m.had.after, false)
 	}
 }
 
