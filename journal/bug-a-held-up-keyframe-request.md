@@ -19,7 +19,7 @@
 | An unanswered request was repeated into a stalled sender or line, and both came together. | The first silence of 0.3 s after a request keeps the gate shut, until a second after it ends. |
 
 **What is left.** A request that is only late looks like one that was lost, and a lost one must be repeated. So two can come closer if the way down alone holds one for over a second, or if a sender that ignores requests has a line whose delay falls by over 80 ms.
-So can a `keyframe` message that a blocked page takes after over 5 s, and the PLI that replaced it.
+So can a `keyframe` message that a blocked page or a starved relay holds for over 5 s, and the PLI that replaced it. One of 301 simulated clusters on 2 to 20% of their CPU had a message and a PLI together.
 
 **Not built.** Asking always by message would give a receipt for each request, but only from senders that take messages, and it puts each change of speaker behind a page's main thread.
 

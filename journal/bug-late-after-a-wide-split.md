@@ -16,4 +16,5 @@ On real processes, a side of four relays in four regions said that it was strand
 **What we tried.** [A relay that is regaining regions now waits](bug-stranded-while-regaining-regions.md), which mended two other seeds. [Parts now hear of a cut one trunk away](bug-a-part-wins-by-regions-that-it-cannot-reach.md), and [equal sides keep their clients](bug-clients-leave-an-equal-side.md).
 [A relay now waits for its own dials](bug-stranded-while-it-dials.md), which does not mend the two files above.
 Letting the 1 s before a relay says that it is stranded run on, while only outdated adverts say that all is well, mended one seed of 14 and no near miss. It was dropped.
-We did not make the first choice wait until each part knows its reach. That takes a dial on every trunk, and would delay each plain split, which is far commoner.
+Having the greater parts wait too, until each can know the others' reach, took `parts-choose-twice` from 22 failing seeds of 40 to 15. It would delay every split of two regions, so it was dropped.
+All 22 have two links on a trunk for a moment, and none is late.

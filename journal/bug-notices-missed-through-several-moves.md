@@ -1,6 +1,6 @@
 # Behind trunks that lag by seconds, a client that keeps moving can miss a notice
 
-This is open.
+**Open.**
 
 **Found by.** The simulator's sweep: 8 of lag seeds 1,000,001 to 1,000,800. That mode adds three faults to each seed's own.
 
@@ -20,6 +20,8 @@ Of lag seeds 1,200,001 to 1,200,600 two are left: 1200038, and 1200116, whose cl
 So are [three other causes](bug-three-late-notices.md), and [two that need no move](bug-a-followers-wait-puts-off-its-notice.md).
 
 **What was not tried.** No relay can tell a client that has none. A follower that has moved could be told after 0.5 s that nobody speaks, but that would blank its stage whenever the speaker is moving too.
-To carry a run of breaks through a move needs a new field in the join.
+
+**What failed.** We had `stood_ms` count from the last packet of the layer that was asked for, and the next relay take that wait over. Of the four that fail among lag seeds 1,000,001 to 1,000,500, three still did, so it was not kept.
+The fourth, 1000023, played a lower layer through two moves.
 
 **Test.** `TestEveryLackHasANoticeThroughSeveralMoves`.

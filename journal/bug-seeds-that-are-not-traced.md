@@ -2,11 +2,11 @@
 
 **Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](earlier-measurements.md#random-scenarios) have the counts.
 
-**Open.** `TestOpenBugs` runs the files that are named here. In the first, for which no fix was tried, several relays fail within moments. [Three like it are mended](bug-stranded-while-it-dials.md).
+**Open.** `TestOpenBugs` runs the files that are named here. In the first, several relays fail within moments. [Three like it are mended](bug-stranded-while-it-dials.md).
 
 | File | What breaks | Of 40 other seeds |
 |---|---|---|
-| `all-crash-and-the-first-back-pauses-602717` | Both relays of a cluster crash, and the first to return is paused. A tile is back after 3.01 s. | 9 |
+| `all-crash-and-the-first-back-pauses-602717` | Both relays of a cluster crash, and the first to return is paused. A tile is back after 3.01 s. | 5, from 12 before [quicker starts after a move](bug-relays-boot-one-by-one.md) |
 
 Those four come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
 In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. `a-trunk-returns-far-from-its-senders-602341` showed that with no sound, on 3 of 40 seeds. It now passes on all 40, and is among the regressions. We do not know which change did it.
@@ -36,3 +36,4 @@ These were also seen, and have no test.
 | The outside check's `lines-bulk` and `lines-policer`, seed 2802 | Two tiles stood for 5 s beside a download, with a notice, and one second broke `base_last` behind a policer. |
 
 On real processes, [an outside check](twelfth-check.md#after-the-last-fix) had two tiles stand for 7.4 s when a relay crashed during its region's cut. That is not traced, and has no test.
+Its seed broke nothing when it ran again with 8 viewers, nor did 300 simulated crashes on either side of such a cut.

@@ -1,16 +1,16 @@
-# Two rare faults of a relay that is stopped now and then
+# Rare faults of a relay that is stopped now and then
 
-These are open.
+**Open** for the first below.
 
 **Found by.** The simulator's sweep.
 
 | How it shows | What is known of the cause | Test in `TestOpenBugs` |
 |---|---|---|
 | The only relay of a transit region stutters, with stops of up to 1.9 s. Tiles stand for up to 3.6 s. | It takes its trunks back at each wake. Its neighbours change between stranded and not, and clients go back and forth. | `a-lone-transit-relay-stutters-1057.yaml` |
-| A gateway stops for 500 ms and loses its trunk. One base layer of its own viewer is then missing for a second beside other sources' higher layers. That is 1 of 1,000 seeds with three such stops each. | The stream goes on from a keyframe, which is asked for only 350 ms after the wake. Where its chain broke was not traced. | None. `stops/144` showed it until the seeds were reshuffled, and none of seeds 1,000,001 to 1,003,000 does. |
+| A gateway stops for 500 ms and loses its trunk. One base layer of its own viewer is then missing for a second beside other sources' higher layers. That is 1 of 1,000 seeds with three such stops each. | [Mended](bug-a-wait-for-a-repair-that-cannot-come.md). | None |
 
 For the first, [three causes are mended](bug-clients-go-back-to-a-stutterer.md), and its file fails on about 3 seeds in 10, from 5. What is left is a stop that is too short to leave for,
-then a long one, and then a move across two trunks. Not hoping for a trunk to a relay that stutters changed nothing.
+then a long one, and then a move across two trunks. Not hoping for a trunk to a relay that stutters changed nothing. Nor did holding it down for 8 s after its last stop, and not 3: 8 of 40 seeds became 7.
 
 The usual cause of the second [is mended](bug-a-woken-relay-drops-its-media.md).
 
