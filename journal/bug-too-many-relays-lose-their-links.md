@@ -25,3 +25,4 @@ An older relay takes the slower heartbeats for quiet, so it dials more standbys 
 **Why it stays.** To its neighbours, a relay that waits for longer than the long lease is one that hangs, and a longer lease is what failed above.
 
 **Test of what is open.** `TestLinksOutlastAWaitForACoreOfOverALongLease`, on virtual time, is expected to fail.
+It replaces one that started 50 real relays on one core at the lowest priority, which CI never ran. No test shows this on real processes now.
