@@ -27,4 +27,5 @@ The relay asked for a keyframe 450 ms before the sender could be asked, so askin
 **Fix.** A layer is withheld only if it reached the relay and could be decoded there, and this relay never had the packet. The audit now matches a crashed gateway's losses of its last second with the parity rows that arrived.
 A packet that no decoder could rebuild from those breaks the stream at that relay until its next keyframe. Any other random loss still counts as repaired, and another attendee who plays the layer still proves that the relay had it.
 
-**Tests.** `TestOnlyALossThatACrashLeftBeyondRepairIsNotDecodable` has what is excused and what is not. The scenario of `TestNoRelayIsBlamedForARepairThatDiedWithAGateway` failed on 3 of 200 seeds before, and on none after.
+**Tests.** `TestOnlyALossThatACrashLeftBeyondRepairIsNotDecodable` has what is excused and what is not. The scenario of `TestNoRelayIsBlamedForARepairThatDiedWithAGateway` failed on 3 of 200 seeds before, and on none of 400 after.
+The test first ran only 80. An independent reader asked for all 400, and two then failed: the audit took the keyframe that had lost the packet for the next one.

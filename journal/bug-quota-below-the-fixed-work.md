@@ -37,6 +37,7 @@ All 20 have a quota under 25%. In five that we read, the relay had decided on th
 In turn, a210a47d had 380 (void), 530 and 274 violations, and d72f4f24 had 3, 223 and 0. Under the 50% quota their stages played for 0.81 to 0.94 and 0.94 to 0.98 of the time.
 
 **It costs time, and no right answer.** `TestTooLittleCPUCostsTimeButNoRightAnswer` gives every relay 2 to 20% of its CPU, and crashes one. In 301 seeds no packet came twice, looped or was out of order, and no session was lost or stale.
+On real processes, `offices.yaml` at half its audience and seed 912 broke nothing on four cores. On two it had 1,285 breaches of `base_last` and 342 of `resume_3s`, and none of any other promise.
 Six of 500 new harsh seeds got `no_quorum`, five under a quota of 10 to 15%. We traced the sixth, at 50%: the client had moved to another region, and each datagram waited for a turn at every relay on its way to the session's cell.
 The resume's rounds outlasted the time for an answer, and the right view came 0.8 s after the refusal. To call that refusal `overloaded` would only hide it from the lab.
 

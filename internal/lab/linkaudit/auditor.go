@@ -192,7 +192,7 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 	}
 	a.endStretch(f.source, relay, held.whole.add(c.Arrives, number, starts, c.Header.Last))
 	if f.Key && place == 0 {
-		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, relay, c.Arrives})
+		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, relay, c.Arrives, c.At})
 	}
 }
 
@@ -269,7 +269,7 @@ func (a *Auditor) addFrame(sent SentFrame) {
 	}
 	s.regions[a.relays[sent.Relay].Region].last = sent.At
 	if sent.Layer == protocol.Low && sent.Key {
-		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{sent.Source, sent.Relay, sent.At})
+		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{sent.Source, sent.Relay, sent.At, sent.At})
 	}
 	if sent.Layer == protocol.Low && sent.owed() {
 		a.endStretch(s, s.home, s.sending.extend(sent.At))

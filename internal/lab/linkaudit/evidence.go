@@ -27,6 +27,7 @@ type Keyframe struct {
 	Source media.SourceKey
 	Relay  int
 	At     mono.Time
+	Sent   mono.Time // to that relay
 }
 
 // Evidence is complete once Finish has been called.

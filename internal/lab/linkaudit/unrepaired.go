@@ -23,7 +23,8 @@ type repairs struct{ lost, rows []Crossing }
 type unrepaired struct {
 	source media.SourceKey
 	relay  int
-	at     mono.Time
+	at     mono.Time // when it would have
+	sent   mono.Time
 }
 
 func (r *repairs) see(c *Crossing) {
@@ -72,7 +73,7 @@ func (a *Auditor) settleRepairs(r *repairs) {
 		for i, c := range r.lost {
 			base := c.Outcome == Lost && c.Header.Layer == protocol.Low && c.Header.Kind != media.Microphone
 			if base && a.relays[c.From].Name == e.Relay && !r.mayRebuild(i) {
-				a.unrepaired = append(a.unrepaired, unrepaired{c.Header.Source, int(c.To), c.Arrives})
+				a.unrepaired = append(a.unrepaired, unrepaired{c.Header.Source, int(c.To), c.Arrives, c.At})
 			}
 		}
 	}
@@ -84,7 +85,7 @@ func (a *Auditor) settleRepairs(r *repairs) {
 func (e *Evidence) leaveOut(lost unrepaired) {
 	mended := mono.Never
 	for _, key := range e.Keyframes {
-		if key.Source == lost.source && key.Relay == lost.relay && key.At > lost.at {
+		if key.Source == lost.source && key.Relay == lost.relay && key.Sent > lost.sent {
 			mended = min(mended, key.At)
 		}
 	}

@@ -35,7 +35,9 @@ func TestOnlyALossThatACrashLeftBeyondRepairIsNotDecodable(t *testing.T) {
 	} {
 		a := Auditor{relays: []scenario.Relay{{Name: "near"}}, timeline: audit.Timeline{Events: []audit.Event{c.event}}}
 		want := []Decodable{{Span: audit.Span{From: ms(1000), To: ms(5000)}}}
-		a.evidence = Evidence{Decodable: slices.Clone(want), Keyframes: []Keyframe{{At: ms(1000)}, {At: ms(4000)}, {At: ms(3000)}}}
+		a.evidence = Evidence{Decodable: slices.Clone(want), Keyframes: []Keyframe{
+			{Sent: ms(2000), At: ms(2031)}, {Sent: ms(3970), At: ms(4000)}, {Sent: ms(2970), At: ms(3000)}, // the lost packet is of the first
+		}}
 		var r repairs
 		for _, crossing := range append([]Crossing{{Class: Media, Outcome: Lost, LinkSeq: 10}}, c.then...) {
 			crossing.At, crossing.Arrives = ms(2000), ms(2030)
