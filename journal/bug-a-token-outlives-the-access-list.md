@@ -14,7 +14,7 @@
 | Put the person's groups in the token | There can be 200. |
 | Close sessions that have begun | `event set --speakers` replaces that list, so a slip would take the stage off the air. A removal closes them. |
 
-**What failed.** At first any token was spared within a session. A tester of the clients signed in again as audience, and became a host by showing the old token there. Only the token that a session began with is spared now.
+**What failed.** At first any token was spared within a session. A tester of the clients signed in again as audience, and became a host by showing the old token there. Sparing only the first token, by its date, failed for two sign-ins in one second, and shut out a session that had renewed. A token is now spared beside a resume token that was lately sealed for its role, as an expired one is.
 
 **Cost.** Somebody whose rule is replaced by another that matches them signs in once more. Relays and tokens of earlier releases go without the check.
 

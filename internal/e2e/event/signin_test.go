@@ -104,10 +104,12 @@ func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
 		w.api("east-1", "PUT /access", `{"hosts": ["hana@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
 		hana, gil := signIn("Hana Sato"), signIn("Gil")
 		present := w.attend("east-3", hana)
+		time.Sleep(time.Second)
+		hana = signIn("Hana Sato")
+		w.ok(present.Renew(t.Context(), hana))
 		w.api("east-1", "PUT /access", `{"hosts": ["ada@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
 		expect(hana, protocol.BadToken)
 		expect(gil, "")
-		time.Sleep(time.Second)
 		demoted := w.Attend("east-2", protocol.Message{Type: protocol.Join, Token: signIn("Hana Sato")})
 		resumed := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: hana, Resume: demoted.Expect(protocol.Answer).Resume})
 		if renewed := demoted.Ask(protocol.Message{Type: protocol.Renew, Token: hana}); renewed.Reason != protocol.BadToken || resumed.Reason != protocol.BadToken {

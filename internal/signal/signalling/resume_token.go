@@ -43,32 +43,39 @@ type credentials struct {
 	storeToken string        // unchecked
 	entitled   time.Time     // the latest date at which the client is known to have had a right to the meeting
 	terms      session.Terms // of the store's token, if that is its holder's
+	resume     string        // as shown
 }
 
 // authenticate checks a request's entry token.
 func (n *Node) authenticate(m *protocol.Message) (credentials, *refusal) {
 	claims, err := n.verify(m.Token)
-	storeToken, statement, _ := strings.Cut(m.Resume, sealSeparator)
+	storeToken, _, _ := strings.Cut(m.Resume, sealSeparator)
 	terms, foreign := n.config.Sessions.Terms(storeToken, claims.Meeting, claims.Names())
 	if err == nil {
-		return credentials{claims, storeToken, n.date(), terms}, nil
+		return credentials{claims, storeToken, n.date(), terms, m.Resume}, nil
 	}
 	if !errors.Is(err, token.ErrExpired) || m.Resume == "" {
 		return credentials{}, tokenRefusal(err)
 	}
-	date, _, _ := strings.Cut(statement, sealSeparator)
-	seconds, _ := strconv.ParseInt(date, 10, 64) // a bad one fails the seal
-	alive := time.Unix(seconds, 0)
-	sealedBy := func(key cluster.Key) bool {
-		return hmac.Equal([]byte(m.Resume), []byte(seal(key, storeToken, alive, claims)))
-	}
+	alive, sealed := n.statementOf(m.Resume, claims)
 	switch {
-	case foreign != nil || !slices.ContainsFunc(n.config.Cluster().Keys(), sealedBy):
+	case foreign != nil || !sealed:
 		return credentials{}, &refusal{protocol.BadToken, "the token has expired, and the resume token was not given to its holder"}
 	case n.date().Sub(alive).Abs() > statementLife:
 		return credentials{}, &refusal{protocol.BadToken, "the token has expired, and the resume token is too old to stand in for it"}
 	}
-	return credentials{claims, storeToken, alive, terms}, nil
+	return credentials{claims, storeToken, alive, terms, m.Resume}, nil
+}
+
+// statementOf gives a resume token's date, and whether a relay has sealed it for this subject and role.
+func (n *Node) statementOf(resume string, holder token.Claims) (alive time.Time, sealed bool) {
+	storeToken, statement, _ := strings.Cut(resume, sealSeparator)
+	date, _, _ := strings.Cut(statement, sealSeparator)
+	seconds, _ := strconv.ParseInt(date, 10, 64) // a bad one fails the seal
+	alive = time.Unix(seconds, 0)
+	return alive, slices.ContainsFunc(n.config.Cluster().Keys(), func(key cluster.Key) bool {
+		return hmac.Equal([]byte(resume), []byte(seal(key, storeToken, alive, holder)))
+	})
 }
 
 func (s *clientSession) resumeToken() string {

@@ -1,7 +1,6 @@
 package signalling
 
 import (
-	"cmp"
 	"time"
 
 	"trunkline/internal/signal/token"
@@ -15,19 +14,21 @@ import (
 // standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
 func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
 	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
-	if terms.Issued == uint64(entry.Issued) { // the token that it began with outlasts the access list, and a repeated ending
-		entry.Generation = cmp.Or(entry.Generation, terms.Generation)
-		shown.claims.Grounds, shown.claims.Generation = "", entry.Generation
-	}
 	standing, why := n.standingOf(shown.claims)
-	if why != nil {
+	if why != nil && !n.heldLately(shown) {
 		return standing, why
 	}
-	if terms.Issued != 0 && (terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
-		shown.claims.Issued, shown.claims.Generation = time.UnixMilli(int64(terms.Issued)), terms.Generation
+	if terms.Issued != 0 && (why != nil || terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
+		shown.claims.Issued, shown.claims.Generation, shown.claims.Grounds = time.UnixMilli(int64(terms.Issued)), terms.Generation, ""
 		standing, why = n.standingOf(shown.claims)
 	}
 	return standing.Restating(terms.Backstage), why
+}
+
+// heldLately reports whether a session has just had its token's role. It then outlasts a change of the access list, and a repeated ending.
+func (n *Node) heldLately(shown *credentials) bool {
+	alive, sealed := n.statementOf(shown.resume, shown.claims)
+	return sealed && n.date().Sub(alive).Abs() <= statementLife
 }
 
 // standingSince is that of a client who is connected. Its claims come to name its meeting, if that outlasts a repeated ending.
