@@ -143,7 +143,7 @@ func (r *room) tellNews(counting bool) {
 			continue
 		}
 		if late := news.Late(board.Sight(sight)); len(late) > 0 {
-			r.send(r.encode(protocol.Activity{Older: true, Items: late}), audience)
+			r.sendNews(protocol.Activity{Older: true, Items: late}, audience)
 		}
 		a := news.For(board.Sight(sight))
 		if counting {
@@ -156,7 +156,7 @@ func (r *room) tellNews(counting bool) {
 			b.countedAt = r.node.now
 		}
 		if len(a.Items)+len(a.Gone)+len(a.Totals)+len(a.Reactions) > 0 || a.Rules != nil {
-			r.send(r.encode(a), audience)
+			r.sendNews(a, audience)
 		}
 	}
 	b.rules = rules

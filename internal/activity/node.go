@@ -92,7 +92,9 @@ type Node struct {
 	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
 	side                     side
-	prevailedAt              uint64 // the date when its side last did, or else of its start
+	prevailedAt              uint64    // the date when its side last did, or else of its start
+	outnumberedAt            mono.Time // when it last was
+	doubtsUpTo               uint64    // the date of the cut that made it so
 
 	errands   ordered.Map[errand, stream.Cursor]
 	reactions reactions
@@ -213,6 +215,9 @@ func (n *Node) look() {
 	n.side = sideOf(layout, reachable)
 	if n.side.prevails() || n.prevailedAt == 0 {
 		n.prevailedAt = n.date()
+	}
+	if n.side.outnumbered() {
+		n.outnumberedAt, n.doubtsUpTo = n.now, n.prevailedAt+noticeWithin
 	}
 	n.streams.SetUnreached(n.side.away)
 	n.streams.SetNeighbours(n.now, layout, neighbours)

@@ -232,7 +232,7 @@ func (r *room) vote(q *request) *refusal {
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)
 	case why != nil:
 		return why
-	case r.node.side.outnumbered() && r.node.knownBeyond(&p):
+	case p.Kind == protocol.Poll && p.At <= r.node.doubtsUpTo && r.doubts():
 		return refusedOutnumbered
 	}
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {

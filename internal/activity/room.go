@@ -97,14 +97,16 @@ func hash(parts ...string) uint64 {
 
 // room is a meeting that this relay follows.
 type room struct {
-	node    *Node
-	topic   string
-	board   *board.Board
-	current bool // the board has caught up
-	cursors map[stream.ID]stream.Cursor
-	usedAt  mono.Time
-	erases  uint64 // the date of an erasure that it is to write, or zero
-	carries bool   // it is to look for what belongs to the next meeting
+	node             *Node
+	topic            string
+	board            *board.Board
+	current          bool // the board has caught up
+	cursors          map[stream.ID]stream.Cursor
+	usedAt           mono.Time
+	erases           uint64    // the date of an erasure that it is to write, or zero
+	carries          bool      // it is to look for what belongs to the next meeting
+	levels           bool      // it is to catch up after a cut
+	levelAt, levelBy mono.Time // when the last try that succeeded began, and when the last one ends
 
 	people    map[board.Voter]*person
 	members   ordered.Map[*Member, struct{}]
@@ -190,6 +192,10 @@ func (r *room) advance() mono.Time {
 	}
 	if r.erases != 0 {
 		r.completeErasure()
+	}
+	if r.levels {
+		r.level()
+		next = r.node.now
 	}
 	if r.carries {
 		r.carry()

@@ -21,6 +21,7 @@ type round struct {
 	number       uint64
 	unheard      []cluster.RelayID
 	written      []stream.Head
+	generation   uint64 // the meeting's latest that any has named
 	askAt, until mono.Time
 }
 
@@ -84,7 +85,11 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 	number, head := readRound(from, fields)
 	if fields.OK() && (n.rooms.Get(head.Topic) == nil || n.holds(head)) {
 		own := n.endOf(stream.ID{Topic: head.Topic, Relay: n.config.Self, Boot: n.boot})
-		n.config.Send(from, pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)))
+		var generation uint64
+		if n.config.Generation != nil {
+			generation = n.config.Generation(meetingOf(head.Topic).Name)
+		}
+		n.config.Send(from, pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(generation))
 	}
 }
 
@@ -97,6 +102,7 @@ func (n *Node) receiveRoundAnswer(from cluster.RelayID, fields *pack.Reader) {
 	for _, q := range slices.Concat(r.waiting, r.saving) {
 		if c := q.round; c != nil && c.number == number {
 			c.unheard, c.written = slices.DeleteFunc(c.unheard, func(id cluster.RelayID) bool { return id == from }), append(c.written, head)
+			c.generation = max(c.generation, fields.Uint())
 		}
 	}
 }

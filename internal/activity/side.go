@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/activity/board"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/stream"
 	"trunkline/protocol"
 )
 
@@ -32,9 +33,36 @@ func (s side) outnumbered() bool { return s.away > s.here }
 // prevails is true too if one relay is away, since that can acknowledge nothing.
 func (s side) prevails() bool { return s.here > s.away || s.away < 2 }
 
-// knownBeyond reports whether a poll is from before this relay's side ceased to prevail.
-func (n *Node) knownBeyond(p *board.Post) bool {
-	return p.Kind == protocol.Poll && p.At <= n.prevailedAt+noticeWithin
+// doubts reports whether the relay has lately been outnumbered, and the room has not caught up since. It has the room do so.
+func (r *room) doubts() bool {
+	n := r.node
+	if r.levelAt > n.outnumberedAt || !n.side.outnumbered() && n.now.Sub(n.outnumberedAt) > holdOverTrunks {
+		return false
+	}
+	if !n.side.outnumbered() && n.now >= r.levelBy {
+		r.levels = true
+		r.wake()
+	}
+	return true
+}
+
+// level asks every relay for what it has written, and whether the meeting has ended. What a dead one wrote comes from the replicas meanwhile.
+func (r *room) level() {
+	n, began := r.node, r.node.now
+	r.levels, r.levelBy = false, began.Add(2*roundWait)
+	n.enqueue(began, &request{
+		Message: new(protocol.Message), who: Who{Meeting: meetingOf(r.topic)}, due: r.levelBy, failed: func() {},
+		serve: func(r *room, q *request) *refusal {
+			behind := slices.ContainsFunc(n.streams.Heads(r.topic), func(head stream.Head) bool { return head.Behind })
+			if !r.hasAll(q) || n.now < q.round.until || behind && n.now < q.due {
+				return refusedBehind
+			}
+			if q.round.generation <= q.who.Meeting.Generation {
+				r.levelAt = began
+			}
+			return nil
+		},
+	})
 }
 
 // spreadClosing holds the ack until every relay has the closing, or has had time to see that it is cut off.
@@ -45,7 +73,7 @@ func (r *room) spreadClosing(q *request, p *board.Post) {
 		q.notBefore = min(q.due, q.round.until)
 	}
 	q.then = func() *refusal {
-		if !n.sideNow().prevails() && n.knownBeyond(p) {
+		if !n.sideNow().prevails() && p.At <= n.prevailedAt+noticeWithin { // a later poll is unknown beyond the cut
 			return refusedOpenBeyond
 		}
 		return nil
@@ -62,12 +90,23 @@ func (n *Node) sideNow() side {
 
 // hiddenUpTo is the date of a cut, if there are items from before it, and somebody may belong to a meeting that has begun beyond it. Otherwise it is zero.
 func (r *room) hiddenUpTo(who *Who) uint64 {
-	n := r.node
-	earliest, latest := n.prevailedAt-noticeWithin, n.prevailedAt+noticeWithin
-	if n.side.outnumbered() && who.Entered > earliest && who.Meeting.began() <= earliest && r.board.HasUpTo(latest) {
+	latest := r.node.doubtsUpTo
+	if earliest := latest - 2*noticeWithin; r.board.HasUpTo(latest) && who.Entered > earliest && who.Meeting.began() <= earliest && r.doubts() {
 		return latest
 	}
 	return 0
+}
+
+// sendNews leaves out for each member the items that are hidden from it.
+func (r *room) sendNews(a protocol.Activity, to []*Member) {
+	hidden := func(m *Member) bool { return m.partial && r.hiddenUpTo(&m.Who) != 0 }
+	if len(a.Items) > 0 && a.Items[0].At <= r.node.doubtsUpTo && slices.ContainsFunc(to, hidden) {
+		rest := a
+		rest.Items = slices.Clone(a.Items)
+		r.send(r.encode(withoutUpTo(r.node.doubtsUpTo, rest)), slices.DeleteFunc(slices.Clone(to), func(m *Member) bool { return !hidden(m) }))
+		to = slices.DeleteFunc(slices.Clone(to), hidden)
+	}
+	r.send(r.encode(a), to)
 }
 
 func withoutUpTo(date uint64, page protocol.Activity) protocol.Activity {

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -115,5 +116,34 @@ func TestNoListIsCompleteWhileAllWhoHoldItAreDown(t *testing.T) {
 		if !tab.complete || len(tab.items) != 2 {
 			t.Errorf("with a holder back, %s has %v, and complete is %t", tab.Participant, tab.order, tab.complete)
 		}
+	}
+}
+
+func TestAClosedPollTakesNoVoteAsACutHeals(t *testing.T) {
+	for _, closerDies := range []bool{false, true} {
+		w := newWorld(t, 1, 3, 3, 3)
+		chair := w.hosts[1].open("ann", protocol.Host)
+		closed, open := chair.expect("", poll("yes", "no")).ID, chair.expect("", poll("tea", "coffee")).ID
+		w.run(settle)
+		w.apart = lastRegionApart
+		chair.expect("", setState(closed, protocol.ItemClosed))
+		if closerDies {
+			w.hosts[1].node = nil
+		}
+		for i := range 100 {
+			if i == 50 {
+				w.apart = never
+			}
+			voter := w.hosts[6+i%3].open(strconv.Itoa(i), protocol.Audience)
+			for _, id := range []protocol.ItemID{closed, open} {
+				voter.send(vote(id, 1, 0), func(reply *protocol.Message) {
+					if taken := reply.Type == protocol.Ack || reply.Applied; taken != (id == open) && (taken || i >= 50) {
+						t.Errorf("vote %d gets %q", i, reply.Reason)
+					}
+				})
+			}
+			w.run(30 * time.Millisecond)
+		}
+		w.run(settle)
 	}
 }

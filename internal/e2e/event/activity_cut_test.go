@@ -228,3 +228,25 @@ func TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSmallerSideNeverShowsAnEndedMeetingsItemsToTheNext(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 4}, relaytest.Region{Name: "west", Relays: 3}), t}
+		former := w.attend("west-1", w.Token("former", token.Host))
+		secret := w.ask(former, "secret")
+		w.endBeyondACut()
+		next := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("west-2")}, Token: w.Token("next", token.Audience), OnActivity: func(client.News) {}}))
+		defer next.Close()
+		time.Sleep(70 * time.Second) // until the ending is no longer pushed
+		w.ok(former.SetState(t.Context(), secret, protocol.ItemAnswered))
+		for i := range 500 {
+			if i == 100 {
+				w.cut()
+			}
+			if time.Sleep(20 * time.Millisecond); len(next.Items(protocol.Question)) > 0 {
+				t.Fatal("it is shown at step", i)
+			}
+		}
+	})
+}
