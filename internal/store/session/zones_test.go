@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"trunkline/internal/lab/known"
 )
 
 // savedWithin has the client change its view every second, and requires an acknowledgement by then.
@@ -75,8 +77,26 @@ func TestASessionWaitsForItsCellAndIsThenSavedAgain(t *testing.T) {
 	}
 }
 
-// The first of them come before their relays have seen the outage, so they may belong to the cell that it has hit.
 func TestNewcomersAreSavedThroughAnOutage(t *testing.T) {
+	known.Bug(t, "bug-a-newcomer-at-the-start-of-an-outage", "are out of reach", func(t *testing.T) {
+		eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
+			r.stop(dead...)
+			for range 50 {
+				for _, relay := range alive {
+					relay.store.Create(meeting, Events{}).Write(stateWith(1, 1), func(err error) { must(r.t, err) })
+					if !relay.store.CanSave() {
+						r.t.Fatalf("relay %d is not ready", relay.ID)
+					}
+				}
+				r.run(200 * time.Millisecond)
+			}
+			r.run(3 * time.Second)
+		})
+	})
+}
+
+// The first of them come before their relays have seen the outage, so they may belong to the cell that it has hit.
+func TestNewcomersAreSavedOnceAnOutageIsSeen(t *testing.T) {
 	eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
 		r.stop(dead...)
 		for _, relay := range alive {
