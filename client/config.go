@@ -95,12 +95,10 @@ type Track struct {
 	Kind   protocol.Kind
 	Codec  Codec
 	Layers int // 1 to 3, from protocol.Low up
-	// Rests says that a camera may be still for long, and make no keyframe when asked. A screen always may.
-	Rests bool
 }
 
 func (t Track) resolve() (clientcore.Track, error) {
-	track := clientcore.Track{Kind: t.Kind, Codec: media.VP8, Layers: t.Layers, Rests: t.Rests}
+	track := clientcore.Track{Kind: t.Kind, Codec: media.VP8, Layers: t.Layers}
 	switch t.Kind {
 	case "":
 		track.Kind = protocol.Camera

@@ -1,15 +1,17 @@
 # A still picture from `ingest` never reached a latecomer
 
-A tester of the connectors played a slide show that had a frame every 40 s. Latecomers had no picture until the next slide, and the others read that its sender had stalled.
+A tester of the connectors played a slide show that had a frame every 40 s. Latecomers had no picture until the next slide.
 
-**Cause.** ffmpeg makes no keyframe while its input rests. A home keeps the last picture of a screen or a WHIP encoder, but took this feed for an ordinary camera.
+**Cause.** `ingest` ignored requests for a keyframe, since ffmpeg makes one each second. It makes none while its input rests.
 
-**Fix.** A camera can be published with `rests`, and is then kept as a screen is. After a failover, an unmute or going live the home has nothing, and asks for a keyframe. `ingest` then sends its frames since the last one again. At first it did so only at a failover, and a tester of the fix went live with no picture.
+**Fix.** After a second with no frame, `ingest` answers a request with its frames since the last keyframe.
 
 Frames of a mute or a rehearsal are not sent afterwards, unless there is only the one that still stands. So a feed that moved then, and has rested since, [has no picture](bug-no-picture-after-a-mute.md) until its next.
 
-**Not chosen.** ffmpeg's `fps` filter fills a gap only once it has ended, which is too late for a live feed. Repeating a keyframe by the clock would run ahead of a feed that has only stalled.
+**What failed.** First the camera was published as one that may rest, so that its home kept the picture. A tester of that found no picture after an unmute, and that `status` no longer named a hung feed. It also took the feed off the relays' quick path. Once `ingest` answered requests, the new field was needless, and was deleted.
 
-**Cost.** One field in a publication and in a listing. An older home ignores it. As for a WHIP encoder, the feed's frame rate is never thinned. Viewers still get `source_stalled` over a still picture, since nobody can tell it from an encoder that hangs.
+**Not chosen.** ffmpeg's `fps` filter fills a gap only once it has ended, which is too late for a live feed. Dating the repeat by the clock would run ahead of a feed that has only stalled.
 
-**Test.** `TestAStillPictureReachesLatecomersAlsoAfterAFailover`.
+**What is left.** The repeat has an old timestamp, so for up to 10 s after going live the home takes it for the rehearsal's. Viewers get `source_stalled` over a still picture, since nobody can tell it from an encoder that hangs.
+
+**Tests.** `TestAStillPictureReachesLatecomersAlsoAfterAFailover` and `TestOfHiddenFramesOnlyThePresentPictureIsRecalled`.

@@ -250,8 +250,6 @@ type Publication struct {
 	Incarnation uint32   `json:"incarnation,omitempty"`
 	// Layers is how many of its section's layers the picture is large enough for, if not all. It is not saved.
 	Layers uint8 `json:"layers,omitempty"`
-	// Rests says that a camera may send nothing for long, and make no keyframe when asked, as a screen may. It is not saved.
-	Rests bool `json:"rests,omitempty"`
 	// Since is the date that it was listed with, which a resuming client gives back. It is not saved.
 	Since uint64 `json:"since,omitempty"`
 	// Host says that its sender is one. The relay fills that in too.

@@ -146,7 +146,7 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {
 		since := c.since[c.Publication(track.Kind).Source]
-		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Rests: track.Rests, Since: since})
+		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: since})
 	}
 	w := &c.wishes
 	if !h.resumes {

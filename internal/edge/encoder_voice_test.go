@@ -56,3 +56,21 @@ func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) {
 		t.Errorf("%d of 100 packets were heard", len(s.passed))
 	}
 }
+
+func TestAnEncodersRehearsalStaysBackstageThoughItsLineStaysBehind(t *testing.T) {
+	s := newLoneSender(t, protocol.Microphone, true)
+	microphone := []protocol.Publication{{MID: "0", Kind: protocol.Microphone, Source: 1, Incarnation: 1}}
+	s.client.SetPhase(s.now, media.Rehearsing, microphone)
+	for seq := range uint16(200) {
+		if seq == 50 {
+			s.run(2 * time.Second)
+			s.client.SetPhase(s.now, media.Live, microphone)
+			s.passed = nil
+		}
+		s.send(seq, 960*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
+		s.run(20 * ms)
+	}
+	if len(s.passed) == 0 || len(s.passed) > 50 {
+		t.Errorf("%d packets were heard, and 50 were made live", len(s.passed))
+	}
+}

@@ -90,8 +90,7 @@ const (
 	listingHost        = listingStale + 1
 	listingFullName    = listingHost + 1
 	listingStandsIn    = listingFullName + 1
-	listingRests       = listingStandsIn + 1
-	listingUnconfirmed = listingRests + 1
+	listingUnconfirmed = listingStandsIn + 1
 )
 
 const (

@@ -129,7 +129,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
 		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
 		Uint(listingUnconfirmed, uint64(e.Unconfirmed)).
-		Bool(listingHost, e.Host).Text(listingFullName, e.FullName).Bool(listingStandsIn, e.standsIn).Bool(listingRests, e.Rests)
+		Bool(listingHost, e.Host).Text(listingFullName, e.FullName).Bool(listingStandsIn, e.standsIn)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -145,7 +145,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 		Participant: f.Text(listingParticipant), FullName: f.Text(listingFullName), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
 	e.Encoder, e.yields, e.ahead, e.standsIn = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead), f.Bool(listingStandsIn)
-	e.Turns, e.Since, e.Host, e.Rests = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost), f.Bool(listingRests)
+	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)
 	e.Absent, e.Stale = readLayers(&f, listingAbsent)&^media.Only(protocol.Low), readLayers(&f, listingStale)
 	e.Unconfirmed = readLayers(&f, listingUnconfirmed)
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)

@@ -19,8 +19,7 @@ const reportInterval = time.Second
 type Track struct {
 	Kind   protocol.Kind
 	Codec  media.Codec
-	Layers int  // 1 to 3
-	Rests  bool // as in protocol.Publication
+	Layers int // 1 to 3
 }
 
 // Hooks tell of feedback. Either may be nil.

@@ -21,7 +21,7 @@ const (
 )
 
 // MayRest reports whether the source may send nothing for long, and make no keyframe when asked.
-func (s *Source) MayRest() bool { return s.Kind == media.Screen || s.Encoder || s.Rests }
+func (s *Source) MayRest() bool { return s.Kind == media.Screen || s.Encoder }
 
 // LiveLayers returns the layers that have a rate.
 func LiveLayers(rates [protocol.LayerCount]units.Rate) (live media.LayerSet) {

@@ -70,7 +70,7 @@ func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind) {
 
 func (p *pace) move(now mono.Time, kind media.Kind) {
 	if p.at != 0 && now.Sub(p.at) < 2*paceSpan {
-		p.movedAt, p.movedFrom, p.moving = now, p.timestampAt(now, kind), true
+		p.movedAt, p.movedFrom, p.moving, p.doubts = now, p.timestampAt(now, kind), true, false
 	}
 }
 
@@ -88,14 +88,17 @@ func (p *pace) restart() {
 	p.moving = false
 }
 
+func (p *pace) bounds(now mono.Time) bool { return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan }
+
 func (p *pace) predatesMove(now mono.Time, timestamp uint32) bool {
-	return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp))
+	return p.bounds(now) && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp))
 }
 
-// assume is confirm for an encoder's voice, which gives no word.
+// assume is confirm for an encoder's voice, which gives no word. Only an unmute gives it the benefit of the doubt.
 func (p *pace) assume(now mono.Time) {
+	moved := p.bounds(now) && !p.doubts
 	p.confirm(now.Add(longestLine), media.Microphone)
-	p.doubts, p.lateAt = true, 0
+	p.doubts, p.lateAt = !moved, 0
 }
 
 // catchesUp tells a line's backlog, which comes faster than it was made, from a clock that has stood still.

@@ -51,7 +51,7 @@ type Publisher struct {
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
 		Relays: p.relays, Again: again, SendOnly: true,
-		Tracks:            []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount, Rests: true}, {Kind: protocol.Microphone}},
+		Tracks:            []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnKeyframeRequest: func(_ protocol.Kind, layer protocol.Layer) { p.asked[layer].Store(true) },
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
