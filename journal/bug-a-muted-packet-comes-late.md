@@ -45,7 +45,7 @@ Each unmute passed the sound that a WHIP encoder's line held, which after a stal
 
 The home now follows the encoder's sound timestamps through a mute too. At an unmute, or on going live, it drops what they date before then, and 300 ms more for the line. Timestamps only ever refuse a packet here, so a wrong clock lets no more through than before.
 
-**What failed.** A browser's timestamps stand still while it has no track, and a tester of the fix lost 6.5 s of speech so. After 300 ms the home now drops only what comes a quarter faster than it was made. A backlog that drains more slowly passes. That let a steadily late rehearsal go live, as the same tester showed, so it holds only at an unmute.
+**What failed.** A browser's timestamps stand still while it has no track, and a tester of the fix lost 6.5 s of speech so. After 300 ms the home now drops only what comes a quarter faster than it was made. A backlog that drains more slowly passes. That let a steadily late rehearsal go live, as the same tester showed, so it holds only at an unmute. A lag that has stood for some seconds can still pass for the line's own, since the home forgets its quickest packet every 10 s. The tester heard a rehearsal so in 3 runs of 10, as on the release.
 
 **Cost.** The encoder is heard 0.3 s later.
 
