@@ -126,7 +126,7 @@ func (t *track) unpublish(ended bool) {
 	if t.source.ID == 0 {
 		return
 	}
-	if t.announced || ended {
+	if t.announced || ended && !t.isTaken() {
 		t.pub.pool.request(feed.Unpublish{Meeting: t.source.Meeting, Source: t.key, Incarnation: t.source.Incarnation, Ended: ended})
 	}
 	if key := (incarnationKey{t.key, t.source.Incarnation}); t.pub.pool.homes[key] == t.pub {
@@ -174,6 +174,10 @@ func (pub *Publisher) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.
 // findsRoom reports whether a track may be announced. One that may not is told so, and tries again
 // with each packet. A source that is resuming has kept its place.
 func (t *track) findsRoom(now mono.Time) bool {
+	if t.isTaken() {
+		t.pub.Conn.Fail(feed.ErrIDTaken)
+		return false
+	}
 	if t.hasRoom() {
 		return true
 	}
@@ -182,6 +186,12 @@ func (t *track) findsRoom(now mono.Time) bool {
 		t.pub.Outbox.Tell(t.source.ID, notice.Status{Layer: media.NoLayer, Reason: t.warned})
 	}
 	return false
+}
+
+// isTaken reports whether somebody else's source is listed under the track's id.
+func (t *track) isTaken() bool {
+	listed := t.pub.Meeting.Find(t.source.ID)
+	return listed != nil && listed.Listed && !t.source.HasSenderOf(&listed.Source)
 }
 
 func (t *track) hasRoom() bool {

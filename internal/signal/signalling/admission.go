@@ -4,10 +4,8 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -100,18 +98,18 @@ func (n *Node) takesSenders() bool {
 func (n *Node) logFull() bool { return n.config.LogFull != nil && n.config.LogFull() }
 
 // admit counts a join at the moment that it is accepted.
-func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watches bool) *refusal {
-	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
+func (n *Node) admit(c client, shown credentials, join *protocol.Message, watches bool) *refusal {
+	count, who := &n.senders, holder{shown.claims.Meeting, shown.claims.Subject}
 	if watches {
 		count = &n.watchers
 	}
 	if n.lacksCPU(join) && (watches || !n.takesSenders()) {
 		return refusedOverloaded
 	}
-	if why := n.obstacle(count, join.LastResort); why != nil && (why != refusedFull || !n.hasPlace(who, count, join)) {
+	if why := n.obstacle(count, join.LastResort); why != nil && (why != refusedFull || !n.hasPlace(who, count, shown.storeToken)) {
 		return why
 	}
-	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit && !n.hasPlace(who, count, join) {
+	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit && !n.hasPlace(who, count, shown.storeToken) {
 		return &refusal{protocol.Full, fmt.Sprintf("this token's subject has %d connections to the meeting on this relay, which is the limit", limit)}
 	}
 	if join.Resume == "" && n.logFull() {
@@ -131,8 +129,7 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 }
 
 // hasPlace reports whether a join resumes a session that has exactly one connection in a count. The resume will end that, so it needs no room.
-func (n *Node) hasPlace(who holder, count *int, join *protocol.Message) bool {
-	storeToken, _, _ := strings.Cut(join.Resume, sealSeparator)
+func (n *Node) hasPlace(who holder, count *int, storeToken string) bool {
 	id, genuine := n.config.Sessions.IDOf(storeToken)
 	own := 0
 	for _, c := range n.joined[who] {

@@ -67,7 +67,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		why = n.enter(g)
 	}
 	if why == nil {
-		why = n.admit(g, g.claims, &protocol.Message{LastResort: n.isLastResortFor(g.claims)}, request.Stage != nil)
+		why = n.admit(g, credentials{claims: g.claims}, &protocol.Message{LastResort: n.isLastResortFor(g.claims)}, request.Stage != nil)
 	}
 	if why != nil {
 		n.release(g)

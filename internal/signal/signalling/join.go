@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
@@ -46,7 +47,7 @@ func (c *Conn) join(r request) *refusal {
 	if why := s.checkJoin(m, agreed); why != nil {
 		return why
 	}
-	if why := n.admit(c, claims, m, len(agreed.Slots) > 0); why != nil {
+	if why := n.admit(c, shown, m, len(agreed.Slots) > 0); why != nil {
 		return why
 	}
 
@@ -65,6 +66,7 @@ func (c *Conn) join(r request) *refusal {
 		c.close(why)
 		return nil
 	}
+	s.seed = s.record.Seed()
 	c.session, s.diary = s, n.openDiary(claims, standing.Role, s)
 	s.setEntitled(shown.entitled)
 	s.beginHand(s.statesHand(m))
@@ -79,7 +81,7 @@ func (c *Conn) join(r request) *refusal {
 		Notify:    c.socket.Notify,
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
-		Lost:      n.onLost(c),
+		Lost:      laterPair(n, s.lost),
 		Silent:    later(n, s.confirm),
 		Troubled:  s.diary.Troubled,
 	})
@@ -125,6 +127,16 @@ func (s *clientSession) confirm(at mono.Time) {
 			s.media.Confirm(at)
 		}
 	}))
+}
+
+// lost closes the connection. A sender whose id is taken first has its other sources ended, and gets a token for new ids.
+func (s *clientSession) lost(reason protocol.Reason, detail string) {
+	if detail == feed.ErrIDTaken.Error() && !s.conn.closed && !s.leaving {
+		s.media.Publish(nil)
+		s.record.Redraw()
+		s.sendResumeToken()
+	}
+	s.conn.close(&refusal{reason, detail})
 }
 
 func (n *Node) onLost(c client) func(protocol.Reason, string) {

@@ -96,6 +96,8 @@ type Sessions interface {
 // Session is a session.Session.
 type Session interface {
 	ID() session.ID
+	Seed() string
+	Redraw()
 	Token() string
 	Incarnation() uint32
 	Arrive(cluster.RelayID, time.Time) (previous cluster.RelayID, began time.Time)

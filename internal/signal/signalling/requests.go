@@ -212,9 +212,9 @@ func (s *clientSession) checkPublications(publications []protocol.Publication) *
 // identify fills in ids that need no quorum. A source's id is the same on every connection of its
 // session, and its incarnation is the connection's.
 func (s *clientSession) identify(publications []protocol.Publication) []protocol.Publication {
-	identified, id := slices.Clone(publications), s.record.ID()
+	identified := slices.Clone(publications)
 	for i, p := range identified {
-		hash := sha256.Sum256(append(id[:], p.Kind...))
+		hash := sha256.Sum256([]byte(s.seed + string(p.Kind)))
 		identified[i].Source = protocol.SourceID(max(1, binary.BigEndian.Uint32(hash[:])))
 		identified[i].Incarnation = s.record.Incarnation()
 	}

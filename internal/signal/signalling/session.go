@@ -21,6 +21,7 @@ type clientSession struct {
 	node    *Node
 	conn    *Conn
 	record  Session
+	seed    string // the record's, at the join
 	media   Media
 	uplinks []rtc.Section
 	diary   inspect.Diary

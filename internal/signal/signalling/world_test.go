@@ -40,6 +40,7 @@ type world struct {
 	attachment       shard.Attachment // the last
 	confirmed        []mono.Time
 	carried          session.Hand // by every token
+	seed             string       // likewise
 	alive, resumedAt time.Time    // as the store was last told
 
 	Rulings
@@ -149,6 +150,8 @@ type record struct {
 func (record) ID() session.ID      { return session.ID{} }
 func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
+func (r record) Seed() string      { return r.world.seed }
+func (r record) Redraw()           { r.world.seed += "+" }
 func (record) Detach()             {}
 func (record) Hasten()             {}
 

@@ -195,6 +195,23 @@ func (s *Session) Bind(terms Terms) (changed bool) {
 	return changed
 }
 
+// Seed is what the ids of the session's sources are made from.
+func (s *Session) Seed() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claims.draw == 0 {
+		return string(s.claims.id[:])
+	}
+	return string(append(s.claims.id[:], s.claims.draw))
+}
+
+// Redraw gives the session another Seed, which its tokens then state.
+func (s *Session) Redraw() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims.draw++
+}
+
 // Terms are those that a token states. It fails as Resume does.
 func (s *Store) Terms(token, meeting string, holder []string) (Terms, error) {
 	c, err := s.open(token, meeting, holder)

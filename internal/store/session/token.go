@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms]]]]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms | [draw]]]]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved; a token that names none means its id
@@ -37,6 +37,7 @@ type claims struct {
 	// alive is when the client was last known to be connected, in milliseconds since 1970. See Alive.
 	alive uint64
 	terms Terms
+	draw  byte // see Redraw
 }
 
 // Terms are those on which a session is held. A relay must know them before it answers a resume, even beyond a cut.
@@ -83,7 +84,8 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	dated := c.alive != 0 || c.terms != Terms{}
+	bound := c.terms != Terms{} || c.draw != 0
+	dated := c.alive != 0 || bound
 	held := c.holder != holderHash{} || c.hand != Hand{} || dated
 	if c.record != c.id || c.relay != 0 || held {
 		body = body.Fixed(c.record[:])
@@ -100,8 +102,11 @@ func (keys tokenKeys) sign(c *claims) string {
 	if dated {
 		body = body.Uint(c.alive).Uint(0)
 	}
-	if c.terms != (Terms{}) {
+	if bound {
 		body = body.Uint(c.terms.Issued).Uint(c.terms.Generation).Uint(c.terms.Backstage)
+	}
+	if c.draw != 0 {
+		body = body.Byte(c.draw)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -141,6 +146,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	}
 	if r.More() {
 		c.terms = Terms{r.Uint(), r.Uint(), r.Uint()}
+	}
+	if r.More() {
+		c.draw = r.Byte()
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

@@ -1,0 +1,25 @@
+package signalling
+
+import (
+	"slices"
+	"testing"
+
+	"trunkline/internal/edge/feed"
+	"trunkline/protocol"
+)
+
+func TestOnlyASenderWhoseIDIsTakenResumesWithNewOnes(t *testing.T) {
+	for detail, taken := range map[string]bool{feed.ErrIDTaken.Error(): true, "no packet came": false} {
+		w := readyWorld(t)
+		first := w.join(w.token("ada"), "")
+		before, sent := first.conn.session.identify(everyKind), len(first.got)
+		w.attachment.Lost(protocol.TimedOut, detail)
+		w.run(0)
+		if renewed := first.got[sent].Type == protocol.ResumeToken; renewed != taken || first.got[len(first.got)-1].Reason != protocol.TimedOut {
+			t.Errorf("after %q it has a new token: %t, and is told %q", detail, renewed, first.got[len(first.got)-1].Reason)
+		}
+		if after := w.join(w.token("ada"), first.resume).conn.session.identify(everyKind); slices.Equal(after, before) == taken {
+			t.Errorf("after %q its sources are %v, and were %v", detail, after, before)
+		}
+	}
+}
