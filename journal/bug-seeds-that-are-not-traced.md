@@ -36,4 +36,4 @@ These were also seen, and have no test.
 | The outside check's `lines-bulk` and `lines-policer`, seed 2802 | Two tiles stood for 5 s beside a download, with a notice, and one second broke `base_last` behind a policer. |
 
 On real processes, [an outside check](twelfth-check.md#after-the-last-fix) had two tiles stand for 7.4 s when a relay crashed during its region's cut. That is not traced, and has no test.
-Its seed broke nothing when it ran again with 8 viewers, nor did 300 simulated crashes on either side of such a cut.
+Its seed and two more broke nothing when they ran again with 24 viewers, nor did 300 simulated crashes on either side of such a cut.
