@@ -283,6 +283,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A deleted caption stayed in a recording](bug-a-deleted-caption-stays-in-a-recording.md)
 - [A deleted recording played on, and other faults of the player](bug-a-deleted-recording-plays-on.md)
 - [A deletion under a mistyped name succeeded, and deleted nothing](bug-a-mistyped-deletion-succeeds.md)
+- [A disk that is refilled beside a removal still counts as lost](bug-a-refill-beside-a-removal.md) **Open**
 - [A failed write counted as a saved copy of the webhook events](bug-a-failed-write-counts-as-a-saved-outbox.md)
 - [A feed with an empty, late, short or slow track did not play](bug-a-feeds-tracks-wait-for-each-other.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
@@ -457,6 +458,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
+- [A newcomer in the first second of an outage is not saved](bug-a-newcomer-at-the-start-of-an-outage.md)
 - [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
@@ -469,7 +471,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
 - [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
+- [A relay that stopped left its last visits for the webhook on its own disk](bug-a-stop-leaves-visits-on-one-disk.md)
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
+- [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
 - [A report can lack the last of some visits](bug-what-a-report-miscounts.md) **Open**
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
@@ -498,7 +502,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A speaker who had muted before going live was unheard for as long](bug-a-voice-is-unheard-after-going-live.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
-- [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md)
+- [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md) **Open**
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
@@ -644,6 +648,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
 - [The side panel said what was no longer so, and had dead ends](bug-the-panel-keeps-old-news.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
+- [The simulator's judge of rulings excused too much](bug-the-history-excused-a-held-up-write.md)
 - [The status leaves settings and stopped relays out](bug-the-status-leaves-settings-out.md)
 - [The test of padded packets failed on a busy machine](bug-the-padding-test-missed-a-stop.md)
 - [The webhook's tests now and then crashed the race detector](bug-the-race-detector-crashes-in-a-bubble.md)

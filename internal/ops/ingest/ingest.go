@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,15 +43,13 @@ type Publisher struct {
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
 
-	relays []string                         // that the last session knew of
-	asked  [protocol.LayerCount]atomic.Bool // for a keyframe
+	relays []string // that the last session knew of
 }
 
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
 		Relays: p.relays, Again: again, SendOnly: true,
-		Tracks:            []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
-		OnKeyframeRequest: func(_ protocol.Kind, layer protocol.Layer) { p.asked[layer].Store(true) },
+		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
 				p.Log.Warn("lost the relay, and looking for another", "relay", relay.Name, "error", lost)
@@ -131,6 +128,10 @@ func (p *Publisher) Serve(ctx context.Context, gate *Gate) error {
 	}
 }
 
+// ffmpeg makes no frame while its input rests, so a last frame that is a keyframe is repeated.
+// Its timestamp goes on by one tick, which keeps it before the feed's next.
+const stillEvery, stillStep = 1500 * time.Millisecond, 12 * time.Microsecond
+
 // send writes packets until they or the session end.
 func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packet) (err error) {
 	ctx, stop := context.WithCancel(ctx)
@@ -140,17 +141,16 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 	write := func(frame packet) error {
 		return c.WriteFrame(protocol.Camera, protocol.Layer(frame.track), frame.at, frame.data)
 	}
-	hidden := func() bool { return c.Muted(protocol.Camera) || c.Backstage() }
-	var last [protocol.LayerCount]lastPicture
-	for still := time.NewTicker(time.Second); err == nil; {
+	var last [protocol.LayerCount]packet
+	for still := time.NewTicker(stillEvery); err == nil; {
 		select {
 		case <-c.Done():
 			return c.Err()
 		case <-still.C:
 			for layer := range last {
-				last[layer].rest(hidden())
-				if p.asked[layer].Swap(false) {
-					err = cmp.Or(err, last[layer].recall(hidden(), write))
+				if frame := &last[layer]; frame.key {
+					frame.at += stillStep
+					err = cmp.Or(err, write(*frame))
 				}
 			}
 		case next, more := <-due:
@@ -161,11 +161,8 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 				err = c.WriteSound(next.at, uint8(meter.Level(mono.Time(next.at), next.data)), next.data)
 			default:
 				announce()
-				if next.key {
-					p.asked[next.track].Store(false)
-				}
-				last[next.track].add(next, hidden())
-				still.Reset(time.Second)
+				last[next.track] = next
+				still.Reset(stillEvery)
 				err = write(next)
 			}
 		}

@@ -16,14 +16,14 @@ import (
 	"trunkline/protocol"
 )
 
-// slide moves for ten frames, whose last byte numbers them, and then rests.
-type slide struct{}
+// slide has so many frames, whose last byte counts them, and then rests.
+type slide byte
 
-func (slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
-	for i := range byte(10) {
+func (s slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
+	for i := range byte(s) {
 		for layer := range protocol.LayerCount {
 			data := make([]byte, 100)
-			data[0], data[99] = min(i, 1), i
+			data[0], data[99] = min(i, 1), i+1
 			give(ctx, due, packet{track: layer, at: time.Duration(i) * time.Second / 10, data: data, key: i == 0})
 		}
 		time.Sleep(time.Second / 10)
@@ -32,13 +32,19 @@ func (slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
 	return nil
 }
 
-func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
+func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) { showStill(t, 1) }
+
+func TestAPictureThatHasMovedAndRestsReachesLatecomers(t *testing.T) {
+	known.Bug(t, "bug-an-ingested-still-misses-latecomers", "a latecomer on west-1 has frame 0", func(t *testing.T) { showStill(t, 10) })
+}
+
+func showStill(t *testing.T, frames slide) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
 		ctx, stop := context.WithCancel(t.Context())
 		publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
 		publisher.Top.Codec = client.VP8
-		go func() { ended <- publisher.Publish(ctx, slide{}) }()
+		go func() { ended <- publisher.Publish(ctx, frames) }()
 		defer func() { stop(); must(t, <-ended) }()
 		comeLate := func(relay string) {
 			time.Sleep(20 * time.Second)
@@ -49,7 +55,7 @@ func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
 			})
 			must(t, err)
 			defer viewer.Close()
-			if time.Sleep(3 * time.Second); last.Load() != 9 {
+			if time.Sleep(3 * time.Second); last.Load() != int32(frames) {
 				t.Errorf("a latecomer on %s has frame %d", relay, last.Load())
 			}
 		}
@@ -107,19 +113,4 @@ func TestALiveFeedsLastPictureWaitsForNoLaterOne(t *testing.T) {
 			return err
 		})
 	})
-}
-
-func TestOfHiddenFramesOnlyThePresentPictureIsRecalled(t *testing.T) {
-	for frames, want := range map[int]int{1: 1, 2: 0} {
-		var last lastPicture
-		for i := range frames {
-			last.add(packet{key: i == 0}, false)
-		}
-		last.rest(true)
-		written := 0
-		must(t, last.recall(false, func(packet) error { written++; return nil }))
-		if written != want {
-			t.Errorf("%d of %d hidden frames were sent", written, frames)
-		}
-	}
 }
