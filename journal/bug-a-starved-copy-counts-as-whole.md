@@ -8,6 +8,9 @@
 
 **Tried.** For live copies, each holder said what it was still fetching. That missed a holder whose very questions stood in the trunk's queue, in 1 run of 30. Sizes need no word from it.
 
+A tester of the fix had speakers on both sides, so that the larger copies lacked much of the smaller. The status now also fails while fewer than two recorders keep up with their repairs.
+That closes most of it. On virtual time, 2 of 10 such runs still showed no risk at the moment of asking, which was not traced.
+
 **Cost.** Behind such a trunk `status` fails until the copy is made, which took 224 s for a minute of 2 Mbps. Hosts are warned of one copy if the region has no second recorder.
 
-**Test.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted`.
+**Tests.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted` and `TestARecordingIsAtRiskWhileItsRecordersCannotKeepUpWithEachOther`.

@@ -6,7 +6,8 @@
 
 **Cause.** A recorder covers each window that it attends, whatever the trunk sheds. The verdict went by the copies in reach.
 
-**Mended so far.** A copy stays `finishing` while a member is away that was last heard to have over 9 s more. `TestAStarvedCopyIsNotReadyWhileTheGoodOneIsAway` shows it. [The status fails](bug-a-starved-copy-counts-as-whole.md) while only one disk has it.
+**Mended so far.** A copy stays `finishing` while a member is away that was last heard to have over 9 s more. `TestAStarvedCopyIsNotReadyWhileTheGoodOneIsAway` shows it.
+Its export then needs `--partial` (`TestARecordingThatStaysFinishingIsExportedOnlyInPart`), and its event waits until that relay returns or is taken out. [The status fails](bug-a-starved-copy-counts-as-whole.md) too.
 
 **What is left.** The other copies know only that they were smaller, not in which windows. A recorder would have to leave out of its account each window in which it got less than it asked for. A sender's own thin line would then make recordings `incomplete`, so this was not built.
 

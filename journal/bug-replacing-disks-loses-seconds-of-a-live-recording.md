@@ -6,6 +6,9 @@
 
 **Fix.** A new recorder counts only once it has everything up to its own start. If another ran then, it covers its first window only by taking it from that one.
 
+**What the fix broke.** A live copy saves its account lazily, so a later power cut forgot that the first window had been taken, and the recording was `incomplete`. The outside check found that. A filled hole is now saved at once: `TestAHoleThatIsFilledWhileLiveIsSaved`.
+A tester of the fix saw `status` fail 2 s after each start, when one recorder had saved its first piece a moment before the others: `TestRecordersThatBeganTogetherAreLevelThoughOneHasSavedFirst`.
+
 **Cost.** Where only two relays record, a restarted one is unready, and hosts are told of one copy, for up to 5 s.
 
 **Tests.** `TestReplacingEachDiskOnceNothingIsAtRiskLosesNoneOfALiveRecording` and `TestTheLossOfPartOfAWindowIsNamed`.

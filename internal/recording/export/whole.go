@@ -54,8 +54,10 @@ func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.C
 		missing = j.Index.Missing
 		switch listing := j.Index.Listing(); {
 		case (listing.State == recording.Finishing || listing.State == recording.Live && missing != nil) && time.Now().Before(deadline):
-		case missing == nil || partial:
+		case partial || missing == nil && listing.State != recording.Finishing:
 			return nil
+		case missing == nil:
+			return fmt.Errorf("the copies of the recording %s have not been merged yet, %w", listing.ID, ErrPartial)
 		default:
 			return fmt.Errorf("%s, %w", listing.Lack(), ErrPartial)
 		}

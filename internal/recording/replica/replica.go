@@ -169,7 +169,8 @@ func (r *Replica) save() error {
 		r.change(func() {})
 	}
 	meta, saved := r.Meta(), r.saved
-	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) {
+	holes := recording.Before(max(saved.Covers.End(), saved.Pieces.End())).Without(saved.Covers) // the pieces do not show that one is filled
+	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) && holes.Within(meta.Covers) == nil {
 		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
 		saved.Pieces, saved.Covers, saved.Ahead = meta.Pieces, meta.Covers, meta.Ahead
 	}

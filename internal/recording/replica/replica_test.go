@@ -75,3 +75,18 @@ func TestALateSampleDoesNotStandForALostPiece(t *testing.T) {
 		t.Errorf("it covers %v: %v", r.Meta().Covers, err)
 	}
 }
+
+func TestAHoleThatIsFilledWhileLiveIsSaved(t *testing.T) {
+	disk := NewDisk(t.TempDir())
+	r := disk.Create(Meta{Info: recording.Info{ID: "live", State: recording.Live}})
+	unadded := r.Add(5, nil)
+	r.Update(func(m *Meta) { m.SetTaken(7, 0) })
+	unsaved := r.Save()
+	r.Update(func(m *Meta) { m.Cover(recording.Window(5)) })
+	if err := errors.Join(unadded, unsaved, r.Save()); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := disk.open("live"); err != nil || !again.Meta().Covers.Has(5) {
+		t.Errorf("after a power cut it lacks that window: %v", err)
+	}
+}

@@ -119,9 +119,10 @@ func level(all []source) []source {
 
 // catchesUp reports whether a recorder lacks what an earlier one has from before it began, however recent that is.
 func (s source) catchesUp(holders []source) bool {
-	past := recording.Before(s.Clock - s.Running).Without(s.Meta.Covers)
-	return s.Running > 0 && s.Running < dueAfter && slices.ContainsFunc(holders, func(h source) bool {
-		return past.Within(h.Meta.Covers) != nil || past.Has(max(1, recording.WindowOf(s.Clock-s.Running))) && h.Running > s.Running+overlap/2
+	first := recording.WindowOf(s.Clock - s.Running)
+	past := recording.Before(recording.StartOf(first)).Without(s.Meta.Covers)
+	return first > 0 && s.Running < dueAfter && slices.ContainsFunc(holders, func(h source) bool {
+		return past.Within(h.Meta.Covers) != nil || !s.Meta.Covers.Has(first) && h.Running > s.Running+overlap/2
 	})
 }
 
@@ -140,6 +141,12 @@ func (j *job) thin(reach *reach) bool {
 	return (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
 }
 
+// lags reports whether too few recorders keep up with their repairs. Sizes do not show what a large copy lacks of a smaller one.
+func (j *job) lags(reach *reach) bool {
+	whole := level(j.sources(reach))
+	return j.recorder.runs() && len(whole) >= reach.wanted() && len(slices.DeleteFunc(whole, func(s source) bool { return s.Behind })) < reach.wanted()
+}
+
 // Custody is Behind until the relays in reach have made again the copies that this one has come back without.
 func (s *Service) Custody() custody.State {
 	s.look()
@@ -147,7 +154,7 @@ func (s *Service) Custody() custody.State {
 	var thin []recording.Info
 	for _, j := range s.allJobs() {
 		j.mu.Lock()
-		if j.thin(reach) {
+		if j.thin(reach) || j.lags(reach) {
 			thin = append(thin, j.info)
 		}
 		j.mu.Unlock()

@@ -174,20 +174,21 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 	}
 	if held := j.held.Load(); held != nil {
 		held.Update(func(m *replica.Meta) {
-			noteHolder(m, id, p.Meta.Since, date)
+			noteHolder(m, id, p.Meta, date)
 			noteAhead(m, id, p.status)
 		})
 	}
 }
 
 // noteHolder takes since when another relay has had its copy, or zero. If an earlier one has gone, it may have taken along
-// what this copy lacks of its time.
-func noteHolder(m *replica.Meta, id cluster.RelayID, since int64, now time.Time) {
+// what this copy lacks of its time. One that was dropped has not, and its relay still tells of its End.
+func noteHolder(m *replica.Meta, id cluster.RelayID, theirs replica.Meta, now time.Time) {
+	since, dropped := theirs.Since, theirs.Since == 0 && theirs.End != recording.End{}
 	_, listed := m.Taken[id]
 	if m.Others[id] == since && listed == (since != 0) {
 		return
 	}
-	if gone := m.Others[id]; gone != 0 && gone != since {
+	if gone := m.Others[id]; gone != 0 && gone != since && !dropped {
 		span := recording.Before(now.Sub(m.Started)).Without(recording.Before(time.UnixMilli(gone).Sub(m.Started)))
 		m.Doubted = m.Doubted.With(span).Within(m.Lacking())
 	}
