@@ -9,8 +9,8 @@
 // Disks are not trusted to be current, so a member counts only once it has merged from others
 // (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
 // Records whose holder stops renewing them expire, and are then forgotten (forget.go). An end is not (ended.go).
-// So a holder whose client has stayed is stopped only by an end or a later holder (verdict.go),
-// and goes on in another cell if its own is out of reach (outage.go). Members that leave hand their last copies off (handoff.go).
+// So a holder whose client has stayed is stopped only by an end or a later holder (verdict.go).
+// While its cell is out of reach it waits, and new records go to another (outage.go). Members that leave hand their last copies off (handoff.go).
 //
 // # The log
 //
@@ -30,7 +30,7 @@
 // A record with a value and version 0 is a note. Its rank says what the value is:
 //
 //  1. A counter that orders changes, and 256 ended bits. Bit N, lowest first, is for the key that has N as its first byte,
-//     and then the note's first 15. With its last bit flipped, that key says that a record was copied in an outage. With an
+//     and then the note's first 15. With its last bit flipped, that key says that a record was copied away from its cell. With an
 //     incarnation XORed into bytes 8 to 11, it says that a later incarnation is in use; with the last bit but one flipped
 //     as well, that this incarnation made the copy.
 //  2. The age before which records may have been forgotten. Without this note, that is the frame's age.

@@ -29,7 +29,6 @@ type acceptor struct {
 	cells    []Cell        // all of the layout's that have this relay
 	loaded   map[Cell]bool // those of the records that were on the disk
 	canSave  bool
-	unableAt mono.Time // when it last could not
 
 	partial   bool // it started with no log, and may still lack records that it had
 	doubting  bool // it may have a doubt about some record

@@ -25,7 +25,7 @@ func (a *acceptor) Reload(now mono.Time, layout *cluster.Layout) {
 			a.join(now, &cell)
 		}
 	}
-	maps.DeleteFunc(a.roster.absent, func(relay cluster.RelayID, _ mono.Time) bool { return !a.roster.stays(relay) })
+	maps.DeleteFunc(a.roster.absent, func(relay cluster.RelayID, _ bool) bool { return !a.roster.stays(relay) })
 	a.reviewPledges(now)
 }
 

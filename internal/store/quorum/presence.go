@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -13,17 +12,17 @@ import (
 type roster struct {
 	config  *Config
 	watched *cluster.Layout // the one that absent is of
-	absent  map[cluster.RelayID]mono.Time
+	absent  map[cluster.RelayID]bool
 	cutAt   mono.Time // the start, or when a relay was last absent
 }
 
-// watch notes the relays of the file to which no path leads, and since when. It reports whether those or the layout have changed.
+// watch notes the relays of the file to which no path leads. It reports whether those or the layout have changed.
 func (r *roster) watch(now mono.Time) bool {
-	absent := map[cluster.RelayID]mono.Time{}
+	absent := map[cluster.RelayID]bool{}
 	for _, region := range r.config.Layout.Regions {
 		for _, relay := range region.Relays {
 			if reaches := r.config.Reaches; relay.ID != r.config.Self && reaches != nil && !reaches(relay.ID) {
-				absent[relay.ID], r.cutAt = cmp.Or(r.absent[relay.ID], now), now
+				absent[relay.ID], r.cutAt = true, now
 			}
 		}
 	}
@@ -32,10 +31,7 @@ func (r *roster) watch(now mono.Time) bool {
 	return changed
 }
 
-func (r *roster) present(relay cluster.RelayID) bool {
-	_, absent := r.absent[relay]
-	return !absent
-}
+func (r *roster) present(relay cluster.RelayID) bool { return !r.absent[relay] }
 
 func (r *roster) presentIn(region cluster.Region) []cluster.Relay {
 	return slices.DeleteFunc(slices.Clone(region.Relays), func(relay cluster.Relay) bool { return !r.present(relay.ID) })

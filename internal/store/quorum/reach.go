@@ -68,9 +68,6 @@ func (a *acceptor) watchCell(now mono.Time) mono.Time {
 	}
 	a.peers.byID[a.config.Self].failing = a.disk.failing(now)
 	a.canSave = a.peers.mostOf(now, a.Cell(), func(p *peer) bool { return !p.failing })
-	if !a.canSave {
-		a.unableAt = now
-	}
 	a.keepAging(now)
 	if a.refill.commit == 0 && a.running(now) {
 		if a.refill.since == 0 {

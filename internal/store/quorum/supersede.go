@@ -2,7 +2,7 @@ package quorum
 
 import "encoding/binary"
 
-// Epochs fence the holders of one record. Across a cut, one name can come to have two records, and then bits do that:
+// Epochs fence the holders of one record. Where its cell is out of reach, or one name has come to have two records, bits do that:
 // a holder that is in use sets one for each earlier incarnation of its name. They spread as ended bits do.
 
 // maxSuperseded bounds how many a holder sets. No connection outlives so many resumes.
