@@ -284,6 +284,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A deleted recording played on, and other faults of the player](bug-a-deleted-recording-plays-on.md)
 - [A deletion under a mistyped name succeeded, and deleted nothing](bug-a-mistyped-deletion-succeeds.md)
 - [A disk that is refilled beside a removal still counts as lost](bug-a-refill-beside-a-removal.md) **Open**
+- [A dropped copy made a power cut count as a loss](bug-a-dropped-copy-puts-a-power-cut-in-doubt.md)
 - [A failed write counted as a saved copy of the webhook events](bug-a-failed-write-counts-as-a-saved-outbox.md)
 - [A feed with an empty, late, short or slow track did not play](bug-a-feeds-tracks-wait-for-each-other.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
@@ -458,7 +459,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
-- [A newcomer in the first second of an outage is not saved](bug-a-newcomer-at-the-start-of-an-outage.md)
+- [A newcomer in the first second of an outage is not saved](bug-a-newcomer-at-the-start-of-an-outage.md) **Open**
 - [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
@@ -605,6 +606,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
 - [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
+- [In a shared bucket, an earlier release's recordings are every cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
 - [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
 - [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
