@@ -14,7 +14,7 @@ A relay that sees two endings of one meeting notes that the later continues the 
 | Drop the second ending | Its side has given its generation out. It was also acknowledged, and the first may never have been, so it must still void by its date. |
 | Raise the first above it | That makes a third generation, and a new `ETag`, whenever two hosts end a meeting together. |
 
-**What failed.** A session survived the heal, and not its next failover, since its token was judged alone first.
+**What failed.** A session survived the heal, and not its next failover, since its token was judged alone first. A tester also got chat past the rules at the heal, so those are now carried before the first request.
 
 **Cost.** Up to 11 bytes for each ruling of a name that has been ended. Lists begin again at the heal.
 A token that names no generation, and was issued before the second ending, opens no new session. An ending at the API with no `If-Match` names no meeting, so it ends whichever runs. A relay of an earlier release still closes its own clients.

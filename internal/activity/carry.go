@@ -116,6 +116,19 @@ func (r *room) carry() {
 	}
 }
 
+// inheritRules comes before a room's first request, since its meeting may have begun under an earlier generation.
+func (r *room) inheritRules() {
+	n, own := r.node, meetingOf(r.topic)
+	if n.config.Generation == nil || n.config.Generation(own.Name) != own.Generation {
+		return
+	}
+	if first := n.rooms.Get(Meeting{own.Name, n.config.Began(own.Name)}.topic()); first != nil && first.current {
+		for _, change := range r.board.Lacking(&board.Record{Rulings: []board.Ruling{first.board.Rules()}}) {
+			r.write(new(request), &change)
+		}
+	}
+}
+
 // carryTo writes in a room once that has caught up.
 func (r *room) carryTo(meeting Meeting, write func(*room, *request)) {
 	n := r.node

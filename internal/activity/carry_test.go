@@ -30,3 +30,14 @@ func TestAReplicaThatLacksAMeetingsRulingsFetchesThemToCarry(t *testing.T) {
 		t.Errorf("the next meeting has %+v", all.Activity.Items)
 	}
 }
+
+func TestRulesHoldFromTheFirstRequestUnderARepeatedEndingsGeneration(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	h := w.hosts[0]
+	next := Meeting{allHands.Name, h.node.date()}
+	h.open("ann", protocol.Host).expect("", setRules(protocol.Rules{StageChat: true}))
+	h.node.config.Generation = func(string) uint64 { return next.Generation }
+	h.node.config.Began = func(string) uint64 { return allHands.Generation }
+	h.node.config.FetchGeneration = func(string) {}
+	(&tab{Who: Who{Meeting: next, Participant: "bo", Role: protocol.Audience}, host: h}).expect(protocol.Forbidden, chat("hello"))
+}

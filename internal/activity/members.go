@@ -246,6 +246,9 @@ func (r *room) page(k pageKey) page {
 	} else {
 		a, left = r.board.FirstPage(k.sight)
 	}
+	if a.Complete && k.partial { // a client drops nothing by itself then
+		a.Gone = r.board.Gone(k.sight)
+	}
 	a.Complete = a.Complete && !k.partial
 	return page{r.encode(withoutUpTo(k.hidden, a)), left}
 }

@@ -92,7 +92,8 @@ type Node struct {
 	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
 	side                     side
-	prevailedAt              uint64    // the date when its side last did, or else of its start
+	prevailedAt              uint64 // the date when its side last did, or else of its start
+	met                      map[cluster.RelayID]bool
 	outnumberedAt            mono.Time // when it last was
 	doubtsUpTo               uint64    // the date of the cut that made it so
 
@@ -191,6 +192,9 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 func (n *Node) wakeUp(now mono.Time) {
 	n.now = now
 	if n.dueAt != 0 && now.Sub(n.dueAt) > lookEvery {
+		if now.Sub(n.lookedAt) > roundWait { // and so may the replica have that it catches up from
+			n.doubt()
+		}
 		n.dueAt = 0
 		n.streams.Doubt(now)
 	}
@@ -212,16 +216,17 @@ func (n *Node) look() {
 	if layout == nil {
 		return
 	}
-	n.side = sideOf(layout, reachable)
+	n.side = n.sideOf(layout, reachable)
 	if n.side.prevails() || n.prevailedAt == 0 {
 		n.prevailedAt = n.date()
 	}
 	if n.side.outnumbered() {
-		n.outnumberedAt, n.doubtsUpTo = n.now, n.prevailedAt+noticeWithin
+		n.doubt()
 	}
-	n.streams.SetUnreached(n.side.away)
+	unreached := cluster.CountMembers(layout.Relays()) - n.side.here
+	n.streams.SetUnreached(unreached)
 	n.streams.SetNeighbours(n.now, layout, neighbours)
-	n.advanceOverdue(len(layout.Regions), n.side.away)
+	n.advanceOverdue(len(layout.Regions), unreached)
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
 	for topic, r := range n.rooms.All() {

@@ -185,6 +185,7 @@ func (r *room) advance() mono.Time {
 	if !r.current && r.node.streams.Current(r.topic) {
 		r.current = true
 		r.rebuild(new(board.Record))
+		r.inheritRules()
 	}
 	next := min(r.serveWaiting(), r.save())
 	if !r.current {

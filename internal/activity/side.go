@@ -23,10 +23,22 @@ var (
 // side counts the members that a relay reaches, and the rest.
 type side struct{ here, away int }
 
-func sideOf(layout *cluster.Layout, reachable []cluster.Relay) side {
+// sideOf leaves out relays that were added since this one's start, and have never been in reach. They may have yet to start.
+func (n *Node) sideOf(layout *cluster.Layout, reachable []cluster.Relay) side {
+	meet := reachable
+	if n.met == nil {
+		n.met, meet = map[cluster.RelayID]bool{}, layout.Relays()
+	}
+	for _, relay := range meet {
+		n.met[relay.ID] = true
+	}
+	met := slices.DeleteFunc(slices.Clone(layout.Relays()), func(relay cluster.Relay) bool { return !n.met[relay.ID] })
 	here := cluster.CountMembers(reachable)
-	return side{here, cluster.CountMembers(layout.Relays()) - here}
+	return side{here, cluster.CountMembers(met) - here}
 }
+
+// doubt says that most relays may have decided without this one, since it last prevailed.
+func (n *Node) doubt() { n.outnumberedAt, n.doubtsUpTo = n.now, n.prevailedAt+noticeWithin }
 
 func (s side) outnumbered() bool { return s.away > s.here }
 
@@ -85,7 +97,7 @@ func (n *Node) sideNow() side {
 	if layout == nil {
 		return n.side
 	}
-	return sideOf(layout, reachable)
+	return n.sideOf(layout, reachable)
 }
 
 // hiddenUpTo is the date of a cut, if there are items from before it, and somebody may belong to a meeting that has begun beyond it. Otherwise it is zero.

@@ -3,9 +3,11 @@ package activity
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 
@@ -145,5 +147,30 @@ func TestAClosedPollTakesNoVoteAsACutHeals(t *testing.T) {
 			w.run(30 * time.Millisecond)
 		}
 		w.run(settle)
+	}
+}
+
+func TestRelaysThatAreAddedAndHaveYetToStartOutnumberNobody(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	chair := w.hosts[0].open("ann", protocol.Host)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.layout.Regions = append(w.layout.Regions, cluster.Region{Relays: []cluster.Relay{{ID: 4, Region: 1}, {ID: 5, Region: 1}, {ID: 6, Region: 1}, {ID: 7, Region: 1}}})
+	w.run(settle)
+	chair.expect("", vote(id, 1, 0))
+	chair.expect("", setState(id, protocol.ItemClosed))
+}
+
+func TestAListThatIsNotCompleteNamesWhatIsDeleted(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	chair := w.hosts[7].open("ann", protocol.Host)
+	chair.expect("", chat("early"))
+	w.apart = lastRegionApart
+	w.run(settle)
+	rude := chair.expect("", chat("rude")).ID
+	chair.expect("", setState(rude, protocol.ItemDeleted))
+	moved := w.hosts[8].open("bo", protocol.Audience)
+	moved.Entered = w.hosts[8].node.date()
+	if w.run(settle); moved.complete || !strings.Contains(string(moved.wire), `"gone":["`+rude.String()) {
+		t.Errorf("it gets %s", moved.wire)
 	}
 }

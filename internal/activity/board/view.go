@@ -23,6 +23,7 @@ const (
 	chatPage     = 100
 	captionPage  = 20
 	questionPage = 100
+	gonePage     = 1000
 )
 
 func (e *entry) state() protocol.ItemState {
@@ -35,6 +36,8 @@ func (e *entry) state() protocol.ItemState {
 func (e *entry) seenBy(sight Sight) bool {
 	return e.shown && !e.deleted() && (!e.Backstage || sight >= Stage) && (e.state() != protocol.ItemPending || sight == Hosts)
 }
+
+func (e *entry) goneFor(sight Sight) bool { return e.deleted() && (sight >= Stage || !e.Backstage) }
 
 // Choices is the highest that a vote on the item can have.
 func (p *Post) Choices() int {
@@ -96,7 +99,7 @@ func (b *Board) Recounted() bool { return b.recounted.Len() > 0 }
 func (n News) For(sight Sight) protocol.Activity {
 	a := protocol.Activity{Items: itemsOf(n.changed, sight), Totals: map[protocol.ItemID][]int{}}
 	for _, e := range n.changed {
-		if e.deleted() && (!e.Backstage || sight >= Stage) {
+		if e.goneFor(sight) {
 			a.Gone = append(a.Gone, e.ID)
 		}
 	}
@@ -147,6 +150,21 @@ func (b *Board) FirstPage(sight Sight) (first protocol.Activity, older int) {
 func (b *Board) OlderPage(number int, sight Sight) protocol.Activity {
 	questions := b.lists[protocol.Question].entries[number*questionPage:][:questionPage]
 	return protocol.Activity{Older: true, Complete: number == 0, Items: itemsOf(questions, sight)}
+}
+
+// Gone has the latest items that are deleted.
+func (b *Board) Gone(sight Sight) (ids []protocol.ItemID) {
+	var gone []*entry
+	for _, e := range b.entries {
+		if e.posted() && e.goneFor(sight) {
+			gone = append(gone, e)
+		}
+	}
+	slices.SortFunc(gone, byPlace)
+	for _, e := range gone[max(0, len(gone)-gonePage):] {
+		ids = append(ids, e.ID)
+	}
+	return ids
 }
 
 // ChatBefore is a page of the chat's history.
