@@ -5,6 +5,7 @@
 | Shows | Cause | Test |
 |---|---|---|
 | If half of the relays or more miss the ending, the next meeting's people read the ended one's lists there, until the heal. | Their token looks like a latecomer's, who is owed those lists. | `TestATokenWithNoGenerationOpensNoEarlierListBeyondACut` |
+| So they do on a relay that has restarted since their token was issued. | It dates the cut by its own start. | `TestARelayThatRestartsOnTheSmallerSideStillHidesItsLists` |
 | If its author's relay stops before the heal, an anonymous question stays in the ended meeting's export. | Only that relay knew when its author entered. On a disk the date would name them. | `TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone` |
 
 **Fixed on the smaller side.** A relay that reaches under half of the cluster gives no items from before the cut to somebody whose token was issued after it began. A true latecomer gets those at the heal. At first all history was hidden, which would have cost every meeting its lists for as long as most relays were off. `TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting` shows it.

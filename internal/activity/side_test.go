@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -173,4 +174,26 @@ func TestAListThatIsNotCompleteNamesWhatIsDeleted(t *testing.T) {
 	if w.run(settle); moved.complete || !strings.Contains(string(moved.wire), `"gone":["`+rude.String()) {
 		t.Errorf("it gets %s", moved.wire)
 	}
+}
+
+func TestARelayThatRestartsOnTheSmallerSideStillHidesItsLists(t *testing.T) {
+	known.Bug(t, "bug-two-meetings-share-lists-beyond-a-cut", "is shown [secret]", func(t *testing.T) {
+		w := newWorld(t, 1, 3, 3, 3)
+		far := w.hosts[7]
+		far.open("ann", protocol.Host).expect("", chat("secret"))
+		w.run(settle)
+		w.apart = lastRegionApart
+		w.run(settle)
+		issued := far.node.date()
+		w.run(settle)
+		far.start()
+		far.after(0, func() {
+			far.node.Enter(w.now, &Member{Who: Who{Meeting: allHands, Participant: "bo", Entered: issued}, Send: func(m *protocol.Message, _ []byte) {
+				for _, item := range m.Activity.Items {
+					t.Errorf("a later token is shown [%s]", item.Text)
+				}
+			}})
+		})
+		w.run(settle)
+	})
 }
