@@ -12,6 +12,8 @@ But a speaker must have the floor within 0.5 s, and speech takes 240 ms to tell 
 **Fix.** A voice's entry says when its speech began. Of those who began within 0.4 s, the turn is that of the loudest in the region where the first began. Every relay finds the same from the same entries.
 Ada then needs no news of Bo, and hers has only to go one way before he claims. Within a region the louder still wins, as when two microphones hear one person.
 
+On two real relays with a round trip of 220 ms, with Bo 20 to 80 ms after Ada, both got the floor in 5 of 7 tries before, and in none after. The winner was told after 0.36 to 0.41 s, and the far region 0.11 s later.
+
 | What failed | Why |
 |---|---|
 | A wait of 240 ms | It mended round trips of up to 220 ms, but a tester measured 0.50 to 0.57 s for the floor. |
