@@ -8,6 +8,8 @@ A tester of the clients had the provider send `Cross-Origin-Opener-Policy: same-
 
 **Not chosen.** Passing the code through a relay would let whoever begins a sign-in collect the code of anybody who follows its link.
 
+**What failed.** A tester of the fix found that a frame with an unfinished sign-in of the earlier release waited for a reply that no pop-up would pass on. Only a framed one is fetched now.
+
 **Cost.** A second press, at such providers only.
 
 **Test.** The last step of `TestOneLinkSignsPeopleIn`.

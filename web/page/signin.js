@@ -99,7 +99,7 @@ export async function signIn() {
   if (popup === null) throw new SignInError("Your browser has blocked the window for signing in. Allow pop-ups for this page.");
   try {
     const earlier = memory.signingIn;
-    if (popup && earlier) {
+    if (popup && earlier?.state.startsWith("framed-")) {
       const left = await visit(popup, `${pageAddress}?${new URLSearchParams({ error: "fetch", state: earlier.state })}`, earlier.state);
       remember({ signingIn: null });
       if (left.get("error") !== "fetch") return await finish(left, earlier.verifier);
