@@ -7,6 +7,7 @@ And a relay of that release, when it answers `status`, leaves out every risk tha
 
 **Fix.** Such a holder asks after each copy that it knew of, every 30 s. A relay with a new disk fails the status for that long, and then watches over each recording that it was asked about until it has two copies.
 `status` turns to the other relays if an older one has answered.
+A tester of the fix ended that watch by a restart. The file `new-disk` now marks the directory until it is over: `TestADiskIsNewThroughRestartsUntilItsWatchIsOver`.
 
 **Cost.** Beside older relays, the status fails for 33 s after a start with an empty disk. Readiness does not wait.
 

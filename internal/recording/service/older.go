@@ -1,10 +1,13 @@
 package service
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording/replica"
 )
 
 // A holder of an older release reports no thin recording. But it asks after each copy that it knew of, so a relay that has
@@ -12,6 +15,32 @@ import (
 
 // olderAskWithin is how long such a holder takes to ask.
 const olderAskWithin = rarely + 2*patience
+
+// newDiskFile stays in the data directory until that is over, so that a restart does not end it.
+const newDiskFile = "new-disk"
+
+func isStillNew(dir string, empty bool) bool {
+	path := filepath.Join(dir, newDiskFile)
+	if empty {
+		_ = replica.Replace(path, nil) // the status tells of a disk that fails
+	}
+	_, unmarked := os.Stat(path)
+	return empty || unmarked == nil
+}
+
+func (s *Service) unmarkNewDisk() {
+	watches := func(j *job) bool {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return j.watches
+	}
+	for s.NewDisk && sleep(s.stopping, olderAskWithin) {
+		if !s.awaitsOlderHolders() && !slices.ContainsFunc(s.allJobs(), watches) {
+			_ = os.Remove(filepath.Join(s.Dir, newDiskFile)) // or the next start waits again
+			return
+		}
+	}
+}
 
 func (o outlets) older() bool { return o.Bucket == "" }
 

@@ -41,3 +41,21 @@ func TestARelayWithANewDiskWatchesOverWhatAnOlderHolderAsksAfter(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskIsNewThroughRestartsUntilItsWatchIsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, dir := &job{watches: true}, t.TempDir()
+		s := &Service{Config: Config{Dir: dir, NewDisk: isStillNew(dir, true)}, stopping: t.Context(), jobs: map[string]*job{"": j}}
+		s.reach.Store(new(reach))
+		go s.unmarkNewDisk()
+		for _, want := range []bool{true, false} {
+			time.Sleep(time.Hour)
+			if isStillNew(dir, false) != want {
+				t.Errorf("it is new: %v", !want)
+			}
+			j.mu.Lock()
+			j.watches = false
+			j.mu.Unlock()
+		}
+	})
+}

@@ -106,6 +106,7 @@ func (r *reach) missing() int {
 
 // Start takes up the copies on the relay's disk.
 func Start(config Config) *Service {
+	config.NewDisk = isStillNew(config.Dir, config.NewDisk)
 	s := &Service{
 		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
@@ -135,6 +136,7 @@ func Start(config Config) *Service {
 	s.running.Go(s.scrub)
 	s.running.Go(s.sweep)
 	s.running.Go(s.followKeys)
+	s.running.Go(s.unmarkNewDisk)
 	return s
 }
 
