@@ -9,6 +9,8 @@ The client resumes, as it does after any such close. A WHIP encoder draws anew w
 
 **Tests.** `TestASenderDoesNotDisplaceAnothersSourceOfItsID` failed before. `TestOnlyASenderWhoseIDIsTakenResumesWithNewOnes` and `TestASessionsSeedIsItsIDUntilItIsRedrawn` cover the token. In the tester's case both senders now play.
 
+**A regression.** A tester took two issuers out of the file and killed a relay. Its senders resumed under their short names, and were taken for others. `TestASenderIsKnownByEitherFormOfTheirName` failed until both forms counted.
+
 **Cost.** That sender reconnects once, and all its sources get new ids.
 
 ## What is left
