@@ -11,6 +11,7 @@
 A tester of the fix had speakers on both sides, so that the larger copies lacked much of the smaller. The status now also fails while fewer than two recorders keep up with their repairs.
 That closes most of it. On virtual time, 2 of 10 such runs still showed no risk at the moment of asking, which was not traced.
 
-**Cost.** Behind such a trunk `status` fails until the copy is made, which took 224 s for a minute of 2 Mbps. Hosts are warned of one copy if the region has no second recorder.
+**Cost.** Behind such a trunk `status` fails until the copy is made, which took 224 s for a minute of 2 Mbps. It fails all through a live recording there, even if the only speaker is beside two whole copies, so a rolling restart waits for the stop.
+Hosts are warned of one copy if the region has no second recorder.
 
 **Tests.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted` and `TestARecordingIsAtRiskWhileItsRecordersCannotKeepUpWithEachOther`.
