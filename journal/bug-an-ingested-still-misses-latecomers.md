@@ -13,6 +13,6 @@
 
 **Not chosen.** Dating the repeat by the clock would run ahead of a feed that has only stalled. So for up to 10 s after going live, the home takes the repeat for the rehearsal's.
 
-**What is left.** A slide after a rest reaches viewers up to 4 s late, as on the release, and WHEP players skip short ones. That is not traced. Have a second ffmpeg make a keyframe of the last picture. For files, its `fps` filter could fill the gaps.
+**What is left.** A slide after a rest reaches viewers up to 4 s late, as on the release, and WHEP players skip short ones. That is not traced. The repeat also seems to leave the sound 0.5 s late. Have a second ffmpeg make a keyframe of the last picture. For files, its `fps` filter could fill the gaps.
 
 **Tests.** `TestAStillPictureReachesLatecomersAlsoAfterAFailover`. `TestAPictureThatHasMovedAndRestsReachesLatecomers` is expected to fail.
