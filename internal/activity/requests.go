@@ -214,10 +214,14 @@ func (r *room) save() mono.Time {
 }
 
 func (r *room) history(q *request) *refusal {
+	hidden := r.hiddenUpTo(&q.who)
+	if hidden != 0 && !r.node.side.outnumbered() { // it will soon know
+		return refusedBehind
+	}
 	if why := r.spend(q, usePage); why != nil {
 		return why
 	}
-	q.ack.Activity = new(withoutUpTo(r.hiddenUpTo(&q.who), r.board.ChatBefore(q.Before, q.who.sight())))
+	q.ack.Activity = new(withoutUpTo(hidden, r.board.ChatBefore(q.Before, q.who.sight())))
 	return nil
 }
 

@@ -197,3 +197,18 @@ func TestARelayThatRestartsOnTheSmallerSideStillHidesItsLists(t *testing.T) {
 		w.run(settle)
 	})
 }
+
+func TestHistoryWaitsWhileARoomCatchesUpAfterACut(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	far := w.hosts[7]
+	far.open("ann", protocol.Host).expect("", chat("early"))
+	for _, apart := range []func(a, b *host) bool{lastRegionApart, never} {
+		w.apart = apart
+		w.run(settle)
+	}
+	late := far.open("bo", protocol.Audience)
+	late.Entered = far.node.date()
+	if reply := late.ask(protocol.Message{Type: protocol.GetHistory}); reply.Activity == nil || len(reply.Activity.Items) != 1 {
+		t.Errorf("it gets %q and %+v", reply.Reason, reply.Activity)
+	}
+}
