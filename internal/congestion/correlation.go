@@ -8,7 +8,7 @@ import (
 
 // Jitter can hide each single wait behind a download, and a queue that is never empty has no baseline. But a download drops
 // packets only at the top of its cycle, while random loss and a policer take no notice of the delay. So a jittery line
-// that carries base layers only goes on so for as long as its reports with losses are later than the others.
+// that has once been suspected carries only base layers whenever its reports with losses are later than the others.
 const (
 	// The usual delay is a mean over about meanReports.
 	meanReports = 64
@@ -27,6 +27,11 @@ type correlation struct {
 	sum          float64
 }
 
+// mayHideDownload reports whether the line has been suspected before, and its queue may be too shallow to show one.
+func (e *Estimator) mayHideDownload() bool {
+	return (e.had[onProbation] || e.had[competing]) && e.holds < deepQueue
+}
+
 func (e *Estimator) heedCorrelation(now mono.Time, r report) {
 	c := &e.correlation
 	if c.reports == 0 {
@@ -34,7 +39,7 @@ func (e *Estimator) heedCorrelation(now mono.Time, r report) {
 	}
 	late := r.fastest.delay - c.mean
 	switch {
-	case e.state != onProbation && e.state != competing:
+	case e.state == ruledOut, e.state == alone && !e.mayHideDownload():
 		c.sum = 0
 	case r.lost > 0 && e.delayNoise() >= leastWait && e.spacing.lineRate() != 0 && r.fastestIndex >= e.history.oldest:
 		rate := e.spacing.usual.rate()

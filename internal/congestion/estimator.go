@@ -220,6 +220,9 @@ func (e *Estimator) usable() units.Rate {
 
 // Budget is the argument for Allocate.
 func (e *Estimator) Budget() Budget {
+	if own := e.sharing.own; own != nil && e.state == shared {
+		return own.budget
+	}
 	budget := Unconstrained
 	if e.capacity != 0 {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())

@@ -15,14 +15,22 @@ func (s *script) probe(link *netem.Link) {
 	s.flow(ms, ms, 1, 100, steady(0))
 }
 
-// Reports are 16 ms later in every other half second, which the jitter within each burst could explain.
 func TestAProbationLastsWhileLossesComeWithLateReports(t *testing.T) {
+	lossesComeWithLateReports(t, 0)
+}
+
+func TestLossesWithLateReportsBringAProbationBack(t *testing.T) {
+	lossesComeWithLateReports(t, 2*probation)
+}
+
+// Reports are 16 ms later in every other half second, which the jitter within each burst could explain.
+func lossesComeWithLateReports(t *testing.T, after time.Duration) {
 	for lossAt, held := range map[time.Duration]bool{750 * ms: true, 250 * ms: false} {
 		s := quietLink(4 * units.Mbps)
 		s.Estimator.suspect(s.now, probation)
 		s.loss.usual = 0.05
 		s.flow(12*time.Second, 50*ms, 4, 1000, func(elapsed time.Duration, place int) time.Duration {
-			if elapsed%time.Second == lossAt && place == 3 {
+			if elapsed >= after && elapsed%time.Second == lossAt && place == 3 {
 				return lostOnTheWay
 			}
 			return []time.Duration{0, 16 * ms}[elapsed/(500*ms)%2] + []time.Duration{0, 0, 14 * ms, 14 * ms}[place]

@@ -24,7 +24,8 @@ const (
 
 // sharing is a last mile's part in a line that others may share.
 type sharing struct {
-	pacer *Pacer // the line's, while that is rationed
+	pacer *Pacer    // the line's, while that is rationed
+	own   *findings // while that is only a test
 
 	strain               float64 // a CUSUM test of the losses
 	strainFrom, strainAt mono.Time
@@ -58,14 +59,31 @@ type tickCounts struct {
 	pairs           line.Pairs
 }
 
-// Share has the last mile paced with its neighbours, or with nil alone again. Either way it forgets its estimate.
+// findings is what a last mile had found by itself before its line was tested.
+type findings struct {
+	verdict
+	budget   Budget
+	capacity units.Rate
+	holds    micros
+	bucket   bucket
+}
+
+// ConfirmShared says that the line has passed its test, so that the last mile's own findings were its neighbours' doing.
+func (e *Estimator) ConfirmShared() { e.sharing.own = nil }
+
+// Share has the last mile paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
 func (e *Estimator) Share(pacer *Pacer) {
+	own := e.sharing.own
 	e.sharing = sharing{pacer: pacer, from: e.history.next}
 	if pacer == nil {
 		e.baseline.longer = 0
 		e.begin(alone)
+		if own != nil {
+			e.verdict, e.capacity, e.holds, e.bucket = own.verdict, own.capacity, own.holds, own.bucket
+		}
 		return
 	}
+	e.sharing.own = &findings{e.verdict, e.Budget(), e.capacity, e.holds, e.bucket}
 	e.baseline.longer = sharedBaseline
 	e.begin(shared)
 }

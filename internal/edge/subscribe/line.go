@@ -226,6 +226,9 @@ func (sub *Subscriber) followGrant(now mono.Time, place int) {
 	case rationed && seat.cutAt == now:
 		e.Restart()
 	}
+	if seat.grant.State == line.Shared {
+		e.ConfirmShared()
+	}
 }
 
 // fitLine takes from the slots' wants the layers that are beyond the viewer's rungs.

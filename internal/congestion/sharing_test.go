@@ -1,0 +1,26 @@
+package congestion
+
+import (
+	"testing"
+
+	"trunkline/internal/base/units"
+)
+
+func TestALastMileKeepsItsFindingsUntilItsLineProvesShared(t *testing.T) {
+	policed, beside := quietLink(units.Mbps), quietLink(0)
+	policed.bucket.known = true
+	beside.yield(beside.now)
+	for name, s := range map[string]*script{"a policer": policed, "a download": beside} {
+		budget, policer := s.Budget(), s.Bucket()
+		if s.Share(new(Pacer)); s.Budget() != budget {
+			t.Errorf("%s: during a test the budget is %+v, not %+v", name, s.Budget(), budget)
+		}
+		if s.Share(nil); s.Budget() != budget || s.Bucket() != policer {
+			t.Errorf("%s: after a failed test the budget is %+v, and the policer %v", name, s.Budget(), s.Bucket())
+		}
+		s.Share(new(Pacer))
+		if s.ConfirmShared(); s.Budget() != Unconstrained {
+			t.Errorf("%s: on a shared line its own budget is %+v", name, s.Budget())
+		}
+	}
+}
