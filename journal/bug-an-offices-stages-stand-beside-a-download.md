@@ -19,7 +19,7 @@ But the keyframe then waited for the line, 470 and 680 ms in the traced case. So
 **Fix.** A break lasts until its keyframe starts to leave, whatever caused it.
 The notice also blamed the sender, with `source_stalled`. On a shared line that has room for base layers only, it now says `last_mile_congested`.
 
-**Tests.** `TestATileThatKeepsSkippingOnAFullLineGetsANotice` and `TestOnlyAWholeRunAfterItsKeyframeEndsARunOfBreaks`.
+**Tests.** `TestATileThatIsLateOnAFullLineGetsANotice` and `TestOnlyAWholeRunAfterItsKeyframeEndsARunOfBreaks`.
 
 ## The stage share
 
@@ -37,6 +37,9 @@ Each skip can ask for a keyframe, which all 80 viewers then get. That is our gue
 
 ## Late tiles
 
-Tiles stop for over 3 s, mostly with a notice, while the lab does not count the line as full. The scenario's row in `TestOpenBugs` shows that.
-In at least 3 of seeds 25 to 72 a tile had no notice for its first 3 s. On seed 50 its packets still came, but its frames were 1.5 to 4 s old, which is too old to count as play.
-No rule gives a notice for age alone. 93fcb809 has late tiles with no notice too, and more of them.
+Tiles stop for over 3 s, with a notice, while the lab does not count the line as full. The scenario's row in `TestOpenBugs` shows that.
+In the traced case a tile's keyframe waited 5 s for its turn on the line. No fix for that wait was tried.
+
+Some had no notice, which is fixed. A packet now and then passed for play, however old its frame. And a tile that was let back was called whole before any of it had left.
+A slot that has had only stale frames for 1.8 s now gets `last_mile_congested`, and the notice of a shed slot stands until a timely frame has left.
+Of seeds 25 to 60, four had such a tile before, and none after. Counting only finished frames missed the keyframe that trickles.

@@ -174,6 +174,9 @@ func (d *downlink) noteGathered(now mono.Time, s *slot, q *queued) {
 // finish follows the last packet of a frame.
 func (s *slot) finish(now mono.Time, octets int, layer protocol.Layer) {
 	s.octets += uint32(octets)
+	if s.Frame == nil || now.Sub(s.Frame.Ready) < staleAfter || s.stream().Newest <= s.Last {
+		s.timelyAt = now
+	}
 	s.Frame, s.finishedAt, s.sentHigher = nil, now, layer != protocol.Low
 	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
 		s.sub.scheduler.higherAt = now

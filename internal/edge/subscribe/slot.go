@@ -27,6 +27,7 @@ type slot struct {
 	frameAt    mono.Time // when it last began a frame
 	sentAt     mono.Time // when it last sent a packet of one
 	finishedAt mono.Time // when it last sent the end of one
+	timelyAt   mono.Time // the same, of one that was new enough to pass for live
 	sentHigher bool      // that frame was not of the base layer
 
 	choice

@@ -33,7 +33,7 @@ func (s *slot) playsDue() bool {
 // report tells the client if its subscription is not as asked, or is so again.
 func (s *slot) report(now mono.Time) {
 	current, restored := s.status(now), media.NoLayer
-	if s.Playing == s.due() && now.Sub(s.frameAt) < notice.StalledAfter {
+	if s.Playing == s.due() && s.timelyAt >= s.shedAt && now.Sub(s.frameAt) < notice.StalledAfter {
 		restored = s.Playing
 	}
 	thinned := s.thinned != "" && current.Layer == s.target && current.Reason != ""
@@ -75,7 +75,7 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 	case silent && !still:
 		return notice.Status{Layer: media.NoLayer, Reason: s.causeOfSilence(now)}
 	case s.sub.conn.Link == nil && now.Sub(s.assignedAt) > notice.StalledAfter:
-		return notice.Status{Layer: media.NoLayer, Reason: s.sub.scheduler.causeOfSlowHandshake()}
+		return notice.Status{Layer: media.NoLayer, Reason: s.sub.scheduler.causeOfDelay()}
 	case s.target != media.Highest(s.offered()) && s.target == media.Highest(s.served()):
 		return notice.Status{Layer: s.target, Reason: protocol.Overloaded}
 	case s.target != media.Highest(s.offered()) || s.sub.mile.mute:
@@ -94,6 +94,8 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStill}
 	case s.playsDue() && s.shortfall.Retrying(now, s.frameAt, s.Playing):
 		return s.shortfall.Told()
+	case s.staysLate(now):
+		return notice.Status{Layer: s.Playing, Reason: s.sub.scheduler.causeOfDelay()}
 	case s.shortfall.KeepsBreaking(now, s.sentAt):
 		return notice.Status{Layer: s.Playing, Reason: s.causeOfBreaks()}
 	default:
@@ -112,6 +114,13 @@ func (s *slot) silentSince() mono.Time {
 // staysLow reports whether the slot has played below its target for too long to go untold.
 func (s *slot) staysLow(now mono.Time) bool {
 	return s.Playing < s.target && (s.shortfall.Overdue(now) || s.cameLowered(now))
+}
+
+// staysLate reports whether the slot has had only stale frames to send, for as long as a stall takes to be told.
+func (s *slot) staysLate(now mono.Time) bool {
+	since := max(s.timelyAt, s.assignedAt, s.shedAt)
+	waits := s.Frame != nil && now.Sub(s.Frame.Ready) > staleAfter && !s.source.MayRest()
+	return (waits || s.finishedAt > since) && now.Sub(since) > notice.StalledAfter
 }
 
 // patience is how long the slot may send nothing before the client is told.
@@ -144,8 +153,8 @@ func (s *slot) causeOfBreaks() protocol.Reason {
 	return protocol.SourceStalled
 }
 
-// causeOfSlowHandshake blames the client's line only on a relay that keeps up.
-func (s *Scheduler) causeOfSlowHandshake() protocol.Reason {
+// causeOfDelay blames the client's line only on a relay that keeps up.
+func (s *Scheduler) causeOfDelay() protocol.Reason {
 	if s.shed > shedding.Nothing {
 		return protocol.Overloaded
 	}

@@ -1,6 +1,9 @@
 package sim_test
 
 import (
+	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 
 	"trunkline/internal/lab/audit"
@@ -19,12 +22,21 @@ func runOfficeBesideADownload(t *testing.T, seed uint64) *sim.Result {
 	return run(s)
 }
 
-func TestATileThatKeepsSkippingOnAFullLineGetsANotice(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{6, 8} {
-		if tally := runOfficeBesideADownload(t, seed).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
-			t.Errorf("seed %d: %s", seed, tally.Examples[0])
-		}
+var neverTold = regexp.MustCompile(`it showed [^,]* with no notice$`)
+
+func TestATileThatIsLateOnAFullLineGetsANotice(t *testing.T) {
+	seeds := uint64(8)
+	if *wide {
+		seeds *= 4
+	}
+	for seed := uint64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			promises := runOfficeBesideADownload(t, seed).Promises
+			if late := promises[audit.Resume3s].Examples; promises[audit.ExplicitRefusal].Violations > 0 || slices.ContainsFunc(late, neverTold.MatchString) {
+				t.Error(promises[audit.ExplicitRefusal].Examples, late)
+			}
+		})
 	}
 }
 
