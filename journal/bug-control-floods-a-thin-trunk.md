@@ -63,3 +63,5 @@ Just after a squeeze, repairs and trains also take the trunk for half a second. 
 Two voices take 120 kbps with their headers, the picture 165 and control about 50, so no order of sending carries them on 300. The judge allows for one voice of 32 kbps.
 Only leaving the second voice out would keep the picture, and sound goes first. Dropping sound that has waited 250 ms changed little: 25 failures of 90, against 27.
 Booking only one voice against a picture that already flows, so that it queues through an overlap and is not shed, did not help either: 19 of 60 new seeds, against 18.
+
+With one voice on 300 kbps, or many on 1.5 Mbps, 2 of 100 seeds each still break `resume_3s`. `TestAPictureAlwaysPlaysBesideAVoiceOn300Kbps` and `TestPicturesAlwaysPlayBesideManyVoicesOnAWiderTrunk` are expected to fail.

@@ -22,7 +22,7 @@ On a shallow queue each probe now also lowers the estimate to the rate of the li
 
 `open/shallow-queues-on-thin-lines.yaml`, of 60 lines, failed on 18 of 700 seeds before and on 6 after, and on 2 of 500 others. Its asked-layer share fell from 0.795 to 0.793.
 
-**Still open.** That file shows the rest on its own seed, about 2 s after a join.
+**Still open.** That file shows the rest on about one seed in a hundred, about 2 s after a join.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.
 
-**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-late-stage-on-a-thin-line.txt).
+**Shown by** `TestShallowQueuesOnThinLinesNeverBreakAPromise`.

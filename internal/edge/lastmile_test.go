@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/shedding"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
@@ -119,6 +120,16 @@ func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 	if met[0] < 14 || met[1] < 18 || met[3] < 1 {
 		t.Errorf("of 40 runs, %d settled in 3 s, %d played on a squeezed line, %d recovered in 5 s, and %d did all", met[0], met[1], met[2], met[3])
 	}
+}
+
+func TestAThinLinkAlwaysSettlesAndRecoversInTime(t *testing.T) {
+	known.Bug(t, "bug-a-thin-line-settles-late", "settled in 3 s", func(t *testing.T) {
+		for draws := range 40 {
+			if settled, _, recovered := thinLink(t, draws); !settled || !recovered {
+				t.Errorf("run %d: settled in 3 s: %t; recovered in 5 s: %t", draws, settled, recovered)
+			}
+		}
+	})
 }
 
 func TestALineThatShrinksSharplyPlaysItsStage(t *testing.T) {

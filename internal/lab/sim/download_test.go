@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 )
 
@@ -24,7 +25,7 @@ func failures(t *testing.T, name string, seeds uint64) (failed int) {
 
 // Each seed has 8 or 24 lines with a download. Taking its zigzag for jitter failed a fifth of the first file's seeds, and most of the second's.
 func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
-	for name, most := range map[string]int{"regressions/base_last/download-fills-a-shallow-queue": 1, "open/download-at-a-join": 5} {
+	for name, most := range map[string]int{"regressions/base_last/download-fills-a-shallow-queue": 0, "open/download-at-a-join": 5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if failed := failures(t, name, 24); failed > most {
@@ -32,4 +33,29 @@ func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// alwaysHolds stops at the first seed that breaks a promise. It has enough of them to show a bug that one in a hundred has.
+func alwaysHolds(name string) func(*testing.T) {
+	return func(t *testing.T) {
+		s, err := scenario.Load("testdata/" + name + ".yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for s.Seed = 1; s.Seed <= 1000; s.Seed++ {
+			if failure := runSeed(s).Failure(); failure != "" {
+				t.Fatalf("seed %d: %s", s.Seed, failure)
+			}
+		}
+	}
+}
+
+func TestADownloadAtAJoinNeverBreaksAPromise(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-higher-layers-beside-a-download", "base packets overflowed", alwaysHolds("open/download-at-a-join"))
+}
+
+func TestShallowQueuesOnThinLinesNeverBreakAPromise(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-late-stage-on-a-thin-line", "base packets overflowed", alwaysHolds("open/shallow-queues-on-thin-lines"))
 }

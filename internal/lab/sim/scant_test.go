@@ -3,8 +3,18 @@ package sim_test
 import (
 	"testing"
 
-	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/known"
 )
+
+func TestAPictureAlwaysPlaysBesideAVoiceOn300Kbps(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-control-floods-a-thin-trunk", "resume_3s", alwaysHolds("a-voice-beside-a-picture-on-300-kbps"))
+}
+
+func TestPicturesAlwaysPlayBesideManyVoicesOnAWiderTrunk(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-control-floods-a-thin-trunk", "resume_3s", alwaysHolds("many-voices-on-1500-kbps"))
+}
 
 // Without the care for a scant trunk a third of the seeds fail. Those that still do are an open bug.
 func TestAPictureMostlyPlaysBesideAVoiceOn300Kbps(t *testing.T) {
@@ -18,17 +28,7 @@ func TestPicturesMostlyPlayBesideManyVoicesOnAWiderTrunk(t *testing.T) {
 
 func mostlyHolds(t *testing.T, name string, seeds uint64, most int) {
 	t.Parallel()
-	s, err := scenario.Load("testdata/" + name + ".yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	failed := 0
-	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
-		if runSeed(s).Failure() != "" {
-			failed++
-		}
-	}
-	if failed > most {
+	if failed := failures(t, name, seeds); failed > most {
 		t.Errorf("%d of %d seeds break a promise", failed, seeds)
 	}
 }
