@@ -90,7 +90,7 @@ Taking any overflow behind a wait for a share mended only half of the shedding.
 Pairs from before a squeeze made a line that had become thin pass for a share, which `TestThinLinkKeepsBaseLayersAndRecovers` caught. On all but a new line only later pairs count now.
 
 A probation could still end between two of the download's losses. So late losses now begin one too, but only on a line that has been suspected before and has shown no deep queue (`TestLossesWithLateReportsBringAProbationBack`).
-Of seeds 1 to 60, 16 broke `base_last` before and AFTER after. On 12 seeds of lines with 20 to 50 ms of jitter, random loss and no download, the asked-layer share stayed at 0.98.
+Of seeds 1 to 60, 16 broke `base_last` before and 5 after. On 12 seeds of lines with 20 to 50 ms of jitter, random loss and no download, the asked-layer share stayed at 0.98.
 Without the condition on the queue, a line took 6 s to recover from a squeeze, not 5.
 
 **Still open.** `open/download-on-a-jittery-line.yaml` shows the rest, which was not traced.
