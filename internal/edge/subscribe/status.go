@@ -92,6 +92,13 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceUnconfirmed}
 	case still:
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStill}
+	}
+	return s.runStatus(now)
+}
+
+// runStatus is that of a slot which has the layer that is due, and may still fail to play it.
+func (s *slot) runStatus(now mono.Time) notice.Status {
+	switch {
 	case s.playsDue() && s.shortfall.Retrying(now, s.frameAt, s.Playing):
 		return s.shortfall.Told()
 	case s.staysLate(now):
