@@ -454,6 +454,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leave never ended during a recording if one relay stayed](bug-a-leave-waits-for-a-second-recorder.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
+- [A live source beyond a cut is called ended](bug-a-source-beyond-a-cut-is-called-ended.md)
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
@@ -505,7 +506,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
 - [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md) **Open**
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
+- [A test for a shared line wiped what each last mile had found](bug-a-test-for-a-shared-line-wipes-findings.md)
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
+- [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
 - [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
 - [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
