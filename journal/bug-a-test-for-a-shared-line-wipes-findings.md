@@ -21,3 +21,5 @@
 In the last row it broke in 15 of 36 runs, against 27 of 72, and with more breaches in each.
 
 This may be why real runs [seemed to forget a policer](bug-a-jittery-policer-drops-base-packets.md). That was not checked on real processes.
+
+**On real relays.** A tester of the fix counted runs that broke `base_last`, before and after: 6 and 2 of 9 as an office joins, 4 and 0 of 6 beside a download, and 3 and 1 of 5 at a failover beside one. A rate-limited office that fills within 2 s may be worse: 352 breaches became 409, on 34 seeds. With the budget's part of the fix left out, 280 became 208 on 24. That is not traced.

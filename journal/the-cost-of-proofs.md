@@ -17,4 +17,18 @@ Several fixes touch joins or media: admission at a limit, the floor's claims, go
 
 The last run's slow joins came as the host withheld 8.8 cores. No run had a copy, a loop or a packet out of order. The first three broke `acks_survive`, 73, 12 and 28 times.
 
+## With the fixes to sessions, keyframes and thin lines
+
+The same, at 1aff1469 and 503a6fcf. Five runs are void and broke promises. The new build had the busier host in two pairs of three, so they again cannot show a small cost.
+
+| Seed | Build | Core-seconds withheld | Verdict | Relays' cores | Asked-layer share | Frozen, s | Largest relay, MB |
+|---|---|---|---|---|---|---|---|
+| 401 | old | 245 | void | 13.0 | 0.88 | 90 | 173 |
+| 401 | new | 911 | void | 11.7 | 0.51 | 336 | 143 |
+| 402 | old | 599 | void | 12.0 | 0.67 | 230 | 157 |
+| 402 | new | 348 | void | 12.7 | 0.84 | 147 | 170 |
+| 403 | old | 77 | no promise broke | 12.9 | 0.97 | 35 | 188 |
+| 403 | new | 231 | void | 13.2 | 0.84 | 119 | 177 |
+| 404, on another such machine | new | 83 | no promise broke | 12.3 | 0.99 | 15 | 160 |
+
 Each bug's page has its own cost.
