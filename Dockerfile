@@ -11,6 +11,8 @@ FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /trunkline /src/LICENSE /
 COPY --from=build --chown=65532:65532 /data /var/lib/trunkline
+COPY --from=build --chown=65532:65532 /data /var/cache/trunkline
+ENV TRUNKLINE_SPARE_DIR=/var/cache/trunkline
 USER 65532:65532
 VOLUME /var/lib/trunkline
 ENTRYPOINT ["/trunkline"]

@@ -33,6 +33,8 @@ type Config struct {
 	// It keeps a source that has ended from being listed again, which 2 simulated runs with stalls showed. It is off because
 	// a first client has seen nothing end, and need not wait. Set it after a session has ended. See journal/the-last-seeds.md.
 	Again bool
+	// Program says that this is a feed or a bot, which reports do not count as a person. In the audience it has no effect.
+	Program bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
 
@@ -127,7 +129,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/sys/mono"
@@ -65,8 +66,20 @@ func (c *Client) Readmit(ctx context.Context, participant string) error {
 }
 
 // EndMeeting closes every client, this one too, and voids the tokens issued for the meeting so far.
+// It returns after 5 s, since an issuer's clock may be that far ahead.
 func (c *Client) EndMeeting(ctx context.Context) error {
-	return c.order(ctx, protocol.Message{Type: protocol.EndMeeting})
+	var wait time.Duration
+	err := c.orderFor(ctx, protocol.Message{Type: protocol.EndMeeting, Waits: true}, func(ack *protocol.Message) {
+		wait = time.Duration(ack.WaitMs) * time.Millisecond
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done(): // the meeting has ended all the same
+	}
+	return nil
 }
 
 func (c *Client) order(ctx context.Context, message protocol.Message) error {

@@ -135,6 +135,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Switches that are off by default](switches.md) | Why, for those that have no other page. |
 | [A first-time operator](a-first-time-operator.md) | What a trial from the README alone found, and its fixes. |
 | [One rule for every store](one-rule-for-every-store.md) | Each store says once whether it is caught up, saves and has handed over. Readiness, `status` and leaves read that. |
+| [The newest list of members wins](the-newest-list-of-members-wins.md) | Why a restore does not outrank a later volume's list. |
+| [What a copy seeks](what-a-copy-seeks.md) | A poorer copy knows what a better one has, and is not whole without it. |
 | [The account of a recording](the-account-of-a-recording.md) | A copy accounts for every window, so a missing piece can be told from a silence. |
 | [The head count as a range](head-count-as-a-range.md) | How clients are counted while they move between relays. |
 
@@ -207,11 +209,13 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 How each showed, who found it, its cause, its fix and its test. Those marked **Open** remain, in whole or in part: see [the known issues](../README.md#known-issues).
 
+- [400 edits of an access list stopped all moderation](bug-edits-of-a-list-stop-moderation.md)
 - [The console said that all is well, while nothing played](bug-all-is-well.md)
 - [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md)
 - [A few who leave a draining relay have a gap of over 300 ms](bug-a-gap-at-a-drain.md) **Open**
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`caption` dropped a rush of lines, and exited at a long one or an expired session](bug-a-captioner-drops-lines-and-exits.md)
+- [`caption` exited 0 with a token of an ended meeting](bug-caption-exits-0-with-a-void-token.md)
 - [`drain` of a hung relay that had joined never returned](bug-drain-waits-for-a-hung-relay.md)
 - [`event set` changed more, or less, than its flags named](bug-event-set-changes-other-things.md)
 - [`ingest --file slide.jpg --loop` sent nothing, and ffmpeg spun](bug-a-looped-jpeg-spins.md)
@@ -222,8 +226,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
 - [`recover` crashed a relay that waited to join](bug-recover-panics.md)
+- [`recover` took out relays that were running](bug-recover-takes-out-running-relays.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
+- [`systemctl reload` failed for a file that the relay had taken](bug-a-taken-reload-fails.md)
 - [`systemctl reload` succeeded for a file that the relay refused](bug-a-refused-reload-succeeds.md)
 - [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
 - [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
@@ -271,14 +277,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A burst of calls left a client with no relay](bug-a-burst-of-calls-loses-the-relay.md)
 - [A busy relay refused encoders, though it took other senders](bug-a-busy-relay-refuses-encoders.md)
 - [A caption that was typed backstage reached the audience and the recording](bug-captions-from-backstage.md)
+- [A change of activity was refused at a stop, and made](bug-refused-at-a-stop-but-done.md)
+- [A click landed on a poll or a question that had just changed](bug-a-click-lands-on-a-changed-poll.md)
 - [A client that continued a rehearsing session went on air](bug-a-continued-rehearsal-goes-live.md)
 - [A closed poll took votes beyond a cut](bug-a-closed-poll-takes-votes-beyond-a-cut.md)
 - [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
+- [A co-host's chat setting turned the approval of questions off](bug-a-co-hosts-setting-undoes-approval.md) **Open**
 - [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
 - [A copy that a thin trunk had starved counted as whole](bug-a-starved-copy-counts-as-whole.md)
-- [A copy that a thin trunk has starved is called ready](bug-a-starved-copy-is-ready.md) **Open**
+- [A copy that a thin trunk had starved was called ready](bug-a-starved-copy-is-ready.md)
 - [A crowd that joined a large meeting broke its office's link](bug-long-lists-break-an-offices-link.md)
+- [A cut took half a second of a recorded voice](bug-a-cut-takes-half-a-second-of-a-recorded-voice.md)
 - [A damaged piece was left out, or failed every export](bug-a-damaged-piece-is-left-out.md)
+- [A deleted access list stayed on some disks](bug-a-full-disk-keeps-an-access-list.md)
 - [A deleted access list stayed on the relays' disks](bug-a-deleted-event-stays-on-disk.md)
 - [A deleted caption stayed in a recording](bug-a-deleted-caption-stays-in-a-recording.md)
 - [A deleted recording played on, and other faults of the player](bug-a-deleted-recording-plays-on.md)
@@ -286,6 +297,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A disk that is refilled beside a removal still counts as lost](bug-a-refill-beside-a-removal.md) **Open**
 - [A dropped copy made a power cut count as a loss](bug-a-dropped-copy-puts-a-power-cut-in-doubt.md)
 - [A failed write counted as a saved copy of the webhook events](bug-a-failed-write-counts-as-a-saved-outbox.md)
+- [A far voice began late in a recording](bug-a-far-voice-begins-late-in-a-recording.md)
 - [A feed with an empty, late, short or slow track did not play](bug-a-feeds-tracks-wait-for-each-other.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
@@ -441,6 +453,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
 - [A framed page could not sign in at a provider that isolates its pages](bug-a-framed-sign-in-loses-its-pop-up.md)
+- [A full disk keeps erased text unless others work](bug-full-disks-keep-erased-text.md) **Open**
 - [A full disk kept erased text](bug-a-full-disk-keeps-erased-text.md)
 - [A half-copied file cuts `keep_days`, and deletes recordings](bug-a-cut-keep-days.md)
 - [A half-made copy was served as ready](bug-a-half-made-copy-is-ready.md)
@@ -448,21 +461,27 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A holder with no webhook swallowed `recording.ready`](bug-a-holder-with-no-webhook-swallows-the-event.md)
 - [A holder's restart or crash stopped playback and exports](bug-pieces-have-one-copys-names.md)
 - [A host of an ended meeting ruled the next one, and a session outlived its ending](bug-an-ended-meetings-host-rules-the-next.md)
+- [A host's stale form turned recording off](bug-a-stale-form-undoes-a-set-up.md)
 - [A joiner with a listed relay's address was admitted, again and again](bug-a-joiner-takes-a-listed-address.md)
 - [A key's rotation during a bucket's outage was forgotten](bug-a-rotation-in-a-buckets-outage-is-forgotten.md)
 - [A keyframe request that was held up came within a second of the next](bug-a-held-up-keyframe-request.md) **Open**
 - [A leave never ended during a recording if one relay stayed](bug-a-leave-waits-for-a-second-recorder.md)
+- [A line for the stage went to everybody](bug-a-stage-only-line-goes-to-everybody.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A live source beyond a cut is called ended](bug-a-source-beyond-a-cut-is-called-ended.md)
+- [A live source beyond a cut is called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
 - [A minute with a wrong date deleted recordings, posts and attendance](bug-a-leaping-clock-deletes-data.md)
+- [A missing colon put a credential into every relay's log](bug-a-typo-logs-a-credential.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
-- [A newcomer in the first second of an outage is not saved](bug-a-newcomer-at-the-start-of-an-outage.md) **Open**
+- [A new relay took a cut `keep_days` from one that had refused it](bug-a-joiner-takes-a-cut-keep-days.md)
+- [A newcomer in the first second of an outage was not saved](bug-a-newcomer-at-the-start-of-an-outage.md) **Open**
 - [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
+- [A recorder's start could deadlock its relay](bug-a-recorders-start-deadlocks.md)
+- [A recording lacked a caption from just before its stop](bug-a-recording-lacks-its-last-caption.md)
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
 - [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
 - [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
@@ -472,14 +491,20 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
 - [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
+- [A relay that restarted counted relays that had never run](bug-a-restart-counts-relays-that-never-ran.md) **Open**
+- [A relay that returned took a live meeting backstage](bug-an-old-disk-brings-an-interval-back.md)
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
 - [A relay that stopped left its last visits for the webhook on its own disk](bug-a-stop-leaves-visits-on-one-disk.md)
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
 - [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
+- [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md) **Open**
+- [A reload lost a poll that was being written](bug-a-reload-loses-a-poll.md)
 - [A report can lack the last of some visits](bug-what-a-report-miscounts.md) **Open**
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
+- [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
+- [A screen that was shared for a moment can stay in a recording](bug-a-brief-share-stays-in-a-recording.md) **Open**
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
@@ -502,13 +527,17 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A slow line is late out of a silent region](bug-a-slow-line-leaves-a-silent-region.md) **Open**
 - [A slow trunk or disk keeps a relay from leaving](bug-a-slow-trunk-holds-a-leave.md)
 - [A speaker who had muted before going live was unheard for as long](bug-a-voice-is-unheard-after-going-live.md)
+- [A speaker whose laptop had slept went to a far region](bug-a-woken-speaker-goes-abroad.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
 - [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md) **Open**
+- [A still screen that failed over in a mute was not listed at the unmute](bug-an-unmuted-screen-is-never-asked.md)
+- [A still slide was left out of a recording](bug-a-still-slide-is-left-out-of-a-recording.md)
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
 - [A test for a shared line wiped what each last mile had found](bug-a-test-for-a-shared-line-wipes-findings.md)
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
+- [A tile that played kept its status after a change of room](bug-a-status-outlives-a-change-of-room.md)
 - [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
 - [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
@@ -579,49 +608,67 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
+- [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
 - [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)
 - [After a rolling restart, an empty meeting's recording did not stop](bug-a-restart-forgets-an-empty-meeting.md)
+- [After a sleep, old captions were shown as live](bug-old-captions-are-shown-as-live.md)
 - [After a stall of an encoder's line, its sound was half a second late](bug-sound-is-late-after-a-burst.md)
 - [After an interval the stage was blank, if a viewer had come before the speaker](bug-an-interval-loses-the-floor.md)
+- [After an outage, a stage waited for its new speaker as if it had been playing](bug-a-frozen-stage-waits-again.md)
+- [After an upgrade, one relay admitted somebody who was removed](bug-a-stripped-stamp-stays-stripped.md)
 - [After empty rejoins, an earlier token could find an older view](bug-void-records-keep-no-tombstone.md)
 - [After racks stop in turn, one dead relay keeps the rest waiting](bug-racks-that-stop-in-turn.md) **Open**
+- [An address list from Excel lost its first person](bug-a-list-from-excel-loses-its-first-person.md)
 - [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)
+- [An ended meeting's export was replaced by one line, and could not be edited](bug-an-ended-meetings-export.md)
 - [An ending from beyond a cut ended the next meeting too](bug-a-second-ending-ends-the-next-meeting.md)
 - [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
 - [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
 - [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
 - [An export right after the stop lacked the last seconds](bug-an-export-at-the-stop-is-short.md)
-- [An item that a host deletes stays on the relays' disks](bug-a-deleted-item-stays-on-disks.md) **Open**
+- [An incomplete recording keeps what was muted beyond a cut](bug-an-incomplete-recording-keeps-a-muted-voice.md) **Open**
+- [An item that a host deleted stayed on the relays' disks](bug-a-deleted-item-stays-on-disks.md)
 - [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
 - [An upgrade onto new disks lost recordings](bug-an-upgrade-onto-new-disks-loses-recordings.md)
 - [Any two lost disks excused every earlier post](bug-two-lost-disks-excuse-every-post.md)
+- [At `max_sources`, a speaker who was in could be refused](bug-a-full-meeting-refuses-a-speaker-who-is-in.md) **Open**
 - [At a heal, a former connection moved a session away from its latest token](bug-a-former-connection-moves-at-a-heal.md)
 - [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
 - [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
 - [Beyond a cut, the next meeting's posts went to the ended one](bug-posts-go-to-an-ended-meeting.md)
 - [Beyond a cut, two meetings of one name can share their lists](bug-two-meetings-share-lists-beyond-a-cut.md) **Open**
+- [Captions in zh-Hans and zh-Hant were shown together](bug-two-forms-of-a-language-are-mixed.md)
 - [Copies were dropped on the word of old replies from the bucket](bug-copies-are-dropped-before-the-bucket-has-them.md)
 - [Copying every data directory dropped the webhook events that waited](bug-a-restore-drops-webhook-events.md)
 - [Deleted and expired recordings stayed in the bucket](bug-deleted-recordings-stay-in-the-bucket.md)
 - [Deleting a report lost visits that went on, and kept one that had ended](bug-a-deleted-report-misplaces-visits.md)
 - [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
+- [Erased posts returned from a relay that was away for a week](bug-erased-posts-return-after-a-week.md)
+- [Founders waited for the pod that stopped last, and only their logs named it](bug-founders-do-not-name-the-last-pod.md)
+- [Four answers to an operator left out their cause](bug-answers-that-leave-out-the-cause.md)
+- [Full disks left a gap in a recording, which a restart then hid](bug-full-disks-leave-a-gap.md)
 - [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
+- [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
 - [In a shared bucket, an earlier release's recordings are every cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
+- [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
+- [Last quarter's ending lapsed, and took this quarter's questions](bug-a-generation-runs-backwards.md)
 - [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
 - [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
 - [Once the relay of `--url` had died, no encoder could get on air](bug-ingest-forgets-the-relays.md)
 - [One bad disk stops posts and leaves on sound relays](bug-one-bad-disk-stops-the-rest.md)
 - [One bad sector in a log keeps a relay from starting](bug-a-bad-sector-stops-a-start.md)
 - [One cluster listed and deleted another's recordings](bug-two-clusters-share-a-bucket.md)
+- [One cut-off relay expired a meeting that was in use](bug-a-cut-off-relay-expires-a-meeting.md)
 - [One dead HTTP/2 connection kept a withdrawn key good, and stopped webhook events](bug-a-dead-connection-is-used-again.md)
 - [One flipped bit shortened every copy of a recording](bug-a-flipped-bit-shortens-every-copy.md)
 - [One unanswered request for keys ended sign-in on a relay](bug-one-hung-fetch-ends-sign-in.md)
 - [One viewer's views stopped an office's media](bug-unlisted-wants-displace-listed-ones.md)
 - [Over a thin trunk, a lost copy was never made again](bug-a-copy-never-advances-over-a-thin-trunk.md)
+- [Relays that had only lost their data founded a second cluster](bug-a-cluster-is-founded-twice.md)
 - [Replacing disks by the manual lost seconds of a live recording](bug-replacing-disks-loses-seconds-of-a-live-recording.md)
 - [Replacing disks one by one destroyed recordings](bug-new-disks-destroy-recordings.md)
 - [RTMP cut off feeds that ffmpeg can play](bug-rtmp-cuts-off-codecs.md)
@@ -641,6 +688,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The lab's attendee lost track of a sender that had two sources](bug-the-crowd-loses-a-senders-later-source.md)
 - [The last backstage sound on a long line went live](bug-a-long-line-carries-the-rehearsal.md)
 - [The last member returns as a second cluster](bug-the-last-member-is-a-second-cluster.md)
+- [The library announced no item that was posted just after the join](bug-an-early-post-is-not-announced.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The lobby started devices at a host's press, and kept old news](bug-the-lobby-checks-once.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
@@ -651,6 +699,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The player stopped for good after ten minutes](bug-the-player-stops-after-ten-minutes.md)
 - [The report gave a captioner the role `audience`](bug-a-captioner-is-reported-as-audience.md)
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
+- [The sessions of a dead region had every change refused](bug-a-dead-cell-refuses-every-change.md) **Open**
 - [The side panel said what was no longer so, and had dead ends](bug-the-panel-keeps-old-news.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
 - [The simulator's judge of rulings excused too much](bug-the-history-excused-a-held-up-write.md)
@@ -660,6 +709,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
+- [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
@@ -667,24 +717,28 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Two regions showed different speakers after a session was continued](bug-a-continued-speaker-splits-the-floor.md)
 - [Two restarts counted part of a visit twice](bug-two-restarts-repeat-a-visit.md)
-- [Two sources can draw one id, and one's picture has the other's name](bug-two-sources-draw-one-id.md) **Open**
+- [Two sources drew one id, and one's picture had the other's name](bug-two-sources-draw-one-id.md)
 - [Two tests measured the machine](bug-two-tests-measured-the-machine.md)
 - [Two webhook reporters outbid each other, and nothing ended](bug-two-webhook-reporters-fight.md)
 - [Two who begin to speak together, far apart, both get the floor](bug-two-far-voices-both-get-the-floor.md) **Open**
 - [Typing a message turned on the microphone and the camera](bug-typing-turns-on-the-microphone.md)
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Under a quota, a trunk was taken for half of its capacity](bug-stopped-sender-halves-the-estimate.md)
+- [Viewers in an office were not told of a pin](bug-an-office-is-not-told-of-a-pin.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
 - [Voters give up their leave, and take the majority along](bug-voters-give-up-their-leave.md)
 - [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
 - [What a person did as their relay died was lost](bug-requests-lost-in-a-failover.md)
+- [What lost disks beyond a cut had recorded is not named](bug-a-loss-beyond-a-cut-is-not-named.md) **Open**
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
-- [What was muted beyond a cut stays in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md) **Open**
+- [What was muted beyond a cut stayed in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md)
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
-- [While a spotlit person's camera is off, viewers have different stages](bug-a-spotlight-with-no-camera.md) **Open**
+- [When two webhook outboxes met, one was dropped whole](bug-two-outboxes-meet.md) **Open**
+- [While a spotlit person's camera was off, viewers had different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
 - [With two providers, a removal was acknowledged and did not hold](bug-two-names-disagree.md)
+- [With two token issuers, the page did not know its own user](bug-the-page-does-not-know-its-user.md)

@@ -17,7 +17,8 @@
 The cell's merge repairs one such disk. With more, the old files must be deleted first. Rulings [survive one too](bug-a-rolled-back-keeper-counts-itself.md).
 
 A resume can state [`saved`](../docs/protocol.md#failover), the last version of its view that was acknowledged, and both of our clients do. Its session is then repaired from what it restates, or refused.
-`TestAClientThatStatesItsVersionGetsNoOlderViewAfterARollback` shows that. A stored token alone has no such number. Nor do a leave and a change of publications, which can still be undone.
+`TestAClientThatStatesItsVersionGetsNoOlderViewAfterARollback` shows that. A token now carries that number too, as of its last renewal, for 24 more characters (`TestATokenAloneFindsNoViewFromBeforeItsRenewal`).
+So a token alone can go back by 20 s at most. A leave and a change of publications have no number, and can still be undone.
 
 ## Why it cannot be known
 

@@ -8,3 +8,5 @@
 The host is told: a removal's reply names those relays as `unreached`.
 
 Refusing only new joins on the smaller side would leave her watching, and lock everybody else out at a reload. [Votes](bug-a-closed-poll-takes-votes-beyond-a-cut.md) can wait, so they are refused there.
+
+**Tried.** Refusing the audience's posts on the smaller side. No rule is then broken there, but no post is taken in any cut, or while most relays are dead. That breaks the promise that a cut-off region carries on, and two tests of it failed. It also does nothing for halves.

@@ -1,9 +1,19 @@
-# An item that a host deletes stays on the relays' disks
+# An item that a host deleted stayed on the relays' disks
 
-**Open.** A review of the manual's caveats counted it as a bug.
+**Found by.** A review of the manual's caveats.
 
-**Shows.** The item is in no list or export. Somebody with a relay's disk can read it, and test how a subject voted, until the meeting's activity is erased or expires. `TestADeletedItemLeavesTheDisks` shows it.
+**Showed.** The item was in no list or export, but a relay's disk had it until the meeting's activity was erased or expired.
 
-**Cause.** Copies of a stream merge by union, so its bytes never change, and only its start can be trimmed. A voter's hash has no key, since a change of keys would give everybody a second vote.
+**Cause.** Copies of a stream merge by union, so only its start could be trimmed.
 
-**Not tried.** Each replica could blank the text in place. A relay that fetched those bytes before the deletion would show a blank item, and each deletion would rewrite a log of up to 256 MiB.
+**Fix.** Each minute, every relay overwrites the text, options and name of deleted items with zeros in its own copies, and rewrites its log (`activity/scrub.go`). No length changes, so a record that is fetched partly from a blanked copy still parses. No text has a zero, so one that has counts as deleted.
+A deletion covers every generation of the name, since items are carried. A relay that once served a meeting follows it again when it is written to, or it would never hear of a late deletion.
+
+| Not chosen | Why |
+|---|---|
+| Write the live records again, and trim the old | Each deletion would send the whole meeting over every trunk. |
+| A key for each item | The key needs the same deletion. |
+
+**Cost.** A rewrite of the log, during which acknowledgements wait: at most one a minute, and fewer above 16 MB. The author's id stays, since order and slow mode need it. A relay of an earlier release keeps the words, and if it fetches a blanked post before its deletion, shows an empty item meanwhile.
+
+**Tests.** `activity/scrub_test.go`, `board/blank_test.go`.

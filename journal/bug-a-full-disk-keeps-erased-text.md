@@ -10,6 +10,6 @@
 
 **Not chosen.** Truncating the log at once: in a cluster of one, or with all disks full, a crash would then lose everything.
 
-**Cost.** A crash in between leaves that relay an empty log, which it fetches again. With under two sound disks elsewhere the text stays, and `status` reports the disk. So it does in the log of rulings, which is never deleted.
+**Cost.** A crash in between leaves that relay an empty log, which it fetches again. With under two sound disks elsewhere the text stays, and `status` reports the disk. [The log of rulings](bug-a-full-disk-keeps-an-access-list.md) does the same.
 
 **Test.** `TestAFullDiskForgetsWhatIsTrimmedOnceOthersHaveTheRest`.

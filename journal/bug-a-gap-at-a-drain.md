@@ -50,4 +50,15 @@ The next frame then met no demand. The relay had had its keyframe, and asked for
 | The demand stays for its whole second. It then drew tickets to the old home, which could not pass them on. | 24 |
 | It ends when the sender is back | 6 |
 
+**Two more causes** showed in a trace of each packet's way.
+
+| Cause | Fix |
+|---|---|
+| The old home asked the new one for its neighbours too, and so got their tickets for the opening keyframe. They had left it by then. | It leaves out the demand of relays that have a link to the new home (`TestASendersOldHomeDrawsNoNeighboursKeyframe`). |
+| At the sender's return a relay withdrew its demand and made it anew, and so missed the rest of a replay, or of a trunk's handover. | The demand now stays, which the first fix has made harmless. |
+
+Gaps of over 0.5 s showed on 9 of 60 seeds before, on 4 with the first fix, and on 2 of 80 with both. The second alone made that nearly half of all seeds.
+
 The rest is not traced. `TestAllListedRelaysDrainAtOnceWithNoLongGap` shows it.
+
+**A cost on real relays.** A link that is lost during a drain freezes pictures for about 1.25 s. At e234fa3c that was usually 0.6 s.

@@ -24,7 +24,10 @@ So few runs cannot rule out a small loss. With an earlier version, seed 3101 bro
 
 **Cost.** Higher layers return three probes later after a download or such a probation.
 
-**Still open.** The rest was not traced. `open/jittery-policer.yaml` shows it with twice the jitter, on 2 of 40 seeds.
+**With twice the jitter** 4 of 150 seeds still failed. Jitter spread the line's first burst, which the policer's tokens had let through, so it read as a queue of 5 Mbps. The probation that followed then seemed to have found a limit, and ended with no proof.
+A limit that rests on a burst alone no longer counts, and none of the 150 fails. The asked-layer share stayed at 0.737. The tests are `TestALineProvesItsRoomIfOnlyABurstHasMeasuredIt` and the regression `jittery-policer`.
+
+**Still open.** About one drawn policed line in 300 overflows, which is not traced.
 Those real runs also have breaches 10 to 35 s into a connection, with and without the fix, as when a policer is [forgotten after a pause](bug-policer-begins-unseen.md). They were not traced, and 40 simulated runs with pauses showed none.
 
 ## It has not grown
@@ -40,4 +43,4 @@ The builds of each real row ran at the same time on the same five cores.
 
 In the last row, each build had a line that lost up to half its base packets for 4 to 8 s. That is not traced. A guess: a stall spoils a train, and each false alarm doubles the loss that is excused.
 
-**Shown by** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-a-jittery-policer-drops-base-packets.txt).
+**Shown by** `TestNoDrawnLineOverflowsItsPolicer`.

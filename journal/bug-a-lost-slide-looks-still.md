@@ -64,5 +64,6 @@ It costs one more tagged field. Viewers behind an older relay get `source_still`
 
 **What is left.** Of a sender that has repeated packets, the relay says `source_still`. Chromium's probes are lost on any lossy line, and Chromium answers a NACK for a slide, so run A is common and run B needs a sender that breaks [the protocol](../docs/protocol.md#media).
 The third answer would there stand on nearly every healthy screen.
+We also weighed asking such a sender for a keyframe, and giving the third answer only if none came. Each lost probe would then cost every viewer a slide's keyframe, so it was not built.
 
 **Tests.** `TestAScreenThatMayHaveLostASlideIsUnconfirmed` and `TestViewersAreToldThatAScreenIsUnconfirmed`. `TestAWhollyLostSlideShowsThoughItsSenderHasRepeatedPackets` is expected to fail.

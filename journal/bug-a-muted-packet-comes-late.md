@@ -49,9 +49,16 @@ The home now follows the encoder's sound timestamps through a mute too. At an un
 
 **Cost.** The encoder is heard 0.3 s later.
 
-**Not done for pictures.** A slide can be repeated under an old timestamp, and a dropped keyframe may have no successor. A late picture shows only if it is a keyframe.
-
 **Test.** `TestAnEncodersVoiceFromBeforeAnUnmuteOrGoingLiveIsNotHeard`.
+
+## An encoder's picture
+
+A stall through an unmute showed the muted keyframe that the line held, and all that followed it. The same rule now holds for pictures, with no margin for the line, which would drop the keyframe that the unmute asks for.
+It applies only to an encoder that drew in the mute, and so needs a new keyframe anyway.
+
+**Cost.** One that answers under an old timestamp is shown at a later answer. A tester measured up to 2.9 s.
+
+**Tests.** `TestAnEncodersKeyframeFromBeforeAnUnmuteIsNotShown` failed before. `TestAnEncoderThatRepeatsAnOldTimestampIsShownAfterAnUnmute` guards it.
 
 ## What cannot be known
 

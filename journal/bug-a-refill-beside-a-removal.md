@@ -8,6 +8,9 @@
 
 If the third has the new file, its pledge to the second saves the session. Our first two tests gave it that, and passed.
 
-**Why the excuse stays.** Trusting that copy [served an older view](bug-a-move-waits-for-good.md). It could be saved with its doubt, and count once the removed relay is back with its disk. That needs a new kind of record, and was not built.
+**Why the excuse stays.** Trusting that copy [served an older view](bug-a-move-waits-for-good.md).
+
+**What was tried.** To save the copy with its doubt would not be enough: the session is lost with no restart too. When the third asks, the second declares its doubt, and forgets that the third had once vouched for the copy.
+A trial kept that word. The session was then found, and 600 seeds of the storms passed. But by reading, the third can void the record on that declaration while the second later becomes sure of it. A holder leaves a void record without waiting for its tombstone, so an earlier token could find an older view. It was left out.
 
 **Test.** `TestASessionOutlastsTwoLostDisksWhileAThirdRelayIsOutOfTheFile`.

@@ -9,4 +9,4 @@ A request to the API would need the key and the URL from the very file that may 
 
 **Cost.** A relay that still runs an earlier release reloads, but gives no outcome, so the command fails after 30 s and says so.
 
-**Test.** `TestAReloadFailsIfTheRelayRefusesTheFile`.
+**Test.** `TestAReloadFailsOnlyIfTheRelayRefusesTheFile`.

@@ -11,7 +11,7 @@ That alone leaves two cases. Beside one provider, a bare `sub` does not say who 
 
 **Tests.** `TestAFetchedRulingForbidsOnlyIfItStands`, `TestAnAbsentSourceThatHasAFullNameIsForbiddenByThat`, `TestASenderIsListedWithAFullNameThatItsNameDoesNotGive` and `TestASourceIsListedWithItsSendersFullName`.
 
-**Seen once since.** A tester of the fix dropped a provider from the file in mid-meeting. A removal by bare `sub` then left its user's absent source listed, by the code for 20 s. It has no test.
+A tester of the fix dropped a provider from the file in mid-meeting. A removal by bare `sub` then left its user's absent source listed. A relay now remembers every provider since its start (`TestARemovalBySubStopsTheSourceOfAProviderThatHasBeenDropped`).
 
 **Cost.** A pass over the meeting's entries for each name. In those two cases, up to 128 bytes more in a source's entry.
 A relay of an earlier release neither writes that name nor passes it on, so behind one those cases last 20 s, as before.

@@ -4,6 +4,9 @@
 
 **Cause.** [Pieces with one voice are copied, and the others encoded anew](playing-a-recording.md#voices). A decoder carries its state across that change, from one encoder's packets to another's. The stored voices are whole.
 
-**What to build.** An export could encode all of its sound in one run, for about 110 s of CPU in 90 minutes. Playback would keep the seam.
+**Tried.** To take the encoder's delay of 2.5 ms out of a mixed piece, so that both encoders' frames lie alike. The seam into mixing stayed as it was.
+The piece's last frame then lacked the next piece's first samples, and the seam out of it grew to 4 dB.
+
+**What to build.** An export could encode all of its sound in one run, for about 110 s of CPU in 90 minutes. Every lone voice would then be encoded twice, and playback would keep the seam.
 
 `TestAVoiceKeepsItsLevelWhereMixingBeginsAndEnds` shows it.

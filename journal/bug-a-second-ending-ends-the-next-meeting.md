@@ -17,6 +17,6 @@ A relay that sees two endings of one meeting notes that the later continues the 
 **What failed.** A session survived the heal, and not its next failover, since its token was judged alone first. A tester also got chat past the rules at the heal, so those are now carried before the first request.
 
 **Cost.** Up to 11 bytes for each ruling of a name that has been ended. Lists begin again at the heal.
-A token that names no generation, and was issued before the second ending, opens no new session. An ending at the API with no `If-Match` names no meeting, so it ends whichever runs. A relay of an earlier release still closes its own clients. If it then fills a new disk, it can lose what ties the next meeting's rulings to it, and does without those even after its upgrade.
+A token that names no generation, and was issued before the second ending, opens no new session. An ending at the API with no `If-Match` names no meeting, so it ends whichever runs. A relay of an earlier release still closes its own clients. If it then fills a new disk, it does without the next meeting's rulings [until its upgrade](bug-a-stripped-stamp-stays-stripped.md).
 
 **Tests.** `e2e/event/second_ending_test.go`.

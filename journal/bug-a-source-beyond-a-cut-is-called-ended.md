@@ -1,9 +1,19 @@
-# A live source beyond a cut is called ended
+# A live source beyond a cut was called ended
 
-**Open.** Found by a tester of the promises, on real processes, 3 times of 3.
+**Open** for microphones.
 
-**How it shows.** A viewer resumes in a region that is cut off, and that has not carried the meeting. It is told `source_unknown` of a live source. In a region that has carried the meeting it is rightly told `source_unreachable`.
+**Found by.** A tester of the promises, on real processes, 3 times of 3.
 
-**Cause.** By the code, a slot says `source_unknown` of any source that the directory has lacked for 500 ms (`subscribe/status.go`). A shard hears of a cut only with a listed source.
+**How it showed.** A viewer resumed in a region that was cut off, and that had not carried the meeting. It was told `source_unknown` of a live source. So was anybody once a cut had lasted for the 20 s of an entry's life.
 
-**The fix that is left.** The cascade tells shards while relays are out of reach, and a source that was never listed is `source_unreachable` meanwhile. That was not tried, and no test shows the bug yet.
+**Cause.** A slot said that of any source that the directory lacked. A shard heard of a cut only with a listed source.
+
+**Fix.** The cascade tells its shards, and office relays, while a relay is out of reach and may be running, and until entries have had time to come after the heal (`cascade/reach.go`).
+Meanwhile a source that was never listed, or was last listed as out of reach, is `source_unreachable`.
+
+**Tests.** `TestASourceThatMayBeBeyondACutIsNotCalledEnded` and `TestATapKnowsOfACutUntilTheSourcesBeyondItAreListed`.
+
+**Cost.** While a relay is silent, an id that never was is `source_unreachable` too. The list of sources still holds only those that are confirmed.
+
+**Still open.** A view names no microphone, so no `status` can name one that the relay has never heard of. Its listeners hear nothing, and are not told why.
+A join could name the microphones that its client knows. That was not built, and `TestAListenerWhoResumesBeyondACutIsToldWhyItHearsNothing` is expected to fail.

@@ -1,9 +1,11 @@
-# While a spotlit person's camera is off, viewers have different stages
+# While a spotlit person's camera was off, viewers had different stages
 
-**Open.** Found by a tester of the meeting page. Those who were there keep the person's initials, and a latecomer gets another speaker's camera.
+**Found by** a tester of the meeting page. Those who were there kept the person's initials, and a latecomer got another speaker's camera.
 
-**Cause.** Only a picture can have the floor, so `floor` names nobody meanwhile. A page then keeps the last speaker that it saw. Only hosts are told whom the pin is on, and the pin itself holds just a hash of the name.
+**Cause.** Only a picture can have the floor, so `floor` named nobody meanwhile. A page then kept the last speaker that it had seen. Only hosts were told whom the pin was on.
 
-**What a fix needs.** A mark on the person's seat, which every client gets. That has not been tried. The hosts' list no longer claims that the spotlight is showing.
+**Fix.** Each relay marks the person's seat as `spotlit`, and every page gets the seats. A page takes that person for the speaker.
 
-**Test.** `TestALatecomerHasTheSpotlitPersonWhoseCameraIsOff` is expected to fail.
+**Cost.** While that camera is off, pages show initials even if somebody else speaks. A WHEP player, a Go client and a recording still follow the floor, since they can show only pictures.
+
+**Test.** `TestALatecomerHasTheSpotlitPersonWhoseCameraIsOff`.

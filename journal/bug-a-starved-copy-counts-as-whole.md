@@ -8,10 +8,10 @@
 
 **Tried.** For live copies, each holder said what it was still fetching. That missed a holder whose very questions stood in the trunk's queue, in 1 run of 30. Sizes need no word from it.
 
-A tester of the fix had speakers on both sides, so that the larger copies lacked much of the smaller. The status now also fails while fewer than two recorders keep up with their repairs.
-That closes most of it. On virtual time, 2 of 10 such runs still showed no risk at the moment of asking, which was not traced.
+A tester of the fix had speakers on both sides, so that the larger copies lacked much of the smaller. The status then also failed while fewer than two recorders kept up with their repairs.
+That still missed 2 of 10 runs, and it failed all through a recording whose only speaker was beside two whole copies. It has been removed: each copy now [knows what it lacks](what-a-copy-seeks.md).
 
-**Cost.** Behind such a trunk `status` fails until the copy is made, which took 224 s for a minute of 2 Mbps. It fails all through a live recording there, even if the only speaker is beside two whole copies, so a rolling restart waits for the stop.
+**Cost.** While one disk alone has a speaker's best layer, `status` fails, and says what to do. A minute of 2 Mbps took 224 s to copy.
 Hosts are warned of one copy if the region has no second recorder.
 
-**Tests.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted` and `TestARecordingIsAtRiskWhileItsRecordersCannotKeepUpWithEachOther`.
+**Tests.** `TestACopyThatAThinTrunkHasStarvedIsNotCounted`, `TestARecordingIsAtRiskWhileEachSideOfAThinTrunkHasItsOwnSpeaker` and `TestARecordingWithTwoWholeCopiesBeforeAThinTrunkIsNotAtRisk`.

@@ -22,4 +22,20 @@ In the last row it broke in 15 of 36 runs, against 27 of 72, and with more breac
 
 This may be why real runs [seemed to forget a policer](bug-a-jittery-policer-drops-base-packets.md). That was not checked on real processes.
 
-**On real relays.** A tester of the fix counted runs that broke `base_last`, before and after: 6 and 2 of 9 as an office joins, 4 and 0 of 6 beside a download, and 3 and 1 of 5 at a failover beside one. A rate-limited office that fills within 2 s may be worse: 352 breaches became 409, on 34 seeds. With the budget's part of the fix left out, 280 became 208 on 24. That is not traced.
+**On real relays.** A tester of the fix counted runs that broke `base_last`, before and after: 6 and 2 of 9 as an office joins, 4 and 0 of 6 beside a download, and 3 and 1 of 5 at a failover beside one. A rate-limited office that fills within 2 s was worse: 352 breaches became 409, on 34 seeds.
+
+## A regression of that fix
+
+A viewer whose estimate its neighbours had crushed went without base layers for the whole test, while they got higher ones. Such a viewer now gets all its base layers during a test, and no other.
+
+| Simulated breaches of `base_last`, 24 seeds | Six such offices | `failover-beside-a-download` |
+|---|---|---|
+| No budget of its own | 317 | 69 |
+| Its own budget | 431 | 31 |
+| That, unless it has shed a base layer | 306 | 31 |
+
+On real processes, side by side on 12 seeds, e234fa3c had 170 breaches and the fix 141.
+
+**Test.** `TestALastMileThatHasShedABaseLayerGetsJustThoseDuringATest`.
+
+**Cost.** A line of its own that is too thin for its base layers overflows during a test.

@@ -4,7 +4,7 @@ A host mutes somebody whose relay is beyond a cut. The reply names that relay as
 A recorder there took the voice down, and a merge is a plain union. So everybody who watched the recording heard it. A muted camera, a removal and a return to the audience fared the same.
 
 **The cure.** Each recorder notes whose each source is, and when it heard of each ruling on a sender. The notes are samples, so they are copied, merged and uploaded like any other.
-The index leaves a source out from 1 s after the first hearing of a ruling that stops it, until 1 s before the first hearing of one that lets it go on. Nothing is deleted.
+The index leaves a source out from 1 s after the first hearing of a ruling that stops it, until 1 s before the first hearing of one that lets it go on. [A later fix](bug-a-muted-voice-stays-in-stored-pieces.md) closed those edges, and erases it.
 
 | Not chosen | Why |
 |---|---|
@@ -15,7 +15,7 @@ The index leaves a source out from 1 s after the first hearing of a ruling that 
 **A side with no recorder.** A mute through the API, on a side with no host or sender, at first counted only from the heal, since nobody there noted it.
 A relay that hears of such a ruling while two or more members are out of reach now sees to recorders on its side, as a host's relay does. `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` shows it.
 
-**Limits.** Up to 3 s before an unmute are played, and up to 10 s of pictures after one can wait for a keyframe.
+**Limits.** Up to 10 s of pictures after an unmute beyond a cut can wait for a keyframe.
 A relay of the release before plays everything.
 A source whose sender is a host at any time of the recording is never left out for being sent back. At first only its first role counted, so playback [lost a speaker who became a host](twelfth-check.md).
 

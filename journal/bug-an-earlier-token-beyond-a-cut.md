@@ -23,6 +23,7 @@ All 3,000 then passed.
 
 **Cost.** While most of a cell is down, its sessions get `no_quorum`. So does one that begins there in the second before its relay has seen the outage.
 At a twentieth of the audience, the simulator refuses 117 changes in `zone-silent` and 8 in `large-region-silent`, where it refused none. It refuses no join, ends no session, and breaks none of the lab's promises.
+Clients that [take a new session](bug-a-dead-cell-refuses-every-change.md), as ours do, no longer pay that.
 
 ## Why saving had to go
 

@@ -25,6 +25,8 @@ New seeds bear little of that out: 9 to 7 of 60, with 50 and 29 breaches, and 22
 **What failed.** Keeping a base layer for 2 s against a new speaker made it worse: 31 of 90.
 Letting a meeting keep its share of the room through a change of speaker, so that no other meeting takes it meanwhile, changed nothing: 12 of 120 new seeds, against 11.
 
+Letting no speaker ever displace a base layer that flows was worse too: 14 of 60, against 5.
+
 **Still open.** Where a trunk has room for one or two of several base layers, each change of speaker swaps them, and the next comes before the keyframe has crossed.
 `open/speakers-swap-on-a-thin-trunk.yaml` shows it.
 

@@ -65,3 +65,5 @@ Only leaving the second voice out would keep the picture, and sound goes first. 
 Booking only one voice against a picture that already flows, so that it queues through an overlap and is not shed, did not help either: 19 of 60 new seeds, against 18.
 
 With one voice on 300 kbps, or many on 1.5 Mbps, 2 of 100 seeds each still break `resume_3s`. `TestAPictureAlwaysPlaysBesideAVoiceOn300Kbps` and `TestPicturesAlwaysPlayBesideManyVoicesOnAWiderTrunk` are expected to fail.
+
+Carrying only the loudest voice on a trunk of under 400 kbps took the two voices' file from 18 failures of 60 to 13. It silences a speaker and is no cure, so it was not kept.

@@ -109,3 +109,29 @@ With less jitter it happens at about 1 join in 1,000, which `TestADownloadAtAJoi
 In the edge's rig, over 60 phases of the download on the first line, the longest standstill after the handshake averaged 1.59 s with and without it. On the second line it averaged 0.88 s both ways.
 In the simulator, with a queue of 300 ms, 30 seeds had as many breaches with it as without. An opening only after a slow handshake changed nothing either.
 We did not find which of the estimator's rules holds the second line down, and tried no change to them.
+
+## On a trunk
+
+**Found by.** A tester of workloads, on real processes: a download began on a branch's trunk of 10 Mbps, and pictures stood for over 3 s.
+
+**Cause.** A trunk never took a queue for others' traffic. It took its own share for the capacity, the download took what that left, and base layers were shed.
+
+**Fix.** A trunk that has shown a limit yields when a standing queue overflows though its own packets leave time to spare. A last mile's signs then keep that verdict up, but cannot begin it.
+
+| 12 simulated seeds | `resume_3s` before, after | `base_last` before, after |
+|---|---|---|
+| A download of 9 s | 193, 0 | 42, 26 |
+| One of 35 s | 127, 0 | 68, 25 |
+
+Without those signs the second row had 12 and 61. To let a climb begin the verdict gained nothing.
+
+**Cost.** The region behind such a trunk has base layers until 10 s after the download.
+
+**Test.** The regression `download-on-a-trunk`.
+
+**Still open.** The download's slow start fills the queue within 0.4 s, so base packets overflow in a second that has had higher layers. `TestOpenBugs` shows that.
+
+## Strict tests
+
+`TestDrawnLines` allows no overflow now. About one drawn line in 150 still has one beside a download, and 7 of 300 jittery ones shed a base layer for over 1.5 s.
+`TestNoDrawnLineOverflowsBesideADownload` and `TestADownloadUnderJitterNeverShedsABaseLayerForLong` are expected to fail.

@@ -25,4 +25,13 @@ On a shallow queue each probe now also lowers the estimate to the rate of the li
 **Still open.** That file shows the rest on about one seed in a hundred, about 2 s after a join.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.
 
+In three of four traced runs the first burst had read a quarter too high. But no margin against that helped, so none was kept:
+
+| Tried | Seeds that fail | Frozen seconds |
+|---|---|---|
+| Nothing | 2 of 500 | 0.52 |
+| Using 92% of a shallow queue's line, not 96% | 2 of 500 | 0.60 |
+| Taking 85% of its first burst's rate | 3 of 800 | 0.66 |
+| Lowering that rate to the pairs' at each report | 2 of 800 | 0.56 |
+
 **Shown by** `TestShallowQueuesOnThinLinesNeverBreakAPromise`.

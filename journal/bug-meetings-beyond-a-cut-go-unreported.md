@@ -51,3 +51,4 @@ The only way out is to refuse joins beyond a cut, and a cut-off region is promis
 `TestAMeetingBeyondACutIsReportedThoughItsOnlyDiskIsLost` is history A, and is expected to fail.
 
 To acknowledge a meeting's first join only once its fact is on two disks would not help. A relay that is alone acknowledges no join already, and only its media goes on. Two that are together copy each other's facts, so both must lose their disks.
+To give no media either would stop every new meeting in a cluster of two with one relay dead, which that relay cannot tell from a cut.

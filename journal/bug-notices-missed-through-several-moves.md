@@ -19,6 +19,10 @@ Of lag seeds 1,200,001 to 1,200,600 two are left: 1200038, and 1200116, whose cl
 **What is mended.** In 1000648 a new session had no media before its relay paused, and did not tell the next how long it had waited. Every join now does (`TestAClientThatHasHadNoMediaYetSaysHowLongItHasWaited`).
 So are [three other causes](bug-three-late-notices.md), and [two that need no move](bug-a-followers-wait-puts-off-its-notice.md).
 
+In 1000031 the client restated its view 2.3 s after it had moved, and the slot began a whole new wait. A slot that has been frozen ever since a move now tells of its next source at once (`TestAPictureThatStoodBeforeAMoveHasANoticeInTime`).
+
+**What is left.** In 1000340 and 1200116 the client has no relay. In 1000433, and in 3 of lag seeds 9,100,001 to 9,100,400, a follower's picture is lowered or thinned, not frozen, and the client moves before that is told.
+
 **What was not tried.** No relay can tell a client that has none. A follower that has moved could be told after 0.5 s that nobody speaks, but that would blank its stage whenever the speaker is moving too.
 
 **What failed.** We had `stood_ms` count from the last packet of the layer that was asked for, and the next relay take that wait over. Of the four that fail among lag seeds 1,000,001 to 1,000,500, three still did, so it was not kept.

@@ -46,6 +46,8 @@ For 1.5 times or 500 kbps it did no better. Letting a speaker's keyframe go firs
 **Still open.** A policer below 1.8 times the base layers' rate or 700 kbps, several large keyframes at once, and last miles, which keep such a silence only while a load is new.
 On real processes the outside check's `lines-policer` broke `base_last` once on seed 3101, 30 s into a connection and a second after a pause. The relay sent over twice the policer's rate, so it had forgotten the policer. That was not traced.
 
+A silence for 1.2 times the base layers or 300 kbps left `policer-below-the-base-layers.yaml` failing on 30 of 30 seeds. It mended harsh seed 8800168 but not 8800312, whose policer's tokens last 1.6 s, and was not kept.
+
 ## The damage
 
 Base packets are dropped from the first loss until the relay hears of it. That took a second round trip in a quarter of the runs at 300 ms, because a random loss from before

@@ -5,6 +5,8 @@ The reverse holds too. If those that were taken out were all the members, and st
 
 **Cause.** No relay that runs has ever heard of the ruling. The command is the operator's word that the others are gone.
 
-**What would mend it.** Only refusing everybody for good, or acknowledging no ruling in a region that is cut off. Each breaks another promise.
+**No fix is possible.** The rest have the same disks and messages as if the lost region had removed nobody. Only refusing everybody for good would mend that, or acknowledging no ruling in a region that is cut off, and each breaks a promise.
+The last member has the same disk, and hears the same silence, as in `TestAClusterThatHasShrunkToOneRelayRestartsByItself`, where it must serve. To have it wait would keep every such cluster down after a plain restart,
+for the sake of one whose operator has said that this relay is gone, and then starts it.
 
 **Shown by** `TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt` and `TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown`.

@@ -37,3 +37,11 @@ These were also seen, and have no test.
 
 On real processes, [an outside check](twelfth-check.md#after-the-last-fix) had two tiles stand for 7.4 s when a relay crashed during its region's cut. That is not traced, and has no test.
 Its seed and two more broke nothing when they ran again with 24 viewers, nor did 300 simulated crashes on either side of such a cut.
+
+## More of them
+
+| Run | What is known |
+|---|---|
+| `open/policed-chain.yaml`, 18 of 48 seeds | Tiles are up to a second late, or a trunk lacks a base layer, once a speaker's relay has 35% of its CPU. |
+| Thin seed 8800227 | A squeezed trunk still had room for its load, and its few losses raised no doubt before the load tripled. A doubt at losses beside slow pairs did not mend it. Its scenario passes on 30 other seeds. |
+| Harsh seed 8800461 | A tile is 0.25 s late in a one-way split, on a thin ring. Its scenario passes on 30 other seeds. |

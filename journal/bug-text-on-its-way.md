@@ -12,6 +12,6 @@
 It shows a post as "Sending" until a relay has it, and the next page sends it again under that key. A text that comes back for want of a relay keeps its key too, since an earlier page may have delivered it.
 Whether a post is backstage is fixed when it is written, or a reload after going live would publish it.
 
-**Cost.** An anonymous question lies in its author's `sessionStorage` until it is acknowledged. Closing the tab or leaving still drops what is shown as "Sending". A poll's form is not kept.
+**Cost.** An anonymous question lies in its author's `sessionStorage` until it is acknowledged. Closing the tab or leaving still drops what is shown as "Sending".
 
 **Tests.** `TestWhatIsWrittenOutlastsAReloadInAnOutage`, and "an anonymous question that a lost relay may have is sent on with its key" in `web/test/activity.test.js`.

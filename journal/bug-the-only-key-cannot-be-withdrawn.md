@@ -1,13 +1,16 @@
-# A token issuer's last keys stay good while it is down, or lists none
-
-**Open.**
+# A token issuer could not withdraw its only key
 
 **Found by** a reader of the journal, where [it was a decision](tokens-of-other-issuers.md).
 
-**How it shows.** A provider takes its only key out of its set, or withdraws a key while the relays cannot reach it. Tokens under that key still let people in.
+**Showed.** A provider took its only key out of its set. Tokens under that key let people in for good.
 
-**Cause.** A relay cannot tell that from an outage, in which some providers answer with an empty set too. Refusing the old keys would fail every join and every failover for as long as the outage lasts, and any time limit leaves that choice at the limit.
+**Cause.** A set with no usable key was taken for an outage, in which some providers answer so.
 
-**What works.** Publish another key, or take the issuer out of the cluster file and reload.
+**Fix.** Such a set counts once the provider has given it in fetches a minute apart, with no key between. So a key is gone within two minutes, from the relay's disk too, and a provider's restart still costs nothing.
 
-**Test.** `TestAProviderCanWithdrawItsOnlyKey` is expected to fail.
+**Test.** `TestAProviderCanWithdrawItsOnlyKey`.
+
+**Cost.** While a provider lists no key by mistake for longer, its users' joins and failovers are refused as `bad_token`.
+
+**What cannot be known.** A provider that a relay cannot reach may have withdrawn a key, or only be down. The relay gets the same in both, and to refuse would end every failover with the provider. An operator can take the issuer out of the cluster file and reload.
+`TestAKeyThatIsWithdrawnOutOfReachOpensNothing` is expected to fail.

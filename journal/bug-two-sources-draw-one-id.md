@@ -1,6 +1,6 @@
-# Two sources can draw one id, and one's picture has the other's name
+# Two sources drew one id, and one's picture had the other's name
 
-**Open** for the cases in the last section. A tester of the core joined speakers until two had one source id, which took 22,000 joins. Both then sent. One source was listed, under the first name and with the second picture. By chance that happens in about one of 10,000 meetings of 1,000 sources.
+A tester of the core joined speakers until two had one source id, which took 22,000 joins. Both then sent. One source was listed, under the first name and with the second picture. By chance that happens in about one of 10,000 meetings of 1,000 sources.
 
 **Cause.** An id is 32 bits of a hash of its session and kind. The directory lets the newest version of an id win, whoever sent it.
 
@@ -13,12 +13,18 @@ The client resumes, as it does after any such close. A WHIP encoder draws anew w
 
 **Cost.** That sender reconnects once, and all its sources get new ids.
 
-## What is left
+## Before either relay knows of the other
 
-The directory itself cannot tell two sessions apart, as `TestASourceKeepsItsIDWhenAnotherSenderDrawsTheSame` shows. So ids still collide:
+That check needs the first source to be listed. Two that began together still swapped names, and a resume ended by id the kinds of source that its session had never sent.
 
-- if the two begin before either's relay has heard of the other, as in a cut;
-- if a resume ends, by id, a kind of source that its session never sent;
-- between two seats, or two sessions of one person.
+**Fix.** An end now names its sender too, in fields that every release passes on. No relay writes over a source's or a seat's entry that it knows to be another person's.
+Where it does not know yet, the newer entry wins as before, and the loser's home has its sender draw again (`cascade/collision.go`). So does a sender whose id belongs to another's source that has ended.
+Signalling knows the case by its error, and no longer by that error's text.
 
-An entry could name its session. That was not built.
+**Not built.** Relays could refuse the newer entry. But those that heard it first would keep it, and the cluster would never agree.
+
+**Tests.** The four in `cascade/collision_test.go`, and `TestOnlyTheSenderThatIsDisplacedDrawsAgain`.
+
+**Cost.** Viewers of the loser see the winner, under the winner's name, until they pick the loser's new source.
+
+**Not told apart.** Two sessions of one person, once in four billion pairs; two seats that are taken within a round trip; and an end that an earlier release writes.

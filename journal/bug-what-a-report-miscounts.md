@@ -1,15 +1,17 @@
-# A report can lack the last of some visits
+# A report can lack the last seconds of some visits
 
-**Open.** A review of the manual's caveats counted these as bugs. The report says when records break off, and marks those people.
+**Open.** A crash takes up to 5 s from somebody who never resumes. It can halve their trouble, and their line in the log is lost. The report says when records break off, and marks those people.
+No relay can write the instant of its own death, so a shorter interval would only narrow this. `TestACrashTakesNothingFromAStay` shows it.
 
-| Shows | Cause | Test |
-|---|---|---|
-| A crash takes the last 5 s from somebody who never resumes, or 30 s in a small meeting. It can halve their trouble, and their line in the log is lost. | Relays write at intervals. | `TestACrashLosesOnlyTheLastSweepOfOnePersonsStay` |
-| A region that loses all its disks just after a very large meeting loses records. | They [cross trunks slowly](control-on-a-trunk.md), to leave those to media after a failure. | `TestABurstOutlastsTheDisksOfItsRegion` |
+A review of the manual's caveats found that and these, which are fixed:
 
-**Fixed in part.** The first was 30 s in any meeting. A relay with ten or more of a meeting's connections now writes at every sweep, for 30 kB an hour (`TestACrashLosesOnlyTheLastSweepOfACrowdsStay`).
-Doing so in every meeting would fill the store with small meetings about five times as fast, and whole reports would then be lost.
+| Showed | Fix | Cost | Test |
+|---|---|---|---|
+| A crash took 30 s in a small meeting. | Relays write at every sweep while the store is under a quarter full. After that only crowds get this, or small meetings would fill it and whole reports be lost. | About 30 kB an hour for each relay of a meeting | `TestACrashLosesOnlyTheLastSweepOfOnePersonsStay` |
+| It took the whole of a visit that was up to 5 s old. | Arrivals and departures are written every second. | Up to four more small records in 5 s | `TestWhoComesOrGoesIsWrittenWithinASecond` |
+| A region that lost its disks within minutes of a very large meeting lost records. | They no longer [cross trunks at 200 kbps](control-on-a-trunk.md). They still wait behind media. | The peak of control bytes that the pace had taken off | `TestABurstOutlastsTheDisksOfItsRegion` |
+| `caption` and `ingest` counted as people. | Their joins say `program`. They keep a row, and the audience cannot say it, so nobody can hide by it. | Their visits have that role. | `TestAProgramHasARowButIsNoPerson` |
 
-**Also fixed.** A tester of fixes saw that after `report --delete`, somebody who had changed relay was called incomplete for the connection that was deleted (`TestAVisitLacksNothingForAConnectionThatWasErased`).
+A tester of fixes also saw that after `report --delete`, somebody who had changed relay was called incomplete for the connection that was deleted (`TestAVisitLacksNothingForAConnectionThatWasErased`).
 
-**With no test.** `trunkline caption` and `ingest` count as people, since nothing in their token or join says otherwise. A sender's outage counts only if they return, since it looks like a leave.
+A sender's outage counts only if they return, since it looks like a leave.

@@ -1,5 +1,7 @@
 # Control on a trunk
 
+**The pace below is undone,** since it [could lose records](bug-what-a-report-miscounts.md). With it, the manual had 2.4, 2.7 and 7.7 Mbps for its three sizes.
+
 **Problem.** At [25,000 attendees](runs-on-many-hosts.md#the-runs) a trunk's worst second of control rose from 2.2 Mbps to 4.6 with the log of visits. The target is 2.
 
 **Cause.** Relays that start together write every 5 s together, and after a crash nearly every connection has trouble to write. Each region fetched that at up to 18 Mbps.

@@ -35,7 +35,7 @@ Package `rpc` moves 17 kB a round trip, or 1.7 Mbps at 80 ms, and `store/stream`
 | The judge found 440 ms lacking while the speaker's home was paused | It counted the last speaker's tile as the stage for a second, though the new speaker had played and frozen. | The last speaker counts only until the new one plays. |
 | 98 ms between sound and picture, with no sender reports | The voice kept its own pace, and the picture followed arrivals. | The picture takes the voice's drift. |
 | A hole of 300 to 800 ms after a replacement, with no frame missing, in 6 of 40 runs | The cascade told a new recorder of the floor before it had read the claim's age. So every claim seemed new, and the cached pictures were dated at the recorder's start. | It tells recorders again once it knows the age. |
-| The first packet of a speaker who had moved was missing, in 2 of 40 | It reached the new home's listeners before the recorders' demand got there. | A voice that began within 235 ms is replayed to a recorder. |
+| The first packet of a speaker who had moved was missing, in 2 of 40 | It reached the new home's listeners before the recorders' demand got there. | A voice that has [just begun](bug-a-far-voice-begins-late-in-a-recording.md) is replayed to a recorder. |
 | A read took 1.5 s after a holder fell silent | The survey waited for a relay that was out of reach. Giving up at once made reads fail, since a whole region is out of reach while its trunk changes hands. | It gives up at once, and tries again for 1.5 s if it found no copy. |
 
 Other sound is not replayed. Listeners behind a recorder's link share its stream, and would hear the replay late.

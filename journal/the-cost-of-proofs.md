@@ -31,4 +31,19 @@ The same, at 1aff1469 and 503a6fcf. Five runs are void and broke promises. The n
 | 403 | new | 231 | void | 13.2 | 0.84 | 119 | 177 |
 | 404, on another such machine | new | 83 | no promise broke | 12.3 | 0.99 | 15 | 160 |
 
+## With new sessions, unpaced visits and the fixes to drains
+
+The same with `--audience 0.5`, at e234fa3c and fac5f042. The two pairs on a quiet host show no cost beyond 3% of the relays' CPU and 4 MB each.
+
+| Seed | Build | Core-seconds withheld | Verdict | Relays' cores | Join p99, ms | Ack p99, ms | Frozen, s | Largest relay, MB |
+|---|---|---|---|---|---|---|---|---|
+| 501 | old | 30 | no promise broke | 8.05 | 1,010 | 215 | 3.5 | 113 |
+| 501 | new | 19 | no promise broke | 8.03 | 984 | 200 | 4.8 | 117 |
+| 502 | old | 244 | a promise broke | 8.30 | 1,076 | 305 | 7.1 | 142 |
+| 502 | new | 250 | void, and a promise broke | 8.26 | 1,014 | 466 | 19.7 | 143 |
+| 503 | old | 40 | no promise broke | 7.76 | 1,028 | 191 | 2.3 | 113 |
+| 503 | new | 17 | no promise broke | 8.02 | 1,008 | 176 | 1.9 | 115 |
+
+The lab counts none of these figures toward its targets. In the quiet runs of both builds, thin last miles lacked base layers that fit.
+
 Each bug's page has its own cost.

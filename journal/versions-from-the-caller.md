@@ -35,7 +35,7 @@ A relay that is cut off cannot refuse what it does not know. Its write then gets
 - The simulator's first check judged ten registers, mostly after an ending, and three mutants passed it. Callers now move on to new registers every 2 s.
 
 **What clocks still decide.** Two writes by different callers, neither of whom knew of the other. A held-up write with a number but no `If-Match` can be one of those: through a relay that is cut off, it can carry its caller's latest decision past a stranger's.
-A number is forgotten once 16 other callers have written to the same register. `If-Match` has no such limit.
+A number is [forgotten](bug-two-changes-on-one-version.md) once 16 other callers have written to the same register. `If-Match` has no such limit.
 An ending that a cut-off relay takes is never undone, since it has closed connections.
 
 ## What it costs

@@ -13,7 +13,7 @@ const (
 	React      Type = "react"     // Reaction
 	GetHistory Type = "history"   // Before; the Ack's Activity has chat lines, and Earlier
 	SetState   Type = "set_state" // for hosts: Target, State, Version
-	SetRules   Type = "set_rules" // for hosts: Rules, Version
+	SetRules   Type = "set_rules" // for hosts: Rules, Version, maybe Was
 )
 
 // NewActivity is what the relay sends such a client: Activity.
@@ -48,6 +48,8 @@ type Interaction struct {
 	Rules    *Rules    `json:"rules,omitempty"`
 	Reaction Reaction  `json:"reaction,omitempty"`
 	Activity *Activity `json:"activity,omitempty"`
+	// Was has the Rules as their sender knew them. Only those that differ are then replaced.
+	Was *Rules `json:"was,omitempty"`
 }
 
 // ItemID names an Item within its meeting. In JSON it is 16 hexadecimal digits.

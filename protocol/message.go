@@ -22,6 +22,8 @@ const (
 	KeyframeTaken Type = "keyframe_taken"
 	// NextSequence answers a Sequence, with its MID and Next. It too has no ID and gets no reply.
 	NextSequence Type = "next_sequence"
+	// SessionTaken answers a ResumeToken that says NewSession, likewise.
+	SessionTaken Type = "session_taken"
 
 	// A client that leaves a draining relay joins the next with Overlap, and then sends these.
 	HandOver Type = "hand_over" // to the old relay; the Ack has Marks
@@ -54,7 +56,7 @@ const (
 )
 
 // IsAnswer reports whether a client's message answers one of the relay's, and so is no request.
-func (t Type) IsAnswer() bool { return t == KeyframeTaken || t == NextSequence }
+func (t Type) IsAnswer() bool { return t == KeyframeTaken || t == NextSequence || t == SessionTaken }
 
 // MaxGone is how many of the sources that it has been told are gone a client may name in a Join.
 const MaxGone = 64
@@ -69,6 +71,8 @@ type Message struct {
 	Resume string `json:"resume,omitempty"`
 	// Saved, in a Join that resumes, is the last version of the view that a relay has acknowledged. The client is given no older one.
 	Saved uint64 `json:"saved,omitempty"`
+	// NewSession, in a Join, says that the client takes one if its own cannot be saved. In a ResumeToken it says that this is one.
+	NewSession bool `json:"new_session,omitempty"`
 	// Incarnation, in an Answer, is 1 for a new session and rises at each resume.
 	Incarnation uint32 `json:"incarnation,omitempty"`
 
@@ -117,6 +121,8 @@ type Message struct {
 	More []string `json:"more,omitempty"`
 	// Again says that a client without a resume token has been in the meeting, under a session that it has given up.
 	Again bool `json:"again,omitempty"`
+	// Program, in a Join, says that the client is no person, so reports do not count it. The audience cannot say so.
+	Program bool `json:"program,omitempty"`
 	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
 	Prefer string `json:"prefer,omitempty"`
 	// Shut, in an Overloaded Hello, says that the relay's neighbours have no CPU for a new attendee either.
@@ -182,6 +188,10 @@ type Message struct {
 	Sequence string `json:"sequence,omitempty"`
 	// Applied, in a NoQuorum refusal of a host's request, says that it is in force on every relay in reach, and is saved as soon as it can be.
 	Applied bool `json:"applied,omitempty"`
+	// Waits, in an EndMeeting, has it void tokens that are dated as far ahead as any clock may be. Its Ack then has
+	// WaitMs, for which new tokens are still void.
+	Waits  bool   `json:"waits,omitempty"`
+	WaitMs uint32 `json:"wait_ms,omitempty"`
 	// Unreached, in the reply to a ruling or a pin, names the relays that do not have it yet.
 	Unreached []string `json:"unreached,omitempty"`
 

@@ -9,4 +9,6 @@ type Seat struct {
 	ID          uint32 `json:"id"`
 	Participant string `json:"participant"`
 	Name        string `json:"name,omitempty"`
+	// Spotlit says that a host's pin is on this person, who has the floor only while their camera is on.
+	Spotlit bool `json:"spotlit,omitempty"`
 }

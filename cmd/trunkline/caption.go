@@ -47,14 +47,15 @@ func (c *captionCommand) Run(ctx context.Context) error {
 		return exitError{exitBadInput, fmt.Errorf("start the recogniser: %w", err)}
 	}
 	captioner, err := captioning.Join(ctx, c.URL, c.Token)
-	if err == nil {
+	joined := err == nil
+	if joined {
 		err = captioner.Run(ctx, c.Language, sound, text, slog.Default())
 		_ = captioner.Leave(context.WithoutCancel(ctx)) // or else the session expires
 	}
 	stop()
 	outcome := recogniser.Wait()
 	switch refused, is := errors.AsType[*client.RefusedError](err); {
-	case ctx.Err() != nil, is && refused.Reason == protocol.MeetingEnded:
+	case ctx.Err() != nil, joined && is && refused.Reason == protocol.MeetingEnded:
 		return nil
 	case errors.Is(err, captioning.ErrRecogniserEnded) && recogniser.ProcessState.ExitCode() > 0:
 		return fmt.Errorf("%w: %w", err, outcome)

@@ -26,7 +26,7 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 		c.URL = listed.HTTP.URL
 	}
 	bearer, status, err := c.reach(ctx, cluster)
-	if err != nil && unlisted != nil {
+	if err != nil && c.URL == "" { // most likely the name is mistyped
 		return exitError{exitBadInput, errors.Join(unlisted, err)}
 	} else if err != nil {
 		return err

@@ -65,17 +65,17 @@ func (c *showEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 }
 
 func (c *liveCommand) Run(ctx context.Context, stdout io.Writer) error {
-	return c.run(ctx, stdout, func(api *meetingAPI) { api.call(ctx, http.MethodDelete, "backstage", "", nil) })
+	return c.run(ctx, stdout, func(api *meetingAPI) { api.change(ctx, http.MethodDelete, "backstage", "", nil) })
 }
 
 func (c *backstageCommand) Run(ctx context.Context, stdout io.Writer) error {
-	return c.run(ctx, stdout, func(api *meetingAPI) { api.call(ctx, http.MethodPut, "backstage", "", nil) })
+	return c.run(ctx, stdout, func(api *meetingAPI) { api.change(ctx, http.MethodPut, "backstage", "", nil) })
 }
 
 func (c *deleteEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 	return c.run(ctx, stdout, func(api *meetingAPI) {
-		api.call(ctx, http.MethodDelete, "access", "", nil)
-		api.call(ctx, http.MethodDelete, "event", "", nil)
+		api.change(ctx, http.MethodDelete, "access", "", nil)
+		api.change(ctx, http.MethodDelete, "event", "", nil)
 	})
 }
 
@@ -84,19 +84,27 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{exitBadInput, err}
 	}
 	return c.run(ctx, stdout, func(api *meetingAPI) {
-		var event protocol.Event
-		var list access.List
-		listTag, eventTag := api.call(ctx, http.MethodGet, "access", "", &list), api.call(ctx, http.MethodGet, "event", "", &event)
-		if event == (protocol.Event{Open: true}) && api.header.Get(admin.SetHeader) != "true" { // it has none yet
-			event.Open = false
-		}
-		before := list
-		api.err = cmp.Or(api.err, c.change(&event, &list))
-		api.call(ctx, http.MethodPut, "event", eventTag, event)
-		if !reflect.DeepEqual(list, before) {
-			api.call(ctx, http.MethodPut, "access", listTag, list)
+		c.set(ctx, api)
+		if api.refusal().status == http.StatusPreconditionFailed { // as after reading from a relay that is cut off
+			api.err = nil
+			c.set(ctx, api)
 		}
 	})
+}
+
+func (c *setEventCommand) set(ctx context.Context, api *meetingAPI) {
+	var event protocol.Event
+	var list access.List
+	listTag, eventTag := api.call(ctx, http.MethodGet, "access", "", &list), api.call(ctx, http.MethodGet, "event", "", &event)
+	if event == (protocol.Event{Open: true}) && api.header.Get(admin.SetHeader) != "true" { // it has none yet
+		event.Open = false
+	}
+	before := list
+	api.err = cmp.Or(api.err, c.change(&event, &list))
+	api.change(ctx, http.MethodPut, "event", eventTag, event)
+	if !reflect.DeepEqual(list, before) {
+		api.change(ctx, http.MethodPut, "access", listTag, list)
+	}
 }
 
 // change applies the flags that were given.
@@ -105,12 +113,10 @@ func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err 
 		*field = *cmp.Or(given, field)
 	}
 	for field, given := range map[*[]string][]string{&list.Hosts: c.Hosts, &list.Speakers: c.Speakers, &list.Captioners: c.Captioners, &list.Audience: c.Audience} {
-		if given != nil {
-			*field = nil
+		if given == nil {
+			given = *field
 		}
-		for _, rule := range given {
-			*field = append(*field, strings.TrimSpace(rule))
-		}
+		*field = access.ReadRules(strings.Join(given, "\n"))
 	}
 	event.Open, event.Record = *cmp.Or(c.Open, &event.Open), *cmp.Or(c.Record, &event.Record)
 	if c.Starts != nil {
@@ -186,7 +192,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 			_, _ = fmt.Fprintln(table, row[0]+"\t"+row[1]) // Flush tells
 		}
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), api.unconfirmed)
 }
 
 // meetingAPI makes requests about one meeting. After one has failed it makes no more.
@@ -199,13 +205,50 @@ type meetingAPI struct {
 	spreading               admin.Spreading
 	header                  http.Header // of the last reply
 	err                     error
+	unconfirmed             error // of a change that is in force
+}
+
+// apiRefusal is a relay's reply.
+type apiRefusal struct {
+	admin.Problem
+	url    string
+	status int
+}
+
+func (r apiRefusal) Error() string { return r.url + ": " + r.Message }
+
+func (a *meetingAPI) refusal() apiRefusal {
+	refusal, _ := errors.AsType[apiRefusal](a.err)
+	return refusal
+}
+
+// change is call for a ruling. It names a version if a relay needs that, and goes on after one that is only in force.
+func (a *meetingAPI) change(ctx context.Context, method, part, ifMatch string, value any) {
+	if a.err != nil {
+		return
+	}
+	a.call(ctx, method, part, ifMatch, value)
+	if r := a.refusal(); ifMatch == "" && (r.status == http.StatusPreconditionRequired || len(r.Unreached) > 0 && !r.Applied) {
+		a.err = nil
+		a.call(ctx, method, part, a.call(ctx, http.MethodGet, part, "", new(any)), value)
+	}
+	if r := a.refusal(); r.Applied {
+		a.unconfirmed, a.err, a.spreading.Unreached = a.err, nil, r.Unreached
+	}
 }
 
 // call reads into a value, or writes it, and gives the ETag. It repeats the request at the next relay if one cannot answer.
 func (a *meetingAPI) call(ctx context.Context, method, part, ifMatch string, value any) (tag string) {
 	a.sequence++
+	var cutOff apiRefusal // which says more than a dead relay's silence
 	for a.err == nil {
 		tag, again, err := a.try(ctx, method, part, ifMatch, value)
+		if refusal, _ := errors.AsType[apiRefusal](err); len(refusal.Unreached) > 0 && !cutOff.Applied {
+			cutOff = refusal
+		}
+		if again && len(a.urls) == 1 && cutOff.url != "" {
+			a.urls, err = []string{cutOff.url}, cutOff
+		}
 		if !again || len(a.urls) == 1 {
 			a.err = err
 			return tag
@@ -247,5 +290,6 @@ func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, valu
 	var problem admin.Problem
 	_ = reply.Decode(&problem)                                                                                  // a proxy's page has none
 	again = response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusNotFound // as from an older relay
-	return "", again, errors.New(a.urls[0] + ": " + cmp.Or(problem.Message, response.Status))
+	problem.Message = cmp.Or(problem.Message, response.Status)
+	return "", again, apiRefusal{problem, a.urls[0], response.StatusCode}
 }

@@ -22,7 +22,7 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
-	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/durable"
 )
 
 // piecePatience is long, since a piece may wait behind live media.
@@ -83,10 +83,14 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 	} else if err != nil {
 		return err
 	}
-	if err := replica.Commit(draft, c.File); err != nil {
+	if err := durable.Commit(draft, c.File); err != nil {
 		return err
 	}
-	if listing := job.Index.Listing(); listing.Missing != nil {
+	listing := job.Index.Listing()
+	if listing.Interrupted != nil {
+		_, _ = fmt.Fprintln(os.Stderr, "The file skips some time, since", listing.Interruption())
+	}
+	if listing.Missing != nil {
 		_, _ = fmt.Fprintln(os.Stderr, "The file is not whole:", listing.Lack())
 	} else if listing.State != recording.Ready {
 		_, _ = fmt.Fprintln(os.Stderr, "The recording is not ready, so the file has only what there is so far.")
@@ -131,6 +135,7 @@ func indexOf(contents admin.Contents) *recording.Index {
 		return all
 	}
 	info := recording.Info{ID: contents.ID, State: contents.State, Duration: span(contents.Seconds), Missing: recording.WindowsOf(contents.Missing)}
+	info.Interrupted = recording.WindowsOf(contents.Interrupted)
 	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"trunkline/internal/config"
@@ -62,9 +61,6 @@ func join(ctx context.Context, j relay.Joiner, log *slog.Logger) (*relay.Relay, 
 	running, err := relay.Join(ctx, schedule.System, j, log)
 	if _, bad := errors.AsType[relay.BadJoiner](err); bad {
 		return nil, exitError{exitBadInput, err}
-	}
-	if err != nil && ctx.Err() != nil {
-		return nil, exitError{0, fmt.Errorf("%s has stopped before it joined", j.Entry.Name)}
 	}
 	return running, err
 }

@@ -24,6 +24,9 @@ const (
 
 // checkPeers tries every relay's link and HTTP addresses from this machine.
 func checkPeers(ctx context.Context, c *config.Cluster, stdout io.Writer) error {
+	if len(c.Relays) == 0 {
+		return exitError{exitBadInput, errors.New("the cluster file lists no relay, so none was tried: `trunkline status --url` shows those that have joined")}
+	}
 	lines, failed := make([]string, len(c.Relays)), make([]bool, len(c.Relays))
 	var trying sync.WaitGroup
 	for i, relay := range c.Relays {

@@ -72,6 +72,9 @@ func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error
 			if r.Missing != nil {
 				_, _ = fmt.Fprintln(out, r.Lack())
 			}
+			if r.Interrupted != nil {
+				_, _ = fmt.Fprintln(out, r.Interruption())
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,6 +40,9 @@ func urlsOf(cluster *config.Cluster, given string) []string {
 	return cluster.URLs()
 }
 
+// linksWithin is how long relays that have just started get to reach each other.
+const linksWithin = 3 * time.Second
+
 type recoverCommand struct{ adminFlags }
 
 func (c *recoverCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -48,10 +52,12 @@ func (c *recoverCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	url := strings.TrimRight(c.URL, "/")
 	bearer, status, err := c.reach(ctx, cluster)
-	if url == "" { // one that is named may be waiting to join, and have no status
-		if err != nil {
-			return err
-		}
+	if err == nil {
+		status = awaitLinks(ctx, status, bearer)
+	} else if url == "" { // one that is named may be waiting to join, and have no status
+		return err
+	}
+	if url == "" {
 		asked, _ := status.Relay(status.AnsweredBy)
 		url = asked.URL
 	}
@@ -66,4 +72,20 @@ func (c *recoverCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	_, err = fmt.Fprintf(stdout, "the relays in reach are now the cluster; taken out: %s\n", cmp.Or(strings.Join(recovery.Removed, ", "), "none"))
 	return err
+}
+
+// awaitLinks asks the relays that a status misses, which may be running. It returns the status of one that reaches the most.
+func awaitLinks(ctx context.Context, status *admin.Status, bearer string) *admin.Status {
+	missed := slices.DeleteFunc(slices.Clone(status.Relays), func(r admin.Relay) bool { return r.Health != nil })
+	if len(slices.Collect(statusesOf(ctx, missed, bearer))) == 0 {
+		return status
+	}
+	time.Sleep(linksWithin)
+	reached := func(s *admin.Status) int { return len(s.Relays) - len(s.Unreached) }
+	for other := range statusesOf(ctx, status.Relays, bearer) {
+		if reached(other) > reached(status) {
+			status = other
+		}
+	}
+	return status
 }

@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/relay"
 	"trunkline/internal/sys/hugepages"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/threads"
 )
 
@@ -26,9 +27,10 @@ const relayHugeBytes = 96 << 20
 const relayGCPercent = 50
 
 type relayCommand struct {
-	Config  string    `placeholder:"FILE" help:"The cluster file."`
-	Name    string    `required:"" help:"Which of the file's relays this is, or the name under which it joins."`
-	Joining joinFlags `embed:"" group:"For a relay that no file lists"`
+	Config   string    `placeholder:"FILE" help:"The cluster file."`
+	Name     string    `required:"" help:"Which of the file's relays this is, or the name under which it joins."`
+	SpareDir string    `env:"TRUNKLINE_SPARE_DIR" placeholder:"DIR" help:"Where to keep a copy of the list of members, in case the data directory is lost (default: beside the cluster file)."`
+	Joining  joinFlags `embed:"" group:"For a relay that no file lists"`
 	logFlags
 }
 
@@ -53,7 +55,9 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 		}
 	}()
 	running, err := start(log)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return exitError{0, fmt.Errorf("%s has stopped before it joined", c.Name)}
+	} else if err != nil {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
@@ -86,6 +90,9 @@ func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*
 	if c.Config != "" {
 		cluster, err = config.Load(c.Config)
 	}
+	if cluster != nil {
+		cluster.SetSpareDir(c.SpareDir)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -99,7 +106,9 @@ func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w (with --region it would join)", err)
 	}
-	return func(log *slog.Logger) (*relay.Relay, error) { return relay.Start(cluster, c.Name, log) }, self.Unresolved
+	return func(log *slog.Logger) (*relay.Relay, error) {
+		return relay.StartListed(ctx, schedule.System, cluster, c.Name, log)
+	}, self.Unresolved
 }
 
 func (c *relayCommand) reload(running *relay.Relay) error {

@@ -10,30 +10,47 @@ import (
 	"time"
 
 	"trunkline/internal/config"
-	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/durable"
 )
 
 const (
 	// refusalFile, in the data directory, says why the last SIGHUP was refused, or is empty.
 	refusalFile    = "last-reload"
 	reloadPatience = 30 * time.Second
+	reloadPoll     = 20 * time.Millisecond
 )
 
+var errOtherRelay = errors.New("--pid is that of another relay than --name")
+
 type reloadCommand struct {
-	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
-	Name   string `required:"" help:"Which of the file's relays to reload. It must run on this machine."`
+	Config string `placeholder:"FILE" help:"The cluster file, if the relay has one."`
+	Name   string `required:"" help:"The relay to reload. It must run on this machine."`
 	PID    int    `required:"" help:"Its process."`
 }
 
 func (c *reloadCommand) Run(ctx context.Context) error {
-	cluster, err := config.Load(c.Config)
-	if err != nil {
-		return exitError{exitBadInput, err}
-	} else if c.PID < 1 {
+	var listed config.Relay
+	if c.PID < 1 {
 		return exitError{exitBadInput, errors.New("--pid must name one process")}
+	} else if c.Config != "" {
+		cluster, err := config.Load(c.Config)
+		if err != nil {
+			return exitError{exitBadInput, err}
+		}
+		listed, _ = cluster.Relay(c.Name) // or it has joined
 	}
-	self, unknown := cluster.Relay(c.Name)
-	path := filepath.Join(self.DataDir, refusalFile)
+	ctx, cancel := context.WithTimeout(ctx, reloadPatience)
+	defer cancel()
+	dir, unknown := dataDirOf(ctx, c.PID, c.Name)
+	switch {
+	case errors.Is(unknown, errOtherRelay):
+		return exitError{exitBadInput, unknown}
+	case ctx.Err() != nil:
+		return fmt.Errorf("process %d has opened no relay's data directory, and was sent no signal", c.PID)
+	case unknown != nil && listed.DataDir != "": // to look into a process takes all of its capabilities
+		dir, unknown = listed.DataDir, nil
+	}
+	path := filepath.Join(dir, refusalFile)
 	if unknown == nil {
 		unknown = os.RemoveAll(path)
 	}
@@ -42,7 +59,7 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 	} else if unknown != nil {
 		return fmt.Errorf("only the log of %s can say whether it has taken the file: %w", c.Name, unknown)
 	}
-	for began := time.Now(); ctx.Err() == nil && time.Since(began) < reloadPatience; time.Sleep(20 * time.Millisecond) {
+	for ; ctx.Err() == nil; time.Sleep(reloadPoll) {
 		if refusal, err := os.ReadFile(path); err == nil && len(refusal) == 0 {
 			return nil
 		} else if err == nil {
@@ -58,5 +75,5 @@ func answerReload(dataDir string, refusal error) {
 	if refusal != nil {
 		text = []byte(refusal.Error())
 	}
-	_ = replica.Replace(filepath.Join(dataDir, refusalFile), text) // the command then gives up
+	_ = durable.Replace(filepath.Join(dataDir, refusalFile), text) // the command then gives up
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"strings"
@@ -74,27 +75,38 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 // inFull asks the other relays if one of an older release has answered, since that leaves out the risks that they report.
 func inFull(ctx context.Context, status *admin.Status, bearer string) *admin.Status {
 	isFull := func(s *admin.Status) bool {
-		return s != nil && slices.ContainsFunc(s.Relays, func(r admin.Relay) bool { return r.Health != nil && r.Health.Digests != nil })
+		return slices.ContainsFunc(s.Relays, func(r admin.Relay) bool { return r.Health != nil && r.Health.Digests != nil })
 	}
 	if isFull(status) {
 		return status
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(status.Relays), func(r admin.Relay) bool { return r.Health == nil || r.Name == status.AnsweredBy })
-	answers := make(chan *admin.Status, len(others))
-	for _, relay := range others {
-		go func() {
-			other, _ := fetchStatus(ctx, relay.URL, bearer) // or nil
-			answers <- other
-		}()
-	}
-	for range others {
-		if other := <-answers; isFull(other) {
+	for other := range statusesOf(ctx, others, bearer) {
+		if isFull(other) {
 			return other
 		}
 	}
 	return status
+}
+
+// statusesOf asks some relays at once, and gives the answers as they come.
+func statusesOf(ctx context.Context, relays []admin.Relay, bearer string) iter.Seq[*admin.Status] {
+	return func(yield func(*admin.Status) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan *admin.Status, len(relays))
+		for _, relay := range relays {
+			go func() {
+				status, _ := fetchStatus(ctx, relay.URL, bearer) // or nil
+				answers <- status
+			}()
+		}
+		for range relays {
+			if status := <-answers; status != nil && !yield(status) {
+				return
+			}
+		}
+	}
 }
 
 // verifyNames finds certificates for other hosts. Only a client can, since a proxy may have the public one.

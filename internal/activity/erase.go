@@ -32,7 +32,7 @@ func (r *room) erase(q *request) *refusal {
 	streams := r.node.streams
 	heads := streams.Heads(r.topic)
 	for _, head := range heads {
-		r.fold(head.ID) // or rules that have just come would be trimmed, and not restated
+		r.fold(head.ID, false) // or rules that have just come would be trimmed, and not restated
 	}
 	date := r.dateAbove(0)
 	q.then = func() *refusal {
@@ -77,6 +77,7 @@ func (r *room) completeErasure() {
 func (n *Node) expire() {
 	n.expireTopics()
 	topics := n.streams.Topics()
+	n.scrub(topics)
 	maps.DeleteFunc(n.endings, func(topic string, _ *ending) bool {
 		_, kept := slices.BinarySearch(topics, topic)
 		return !kept && n.rooms.Get(topic) == nil
@@ -92,7 +93,7 @@ func (n *Node) expire() {
 			n.rooms.Delete(topic)
 			n.busy.Delete(topic)
 			n.streams.Follow(topic, false)
-		} else if r.current && len(r.cursors) > 0 && n.isOver(r.board.Latest()) {
+		} else if r.current && r.board.Latest() > 1 && n.isOver(r.board.Latest()) {
 			r.rebuild(new(board.Record))
 		}
 	}
@@ -111,30 +112,6 @@ func (n *Node) lastDate(heads []stream.Head) (date uint64) {
 		}
 	}
 	return date
-}
-
-// expireTopics reads a topic again only when the last date that it found there is over.
-func (n *Node) expireTopics() {
-	if !n.streams.Keeps() {
-		return
-	}
-	latest := map[string]uint64{}
-	n.spreadErasures()
-	for _, topic := range n.streams.Topics() {
-		latest[topic] = n.latest[topic]
-		if !n.isOver(latest[topic]) {
-			continue
-		}
-		heads := n.streams.Heads(topic)
-		behind := slices.ContainsFunc(heads, func(head stream.Head) bool { return head.Behind })
-		latest[topic] = max(latest[topic], n.lastDate(heads))
-		for _, head := range heads {
-			if !behind && n.isOver(latest[topic]) {
-				n.streams.Trim(head.ID, head.End)
-			}
-		}
-	}
-	n.latest = latest
 }
 
 // spreadErasures applies each erasure to all generations of its name. An old disk or a cut can bring records from before it.

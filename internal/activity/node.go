@@ -45,6 +45,9 @@ const (
 	kindReactions   // counts
 	kindRound       // a topic, a number, and the sender's boot and cursor
 	kindRoundAnswer // the same
+	kindAskUnmet    // relays
+	kindUnmet       // those of them that have not been seen to run
+	kindMet         // and those that have
 )
 
 // Config is what a Node needs. Its functions must not call back.
@@ -69,7 +72,7 @@ type Config struct {
 	// Save and Discard are stream.Config's. The outcome of a Save goes to Saved.
 	Save    func(frame []byte, snapshot bool)
 	Discard func(failure error) bool
-	// Deliver runs a task, after those before it, where a Member's Send and a request's done may be called.
+	// Deliver runs a task, after those before it, where a Member's Send and a client's done may be called.
 	Deliver func(task func())
 }
 
@@ -92,15 +95,19 @@ type Node struct {
 	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
 	side                     side
+	census                   census
 	prevailedAt              uint64 // the date when its side last did, or else of its start
-	met                      map[cluster.RelayID]bool
+	hasPrevailed             bool
+	partedAt                 uint64    // the same, or the date when a relay that is away has left its side since
 	outnumberedAt            mono.Time // when it last was
-	doubtsUpTo               uint64    // the date of the cut that made it so
+	cut                      cut       // that made it so
 
 	errands   ordered.Map[errand, stream.Cursor]
 	reactions reactions
 	expireAt  mono.Time
-	latest    map[string]uint64  // the last date that was found in each topic
+	scrubAt   mono.Time
+	scrubbed  uint64             // the streams' version
+	spells    map[string]spell   // the first of each topic that began long ago
 	endings   map[string]*ending // by topic
 }
 
@@ -132,6 +139,12 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveRound(from, &r)
 	case kindRoundAnswer:
 		n.receiveRoundAnswer(from, &r)
+	case kindAskUnmet:
+		n.receiveAskUnmet(from, &r)
+	case kindUnmet:
+		n.census.settle(&r, false)
+	case kindMet:
+		n.census.settle(&r, true)
 	case kindReactions:
 		n.receiveReactions(from, &r)
 	}
@@ -163,7 +176,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, id := range changed {
 		n.stirredAt = now
 		if r := n.rooms.Get(id.Topic); r != nil && r.current {
-			r.fold(id)
+			r.fold(id, false)
 		}
 		n.watchEnding(id.Topic)
 	}
@@ -216,13 +229,7 @@ func (n *Node) look() {
 	if layout == nil {
 		return
 	}
-	n.side = n.sideOf(layout, reachable)
-	if n.side.prevails() || n.prevailedAt == 0 {
-		n.prevailedAt = n.date()
-	}
-	if n.side.outnumbered() {
-		n.doubt()
-	}
+	n.takeSide(layout, reachable)
 	unreached := cluster.CountMembers(layout.Relays()) - n.side.here
 	n.streams.SetUnreached(unreached)
 	n.streams.SetNeighbours(n.now, layout, neighbours)

@@ -232,7 +232,7 @@ func (r *room) vote(q *request) *refusal {
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)
 	case why != nil:
 		return why
-	case p.Kind == protocol.Poll && p.At <= r.node.doubtsUpTo && r.doubts():
+	case p.Kind == protocol.Poll && p.At <= r.node.cut.shared && r.doubts():
 		return refusedOutnumbered
 	}
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {
@@ -281,19 +281,3 @@ func (r *room) setState(q *request) *refusal {
 
 // maxSlowSeconds is an hour.
 const maxSlowSeconds = 3600
-
-func (r *room) setRules(q *request) *refusal {
-	switch {
-	case q.who.Role != protocol.Host:
-		return refuse(protocol.Forbidden, "only a host may do that")
-	case q.Rules == nil || q.Rules.SlowSeconds < 0 || q.Rules.SlowSeconds > maxSlowSeconds:
-		return refuse(protocol.BadRequest, "state the rules, with slow_seconds from 0 to %d", maxSlowSeconds)
-	}
-	stamp, why := r.stamp(q, r.board.Rules().Stamp)
-	if why := cmp.Or(why, r.hasRoom(useHosting)); why != nil {
-		return why
-	}
-	r.write(q, &board.Record{At: stamp.At, Rulings: []board.Ruling{{Stamp: stamp, Rules: *q.Rules, Entered: r.entered(q)}}})
-	q.round = r.node.newRound()
-	return nil
-}

@@ -58,8 +58,10 @@ var (
 	refusedBehind  = &refusal{protocol.NoQuorum, "this relay is still fetching the meeting's activity, so nothing was done: ask again"}
 	refusedUnknown = &refusal{protocol.NoQuorum, "this relay has not heard of that item, so nothing was done"}
 
-	refusedUnsaved = &refusal{protocol.NoQuorum, "too few relays have saved it so far"}
-	refusedFull    = &refusal{protocol.Full, "the cluster holds as much activity as it may: the operator must erase some"}
+	refusedUnsaved  = &refusal{protocol.NoQuorum, "too few relays have saved it so far"}
+	refusedStopping = &refusal{protocol.NoQuorum, "this relay is stopping, so nothing was done: ask another"}
+	refusedCutShort = &refusal{protocol.NoQuorum, "this relay is stopping, and too few have saved it so far: repeat it through another"}
+	refusedFull     = &refusal{protocol.Full, "the cluster holds as much activity as it may: the operator must erase some"}
 )
 
 var servers = map[protocol.Type]func(*room, *request) *refusal{
@@ -71,6 +73,7 @@ var servers = map[protocol.Type]func(*room, *request) *refusal{
 func Serves(kind protocol.Type) bool { return servers[kind] != nil }
 
 // Ask takes a request that it Serves. done is given the ack or the refusal, by due.
+// The operator's is called directly, and not through Config.Deliver, so it must not call the Node.
 func (n *Node) Ask(now mono.Time, who Who, message *protocol.Message, due mono.Time, done func(*protocol.Message)) {
 	n.enqueue(now, &request{Message: message, who: who, due: due, done: done, serve: servers[message.Type]})
 }
@@ -78,6 +81,18 @@ func (n *Node) Ask(now mono.Time, who Who, message *protocol.Message, due mono.T
 // Export is Ask for all that a meeting holds. The ack has it as Activity.
 func (n *Node) Export(now mono.Time, meeting Meeting, due mono.Time, done func(*protocol.Message)) {
 	n.enqueue(now, &request{Message: new(protocol.Message), who: Who{Meeting: meeting}, due: due, done: done, serve: (*room).export})
+}
+
+// Find is Ask for whether a meeting has an item, even a deleted one. The ack has it as Item, or none if no relay in reach has.
+func (n *Node) Find(now mono.Time, meeting Meeting, id protocol.ItemID, due mono.Time, done func(*protocol.Message)) {
+	n.enqueue(now, &request{Message: new(protocol.Message), who: Who{Meeting: meeting}, due: due, done: done, serve: func(r *room, q *request) *refusal {
+		if p, _, found := r.board.Find(id); found {
+			q.ack.Item = &protocol.Item{Place: p.Place}
+		} else if !r.hasAll(q) {
+			return refusedBehind
+		}
+		return nil
+	}})
 }
 
 func (n *Node) enqueue(now mono.Time, q *request) {
@@ -128,9 +143,29 @@ func (r *room) reply(q *request, why *refusal) {
 	}
 	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack}
 	if why != nil {
-		reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, why.reason, why.detail, why == refusedUnsaved || why == refusedOpenBeyond
+		reply.Type, reply.Reason, reply.Detail = protocol.Refused, why.reason, why.detail
+		reply.Applied = why == refusedUnsaved || why == refusedOpenBeyond || why == refusedCutShort
+	}
+	if q.who.isOperator() {
+		q.done(reply)
+		return
 	}
 	r.node.outbox = append(r.node.outbox, func() { q.done(reply) })
+}
+
+// Stop answers the operator's requests that are under way. Clients have gone by then. Make no call after it.
+func (n *Node) Stop() {
+	for _, r := range n.rooms.All() {
+		refuseAll := func(requests []*request, why *refusal) {
+			for _, q := range requests {
+				if q.who.isOperator() {
+					r.reply(q, why)
+				}
+			}
+		}
+		refuseAll(r.waiting, refusedStopping)
+		refuseAll(r.saving, refusedCutShort)
+	}
 }
 
 // dateAbove is the date of a write that must follow all that this relay knows, and what its client has known.

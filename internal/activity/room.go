@@ -65,6 +65,8 @@ type Who struct {
 	Entered uint64
 }
 
+func (w *Who) isOperator() bool { return w.Participant == "" }
+
 func (w *Who) sight() board.Sight {
 	switch {
 	case w.Role == protocol.Host:
@@ -104,6 +106,8 @@ type room struct {
 	cursors          map[stream.ID]stream.Cursor
 	usedAt           mono.Time
 	erases           uint64    // the date of an erasure that it is to write, or zero
+	expired          uint64    // the board leaves out the records up to this date
+	rejudges         bool      // it is to find that again
 	carries          bool      // it is to look for what belongs to the next meeting
 	levels           bool      // it is to catch up after a cut
 	levelAt, levelBy mono.Time // when the last try that succeeded began, and when the last one ends
@@ -147,8 +151,11 @@ func (r *room) wake() { r.node.busy.Set(r.topic, r) }
 func (r *room) rebuild(first *board.Record) {
 	r.board, r.cursors = board.New(), map[stream.ID]stream.Cursor{}
 	r.board.Apply(first)
-	for _, head := range r.node.streams.Heads(r.topic) {
-		r.fold(head.ID)
+	heads := r.node.streams.Heads(r.topic)
+	r.expired, _ = r.node.expiredUpTo(heads, r.node.isOver)
+	r.rejudges = false
+	for _, head := range heads {
+		r.fold(head.ID, true)
 	}
 	r.board.Apply(&r.batch)
 	r.board.Show(r.node.overdue, math.MaxInt)
@@ -158,10 +165,14 @@ func (r *room) rebuild(first *board.Record) {
 }
 
 // fold applies a stream's new records. It trims those that an erasure has missed, since their writer was out of reach.
-func (r *room) fold(id stream.ID) {
+func (r *room) fold(id stream.ID, rebuilding bool) {
 	streams, void, leading := r.node.streams, stream.Cursor(0), r.cursors[id] == 0
 	for end, encoded := range streams.Read(id, r.cursors[id]) {
 		record := board.Decode(encoded)
+		if r.judgesExpired(record.At, rebuilding) {
+			r.cursors[id], leading = end, false
+			continue
+		}
 		if r.board.Erases(record) {
 			r.rebuild(record)
 			return
@@ -186,6 +197,9 @@ func (r *room) advance() mono.Time {
 		r.current = true
 		r.rebuild(new(board.Record))
 		r.inheritRules()
+	}
+	if r.rejudges {
+		r.rebuild(new(board.Record))
 	}
 	next := min(r.serveWaiting(), r.save())
 	if !r.current {

@@ -5,7 +5,6 @@ import (
 
 	"trunkline/internal/activity/board"
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/store/stream"
 	"trunkline/protocol"
 )
 
@@ -23,22 +22,36 @@ var (
 // side counts the members that a relay reaches, and the rest.
 type side struct{ here, away int }
 
-// sideOf leaves out relays that were added since this one's start, and have never been in reach. They may have yet to start.
-func (n *Node) sideOf(layout *cluster.Layout, reachable []cluster.Relay) side {
-	meet := reachable
-	if n.met == nil {
-		n.met, meet = map[cluster.RelayID]bool{}, layout.Relays()
+// cut has the dates of one.
+type cut struct {
+	// It began between these. A relay that has started within it knows no earliest.
+	earliest, latest uint64
+	// Polls up to this date may be known beyond it.
+	shared uint64
+}
+
+func (n *Node) takeSide(layout *cluster.Layout, reachable []cluster.Relay) {
+	n.side = n.census.sideOf(layout, reachable)
+	n.hasPrevailed = n.hasPrevailed || n.side.prevails()
+	if n.side.prevails() || n.prevailedAt == 0 {
+		n.prevailedAt = n.date()
 	}
-	for _, relay := range meet {
-		n.met[relay.ID] = true
+	n.partedAt = max(n.prevailedAt, n.census.lastParting(n.date(), reachable))
+	if !n.side.prevails() {
+		n.askUnmet(reachable)
 	}
-	met := slices.DeleteFunc(slices.Clone(layout.Relays()), func(relay cluster.Relay) bool { return !n.met[relay.ID] })
-	here := cluster.CountMembers(reachable)
-	return side{here, cluster.CountMembers(met) - here}
+	if n.side.outnumbered() {
+		n.doubt()
+	}
 }
 
 // doubt says that most relays may have decided without this one, since it last prevailed.
-func (n *Node) doubt() { n.outnumberedAt, n.doubtsUpTo = n.now, n.prevailedAt+noticeWithin }
+func (n *Node) doubt() {
+	n.outnumberedAt, n.cut = n.now, cut{latest: n.prevailedAt + noticeWithin, shared: n.partedAt + noticeWithin}
+	if n.hasPrevailed {
+		n.cut.earliest = n.prevailedAt - noticeWithin
+	}
+}
 
 func (s side) outnumbered() bool { return s.away > s.here }
 
@@ -65,7 +78,7 @@ func (r *room) level() {
 	n.enqueue(began, &request{
 		Message: new(protocol.Message), who: Who{Meeting: meetingOf(r.topic)}, due: r.levelBy, failed: func() {},
 		serve: func(r *room, q *request) *refusal {
-			behind := slices.ContainsFunc(n.streams.Heads(r.topic), func(head stream.Head) bool { return head.Behind })
+			behind := slices.ContainsFunc(n.streams.Heads(r.topic), isBehind)
 			if !r.hasAll(q) || n.now < q.round.until || behind && n.now < q.due {
 				return refusedBehind
 			}
@@ -85,7 +98,7 @@ func (r *room) spreadClosing(q *request, p *board.Post) {
 		q.notBefore = min(q.due, q.round.until)
 	}
 	q.then = func() *refusal {
-		if !n.sideNow().prevails() && p.At <= n.prevailedAt+noticeWithin { // a later poll is unknown beyond the cut
+		if !n.sideNow().prevails() && p.At <= n.partedAt+noticeWithin { // a later poll is unknown beyond the cut
 			return refusedOpenBeyond
 		}
 		return nil
@@ -97,14 +110,18 @@ func (n *Node) sideNow() side {
 	if layout == nil {
 		return n.side
 	}
-	return n.sideOf(layout, reachable)
+	return n.census.sideOf(layout, reachable)
 }
 
 // hiddenUpTo is the date of a cut, if there are items from before it, and somebody may belong to a meeting that has begun beyond it. Otherwise it is zero.
 func (r *room) hiddenUpTo(who *Who) uint64 {
-	latest := r.node.doubtsUpTo
-	if earliest := latest - 2*noticeWithin; r.board.HasUpTo(latest) && who.Entered > earliest && who.Meeting.began() <= earliest && r.doubts() {
-		return latest
+	c := r.node.cut
+	mayBeNext := r.board.HasUpTo(c.latest) && who.Entered > c.earliest
+	if c.earliest == 0 {
+		mayBeNext = mayBeNext && r.board.HasUpTo(who.Entered)
+	}
+	if mayBeNext && who.Meeting.began()+2*noticeWithin <= c.latest && r.doubts() {
+		return c.latest
 	}
 	return 0
 }
@@ -112,10 +129,10 @@ func (r *room) hiddenUpTo(who *Who) uint64 {
 // sendNews leaves out for each member the items that are hidden from it.
 func (r *room) sendNews(a protocol.Activity, to []*Member) {
 	hidden := func(m *Member) bool { return m.partial && r.hiddenUpTo(&m.Who) != 0 }
-	if len(a.Items) > 0 && a.Items[0].At <= r.node.doubtsUpTo && slices.ContainsFunc(to, hidden) {
+	if len(a.Items) > 0 && a.Items[0].At <= r.node.cut.latest && slices.ContainsFunc(to, hidden) {
 		rest := a
 		rest.Items = slices.Clone(a.Items)
-		r.send(r.encode(withoutUpTo(r.node.doubtsUpTo, rest)), slices.DeleteFunc(slices.Clone(to), func(m *Member) bool { return !hidden(m) }))
+		r.send(r.encode(withoutUpTo(r.node.cut.latest, rest)), slices.DeleteFunc(slices.Clone(to), func(m *Member) bool { return !hidden(m) }))
 		to = slices.DeleteFunc(slices.Clone(to), hidden)
 	}
 	r.send(r.encode(a), to)

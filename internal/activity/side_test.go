@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -155,7 +154,7 @@ func TestRelaysThatAreAddedAndHaveYetToStartOutnumberNobody(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	chair := w.hosts[0].open("ann", protocol.Host)
 	id := chair.expect("", poll("yes", "no")).ID
-	w.layout.Regions = append(w.layout.Regions, cluster.Region{Relays: []cluster.Relay{{ID: 4, Region: 1}, {ID: 5, Region: 1}, {ID: 6, Region: 1}, {ID: 7, Region: 1}}})
+	w.listUnstarted()
 	w.run(settle)
 	chair.expect("", vote(id, 1, 0))
 	chair.expect("", setState(id, protocol.ItemClosed))
@@ -177,25 +176,23 @@ func TestAListThatIsNotCompleteNamesWhatIsDeleted(t *testing.T) {
 }
 
 func TestARelayThatRestartsOnTheSmallerSideStillHidesItsLists(t *testing.T) {
-	known.Bug(t, "bug-two-meetings-share-lists-beyond-a-cut", "is shown [secret]", func(t *testing.T) {
-		w := newWorld(t, 1, 3, 3, 3)
-		far := w.hosts[7]
-		far.open("ann", protocol.Host).expect("", chat("secret"))
-		w.run(settle)
-		w.apart = lastRegionApart
-		w.run(settle)
-		issued := far.node.date()
-		w.run(settle)
-		far.start()
-		far.after(0, func() {
-			far.node.Enter(w.now, &Member{Who: Who{Meeting: allHands, Participant: "bo", Entered: issued}, Send: func(m *protocol.Message, _ []byte) {
-				for _, item := range m.Activity.Items {
-					t.Errorf("a later token is shown [%s]", item.Text)
-				}
-			}})
-		})
-		w.run(settle)
+	w := newWorld(t, 1, 3, 3, 3)
+	far := w.hosts[7]
+	far.open("ann", protocol.Host).expect("", chat("secret"))
+	w.run(settle)
+	w.apart = lastRegionApart
+	w.run(settle)
+	issued := far.node.date()
+	w.run(settle)
+	far.start()
+	far.after(0, func() {
+		far.node.Enter(w.now, &Member{Who: Who{Meeting: allHands, Participant: "bo", Entered: issued}, Send: func(m *protocol.Message, _ []byte) {
+			for _, item := range m.Activity.Items {
+				t.Errorf("a later token is shown [%s]", item.Text)
+			}
+		}})
 	})
+	w.run(settle)
 }
 
 func TestHistoryWaitsWhileARoomCatchesUpAfterACut(t *testing.T) {
@@ -211,4 +208,64 @@ func TestHistoryWaitsWhileARoomCatchesUpAfterACut(t *testing.T) {
 	if reply := late.ask(protocol.Message{Type: protocol.GetHistory}); reply.Activity == nil || len(reply.Activity.Items) != 1 {
 		t.Errorf("it gets %q and %+v", reply.Reason, reply.Activity)
 	}
+}
+
+func (w *world) listUnstarted() {
+	w.layout.Regions = append(w.layout.Regions, cluster.Region{Relays: []cluster.Relay{{ID: 4, Region: 1}, {ID: 5, Region: 1}, {ID: 6, Region: 1}, {ID: 7, Region: 1}}})
+}
+
+func TestRelaysThatHaveYetToStartOutnumberNoneThatRestarts(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	id := w.hosts[0].open("ann", protocol.Host).expect("", poll("yes", "no")).ID
+	w.listUnstarted()
+	w.hosts[1].disk = nil
+	for i, h := range w.hosts {
+		w.run(settle)
+		h.start()
+		w.run(settle)
+		h.open(strconv.Itoa(i), protocol.Audience).expect("", vote(id, 1, 0))
+	}
+	w.hosts[0].open("ann", protocol.Host).expect("", setState(id, protocol.ItemClosed))
+}
+
+func TestRelaysThatRestartOnTheSmallerSideTakeNoVotes(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	id := w.hosts[0].open("ann", protocol.Host).expect("", poll("yes", "no")).ID
+	w.run(settle)
+	w.apart = lastRegionApart
+	for _, h := range w.hosts[6:] {
+		h.start()
+		w.run(settle)
+		h.open("bo", protocol.Audience).expect(protocol.NoQuorum, vote(id, 1, 0))
+	}
+}
+
+func TestAPollOfTheSmallerSideTakesNoVoteOnceARelayHasTakenItAcross(t *testing.T) {
+	w := newWorld(t, 1, 7)
+	splitAbove := func(last cluster.RelayID) {
+		w.apart = func(a, b *host) bool { return a.ID > last != (b.ID > last) }
+		w.run(2 * settle)
+	}
+	splitAbove(4)
+	chair, far := w.hosts[4].open("ann", protocol.Host), w.hosts[6].open("bo", protocol.Host)
+	id := chair.expect("", poll("yes", "no")).ID
+	far.expect("", vote(id, 1, 0))
+	splitAbove(5)
+	chair.expect("", setState(id, protocol.ItemClosed))
+	far.expect(protocol.NoQuorum, vote(id, 2, 0))
+	far.expect(protocol.NoQuorum, setState(id, protocol.ItemClosed))
+}
+
+func TestAPollOfTheSmallerSideGoesOnAfterARestartThere(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	w.apart = lastRegionApart
+	w.run(settle)
+	chair := w.hosts[6].open("ann", protocol.Host)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.hosts[8].node = nil
+	w.run(settle)
+	w.hosts[8].start()
+	w.run(settle)
+	chair.expect("", vote(id, 1, 0))
+	chair.expect("", setState(id, protocol.ItemClosed))
 }

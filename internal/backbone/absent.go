@@ -2,13 +2,13 @@ package backbone
 
 import (
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 // EndEarlier is cascade.Node's.
-func (b *Backbone) EndEarlier(meeting string, id protocol.SourceID, incarnation uint32) {
-	b.call(func(now mono.Time) { b.node.EndEarlier(now, meeting, id, incarnation) })
+func (b *Backbone) EndEarlier(source feed.Source) {
+	b.call(func(now mono.Time) { b.node.EndEarlier(now, source) })
 }
 
 // Forbid is cascade.Node's.

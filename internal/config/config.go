@@ -152,6 +152,7 @@ type Cluster struct {
 	listed       *Cluster
 	defaults     Settings
 	dir          string
+	spareDir     string
 }
 
 // Keys are all that are accepted, the one that signs first.
@@ -185,6 +186,12 @@ func Load(path string) (*Cluster, error) {
 	}
 	return (&Source{Text: text, Secrets: map[string]string{}}).load(path, nil)
 }
+
+// SpareDir is where a relay keeps what must outlast its data directory: beside the file, unless SetSpareDir has named another.
+func (c *Cluster) SpareDir() string { return cmp.Or(c.spareDir, c.dir) }
+
+// SetSpareDir must come before a relay is given the cluster.
+func (c *Cluster) SetSpareDir(dir string) { c.spareDir = dir }
 
 // SignalURL is the WebSocket of the relay with this http or https URL.
 func SignalURL(relay string) string { return "ws" + strings.TrimPrefix(relay, "http") + protocol.Path }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/config/strictyaml"
@@ -20,14 +21,22 @@ const usualLinkPort, usualMediaPort, usualHTTPPort = 7000, 7001, 7002
 type Source struct {
 	Text    []byte            `json:"text"`
 	Secrets map[string]string `json:"secrets"`
+	// KeepRecordings replaces a keep_days that may be cut.
+	KeepRecordings *time.Duration `json:"keep_recordings,omitempty"`
 }
 
-// Digest differs between sources that differ.
-func (s *Source) Digest() string { return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", *s))) }
+// Digest differs between sources whose text or secrets differ.
+func (s *Source) Digest() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "{%q %q}", s.Text, s.Secrets)))
+}
 
 // Load checks a source as a file is checked, but with these keys.
 func (s *Source) Load(keys []cluster.Key) (*Cluster, error) {
-	return s.load("the cluster's file", keys)
+	c, err := s.load("the cluster's file", keys)
+	if err == nil && s.KeepRecordings != nil {
+		c.KeepRecordings = *s.KeepRecordings
+	}
+	return c, err
 }
 
 // load reads the secrets that the source lacks, and the keys if it is given none.

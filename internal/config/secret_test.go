@@ -25,3 +25,21 @@ func TestASecretInPlaceOfItsNameIsNotQuoted(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretThatATypoHasMadeAKeyIsNotQuoted(t *testing.T) {
+	for _, typo := range []string{"credential Hunter2", "credential:Hunter2", "credential=Hunter2", "Hunter2", "credential: a,Hunter2", "credential Hunter2, credential Hunter2"} {
+		_, err := (&Source{Text: []byte("ice_servers: [{urls: ['turn:turn.test'], username: u, " + typo + "}]")}).Load(nil)
+		if err == nil || strings.Contains(err.Error(), "unter2") || !strings.Contains(err.Error(), ":1: ") {
+			t.Errorf("%s: %v", typo, err)
+		}
+	}
+}
+
+func TestASecretThatBeginsWithASignOfYAMLIsNotQuoted(t *testing.T) {
+	for _, sign := range "*|>&!@" {
+		_, err := (&Source{Text: []byte("ice_servers:\n  - credential: " + string(sign) + "Hunter2\n")}).Load(nil)
+		if err == nil || strings.Contains(err.Error(), "unter2") {
+			t.Errorf("%c: %v", sign, err)
+		}
+	}
+}

@@ -38,6 +38,7 @@ func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed unit
 // learnQueue takes from a train that has met the link's limit what kind of limit it is.
 func (e *Estimator) learnQueue(now mono.Time, t *train) {
 	b, h := &e.bucket, &e.history
+	e.bursts.guessed = e.bursts.guessed && t.outcome == spread && t.waited < deepQueue
 	if t.outcome == overflowed || t.cut {
 		e.holds = 0
 	}

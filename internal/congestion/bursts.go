@@ -25,6 +25,8 @@ type bursts struct {
 	proved units.Rate
 	spread bool // a queue gave that rate
 	fast   bool
+	// guessed says that the capacity rests on a burst alone, which jitter may have spread while a policer had tokens.
+	guessed bool
 }
 
 func (b *bursts) sent(packet *record, index int64) {
@@ -76,7 +78,7 @@ func (e *Estimator) heedBursts(now mono.Time) {
 	if b := &e.bursts; b.spread && e.capacity == 0 && b.proved < e.needed() {
 		b.spread = false
 		e.setCapacity(now, b.proved)
-		e.prober = prober{dueAt: now.Add(leastProbeGap)}
+		b.guessed, e.prober = true, prober{dueAt: now.Add(leastProbeGap)}
 	}
 }
 

@@ -181,7 +181,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.expireSearch(now)
 	e.readProbe(now)
 	e.readBurst(now)
-	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
+	if !e.trunk.surveyed || e.HasCrossTraffic() { // only a queue that overflows begins to hold a whole region to base layers
 		if e.crossTraffic.add(now, report.fastest.delay, e.delayNoise(), e.skew) {
 			e.heedClimb(now)
 		}
@@ -204,7 +204,7 @@ func (e *Estimator) setCapacity(now mono.Time, capacity units.Rate) {
 		e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	}
 	e.capacity, e.search.cause, e.search.gap = max(capacity, minCapacity), noDoubt, 0
-	e.bursts.fast, e.spacing.fresh = false, 0
+	e.bursts.fast, e.bursts.guessed, e.spacing.fresh = false, false, 0
 	e.loss.restart(&e.history)
 	e.loss.share = e.loss.usual
 	e.delay.restart()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 )
 
@@ -42,7 +43,13 @@ func lossesComeWithLateReports(t *testing.T, after time.Duration) {
 }
 
 // Taking its share for the capacity does that on 17 to 20 of these lines.
-func TestADownloadUnderJitterShedsNoBaseLayerForLong(t *testing.T) {
+func TestADownloadUnderJitterShedsNoBaseLayerForLong(t *testing.T) { shedsBasesOnAtMost(t, 12) }
+
+func TestADownloadUnderJitterNeverShedsABaseLayerForLong(t *testing.T) {
+	known.Bug(t, "bug-higher-layers-beside-a-download", "is shed for", func(t *testing.T) { shedsBasesOnAtMost(t, 0) })
+}
+
+func shedsBasesOnAtMost(t *testing.T, most int) {
 	s, lines := home(), 0
 	s.shape = netem.Shape{Capacity: 4 * units.Mbps, Delay: 20 * ms, Jitter: 20 * ms, Queue: 36 * ms, Download: true}
 	s.wanted, s.duration = watching(3), 16*time.Second
@@ -51,7 +58,7 @@ func TestADownloadUnderJitterShedsNoBaseLayerForLong(t *testing.T) {
 			lines++
 		}
 	}
-	if lines > 12 {
+	if lines > most {
 		t.Errorf("a base layer is shed for over 1.5 s on %d lines", lines)
 	}
 }
@@ -62,6 +69,14 @@ func TestALineProvesItsRoomAfterCrossTraffic(t *testing.T) {
 
 func TestALineProvesItsRoomAfterAProbation(t *testing.T) {
 	provesItsRoom(t, func(s *script) { s.Estimator.suspect(s.now, crossTrafficMemory) })
+}
+
+func TestALineProvesItsRoomIfOnlyABurstHasMeasuredIt(t *testing.T) {
+	provesItsRoom(t, func(s *script) {
+		s.bursts.spread, s.bursts.proved = true, s.needed()-1
+		s.heedBursts(s.now)
+		s.Estimator.suspect(s.now, crossTrafficMemory)
+	})
 }
 
 func provesItsRoom(t *testing.T, hold func(*script)) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 )
 
@@ -51,9 +52,9 @@ func (s score) String() string {
 }
 
 // scoreLines draws lines of a kind. It leaves out the first 3 s of each.
-func scoreLines(kind string, run func(setup, uint64) *simulation) (total score) {
-	n := float64(*lines)
-	for seed := *firstLine; seed < *firstLine+*lines; seed++ {
+func scoreLines(kind string, lines uint64, run func(setup, uint64) *simulation) (total score) {
+	n := float64(lines)
+	for seed := *firstLine; seed < *firstLine+lines; seed++ {
 		random := rand.New(rand.NewPCG(seed, 3))
 		s := drawLine(random)
 		lineKinds[kind](&s, random)
@@ -69,18 +70,39 @@ func scoreLines(kind string, run func(setup, uint64) *simulation) (total score) 
 	return total
 }
 
+func TestNoDrawnLineOverflowsBesideADownload(t *testing.T) {
+	known.Bug(t, "bug-higher-layers-beside-a-download", "base packets overflow", neverOverflows("download"))
+}
+
+func TestNoDrawnLineOverflowsItsPolicer(t *testing.T) {
+	known.Bug(t, "bug-a-jittery-policer-drops-base-packets", "base packets overflow", neverOverflows("policer"))
+}
+
+// neverOverflows has enough lines to show a bug that one in 300 has.
+func neverOverflows(kind string) func(*testing.T) {
+	return func(t *testing.T) {
+		scoreLines(kind, 3000, func(s setup, seed uint64) *simulation {
+			run := simulate(s, seed)
+			if overflowEnds(run.between(3*time.Second, s.duration)) > 0 {
+				t.Fatalf("base packets overflow on line %d", seed)
+			}
+			return run
+		})
+	}
+}
+
 // TestDrawnLines runs lines that are drawn at random.
 func TestDrawnLines(t *testing.T) {
 	for kind := range lineKinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			got := scoreLines(kind, simulate)
+			got := scoreLines(kind, *lines, simulate)
 			t.Log(got)
-			mostShed, mostOverflowing, leastUsed := 0.005, 0.02, 0.8
-			if kind == "download" { // it overflows the queue by itself, and leaves room for base layers only
-				mostShed, mostOverflowing, leastUsed = 0.01, 0.1, 0.45
+			mostShed, leastUsed := 0.005, 0.8
+			if kind == "download" { // it leaves room for base layers only
+				mostShed, leastUsed = 0.01, 0.45
 			}
-			if got.shed > mostShed || got.overflowing > mostOverflowing || got.used < leastUsed || got.padding > 0.1 {
+			if got.shed > mostShed || got.overflowing > 0 || got.used < leastUsed || got.padding > 0.1 {
 				t.Fail()
 			}
 		})

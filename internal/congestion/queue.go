@@ -53,7 +53,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
-	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
+	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && (!e.trunk.surveyed || e.capacity != 0):
 		e.yield(now)
 	case q.drain == 0 && !e.HasCrossTraffic():
 		e.baseline.reset(now, w.least)

@@ -92,14 +92,14 @@ func TestBaseLayersFareNoWorseThanWithGCC(t *testing.T) {
 	for kind := range lineKinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			theirs := scoreLines(kind, func(s setup, seed uint64) (sim *simulation) {
+			theirs := scoreLines(kind, *lines, func(s setup, seed uint64) (sim *simulation) {
 				synctest.Test(t, func(t *testing.T) {
 					s.other = newReference(t)
 					sim = simulate(s, seed)
 				})
 				return sim
 			})
-			ours := scoreLines(kind, simulate)
+			ours := scoreLines(kind, *lines, simulate)
 			if t.Logf("\nGCC:  %v\nours: %v", theirs, ours); ours.shed+ours.overflowing > theirs.shed+theirs.overflowing {
 				t.Fail()
 			}

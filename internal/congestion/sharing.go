@@ -84,6 +84,9 @@ func (e *Estimator) Share(pacer *Pacer) {
 		return
 	}
 	e.sharing.own = &findings{e.verdict, e.Budget(), e.capacity, e.holds, e.bucket}
+	if e.demand.ShedBase { // it must not go without them while its neighbours get higher layers
+		e.sharing.own.budget = Budget{Keep: units.Unlimited, Raise: units.Unlimited, Reserve: 1}
+	}
 	e.baseline.longer = sharedBaseline
 	e.begin(shared)
 }

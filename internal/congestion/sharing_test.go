@@ -24,3 +24,12 @@ func TestALastMileKeepsItsFindingsUntilItsLineProvesShared(t *testing.T) {
 		}
 	}
 }
+
+func TestALastMileThatHasShedABaseLayerGetsJustThoseDuringATest(t *testing.T) {
+	s := quietLink(200 * units.Kbps)
+	s.SetDemand(Demand{ShedBase: true})
+	s.Share(new(Pacer))
+	if budget := s.Budget(); budget.Raise < 10*units.Mbps || budget.Higher().Keep != 0 {
+		t.Errorf("the budget is %+v", budget)
+	}
+}

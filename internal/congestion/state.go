@@ -57,15 +57,17 @@ func (e *Estimator) yield(now mono.Time) {
 // ruleOut takes losses that no download explains.
 func (e *Estimator) ruleOut(now mono.Time) { e.enter(ruledOut, now.Add(crossTrafficMemory)) }
 
-// lapse ends a state whose time is up. After cross traffic, or a probation that has found no limit, the line must prove its room:
+// lapse ends a state whose time is up. After cross traffic, or a probation that has measured no limit, the line must prove its room:
 // base layers have shown nothing of it, and the signs may have been a policer's under jitter.
 func (e *Estimator) lapse(now mono.Time) {
 	if !e.basesOnly() || now < e.until {
 		return
 	}
-	unproved := e.state == competing || e.state == onProbation && e.capacity == 0
+	unproved := e.state == competing || e.state == onProbation && (e.capacity == 0 || e.bursts.guessed)
 	e.state = alone
-	if unproved && e.demand.Used != 0 && !e.trunk.surveyed {
+	if e.trunk.surveyed {
+		e.crossTraffic = crossTraffic{}
+	} else if unproved && e.demand.Used != 0 {
 		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))
 		e.bucket, e.prober = bucket{known: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-crossTrafficMemory)}, prober{dueAt: now}
 	}

@@ -22,3 +22,16 @@ func TestASenderDoesNotDisplaceAnothersSourceOfItsID(t *testing.T) {
 		t.Errorf("the list has %d sources, and not ada's alone", len(listed))
 	}
 }
+
+func TestOnlyTheSenderThatIsDisplacedDrawsAgain(t *testing.T) {
+	s := newLoneSender(t, protocol.Camera, false)
+	s.send(1, 3000, true, 0x10, 0)
+	s.report(0)
+	own := s.client.meeting.directory.Listed[0]
+	for _, sender := range []feed.Sender{{Participant: "ada"}, own.Sender()} {
+		s.shard.Handle(s.now, feed.Displaced{Source: own.Key, Sender: sender})
+		if err := s.client.Err(); errors.Is(err, feed.ErrIDTaken) != (sender == own.Sender()) {
+			t.Errorf("once %q is displaced, the connection has the error %v", sender, err)
+		}
+	}
+}

@@ -61,7 +61,8 @@ func newLoneSender(t *testing.T, kind protocol.Kind, encoder bool) *loneSender {
 		s.node.Request(s.now, 0, r)
 	}})
 	s.client = s.shard.Attach(s.now, Session{
-		Meeting: room, Encoder: encoder, Tracks: []SendTrack{{MID: "0", Layers: []SendLayer{{SSRC: loneSSRC}}}},
+		Participant: "bob",
+		Meeting:     room, Encoder: encoder, Tracks: []SendTrack{{MID: "0", Layers: []SendLayer{{SSRC: loneSSRC}}}},
 		Up:     Formats{Codecs: slices.Concat(testFormats.Codecs, soundFormats.Codecs, []Format{{Codec: media.H264, PayloadType: h264Payload}})},
 		Notify: func(n *Notice) { s.notices = append(s.notices, n.Message) },
 	})

@@ -88,10 +88,12 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		}
 	case feed.Farthest:
 		if m := s.meetings[e.Meeting]; m != nil {
-			m.directory.Farthest = e.RoundTrip
+			m.directory.Farthest, m.directory.Cut = e.RoundTrip, e.Cut
 		}
 	case feed.KeyframeWanted:
 		s.publishers.KeyframeWanted(now, e)
+	case feed.Displaced:
+		s.publishers.Displaced(e)
 	case feed.SenderDoubted:
 		s.publishers.SenderDoubted(e)
 	case feed.FloorChanged:

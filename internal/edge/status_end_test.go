@@ -93,3 +93,16 @@ func TestASendersOwnStatusEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatusEndsInAnotherRoom(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	v.client.SetPhase(w.now, media.Rehearsing, nil)
+	w.run(2 * time.Second)
+	v.expect(1, media.NoLayer, protocol.SourceUnknown)
+	v.client.SetPhase(w.now, media.Live, nil)
+	w.run(3 * time.Second)
+	v.expect(1, protocol.High, "")
+}

@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
 
@@ -21,5 +23,39 @@ func TestASlowHandshakeDoesNotPutOffTheNoticeOfAStall(t *testing.T) {
 	c.Connect(w.now, &clearLink{rtp: func([]byte) {}, rtcp: func([]byte) {}})
 	if w.run(1000 * ms); !slices.Contains(reasons, protocol.SourceStalled) {
 		t.Errorf("after 2.7 s with no media it was told %q", reasons)
+	}
+}
+
+func TestASourceThatMayBeBeyondACutIsNotCalledEnded(t *testing.T) {
+	for name, c := range map[string]struct {
+		before []feed.Event
+		inCut  protocol.Reason
+	}{
+		"never listed": {nil, protocol.SourceUnreachable},
+		"expired":      {listedAndGone(true), protocol.SourceUnreachable},
+		"seen to end":  {listedAndGone(false), protocol.SourceUnknown},
+	} {
+		w := newWorld(t)
+		var reason protocol.Reason
+		session := viewerSession(1)
+		session.Notify = func(n *Notice) { reason = cmp.Or(n.Reason, reason) }
+		w.shard.Attach(w.now, session).SetView(w.now, viewOf(1, 1))
+		w.run(100 * ms)
+		for _, event := range c.before {
+			w.shard.Handle(w.now, event)
+		}
+		for i, want := range []protocol.Reason{c.inCut, protocol.SourceUnknown} {
+			w.shard.Handle(w.now, feed.Farthest{Meeting: room, Cut: i == 0})
+			if w.run(800 * ms); reason != want {
+				t.Errorf("%s: it is %q, and not %q", name, reason, want)
+			}
+		}
+	}
+}
+
+func listedAndGone(unreachable bool) []feed.Event {
+	return []feed.Event{
+		feed.SourceChanged{Source: feed.Source{Meeting: room, ID: 1, Incarnation: 1}, Unreachable: unreachable},
+		feed.SourceGone{Meeting: room, ID: 1, Incarnation: 1},
 	}
 }

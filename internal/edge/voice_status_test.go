@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -50,4 +51,17 @@ func TestAListenerIsToldOfAVoiceThatIsOutOfReach(t *testing.T) {
 	p.people[0].publish(false)
 	p.talk(time.Second)
 	expect("once the voice has gone", late, protocol.SourceUnreachable, "", protocol.SourceUnreachable, "")
+}
+
+func TestAListenerWhoResumesBeyondACutIsToldWhyItHearsNothing(t *testing.T) {
+	known.Bug(t, "bug-a-source-beyond-a-cut-is-called-ended", "no notice", func(t *testing.T) {
+		w, session, told := newWorld(t), viewerSession(0), false
+		session.Resumed, session.Sound, session.Voices = true, soundFormats, []uint32{firstVoiceSRC}
+		session.Notify = func(n *Notice) { told = told || n.Reason == protocol.SourceUnreachable }
+		w.shard.Attach(w.now, session).Connect(w.now, &clearLink{rtp: func([]byte) {}, rtcp: func([]byte) {}})
+		w.shard.Handle(w.now, feed.Farthest{Meeting: room, Cut: true})
+		if w.run(3 * time.Second); !told {
+			t.Error("it has had no sound for 3 s, and no notice")
+		}
+	})
 }

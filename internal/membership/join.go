@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"
 )
 
@@ -41,21 +42,38 @@ func (n *Node) Sponsor(now mono.Time, applicant Member, founded bool) error {
 // Call it after no address of the cluster has led to a member, and none has come forward.
 func (n *Node) FoundWithFounders(now mono.Time) {
 	founders, self := n.config.Founders, n.config.Self
-	if n.Founded() || len(founders) == 0 || slices.Min(founders) != self.Name || len(n.config.File().Relays()) > 0 {
+	if n.Founded() || len(founders) == 0 || slices.Min(founders) != self.Name || len(n.config.File().Relays()) > 0 || len(n.AwaitedFounders()) > 0 {
 		return
 	}
 	n.applicants[self.Name] = self
 	first := &Roster{Index: FoundersNumber}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(founders))) {
-		m, applied := n.applicants[name]
-		if !applied {
-			return
-		}
+		m := n.applicants[name]
 		m.Number, m.Stage = FoundersNumber, cluster.Active
 		first.Members = append(first.Members, m)
 	}
 	layout, _ := first.Over(n.config.File(), self)
 	n.found(now, layout.Relays(), first)
+}
+
+// AwaitedFounders names those that have not applied to this relay, if it is one and knows of no log.
+func (n *Node) AwaitedFounders() []string {
+	self := n.config.Self.Name
+	if n.Founded() || !slices.Contains(n.config.Founders, self) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(n.config.Founders), func(name string) bool { return name == self || n.applicants[name].Name == name })
+}
+
+// FoundFromSpare begins a log with the members of a spare list, unless this relay knows of one. The spare may be an earlier
+// cluster's, or from after a backup, so the list on any relay's disk replaces it.
+func (n *Node) FoundFromSpare(now mono.Time, spare consensus.Snapshot) {
+	if !n.Founded() {
+		roster := ParseRoster(spare.State)
+		roster.Index = FoundersNumber + 1 // members have changed
+		n.Adopt(now, spare.Successor(encode(roster)))
+		n.config.Log.Warn("the data directory has no list of members, so this relay goes by its spare one")
+	}
 }
 
 // FoundersNumber is the Number of the members with which a cluster began.
@@ -97,7 +115,7 @@ func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err e
 			state = apply(state, index, encode(command{Member: m}))
 		}
 	}
-	_, linked := parseRoster(state).Over(n.config.File(), n.config.Self)
+	_, linked := ParseRoster(state).Over(n.config.File(), n.config.Self)
 	var running []cluster.Relay
 	for _, relay := range linked.Relays() {
 		switch m := n.memberFor(linked, relay); {
@@ -112,7 +130,7 @@ func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err e
 	if sound := n.saving(now, running); len(sound) > 0 {
 		running = sound
 	}
-	n.found(now, running, parseRoster(state))
+	n.found(now, running, ParseRoster(state))
 	n.config.Log.Warn("an operator has taken out the relays that are out of reach", "relays", strings.Join(removed, ","))
 	return removed, nil
 }

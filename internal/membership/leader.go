@@ -184,10 +184,13 @@ func (n *Node) expire(now mono.Time, layout *cluster.Layout) (commands []command
 
 // doesWithout reports whether a member that is out of reach can have nothing that the others lack. Most relays must be
 // in reach, for the webhook's outbox. So must one of each cell of its region, for the rulings. A whole region is thus never removed.
+// Nor is a relay that may be the one from which this one must be refilled.
 func (n *Node) doesWithout(layout *cluster.Layout, dead Member) bool {
 	self, found := layout.Find(dead.ID())
 	if !found {
 		return true
+	} else if n.config.Refilling != nil && n.config.Refilling() {
+		return false
 	}
 	all := layout.Relays()
 	absent := slices.DeleteFunc(slices.Clone(all), func(relay cluster.Relay) bool { return n.reaches(relay.ID) })

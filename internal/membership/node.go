@@ -51,9 +51,12 @@ type Config struct {
 	// ListedAt names the file's relay with a link address, if there is one.
 	ListedAt func(link string) string
 	// Reach gives the layout that the links go by, and the relays to which there is a path. All are nil before there are links.
-	Reach  func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
-	Random *rand.Rand
-	// Send and Save are consensus.Config's.
+	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
+	// Refilling reports whether this relay has lost its data, and is yet to get it from others. It may be nil.
+	Refilling func() bool
+	Random    *rand.Rand
+	// Kept, Send and Save are consensus.Config's.
+	Kept bool
 	Send func(to cluster.RelayID, datagram []byte)
 	Save func(frame []byte)
 	Log  *slog.Logger
@@ -94,7 +97,7 @@ func New(config Config, frame []byte) (*Node, error) {
 	n.disks.failingUntil = map[cluster.RelayID]mono.Time{}
 	var err error
 	n.log, err = consensus.New(consensus.Config{
-		Self: n.id, Random: config.Random, Apply: apply,
+		Self: n.id, Random: config.Random, Apply: apply, Kept: config.Kept,
 		Save: func(frame []byte) {
 			n.disks.saving = true
 			config.Save(frame)
@@ -107,7 +110,7 @@ func New(config Config, frame []byte) (*Node, error) {
 // Roster is the newest that is known here. It is the same pointer until that changes.
 func (n *Node) Roster() *Roster {
 	if state := n.log.Snapshot().State; !slices.Equal(state, n.state) {
-		n.state, n.roster, n.placed = state, parseRoster(state), nil
+		n.state, n.roster, n.placed = state, ParseRoster(state), nil
 	}
 	return n.roster
 }

@@ -51,7 +51,8 @@ func encode(value any) []byte {
 	return text
 }
 
-func parseRoster(state []byte) *Roster {
+// ParseRoster reads a snapshot's State.
+func ParseRoster(state []byte) *Roster {
 	r := new(Roster)
 	_ = json.Unmarshal(state, r) // there is none before the founding
 	return r
@@ -62,7 +63,7 @@ func apply(state []byte, index uint64, text []byte) []byte {
 	if json.Unmarshal(text, &c) != nil {
 		return state
 	}
-	r := parseRoster(state)
+	r := ParseRoster(state)
 	r.Index = index
 	place := slices.IndexFunc(r.Members, func(m Member) bool { return m.Name == c.Name })
 	if place >= 0 && c.Number != 0 && !c.Drop {

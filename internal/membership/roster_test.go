@@ -22,7 +22,7 @@ func TestASavedRosterIsLaidOverTheFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	file := &cluster.Layout{Regions: []cluster.Region{{Name: "west"}, {Name: "east", Relays: relays(1, "aa", "east")}}, Trunks: []cluster.Trunk{{Between: [2]int{0, 1}}}}
-	serving, linked := parseRoster(state).Over(file, Member{Name: "east-1", Region: "east", Listed: true})
+	serving, linked := ParseRoster(state).Over(file, Member{Name: "east-1", Region: "east", Listed: true})
 	describe := func(layout *cluster.Layout) (text string) {
 		for _, relay := range layout.Relays() {
 			text += fmt.Sprintf("%s %d%s %v, ", relay.Name, relay.Region, relay.Zone, relay.Stage)

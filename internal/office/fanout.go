@@ -133,7 +133,7 @@ func (m *meeting) greet(now mono.Time, to tap) {
 	if m.count.Count != 0 {
 		to.handle(now, m.count)
 	}
-	if m.farthest.RoundTrip != 0 {
+	if m.farthest.RoundTrip != 0 || m.farthest.Cut {
 		to.handle(now, m.farthest)
 	}
 }

@@ -28,6 +28,7 @@ const (
 // Lines is the relay's line.Table.
 type Lines interface {
 	Expect(now mono.Time, key netip.Prefix, capacity units.Rate)
+	Ration(now mono.Time, key netip.Prefix) units.Rate
 	Yield(now mono.Time, key netip.Prefix)
 }
 
@@ -153,10 +154,11 @@ func (h *Hub) HandleFeed(now mono.Time, event feed.Event) { h.fanout.handle(now,
 // Linked implements signalling.Offices.
 func (h *Hub) Linked() bool { return h.peers.Len() > 0 }
 
-// expectViewers has an office's line rationed, if its last box is going and has served more than fits well.
+// expectViewers has an office's line rationed, if its last box is going, and the line has shown a limit or is narrow for what was served.
+// The box's last report may be from before most of its viewers came.
 func (h *Hub) expectViewers(now mono.Time, going *remote) {
 	capacity := going.site.line.Capacity
-	if capacity > 0 && 2*going.report.Served > int64(capacity) && !slices.ContainsFunc(going.site.boxes, (*remote).takesViewers) {
+	if capacity > 0 && (!going.site.line.Open || 2*going.report.Served > int64(capacity)) && !slices.ContainsFunc(going.site.boxes, (*remote).takesViewers) {
 		h.config.Lines.Expect(now, line.KeyOf(going.route.Remote()), capacity)
 	}
 }

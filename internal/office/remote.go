@@ -1,10 +1,14 @@
 package office
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
@@ -12,6 +16,10 @@ import (
 
 // mostCandidates is how many addresses a box may have viewers try.
 const mostCandidates = 8
+
+// A link finds its line's limit by overflowing it with padding, which would drop the packets of viewers who have yet to move to the box.
+// So it goes by their ration, and sends no probe until they have left the line, or for moveSpan.
+const moveSpan = 10 * time.Second
 
 // remote is a box, as a relay knows it. It implements signalling.Office.
 type remote struct {
@@ -22,9 +30,10 @@ type remote struct {
 	report *Report // nil until its first
 	gone   bool
 
-	fed    bool // this relay is its parent
-	warden warden
-	nonce  []byte // its parent's
+	fed     bool      // this relay is its parent
+	movedBy mono.Time // see moveSpan
+	warden  warden
+	nonce   []byte // its parent's
 
 	viewers    ordered.Map[uint32, *viewer]
 	lastViewer uint32
@@ -68,14 +77,27 @@ func (r *remote) receive(now mono.Time, m *message) {
 	case m.Feed != nil && *m.Feed:
 		r.fed, r.warden.drawnAt = true, 0
 		r.changed = true // so the line is surveyed before anybody watches
-		if m.Line.Measured {
-			r.link.Succeed(now, m.Line)
-		}
+		r.takeLine(now, m.Line)
 		r.send(message{Nonce: r.warden.draw(now, r.port)})
 	default:
 		r.fed = r.fed && m.Feed == nil
 		r.feeder.receive(now, m)
 	}
+}
+
+// takeLine starts the link from what is known of the office's line.
+func (r *remote) takeLine(now mono.Time, known congestion.Legacy) {
+	if ration := r.ration(now); ration != 0 {
+		r.movedBy = now.Add(moveSpan)
+		known = cmp.Or(known, congestion.Legacy{Measured: true, Capacity: ration})
+	}
+	if known.Measured {
+		r.link.Succeed(now, known)
+	}
+}
+
+func (r *remote) ration(now mono.Time) units.Rate {
+	return r.hub.config.Lines.Ration(now, line.KeyOf(r.route.Remote()))
 }
 
 func (r *remote) takeReport(now mono.Time, fresh *Report) {
@@ -106,7 +128,7 @@ func (r *remote) sendPass(g grant) {
 // tend gives a link that nobody depends on the long lease, and so the slow heartbeat.
 func (r *remote) tend(now mono.Time) {
 	r.link.SetHalting(now, r.hub.halting || r.route.Stream() || r.viewers.Len()+r.meetings.Len() == 0)
-	r.link.SetIdle(r.meetings.Len() == 0)
+	r.link.SetIdle(r.meetings.Len() == 0 || now < r.movedBy && r.ration(now) != 0)
 	r.feeder.tend(now)
 	if !r.fed {
 		return

@@ -119,7 +119,7 @@ func (u *upstream) attach(id uint32, a shard.Attachment) {
 	over, post := u.peer, u.box.config.Post
 	a.Notify = func(n *edge.Notice) { post(func(mono.Time) { over.notify(id, n) }) }
 	a.Connected = func() { u.reply(over, message{Viewer: id, Connected: true}) }
-	a.Lost = func(_ protocol.Reason, detail string) { u.reply(over, message{Viewer: id, Lost: detail}) }
+	a.Lost = func(_ protocol.Reason, cause error) { u.reply(over, message{Viewer: id, Lost: cause.Error()}) }
 	a.Troubled = func(troubles []inspect.Trouble) {
 		u.reply(over, message{Viewer: id, Troubles: new(slices.Clone(troubles)), lazy: true})
 	}

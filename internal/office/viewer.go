@@ -2,6 +2,7 @@ package office
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -110,7 +111,7 @@ func (v *viewer) send(m message) {
 func (v *viewer) lose(detail string) {
 	if lost := v.Lost; lost != nil {
 		v.Lost = nil
-		lost(protocol.TimedOut, detail)
+		lost(protocol.TimedOut, errors.New(detail))
 	}
 }
 

@@ -36,22 +36,37 @@ type Account struct {
 	Covers Windows `json:"covers,omitempty"`
 	// Lost has the other windows that are known to have had a piece.
 	Lost Windows `json:"lost,omitempty"`
+	// Unattended has those of Covers that are there only because no recorder ran to their end.
+	Unattended Windows `json:"unattended,omitempty"`
 }
 
 // Cover notes that nothing is missing from some windows.
 func (a *Account) Cover(windows Windows) {
-	a.Covers, a.Lost = a.Covers.With(windows), a.Lost.Without(windows)
+	a.Covers, a.Lost, a.Unattended = a.Covers.With(windows), a.Lost.Without(windows), a.Unattended.Without(windows)
+}
+
+// Close notes that no relay can have more of some windows.
+func (a *Account) Close(windows Windows) {
+	gaps := windows.Without(a.Covers)
+	a.Cover(gaps)
+	a.Unattended = a.Unattended.With(gaps)
 }
 
 // Lose notes that the pieces of some windows are gone.
 func (a *Account) Lose(windows Windows) {
-	a.Covers, a.Lost = a.Covers.Without(windows), a.Lost.With(windows)
+	a.Covers, a.Lost, a.Unattended = a.Covers.Without(windows), a.Lost.With(windows), a.Unattended.Without(windows)
+}
+
+// Trim takes back what it says of the windows beyond some.
+func (a *Account) Trim(kept Windows) {
+	a.Covers, a.Unattended = a.Covers.Within(kept), a.Unattended.Within(kept)
 }
 
 // Merge makes it the account of both copies together.
 func (a *Account) Merge(other Account) {
 	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
-	a.Cover(other.Covers)
+	a.Cover(other.Covers.Without(other.Unattended))
+	a.Close(other.Covers)
 }
 
 // Extent has the windows that a stopped recording consists of. If no recorder heard of the stop, it has no end.
@@ -65,6 +80,9 @@ func (a *Account) Extent() Windows {
 
 // Lacking has what the copy of a stopped recording lacks.
 func (a *Account) Lacking() Windows { return a.Extent().Without(a.Covers) }
+
+// Interruptions has the windows of the recording in which its recorders were all down.
+func (a *Account) Interruptions() Windows { return a.Unattended.Within(a.Extent()) }
 
 // Verdict is the State of a stopped recording of which no more can be had.
 func (a *Account) Verdict() State {
@@ -82,7 +100,7 @@ func (a *Account) From(first int) Account {
 		}
 		return later
 	}
-	part := Account{End{At: Forever, Of: a.End.Of, Idle: 1}, shifted(a.Covers), shifted(a.Lost)}
+	part := Account{End{At: Forever, Of: a.End.Of, Idle: 1}, shifted(a.Covers), shifted(a.Lost), shifted(a.Unattended)}
 	if a.End.Time() < Forever {
 		part.End.At = max(1, a.End.At-StartOf(first))
 	}

@@ -29,7 +29,7 @@ func (g *gop) clears(current *gop) bool {
 
 // takenDown finds where the first of a stage's gops would still stand after a host has stopped its source. Beyond a cut that
 // source lives on, so no recorder has put a blank there.
-func (m Manifest) takenDown(stage []*gop, muted mutes) (place int, at time.Duration, is bool) {
+func (m Manifest) takenDown(stage []*gop, muted Mutes) (place int, at time.Duration, is bool) {
 	g, next, stop := stage[0], Forever, Forever
 	if len(stage) > 1 {
 		next = stage[1].from

@@ -45,7 +45,7 @@ func TestASlideThatWasTakenDownBeyondACutEndsWithTheRuling(t *testing.T) {
 		blankAt []time.Duration
 	}{
 		"it rests":                 {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*ms, 0, AtHome)}, []time.Duration{4500 * ms}},
-		"it moves":                 {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*s, 0, AtHome)}, []time.Duration{4500 * ms}},
+		"it moves":                 {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*s, 0, AtHome)}, []time.Duration{3500 * ms}},
 		"it is another's":          {[][]Sample{shot(Stream{Track: Screen, Source: 2}, 0, 20*ms, 0, AtHome)}, nil},
 		"another's has come since": {[][]Sample{shot(Stream{Track: Screen, Source: 1}, 0, 20*ms, 0, AtHome), shot(Stream{Source: 2}, 4*s, 9*s, 0, AtHome)}, nil},
 	} {

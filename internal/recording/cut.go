@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/protocol"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	unnoticed = 150 * time.Millisecond
 	// changeSpread is how far apart two recorders can see one change of the stage.
 	changeSpread = 500 * time.Millisecond
+	// latestChange is the same for one that was held up, or had to wait for a keyframe.
+	latestChange = 5 * time.Second
 	// Forever is later than any end.
 	Forever = time.Duration(math.MaxInt64)
 )
@@ -49,12 +52,12 @@ func (g *gop) over(at time.Duration, newest *gop) bool {
 }
 
 // gops lists what can be decoded, in order of time.
-func (m Manifest) gops(muted mutes) (gops []*gop) {
+func (m Manifest) gops(muted Mutes) (gops []*gop) {
 	open := map[Stream]*gop{}
 	for i, piece := range m {
 		start := StartOf(piece.Window)
 		for j, r := range piece.Runs {
-			if limit := muted.limit(piece.Window, &r); limit <= r.From {
+			if limit := muted.limit(piece.Window, &r); limit <= r.From || muted.resumption(piece.Window, &r) > 0 {
 				continue
 			} else if limit <= r.To {
 				r.To, r.Last = limit, r.First // so nothing follows from it
@@ -74,12 +77,21 @@ func (m Manifest) gops(muted mutes) (gops []*gop) {
 }
 
 // cut chooses the stage: the gops that are shown, each from its start until the next.
-func (m Manifest) cut(muted mutes) (shown []*gop) {
+func (m Manifest) cut(muted Mutes) (shown []*gop) {
 	gops := m.gops(muted)
+	var first *gop // of the source that is shown
+	seen := map[protocol.SourceID]time.Duration{}
 	for i, g := range gops {
-		if len(shown) == 0 || g.replaces(shown[len(shown)-1], gops[i+1:]) {
-			shown = append(shown, g)
+		last, known := seen[g.Source]
+		seen[g.Source] = max(last, g.to)
+		goesOn := known && (g.from-last <= changeSpread || g.from-first.from <= 2*changeSpread) // a screen may have rested
+		if first != nil && (goesOn && g.givesWayTo(first, gops[i+1:]) || !g.replaces(shown[len(shown)-1], gops[i+1:])) {
+			continue
 		}
+		if first == nil || first.Source != g.Source || g.Blank() {
+			first = g
+		}
+		shown = append(shown, g)
 	}
 	for i := len(shown) - 2; i >= 0; i-- {
 		shown[i].until = shown[i+1].from
@@ -111,6 +123,8 @@ func (g *gop) replaces(current *gop, later []*gop) bool {
 		return true
 	case g.Track == Screen && current.Track != Screen && hidden <= changeSpread: // it may rest on its first picture
 		return true
+	case current.givesWayTo(g, later):
+		return true
 	case own == theirs:
 		return reach(g.to, current.to+1, later, func(other *gop) bool { return other.Source == g.Source }) > current.to
 	case own == CutOff && hidden > unnoticed: // the audience saw none of it
@@ -119,6 +133,17 @@ func (g *gop) replaces(current *gop, later []*gop) bool {
 		filled := g.to - reach(current.to, g.to, later, func(other *gop) bool { return other.parts[0].vantage <= theirs })
 		return hidden <= changeSpread && filled > hidden
 	}
+}
+
+// givesWayTo reports whether g's source ends soon after a screen has begun, and so is only what a recorder took that changed late.
+// The screen may rest on its first picture, which nothing would bring back.
+func (g *gop) givesWayTo(screen *gop, later []*gop) bool {
+	unseen := screen.parts[0].vantage == CutOff && g.vantageAt(screen.from+changeSpread) != CutOff
+	if screen.Track != Screen || screen.Blank() || g.Source == screen.Source || unseen {
+		return false
+	}
+	limit := screen.from + latestChange
+	return reach(g.to, limit, later, func(other *gop) bool { return other.Source == g.Source }) < limit
 }
 
 // reach is how far some of the later gops carry the stage on with no freeze. It looks no further than a limit.

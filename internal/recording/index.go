@@ -45,6 +45,8 @@ type Info struct {
 	InBucket bool     `json:"-"`
 	// Missing has the windows that cannot be played, and may not have been silent.
 	Missing Windows `json:"-"`
+	// Interrupted has those in which no relay recorded, or not to their end.
+	Interrupted Windows `json:"-"`
 	// Resumed is for the webhook: the version of its last start, unless that was its first.
 	Resumed uint64 `json:"-"`
 }
@@ -76,7 +78,7 @@ type Note struct {
 
 // Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration, deleted ...protocol.ItemID) *Index {
-	index, muted, lastKey := new(Index), m.mutes(), -1
+	index, muted, lastKey := new(Index), m.Mutes(), -1
 	retracted := m.retractions(deleted)
 	edits, keyed := m.edits(muted, retracted)
 	for i, s := range m {
@@ -99,7 +101,7 @@ func (m Manifest) Index(end time.Duration, deleted ...protocol.ItemID) *Index {
 }
 
 // edits says which runs of each piece are played, and whether they have a keyframe.
-func (m Manifest) edits(muted mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
+func (m Manifest) edits(muted Mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
 	edits, keyed = make([]Edit, len(m)), make([]bool, len(m))
 	stage := m.cut(muted)
 	for i, g := range stage {
@@ -115,9 +117,12 @@ func (m Manifest) edits(muted mutes, retracted func(*Run) bool) (edits []Edit, k
 	}
 	for i, s := range m {
 		for j, r := range s.Runs {
-			if limit := muted.limit(s.Window, &r); r.Track == Voice && limit < PieceSpan {
+			switch from, limit := muted.resumption(s.Window, &r), muted.limit(s.Window, &r); {
+			case r.Track == Voice && from > 0:
+				edits[i].shown = append(edits[i].shown, shownRun{j, limit}, shownRun{j, from})
+			case r.Track == Voice && limit < PieceSpan:
 				edits[i].shown = append(edits[i].shown, shownRun{j, limit})
-			} else if retracted(&r) {
+			case retracted(&r):
 				edits[i].shown = append(edits[i].shown, shownRun{run: j})
 			}
 		}
@@ -125,7 +130,7 @@ func (m Manifest) edits(muted mutes, retracted func(*Run) bool) (edits []Edit, k
 	return edits, keyed
 }
 
-func (x *Index) addNotes(piece Piece, s Summary, muted mutes, retracted func(*Run) bool) {
+func (x *Index) addNotes(piece Piece, s Summary, muted Mutes, retracted func(*Run) bool) {
 	for _, r := range s.Runs {
 		note := Note{piece.Start + r.From, r.Text, r.Language}
 		switch {
@@ -147,6 +152,7 @@ type Edit struct {
 }
 
 // shownRun is how much of a run is played. With none, a voice's is played whole, and a picture's not at all.
+// A second one for the same run says from when.
 type shownRun struct {
 	run   int
 	until time.Duration
@@ -200,7 +206,8 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 			r := &summary.Runs[shown.run]
 			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last
 		})
-		return s.At >= e.end || s.Track >= Sender || i < 0 && s.Track.OnStage() || i >= 0 && s.At >= e.shown[i].until
+		early := i >= 0 && i+1 < len(e.shown) && e.shown[i+1].run == e.shown[i].run && s.At < e.shown[i+1].until
+		return early || s.isMedia() && s.Data == nil || s.At >= e.end || s.Track >= Sender || i < 0 && s.Track.OnStage() || i >= 0 && s.At >= e.shown[i].until
 	})
 	whole := len(played) == len(samples)
 	for _, s := range e.shown {

@@ -40,15 +40,16 @@ type Library interface {
 
 // Listing is an Info as the API and the webhook give it.
 type Listing struct {
-	ID       string    `json:"id"`
-	State    State     `json:"state"`
-	Started  time.Time `json:"started"`
-	Seconds  float64   `json:"duration_s"`
-	Bytes    int64     `json:"bytes"`
-	Region   string    `json:"region"`
-	Holders  []string  `json:"holders,omitempty"`
-	InBucket bool      `json:"in_bucket"`
-	Missing  []Gap     `json:"missing,omitempty"`
+	ID          string    `json:"id"`
+	State       State     `json:"state"`
+	Started     time.Time `json:"started"`
+	Seconds     float64   `json:"duration_s"`
+	Bytes       int64     `json:"bytes"`
+	Region      string    `json:"region"`
+	Holders     []string  `json:"holders,omitempty"`
+	InBucket    bool      `json:"in_bucket"`
+	Missing     []Gap     `json:"missing,omitempty"`
+	Interrupted []Gap     `json:"interrupted,omitempty"`
 }
 
 // Gap is a stretch that is missing, in seconds since the recording began. With no To, it goes on to the end.
@@ -83,14 +84,23 @@ func WindowsOf(gaps []Gap) (w Windows) {
 
 // Lack says in words what is Missing.
 func (l *Listing) Lack() string {
-	var gaps []string
-	for _, gap := range l.Missing {
-		gaps = append(gaps, gap.String())
+	return fmt.Sprintf("the recording %s lacks %s", l.ID, inWords(l.Missing))
+}
+
+// Interruption says in words when it was Interrupted.
+func (l *Listing) Interruption() string {
+	return fmt.Sprintf("the recording %s was interrupted: no relay recorded %s", l.ID, inWords(l.Interrupted))
+}
+
+func inWords(gaps []Gap) string {
+	var words []string
+	for _, gap := range gaps {
+		words = append(words, gap.String())
 	}
-	return fmt.Sprintf("the recording %s lacks %s", l.ID, strings.Join(gaps, ", and "))
+	return strings.Join(words, ", and ")
 }
 
 // Listing puts the Info in those terms.
 func (i *Info) Listing() Listing {
-	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket, i.Missing.Gaps()}
+	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket, i.Missing.Gaps(), i.Interrupted.Gaps()}
 }

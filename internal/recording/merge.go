@@ -18,6 +18,9 @@ const (
 	shortHole = 400 * time.Millisecond
 )
 
+// Near has the windows in which another copy may have put the samples of one.
+func Near(window int) Windows { return Windows{{window - mergeReach, window + mergeReach + 1}} }
+
 // runsNear lists a stream's runs around a window in order, with times on the recording's clock. A voice's has its other incarnations too.
 func (m Manifest) runsNear(window int, stream Stream) (runs []Run) {
 	i, _ := m.search(window - mergeReach)

@@ -10,7 +10,7 @@ import (
 )
 
 // A source beyond a cut goes on after a host has stopped it, and a recorder there takes it down. So each recorder notes whose
-// each source is, and when it heard of each ruling. The Index leaves out what was sent against one, and nothing is deleted.
+// each source is, and when it heard of each ruling. The Index leaves out what was sent against one, and in the end that is erased.
 
 // rulingSpread is how far apart a recorder and a source's home can hear of a ruling with no fault.
 const rulingSpread = time.Second
@@ -40,15 +40,40 @@ func (r Ruled) Sample(relay uint32) Sample {
 	return Sample{Stream: stream, Seq: 1, Key: r.Stops}
 }
 
+func (r *Run) ruled() Ruled {
+	version, _ := strconv.ParseUint(r.Language, 10, 64) // only a relay writes it
+	return Ruled{Matter{r.Text, uint8(r.Incarnation)}, version, r.Key}
+}
+
+// Rulings lists those on senders that its recorders have noted.
+func (m Manifest) Rulings() (rulings []Ruled) {
+	for _, piece := range m {
+		for _, r := range piece.Runs {
+			if r.Track == Ruling && r.Incarnation != retracted {
+				rulings = append(rulings, r.ruled())
+			}
+		}
+	}
+	return rulings
+}
+
 type hearing struct {
 	Ruled
 	at time.Duration
 }
 
-// mutes has the spans in which sources were stopped, on the recording's clock.
-type mutes map[protocol.SourceID][][2]time.Duration
+// Mutes has the spans in which sources were stopped, on the recording's clock.
+type Mutes map[protocol.SourceID][][2]time.Duration
 
-func (m Manifest) mutes() mutes {
+// Mutes is final only once the copy has every recorder's notes.
+func (m Manifest) Mutes() Mutes { return m.mutesSince(0) }
+
+// ProvenMutes are those that cannot have lapsed unnoted, since they were made during the recording, and after any ending.
+func (m Manifest) ProvenMutes(info Info) Mutes {
+	return m.mutesSince(max(uint64(info.Started.UnixMilli()), info.Generation))
+}
+
+func (m Manifest) mutesSince(version uint64) Mutes {
 	type subject struct {
 		source protocol.SourceID
 		topic  uint8
@@ -59,13 +84,12 @@ func (m Manifest) mutes() mutes {
 			matter := Matter{r.Text, uint8(r.Incarnation)}
 			if who := (subject{r.Source, matter.Topic}); r.Track == Sender && !slices.Contains(matters[who], matter) {
 				matters[who] = append(matters[who], matter)
-			} else if r.Track == Ruling {
-				version, _ := strconv.ParseUint(r.Language, 10, 64) // only a relay writes it
-				heard[matter] = append(heard[matter], hearing{Ruled{matter, version, r.Key}, StartOf(piece.Window) + r.From})
+			} else if r.Track == Ruling && r.ruled().Version >= version {
+				heard[matter] = append(heard[matter], hearing{r.ruled(), StartOf(piece.Window) + r.From})
 			}
 		}
 	}
-	spans := mutes{}
+	spans := Mutes{}
 	for who, own := range matters {
 		if slices.Contains(own, Matter{Topic: who.topic}) {
 			continue
@@ -74,9 +98,42 @@ func (m Manifest) mutes() mutes {
 		for _, matter := range own {
 			hearings = append(hearings, heard[matter]...)
 		}
-		spans[who.source] = append(spans[who.source], stoppedBy(hearings)...)
+		for _, span := range stoppedBy(hearings) {
+			if span[0] < span[1] {
+				spans[who.source] = append(spans[who.source], m.widened(who.source, span))
+			}
+		}
 	}
 	return spans
+}
+
+// widened takes back the allowance at each end of a span at which its source has plainly not heard of the ruling.
+func (m Manifest) widened(source protocol.SourceID, span [2]time.Duration) [2]time.Duration {
+	from, to := span[0], span[1]
+	if m.sends(source, from, min(to, from+rulingSpread)) {
+		span[0] -= rulingSpread
+	}
+	if to < Forever && m.sends(source, max(from, to-rulingSpread), to) {
+		span[1] += rulingSpread
+	}
+	return span
+}
+
+func (m Manifest) sends(source protocol.SourceID, from, to time.Duration) bool {
+	for i, _ := m.search(WindowOf(from)); i < len(m) && StartOf(m[i].Window) < to; i++ {
+		if slices.ContainsFunc(m[i].Runs, func(r Run) bool {
+			return r.Source == source && r.isMedia() && r.touches(m[i].Window, [2]time.Duration{from, to})
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s Stream) isMedia() bool { return s.Track <= Voice && !s.Blank() }
+
+func (r *Run) touches(window int, span [2]time.Duration) bool {
+	return StartOf(window)+r.From < span[1] && span[0] <= StartOf(window)+r.To
 }
 
 func stoppedBy(hearings []hearing) (spans [][2]time.Duration) {
@@ -96,8 +153,8 @@ func stoppedBy(hearings []hearing) (spans [][2]time.Duration) {
 	return spans
 }
 
-// limit is how far into its piece a run is played. One that goes on after a mute is played whole.
-func (m mutes) limit(window int, r *Run) time.Duration {
+// limit is how far into its piece a run is played.
+func (m Mutes) limit(window int, r *Run) time.Duration {
 	limit, start := PieceSpan, StartOf(window)
 	for _, span := range m[r.Source] {
 		if r.Track != Caption && !r.Blank() && span[0] <= start+r.To && start+r.To < span[1] {
@@ -105,6 +162,43 @@ func (m mutes) limit(window int, r *Run) time.Duration {
 		}
 	}
 	return limit
+}
+
+// resumption is from how far into its piece a run is played.
+func (m Mutes) resumption(window int, r *Run) (from time.Duration) {
+	start := StartOf(window)
+	for _, span := range m[r.Source] {
+		if r.isMedia() && r.touches(window, span) && span[1] <= start+r.To {
+			from = max(from, span[1]-start)
+		}
+	}
+	return from
+}
+
+// Defied has the windows in which a manifest has a picture or a sound of a source that was stopped.
+func (m Mutes) Defied(manifest Manifest) Windows {
+	return slices.DeleteFunc(slices.Clone(manifest), func(s Summary) bool {
+		return !slices.ContainsFunc(s.Runs, func(r Run) bool { return m.forbid(s.Window, r) })
+	}).Windows()
+}
+
+func (m Mutes) forbid(window int, r Run) bool {
+	return r.isMedia() && slices.ContainsFunc(m[r.Source], func(span [2]time.Duration) bool { return r.touches(window, span) })
+}
+
+// Erase gives a piece without the data of those, or nil if it has none. The samples stay, so that no merge brings them back.
+func (m Mutes) Erase(window int, piece []byte) ([]byte, error) {
+	samples, err := Parse(piece)
+	found := false
+	for i, s := range samples {
+		if s.Data != nil && m.forbid(window, Run{Stream: s.Stream, From: s.At, To: s.At}) {
+			samples[i].Data, found = nil, true
+		}
+	}
+	if !found {
+		return nil, err
+	}
+	return Encode(samples), nil
 }
 
 // played is false for a piece that has nothing but rulings, which were made while no source was live.

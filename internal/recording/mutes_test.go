@@ -1,6 +1,8 @@
 package recording
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
@@ -19,10 +21,54 @@ func TestAMuteLastsFromItsFirstHearingToThatOfALaterRuling(t *testing.T) {
 		heard(14*s, 2, Ruled{short, 6, true}), // late, beyond a cut
 		heard(30*s, 2, Ruled{full, 7, false}))
 	played := c.play(t, time.Hour)
-	if len(played) != 750 || played[249].At != 4980*ms || played[250].At != 10*s {
-		t.Errorf("it has %d samples, and a gap from %v to %v", len(played), played[249].At, played[250].At)
+	if len(played) != 650 || played[199].At != 3980*ms || played[200].At != 11*s {
+		t.Errorf("it has %d samples, and a gap from %v to %v", len(played), played[199].At, played[200].At)
 	}
 	if _, duration, _ := c.manifest.Totals(time.Hour); duration != 20*s || c.manifest.Index(time.Hour).Duration != duration {
 		t.Errorf("with a ruling after the last source it lasts %v", duration)
+	}
+}
+
+func mutedFrom4To11(voice ...[]Sample) *memoryCopy {
+	matter := Matter{"ada", 3}
+	notes := []Sample{matter.Sample(1), Ruled{matter, 6, true}.Sample(1), Ruled{matter, 7, false}.Sample(1)}
+	notes[1].At, notes[2].At = 4*time.Second, 11*time.Second
+	return new(memoryCopy).add(append(voice, notes)...)
+}
+
+func TestASourceThatObeysAMuteLosesNothingAtItsEdges(t *testing.T) {
+	voice := slices.DeleteFunc(shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome), func(s Sample) bool { return s.At > 4300*ms && s.At < 10700*ms })
+	c := mutedFrom4To11(voice)
+	if played, defied := c.play(t, Forever), c.manifest.Mutes().Defied(c.manifest); len(played) != len(voice) || defied != nil {
+		t.Errorf("%d of %d samples are played, and %v would be erased", len(played), len(voice), defied)
+	}
+}
+
+func TestJustWhatIsNotPlayedIsErasedAndNoMergeBringsItBack(t *testing.T) {
+	voices := [][]Sample{shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome), shot(Stream{Track: Voice, Source: 2}, 0, 20*time.Second, 0, AtHome)}
+	c := mutedFrom4To11(voices...)
+	muted, before := c.manifest.Mutes(), c.play(t, Forever)
+	for window := range muted.Defied(c.manifest).All() {
+		c.pieces[window], _ = muted.Erase(window, c.pieces[window]) // or play fails
+		summary, _ := Summarize(window, c.pieces[window])
+		c.manifest.Put(summary)
+	}
+	c.takeFrom(mutedFrom4To11(voices...))
+	stored := 0
+	for _, piece := range c.pieces {
+		samples, _ := Parse(piece)
+		stored += len(slices.DeleteFunc(samples, func(s Sample) bool { return s.Data == nil }))
+	}
+	if after := c.play(t, Forever); !reflect.DeepEqual(before, after) || stored != len(after) {
+		t.Errorf("it played %d samples, plays %d and stores %d", len(before), len(after), stored)
+	}
+}
+
+func TestOnlyAMuteThatCannotHaveLapsedErases(t *testing.T) {
+	m := mutedFrom4To11(shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome)).manifest
+	for i, info := range []Info{{Started: time.UnixMilli(5)}, {Started: time.UnixMilli(7)}, {Started: time.UnixMilli(5), Generation: 7}} {
+		if defied := m.ProvenMutes(info).Defied(m); (defied != nil) != (i == 0) {
+			t.Errorf("of %+v, %v would be erased", info, defied)
+		}
 	}
 }

@@ -20,7 +20,7 @@ func TestStoredSendersAndRulingsOpen(t *testing.T) {
 		t.Fatalf("got %+v, %v", notes, err)
 	}
 	played := new(memoryCopy).add(notes, shot(Stream{Track: Voice, Source: 8}, 0, 6*time.Second, 0, AtHome)).play(t, Forever)
-	if len(played) != 125 || played[124].At != 2480*ms {
-		t.Errorf("%d samples are played, where the voice has 125 before the mute holds", len(played))
+	if len(played) != 75 || played[74].At != 1480*ms {
+		t.Errorf("%d samples are played, where the voice has 75 before the mute holds", len(played))
 	}
 }

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,19 @@ func Before(at time.Duration) Windows {
 // Has reports whether a window is in the set.
 func (w Windows) Has(window int) bool {
 	return slices.ContainsFunc(w, func(r [2]int) bool { return r[0] <= window && window < r[1] })
+}
+
+// All gives each of them, in order.
+func (w Windows) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, r := range w {
+			for window := r[0]; window < r[1]; window++ {
+				if !yield(window) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Count is how many it has.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	members "trunkline/internal/membership/service"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/logs"
@@ -68,6 +69,8 @@ func (r *Relay) unready() string {
 	case reason == protocol.Stranded:
 		if fault := r.backbone.Load().Fault(); fault.Kind == inspect.Grey {
 			return fault.String()
+		} else if r.refilling() {
+			return string(reason) + r.advice()
 		}
 		return string(reason)
 	case reason != "":
@@ -75,7 +78,7 @@ func (r *Relay) unready() string {
 	case r.stopping.Load():
 		return string(protocol.Draining)
 	case r.members.View().Stage != cluster.Active:
-		return joiningTrouble + r.advice()
+		return members.JoiningTrouble + r.advice()
 	case logs.Full(r.log):
 		return "its log cannot be written"
 	case uncertified != nil:
@@ -88,6 +91,7 @@ func (r *Relay) unready() string {
 	if why := r.stores.Unready(); why != "" {
 		return why + r.advice()
 	}
+	r.damage.doubt.Store(false)
 	return ""
 }
 

@@ -17,8 +17,6 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-const joiningTrouble = "joining the cluster"
-
 // Joiner is a relay that no cluster file lists.
 type Joiner struct {
 	// Entry need have only what the file's defaults do not give.
@@ -72,7 +70,7 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
 		return self, BadJoiner{err}
 	}
-	if err := r.openMembers(c, self); err != nil {
+	if err := r.openDisk(ctx, c, self); err != nil {
 		return self, err
 	}
 	admitted, unsure := r.isStillAdmitted(ctx)
@@ -108,7 +106,10 @@ func (r *Relay) isStillAdmitted(ctx context.Context) (is, unsure bool) {
 
 // clusterAt is a client for some relays, and for the addresses at which this one joined.
 func (r *Relay) clusterAt(urls []string) members.Client {
-	return members.Client{Key: r.cluster.Load().Key, URLs: slices.Concat(r.joiner.URLs, urls)}
+	if r.joiner != nil {
+		urls = slices.Concat(r.joiner.URLs, urls)
+	}
+	return members.Client{Key: r.cluster.Load().Key, URLs: urls}
 }
 
 // serveWhileJoining also lets founders find each other.
@@ -126,7 +127,7 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 	mux := http.NewServeMux()
 	r.registerMembers(mux)
 	admin.RegisterWhileJoining(mux, admin.Config{Cluster: r.cluster.Load, Name: r.name, Members: r.members})
-	registerProbes(mux, func() string { return joiningTrouble })
+	registerProbes(mux, r.members.Joining)
 	server, served := r.serverFor(mux), new(sync.WaitGroup)
 	served.Go(func() { _ = server.Serve(listener) }) // the relay's own server follows
 	return func() {
@@ -136,7 +137,7 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 }
 
 func (r *Relay) registerMembers(mux *http.ServeMux) {
-	mux.Handle("POST "+members.Path, r.members.Sponsor(r.cluster.Load, r.joiner == nil || r.joiner.File != nil))
+	mux.Handle("POST "+members.Path, r.members.Sponsor(r.cluster.Load, r.joiner == nil || r.joiner.File != nil, r.canRefill))
 }
 
 func registerProbes(mux *http.ServeMux, unready func() string) {

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/durable"
 )
 
 // keepFile, in the data directory, says for how long the relay last kept recordings.
@@ -24,7 +24,8 @@ func (r *Relay) guardKeepDays() {
 	if before, err := r.savedKeepDays(); err == nil && r.cluster.Load().MayCutKeepDays(before) {
 		r.log.Error("this relay keeps recordings for as long as before", "cause", errCutKeepDays)
 		c := *r.cluster.Load()
-		c.KeepRecordings = before
+		c.Source = new(*c.Source)
+		c.KeepRecordings, c.Source.KeepRecordings = before, &before
 		r.cluster.Store(&c)
 	}
 	r.saveKeepDays()
@@ -33,6 +34,6 @@ func (r *Relay) guardKeepDays() {
 func (r *Relay) saveKeepDays() {
 	keep := r.cluster.Load().KeepRecordings
 	if saved, err := r.savedKeepDays(); err != nil || saved != keep {
-		_ = replica.Replace(filepath.Join(r.self.DataDir, keepFile), []byte(keep.String())) // the status tells of a disk that fails
+		_ = durable.Replace(filepath.Join(r.self.DataDir, keepFile), []byte(keep.String())) // the status tells of a disk that fails
 	}
 }

@@ -43,6 +43,12 @@ func (l *lines) Yield(now mono.Time, key netip.Prefix) {
 	l.table.Yield(now, key)
 }
 
+func (l *lines) Ration(now mono.Time, key netip.Prefix) units.Rate {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.table.Ration(now, key)
+}
+
 func (l *lines) Expect(now mono.Time, key netip.Prefix, capacity units.Rate) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
+	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation"
 )
 
@@ -30,12 +31,32 @@ const (
 	settingsEvery = 10 * time.Second
 )
 
-// openMembers comes first, since the saved roster is part of the layout.
-func (r *Relay) openMembers(c *config.Cluster, self config.Relay) (err error) {
+// openDisk opens the log of members, since the saved roster is part of the layout, and sees to it that the others can be opened.
+func (r *Relay) openDisk(ctx context.Context, c *config.Cluster, self config.Relay) error {
 	r.self = self
 	r.cluster.Store(c.For(self))
+	r.placeSpare(c.SpareDir())
+	err := r.openMembers()
+	if errors.Is(err, disklog.ErrUnreadable) {
+		known, _ := r.withRoster(c, members.RosterIn(r.readSpare()))
+		err = r.mendLogs(ctx, known)
+		if err == nil {
+			err = r.openMembers()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	known, _ := r.withMembers(c)
+	if err := r.mendLogs(ctx, known); err != nil {
+		return err
+	}
+	return r.noteDamage(len(known.Relays) == 1 && r.members.View().IsMember)
+}
+
+func (r *Relay) openMembers() (err error) {
 	r.members, err = members.Open(membership.Config{
-		Self: r.member, Founders: r.founders(), Send: r.sender(memberChannel), Log: r.log,
+		Self: r.member, Founders: r.founders(), Send: r.sender(memberChannel), Log: r.log, Refilling: r.refilling,
 		File: func() *cluster.Layout { return r.cluster.Load().Declared() },
 		ListedAt: func(link string) (name string) {
 			for _, listed := range r.cluster.Load().Listed().Relays {
@@ -51,12 +72,14 @@ func (r *Relay) openMembers(c *config.Cluster, self config.Relay) (err error) {
 			}
 			return nil, nil, nil
 		},
-	}, self.DataDir)
+	}, r.self.DataDir, r.readSpare())
 	return err
 }
 
 func (r *Relay) startMembers(ctx context.Context) {
 	r.chores.Go(func() { r.followMembers(ctx) })
+	r.chores.Go(func() { r.keepSpare(ctx) })
+	r.chores.Go(func() { r.watchAside(ctx) })
 	if r.joiner != nil {
 		r.chores.Go(func() { r.stayAMember(ctx) })
 		r.chores.Go(func() { r.tellFounders(ctx) })
@@ -81,7 +104,10 @@ func (r *Relay) joinedLate() bool {
 
 // withMembers is membership.Roster.Over, for a whole cluster file.
 func (r *Relay) withMembers(file *config.Cluster) (serving, linked *config.Cluster) {
-	roster := r.members.View().Roster
+	return r.withRoster(file, r.members.View().Roster)
+}
+
+func (r *Relay) withRoster(file *config.Cluster, roster *membership.Roster) (serving, linked *config.Cluster) {
 	var joined []config.Relay
 	for _, m := range roster.Members {
 		entry := config.Relay{Name: m.Name, Zone: m.Zone, HTTP: config.HTTP{URL: m.URL}}
@@ -102,6 +128,7 @@ func (r *Relay) apply(file *config.Cluster) error {
 	r.sessions.Reload(c.Layout, c.Keys())
 	r.moderation.Reload(c.Layout)
 	r.signalling.Reload()
+	r.spare.renew()
 	return nil
 }
 

@@ -94,6 +94,8 @@ type Relay struct {
 
 	self       config.Relay
 	newDisk    bool // no relay has run on its data directory
+	damage     damage
+	spare      spare
 	member     membership.Member
 	joiner     *Joiner // nil for a relay of the file
 	members    *members.Service
@@ -113,6 +115,11 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 
 // StartOn is Start on any host.
 func StartOn(host schedule.Host, c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
+	return StartListed(context.Background(), host, c, name, log)
+}
+
+// StartListed is StartOn, and waits for a log that cannot be read only until ctx ends.
+func StartListed(ctx context.Context, host schedule.Host, c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	self, err := c.Relay(name)
 	err = cmp.Or(err, self.Unresolved)
 	if err != nil {
@@ -121,8 +128,8 @@ func StartOn(host schedule.Host, c *config.Cluster, name string, log *slog.Logge
 	r := newRelay(name, log)
 	listed, _ := c.Layout.Find(cluster.IDOf(name))
 	r.member = membership.Member{Name: name, Region: c.Layout.Regions[listed.Region].Name, Listed: true}
-	if err := r.openMembers(c, self); err != nil {
-		return nil, err
+	if err := r.openDisk(ctx, c, self); err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
 	return r.start(host, self)
 }
@@ -253,7 +260,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	}
 	r.startReplay(self)
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
-	r.offices = driver.NewHub(driver.HubConfig{Name: r.name, Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Lines: r.lines, Log: r.log})
+	r.offices = driver.NewHub(driver.HubConfig{Name: r.name, Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Lines: r.lines, Use: r.moderation.Use, Log: r.log})
 	started, err := server.Start(signalling.Config{
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
 		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,

@@ -6,9 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	members "trunkline/internal/membership/service"
+	"trunkline/internal/sys/durable"
 )
 
 // sponsorsFile lists the relays that one with no cluster file can ask for its settings at its next start.
@@ -29,6 +28,6 @@ func (j *Joiner) sponsors() []string {
 func (j *Joiner) keepSponsors(urls []string) {
 	if dir := j.Entry.DataDir; dir != "" && !slices.Equal(urls, j.sponsors()) {
 		// The next call tries again, and the stores report a bad disk.
-		_ = renameio.WriteFile(filepath.Join(dir, sponsorsFile), []byte(strings.Join(urls, "\n")), 0o600, renameio.WithTempDir(dir))
+		_ = durable.Replace(filepath.Join(dir, sponsorsFile), []byte(strings.Join(urls, "\n")))
 	}
 }

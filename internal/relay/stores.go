@@ -11,6 +11,7 @@ func (r *Relay) listStores() []custody.Store {
 	probe := &persist.Probe{Dir: r.self.DataDir}
 	return []custody.Store{
 		{Contents: "new files", State: func() custody.State { return custody.State{Failure: probe.Failure()} }},
+		{Contents: "logs", State: r.damageCustody},
 		{Contents: "the list of members", State: r.members.Custody},
 		{Contents: "sessions", State: r.sessions.Custody},
 		{Contents: "hosts' rulings", State: r.moderation.Custody, HandedOver: r.moderation.HandedOver},

@@ -29,9 +29,9 @@ func (c *checker) watchers() (all []*Person) {
 // edited is the kind of a watcher from whom a mute holds beyond a cut too.
 const edited = "edited"
 
-// editsOut allows the documented 1 s, and 2 s for a recorder to start on the host's side. The 3 s before an unmute may be played.
+// editsOut allows 2 s for a recorder to start on the host's side. A packet is dated when it reaches its relay.
 func (r Ruling) editsOut(at T) bool {
-	return r.Reply == "ack" && at > r.To+limit && (r.Lifted.From == 0 || at < r.Lifted.From-limit)
+	return r.Reply == "ack" && at > r.To+2*second && (r.Lifted.From == 0 || at < r.Lifted.From-longestGap)
 }
 
 func (p Playback) String() string { return fmt.Sprint("recording ", p.ID, " on ", relayName(p.Relay)) }
@@ -66,7 +66,7 @@ func (c *checker) checkRecordings() {
 	}
 }
 
-// judgeMissing lets a recording name only a power cut that has also cost a disk. That takes the last 2.5 s,
+// judgeMissing lets a recording name only a power cut that has also cost a disk. Its last 2.5 s are not vouched for,
 // and nobody can say that the lost disk had no more. A gap has whole pieces.
 func (c *checker) judgeMissing(take *Take, p Playback) {
 	const piece = 2 * second
@@ -125,7 +125,7 @@ func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 	return has
 }
 
-// owed reports whether a recording must have a packet. A power cut takes the last 2.5 s.
+// owed reports whether a recording must have a packet. A power cut takes the last half second, or 2.5 s on the earlier release.
 func (c *checker) owed(take *Take, t Tag) bool {
 	at, from := t.Captured, take.From
 	if c.unreached(take.Unreached, c.People[t.Sender].lastRelay(at), Span{from, from}) {
@@ -135,7 +135,7 @@ func (c *checker) owed(take *Take, t Tag) bool {
 		mayApply := r.Reply == "ack" || r.Reply == "no_quorum" || r.Reply == undecided
 		return mayApply && r.Person == int(t.Sender) && (r.Kind == "microphone") == (t.Layer == voice) && at > r.From && (r.Lifted.To == 0 || at < r.Lifted.To)
 	})
-	return !muted && at > from+second && at < take.To-second && !c.dark(at, at+2500*ms)
+	return !muted && at > from+second && at < take.To-second && !c.dark(at, at+map[bool]T{false: 500 * ms, true: 2500 * ms}[c.Earlier])
 }
 
 // judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.

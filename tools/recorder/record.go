@@ -23,6 +23,7 @@ const (
 // Record is all that was seen from outside in one run. The checks read nothing else.
 type Record struct {
 	Scenario           string
+	Earlier            bool // it began on the earlier release
 	Seed               uint64
 	Regions, PerRegion int
 	Webhook            bool // the cluster had a receiver

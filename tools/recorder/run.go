@@ -70,7 +70,7 @@ func record(o options, s scenario, dir string) (*Record, error) {
 	defer cancel()
 	o.regions, perRegion = cmp.Or(s.regions, o.regions), cmp.Or(s.relays, perRegion)
 	r := &run{ctx: ctx, began: time.Now(), scenario: s, random: rand.New(rand.NewPCG(o.seed, 2)),
-		rec:     &Record{Scenario: s.name, Seed: o.seed, Regions: o.regions, PerRegion: perRegion, Webhook: s.webhook, Steady: s.steady, Joins: s.joins},
+		rec:     &Record{Scenario: s.name, Earlier: s.earlier, Seed: o.seed, Regions: o.regions, PerRegion: perRegion, Webhook: s.webhook, Steady: s.steady, Joins: s.joins},
 		cluster: &cluster{binary: o.binary, dir: dir, port: o.port, regions: o.regions, webhook: s.webhook, signIn: s.signIn, tls: s.tls, bucket: s.bucket, joins: s.joins, founded: s.founded, zones: s.zones || s.joins}}
 	r.cluster.binaries = slices.Repeat([]string{map[bool]string{false: o.binary, true: o.earlier}[s.earlier]}, r.cluster.size())
 	receiver, err := r.serveWebhook()

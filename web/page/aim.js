@@ -1,4 +1,4 @@
-// Others change the hosts' list while a host aims at it. A click must do what its host saw, or else nothing.
+// Others change a list while somebody aims at it. A click must do what they saw, or else nothing.
 
 import { isSecond, rest } from "./clicks.js";
 
@@ -6,12 +6,14 @@ import { isSecond, rest } from "./clicks.js";
 const noticeSpan = 1000;
 const workSpan = 3000;
 
+export const listChanged = "The list changed as you clicked, so that click did nothing. Look again.";
+
 /** @typedef {{button: HTMLElement, label: string, box: DOMRect}} Place */
 
-/** @param {HTMLElement} part @returns {Place[]} */
+/** A button whose words hold a count says what it does in `data-means`. @param {HTMLElement} part @returns {Place[]} */
 const placesIn = (part) =>
   [...part.querySelectorAll("button:not([hidden], .vacant *)")].flatMap((button) =>
-    button instanceof HTMLElement ? { button, label: button.ariaLabel ?? button.textContent ?? "", box: button.getBoundingClientRect() } : []);
+    button instanceof HTMLElement ? { button, label: button.dataset.means ?? button.ariaLabel ?? button.textContent ?? "", box: button.getBoundingClientRect() } : []);
 
 /** Refuses a click on a spot of the page where another button, or another meaning, was a moment ago. */
 export class Aim {

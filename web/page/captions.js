@@ -8,6 +8,10 @@ import { panel } from "./panel.js";
 /** How many captions show at once, and for how many milliseconds each. */
 const mostLines = 3;
 const lineLasts = 10_000;
+/** One that comes so late, as after a sleep, is no longer what is being said. */
+const staleAfter = 30_000;
+/** A captioner who has written only in another region's form for so many milliseconds has changed to that. */
+const changedAfter = 30_000;
 const sizes = { Small: 0.8, Medium: 1, Large: 1.4, "Very large": 1.9 };
 
 /** A language's name in that language. @param {string} tag */
@@ -36,7 +40,7 @@ export class Captions {
   #language = element("select", { name: "caption-language" });
   #size = element("select", { name: "caption-size" }, ...Object.entries(sizes).map(([words, size]) => new Option(words, String(size))));
   #settings = element("div", { id: "caption-settings" }, element("label", {}, "Language of captions", this.#language), element("label", {}, "Size of captions", this.#size));
-  /** All that have come, and who last wrote in each. @type {Map<string, string | undefined>} */
+  /** All that have come, with when each was first written, and its last caption. @type {Map<string, {since: number, last: Item}>} */
   #languages = new Map();
 
   /**
@@ -66,8 +70,7 @@ export class Captions {
   note(item) {
     if (item.kind !== "caption") return;
     this.#learn(item);
-    const [{ language = "", participant }, chosen] = [item, this.#language.value];
-    if (language !== chosen && !(participant && sameLanguage(language, chosen) && this.#languages.get(chosen) === participant)) return; // its captioner has changed the region
+    if (!this.#isChosen(item) || this.#meeting.activity.ageOf(item) > staleAfter) return;
     const line = this.#lines.appendChild(Object.assign(textOf(item), { lang: item.language }));
     if (this.#lines.children.length > mostLines) this.#lines.firstElementChild?.remove();
     setTimeout(() => line.remove(), lineLasts);
@@ -82,10 +85,19 @@ export class Captions {
     this.#lines.style.setProperty("--size", String(size));
   }
 
+  /** Whether a caption is in the chosen language, or in a region's form of it to which its captioner has changed. @param {Item} caption */
+  #isChosen({ language = "", participant, at }) {
+    const chosen = this.#language.value;
+    const [last, since = at] = [this.#languages.get(chosen)?.last, this.#languages.get(language)?.since];
+    const changed = last && participant && last.participant === participant && last.at < Math.max(since, at - changedAfter);
+    return language === chosen || (changed && sameLanguage(language, chosen));
+  }
+
   /** @param {Item} caption */
-  #learn({ language = "", participant }) {
-    const known = this.#languages.has(language);
-    this.#languages.set(language, participant);
+  #learn(caption) {
+    const { language = "", at } = caption;
+    const known = this.#languages.get(language);
+    this.#languages.set(language, { since: Math.min(known?.since ?? at, at), last: caption });
     if (known) return;
     this.#language.add(Object.assign(new Option(nameOf(language), language), { lang: language }));
     this.#language.value = favourite([...this.#languages.keys()]);

@@ -44,9 +44,14 @@ export class Chat {
         this.#toEnd();
         return { backstage: this.#aside.box.checked };
       },
+      returned: () => this.#drawAside(),
     });
-    this.#aside.box.checked = memory.aside;
-    this.#aside.box.onchange = () => remember({ aside: this.#aside.box.checked });
+    for (const type of ["input", "submit"]) this.#composer.form.addEventListener(type, () => this.#drawAside());
+    this.#aside.box.onchange = () => {
+      remember({ aside: this.#aside.box.checked });
+      this.#composer.outbox.keep({ backstage: false });
+      this.#drawAside();
+    };
     this.#stageOnly.box.onchange = () => this.#problem.attempt(editor.change({ stage_chat: this.#stageOnly.box.checked })).then(() => this.draw());
     this.#slow.onchange = () => this.#problem.attempt(editor.change({ slow_seconds: Number(this.#slow.value) })).then(() => this.draw());
     this.#tab.body.append(this.#settings, this.#scroller, this.#note, this.#problem.node, this.#composer.form, this.#aside.label);
@@ -97,8 +102,7 @@ export class Chat {
     }
     if (watches && this.#slow.value !== String(slow)) setText(this.#problem.node, ""); // it may be of the last rule
     if (this.#slow.value !== String(slow)) this.#slow.value = String(slow);
-    this.#aside.label.hidden = watches || backstage;
-    this.#aside.box.checked &&= !watches;
+    this.#drawAside();
     this.#composer.form.hidden = watches && stageOnly;
     const notes = [
       watches && stageOnly && "A host has limited the chat to the stage.",
@@ -107,6 +111,13 @@ export class Chat {
       lines === 0 && "Nobody has written yet.",
     ];
     setText(this.#note, notes.find(Boolean) || "");
+  }
+
+  /** A line that was begun for the stage stays so, until its writer chooses otherwise. */
+  #drawAside() {
+    const { box, label } = this.#aside;
+    box.checked = memory.aside || Boolean(this.#composer.outbox.kept.backstage);
+    label.hidden = this.#meeting.role === "audience" ? !box.checked : this.#meeting.backstage;
   }
 
   #toEnd() {

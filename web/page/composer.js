@@ -41,15 +41,15 @@ export class Composer {
    * @param {Meeting} meeting
    * @param {{kind: Draft["kind"], label: string, button: string}} what
    * @param {Problem} problem
-   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void}} owner `details` is called as each text is sent.
+   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void, returned?: () => void}} owner `details` is called as each text is sent.
    */
-  constructor(meeting, { kind, label, button }, problem, { details, sent }) {
-    const outbox = new Outbox(meeting, kind);
+  constructor(meeting, { kind, label, button }, problem, { details, sent, returned: onreturned }) {
+    const outbox = (this.outbox = new Outbox(meeting, kind));
     const box = element("textarea", { value: outbox.kept.text, ariaLabel: label, placeholder: label, rows: 1, dir: "auto", enterKeyHint: "send" });
     const submit = element("button", { className: "round on" });
     dress(submit, "send", button, "on");
     this.form = element("form", { className: "composer" }, outbox.node, box, submit);
-    const keepText = (box.oninput = () => outbox.keep({ text: box.value }));
+    box.oninput = () => outbox.write(box.value);
     let returned = ""; // in the order of writing
     const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
       const { text } = letter.draft;
@@ -58,7 +58,8 @@ export class Composer {
       const rest = box.value.slice(returned.length).trimStart();
       returned = `${returned} ${text}`.trim();
       box.value = `${returned} ${rest}`.trim();
-      keepText();
+      outbox.write(box.value, letter.draft.backstage || outbox.kept.backstage);
+      onreturned?.();
     };
     outbox.kept.sending.forEach(send);
     box.onkeydown = (event) => {
@@ -149,10 +150,11 @@ export class RuleEditor {
 
   /** @param {Rules} change */
   async change(change) {
-    const wished = (this.#wished = { ...this.rules, ...change });
+    const was = this.rules;
+    const wished = (this.#wished = { ...was, ...change });
     const forget = () => this.#wished === wished && (this.#wished = undefined);
     try {
-      await this.#activity.setRules(wished);
+      await this.#activity.setRules(wished, was);
       setTimeout(forget, 1000); // the news follows the ack
     } catch (error) {
       forget();

@@ -54,9 +54,8 @@ export class Gallery {
 
   /** @param {boolean} asAudience Whether the stage is to be the audience's. */
   draw(asAudience) {
-    const { floor, backstage } = this.#meeting;
-    if (floor && floor.kind !== "screen") this.#anySpeaker = keyOf(floor);
-    if (floor && floor.kind !== "screen" && !this.#meeting.owns(floor)) this.#speaker = keyOf(floor);
+    const { backstage } = this.#meeting;
+    this.#noteSpeaker();
     const seats = (this.seats = this.#listSeats());
     const staged = asAudience || !memory.even || seats.length === 0;
     const onStage = !staged || (asAudience && backstage) ? undefined : asAudience ? this.#audienceStage() : stageOf(seats, memory.pin, this.#speaker);
@@ -85,6 +84,16 @@ export class Gallery {
     remember({ even: false, pin: pinOf(this.seats, memory.pin.key === key ? "" : key) });
     this.#onchange();
   };
+
+  /** Somebody in the spotlight is the speaker also with their camera off, when they cannot have the floor. */
+  #noteSpeaker() {
+    const { floor, seats, me } = this.#meeting;
+    const spotlit = seats.find((seat) => seat.spotlit);
+    const speaker = spotlit ?? (floor?.kind === "screen" ? undefined : floor);
+    if (!speaker) return;
+    this.#anySpeaker = keyOf({ kind: "camera", participant: speaker.participant });
+    if (speaker.participant !== me?.participant) this.#speaker = this.#anySpeaker;
+  }
 
   /** The person's own picture comes back through the relay, as the audience gets it. */
   #audienceStage() {

@@ -13,7 +13,7 @@ import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
-import { followLink, linkedMeeting } from "./signin.js";
+import { followLink, framed, linkedMeeting } from "./signin.js";
 import { bars, failureWords, isRemoval, passes, readmittedWords, refusedLinkWords } from "./words.js";
 
 /** @import { Kind } from "../src/index.js" */
@@ -24,6 +24,7 @@ export let meeting;
 
 /** In milliseconds. */
 const retryWithin = 4000;
+const parentLoadsWithin = 60_000;
 
 const devices = new Devices();
 /** The page is being closed or reloaded, which is not the person's wish to leave. */
@@ -102,13 +103,18 @@ async function comeBack(entry) {
 /**
  * Goes back in after a reload. The devices start only then, when it is known what hosts allow.
  * A tab that is copied or reopened waits in the lobby, since nobody expects that to start a camera.
+ * A frame is not told that its parent was reloaded. So it goes back in if it has only just gone, with its devices off.
  * @param {Lobby} lobby
  */
 async function begin(lobby) {
   const [arrival] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  const reloaded = arrival?.type === "reload";
+  const returns = reloaded || (framed && Date.now() - memory.wentAt < parentLoadsWithin);
+  remember({ wentAt: 0 });
   try {
     if (linkedMeeting) await followLink(arrival?.type !== "navigate");
-    if (memory.inside && arrival?.type === "reload") {
+    if (memory.inside && returns) {
+      if (!reloaded) remember({ camera: false, microphone: false });
       await comeBack({ ...memory.inside, relays: [...new Set([...memory.inside.relays, ...knownRelays])] });
       if (memory.sharing) tell("The reload has stopped the sharing of your screen.");
       return devices.restore();
@@ -166,7 +172,7 @@ async function start() {
   addEventListener("pageshow", ({ persisted }) => persisted && location.replace(location.pathname + location.search));
   addEventListener("pagehide", () => {
     unloading = true;
-    remember({ sharing: devices.wanted("screen") });
+    remember({ sharing: devices.wanted("screen"), wentAt: Date.now() });
     if (meeting) noteFormer(meeting);
     void meeting?.leave();
   });

@@ -14,6 +14,7 @@
  * @property {boolean} aside Whether they chat to the stage only.
  * @property {boolean} sawLive
  * @property {boolean} sharing Whether their screen was shared when the page went.
+ * @property {number} wentAt When the page went, until the next has begun.
  * @property {string} stagedWith The token with which they were last on stage.
  * @property {boolean} camera
  * @property {boolean} microphone
@@ -29,7 +30,7 @@
 /** Several clusters may share an origin, each under a folder. */
 const storageKey = `trunkline:${location.pathname}`;
 
-const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, aside: false, sawLive: false, sharing: false };
+const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, aside: false, sawLive: false, sharing: false, wentAt: 0 };
 
 /** @type {Readonly<Memory>} */
 export const memory = {

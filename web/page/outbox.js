@@ -8,7 +8,7 @@ import { memory, remember } from "./memory.js";
 /** @import { Draft } from "../src/activity.js" */
 /** @import { Meeting } from "../src/index.js" */
 /** @typedef {{key: string, draft: Draft}} Letter Relays take a key and a text only once. */
-/** @typedef {{text: string, key?: string, sending: Letter[]}} Writing `key` is that of a text which has come back, though a relay may have it. */
+/** @typedef {{text: string, key?: string, backstage?: boolean, sending: Letter[]}} Writing `key` is that of a text which has come back, though a relay may have it. `backstage` says that some of it was written for the stage. */
 
 /** These failures say nothing of an earlier page's try. */
 const undecided = ["disconnected", "unconfirmed", "no_quorum", "rate_limited"];
@@ -38,11 +38,19 @@ export class Outbox {
     remember({ writing: { ...memory.writing, [this.#kind]: { ...this.kept, ...change } } });
   }
 
+  get #rehearses() {
+    return this.#meeting.backstage && !this.#meeting.held;
+  }
+
+  /** @param {string} text */
+  write(text, backstage = this.kept.backstage) {
+    this.keep({ text, backstage: text.trim() !== "" && (backstage || this.#rehearses) });
+  }
+
   /** Takes a text out of the box. @param {Omit<Draft, "kind">} written @returns {Letter} */
   seal(written) {
-    const { backstage, held } = this.#meeting;
-    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: written.backstage || (backstage && !held) } };
-    this.keep({ text: "", key: undefined, sending: [...this.kept.sending, letter] });
+    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: written.backstage || this.#rehearses } };
+    this.keep({ text: "", key: undefined, backstage: false, sending: [...this.kept.sending, letter] });
     return letter;
   }
 

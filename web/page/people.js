@@ -1,12 +1,12 @@
 import { MeetingError } from "../src/index.js";
-import { Aim } from "./aim.js";
+import { Aim, listChanged } from "./aim.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, setChildren, setText } from "./dom.js";
 import { Finder } from "./finder.js";
 import { panel } from "./panel.js";
 import { Row } from "./row.js";
 import { actionLabels, hasTurned, stageFirst, stateWords } from "./rows.js";
-import { isUpstaged } from "./seats.js";
+import { hasSpotlight, isUpstaged } from "./seats.js";
 import { failureWords } from "./words.js";
 
 /** @import { Meeting, Person } from "../src/index.js" */
@@ -20,7 +20,6 @@ const ending = {
 
 const lowering = { question: "Lower every hand?", consequence: "The queue is lost. People can raise their hands again.", yes: "Lower them" };
 
-const listChanged = "The list changed as you clicked, so that click did nothing. Look again.";
 const refusalLasts = 6000;
 
 /** @param {string} name */
@@ -158,6 +157,7 @@ export class People {
       hasScreen: sent.some(({ kind }) => kind === "screen"),
       hasVideo: Boolean(video),
       spotlit,
+      shown: hasSpotlight(this.#meeting, participant),
       upstaged: spotlit && isUpstaged(sources.values(), participant),
     };
     this.#rows.get(participant)?.draw(

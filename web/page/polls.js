@@ -1,21 +1,10 @@
-import { deleteButton, fits, Problem, Rows, textOf } from "./composer.js";
+import { Aim, listChanged } from "./aim.js";
+import { deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
+import { PollMaker } from "./pollmaker.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
-
-/** The relays' limits. */
-const mostOptions = 10;
-const mostOptionBytes = 100;
-
-/** @type {(question: string, options: string[]) => string} */
-function flawIn(question, options) {
-  if (!question) return "Write a question.";
-  if (!fits(question)) return "The question is too long.";
-  if (options.length < 2 || options.length > mostOptions) return `Give 2 to ${mostOptions} options, one on each line.`;
-  const long = options.findIndex((option) => !fits(option, mostOptionBytes));
-  return long < 0 ? "" : `Option ${long + 1} is too long.`;
-}
 
 export class Polls {
   #meeting;
@@ -24,29 +13,17 @@ export class Polls {
   #rows = new Rows((item) => this.#row(item));
   #list = element("ul");
   #maker;
-  #note = element("p", { className: "faint" }, "Only the stage sees a poll that is opened backstage. Once live, you can open it for everybody.");
+  #aim;
 
-  /** @param {Meeting} meeting */
-  constructor(meeting) {
+  /**
+   * @param {Meeting} meeting
+   * @param {AbortSignal} signal
+   */
+  constructor(meeting, signal) {
     this.#meeting = meeting;
-    const question = element("input", { name: "question", required: true, dir: "auto", autocomplete: "off" });
-    const options = element("textarea", { name: "options", required: true, dir: "auto", rows: 4 });
-    const open = element("button", { className: "primary" }, "Open the poll");
-    const form = element("form", {}, element("label", {}, "Question", question), element("label", {}, "Options, one on each line", options), this.#note, open);
-    this.#maker = element("details", {}, element("summary", {}, "New poll"), form);
-    form.onsubmit = async (event) => {
-      event.preventDefault();
-      const choices = options.value.split("\n").map((line) => line.trim()).filter(Boolean);
-      const flaw = flawIn(question.value.trim(), choices);
-      if (flaw) return setText(this.#problem.node, flaw);
-      open.disabled = true;
-      const opened = await this.#problem.attempt(meeting.activity.post({ kind: "poll", text: question.value, options: choices }));
-      open.disabled = false;
-      this.#maker.open = !opened;
-      if (opened) form.reset();
-      (opened ? this.#tab.handle : options).focus();
-    };
-    this.#tab.body.append(element("div", { className: "scroller" }, this.#maker, this.#list), this.#problem.node);
+    this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => {} }, signal);
+    this.#maker = new PollMaker(meeting, this.#problem, () => this.#tab.handle.focus());
+    this.#tab.body.append(element("div", { className: "scroller" }, this.#maker.node, this.#list), this.#problem.node);
     this.#tab.onchange = () => this.draw();
   }
 
@@ -55,9 +32,8 @@ export class Polls {
     const polls = activity.items("poll").reverse();
     this.#tab.setAvailable(role === "host" || polls.length > 0);
     this.#tab.setBadge(role === "host" ? 0 : polls.filter(({ id, state }) => !state && !activity.choice(id)).length);
-    this.#maker.hidden = role !== "host";
-    this.#note.hidden = !this.#meeting.backstage;
-    if (this.#tab.shown) setChildren(this.#list, this.#rows.nodesOf(polls));
+    this.#maker.draw();
+    if (this.#tab.shown) this.#aim.redraw(() => setChildren(this.#list, this.#rows.nodesOf(polls)));
   }
 
   /** @param {Item} poll */
@@ -67,6 +43,7 @@ export class Polls {
     const choices = options.map((words, index) => {
       const share = element("span");
       const button = element("button", { type: "button", className: "option" }, element("bdi", {}, words), " ", share);
+      button.dataset.means = words;
       button.onclick = () => button.ariaDisabled !== "true" && this.#problem.attempt(activity.vote(id, index + 1));
       return { button, share };
     });

@@ -1,4 +1,4 @@
-import { Aim } from "./aim.js";
+import { Aim, listChanged } from "./aim.js";
 import { byline, checkbox, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, icon, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
@@ -51,7 +51,7 @@ export class Questions {
   constructor(meeting, editor, signal) {
     this.#meeting = meeting;
     this.#editor = editor;
-    this.#aim = new Aim(this.#list, { refused: () => {}, idle: () => this.draw() }, signal);
+    this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => this.draw() }, signal);
     const composer = new Composer(meeting, { kind: "question", label: "Ask a question", button: "Ask" }, this.#problem, {
       details: () => ({ anonymous: this.#anonymous.box.checked }),
       sent: ({ id, pending }) => {
@@ -86,7 +86,7 @@ export class Questions {
     this.#more.hidden = all.length <= this.#most;
     const waits = this.#awaited && !this.#meeting.activity.isDeleted(this.#awaited) && !all.some(({ id }) => id === this.#awaited);
     setText(this.#note, waits ? "Your question has gone to the hosts, who approve each one." : all.length === 0 ? "Nobody has asked yet." : "");
-    setChildren(this.#list, this.#rows.nodesOf(this.#arrange(all)));
+    this.#aim.redraw(() => setChildren(this.#list, this.#rows.nodesOf(this.#arrange(all))));
   }
 
   /** Rows keep their places while a pointer or the keyboard is among them. @param {Item[]} all */
@@ -105,6 +105,7 @@ export class Questions {
     const { id } = first;
     const [count, tag, text] = [element("span"), element("span", { className: "tag" }), Object.assign(textOf(first), { id: `question-${id}` })];
     const upvote = element("button", { type: "button", className: "upvote" }, icon("up"), count);
+    upvote.dataset.means = "upvote";
     upvote.onclick = () => this.#problem.attempt(activity.vote(id, activity.choice(id) ? 0 : 1));
     const step = element("button", { type: "button" });
     for (const button of [upvote, step]) button.setAttribute("aria-describedby", text.id);

@@ -18,6 +18,7 @@ const bans = {
  * @property {boolean} hasCamera
  * @property {boolean} hasScreen
  * @property {boolean} spotlit
+ * @property {boolean} shown Whether viewers know of that. It takes a picture, or a seat.
  * @property {boolean} upstaged By somebody else's screen.
  * @property {boolean} full Whether the list has everybody who is present.
  */
@@ -31,7 +32,7 @@ export const actions = ["hand", "floor", "screen", "camera", "microphone", "stag
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, upstaged, full }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
   const place = role === "host" ? "Host" : onStage ? "On stage" : "In the audience";
@@ -39,7 +40,7 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",
     raised && "hand raised",
-    spotlit && (!hasVideo ? "in the spotlight once their camera is on" : upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
+    spotlit && (!hasVideo && !shown ? "in the spotlight once their camera is on" : upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
     present && onStage && !hasMicrophone && !muted.includes("microphone") && "microphone off",
     ...muted.map((kind) => bans[kind]?.[0]),
   ];

@@ -1,6 +1,6 @@
 // Who is in the room, and where each goes. Nothing here touches the page.
 
-/** @import { Source } from "../src/index.js" */
+/** @import { Meeting, Source } from "../src/index.js" */
 
 /**
  * A person, or a shared screen.
@@ -55,6 +55,14 @@ export function seatsOf(sources, onStage = []) {
  * @param {Seat[]} seats
  */
 const newestScreen = (seats) => seats.filter(({ screen }) => screen).sort((a, b) => (a.video?.since ?? 0) - (b.video?.since ?? 0)).at(-1);
+
+/**
+ * Whether viewers know that a host's spotlight is on a person.
+ * @param {Meeting} meeting
+ * @param {string | undefined} participant
+ */
+export const hasSpotlight = ({ floor, floorPinned, seats }, participant) =>
+  (floorPinned && floor?.participant === participant) || seats.some((seat) => seat.spotlit && seat.participant === participant);
 
 /**
  * Whether somebody else's screen keeps a person off the stage.

@@ -10,7 +10,7 @@ const patience = 10_000;
 const mostRelaysAsked = 4;
 
 /** Providers do not show their pages in a frame, so a framed page signs in through a window of its own. */
-const framed = parent !== window;
+export const framed = parent !== window;
 const pageAddress = location.origin + location.pathname;
 const query = new URLSearchParams(location.search);
 

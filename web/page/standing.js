@@ -1,6 +1,6 @@
 // What hosts have done to this person, and what they send from elsewhere, in words. Nothing here touches the page.
 
-import { isUpstaged } from "./seats.js";
+import { hasSpotlight, isUpstaged } from "./seats.js";
 
 /** @import { Kind, Meeting } from "../src/index.js" */
 
@@ -26,7 +26,7 @@ export function standingIn(meeting, wasStaged) {
     wasStaged,
     invitedToSpeak: meeting.me?.role !== "audience",
     forbidden: bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind)),
-    spotlit: meeting.floorPinned && meeting.floor?.participant === meeting.me?.participant,
+    spotlit: hasSpotlight(meeting, meeting.me?.participant),
     upstaged: isUpstaged(meeting.sources.values(), meeting.me?.participant),
     sends: bans.some(([kind]) => meeting.published(kind)),
     elsewhere: bans.map(([kind]) => kind).filter((kind) => others.some((source) => source.kind === kind)),

@@ -18,7 +18,7 @@ export function addTalk(meeting, tell, signal) {
   const editor = new RuleEditor(meeting);
   const chat = new Chat(meeting, editor);
   const captions = new Captions(meeting, signal);
-  const parts = [chat, captions, new Questions(meeting, editor, signal), new Polls(meeting)];
+  const parts = [chat, captions, new Questions(meeting, editor, signal), new Polls(meeting, signal)];
   addReactions(meeting, signal);
   if (meeting.me?.captioner || meeting.me?.role === "host") addCaptionDesk(meeting);
   const draw = () => parts.forEach((part) => part.draw());

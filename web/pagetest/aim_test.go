@@ -90,3 +90,29 @@ func TestAHostsClickDoesWhatItWasAimedAt(t *testing.T) {
 	hana.Do("clearInterval(moving)")
 	lists(unmuted, muted)
 }
+
+func TestAClickOnAPollOrAQuestionDoesWhatItWasAimedAt(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, ivo := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ivo", token.Host, "east-1")
+	const activity = pageMeeting + ".activity"
+	clickAfter := func(name, change, shows string) {
+		t.Helper()
+		hana.settle()
+		hana.Do("void (window.clicked = once(() => "+shows+", () => mouse('click', %s)))", hana.centreOf(name))
+		ivo.Do(activity + change)
+		hana.Do("clicked")
+		hana.Expect(true, listChanged)
+	}
+	ivo.Do(activity + ".post({ kind: 'poll', text: 'Can you hear us?', options: ['Yes', 'No'] }).then(({ id }) => (window.id = id))")
+	hana.openTab("Polls")
+	clickAfter("Close the poll", ".setState(id, 'closed')", "says('Open again')")
+	hana.settle()
+	hana.press("Open again")
+	hana.Await("!says('closed') && !" + listChanged)
+	clickAfter("Yes\n0%", ".post({ kind: 'poll', text: 'Will you resign?', options: ['Yes', 'No'] })", "says('resign')")
+
+	ivo.Do(activity + ".post({ kind: 'question', text: 'Why?' }).then(({ id }) => (window.id = id))")
+	hana.openTab("Q&A")
+	clickAfter("Mark as answered", ".setState(id, 'answered')", "says('Open again')")
+}

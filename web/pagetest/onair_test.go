@@ -6,6 +6,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"trunkline/internal/config"
 	"trunkline/internal/signal/token"
 )
 
@@ -65,4 +66,17 @@ func TestNobodyGoesOnAirUnawares(t *testing.T) {
 	uma.press("Turn camera off")
 	second.Await("!says('another tab') && " + tiles + " === 'Uma (you), muted'")
 	uma.Expect(false, "[...noted].join().includes('another tab')")
+}
+
+func TestThePageKnowsItsUserAmongSeveralIssuers(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	c.restartWith(func(f *config.File) {
+		for _, issuer := range []string{"https://one.example", "https://two.example"} {
+			f.Issuers = append(f.Issuers, config.Issuer{Issuer: issuer, Audience: "meet", JWKSURL: c.URL("east-1") + "/keys"})
+		}
+	})
+	first, second := c.attend(open, "Uma", token.Host, "east-1"), c.attend(open, "Uma", token.Host, "east-1")
+	first.press("Unmute")
+	second.Await("says('Your microphone is on in another tab') && says('(you)') && !button('Remove: Uma')")
 }

@@ -91,4 +91,13 @@ func TestOneLinkSignsPeopleIn(t *testing.T) {
 	outer.Await("localStorage['trunkline-sign-in:/']")
 	outer.Do(join + ".click()")
 	outer.Await("frames[0].document.body.innerText.includes('You join as Ida, to watch')")
+
+	t.Log("the frame is made anew, as when its parent is reloaded")
+	const hand = "frames[0].document.querySelector('#room:not([hidden]) #hand')"
+	outer.Do(join + ".click()")
+	outer.Await(hand)
+	outer.Do(hand + ".click()")
+	outer.Await(hand + ".ariaLabel === 'Lower your hand'")
+	outer.Do("((frame) => frame.replaceWith(frame.cloneNode()))(document.querySelector('iframe'))")
+	outer.Await(hand + "?.ariaLabel === 'Lower your hand'")
 }

@@ -77,6 +77,8 @@ export class Activity extends Emitter {
   #epoch = 0;
   /** The date of the first page. @type {number | undefined} */
   #joinedAt;
+  /** When the first join was answered, by this page's clock. The first notice can come a second later. @type {number | undefined} */
+  #answeredAt;
   /** The date of each author's latest item. @type {Map<string | undefined, number>} */
   #read = new Map();
   #request;
@@ -158,16 +160,31 @@ export class Activity extends Emitter {
     await this.#decide({ type: "set_state", target: id, state });
   }
 
-  /** Lets a host replace the rules. @param {Rules} rules */
-  async setRules(rules) {
-    await this.#decide({ type: "set_rules", rules });
+  /**
+   * Lets a host replace the rules.
+   * @param {Rules} rules
+   * @param {Rules} [was] Then only those that differ from these are replaced, and another host's changes stand.
+   */
+  async setRules(rules, was) {
+    await this.#decide({ type: "set_rules", rules, ...(was && { was }) });
+  }
+
+  /** How many milliseconds ago an item was posted, by the relays' clock. @param {Item} item */
+  ageOf({ at }) {
+    return this.#epoch + performance.now() - at;
+  }
+
+  /** The meeting calls this. */
+  noteAnswer() {
+    this.#answeredAt ??= performance.now();
   }
 
   /** The meeting calls this. @param {Notice} notice */
   apply({ begins, older, complete, earlier, items = [], gone = [], totals = {}, mine, reactions, rules, version = 0 }) {
-    const fresh = older ? [] : items.filter((item) => this.#isNews(item));
+    const joinedAt = this.#joinedAt ?? version - (this.#answeredAt === undefined ? 0 : performance.now() - this.#answeredAt);
+    const fresh = older ? [] : items.filter((item) => (this.#joinedAt === undefined ? version > 0 && item.at > joinedAt : this.#isNews(item, joinedAt)));
     if (begins) {
-      this.#joinedAt ??= version;
+      this.#joinedAt = joinedAt;
       this.#doubted = new Set(this.#items.keys());
       this.#earlier = earlier;
       this.#mine = {};
@@ -187,16 +204,15 @@ export class Activity extends Emitter {
     Object.assign(this.#mine, mine);
     this.rules = rules ?? this.rules;
     this.#version = Math.max(this.#version, version);
-    if (version) this.#epoch = version - performance.now();
+    if (version) this.#epoch = Math.max(version - performance.now(), begins ? -Infinity : this.#epoch); // a notice may have waited
     for (const item of fresh) this.emit("item", item);
     if (reactions) this.emit("reactions", reactions);
     this.emit("change", undefined);
   }
 
-  /** A relay that lags sends as news what the first page left out as history. @param {Item} item */
-  #isNews({ id, at, participant }) {
-    if (this.#joinedAt === undefined || this.#deleted.has(id)) return false;
-    return at > this.#joinedAt || at >= (this.#read.get(participant) ?? 0);
+  /** A relay that lags sends as news what the first page left out as history. @param {Item} item @param {number} joinedAt */
+  #isNews({ id, at, participant }, joinedAt) {
+    return !this.#deleted.has(id) && (at > joinedAt || at >= (this.#read.get(participant) ?? 0));
   }
 
   /** Its version goes above all that this client has seen and done, whichever relay gets it and whenever. @param {Request} request */

@@ -14,18 +14,18 @@ export class FloorClaim {
 
   /**
    * Takes in whom a home names as the speaker. Until media is up, another speaker or none may be due to this client's own move,
-   * unless it was this home that gave it the floor.
+   * unless it was this home that gave it the floor. So may none at a home that it is leaving, which has yet to get its first picture.
    * @param {Home | undefined} home
    * @param {number | undefined} ownSource The speaker, if it is a source of this client.
    * @param {number} now
-   * @param {{pinned?: boolean, claim?: number}} [notice]
+   * @param {{source?: number, pinned?: boolean, claim?: number}} [notice]
    */
-  note(home, ownSource, now, { pinned, claim } = {}) {
+  note(home, ownSource, now, { source, pinned, claim } = {}) {
     this.#pinnedOn = pinned ? home : undefined;
     this.#knownTo = ownSource ? home : undefined;
     const version = !this.#held || this.#held.version ? claim : undefined;
     if (ownSource) this.#held = { since: now, from: home, ...this.#held, source: ownSource, version };
-    else if (home?.connected || home === this.#held?.from) this.#held = undefined;
+    else if ((source || !home?.leaving) && (home?.connected || home === this.#held?.from)) this.#held = undefined;
   }
 
   /**

@@ -20,6 +20,8 @@ export class Directory {
   /** The highest version of a ruling or a pin that a host has been told of. */
   version = 0;
   count = 0;
+  /** How relays list this client. @type {string | undefined} */
+  participant;
   /** This client's own. @type {{role?: Role, muted: Kind[], backstage?: number, event?: EventDetails, recording?: Recording}} */
   standing = { muted: [] };
   /** @type {{listed: Hand[], count: number}} */
@@ -64,6 +66,7 @@ export class Directory {
         this.floorPinned = message.pinned ?? false;
         break;
       case "standing":
+        this.participant = message.participant;
         this.standing = { role: message.role, muted: message.muted ?? [], backstage: message.backstage, event: message.event, recording: message.recording };
         if (message.role === "host") break; // whose new relay replaces both lists
         this.hands = { listed: [], count: 0 };

@@ -79,6 +79,7 @@ export class Home {
   constructor(door, transport, previous, onmessage, onchange) {
     this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
     this.#planned = Boolean(previous?.parting);
+    if (previous) previous.#ignore();
     this.#liveness = new Liveness(this.#silences);
     this.#paths = new Paths(door.line, () => transport.stats(), this.#liveness.extra);
     this.door = door;
@@ -99,6 +100,7 @@ export class Home {
         door.line.tell({ ...message, type: "keyframe_taken" });
       }
       if (message.type === "sequence") door.line.tell({ type: "next_sequence", mid: message.mid });
+      if (message.type === "resume_token" && message.new_session) door.line.tell({ type: "session_taken" });
       if (message.type === "standing") this.#noteWithheld(message);
       if (message.type === "status") this.#noteStatus(message);
       if (message.type === "answer") {
@@ -194,6 +196,11 @@ export class Home {
     return !this.#rehearsed;
   }
 
+  /** It may stay open while the next home joins, but its tokens are no longer the latest. */
+  #ignore() {
+    this.door.line.onmessage = () => {};
+  }
+
   leave() {
     this.leaving = true;
     this.#onchange();
@@ -220,7 +227,7 @@ export class Home {
     const offer = await this.transport.offer(ownTURN && granted?.turn ? [...(granted.ice_servers ?? []), granted.turn] : granted?.ice_servers);
     const described = hello.deflates && offer && canDeflate() ? { deflated: await deflate(offer) } : { offer };
     const lastResort = hello.reason === "stranded" || hello.reason === "overloaded";
-    return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, confirms_live: true, heartbeats: true, ...wishes() });
+    return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, confirms_live: true, new_session: true, heartbeats: true, ...wishes() });
   }
 
   /** Waits for media, once the browser has the answer. */

@@ -1,3 +1,5 @@
+import { sleep } from "./async.js";
+
 /** @import { Directory } from "./directory.js" */
 /** @import { EventDetails, Kind, Message, Person } from "./protocol.js" */
 
@@ -103,9 +105,9 @@ export class HostControls {
     return { listed: people, full, unreached };
   }
 
-  /** Ends the meeting for everybody. */
+  /** Ends the meeting for everybody. It resolves after 5 s, since the clock of a token's issuer may be that far ahead. */
   endMeeting() {
-    return this.#rule(undefined, { type: "end_meeting" });
+    return this.#rule(undefined, { type: "end_meeting", waits: true });
   }
 
   /**
@@ -115,7 +117,8 @@ export class HostControls {
    */
   async #rule(participant, ruling) {
     const name = [...this.people.listed, ...this.#found].find((person) => person.participant === participant)?.name;
-    const { unreached = [] } = await this.#send({ ...ruling, participant, name });
+    const { unreached = [], wait_ms: wait } = await this.#send({ ...ruling, participant, name });
+    if (wait) await sleep(wait);
     return { unreached };
   }
 

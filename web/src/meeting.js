@@ -71,7 +71,7 @@ export class Meeting extends Emitter {
   activity = new Activity(
     (request, onsend, patience) => this.#session.request(request, onsend, patience),
     () => this.backstage && !this.held,
-    storedCursor(() => this.me),
+    storedCursor(() => this.#claims),
   );
   /** What only a host may do. */
   host = new HostControls((request) => this.#session.request(request), this.#directory);
@@ -113,8 +113,13 @@ export class Meeting extends Emitter {
     return home?.serving ? "connected" : "reconnecting";
   }
 
-  /** Who this client is, once it has a token. */
+  /** Who this client is, once it has a token. Once it has joined, `participant` is as relays list it, which may name the token's issuer. */
   get me() {
+    const claims = this.#claims;
+    return claims && { ...claims, participant: this.#directory.participant ?? claims.participant };
+  }
+
+  get #claims() {
     return this.#tokens.current ? readToken(this.#tokens.current) : undefined;
   }
 
@@ -340,6 +345,7 @@ export class Meeting extends Emitter {
   /** @param {Message} message */
   #receive(message) {
     if (message.activity) return this.activity.apply(message.activity);
+    if (message.type === "answer") this.activity.noteAnswer();
     const before = this.role;
     const listed = [...this.#lastFrames.keys()].filter((id) => this.sources.has(id));
     this.#directory.apply(message);

@@ -10,7 +10,7 @@
 /** @typedef {{mid: string, kind: SentKind, source?: number, layers?: number, since?: number}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
-/** @typedef {{id: number, participant: string, name?: string}} Seat A session that is on stage, whether or not it sends. */
+/** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean}} Seat A session that is on stage, whether or not it sends. */
 
 /**
  * How a meeting is presented. All of it is untrusted text.
@@ -90,6 +90,8 @@
  * @property {string} [deflated]
  * @property {boolean} [deflates]
  * @property {string} [resume]
+ * @property {boolean} [new_session]
+ * @property {number} [wait_ms]
  * @property {Publication[]} [publish]
  * @property {Source[]} [sources]
  * @property {number[]} [gone]

@@ -344,7 +344,7 @@ export class Session {
       const cause = home.cause ?? error;
       home.close();
       if (home.officeFailed) this.#routes.passOverOffice();
-      else this.#relays.shun(door);
+      else if (reasonOf(cause) !== "ended") this.#relays.shun(door); // which any relay would say
       throw cause;
     } finally {
       if (placeHolder !== handover?.former) placeHolder?.close();

@@ -181,3 +181,14 @@ test("a deleted item that is posted anew after an erasure is shown", () => {
   activity.apply({ items: [line("a", 9)] });
   assert.deepEqual(texts(activity), ["a"]);
 });
+
+test("what is posted between the join and the first notice is announced", ({ mock }) => {
+  const [activity, fresh, clock] = [new Activity(), [], mock.method(performance, "now", () => 50)];
+  activity.on("item", (item) => fresh.push([item.id, activity.ageOf(item)]));
+  activity.noteAnswer();
+  clock.mock.mockImplementation(() => 1050);
+  activity.apply({ begins: true, version: 9000, items: [line("old", 7500), line("new", 8500)] });
+  clock.mock.mockImplementation(() => 61_050);
+  activity.apply({ version: 9100, items: [line("waited", 9000)] });
+  assert.deepEqual(fresh, [["new", 500], ["waited", 60_000]]);
+});

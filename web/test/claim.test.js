@@ -42,3 +42,13 @@ test("a claim ends when its source may not be sent", () => {
     assert.equal(Boolean(claim.restatement({}, 2000)), stands, JSON.stringify([source, standing]));
   }
 });
+
+test("a home that the client is leaving ends its claim only by naming another speaker", () => {
+  for (const [source, restated] of [[undefined, 7], [8, undefined]]) {
+    const [home, claim] = [{ connected: true }, new FloorClaim()];
+    claim.note(home, 7, 1000, { source: 7 });
+    home.leaving = true;
+    claim.note(home, undefined, 2000, { source });
+    assert.equal(claim.restatement({}, 2500)?.source, restated);
+  }
+});

@@ -46,10 +46,11 @@ type Board struct {
 // entry is an item, or what has been said of one that has not come.
 type entry struct {
 	Post
-	shown  bool
-	late   bool // it was overtaken
-	mark   Mark
-	totals [1 + protocol.MaxOptions]int32 // by choice
+	shown   bool
+	late    bool // it was overtaken
+	blanked bool
+	mark    Mark
+	totals  [1 + protocol.MaxOptions]int32 // by choice
 }
 
 // list has the shown entries of one kind.
@@ -107,13 +108,13 @@ func (b *Board) entry(id protocol.ItemID) *entry {
 }
 
 func (e *entry) posted() bool  { return e.Kind != "" }
-func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted }
+func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted || e.blanked }
 
 func (b *Board) post(p Post) {
 	e := b.entry(p.ID)
 	b.earliest = min(cmp.Or(b.earliest, p.At), p.At)
 	if !e.posted() {
-		e.Post, b.held = p, append(b.held, e)
+		e.Post, e.blanked, b.held = p, p.blank(), append(b.held, e)
 		if !e.deleted() {
 			b.lists[p.Kind].standing++
 		}
@@ -129,6 +130,9 @@ func (b *Board) post(p Post) {
 		return
 	}
 	e.Entered = max(e.Entered, p.Entered)
+	if p.blank() {
+		return
+	}
 	at, name, state, backstage := min(e.At, p.At), min(e.Name, p.Name), min(e.State, p.State), e.Backstage && p.Backstage
 	if at != e.At || name != e.Name || state != e.State || backstage != e.Backstage {
 		e.At, e.Name, e.State, e.Backstage, b.lists[e.Kind].unsorted = at, name, state, backstage, true
@@ -172,7 +176,7 @@ func (b *Board) setMark(m Mark) {
 		return
 	}
 	e.mark = m
-	if e.deleted() && e.posted() {
+	if e.deleted() && e.posted() && !e.blanked {
 		b.lists[e.Kind].standing--
 	}
 	b.touch(e)

@@ -75,18 +75,18 @@ func (b *Board) Lacking(r *Record) (changes []Record) {
 
 // CopiesOf gives the ids that another generation's posts have here, if they were carried or their authors have repeated them.
 func (b *Board) CopiesOf(posts []Post) map[protocol.ItemID]protocol.ItemID {
-	type request struct {
-		key               uint32
-		participant, text string
-	}
-	own, copies := map[request]protocol.ItemID{}, map[protocol.ItemID]protocol.ItemID{}
-	for id, e := range b.entries {
-		if k := (request{e.Key, e.Participant, e.Text}); e.Key != 0 && e.Born == 0 {
-			own[k] = max(own[k], id)
+	own, copies := map[uint32][]*entry{}, map[protocol.ItemID]protocol.ItemID{}
+	for _, e := range b.entries {
+		if e.Key != 0 && e.Born == 0 {
+			own[e.Key] = append(own[e.Key], e)
 		}
 	}
 	for _, p := range posts {
-		copies[p.ID] = own[request{p.Key, p.Participant, p.Text}]
+		for _, e := range own[p.Key] {
+			if e.Participant == p.Participant && (e.Text == p.Text || len(e.Text) == len(p.Text) && (e.blanked || p.blank())) {
+				copies[p.ID] = max(copies[p.ID], e.ID)
+			}
+		}
 		if _, _, found := b.Find(p.ID); found && copies[p.ID] == 0 {
 			copies[p.ID] = p.ID
 		}

@@ -135,13 +135,17 @@ func Decode(record []byte) *Record {
 		r.Posts = append(r.Posts, decodePost(&p))
 	}
 	for m := range f.Messages(5) {
-		r.Marks = append(r.Marks, Mark{stampOf(&m), protocol.ItemID(m.Uint64(3)), protocol.ItemState(m.Text(4))})
+		r.Marks = append(r.Marks, decodeMark(&m))
 	}
 	for m := range f.Messages(6) {
 		rules := protocol.Rules{StageChat: m.Bool(3), SlowSeconds: int(m.Uint(4)), Approval: m.Bool(5), NamedOnly: m.Bool(6)}
 		r.Rulings = append(r.Rulings, Ruling{stampOf(&m), rules, m.Uint(7)})
 	}
 	return r
+}
+
+func decodeMark(f *tagged.Fields) Mark {
+	return Mark{stampOf(f), protocol.ItemID(f.Uint64(3)), protocol.ItemState(f.Text(4))}
 }
 
 func decodePost(f *tagged.Fields) Post {

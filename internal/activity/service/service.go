@@ -29,13 +29,16 @@ const (
 	pace = 40 * time.Millisecond
 )
 
-// ErrClosed is the outcome of a Call on a relay that is stopping.
-var ErrClosed = errors.New("this relay is shutting down")
+// ErrClosed is the outcome of a Call that comes too late to be run.
+var ErrClosed = errors.New("this relay is shutting down, so nothing was done: ask another")
 
 // Service runs one relay's activity. Any goroutine may call its methods.
 type Service struct {
-	node   *activity.Node // only the runner's turns use it
 	runner *persist.Runner
+	closed chan struct{}
+
+	turning sync.Mutex
+	node    *activity.Node // nil once it is closed
 
 	mu        sync.Mutex
 	inbox     []func(mono.Time, *activity.Node)
@@ -51,7 +54,7 @@ func Open(config activity.Config, dir string, logger *slog.Logger) (*Service, er
 	if contents.Corrupt {
 		logger.Error("the log of meetings' activity is damaged, so this relay fetches it from the others")
 	}
-	s := new(Service)
+	s := &Service{closed: make(chan struct{})}
 	s.runner = persist.New(persist.Config{
 		Log: log, Logger: logger, Contents: "chat, questions and votes", Turn: s.turn,
 		Saved: func(err error) { s.doNow(func(now mono.Time, n *activity.Node) { n.Saved(now, err) }) },
@@ -89,8 +92,11 @@ func Call[T any](ctx context.Context, s *Service, task func(now mono.Time, n *ac
 	case result = <-results:
 	case <-ctx.Done():
 		err = context.Cause(ctx)
-	case <-s.runner.Stopping():
-		err = ErrClosed
+	case <-s.closed:
+		if len(results) == 0 {
+			return result, ErrClosed
+		}
+		result = <-results
 	}
 	return result, err
 }
@@ -110,6 +116,11 @@ func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
 }
 
 func (s *Service) turn() mono.Time {
+	s.turning.Lock()
+	defer s.turning.Unlock()
+	if s.node == nil {
+		return mono.Never
+	}
 	s.mu.Lock()
 	now, tasks := mono.Now(), s.inbox
 	s.inbox, s.restUntil = nil, now.Add(pace)
@@ -125,5 +136,14 @@ func (s *Service) turn() mono.Time {
 	return max(next, now.Add(pace))
 }
 
-// Close stops it. All that has been acknowledged is on disk.
-func (s *Service) Close() error { return s.runner.Close() }
+// Close stops it, and answers the Calls that wait. All that has been acknowledged is on disk.
+func (s *Service) Close() error {
+	s.turning.Lock()
+	if s.node != nil {
+		s.node.Stop()
+		s.node = nil
+		close(s.closed)
+	}
+	s.turning.Unlock()
+	return s.runner.Close()
+}

@@ -6,7 +6,6 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 // A source whose sender is absent stays listed, since it may resume. These end one that is known not to.
@@ -15,15 +14,14 @@ import (
 const weakestVersion = 1
 
 // EndEarlier ends a source, if there is one, that its session has not brought to its present incarnation.
-func (d *directory) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, incarnation uint32) {
-	m, key := d.meeting(meeting), entryKey{id: uint32(id)}
+func (d *directory) EndEarlier(now mono.Time, source feed.Source) {
+	m, key := d.meeting(source.Meeting), entryKey{id: uint32(source.ID)}
 	e := m.entries.Get(key)
-	shared := e != nil && e.Incarnation == incarnation
+	shared := e != nil && e.Incarnation == source.Incarnation
 	if e != nil && e.state == ended || shared && !d.senderAbsent(e) {
 		return
 	}
-	last := listing{Source: feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation}, state: ended}
-	e = d.originate(now, m, key, last)
+	e = d.originate(now, m, key, listing{Source: source, state: ended})
 	if e == nil {
 		return
 	}

@@ -19,7 +19,7 @@ func TestAResumeThatWasGivenUpEndsNoSourceOfTheLiveOne(t *testing.T) {
 	w.run(time.Second)
 	live.publish(1, 2)
 	w.run(10 * time.Millisecond) // its entry is still crossing the trunk
-	givenUp.EndEarlier(w.now, meeting, 1, 2)
+	givenUp.EndEarlier(w.now, feed.Source{Meeting: meeting, ID: 1, Incarnation: 2})
 	givenUp.advance()
 	w.run(time.Second)
 	for _, r := range []*relay{live, viewer} {

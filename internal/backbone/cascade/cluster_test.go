@@ -82,6 +82,8 @@ type relay struct {
 	count        int
 	wakeUps      int // that it has been sent
 	vouched      []feed.Vouched
+	cut          bool
+	displaced    []string
 	farthest     time.Duration
 	frames       [protocol.LayerCount][]*media.Frame
 	asked        [protocol.LayerCount]int // keyframes
@@ -265,7 +267,9 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 	case feed.CountChanged:
 		r.count = e.Count
 	case feed.Farthest:
-		r.farthest = e.RoundTrip
+		r.farthest, r.cut = e.RoundTrip, e.Cut
+	case feed.Displaced:
+		r.displaced = append(r.displaced, e.Sender.Participant)
 	case feed.Vouched:
 		r.vouched = append(r.vouched, e)
 	case feed.SenderDoubted:

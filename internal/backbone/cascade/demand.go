@@ -67,17 +67,23 @@ func (s *source) local() (local demand) {
 }
 
 // combined is the demand of all that lies behind this relay, as one neighbour is to hear it. Its own counts for nothing.
+// Nor does that of a relay which is about to ask a new home itself, or it would draw that relay's tickets here.
 func (s *source) combined(upstream *neighbour) demand {
 	all := s.local()
 	if s.linger != 0 {
 		all.layers |= media.Only(protocol.Low)
 	}
 	for _, b := range s.branches {
-		if b.peer != upstream {
+		if b.peer != upstream && (!b.outrun || !s.servesItsRegion(upstream)) {
 			all = all.plus(b.demand)
 		}
 	}
 	return all
+}
+
+// servesItsRegion reports whether a neighbour, which may be nil, is the home, and every relay of this part has a link to it.
+func (s *source) servesItsRegion(home *neighbour) bool {
+	return home != nil && s.entry != nil && home.Relay == s.entry.home && !home.OnTrunk() && !s.entry.flooded
 }
 
 func (fw *forwarder) want(now mono.Time, tap Tap, request feed.Want) {
@@ -126,7 +132,7 @@ func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fie
 	case wanted == demand{}:
 		s.prune(from)
 	case b != nil:
-		b.demand, b.transferred = wanted, b.transferred&wanted.claims.Regions
+		b.demand, b.transferred, b.outrun = wanted, b.transferred&wanted.claims.Regions, false
 	case from.roomy:
 		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer), allowed: media.AllLayers})
 	default:
@@ -192,14 +198,13 @@ func (fw *forwarder) relist(now mono.Time, s *source) {
 	s.reallocate()
 	if s.incarnation != s.entry.Incarnation {
 		for _, b := range s.branches {
+			b.outrun = s.incarnation != 0 && !b.peer.OnTrunk()
 			for layer := range b.marks { // the opening keyframes of a sender that has moved go on with its entry
 				b.marks[layer] = mark{needsKeyframe: s.incarnation != 0}
 			}
 		}
 		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
-		if s.parent == nil {
-			s.leaveFormer() // it has only bridged the sender's absence
-		}
+		s.back = s.parent == nil
 	}
 	fw.announce(s)
 	early := s.early

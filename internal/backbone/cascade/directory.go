@@ -31,6 +31,7 @@ type directory struct {
 	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
 	flooding bool
 	bearings bearings
+	reach    reach
 }
 
 // observer acts on a directory's news.
@@ -175,11 +176,13 @@ func (d *directory) publish(now mono.Time, tap Tap, described feed.Source) {
 	moved := described.Incarnation > 1 && (old == nil || old.home != d.Mesh.Self() || old.heralded)
 	if e := d.originate(now, m, key, fresh); e != nil {
 		e.tap, e.heralded = tap, moved
+	} else if m.lastSender(key).IsNot(described.Sender()) {
+		d.displace(tap, &described)
 	}
 }
 
 func (d *directory) unpublish(now mono.Time, request feed.Unpublish) {
-	if e := d.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended {
+	if e := d.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended && !e.isAnothers(request.Sender) {
 		last := e.listing
 		last.state = lost
 		if request.Ended {
@@ -189,14 +192,18 @@ func (d *directory) unpublish(now mono.Time, request feed.Unpublish) {
 	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
 		// It has ended before it sent anything here. The entry from its last home must end too.
 		last := feed.Source{Meeting: request.Meeting, ID: request.Source.ID, Incarnation: request.Incarnation}
+		last.Participant, last.FullName = request.Sender.Participant, request.Sender.FullName
 		d.originate(now, d.meeting(request.Meeting), entryKey{id: uint32(last.ID)}, listing{Source: last, state: ended})
 	}
 }
 
-// originate writes an entry of this relay's own. It returns nil if a later incarnation is known.
+// originate writes an entry of this relay's own. It returns nil if a later incarnation is known, or the id is another's.
 func (d *directory) originate(now mono.Time, m *meeting, key entryKey, says listing) *entry {
 	last := m.gone[key].version
 	if old := m.entries.Get(key); old != nil {
+		if old.isAnothers(says.Sender()) {
+			return nil
+		}
 		last = old.version
 	}
 	if !m.writes {
@@ -212,7 +219,8 @@ func (d *directory) originate(now mono.Time, m *meeting, key entryKey, says list
 func (d *directory) update(now mono.Time, fresh *entry) *entry {
 	m := fresh.meeting
 	e := m.entries.Get(fresh.key)
-	last, gone := m.gone[fresh.key]
+	expired, gone := m.gone[fresh.key]
+	last := expired.edition
 	if e != nil {
 		last, gone = e.edition(), e.state == ended
 	} else if gone && fresh.compare(last) <= 0 {
@@ -241,6 +249,7 @@ func (d *directory) update(now mono.Time, fresh *entry) *entry {
 		}
 		return e
 	}
+	d.giveWay(e, fresh)
 	e.doubt, e.lostAt, e.via = doubt{}, 0, d.Mesh.NextHop(fresh.home)
 	if fresh.state == ended || fresh.home == d.Mesh.Self() {
 		e.backAt = 0
@@ -272,7 +281,7 @@ func (d *directory) tendEntry(now mono.Time, e *entry) {
 	} else if e.forbidden == e.edition() && d.senderAbsent(e) || now >= e.expires {
 		m := e.meeting
 		if e.source != nil && len(m.watches) > 0 {
-			m.gone[e.key] = e.edition()
+			m.gone[e.key] = remains{e.edition(), e.Sender()}
 		}
 		d.dropEntry(now, e)
 	}

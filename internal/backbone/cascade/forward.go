@@ -103,6 +103,9 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 	if c.First && c.Key && c.Kind != media.Microphone {
 		fw.touch(s)
 	}
+	if st.recalls && c.trail.Replay && (c.Seq < st.next || c.trail.Late > soundStale) {
+		fw.tellRecorders(now, s, c)
+	}
 	if len(s.entry.meeting.watches) > 0 {
 		fw.assemble(now, s, c.Layer)
 	}

@@ -41,6 +41,7 @@ type mark struct {
 	from          media.Seq // replayed packets from here on are of use to it; zero for none
 	needsRest     bool
 	bridged       bool // its old way still brings the stream, so what lacks a ticket here is not lost
+	opening       bool // as in need
 	needsKeyframe bool
 	keyframeAfter media.Seq
 	passed        media.Seq // the need has gone on, for a keyframe from here on; or zero
@@ -119,7 +120,7 @@ func (fw *forwarder) receiveNeed(from *neighbour, f *tagged.Fields) {
 		return
 	}
 	if m := &b.marks[layer]; rest {
-		m.needsRest, m.had, m.bridged = true, had, f.Bool(needBridged)
+		m.needsRest, m.had, m.bridged, m.opening = true, had, f.Bool(needBridged), f.Bool(needOpening)
 	} else {
 		m.askKeyframe(after, f.Bool(needBridged))
 	}
@@ -230,6 +231,9 @@ func (fw *forwarder) replay(now mono.Time, s *source, layer protocol.Layer, b *b
 func (fw *forwarder) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 	trail := c.trail
 	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
+	if b.marks[c.Layer].opening {
+		trail.Late += now.Sub(c.at)
+	}
 	fw.send(now, b.peer, c, trail, s.due(b).Or(b.ways))
 }
 
@@ -245,6 +249,9 @@ func (fw *forwarder) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	ask := func(to *neighbour, rest bool, had position) {
 		w := s.message(kindNeed).Uint(needIncarnation, uint64(s.incarnation)).Uint(needLayer, uint64(layer)).
 			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged || to == s.former)
+		if need.opening {
+			w = w.Bool(needOpening, true)
+		}
 		to.Link.SendMessage(w, link.Urgent)
 	}
 	if need.rest.after != 0 && !home {

@@ -19,7 +19,7 @@ type meeting struct {
 	entries ordered.Map[entryKey, *entry]
 	// gone is the last edition of each source that has expired while the meeting had clients here. It lasts as long as
 	// the meeting, so no older one can list the source to them again, however late it comes.
-	gone map[entryKey]edition
+	gone map[entryKey]remains
 
 	interests []interest
 	regions   mesh.RegionSet // whose entries this relay wants, for itself or for one behind it
@@ -98,6 +98,9 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 			m.heads = headCount{since: now, lossAt: n.Mesh.LastLoss()}
 		}
 		n.greet(now, tap, m)
+		if request.Records {
+			n.recallVoices(tap, m)
+		}
 		m.watches = append(m.watches, watch{tap, request})
 		n.staleMeetings.Set(m.name, m)
 	}
@@ -105,7 +108,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		n.OnChange(inspect.Change{Meeting: m.name, Here: has})
 	}
 	if request.Open() {
-		n.emit(tap, feed.Farthest{Meeting: m.name, RoundTrip: n.Mesh.Farthest()})
+		n.emit(tap, n.farthest(m))
 	}
 	if m.floorLayers() != before {
 		for _, e := range m.entries.All() {

@@ -124,6 +124,7 @@ const (
 	needAfter
 	needMissing
 	needBridged
+	needOpening
 )
 
 const (

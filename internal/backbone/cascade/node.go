@@ -147,6 +147,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 func (n *Node) tick(now mono.Time) {
 	n.tendFlooding(now)
 	n.takeBearings(now)
+	n.tendReach(now)
 	n.tendInquiries(now)
 	for _, m := range n.tended.All() {
 		n.tendMeeting(now, m)
@@ -175,7 +176,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 			n.OnListener(m.name, e.home.ID, e.state == live)
 		}
 	case seatEntry:
-		n.onSeat(m.name, e.seat(), e.state == live)
+		n.tellSeat(m, e)
 	case presenceEntry, tallyEntry, oldPinEntry:
 	}
 }

@@ -68,7 +68,7 @@ func TestTheFloorIsFreeWhileAPinnedSenderHasNoCameraAndHersAgainWithHerNext(t *t
 		"reloading":  func(_ *world, home, _ *relay) { home.send(adaStops(false)) },
 		"left out of a resume far away": func(w *world, home, far *relay) {
 			home.send(adaStops(false))
-			far.EndEarlier(w.now, meeting, 2, 2)
+			far.EndEarlier(w.now, feed.Source{Meeting: meeting, ID: 2, Incarnation: 2})
 			far.send(oneClient)
 		},
 		"expired with its home": func(w *world, home, _ *relay) {

@@ -29,3 +29,26 @@ func TestASenderThatIsBackWithinATrunksRoundTripLosesNoPacket(t *testing.T) {
 		}
 	}
 }
+
+// The old home hears of the move first, and asks the new one while its neighbour's demand still stands.
+func TestASendersOldHomeDrawsNoNeighboursKeyframe(t *testing.T) {
+	for lag := time.Duration(0); lag < time.Millisecond; lag += 50 * time.Microsecond {
+		w := newWorld(t, []int{3, 1}, "ab")
+		old, home, slow := w.relays["a0"], w.relays["a1"], w.relays["a2"]
+		old.publish(1, 1)
+		w.watchEverywhere()
+		w.run(time.Second)
+		old.paused = media.AllLayers
+		old.send(feed.Unpublish{Source: firstSource, Incarnation: 1})
+		w.run(30 * time.Millisecond)
+		moved := w.now
+		slow.stoppedUntil, home.gated = moved.Add(lag), true
+		home.publish(1, 2)
+		w.run(10 * time.Millisecond)
+		slow.send(feed.WantKeyframe{Source: firstSource, Incarnation: 2})
+		w.run(time.Second)
+		if gap := slow.longestGap(protocol.Low, moved); gap > 200*time.Millisecond {
+			t.Errorf("a neighbour that heard %v later had no frame for %v", lag, gap)
+		}
+	}
+}

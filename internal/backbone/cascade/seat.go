@@ -21,13 +21,22 @@ func (d *directory) Sit(now mono.Time, who feed.Source, taken bool) {
 // It must not call back.
 func (n *Node) WatchSeats(onSeat func(meeting string, seat protocol.Seat, taken bool)) {
 	n.onSeat = onSeat
-	for name, m := range n.meetings.All() {
-		for key, e := range m.entries.All() {
-			if key.kind == seatEntry && e.state == live {
-				onSeat(name, e.seat(), true)
-			}
+	for _, m := range n.meetings.All() {
+		n.tellSeats(m)
+	}
+}
+
+func (n *Node) tellSeats(m *meeting) {
+	for key, e := range m.entries.All() {
+		if key.kind == seatEntry && e.state == live {
+			n.tellSeat(m, e)
 		}
 	}
+}
+
+func (n *Node) tellSeat(m *meeting, e *entry) {
+	seat := protocol.Seat{ID: e.key.id, Participant: e.Participant, Name: e.Name, Spotlit: n.pins[m.name].On(e.Participant)}
+	n.onSeat(m.name, seat, e.state == live)
 }
 
 // listsPerson is true of a source's entry, and of a seat's.
@@ -39,8 +48,4 @@ func (e *entry) isStopped(stops func(kind media.Kind, host bool) bool) bool {
 		return stops(media.Camera, e.Host) && stops(media.Microphone, e.Host)
 	}
 	return stops(e.Kind, e.Host)
-}
-
-func (e *entry) seat() protocol.Seat {
-	return protocol.Seat{ID: e.key.id, Participant: e.Participant, Name: e.Name}
 }

@@ -29,6 +29,7 @@ type source struct {
 	former      *neighbour
 	formerAsked demand
 	formerUntil mono.Time
+	back        bool           // its sender has returned since the last turn
 	withheld    media.LayerSet // by a trunk on the way here
 
 	incarnation   uint32
@@ -53,6 +54,7 @@ type branch struct {
 	allowed     media.LayerSet // by the link's capacity
 	flowing     media.LayerSet // at the last allocation
 	withheld    media.LayerSet // as it was last told
+	outrun      bool           // it asked from this region, before the sender moved
 	briefed     bool           // it has been told that
 	marks       [protocol.LayerCount]mark
 }

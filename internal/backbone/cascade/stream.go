@@ -49,6 +49,7 @@ type stream struct {
 	nextScan, keyframeScan scan
 
 	need      need
+	recalls   bool       // it has asked for a voice's opening
 	transfers []transfer // the latest
 }
 

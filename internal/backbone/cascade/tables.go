@@ -29,7 +29,7 @@ type tables struct {
 func (t *tables) meeting(name string) *meeting {
 	m := t.meetings.Get(name)
 	if m == nil {
-		m = &meeting{name: name, gone: map[entryKey]edition{}}
+		m = &meeting{name: name, gone: map[entryKey]remains{}}
 		t.meetings.Set(name, m)
 	}
 	t.tended.Set(name, m)

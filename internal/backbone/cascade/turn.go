@@ -26,6 +26,10 @@ func (fw *forwarder) turn(now mono.Time, s *source) {
 		b.ways = s.tree.Ways(b.peer.Peer)
 	}
 	parent := fw.neighbour(fw.Mesh.Parent(s.tree, home))
+	if s.back && parent != nil && parent == s.former { // a new demand would miss the rest of a replay
+		s.parent, s.asked, s.former, s.formerAsked = parent, s.formerAsked, nil, demand{}
+	}
+	s.back = false
 	if parent == s.parent {
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	soundWait = 35 * time.Millisecond
 	// soundStale is the age at which a packet is no longer worth playing.
 	soundStale = 2*tick + soundWait
+	// openingSpan is how late a recorder may ask for the start of a voice. It is less than the cache's, which so shows that start.
+	openingSpan = time.Second
 )
 
 func (s *source) isMicrophone() bool { return s.entry != nil && s.entry.Kind == media.Microphone }
@@ -33,7 +35,7 @@ func (fw *forwarder) assembleSound(now mono.Time, s *source) {
 			return
 		}
 		st.next = seq + 1
-		if waited > soundStale {
+		if waited > soundStale || st.recalls && c.trail.Replay && c.trail.Late > soundStale {
 			continue
 		}
 		frame := &fw.frames.Take(1, 32)[0]
@@ -43,17 +45,18 @@ func (fw *forwarder) assembleSound(now mono.Time, s *source) {
 }
 
 // serveOpening replays a voice that has only just begun, whose first packets its home's listeners got before a recorder
-// could ask for it. No other sound is replayed, since listeners behind the same link would hear it late.
+// could ask for it. A relay that does not say that it asks for one would play it late, and so gets less.
 func (fw *forwarder) serveOpening(now mono.Time, s *source) {
 	st := &s.streams[protocol.Low]
-	passes := st.need.opening
+	passes, opening := st.need.opening, st.need.opening
 	for _, b := range s.branches {
 		m := &b.marks[protocol.Low]
 		if !m.needsRest || !b.passes().Has(protocol.Low) {
 			continue
 		}
 		m.needsRest = false
-		if first := st.firstFrom(0); first == nil || now.Sub(first.at) <= soundStale {
+		if first := st.firstFrom(0); first == nil || now.Sub(first.at) <= soundStale || m.opening && now.Sub(first.at) <= openingSpan {
+			opening = opening || m.opening
 			m.from, passes = m.had.after+1, passes || b.peer != s.parent
 			fw.replay(now, s, protocol.Low, b, m.from)
 		}
@@ -61,7 +64,9 @@ func (fw *forwarder) serveOpening(now mono.Time, s *source) {
 	st.need = need{}
 	if passes {
 		st.askRest(position{after: 1}, false) // before any Seq
+		st.need.opening, st.recalls = opening, st.recalls || opening
 		fw.passNeeds(now, s, protocol.Low)
+		st.need.opening = false
 	}
 }
 

@@ -68,14 +68,14 @@ func TestOnlyARecorderIsReplayedSoundAndOnlyTheStartOfAVoice(t *testing.T) {
 	w := newWorld(t, []int{4, 2, 2}, "ab", "bc")
 	w.shape("ab", 0, 0)
 	w.shape("bc", 0, 0)
-	wantsAt, home := map[media.Seq][]string{5: {"a1", "a2", "c0"}, 25: {"a3"}}, w.relays["a0"]
+	wantsAt, home := map[media.Seq][]string{5: {"a1", "a2", "c0"}, 55: {"a3"}}, w.relays["a0"]
 	for _, name := range []string{"a1", "a3", "c0"} {
 		w.relays[name].send(feed.Watch{Meeting: meeting, Records: true})
 	}
 	w.relays["a2"].send(oneClient)
 	home.send(oneClient, feed.Publish{Source: feed.Source{Meeting: meeting, ID: microphone, Incarnation: 1, Kind: media.Microphone, Codec: media.Opus}})
 	w.run(2 * time.Second)
-	for seq := range media.Seq(50) {
+	for seq := range media.Seq(80) {
 		for _, name := range wantsAt[seq] {
 			w.relays[name].send(feed.Want{Meeting: meeting, Source: microphone, Layers: 1})
 		}
@@ -86,7 +86,7 @@ func TestOnlyARecorderIsReplayedSoundAndOnlyTheStartOfAVoice(t *testing.T) {
 		w.run(20 * time.Millisecond)
 	}
 	w.run(time.Second)
-	for name, want := range map[string]int{"a1": 50, "c0": 50, "a2": 44, "a3": 24} {
+	for name, want := range map[string]int{"a1": 80, "c0": 80, "a2": 74, "a3": 24} {
 		if got := len(w.relays[name].sound); got != want {
 			t.Errorf("%s got %d packets, not %d", name, got, want)
 		}

@@ -90,7 +90,7 @@ func (p Place) decodeStruct(target reflect.Value) error {
 		i := slices.Index(known, key)
 		if i < 0 {
 			p.line = p.node.fields[key].line
-			return p.Errorf("unknown key %q: the keys here are %s", key, strings.Join(known, ", "))
+			return p.Errorf("unknown key %q: the keys here are %s", shown(key, p.node.fields[key].value), strings.Join(known, ", "))
 		}
 		if err := p.field(key).decode(fields[i].value); err != nil {
 			return err

@@ -126,7 +126,8 @@ func Decode(name string, data []byte, target any) (Place, error) {
 		var syntax yaml.Error
 		if errors.As(err, &syntax) && syntax.GetToken() != nil {
 			root.line = syntax.GetToken().Position.Line
-			return root, root.Errorf("%s%s", syntax.GetMessage(), noBreakSpaceHint(text))
+			cause, _, _ := strings.Cut(syntax.GetMessage(), `: "`) // it may quote a secret
+			return root, root.Errorf("%s%s", cause, noBreakSpaceHint(text))
 		}
 		return root, root.Errorf("%v", err)
 	}

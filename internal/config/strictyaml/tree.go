@@ -2,6 +2,8 @@ package strictyaml
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 
 	"github.com/goccy/go-yaml/ast"
 )
@@ -83,6 +85,7 @@ func (b *treeBuilder) build(source ast.Node) (*node, error) {
 		name := source.Value.GetToken().Value
 		built = b.anchors[name]
 		if built == nil {
+			name = shown(name, &node{kind: null})
 			err = b.errorf(source, "*%s has no anchor &%s above it", name, name)
 		}
 	case *ast.LiteralNode:
@@ -142,7 +145,7 @@ func (b *treeBuilder) fillMapping(into *node, pairs []*ast.MappingValueNode) err
 			return b.errorf(pair.Key, "a key must be a name, not %s", key.kind)
 		}
 		if !into.add(key.text, field{line: lineOf(pair.Key), value: value}) {
-			return b.errorf(pair.Key, "the key %q is already on line %d", key.text, into.fields[key.text].line)
+			return b.errorf(pair.Key, "the key %q is already on line %d", shown(key.text, value), into.fields[key.text].line)
 		}
 	}
 	for _, other := range merged {
@@ -154,6 +157,17 @@ func (b *treeBuilder) fillMapping(into *node, pairs []*ast.MappingValueNode) err
 		}
 	}
 	return nil
+}
+
+// keyLike is the start of a key that is only misspelt.
+var keyLike = regexp.MustCompile(`^[a-z_]{1,24}\b`)
+
+// shown is a key or an alias for a message. One with no value may be a secret that has lost its colon, or a piece of one.
+func shown(key string, value *node) string {
+	if word := keyLike.FindString(key); word != key && (value.kind == null || strings.ContainsAny(key, " :=")) {
+		return word + "…"
+	}
+	return key
 }
 
 // add reports whether the key is new. The first value of a key stays.

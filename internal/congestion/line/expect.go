@@ -2,6 +2,7 @@ package line
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"trunkline/internal/base/units"
@@ -18,6 +19,20 @@ const (
 // Yield has a rationed line's viewers leave room for the first streams of an office relay that has just started.
 // Their tiles wait meanwhile.
 func (t *Table) Yield(now mono.Time, key netip.Prefix) { t.entry(key).yieldsUntil = now.Add(yieldSpan) }
+
+// Ration is the rate of a rationed line that has viewers on it, or else zero.
+func (t *Table) Ration(now mono.Time, key netip.Prefix) units.Rate {
+	i, found := t.find(key)
+	if !found {
+		return 0
+	}
+	e := t.lines[i]
+	present := func(r report) bool { return !r.stale(now) }
+	if !e.state.Rationed() || !slices.ContainsFunc(e.shards, present) && !slices.ContainsFunc(e.relays, present) {
+		return 0
+	}
+	return e.rate
+}
 
 // Expect rations a line of a known capacity before its viewers come, as they all will when their office's relay has died.
 // They start with sound and the stage.

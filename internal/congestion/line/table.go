@@ -56,11 +56,17 @@ type report struct {
 	Usage
 }
 
+func (r *report) stale(now mono.Time) bool { return now.Sub(r.at) > reportLife || r.Viewers == 0 }
+
 // NewTable returns one with no lines.
 func NewTable(config Config) *Table { return &Table{config: config} }
 
+func (t *Table) find(key netip.Prefix) (i int, found bool) {
+	return slices.BinarySearchFunc(t.lines, key, func(e *entry, key netip.Prefix) int { return e.key.Compare(key) })
+}
+
 func (t *Table) entry(key netip.Prefix) *entry {
-	i, found := slices.BinarySearchFunc(t.lines, key, func(e *entry, key netip.Prefix) int { return e.key.Compare(key) })
+	i, found := t.find(key)
 	if !found {
 		t.lines = slices.Insert(t.lines, i, &entry{key: key})
 	}
@@ -157,7 +163,7 @@ func (t *Table) tick(now mono.Time) {
 	t.tickAt = NextTick(now)
 	out := t.newOutbox()
 	t.lines = slices.DeleteFunc(t.lines, func(e *entry) bool {
-		stale := func(r report) bool { return now.Sub(r.at) > reportLife || r.Viewers == 0 }
+		stale := func(r report) bool { return r.stale(now) }
 		e.shards, e.relays = slices.DeleteFunc(e.shards, stale), slices.DeleteFunc(e.relays, stale)
 		if len(e.shards) == 0 || !e.active(now) {
 			e.ticks = 0

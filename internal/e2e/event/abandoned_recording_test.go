@@ -48,11 +48,12 @@ func TestAnEmptyMeetingsRecordingStopsAfterARollingRestart(t *testing.T) {
 		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
 		time.Sleep(5 * time.Second)
 		w.ok(ada.Leave(t.Context()))
+		left := time.Now()
 		for _, relay := range slices.Backward(w.Config.Relays) {
 			time.Sleep(10 * time.Second)
 			w.Restart(relay.Name)
 		}
-		time.Sleep(310 * time.Second)
+		time.Sleep(time.Until(left.Add(310 * time.Second)))
 		if list := w.api("west-1", "GET /recordings", "", http.StatusOK); !strings.Contains(list, `"ready"`) {
 			t.Errorf("it lists %s", list)
 		}

@@ -92,6 +92,8 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
 		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation, "owes an event": owesAnEvent, "outlives an ending": outlivesAnEnding,
+		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
+		"waits to erase":            keepsTwoCopiesUntilItIsErased,
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {

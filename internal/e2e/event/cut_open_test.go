@@ -62,14 +62,26 @@ func TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone(t *testing.T) {
 	})
 }
 
-func TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut(t *testing.T) {
+func TestADelayedRequestUndoesNoRulingOfTheLesserSide(t *testing.T) {
 	known.Bug(t, "bug-delayed-request-undoes-a-ruling", `lacks "removed":true`, func(t *testing.T) {
 		openBug(t, func(_ *testing.T, w *world) {
 			w.cut(west...)
-			w.api("east-1", "DELETE /attendees/bo", "", http.StatusAccepted)
-			w.api("west-1", "POST /attendees/bo/readmit", "", http.StatusAccepted, "Trunkline-Sequence", "held-up:1")
+			w.api("west-1", "DELETE /attendees/bo", "", http.StatusAccepted)
+			w.api("east-1", "POST /attendees/bo/readmit", "", http.StatusAccepted, "Trunkline-Sequence", "held-up:1")
 			w.heal()
 			w.answers("/attendees/bo/removed", `"removed":true`)
+		})
+	})
+}
+
+func TestAConfirmedVersionOutlastsARulingOfTheLesserSide(t *testing.T) {
+	known.Bug(t, "bug-two-changes-on-one-version", `lacks "role":"speaker"`, func(t *testing.T) {
+		openBug(t, func(_ *testing.T, w *world) {
+			w.cut(west...)
+			w.api("west-1", "PUT /attendees/bo/role/audience", "", http.StatusAccepted)
+			w.api("east-1", "PUT /attendees/bo/role/speaker", "", http.StatusAccepted, "If-Match", `"0"`)
+			w.heal()
+			w.answers("/attendees/bo/role", `"role":"speaker"`)
 		})
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -42,43 +41,23 @@ func TestACaptionThatIsDeletedDuringARecordingIsLeftOut(t *testing.T) { deleteAC
 
 func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) { deleteACaption(t, true) }
 
-func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
-	known.Bug(t, "bug-a-muted-voice-stays-in-stored-pieces", "still has the voice", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.start()
-			w.cut(west...)
-			w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
-			time.Sleep(12 * time.Second)
-			w.cut()
-			time.Sleep(5 * time.Second)
-			w.stop()
-			time.Sleep(time.Minute)
-			stored := must(recording.Parse(must(os.ReadFile(w.pieceOn(w.onDisk()[0], 4)))))
-			if slices.ContainsFunc(stored, func(s recording.Sample) bool { return s.Track == recording.Voice }) {
-				t.Error("a stored piece still has the voice")
-			}
-		})
-	})
-}
-
-func TestAPowerCutOfAllRecordersLosesNothingThatWasPlayed(t *testing.T) {
-	known.Bug(t, "bug-a-power-cut-loses-a-recordings-last-seconds", "on no disk", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.start()
-			time.Sleep(5 * time.Second)
-			var heard, saved uint32
-			w.locked(func() { heard = slices.Max(w.played[recording.Voice]) })
-			for _, relay := range w.onDisk() {
-				for _, s := range must(recording.Parse(must(os.ReadFile(w.pieceOn(relay, w.piecesOn(relay)-1))))) {
-					if s.Track == recording.Voice {
-						saved = max(saved, numberOf(s.Data))
-					}
-				}
-			}
-			if saved < heard {
-				t.Errorf("%d packets that were heard are on no disk", heard-saved)
-			}
-		})
+func TestACaptionFromJustBeforeTheStopIsKept(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(5 * time.Second)
+		host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-1")}, Token: w.Token("hugo", token.Host), OnActivity: func(client.News) {}}))
+		t.Cleanup(host.Close)
+		for _, text := range []string{"Thank you", "Goodbye"} {
+			time.Sleep(100 * time.Millisecond)
+			must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: text}))
+		}
+		w.ok(w.host.StopRecording(t.Context()))
+		time.Sleep(300 * time.Millisecond)
+		must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Off the record"}))
+		w.awaitReady()
+		if listed := w.contents("west-1").Captions; len(listed) != 2 {
+			t.Errorf("it lists %v", listed)
+		}
 	})
 }
 

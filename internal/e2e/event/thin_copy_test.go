@@ -3,7 +3,9 @@ package event
 import (
 	"encoding/binary"
 	"net/http"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +13,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
+	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
@@ -52,6 +54,18 @@ func recordOverAThinTrunk(t *testing.T, relay string) *taping {
 	return w
 }
 
+// namesWhatIsPoor wants each window of recordOverAThinTrunk to have half of its best layer, or else to be missing.
+func (w *taping) namesWhatIsPoor(relay string) {
+	got := w.list(relay).Recordings[0]
+	w.id = got.ID
+	for window := 1; window < 15; window++ {
+		piece, _ := os.ReadFile(w.pieceOn(got.Holders[0], window)) // or it is missing
+		if got.State != recording.Incomplete || len(piece) < 250_000 && !recording.WindowsOf(got.Missing).Has(window) {
+			w.t.Fatalf("it lists %+v, and piece %d has %d bytes", got, window, len(piece))
+		}
+	}
+}
+
 func loseTheOnlyGoodHolder(t *testing.T, withItsDisk bool) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
@@ -61,17 +75,20 @@ func loseTheOnlyGoodHolder(t *testing.T, withItsDisk bool) {
 		time.Sleep(3 * time.Second)
 		w.Crash("west-1")
 		if withItsDisk {
+			for _, relay := range []string{"east-1", "east-2"} {
+				w.Crash(relay)
+				w.Restart(relay)
+			}
 			w.wipe("west-1")
 		}
 		time.Sleep(90 * time.Second)
-		if got := w.list("east-1").Recordings[0]; got.State == "ready" {
-			t.Fatalf("with %d bytes it is ready", got.Bytes)
-		} else if withItsDisk {
+		w.namesWhatIsPoor("east-1")
+		if withItsDisk {
 			return
 		}
 		w.Restart("west-1")
 		time.Sleep(20 * time.Second)
-		if got := w.list("east-1").Recordings[0]; got.Bytes < 7e6 {
+		if got := w.list("east-1").Recordings[0]; got.Bytes < 7e6 || got.Missing != nil {
 			t.Errorf("it lists %+v", got)
 		}
 	})
@@ -80,7 +97,7 @@ func loseTheOnlyGoodHolder(t *testing.T, withItsDisk bool) {
 func TestAStarvedCopyIsNotReadyWhileTheGoodOneIsAway(t *testing.T) { loseTheOnlyGoodHolder(t, false) }
 
 func TestAStarvedCopyIsNotReadyOnceTheGoodOneIsLost(t *testing.T) {
-	known.Bug(t, "bug-a-starved-copy-is-ready", "bytes it is ready", func(t *testing.T) { loseTheOnlyGoodHolder(t, true) })
+	loseTheOnlyGoodHolder(t, true)
 }
 
 func TestACopyThatAThinTrunkHasStarvedIsNotCounted(t *testing.T) {
@@ -138,9 +155,58 @@ func TestACopyIsMadeOverATrunkThatTakesMinutesForAFewPieces(t *testing.T) {
 		w.Amend(func(f *config.File) { f.Trunks[0].Cap = new(units.Mbps) })
 		w.keepFor(0)
 		w.wipe("west-1")
-		time.Sleep(8 * time.Minute)
+		time.Sleep(3 * time.Minute)
 		if has, all := w.piecesOn("west-1"), w.piecesOn("east-1"); has != all {
 			t.Errorf("it has %d of %d pieces", has, all)
 		}
 	})
+}
+
+// risks has what the relays say of their recordings, at each of some seconds.
+func (w *taping) risks(seconds int) (said []string) {
+	for range seconds {
+		all := ""
+		for _, relay := range w.Relays {
+			all += relay.Recordings().Custody().Thin
+		}
+		said = append(said, all)
+		time.Sleep(time.Second)
+	}
+	return said
+}
+
+func TestARecordingWithTwoWholeCopiesBeforeAThinTrunkIsNotAtRisk(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		if risk := slices.Max(recordOverAThinTrunk(t, "east-1").risks(70)); risk != "" {
+			t.Error(risk)
+		}
+	})
+}
+
+func TestARecordingIsAtRiskWhileEachSideOfAThinTrunkHasItsOwnSpeaker(t *testing.T) {
+	for name, stops := range map[string]bool{"live": false, "stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relaytest.Virtual(t, func(t *testing.T) {
+				w := recordOverAThinTrunk(t, "east-1")
+				w.ada.Close()
+				speaker := w.speakRichly("west-1", 2)
+				time.Sleep(16 * time.Second)
+				speaker.Close()
+				if stops {
+					w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+				}
+				for second, risk := range w.risks(15) { // its 4 MB take over 30 s to cross
+					if !strings.Contains(risk, "widen its trunk") {
+						t.Fatalf("after %d s the relays say %q", second, risk)
+					}
+				}
+				time.Sleep(4 * time.Minute)
+				if risk, got := w.risks(1)[0], w.list("east-1").Recordings[0]; risk != "" || got.Missing != nil {
+					t.Errorf("in the end it lists %+v, and the relays say %q", got, risk)
+				}
+			})
+		})
+	}
 }

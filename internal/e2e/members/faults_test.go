@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/membership"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
@@ -154,11 +154,14 @@ func rebuiltFile(t *testing.T, listed int, leave bool) *fleet {
 }
 
 func TestTheFilesRelaysComeBackEmptyToThoseThatHaveJoined(t *testing.T) {
-	for run := range 4 {
-		listed, leave := 1+run/2*2, run%2 == 0
-		relaytest.Run(t, fmt.Sprint(listed, " leave=", leave), func(t *testing.T) {
+	for run := range 8 {
+		listed, leave, spare := 1+run&2, run%2 == 0, run >= 4
+		relaytest.Run(t, fmt.Sprint(listed, " leave=", leave, " spare=", spare), func(t *testing.T) {
 			f := rebuiltFile(t, listed, leave)
 			for _, name := range names("east", 1, listed) {
+				if !spare {
+					f.must(os.Remove(filepath.Join(f.Config.SpareDir(), name+".members")))
+				}
 				f.Restart(name)
 			}
 			relaytest.Await(t, "east-1 to be ready", f.Relays["east-1"].Ready)
@@ -168,25 +171,12 @@ func TestTheFilesRelaysComeBackEmptyToThoseThatHaveJoined(t *testing.T) {
 	}
 }
 
-func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
-	known.Bug(t, "bug-the-files-relays-begin-again", "is ready without", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			f := rebuiltFile(t, 1, false)
-			f.Crash("east-4")
-			f.Crash("east-5")
-			f.Restart("east-1")
-			if time.Sleep(5 * time.Second); f.Relays["east-1"].Ready() {
-				t.Error("east-1 is ready without the rulings")
-			}
-		})
-	})
-}
-
 func TestAClusterThatBeganAgainMergesWithThoseThatHadJoined(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		f := rebuiltFile(t, 1, true)
 		f.Crash("east-4")
 		f.Crash("east-5")
+		f.must(os.Remove(filepath.Join(f.Config.SpareDir(), "east-1.members"))) // with its whole machine
 		f.Restart("east-1")
 		time.Sleep(5 * time.Second)
 		f.write("east-1", "meanwhile", 4)

@@ -205,13 +205,20 @@ func (f *fleet) write(on, who string, meetings int) {
 // read checks what write has saved.
 func (f *fleet) read(on, who string, meetings int) {
 	f.t.Helper()
+	f.refuses(on, who, meetings)
+	for i := range meetings {
+		if posts := f.call(on, "GET", meetingPath(i)+"/activity", ""); !strings.Contains(string(posts), `"`+who+`"`) {
+			f.t.Errorf("%s lacks the post %q in meeting %d: %s", on, who, i, posts)
+		}
+	}
+}
+
+func (f *fleet) refuses(on, who string, meetings int) {
+	f.t.Helper()
 	for i := range meetings {
 		reply := f.Dial(on).Ask(protocol.Message{Type: protocol.Join, Token: f.TokenFor(fmt.Sprint("meeting-", i), who, token.Audience)})
 		if reply.Reason != protocol.Removed {
 			f.t.Errorf("%s lets %s into meeting %d: %s %s %s", on, who, i, reply.Type, reply.Reason, reply.Detail)
-		}
-		if posts := f.call(on, "GET", meetingPath(i)+"/activity", ""); !strings.Contains(string(posts), `"`+who+`"`) {
-			f.t.Errorf("%s lacks the post %q in meeting %d: %s", on, who, i, posts)
 		}
 	}
 }

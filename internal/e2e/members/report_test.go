@@ -86,7 +86,7 @@ func TestAnOldDiskUndoesNoDeletionOfVisits(t *testing.T) {
 			for _, name := range names("east", 1, 3) {
 				saved, err := os.ReadFile(filepath.Join(f.joiner(name).Entry.DataDir, "visits/streams.log"))
 				f.must(err)
-				count += bytes.Count(saved, []byte("forgotten"))
+				count += min(1, bytes.Count(saved, []byte("forgotten")))
 			}
 			return count
 		}

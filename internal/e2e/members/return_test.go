@@ -82,7 +82,15 @@ func (p pods) crash(names ...string) {
 	}
 }
 
+// wipe leaves a relay nothing, as in a pod.
 func (p pods) wipe(names ...string) {
+	p.wipeData(names...)
+	for _, name := range names {
+		p.must(os.RemoveAll(filepath.Join(p.Config.SpareDir(), name+".members")))
+	}
+}
+
+func (p pods) wipeData(names ...string) {
 	for _, name := range names {
 		p.must(os.RemoveAll(p.joiner(name).Entry.DataDir))
 	}
@@ -133,6 +141,7 @@ func TestTheFirstRegionComesBackFromNoRelays(t *testing.T) {
 	for name, meanwhile := range map[string]func(pods){
 		"as it was":            func(pods) {},
 		"with no disks":        func(p pods) { p.wipe(founders...) },
+		"with no data":         func(p pods) { p.wipeData(founders...) },
 		"at other addresses":   func(p pods) { p.move(founders...) },
 		"once it is forgotten": func(p pods) { time.Sleep(7 * time.Minute); p.wipe(founders...) },
 	} {

@@ -2,6 +2,7 @@ package members
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -134,5 +135,49 @@ func TestAJoinerCannotTakeAListedRelaysAddress(t *testing.T) {
 		if _, bad := errors.AsType[relay.BadJoiner](err); !bad || !strings.Contains(err.Error(), "east-2 is running") {
 			t.Error(err)
 		}
+	})
+}
+
+// The others with no file have yet to follow the change.
+func TestARelayWithNoFileRestartsWithTheSettingsOfOneThatReadsIt(t *testing.T) {
+	for _, joinIsDown := range []bool{false, true} {
+		relaytest.Run(t, fmt.Sprint(joinIsDown), func(t *testing.T) {
+			f := start(t, 2, 0)
+			f.join(names("east", 3, 6)...)
+			entries := f.Config
+			f.Amend(func(file *config.File) { file.Limits.MaxSources = 7 })
+			want := f.Config.Digests()["limits"]
+			f.Restart("east-1")
+			f.Restart("east-2")
+			f.Config = entries
+			if joinIsDown {
+				f.must(f.Relays["east-1"].Close())
+			}
+			for range 10 {
+				f.must(f.Relays["east-3"].Close())
+				running, err := f.try(t.Context(), f.joiner("east-3"))
+				f.must(err)
+				f.Relays["east-3"] = running
+				if self, _ := f.status("east-3").Relay("east-3"); self.Health.Digests["limits"] != want {
+					t.Fatal("it has started with the old limits")
+				}
+			}
+		})
+	}
+}
+
+func TestARelayWithNoFileTakesNoKeepDaysThatItsSponsorHasRefused(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := describe(t, 1, 0)
+		text, err := os.ReadFile(f.File())
+		f.must(err)
+		for _, days := range []string{"365\n", "3"} {
+			f.must(os.WriteFile(f.File(), append(text, "recordings:\n  keep_days: "+days...), 0o600))
+			f.Config, err = config.Load(f.File())
+			f.must(err)
+			f.StartAll()
+		}
+		f.join("east-2")
+		f.awaitWhole("east-1", 2)
 	})
 }

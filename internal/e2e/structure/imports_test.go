@@ -25,7 +25,7 @@ var drivers = strings.Fields(`
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
 	store/disklog store/persist store/moderation store/session
-	sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/outbound sys/polledws sys/portshare sys/schedule sys/threads sys/udp
+	sys/durable sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/outbound sys/polledws sys/portshare sys/schedule sys/threads sys/udp
 	webrtc/icetcp webrtc/turnserver`)
 
 // labLogic is the part of the lab that is held to the same rule.

@@ -81,6 +81,7 @@ func (m *Meeting) Listen(config Config, random *rand.Rand) *Listener {
 
 // Enter has a listener that is new, or has stopped, hear a meeting from now on.
 func (l *Listener) Enter(m *Meeting) {
+	l.TellGivenUp(false) // of a microphone in its last room
 	l.meeting, l.next, l.stopped = m, m.mix.count, nil
 	for i := range l.slots {
 		l.slots[i].source = nil

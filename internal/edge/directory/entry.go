@@ -35,6 +35,9 @@ func (e *Entry) Restart() {
 	e.markChanged()
 }
 
+// MayBeBeyondCut reports whether a source that is not Listed may be live all the same: it was never heard of, or expired out of reach.
+func (e *Entry) MayBeBeyondCut() bool { return e.meeting.Cut && (e.ID == 0 || e.Unreachable) }
+
 // Hold keeps the entry until Release, though it may not be listed.
 func (e *Entry) Hold() { e.holders++ }
 

@@ -28,8 +28,9 @@ type Meeting struct {
 	Name string
 	// Listed are the sources in the directory, in the order that they came.
 	Listed []*Entry
-	// Farthest is the RoundTrip of the last feed.Farthest.
+	// Farthest and Cut are of the last feed.Farthest.
 	Farthest time.Duration
+	Cut      bool
 
 	Floor, LastFloor protocol.SourceID
 	FloorSince       mono.Time

@@ -4,14 +4,14 @@ import "testing"
 
 func TestASenderIsKnownByEitherFormOfTheirName(t *testing.T) {
 	for _, c := range []struct {
-		a, b Source
+		a, b Sender
 		same bool
 	}{
-		{Source{Participant: "ada"}, Source{Participant: "trunkline#ada"}, true},
-		{Source{Participant: "ada", FullName: "a hash"}, Source{Participant: "a hash"}, true},
-		{Source{Participant: "ada"}, Source{Participant: "trunkline#nada"}, false},
+		{Sender{Participant: "ada"}, Sender{Participant: "trunkline#ada"}, true},
+		{Sender{Participant: "ada", FullName: "a hash"}, Sender{Participant: "a hash"}, true},
+		{Sender{Participant: "ada"}, Sender{Participant: "trunkline#nada"}, false},
 	} {
-		if c.a.HasSenderOf(&c.b) != c.same || c.b.HasSenderOf(&c.a) != c.same {
+		if c.a.IsNot(c.b) == c.same || c.b.IsNot(c.a) == c.same {
 			t.Errorf("%q and %q are one person: %t", c.a.Participant, c.b.Participant, !c.same)
 		}
 	}

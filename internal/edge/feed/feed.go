@@ -31,7 +31,7 @@ const FrameSpan = CacheSpan + 600*time.Millisecond
 type Request any
 
 // Event is what a shard gets: SourceChanged, SourceGone, FloorChanged, CountChanged,
-// KeyframeWanted, SenderDoubted, Vouched or *Frames.
+// KeyframeWanted, SenderDoubted, Vouched, Farthest, Displaced or *Frames.
 type Event any
 
 // Watch states a shard's part in a meeting. The first one is answered with the meeting's sources,
@@ -111,11 +111,12 @@ type Source struct {
 // layer starts or stops or its rate moves by more than a tenth. The highest incarnation wins.
 type Publish struct{ Source }
 
-// Unpublish withdraws an incarnation. It never affects a later one.
+// Unpublish withdraws an incarnation. It never affects a later one, or another sender's.
 type Unpublish struct {
 	Meeting     string
 	Source      media.SourceKey
 	Incarnation uint32
+	Sender      Sender
 	// Ended is false when the connection was lost, and the sender may yet resume elsewhere.
 	Ended bool
 }

@@ -29,6 +29,8 @@ type Vouched struct {
 type Farthest struct {
 	Meeting   string
 	RoundTrip time.Duration
+	// Cut says that a source may be live beyond a cut, and not listed. It is told at each change too.
+	Cut bool
 }
 
 // SenderDoubted asks a source's shard for a SenderHeard, once it has a sign from after Since that the sender is still there.

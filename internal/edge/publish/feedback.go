@@ -58,7 +58,7 @@ func (pub *Publisher) serve(now mono.Time) mono.Time {
 			if u.losses.highest != 0 {
 				u.releaseHeld(now)
 				next = min(next, u.requestRepairs(now))
-			} else if u.SSRC != 0 && (!t.announced || t.source.MayRest()) {
+			} else if (u.SSRC != 0 || u.takesMessages()) && (!t.announced || t.source.MayRest()) {
 				next = min(next, u.passGate(now))
 			}
 		}
@@ -107,13 +107,18 @@ func (u *uplink) requestRepairs(now mono.Time) mono.Time {
 	return min(next, wakeAt)
 }
 
+// takesMessages reports whether a protocol.Keyframe can name the layer. RTCP cannot before its first packet.
+func (u *uplink) takesMessages() bool {
+	return u.track.pub.KeyframeMessages && (u.RID != "" || len(u.track.uplinks) == 1)
+}
+
 // askSender sends one request for a keyframe. A lost one would keep every viewer waiting for the gate, so on a line that
 // loses packets it goes over the signalling connection, if the sender can take it there. After no answer it takes the other way.
 func (u *uplink) askSender(now mono.Time) {
 	t, g := u.track, &u.gate
 	unanswered := g.sentAt != 0
 	t.pub.lossy = t.pub.lossy || unanswered
-	g.byMessage = t.pub.KeyframeMessages && t.pub.lossy && !g.untaken && (!unanswered || !g.byMessage) && (u.RID != "" || len(t.uplinks) == 1)
+	g.byMessage = u.takesMessages() && (u.SSRC == 0 || t.pub.lossy && !g.untaken && (!unanswered || !g.byMessage))
 	if g.byMessage {
 		g.untaken, g.takenBy = true, now.Add(takeLimit)
 		t.pub.Outbox.Send(notice.New(protocol.Message{Type: protocol.Keyframe, MID: t.mid, RID: u.RID}))

@@ -85,10 +85,10 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 }
 
 func (t *track) withholds(now mono.Time, u *uplink, timestamp uint32) bool {
-	if t.returning && t.source.Kind == media.Microphone { // its bound is not set yet
+	if t.returning && t.pub.Encoder { // its bound is not set yet
 		t.bringBack(now)
 	}
-	return t.withheld() || u.pace.predatesMove(now, timestamp)
+	return t.withheld() || u.pace.predatesMove(now, timestamp, t.source.Kind)
 }
 
 // charge counts bytes that a packet has cost beyond its own. Later packets pay for them.

@@ -54,12 +54,17 @@ type pace struct {
 	late   uint32
 }
 
-func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
+// ticks is how far a kind's timestamps go in a time.
+func ticks(span time.Duration, kind media.Kind) uint32 {
 	rate := float64(rewrite.VideoClockRate)
 	if kind == media.Microphone {
 		rate = rewrite.AudioClockRate
 	}
-	return p.timestamp + uint32(now.Sub(p.at).Seconds()*rate)
+	return uint32(span.Seconds() * rate)
+}
+
+func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
+	return p.timestamp + ticks(now.Sub(p.at), kind)
 }
 
 func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind) {
@@ -90,24 +95,27 @@ func (p *pace) restart() {
 
 func (p *pace) bounds(now mono.Time) bool { return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan }
 
-func (p *pace) predatesMove(now mono.Time, timestamp uint32) bool {
-	return p.bounds(now) && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp))
+func (p *pace) predatesMove(now mono.Time, timestamp uint32, kind media.Kind) bool {
+	return p.bounds(now) && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp, kind))
 }
 
-// assume is confirm for an encoder's voice, which gives no word. Only an unmute gives it the benefit of the doubt.
-func (p *pace) assume(now mono.Time) {
+// assume is confirm for an encoder, which gives no word. Only an unmute gives it the benefit of the doubt.
+// A picture gets no margin for its line, or the keyframe that is now asked for would be dropped.
+func (p *pace) assume(now mono.Time, kind media.Kind) {
 	moved := p.bounds(now) && !p.doubts
-	p.confirm(now.Add(longestLine), media.Microphone)
+	if kind == media.Microphone {
+		now = now.Add(longestLine)
+	}
+	p.confirm(now, kind)
 	p.doubts, p.lateAt = !moved, 0
 }
 
 // catchesUp tells a line's backlog, which comes faster than it was made, from a clock that has stood still.
-func (p *pace) catchesUp(now mono.Time, timestamp uint32) bool {
+func (p *pace) catchesUp(now mono.Time, timestamp uint32, kind media.Kind) bool {
 	if p.lateAt == 0 {
 		p.lateAt, p.late = now, timestamp
 	}
-	took, made := now.Sub(p.lateAt), time.Duration(int32(timestamp-p.late))*time.Second/rewrite.AudioClockRate
-	if took >= longestLine && made < took*5/4 {
+	if took := now.Sub(p.lateAt); took >= longestLine && int32(timestamp-p.late-ticks(took*5/4, kind)) < 0 {
 		p.movedAt = 0
 	}
 	return p.movedAt != 0

@@ -48,6 +48,17 @@ func (p *Pool) SenderDoubted(event feed.SenderDoubted) {
 	}
 }
 
+// Displaced ends the connection of the sender that has lost its id.
+func (p *Pool) Displaced(event feed.Displaced) {
+	for _, pub := range p.publishers {
+		for _, t := range pub.tracks {
+			if t.announced && t.key == event.Source && t.source.Sender() == event.Sender {
+				pub.Conn.Fail(feed.ErrIDTaken)
+			}
+		}
+	}
+}
+
 // Poll sends the feedback that is due, and returns when to call it again.
 func (p *Pool) Poll(now mono.Time) mono.Time {
 	if now < p.wakeAt {

@@ -34,8 +34,8 @@ func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, forma
 	if u.shelved != nil && !u.past.has(packet.SequenceNumber) && !u.shelved.seal.cutsFrame(packet.Timestamp) {
 		u.shelved = nil
 	}
-	if t.pub.Encoder && format == media.Opus && len(packet.Payload) > 0 {
-		u.pace.note(now, packet.Timestamp, media.Microphone)
+	if t.pub.Encoder && u.shelved == nil && len(packet.Payload) > 0 {
+		u.pace.note(now, packet.Timestamp, t.source.Kind)
 	}
 	u.past.note(packet.SequenceNumber)
 	t.lastCodec, t.hasSent = format, true
@@ -46,8 +46,12 @@ func (t *track) bringBack(now mono.Time) {
 	if t.announced {
 		return
 	}
-	if t.source.Kind == media.Microphone { // an encoder's
-		t.layers[protocol.Low].pace.assume(now)
+	for _, u := range t.layers {
+		if t.pub.Encoder {
+			u.pace.assume(now, t.source.Kind)
+		}
+	}
+	if t.source.Kind == media.Microphone {
 		return
 	}
 	for _, u := range t.layers {

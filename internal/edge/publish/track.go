@@ -126,8 +126,8 @@ func (t *track) unpublish(ended bool) {
 	if t.source.ID == 0 {
 		return
 	}
-	if t.announced || ended && !t.isTaken() {
-		t.pub.pool.request(feed.Unpublish{Meeting: t.source.Meeting, Source: t.key, Incarnation: t.source.Incarnation, Ended: ended})
+	if t.announced || ended {
+		t.pub.pool.request(feed.Unpublish{Meeting: t.source.Meeting, Source: t.key, Incarnation: t.source.Incarnation, Sender: t.source.Sender(), Ended: ended})
 	}
 	if key := (incarnationKey{t.key, t.source.Incarnation}); t.pub.pool.homes[key] == t.pub {
 		delete(t.pub.pool.homes, key)
@@ -191,12 +191,15 @@ func (t *track) findsRoom(now mono.Time) bool {
 // isTaken reports whether somebody else's source is listed under the track's id.
 func (t *track) isTaken() bool {
 	listed := t.pub.Meeting.Find(t.source.ID)
-	return listed != nil && listed.Listed && !t.source.HasSenderOf(&listed.Source)
+	return listed != nil && listed.Listed && listed.Sender().IsNot(t.source.Sender())
 }
 
+// hasRoom also lets in a source that has a date, and so has been listed by another relay or in another room.
+// That may rest on its sender's word, so it holds only up to twice the limit.
 func (t *track) hasRoom() bool {
-	src := t.pub.Meeting.Find(t.source.ID)
-	return len(t.pub.Meeting.Listed) < t.pub.pool.maxSources || src != nil && src.Listed
+	src, listed, most := t.pub.Meeting.Find(t.source.ID), len(t.pub.Meeting.Listed), t.pub.pool.maxSources
+	wasIn := t.source.Since != 0 && (t.pub.Resumed || t.hasSent)
+	return listed < most || src != nil && src.Listed || wasIn && listed/2 < most
 }
 
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,

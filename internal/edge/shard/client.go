@@ -57,7 +57,7 @@ type Attachment struct {
 	Connected func()
 	// Lost, if set, is called at most once, when the handshake fails, a guest closes DTLS, the path has been
 	// silent for too long, or the edge cannot go on with it. The caller then calls Detach.
-	Lost func(reason protocol.Reason, detail string)
+	Lost func(reason protocol.Reason, cause error)
 }
 
 // Client is an attached client. Its methods never block, and take effect in the order of the calls.
@@ -74,7 +74,7 @@ type Client struct {
 	edge      *edge.Client
 	connected bool
 	onConnect func()
-	onLost    func(protocol.Reason, string)
+	onLost    func(protocol.Reason, error)
 	link      link
 	streams   []*stream
 	footprint prefetch.List // what a report reads
@@ -202,11 +202,11 @@ func (c *Client) poll(now mono.Time) {
 	c.link.tellSent()
 	switch {
 	case errors.Is(c.conn.Err(), rtc.ErrClosedByPeer):
-		c.lose(protocol.Ended, c.conn.Err().Error())
+		c.lose(protocol.Ended, c.conn.Err())
 	case c.conn.Err() != nil:
-		c.lose(protocol.TimedOut, c.conn.Err().Error())
+		c.lose(protocol.TimedOut, c.conn.Err())
 	case c.edge.Err() != nil:
-		c.lose(protocol.TimedOut, c.edge.Err().Error())
+		c.lose(protocol.TimedOut, c.edge.Err())
 	case !c.connected && c.conn.Ready():
 		c.connected = true
 		c.edge.SetAddress(now, c.conn.Path().Remote.Addr())
@@ -215,16 +215,16 @@ func (c *Client) poll(now mono.Time) {
 			c.onConnect()
 		}
 	case c.connected && now.Sub(c.conn.Heard()) > silentFor:
-		c.lose(protocol.TimedOut, "no packet came on the media connection for "+silentFor.String())
+		c.lose(protocol.TimedOut, errors.New("no packet came on the media connection for "+silentFor.String()))
 	case c.connected && now.Sub(c.conn.Heard()) > askAfter:
 		c.conn.AskConsent(now)
 	}
 }
 
-func (c *Client) lose(reason protocol.Reason, detail string) {
+func (c *Client) lose(reason protocol.Reason, cause error) {
 	if onLost := c.onLost; onLost != nil {
 		c.onLost = nil
-		onLost(reason, detail)
+		onLost(reason, cause)
 	}
 }
 

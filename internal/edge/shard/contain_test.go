@@ -24,7 +24,7 @@ func TestAClientThatPanicsIsLostAndItsShardServesOn(t *testing.T) {
 	}
 	lost := make(chan string, 1)
 	client := f.pool.Attach(shard.Attachment{
-		Meeting: room, Peer: peer, Lost: func(_ protocol.Reason, detail string) { lost <- detail },
+		Meeting: room, Peer: peer, Lost: func(_ protocol.Reason, cause error) { lost <- cause.Error() },
 		Notify: func(n *edge.Notice) {
 			if n.Type == protocol.Status {
 				panic("as planned")

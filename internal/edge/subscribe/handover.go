@@ -82,6 +82,8 @@ func (s *slot) firstFallbackAt() mono.Time {
 		return s.assignedAt
 	case s.playsElsewhere(s.target):
 		return s.assignedAt.Add(feed.OverlapSpan)
+	case s.frameAt == 0 && s.cameFrozen: // it has done its waiting for its last source
+		return s.assignedAt
 	}
 	return max(s.frameAt, s.assignedAt).Add(blankFor)
 }

@@ -10,6 +10,9 @@ import (
 
 // Move takes the client to another room. Its slots keep their numbers, and its view stands.
 func (sub *Subscriber) Move(now mono.Time, m *Meeting, member *directory.Member, sound *audio.Meeting) {
+	for _, s := range sub.showing {
+		s.release() // its status stands for the client
+	}
 	sub.leave()
 	sub.meeting, sub.member, sub.showing, sub.followed = m, member, sub.showing[:0], m.Floor
 	m.subscribers = append(m.subscribers, sub)

@@ -97,6 +97,7 @@ func (sub *Subscriber) review(now mono.Time) {
 		if s.stage && lowered && floorLayers != 0 {
 			floorLayers = media.Only(s.target)
 		}
+		s.noteFreeze(now)
 		due := s.fallbackAt()
 		s.fallback = now >= due
 		if !s.fallback {

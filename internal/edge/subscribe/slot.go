@@ -54,19 +54,21 @@ type rtpStream struct {
 
 // choice is what the view asks of a slot, and what the last review has granted.
 type choice struct {
-	asked    protocol.Layer
-	stage    bool
-	target   protocol.Layer  // what it should be playing
-	trickles bool            // it is about to be given up, and gets one frame in each flush
-	parting  bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
-	fallback bool            // target is slow to come, so the base layer will do meanwhile
-	afforded media.LayerSet  // what the relay has the CPU for
-	wanted   media.LayerSet  // its part of the source's demand
-	thinned  protocol.Reason // why its target is to have a lower frame rate, if it is
+	asked      protocol.Layer
+	stage      bool
+	target     protocol.Layer  // what it should be playing
+	trickles   bool            // it is about to be given up, and gets one frame in each flush
+	parting    bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
+	fallback   bool            // target is slow to come, so the base layer will do meanwhile
+	cameFrozen bool            // its last source's picture stood
+	afforded   media.LayerSet  // what the relay has the CPU for
+	wanted     media.LayerSet  // its part of the source's demand
+	thinned    protocol.Reason // why its target is to have a lower frame rate, if it is
 
 	assignedAt mono.Time // when it got its source
 	changedAt  mono.Time // when its source or target last changed
 	shedAt     mono.Time // when it last had no target
+	stoodAt    mono.Time // when a review last found its picture frozen, of any source
 }
 
 // keyRequests is a client's own requests for keyframes on one slot.
@@ -103,6 +105,7 @@ func (s *slot) take(now mono.Time, src *Source) {
 	src.subscriptions = append(src.subscriptions, subscription{slot: s, place: s.sub.place})
 	s.cursor = s.sub.cursors.Of(src.Key.ID)
 	s.assignedAt, s.changedAt, s.frameAt, s.shortfall = now, now, 0, notice.Shortfall{}
+	s.cameFrozen = s.wasFrozen(now)
 	src.Hold()
 }
 

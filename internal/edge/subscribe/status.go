@@ -52,6 +52,8 @@ func (s *slot) status(now mono.Time) notice.Status {
 	switch src := s.source; {
 	case !src.Listed && now.Sub(s.changedAt) < notice.UnknownAfter && src.ID == 0:
 		return s.shortfall.Told()
+	case !src.Listed && src.MayBeBeyondCut():
+		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnreachable}
 	case !src.Listed:
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnknown}
 	case !s.sub.wire.carries(src.Codec):
@@ -134,7 +136,11 @@ func (s *slot) staysLate(now mono.Time) bool {
 func (s *slot) patience() time.Duration {
 	arrivedAt := s.sub.arrivedAt
 	playsOn := s.sub.handover.held || slices.ContainsFunc(s.cursor[:], func(p cursor.Position) bool { return p.Elsewhere })
-	if arrivedAt != 0 && s.assignedAt.Sub(arrivedAt) < usualHandshake+notice.StalledAfter && s.frameAt == 0 && !playsOn {
+	switch {
+	case arrivedAt == 0 || s.frameAt != 0 || playsOn:
+	case s.cameFrozen && s.sentAt == 0: // the client may have wanted this source all along, while the relay went by an older view
+		return 0
+	case s.assignedAt.Sub(arrivedAt) < usualHandshake+notice.StalledAfter:
 		return movedStalledAfter
 	}
 	return notice.StalledAfter

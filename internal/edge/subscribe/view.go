@@ -92,6 +92,7 @@ func (v *layout) floorChanged(now mono.Time) {
 	m := v.meeting
 	if !v.Follows() {
 		v.tracking = v.view.Stage != nil && (v.view.Stage.Source == m.Floor || v.tracking && v.view.Stage.Source == m.LastFloor)
+		v.fetchForFrozenStage(now)
 		return
 	}
 	v.preroll.vacate()

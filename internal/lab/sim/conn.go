@@ -32,9 +32,9 @@ type conn struct {
 	name      string
 	meeting   string
 	media     *edge.Client
-	inOffice  *boxClient                    // in its place
-	onConnect func()                        // nil once media has connected
-	onLost    func(protocol.Reason, string) // nil once it has been called
+	inOffice  *boxClient                   // in its place
+	onConnect func()                       // nil once media has connected
+	onLost    func(protocol.Reason, error) // nil once it has been called
 }
 
 // Accept implements crowd.World. The system accepts for a process that is paused.
@@ -86,7 +86,7 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 		if c.media != nil && c.media.Err() != nil {
 			if lost := c.onLost; lost != nil {
 				c.onLost = nil
-				lost(protocol.TimedOut, c.media.Err().Error())
+				lost(protocol.TimedOut, c.media.Err())
 			}
 			return
 		}

@@ -45,7 +45,7 @@ func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
 }
 
 func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
-	for _, seed := range []uint64{64, 129, 277, 307, 344, 351, 1000648} {
+	for _, seed := range []uint64{64, 129, 277, 307, 344, 351, 1000031, 1000648} {
 		if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
 			t.Errorf("seed %d: %v", seed, tally.Examples)
 		}
@@ -60,7 +60,7 @@ func TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime(t *testing.T) {
 
 func TestEveryLackHasANoticeThroughSeveralMoves(t *testing.T) {
 	known.Bug(t, "bug-notices-missed-through-several-moves", "no notice", func(t *testing.T) {
-		for _, seed := range []uint64{1000031, 1000106, 1000433, 1000466, 1000618, 1000732, 1000340, 1200038, 1200116} {
+		for _, seed := range []uint64{1000106, 1000433, 1000466, 1000618, 1000732, 1000340, 1200038, 1200116, 9100005, 9100084, 9100155} {
 			if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
 				t.Fatalf("seed %d: %v", seed, tally.Examples)
 			}

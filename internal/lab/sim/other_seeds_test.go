@@ -11,6 +11,8 @@ import (
 // A scenario that passes only on its own seed shows no fix. Each of these failed on some of the seeds that it is run with.
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
+		"base_last/an-office-relay-dies-as-its-viewers-join":                12,
+		"base_last/jittery-policer":                                         40,
 		"base_last/sources-that-have-left-hold-a-trunks-room-2002830":       8,
 		"explicit_refusal/join-unanswered-under-a-quota-7102588":            12,
 		"one_link/a-gateway-is-cut-from-its-heir-for-a-moment":              12,
@@ -21,6 +23,7 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
 		"resume_3s/a-silent-region-fills-the-next":                          4,
+		"resume_3s/download-on-a-trunk":                                     8,
 		"resume_3s/two-equal-sides":                                         12,
 		"resume_3s/a-hub-and-a-refuge-crash-601374":                         6,
 		"resume_3s/a-pause-beside-a-split-602082":                           12,

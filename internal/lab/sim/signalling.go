@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/edge"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/signalling"
@@ -37,8 +38,8 @@ func (p *process) startSignalling(random *rand.Rand) {
 			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company()}
 		},
 		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{}, SendPlacement: p.sender(placementChannel),
-		EndEarlier: func(meeting string, id protocol.SourceID, incarnation uint32) {
-			p.requests = append(p.requests, request{call: func(now mono.Time) { p.cascade.EndEarlier(now, meeting, id, incarnation) }})
+		EndEarlier: func(source feed.Source) {
+			p.requests = append(p.requests, request{call: func(now mono.Time) { p.cascade.EndEarlier(now, source) }})
 			p.wakeSoon()
 		},
 		Activity: p.activityPort(), Offices: p.startHub(),

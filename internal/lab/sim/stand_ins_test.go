@@ -8,8 +8,7 @@ import (
 	"trunkline/internal/lab/scenario"
 )
 
-// Changes wait for their cell, so all are saved in time only if the outage ends.
-func TestALargeOutageRefusesNobodyAndSavesEveryChangeAtItsEnd(t *testing.T) {
+func TestALargeOutageRefusesNobodyAndSavesEveryChange(t *testing.T) {
 	for _, name := range []string{"zone-silent", "large-region-silent"} {
 		for _, lasts := range []time.Duration{0, 7 * time.Second} {
 			t.Run(fmt.Sprint(name, " ", lasts), func(t *testing.T) {
@@ -23,7 +22,7 @@ func TestALargeOutageRefusesNobodyAndSavesEveryChangeAtItsEnd(t *testing.T) {
 					s.Events[i].Lasts = lasts
 				}
 				result := run(s)
-				if c := result.Clients; result.Failure() != "" || c.Refused+c.SessionsEnded > 0 || lasts > 0 && c.ChangesRefused > 0 {
+				if c := result.Clients; result.Failure() != "" || c.Refused+c.ChangesRefused+c.SessionsEnded > 0 {
 					t.Errorf("%d joins and %d changes were refused, and %d sessions ended. %s", c.Refused, c.ChangesRefused, c.SessionsEnded, result.Failure())
 				}
 			})

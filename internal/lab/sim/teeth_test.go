@@ -109,7 +109,7 @@ var mutants = []struct {
 		{"store/stream/node.go", "n.restore(frame)", "_ = frame"},
 	}},
 	{"a reporter goes on from the newest outbox", "webhooks-in-a-cut", sim.Reported, []edit{
-		{"ops/webhook/reporter/election.go", "n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false", "n.restore(nil); n.outbox.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
+		{"ops/webhook/reporter/election.go", "n.outbox.beginTerm(e.ballot)", "n.restore(nil); n.outbox.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
 	}},
 	{"a gap parts two meetings of one name", "webhooks-in-a-cut", sim.Reported, []edit{
 		{"ops/webhook/facts/sweep.go", "part.from > chains[len(chains)-1].due", "false"},

@@ -34,7 +34,12 @@ const (
 	// FoundAfter is how long the members of an earlier cluster get to make themselves known to founders with empty disks.
 	FoundAfter = 3 * time.Second
 	warnEvery  = 10 * time.Second
+
+	waitingToJoin = "waiting to join the cluster"
 )
+
+// JoiningTrouble begins the reason why a relay that is not yet active is not ready.
+const JoiningTrouble = "joining the cluster"
 
 // ErrRefused says that the cluster will not have this relay as it is set up.
 var ErrRefused = errors.New("the cluster refuses this relay")
@@ -163,7 +168,7 @@ func (c Client) ask(ctx context.Context, asked application, check func(*answer) 
 }
 
 // retry tries until that succeeds, or has been refused for a while.
-func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err error)) error {
+func retry(ctx context.Context, log *slog.Logger, waiting string, pause time.Duration, try func() (done bool, err error)) error {
 	unrefusedAt, warnAt := time.Now(), time.Now().Add(refusedAfter)
 	for {
 		done, err := try()
@@ -177,12 +182,12 @@ func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err err
 		}
 		if time.Now().After(warnAt) {
 			warnAt = time.Now().Add(warnEvery)
-			log.Warn("waiting to join the cluster", "cause", err)
+			log.Warn(waiting, "cause", err)
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(applyAgain):
+		case <-time.After(pause):
 		}
 	}
 }
@@ -190,7 +195,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() (done bool, err err
 // Settings waits for the cluster's settings, for a relay that has no file. If none of its URLs answers, it asks the others.
 // Those of them with no file come last, since they may not have followed a change yet.
 func (c Client) Settings(ctx context.Context, others []string, log *slog.Logger) (source *config.Source, err error) {
-	err = retry(ctx, log, func() (bool, error) {
+	err = retry(ctx, log, waitingToJoin, applyAgain, func() (bool, error) {
 		anybody := func(*answer) error { return nil }
 		reply, err := c.ask(ctx, application{Source: noSource}, anybody)
 		for _, fits := range []func(*answer) error{readsAFile, anybody} {
@@ -266,6 +271,9 @@ func (s *Service) Apply(ctx context.Context, c Client) error {
 		if now.Sub(s.openedAt) >= FoundAfter {
 			s.node.FoundWithFounders(now)
 		}
+		if awaited := s.node.AwaitedFounders(); len(awaited) > 0 {
+			return fmt.Errorf("for a new cluster start %s, or start the rest with fewer --founders: %w", strings.Join(awaited, ", "), err)
+		}
 		return err
 	})
 }
@@ -281,7 +289,7 @@ func (s *Service) Tell(ctx context.Context, c Client) {
 // does not wait for voters. If it has moved, it waits only to be told that another runs under its name.
 func (s *Service) Join(ctx context.Context, c Client) error {
 	refusedAt := time.Now()
-	return retry(ctx, s.log, func() (bool, error) {
+	return retry(ctx, s.log, waitingToJoin, applyAgain, func() (bool, error) {
 		if s.View().Admitted {
 			return true, nil
 		}
@@ -295,9 +303,18 @@ func (s *Service) Join(ctx context.Context, c Client) error {
 		case len(names) > 0:
 			err = fmt.Errorf("no member answers: start %s, or if all are gone for good run `trunkline recover --url %s`: %w", strings.Join(names, ", "), s.self.URL, err)
 		}
+		s.unadmitted.Store(&err)
 		view := s.View()
 		return view.Admitted || view.IsMember && time.Since(refusedAt) >= refusedAfter, err
 	})
+}
+
+// Joining says what Join waits for.
+func (s *Service) Joining() string {
+	if cause := s.unadmitted.Load(); cause != nil {
+		return fmt.Sprint(JoiningTrouble, ": ", *cause)
+	}
+	return JoiningTrouble
 }
 
 func (s *Service) otherMembers() (names, urls []string) {

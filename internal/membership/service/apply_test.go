@@ -15,7 +15,7 @@ import (
 func serveSettings(t *testing.T, wrap func(http.Handler) http.Handler) (Client, *config.Source) {
 	t.Helper()
 	c := &config.Cluster{Key: cluster.Key{1}, OtherKeys: []cluster.Key{{2}}, Source: &config.Source{Text: []byte("the file")}}
-	server := httptest.NewServer(wrap(new(Service).Sponsor(func() *config.Cluster { return c }, true)))
+	server := httptest.NewServer(wrap(new(Service).Sponsor(func() *config.Cluster { return c }, true, nil)))
 	t.Cleanup(server.Close)
 	return Client{Key: cluster.Key{2}, URLs: []string{server.URL}}, c.Source
 }

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// logPath is within a relay's data directory.
-	logPath = "members/members.log"
+	// LogPath is within a relay's data directory.
+	LogPath = "members/members.log"
 	// maxInbox bounds the datagrams that wait for a turn.
 	maxInbox = 8192
 )
@@ -53,14 +53,17 @@ type Service struct {
 	stop     func()
 	inbox    chan func(mono.Time)
 	openedAt mono.Time
+	// unadmitted is why the last try of Join failed.
+	unadmitted atomic.Pointer[error]
 	// unanswered is the list of members of which none has answered the last application, or zero. Only the runner's turns use it.
 	unanswered consensus.Version
 	waiting    map[membership.Member]mono.Time // when each other relay that is no member was last heard; likewise
 }
 
-// Open reads the log in a data directory, and begins the turns. It fills in config's Save and Random.
-func Open(config membership.Config, dir string) (*Service, error) {
-	log, contents, err := disklog.Open(filepath.Join(dir, logPath))
+// Open reads the log in a data directory, and begins the turns. It fills in config's Kept, Save and Random.
+// spare is what OpenSpare gave.
+func Open(config membership.Config, dir string, spare []byte) (*Service, error) {
+	log, contents, err := disklog.Open(filepath.Join(dir, LogPath))
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +74,15 @@ func Open(config membership.Config, dir string) (*Service, error) {
 		Log: log, Logger: config.Log, Contents: "the cluster's members", Turn: s.turn,
 		Saved: func(err error) { s.later(func(now mono.Time) { s.node.Saved(now, err) }) },
 	})
+	config.Kept = !contents.Copied
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	config.Save = func(frame []byte) { s.runner.Save(quorum.Commit{Data: frame, Snapshot: true}) }
 	s.node, err = membership.New(config, slices.Concat(contents.Frames...)) // there is one at most
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s in %s: %w", logPath, dir, err), s.runner.Close())
+		return nil, errors.Join(fmt.Errorf("%s in %s: %w", LogPath, dir, err), s.runner.Close())
+	}
+	if snapshot, err := consensus.ParseSnapshot(spare); err == nil {
+		s.node.FoundFromSpare(s.openedAt, snapshot)
 	}
 	s.publish()
 	s.runner.Start()
@@ -160,7 +167,9 @@ func (s *Service) Stop(steps membership.Departure) {
 func (s *Service) Recover() ([]string, error) {
 	removed := make(chan []string, 1)
 	err := s.call(func(now mono.Time) error {
-		if !s.node.IsMember() && (!s.node.Founded() || s.unanswered != s.node.Snapshot().Version) {
+		if !s.node.IsMember() && !s.node.Founded() {
+			return fmt.Errorf("%s knows of no cluster to recover, and is %s", s.self.Name, s.Joining())
+		} else if !s.node.IsMember() && s.unanswered != s.node.Snapshot().Version {
 			return fmt.Errorf("%s has not joined the cluster: ask a member", s.self.Name)
 		}
 		maps.DeleteFunc(s.waiting, func(_ membership.Member, heard mono.Time) bool { return now.Sub(heard) > 2*patience })

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -34,6 +35,8 @@ type application struct {
 	Snapshot []byte `json:"snapshot,omitempty"`
 	// Source is the digest of the settings that a relay with no file has, or noSource.
 	Source string `json:"source,omitempty"`
+	// Damaged is a relay that cannot read one of its logs.
+	Damaged *membership.Member `json:"damaged,omitempty"`
 }
 
 const noSource = "none"
@@ -50,6 +53,9 @@ type answer struct {
 	// Unfounded says that it knows of no log.
 	Unfounded bool   `json:"unfounded,omitempty"`
 	Refusal   string `json:"refusal,omitempty"`
+	// Refills says that the others have what the Damaged relay had, if those of which this one is Unsure say so too.
+	Refills bool     `json:"refills,omitempty"`
+	Unsure  []string `json:"unsure,omitempty"`
 }
 
 func sealer(key cluster.Key) cipher.AEAD {
@@ -70,14 +76,18 @@ func unseal(key cluster.Key, sealed, context []byte, value any) bool {
 }
 
 // Sponsor serves Path. A relay with no file of its own gives its settings only to one that has none, since they may be old.
-func (s *Service) Sponsor(settings func() *config.Cluster, hasFile bool) http.HandlerFunc {
+func (s *Service) Sponsor(settings func() *config.Cluster, hasFile bool, canRefill func(context.Context, string) (bool, []string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		sealed, _ := io.ReadAll(io.LimitReader(r.Body, maxApplication)) // what is cut short does not open
 		c := settings()
 		for _, key := range c.Keys() {
 			var asked application
 			if unseal(key, sealed, nil, &asked) {
-				_, _ = w.Write(seal(key, s.sponsor(asked, c.Source, hasFile), sealed)) // it is asked again
+				reply := s.sponsor(asked, c.Source, hasFile)
+				if asked.Damaged != nil {
+					reply.Refills, reply.Unsure = canRefill(r.Context(), asked.Damaged.Name)
+				}
+				_, _ = w.Write(seal(key, reply, sealed)) // it is asked again
 				return
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"trunkline/internal/backbone"
+	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -32,7 +33,9 @@ type HubConfig struct {
 	Backbone *backbone.Backbone
 	Shards   *shard.Pool
 	Lines    office.Lines
-	Log      *slog.Logger
+	// Use, if set, is told with +1 when offices begin to be fed a meeting, whose pin the relay must then know, and with -1 when they cease.
+	Use func(meeting string, change int)
+	Log *slog.Logger
 }
 
 // Hub serves a relay's offices.
@@ -61,7 +64,7 @@ func NewHub(config HubConfig) *Hub {
 	}
 	h.Logic = office.NewHub(office.HubConfig{
 		Name: config.Name, Random: newRandom(), Lines: config.Lines, Log: config.Log,
-		Feed:  tap(func(now mono.Time, event feed.Event) { h.Logic.HandleFeed(now, event) }),
+		Feed:  h.counting(tap(func(now mono.Time, event feed.Event) { h.Logic.HandleFeed(now, event) })),
 		Count: tap(func(_ mono.Time, event feed.Event) { h.Logic.HandleCount(event) }),
 		Await: func(ctx context.Context, start func(func(inspect.Reception))) (inspect.Reception, error) {
 			return await(ctx, &h.task, func(_ mono.Time, done func(inspect.Reception)) { start(done) })
@@ -69,6 +72,26 @@ func NewHub(config HubConfig) *Hub {
 	})
 	h.machine, h.loop, h.writer = h.Logic, config.Loop, udp.NewWriter()
 	return h
+}
+
+// counting keeps HubConfig.Use in step with a tap's requests.
+func (h *Hub) counting(send func(feed.Request)) func(feed.Request) {
+	fed := map[string]bool{}
+	return func(request feed.Request) {
+		send(request)
+		watch, is := request.(feed.Watch)
+		if !is || h.config.Use == nil || fed[watch.Meeting] == watch.Open() {
+			return
+		}
+		meeting, _ := media.MeetingOf(watch.Meeting)
+		if watch.Open() {
+			fed[watch.Meeting] = true
+			h.config.Use(meeting, +1)
+		} else {
+			delete(fed, watch.Meeting)
+			h.config.Use(meeting, -1)
+		}
+	}
 }
 
 // await runs start on the loop. A loop that has stopped runs nothing, so ctx must end.

@@ -76,12 +76,39 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 	if problem != nil {
 		return nil, problem
 	}
-	kept, err := service.Call(r.Context(), s.Activity, func(_ mono.Time, n *activity.Node, done func([]uint64)) { done(n.Generations(meeting)) })
+	kept, err := s.generations(r)
 	if err != nil {
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
 	return &Activity{Coverage{}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
+}
+
+func (s *Service) generations(r *http.Request) ([]uint64, error) {
+	return service.Call(r.Context(), s.Activity, func(_ mono.Time, n *activity.Node, done func([]uint64)) { done(n.Generations(r.PathValue("meeting"))) })
+}
+
+// generationOf finds an item in the present generation, or else in the last that has it.
+func (s *Service) generationOf(r *http.Request, id protocol.ItemID, present uint64) (uint64, *Problem) {
+	find := func(n *activity.Node, now mono.Time, meeting activity.Meeting, due mono.Time, done func(*protocol.Message)) {
+		n.Find(now, meeting, id, due, done)
+	}
+	if ack, problem := s.callActivity(r, present, find); problem != nil || ack.Item != nil {
+		return present, problem
+	}
+	kept, err := s.generations(r)
+	if err != nil {
+		return 0, unavailable(err)
+	}
+	for _, generation := range slices.Backward(kept) {
+		if ack, problem := s.callActivity(r, generation, find); problem != nil || ack.Item != nil {
+			return generation, problem
+		}
+	}
+	if _, coverage := s.askAll(r.Context(), question{}); len(coverage.Unreached) > 0 {
+		return present, nil // it may still come
+	}
+	return 0, notFound("this meeting has no such item", nil)
 }
 
 // getActivity gives by default the last generation that has any, so that a meeting can be exported after its end.
@@ -117,6 +144,7 @@ func (s *Service) eraseActivity(r *http.Request) any {
 	}
 	erasing.Wait()
 	if problem := cmp.Or(problems...); problem != nil {
+		problem.Applied = slices.ContainsFunc(problems, func(p *Problem) bool { return p == nil || p.Applied })
 		return problem
 	}
 	s.Log.Info("admin request", "to", "erase activity", "meeting", r.PathValue("meeting"))
@@ -153,7 +181,15 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 	if m.Item != nil {
 		who.Name, who.Backstage = token.FitName(m.Item.Name), s.Moderation.Backstage(meeting)
 	}
-	ack, problem := s.callActivity(r, s.Moderation.Generation(meeting),
+	generation := s.Moderation.Generation(meeting)
+	if m.Type == protocol.SetState && m.Target != 0 {
+		var problem *Problem
+		generation, problem = s.generationOf(r, m.Target, generation)
+		if problem != nil {
+			return problem
+		}
+	}
+	ack, problem := s.callActivity(r, generation,
 		func(n *activity.Node, now mono.Time, meeting activity.Meeting, due mono.Time, done func(*protocol.Message)) {
 			who.Meeting = meeting
 			n.Ask(now, who, m, due, done)
@@ -170,6 +206,22 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 	return nil
 }
 
+// addEnded puts the last meeting's items first if the next has yet to go live, since latecomers to the last have then written
+// to it. It returns the generations that are still left out.
+func (s *Service) addEnded(r *http.Request, all *Activity) (others []uint64, problem *Problem) {
+	others = slices.DeleteFunc(slices.Clone(all.Generations), func(generation uint64) bool { return generation == all.Generation })
+	phase, problem := s.read(r, protocol.GoLive)
+	if problem != nil || len(others) == 0 || !phase.Yes || phase.Stands || all.Generation != s.Moderation.Generation(r.PathValue("meeting")) {
+		return others, problem
+	}
+	ended, problem := s.readActivity(r, others[len(others)-1])
+	if problem != nil {
+		return nil, problem
+	}
+	all.Items = append(ended.Items, all.Items...)
+	return others[:len(others)-1], nil
+}
+
 // spreadsheet is a reply in CSV.
 type spreadsheet []byte
 
@@ -179,6 +231,14 @@ func (s *Service) getActivityCSV(r *http.Request) any {
 	all, ok := reply.(*Activity)
 	if !ok {
 		return reply
+	}
+	var others []uint64
+	if !r.URL.Query().Has("generation") {
+		var problem *Problem
+		others, problem = s.addEnded(r, all)
+		if problem != nil {
+			return problem
+		}
 	}
 	rows := [][]string{{"time", "kind", "id", "participant", "name", "text", "option", "votes", "state", "language", "backstage"}}
 	for _, item := range all.Items {
@@ -197,10 +257,16 @@ func (s *Service) getActivityCSV(r *http.Request) any {
 			})
 		}
 	}
+	note := func(kind, text string) {
+		row := make([]string, len(rows[0]))
+		row[1], row[5] = kind, text
+		rows = append(rows, row)
+	}
+	for _, generation := range others {
+		note("generation", "Another meeting of this name is under ?generation="+strconv.FormatUint(generation, 10))
+	}
 	if all.mayHide() != nil {
-		lack := make([]string, len(rows[0]))
-		lack[1], lack[5] = "unreached", "Items may be missing, since no answer came from "+strings.Join(all.Unreached, ", ")
-		rows = append(rows, lack)
+		note("unreached", "Items may be missing, since no answer came from "+strings.Join(all.Unreached, ", "))
 	}
 	sheet := bytes.NewBufferString("\ufeff") // or Excel would not read it as UTF-8
 	_ = csv.NewWriter(sheet).WriteAll(rows)  // a Buffer takes all

@@ -73,7 +73,7 @@ func (s *Service) isProxied(r *http.Request) bool {
 func (s *Service) askAgain(r *http.Request, problem *Problem) any {
 	if s.isProxied(r) {
 		return &Problem{code: http.StatusPreconditionRequired, Message: "this would undo a recent change, and may have been held up in front of a proxy, so nothing was done: " +
-			"send it with an ETag in If-Match, or with " + SequenceHeader + ": NAME:NUMBER"}
+			"send it with an ETag in If-Match, or with " + SequenceHeader + ": NAME:NUMBER under one name"}
 	}
 	return func(w http.ResponseWriter) {
 		w.Header().Set("Location", r.URL.RequestURI())

@@ -45,7 +45,7 @@ func fresh(handle func(*Service, *http.Request, moderation.Request) any) func(*S
 		if problem := takeIfMatch(r, &change); problem != nil {
 			return problem
 		}
-		if !change.IfSeen && change.Sequence == "" {
+		if !change.IfSeen {
 			change.HeldSince, change.Idle = s.heldSince(r, arrived)
 		}
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
@@ -81,20 +81,23 @@ func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
 
 // rule makes a change and logs it.
 func (s *Service) rule(what string, change moderation.Request) (reply any, applied bool) {
-	o := s.Moderation.Do(change)
+	o, problem := s.doOnThisSide(change)
+	if problem != nil {
+		return problem, false
+	}
 	if errors.Is(o.Err, moderation.ErrInvalid) {
 		return &Problem{code: http.StatusBadRequest, Message: o.Err.Error()}, false
 	}
 	s.Log.Info("admin request", "to", what, "meeting", change.Meeting, "participant", change.Participant,
 		"which", string(change.Role)+string(change.Kind), "source", change.Pin.Source, "saved", o.Err == nil, "unreached", len(o.Unreached))
-	return replyTo(o), o.Err == nil || o.Applied()
+	return replyTo(o), o.Err == nil || isApplied(o)
 }
 
 func replyTo(o moderation.Outcome) any {
 	switch {
-	case errors.Is(o.Err, moderation.ErrChanged) || errors.Is(o.Err, moderation.ErrSuperseded):
+	case errors.Is(o.Err, moderation.ErrChanged) || errors.Is(o.Err, moderation.ErrUndone) || errors.Is(o.Err, moderation.ErrSuperseded):
 		return versioned{o.Version, &Problem{code: http.StatusPreconditionFailed, Message: o.Err.Error()}}
-	case o.Applied():
+	case isApplied(o):
 		return versioned{o.Version, &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true}}
 	case o.Err != nil:
 		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), overtaken: errors.Is(o.Err, moderation.ErrOvertaken)}

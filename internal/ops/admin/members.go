@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -58,6 +59,9 @@ func (s *Status) voterTroubles() []string {
 	return []string{fmt.Sprintf("no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters)}
 }
 
+// Relays asks each member for its Health.
+func (s *Service) Relays(ctx context.Context) []Relay { return s.status(ctx, aboutHealth).Relays }
+
 // Relay finds one by name.
 func (s *Status) Relay(name string) (Relay, bool) {
 	if i := slices.IndexFunc(s.Relays, func(relay Relay) bool { return relay.Name == name }); i >= 0 {
@@ -105,7 +109,7 @@ func RegisterWhileJoining(mux *http.ServeMux, config Config) {
 		reply(w, s.recoverMembers(r))
 	}))
 	mux.Handle(Prefix+"/", s.guard(token.Read, func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, unavailable(fmt.Errorf("%s is waiting to join the cluster: its log says why", s.Name)))
+		reply(w, unavailable(fmt.Errorf("%s is %s", s.Name, s.Members.Joining())))
 	}))
 }
 

@@ -579,6 +579,10 @@ components:
           type: array
           description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end
           items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}}}
+        interrupted:
+          type: array
+          description: When no relay recorded, in the same terms
+          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}}}
         pieces:
           type: array
           items:

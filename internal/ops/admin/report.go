@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -72,7 +73,9 @@ func reportPage(report *visitreport.Report) any {
 func (s *Service) eraseReport(r *http.Request) any {
 	in, marks := s.flushVisits(r)
 	if err := s.VisitLog.Erase(r.Context(), in.Meeting, marks); err != nil {
-		return unavailable(err)
+		problem := unavailable(err)
+		problem.Applied = errors.Is(err, visitlog.ErrUnsaved)
+		return problem
 	}
 	s.Log.Info("admin request", "to", "erase the records of visits", "meeting", in.Meeting)
 	return nil

@@ -45,7 +45,7 @@ type Captioner struct {
 // Join enters the meeting of a captioner's token.
 func Join(ctx context.Context, relays []string, token string) (*Captioner, error) {
 	m := &mixer{voices: map[protocol.SourceID]*voice{}}
-	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Slots: 1, OnSound: m.add, OnActivity: func(client.News) {}}}
+	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnSound: m.add, OnActivity: func(client.News) {}}}
 	return c, c.join(ctx)
 }
 

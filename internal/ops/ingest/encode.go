@@ -64,10 +64,16 @@ func fit(height int) string {
 	return fmt.Sprintf("scale=w='max(2,2*trunc(min(%d,min(ih,%d)*dar+0.5)/2))':h='max(2,2*round(ow/dar/2))':flags=bilinear", height*16/9, height)
 }
 
-// options make the three layers.
-func (q Quality) options() []string {
+// steady is a filter that repeats pictures through a file's gaps, so that keyframes go on. A slow or unknown rate becomes FPS.
+// It holds each picture until the next, which a live feed cannot wait for.
+func (q Quality) steady() string {
+	return fmt.Sprintf("fps='if(between(source_fps,23,240),source_fps,%d)',", q.FPS)
+}
+
+// options make the three layers, after any further filters.
+func (q Quality) options(filters string) []string {
 	const jitter = 0.85 // of a frame's time, which timestamps may be early by
-	graph := fmt.Sprintf("[0:V:0]yadif=deint=interlaced,select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%f)',", jitter/float64(q.FPS)) +
+	graph := fmt.Sprintf("[0:V:0]yadif=deint=interlaced,%sselect='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%f)',", filters, jitter/float64(q.FPS)) +
 		fit(q.Height) + ":out_color_matrix=" + encoders[q.Codec].matrix + ":out_range=tv,format=yuv420p,setsar=1,split[high][rest];" +
 		"[rest]" + fit(360) + ",split[medium][least];[least]" + fit(180) + "[low]"
 	// ffmpeg takes no request for a keyframe, so there is always one within a second.
@@ -79,11 +85,13 @@ func (q Quality) options() []string {
 		-max_interleave_delta 0`, q.Kbps, encoders[q.Codec].options))...)
 }
 
-// encode runs ffmpeg on one track of an input, until that ends. The stream may be nil.
+// encode runs ffmpeg on one track of an input, until that ends. A file has no stream.
 func (p *Publisher) encode(ctx context.Context, k kind, input []string, stream io.ReadCloser, to chan<- packet) error {
-	options, first := p.Top.options(), 0
+	options, first := p.Top.options(""), 0
 	if k == sound {
 		options, first = strings.Fields(soundOptions), soundTrack
+	} else if stream == nil {
+		options = p.Top.options(p.Top.steady())
 	}
 	err := p.FFmpeg.Run(ctx, slices.Concat(input, options, strings.Fields(output)), stream, func(from io.Reader) error {
 		return matroska.Read(from, func(b matroska.Block) { give(ctx, to, packet{first + b.Track - 1, b.At, b.Data, b.Key}) })

@@ -72,6 +72,30 @@ func showStill(t *testing.T, frames slide) {
 	})
 }
 
+func TestAFileWhosePictureRestsHasAKeyframeEverySecond(t *testing.T) {
+	program := findFFmpeg(t)
+	for name, options := range map[string]string{
+		"screen.mp4": "-vf select=not(between(t\\,1.5\\,11))",
+		"screen.mkv": "-vf select=not(between(t\\,1.5\\,11))",
+		"slides.mp4": "-vf fps=1/4",
+	} {
+		path := filepath.Join(t.TempDir(), name)
+		must(t, run(t.Context(), program, somePicture+someSound+"-t 12 -fps_mode vfr "+h264AndAAC+options+" "+path, io.Discard))
+		packets := make(chan packet, 10_000)
+		must(t, file{path: path}.encode(t.Context(), &Publisher{FFmpeg: program, Top: usual}, packets))
+		close(packets)
+		var keyframes []time.Duration
+		for next := range packets {
+			if next.track == 0 && next.key {
+				keyframes = append(keyframes, next.at)
+			}
+		}
+		if len(keyframes) != 12 {
+			t.Errorf("%s has keyframes at %v", name, keyframes)
+		}
+	}
+}
+
 func TestOnePictureIsShownInALoop(t *testing.T) {
 	program := findFFmpeg(t)
 	for _, name := range []string{"slide.jpg", "slide.png"} {

@@ -178,7 +178,7 @@ func TestAFileLastsAsLongAsItsLongerTrackInEveryRound(t *testing.T) {
 func TestTheLayersOfSlowPicturesStayInOrder(t *testing.T) {
 	program, path := findFFmpeg(t), filepath.Join(t.TempDir(), "slides.mp4")
 	must(t, run(t.Context(), program, "-f lavfi -i testsrc2=1280x720:r=0.5 -t 120 "+h264AndAAC+path, io.Discard))
-	packets := make(chan packet, 1024)
+	packets := make(chan packet, 120*30*protocol.LayerCount)
 	must(t, file{path: path}.encode(t.Context(), &Publisher{FFmpeg: program, Top: usual}, packets))
 	close(packets)
 	var latest time.Duration

@@ -21,6 +21,9 @@ type Arrival struct {
 	Rebegin func(time.Time)
 }
 
+// Program is the role of a visit that is no person's.
+const Program protocol.Role = "program"
+
 // Diary takes what happens to one connection. Any goroutine may call it, and it does not block.
 type Diary interface {
 	// Connected says that its media is up.

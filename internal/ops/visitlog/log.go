@@ -3,7 +3,7 @@
 //   - A meeting is a topic. Each relay commits a Batch of its own connections at a time, so no record passes between writers.
 //   - A connection is written when it opens and closes, and when its trouble has doubled. A bad hour thus costs a dozen entries.
 //   - A stream that ends with connections open, and is not Last, shows a relay that failed. A reader can so say what it lacks.
-//   - Records trickle between regions. A reader first has every relay Flush, which hurries them, and waits for all that the Marks name.
+//   - A reader first has every relay Flush, and waits for all that the Marks name.
 //   - Records go by date: after Retention, or up to an erasure. That is a record in a second topic, so no old disk undoes it.
 //     A writer follows that topic, and writes its open connections anew. It may hear late, so a closing entry is whole by itself.
 package visitlog
@@ -34,7 +34,7 @@ const (
 	maxBytes = 256 << 20
 	// maxInbox bounds the datagrams that wait for a turn.
 	maxInbox = 8192
-	// WriteEvery is how often a relay writes what has changed.
+	// WriteEvery is how often a relay writes what has changed. Who has come or gone is written at every look.
 	WriteEvery = 5 * time.Second
 	lookEvery  = time.Second
 	saveEvery  = 200 * time.Millisecond
@@ -48,7 +48,7 @@ const (
 type Config struct {
 	Name, Region, Dir string
 	// Sweep is visits.Tracker's.
-	Sweep func(func(visits.Sample))
+	Sweep func(onlyNews bool, take func(visits.Sample))
 	// Date is the cluster's, and SteadyDate the one by which records expire.
 	Date, SteadyDate func() time.Time
 	// Reach gives no layout until the relay has started.
@@ -99,7 +99,7 @@ func Open(config Config) (*Log, error) {
 		Saved: func(err error) { l.do(func() { l.streams.Saved(mono.Now(), err) }) },
 	})
 	l.streams = stream.New(stream.Config{
-		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Discard: disk.Discard, Trickle: true,
+		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Discard: disk.Discard, Bulky: true,
 		Save: func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 	}, contents.Frames)
 	l.runner.Start()
@@ -139,6 +139,7 @@ func (l *Log) turn() mono.Time {
 			l.streams.SetNeighbours(now, layout, neighbours)
 			l.expire(now)
 		}
+		l.writeNews()
 	}
 	leaving := l.leaving.Load()
 	if now.Sub(l.sweptAt) >= WriteEvery || leaving && !l.last {

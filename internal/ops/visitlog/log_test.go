@@ -153,8 +153,8 @@ func TestAReportLacksNoStoppedRelaysRecordsUnawares(t *testing.T) {
 	})
 }
 
-// expectWrittenLately checks how much of their stay a crash would take from so many people.
-func expectWrittenLately(t *testing.T, people int) {
+// expectWrittenWithin checks how much of their stay a crash would take from so many people.
+func expectWrittenWithin(t *testing.T, limit time.Duration, people int) {
 	runLone(t, func(l *lone) {
 		for range people {
 			defer l.arrive(1, 0).Closed("", true)
@@ -165,14 +165,45 @@ func expectWrittenLately(t *testing.T, people int) {
 			l.t.Fatal(err)
 		}
 		records := contents.Streams[0].Records
-		if age := time.Since(dateOf(records[len(records)-1])); age > WriteEvery {
+		if age := time.Since(dateOf(records[len(records)-1])); age > limit {
 			l.t.Errorf("a crash would lose %v", age)
 		}
 	})
 }
 
-func TestACrashLosesOnlyTheLastSweepOfACrowdsStay(t *testing.T) { expectWrittenLately(t, crowd) }
+func TestACrashLosesOnlyTheLastSweepOfACrowdsStay(t *testing.T) {
+	expectWrittenWithin(t, WriteEvery, crowd)
+}
 
 func TestACrashLosesOnlyTheLastSweepOfOnePersonsStay(t *testing.T) {
-	known.Bug(t, "bug-what-a-report-miscounts", "a crash would lose", func(t *testing.T) { expectWrittenLately(t, 1) })
+	expectWrittenWithin(t, WriteEvery, 1)
+}
+
+func TestWhoComesOrGoesIsWrittenWithinASecond(t *testing.T) {
+	runLone(t, func(l *lone) {
+		written := func() (last Entry) {
+			time.Sleep(lookEvery + time.Millisecond)
+			contents, err := l.Read(l.t.Context(), "m", nil)
+			if err != nil || len(contents.Streams) == 0 {
+				l.t.Fatalf("a crash would lose the whole visit: %v", err)
+			}
+			for _, record := range contents.Streams[0].Records {
+				if batch, _ := Decode(record); len(batch.Entries) > 0 {
+					last = batch.Entries[0]
+				}
+			}
+			return last
+		}
+		time.Sleep(2*WriteEvery + time.Millisecond)
+		diary := l.arrive(1, 0)
+		came := written()
+		diary.Closed("", false)
+		if went := written(); came.Arrival == nil || went.To.IsZero() {
+			l.t.Errorf("it was written as %+v, and then as %+v", came, went)
+		}
+	})
+}
+
+func TestACrashTakesNothingFromAStay(t *testing.T) {
+	known.Bug(t, "bug-what-a-report-miscounts", "a crash would lose", func(t *testing.T) { expectWrittenWithin(t, 0, 1) })
 }

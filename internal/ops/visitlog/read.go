@@ -21,8 +21,9 @@ const (
 )
 
 var (
-	errBehind  = errors.New("this relay is still fetching the records of visits: ask again, or ask another")
-	errUnsaved = errors.New("too few relays have saved the deletion: ask again")
+	errBehind = errors.New("this relay is still fetching the records of visits: ask again, or ask another")
+	// ErrUnsaved says that an erasure has taken effect, but a crash could undo it.
+	ErrUnsaved = errors.New("too few relays have saved the deletion: ask again")
 )
 
 // Stream is what one boot of one relay wrote.
@@ -79,7 +80,7 @@ func (l *Log) Erase(ctx context.Context, meeting string, marks map[cluster.Relay
 	})
 	err = errors.Join(err, refusal)
 	if err == nil && !l.await(stallPatience, func() bool { return l.streams.Committed(erasuresOf+meeting, end) }) {
-		return errUnsaved
+		return ErrUnsaved
 	}
 	return err
 }

@@ -16,8 +16,9 @@ import (
 const (
 	// A meeting's two topics are its name after these.
 	visitsOf, erasuresOf = "v", "e"
-	// heartbeat is the longest that a relay with open connections writes nothing. With a crowd of them it writes at every sweep.
-	heartbeat, crowd = 30 * time.Second, 10
+	// heartbeat is the longest that a relay with open connections writes nothing. It writes at every sweep if it has
+	// a crowd of them, or the store's Fullness is under roomy.
+	heartbeat, crowd, roomy = 30 * time.Second, 10, 0.25
 	// batchSize entries fit a record, with the longest names and every cause.
 	batchSize = 32
 	// closingSpan is how far apart the closings of one batch may be. A request to erase takes longer.
@@ -64,7 +65,6 @@ type Mark struct {
 func (l *Log) Flush(meeting string) (mark Mark) {
 	l.do(func() {
 		l.sweep(mono.Now(), meeting)
-		l.streams.Hurry(mono.Now().Add(fetchPatience))
 		mark = Mark{Boot: l.self.Boot, Visits: l.unread(visitsOf + meeting), Erasures: l.unread(erasuresOf + meeting), Region: l.streams.RegionHeads(visitsOf + meeting)}
 		if w := l.writers[meeting]; w != nil {
 			mark.Stuck, mark.Open = w.stuck, w.oldestArrival()
@@ -100,24 +100,44 @@ func (l *Log) ownHead(topic string) stream.Head {
 	return stream.Head{First: math.MaxUint64}
 }
 
+// gather has the writers note their connections, and returns the date.
+func (l *Log) gather(onlyNews bool, flushed string) time.Time {
+	date, current := l.config.Date(), map[string]bool{}
+	l.config.Sweep(onlyNews, func(s visits.Sample) {
+		w := l.writers[s.Meeting]
+		if w == nil {
+			w = &writer{open: map[uint64]*connection{}}
+			l.writers[s.Meeting] = w
+			l.follow(s.Meeting)
+		} else if !current[s.Meeting] {
+			w.first, w.cutoff = l.ownHead(visitsOf+s.Meeting).First, l.cutoff(s.Meeting)
+		}
+		current[s.Meeting] = true
+		w.note(&s, date, l.last || s.Meeting == flushed, l.last)
+	})
+	return date
+}
+
+// writeNews writes who has come or gone.
+func (l *Log) writeNews() {
+	date := l.gather(true, "")
+	for meeting, w := range l.writers {
+		if len(w.entries) > 0 {
+			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Last: l.last})
+		}
+	}
+}
+
 // sweep writes a batch for each meeting that has news or is due, and for the flushed one.
 func (l *Log) sweep(now mono.Time, flushed string) {
-	date := l.config.Date()
 	l.noteDelay(now)
+	date := l.gather(false, flushed)
 	for meeting, w := range l.writers {
-		w.first, w.cutoff = l.ownHead(visitsOf+meeting).First, l.cutoff(meeting)
-	}
-	l.config.Sweep(func(s visits.Sample) {
-		if l.writers[s.Meeting] == nil {
-			l.writers[s.Meeting] = &writer{open: map[uint64]*connection{}}
-		}
-		l.writers[s.Meeting].note(&s, date, l.last || s.Meeting == flushed, l.last)
-	})
-	for meeting, w := range l.writers {
-		due := len(w.open) >= crowd || len(w.open) > 0 && (l.last || l.stood > 0 || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat)
+		due := len(w.open) >= crowd || l.stood > 0 || len(w.open) > 0 &&
+			(l.last || meeting == flushed || now.Sub(w.writtenAt) >= heartbeat || l.streams.Fullness(visitsOf+meeting) < roomy)
 		if due || len(w.entries)+len(w.trouble.Causes) > 0 || w.stuck {
-			w.writtenAt = now
 			l.write(meeting, w, Batch{At: date, Relay: l.config.Name, Region: l.config.Region, Span: now.Sub(l.sweptAt), Stood: l.stood, Trouble: w.trouble, Last: l.last})
+			w.writtenAt, w.trouble = now, trouble.Sum{}
 		}
 		if len(w.open) == 0 && !w.stuck {
 			delete(l.writers, meeting)
@@ -180,7 +200,7 @@ func (l *Log) write(meeting string, w *writer, batch Batch) {
 	if w.stuck && !wasStuck {
 		l.config.Log.Warn("there is no room for the records of a meeting's report: delete some reports", "meeting", meeting)
 	}
-	w.entries, w.trouble, w.date = nil, trouble.Sum{}, batch.At
+	w.entries, w.date = nil, batch.At
 }
 
 // split shares the entries out. Closings come first, in batches of their own dates, so that an erasure takes those from before it.

@@ -19,7 +19,7 @@ func (r *Report) CSV() []byte {
 	seconds := func(value float64) string { return strconv.FormatFloat(value, 'f', 1, 64) }
 	row("participant", "name", "role", "region", "office", "joined_utc", "left_utc", "seconds", "visits",
 		"frozen_s", "downgraded_s", "relays_lost", "bad_time", "main_reason", "complete")
-	for _, p := range r.People {
+	for _, p := range slices.Concat(r.People, r.programs) {
 		reason := ""
 		if len(p.Causes) > 0 {
 			reason = string(p.Causes[0].Reason)

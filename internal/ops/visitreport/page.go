@@ -137,7 +137,7 @@ func (r *Report) WritePage(w io.Writer) error {
 		*Report
 		MeanStay float64
 		Plots    []plot
-	}{r, r.All.Seconds / float64(r.All.People), []plot{
+	}{r, r.All.Seconds / float64(max(1, r.All.People)), []plot{
 		r.plot("Attendance", func(s Step) []bar { return []bar{{look: look{"People", "#6b93d6"}, Height: float64(s.People)}} }),
 		r.plot("People with a frozen picture", troubleBars(trouble.Freeze)),
 		r.plot("People with a lowered picture", troubleBars(trouble.Downgrade)),

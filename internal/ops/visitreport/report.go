@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/trouble"
 	"trunkline/internal/ops/visitlog"
 )
@@ -38,6 +39,7 @@ type Report struct {
 	// People has everybody, the worst off first.
 	People []*Person `json:"-"`
 
+	programs      []*Person // which only the CSV has
 	mayLackPeople bool
 }
 
@@ -110,13 +112,18 @@ func Make(in Input) *Report {
 }
 
 func (r *Report) addPeople(visits []*visit) {
-	people := map[string]*Person{}
+	byProgram := map[bool]map[string]*Person{false: {}, true: {}}
 	for _, v := range visits {
 		last := v.connections[len(v.connections)-1]
+		program := slices.ContainsFunc(v.connections, func(c *connection) bool { return c.Role == inspect.Program }) // an earlier release does not say
+		people, list := byProgram[program], &r.People
+		if program {
+			last.Role, list = inspect.Program, &r.programs
+		}
 		p := people[last.Participant]
 		if p == nil {
 			p = new(Person)
-			people[last.Participant], r.People = p, append(r.People, p)
+			people[last.Participant], *list = p, append(*list, p)
 		}
 		p.Participant, p.Name, p.Role, p.Visits = last.Participant, last.Name, last.Role, p.Visits+1
 		for i, c := range v.connections {
@@ -131,7 +138,6 @@ func (r *Report) addPeople(visits []*visit) {
 		}
 		p.periods = append(p.periods, v.Period)
 	}
-	r.Visits = len(visits)
 }
 
 func (p *Person) addPlace(office bool, name string, period Period, sum trouble.Sum) {
@@ -159,13 +165,21 @@ func one(name string, apart []Period, sum trouble.Sum) trouble.Group {
 	return trouble.One(name, seconds, sum)
 }
 
+func (p *Person) sum() trouble.Group {
+	p.periods = union(p.periods, 0)
+	all := one("", p.periods, p.Sum)
+	p.Seconds, p.Sum = all.Seconds, all.Sum
+	return all
+}
+
 func (r *Report) sumPeople() {
+	for _, p := range r.programs {
+		p.sum()
+	}
 	byOffice := map[bool]trouble.Groups{false: {}, true: {}}
 	for _, p := range r.People {
-		p.periods = union(p.periods, 0)
-		all := one("", p.periods, p.Sum)
-		p.Seconds, p.Sum = all.Seconds, all.Sum
-		r.All.Add(all)
+		r.All.Add(p.sum())
+		r.Visits += p.Visits
 		for _, at := range p.places {
 			byOffice[at.office].Add(one(at.name, union(at.periods, 0), at.sum))
 		}

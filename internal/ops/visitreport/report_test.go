@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/trouble"
 	"trunkline/internal/ops/visitlog"
 	"trunkline/protocol"
@@ -146,5 +147,18 @@ func TestTheSpreadsheetSaysThatPeopleMayBeMissing(t *testing.T) {
 	rows, err := csv.NewReader(strings.NewReader(string(Make(in).CSV()))).ReadAll()
 	if err != nil || len(rows) != 3 || rows[2][2] != "missing" || !strings.Contains(rows[2][1], "west-2") {
 		t.Errorf("got %q, %v", rows, err)
+	}
+}
+
+func TestAProgramHasARowButIsNoPerson(t *testing.T) {
+	feed := stay(1, "ada", 0, 100)
+	feed.Arrival.Role = inspect.Program
+	r := Make(of(written("east", 100, feed, stay(2, "ada", 10, 30))))
+	if r.All.People != 1 || r.Visits != 1 || r.Peak != 1 || r.All.Seconds != 20 || !strings.Contains(string(r.CSV()), "\nada,,program,east,") {
+		t.Errorf("got %+v and\n%s", r, r.CSV())
+	}
+	var page strings.Builder
+	if err := Make(of(written("east", 100, feed))).WritePage(&page); err != nil || strings.Contains(page.String(), "NaN") {
+		t.Errorf("with no people the page gives %v:\n%s", err, &page)
 	}
 }

@@ -58,24 +58,28 @@ func (b *Tracker) Present(meeting, participant string) []Sample {
 	return samples
 }
 
-// Sweep samples every open connection, and those that have closed since the last Sweep. It needs Config.Swept.
-func (b *Tracker) Sweep(take func(Sample)) {
+// Sweep samples every open connection, and those that have closed since the last Sweep. With onlyNews it leaves out
+// the open ones, unless their media has come up since then. It needs Config.Swept.
+func (b *Tracker) Sweep(onlyNews bool, take func(Sample)) {
+	var due, open []*visit
 	b.mu.Lock()
-	all := b.unswept
-	b.unswept = nil
+	b.unswept = slices.DeleteFunc(b.unswept, func(v *visit) bool {
+		if onlyNews && !v.closed && !v.fresh {
+			return false
+		}
+		due, v.fresh = append(due, v), false
+		return true
+	})
 	b.mu.Unlock()
-	open := all[:0]
-	b.sample(all, func(v *visit, s Sample) {
+	b.sample(due, func(v *visit, s Sample) {
 		take(s)
 		if !s.Closed {
 			open = append(open, v)
 		}
 	})
-	clear(all[len(open):]) // a visit keeps its session in memory
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	open = append(open, b.unswept...)
-	b.unswept = open
+	b.unswept = append(b.unswept, open...)
 }
 
 // sample only copies under the lock.

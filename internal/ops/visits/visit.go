@@ -25,6 +25,7 @@ type visit struct {
 	stay        Stay
 	openedAt    time.Time // only its monotonic reading counts
 	connectedAt time.Time
+	fresh       bool // it has connected since it was last swept
 	open        map[inspect.Symptom]Spell
 	held        []heldSpell
 	notedAt     time.Time
@@ -85,7 +86,7 @@ func (v *visit) setPrevious(id cluster.RelayID) {
 func (v *visit) Connected() {
 	v.tracker.mu.Lock()
 	defer v.tracker.mu.Unlock()
-	v.connectedAt = v.now()
+	v.connectedAt, v.fresh = v.now(), true
 	if v.Previous != 0 {
 		v.tracker.watch(v)
 	}

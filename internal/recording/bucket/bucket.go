@@ -32,6 +32,7 @@ import (
 const (
 	format        = 1
 	recordName    = "recording.json"
+	pieceFormat   = "%06d-%016x.piece"
 	lineageSuffix = ".lineage"
 	// patience is for one object, and replyPatience for the first byte of a reply.
 	patience      = time.Minute
@@ -103,7 +104,7 @@ func (b *Bucket) keyOf(info recording.Info, name string) string {
 	return b.folderOf(info.Meeting) + info.ID + "/" + name
 }
 
-func pieceName(window int, hash uint64) string { return fmt.Sprintf("%06d-%016x.piece", window, hash) }
+func pieceName(window int, hash uint64) string { return fmt.Sprintf(pieceFormat, window, hash) }
 
 func (b *Bucket) get(ctx context.Context, key string) (data []byte, tag string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -153,6 +154,7 @@ func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record
 // judge has the Record follow its Account.
 func (r *Record) judge() {
 	r.End, r.State, r.Missing = r.Account.End.Time(), r.Account.Verdict(), r.Account.Lacking()
+	r.Interrupted = r.Account.Interruptions()
 }
 
 // Manifest reads the one that a Record names.
@@ -290,15 +292,19 @@ func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (ob
 
 // Delete removes all objects of a recording, in all their versions.
 func (b *Bucket) Delete(ctx context.Context, info recording.Info) error {
-	err := b.delete(ctx, info, true)
+	return b.deleteAll(ctx, b.keyOf(info, ""))
+}
+
+func (b *Bucket) deleteAll(ctx context.Context, prefix string) error {
+	err := b.delete(ctx, prefix, true)
 	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.Code == minio.AccessDenied || refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
-		return b.delete(ctx, info, false) // which does for a bucket that keeps none
+		return b.delete(ctx, prefix, false) // which does for a bucket that keeps none
 	}
 	return err
 }
 
-func (b *Bucket) delete(ctx context.Context, info recording.Info, versions bool) error {
-	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true, WithVersions: versions})
+func (b *Bucket) delete(ctx context.Context, prefix string, versions bool) error {
+	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: versions})
 	if err != nil {
 		return err
 	}

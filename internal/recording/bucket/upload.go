@@ -15,15 +15,17 @@ import (
 
 // Upload moves one copy into the bucket. It is for one goroutine at a time.
 type Upload struct {
-	bucket *Bucket
-	info   recording.Info
-	read   func(window int) ([]byte, error)
-	stock  stock // as last listed, and what has been sent since
+	bucket   *Bucket
+	info     recording.Info
+	read     func(window int) ([]byte, error)
+	stock    stock  // as last listed, and what has been sent since
+	edited   string // the manifest that Erase has left
+	unedited bool
 }
 
 // Upload takes the way to read the copy's pieces.
 func (b *Bucket) Upload(info recording.Info, read func(window int) ([]byte, error)) *Upload {
-	return &Upload{b, info, read, stock{}}
+	return &Upload{bucket: b, info: info, read: read, stock: stock{}}
 }
 
 // Ahead sends pieces that will hardly change, so that Finish has little left to do.
@@ -72,6 +74,7 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 	}
 	u.stock = listed
 	listed.verify(&record, &has)
+	u.unedited = record.State == recording.Ready && record.Manifest != u.edited && has.ProvenMutes(record.Info).Defied(has) != nil
 	return record, has, nil
 }
 
@@ -89,9 +92,9 @@ func (r *Record) take(account recording.Account) {
 	a := &r.Account
 	resumed, stop := r.State == recording.Ready && a.End.Of < account.End.Of, a.Extent().End()
 	a.Merge(account)
-	a.Covers = a.Covers.Within(a.Extent())
+	a.Trim(a.Extent())
 	if gaps := a.Lacking(); resumed && gaps != nil && recording.StartOf(gaps[0][0]) == stop && a.Covers.Has(gaps[0][1]) {
-		a.Cover(gaps[:1].Without(a.Lost))
+		a.Close(gaps[:1].Without(a.Lost))
 	}
 	r.judge()
 }

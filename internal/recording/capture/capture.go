@@ -57,6 +57,7 @@ type stream struct {
 	recent []*media.Frame // the cache of a layer, or the sound that has no date yet
 	fedAt  mono.Time      // when those came
 	last   media.Seq      // that has been emitted
+	first  media.Seq      // of the sound that came in order
 	lastAt mono.Time
 }
 
@@ -167,9 +168,13 @@ func (c *Capture) list(e feed.SourceChanged) {
 func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	packet, st := frame.Packets[0], &src.layers[protocol.Low]
 	sound, ok := media.ParseSound(packet.Payload)
+	if ok && st.clock.at != 0 && packet.Seq < st.first { // its opening, which the rest has overtaken
+		c.emit(st.clock.dateOf(packet.Timestamp), soundOf(src, packet))
+	}
 	if !ok || packet.Seq <= st.last {
 		return
 	}
+	st.first = cmp.Or(st.first, packet.Seq)
 	if sound.Level != media.Silence {
 		src.heardAt = now
 	}
@@ -179,19 +184,18 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	}
 	if !c.standsBy(now, src) {
 		for _, frame := range st.recent {
-			c.takeSound(src, frame.Packets[0])
+			c.emit(st.date(st.clock.dateOf(frame.Packets[0].Timestamp)), soundOf(src, frame.Packets[0]))
 		}
 	}
 	st.recent = nil
 }
 
-func (c *Capture) takeSound(src *source, packet *media.Packet) {
-	st := &src.layers[protocol.Low]
+func soundOf(src *source, packet *media.Packet) recording.Sample {
 	sound, _ := media.ParseSound(packet.Payload) // it has been heard
-	c.emit(st.date(st.clock.dateOf(packet.Timestamp)), recording.Sample{
+	return recording.Sample{
 		Stream: recording.Stream{Track: recording.Voice, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation},
 		Seq:    packet.Seq, Previous: packet.Seq - 1, Level: sound.Level, Data: append([]byte(nil), sound.Opus...),
-	})
+	}
 }
 
 // standsBy reports whether a voice is a backup encoder's, whose programme is being heard from another.

@@ -7,14 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"trunkline/internal/sys/durable"
 )
 
 const (
 	// reserve is left free for the sessions and rulings, in bytes. A small disk keeps a tenth.
 	reserve = 256 << 20
+	// A disk that is within a margin of that is unfit, and takes only so much more. Its recorders need that until others have begun.
+	mostMargin = 32 << 20
 	// A disk is unfit while a read or a write has taken slowWork, and for shunFor after a write or a listing has failed.
 	slowWork = 2 * time.Second
 	shunFor  = 5 * time.Second
@@ -27,7 +32,9 @@ var errFull = errors.New("the disk is nearly full")
 
 // Disk is a relay's folder of recordings. Any goroutine may call its methods.
 type Disk struct {
-	root string
+	root      string
+	statfs    func(string, *unix.Statfs_t) error
+	overdrawn atomic.Uint64 // bytes of samples since it became nearly full
 
 	mu       sync.Mutex
 	works    map[*time.Time]bool // when each that is under way began
@@ -37,7 +44,7 @@ type Disk struct {
 
 // NewDisk takes a relay's data directory.
 func NewDisk(dataDir string) *Disk {
-	return &Disk{root: filepath.Join(dataDir, "recordings"), works: map[*time.Time]bool{}}
+	return &Disk{root: filepath.Join(dataDir, "recordings"), statfs: unix.Statfs, works: map[*time.Time]bool{}}
 }
 
 // Fit reports whether the disk works, and promptly. It does not touch the disk.
@@ -96,30 +103,51 @@ func (d *Disk) note(err error) error {
 	return err
 }
 
-// write is Replace, unless the disk is nearly full.
+// write replaces a file and syncs it. A crash leaves the old one or the new one.
 func (d *Disk) write(path string, data []byte) (err error) {
-	d.watch(func() { err = d.replace(path, data) })
+	d.watch(func() { err = replace(path, data) })
 	return d.note(err)
 }
 
-func (d *Disk) replace(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := makeDir(dir); err != nil {
-		return err
+// writeSamples is write, unless the disk is full. What tells of the loss is still saved then.
+func (d *Disk) writeSamples(path string, data []byte) error {
+	margin, full := d.room()
+	if full == nil {
+		d.overdrawn.Store(0)
+	} else if d.overdrawn.Add(uint64(len(data))) > margin {
+		return full
 	}
-	var stat unix.Statfs_t
-	if unix.Statfs(dir, &stat) == nil && stat.Bavail < min(reserve/uint64(stat.Bsize), stat.Blocks/10) {
-		return errFull
-	}
-	return Replace(path, data)
+	return d.write(path, data)
 }
 
-// Replace writes a file and syncs it. A crash leaves the old one or the new one.
-func Replace(path string, data []byte) error {
+// CheckRoom fails if the disk is nearly full. What another relay has must not take its margin.
+func (d *Disk) CheckRoom() error {
+	_, full := d.room()
+	return full
+}
+
+func (d *Disk) room() (margin uint64, full error) {
+	var stat unix.Statfs_t
+	d.watch(func() { _ = d.statfs(filepath.Dir(d.root), &stat) }) // or the write fails too
+	free, kept := stat.Bavail*uint64(stat.Bsize), min(reserve, stat.Blocks*uint64(stat.Bsize)/10)
+	margin = min(mostMargin, kept)
+	switch {
+	case free >= kept+margin:
+		return margin, nil
+	case free < kept/4:
+		margin = 0
+	}
+	return margin, d.note(errFull)
+}
+
+func replace(path string, data []byte) error {
+	if err := durable.MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
 	draft := path + ".new"
 	err := os.WriteFile(draft, data, 0o600)
 	if err == nil {
-		err = Commit(draft, path)
+		err = durable.Commit(draft, path)
 	}
 	if err != nil {
 		_ = os.Remove(draft) // only to free its space
@@ -127,25 +155,15 @@ func Replace(path string, data []byte) error {
 	return err
 }
 
-// Commit syncs a file, and gives it its name for good.
-func Commit(draft, path string) error {
-	if err := syncPath(draft); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft, path), syncPath(filepath.Dir(path)))
-}
-
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return errors.Join(makeDir(filepath.Dir(dir)), os.MkdirAll(dir, 0o700), syncPath(filepath.Dir(dir)))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+// amend writes to a file that is there, with os.O_APPEND or os.O_TRUNC, and syncs it.
+func (d *Disk) amend(path string, flag int, data []byte) (err error) {
+	d.watch(func() {
+		var file *os.File
+		file, err = os.OpenFile(path, os.O_WRONLY|flag, 0)
+		if err == nil {
+			_, err = file.Write(data)
+			err = errors.Join(err, file.Sync(), file.Close())
+		}
+	})
+	return d.note(err)
 }

@@ -35,6 +35,7 @@ type Changes struct {
 	Cursor Cursor
 	Digest uint64
 	Pieces recording.Manifest
+	Sought recording.Manifest
 }
 
 func (r *Replica) pathOf(window int) string {
@@ -54,6 +55,7 @@ func (r *Replica) change(apply func()) {
 func (r *Replica) lose(windows recording.Windows) {
 	r.epoch, r.changed = rand.Uint64()|1, nil
 	r.meta.Lose(windows)
+	r.meta.Short = r.meta.Short.Without(windows)
 	r.meta.Losses++
 	if r.meta.State.Over() {
 		r.meta.State = recording.Finishing
@@ -85,6 +87,7 @@ func (r *Replica) load() error {
 			r.lose(gone)
 		}
 	})
+	r.review(r.seeks)
 	return r.disk.note(err)
 }
 
@@ -171,12 +174,16 @@ func (r *Replica) Changes(since Cursor) (c Changes, err error) {
 	err = r.read(func() {
 		c = Changes{Cursor: Cursor{r.epoch, uint64(len(r.changed))}, Digest: r.meta.Digest}
 		if since.Epoch != r.epoch {
-			c.Pieces = slices.Clone(r.manifest)
+			c.Pieces, c.Sought = slices.Clone(r.manifest), slices.Clone(r.sought)
 			return
 		}
 		for _, window := range r.changed[min(since.Count, c.Cursor.Count):] {
-			summary, _ := r.manifest.Find(window)
-			c.Pieces.Put(summary)
+			if summary, found := r.manifest.Find(window); found {
+				c.Pieces.Put(summary)
+			}
+			if summary, found := r.sought.Find(window); found {
+				c.Sought.Put(summary)
+			}
 		}
 	})
 	return c, err
@@ -195,6 +202,13 @@ func (r *Replica) BytesFrom(window int) (bytes int64) {
 	return bytes
 }
 
+// Rulings is recording.Manifest's, or none while that is not in memory. It never waits for the disk.
+func (r *Replica) Rulings() []recording.Ruled {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.manifest.Rulings()
+}
+
 // Lacks is recording.Manifest's.
 func (r *Replica) Lacks(theirs recording.Summary) (spans []recording.Span, lacks bool, err error) {
 	err = r.read(func() { spans, lacks = r.manifest.Lacks(theirs) })
@@ -205,19 +219,27 @@ func (r *Replica) Lacks(theirs recording.Summary) (spans []recording.Span, lacks
 func (r *Replica) Add(window int, samples []recording.Sample) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	return r.add(window, samples)
+}
+
+func (r *Replica) add(window int, samples []recording.Sample) error {
 	if err := cmp.Or(r.save(), r.load()); err != nil {
 		return err
 	}
-	return r.manifest.Merge(window, samples, r.readOrSetAside, func(s recording.Summary, piece []byte) error {
-		err := r.disk.write(r.pathOf(s.Window), piece)
-		if err == nil {
-			r.change(func() {
-				r.manifest.Put(s)
-				r.changed = append(r.changed, s.Window)
-			})
-		}
-		return err
-	})
+	slices.SortStableFunc(samples, func(a, b recording.Sample) int { return cmp.Compare(a.At, b.At) })
+	defer r.review(recording.Near(window))
+	return r.manifest.Merge(window, samples, r.readOrSetAside, r.put)
+}
+
+func (r *Replica) put(s recording.Summary, piece []byte) error {
+	err := r.disk.writeSamples(r.pathOf(s.Window), piece)
+	if err == nil {
+		r.change(func() {
+			r.manifest.Put(s)
+			r.changed, r.meta.Unedited = append(r.changed, s.Window), true
+		})
+	}
+	return err
 }
 
 // Piece reads a window's piece as it is now, and checks it.
@@ -256,11 +278,14 @@ func (r *Replica) readOrSetAside(s recording.Summary) ([]byte, error) {
 	return nil, recording.ErrChanged
 }
 
-// Recover takes back the lost pieces that can be read again, as after a passing fault of the disk, or from a backup.
+// Recover takes back the tails that a crash has left, and the lost pieces that can be read again, as after a passing fault of the disk, or from a backup.
 func (r *Replica) Recover() error {
+	r.writing.Lock()
+	err := r.salvage()
+	r.writing.Unlock()
 	meta := r.Meta()
-	if meta.Lost == nil {
-		return nil
+	if err != nil || meta.Lost == nil {
+		return err
 	}
 	var entries []fs.DirEntry
 	r.disk.watch(func() { entries, _ = os.ReadDir(r.dir) }) // or they stay lost

@@ -44,6 +44,8 @@ type Meta struct {
 	Others map[cluster.RelayID]int64 `json:"others,omitempty"`
 	// Ahead has a least size of each other holder's copy that is well ahead of this one.
 	Ahead map[cluster.RelayID]int64 `json:"ahead,omitempty"`
+	// Short has the windows that it would cover, but for what it seeks.
+	Short recording.Windows `json:"short,omitempty"`
 	// Doubted has the windows that it lacked when a copy was found gone which may have had them.
 	Doubted recording.Windows `json:"doubted,omitempty"`
 	// FromStart says that it covers the start. It is all that a release with no Account knows.
@@ -51,6 +53,8 @@ type Meta struct {
 	// Announced says that the webhook has been told that it is ready, and Warned that it is incomplete.
 	Announced bool `json:"announced,omitempty"`
 	Warned    bool `json:"warned,omitempty"`
+	// Unedited says that it has gained samples since Erase.
+	Unedited bool `json:"unedited,omitempty"`
 	// Losses counts the times that it has had to compare everything anew, since the relay started.
 	Losses int `json:"-"`
 }
@@ -73,15 +77,20 @@ type Replica struct {
 	disk *Disk
 	dir  string
 
-	writing sync.Mutex // held first. The manifest changes only under both locks.
-	saved   Meta
-	removed bool
+	writing  sync.Mutex // held first. The manifest changes only under both locks.
+	saved    Meta
+	removed  bool
+	unsaved  bool           // what is sought
+	tailEnds [tailCount]int // the window after each one's last
+	crashed  bool           // there may be tails from before the relay started
 
 	mu       sync.Mutex
 	meta     Meta
 	manifest recording.Manifest
 	epoch    uint64 // zero while the manifest is not in memory
 	changed  []int  // windows, since the epoch began
+	sought   recording.Manifest
+	seeks    recording.Windows // of that
 }
 
 // Create begins a copy. It is on disk after the first Save or Add.
@@ -103,6 +112,8 @@ func (d *Disk) open(id string) (*Replica, error) {
 		r.saved = meta
 	}
 	r.meta.Upgrade(r.meta.Duration)
+	r.loadSought()
+	r.crashed = !r.meta.State.Over()
 	return r, nil
 }
 
@@ -141,6 +152,10 @@ func (r *Replica) Update(change func(*Meta)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.meta)
+	if short := r.seeks.Within(r.meta.Covers); short != nil {
+		r.meta.Short = r.meta.Short.With(short)
+		r.meta.Lose(short)
+	}
 	r.meta.FromStart = r.meta.Covers.Has(0)
 }
 
@@ -161,6 +176,9 @@ func (r *Replica) Save() error {
 func (r *Replica) save() error {
 	if r.removed {
 		return recording.ErrNotFound
+	}
+	if err := r.saveSought(); err != nil {
+		return err
 	}
 	if meta := r.Meta(); meta.End != r.saved.End || !meta.State.Over() {
 		if err := r.load(); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/recording"
 )
 
@@ -88,5 +89,79 @@ func TestAHoleThatIsFilledWhileLiveIsSaved(t *testing.T) {
 	}
 	if again, err := disk.open("live"); err != nil || !again.Meta().Covers.Has(5) {
 		t.Errorf("after a power cut it lacks that window: %v", err)
+	}
+}
+
+func reopen(t *testing.T, r *Replica) *Replica {
+	again, err := r.disk.open(r.Meta().ID)
+	if err == nil {
+		err = errors.Join(again.Recover(), again.Save())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return again
+}
+
+func sounds(from, to media.Seq) (samples []recording.Sample) {
+	for seq := from; seq < to; seq++ {
+		at := time.Duration(seq) * 20 * time.Millisecond
+		samples = append(samples, recording.Sample{Stream: recording.Stream{Track: recording.Voice}, At: at, Seq: seq, Previous: seq - 1, Data: []byte{1}})
+	}
+	return samples
+}
+
+func beginCopy(t *testing.T) *Replica {
+	return NewDisk(t.TempDir()).Create(Meta{Info: recording.Info{ID: "id", State: recording.Live}})
+}
+
+func TestATornTailIsKeptUpToTheTearAndNeverTakenForWhole(t *testing.T) {
+	r := beginCopy(t)
+	err := errors.Join(r.Append(0, sounds(1, 5)), r.Append(0, sounds(5, 10)), r.Append(0, sounds(10, 15)))
+	tail, unread := os.ReadFile(r.tailOf(0))
+	if err := errors.Join(err, unread, os.Truncate(r.tailOf(0), int64(len(tail)-1))); err != nil {
+		t.Fatal(err)
+	}
+	r = reopen(t, reopen(t, r))
+	if _, err := os.Stat(r.tailOf(0)); err == nil {
+		t.Error("the tail is left")
+	}
+	piece, _ := r.Piece(0)
+	if samples, err := recording.Parse(piece); len(samples) != 9 || r.Meta().Covers != nil {
+		t.Errorf("it has %d samples, and covers %v: %v", len(samples), r.Meta().Covers, err)
+	}
+}
+
+func TestAWindowIsCoveredOnlyOnceWhatIsSoughtHasCome(t *testing.T) {
+	r := beginCopy(t)
+	better, _ := recording.Summarize(0, recording.Encode(sounds(1, 100)))
+	if err := errors.Join(r.Add(0, sounds(1, 10)), r.Seek([]recording.Summary{better}), r.Save()); err != nil {
+		t.Fatal(err)
+	}
+	r = reopen(t, r)
+	r.Update(func(m *Meta) { m.Cover(recording.Window(0)) }) // as on the word of another poor copy
+	for _, to := range []media.Seq{50, 100} {
+		if err := r.Add(0, sounds(10, to)); err != nil || r.Meta().Covers.Has(0) != (to == 100) {
+			t.Errorf("with %d sounds it covers %v: %v", to, r.Meta().Covers, err)
+		}
+	}
+}
+
+func TestADiskThatFillsIsUnfitWellBeforeItRefusesPieces(t *testing.T) {
+	r, free := beginCopy(t), uint64(600)
+	r.disk.statfs = func(_ string, stat *unix.Statfs_t) error {
+		stat.Bsize, stat.Blocks, stat.Bavail = 1<<10, 2560, free
+		return nil
+	}
+	whileUnfit := 0
+	for window := 0; r.Add(window, []recording.Sample{{Seq: media.Seq(window + 1), Data: make([]byte, 1<<10)}}) == nil; window++ {
+		free--
+		if !r.disk.Fit() {
+			whileUnfit++
+		}
+	}
+	r.Update(func(m *Meta) { m.Lose(recording.Window(99)) })
+	if err := r.Save(); err != nil || whileUnfit < 200 || free < 256 {
+		t.Errorf("it took %d pieces while unfit, and left %d blocks: %v", whileUnfit, free, err)
 	}
 }

@@ -23,11 +23,11 @@ const (
 // chores is a holder's work on the disk and the network. Repairs wait for neither the bucket nor the webhook.
 type chores struct {
 	repairs, deliveries lane
+	comparisons         map[cluster.RelayID]*comparison
 	receipt             *receipt // or nil
 
 	// These belong to the round of repairs.
 	readers map[cluster.RelayID]*reader
-	overrun time.Duration // lengthens the next, since one that is cut short loses the pieces that are under way
 
 	// These belong to the round of deliveries.
 	upload   *bucket.Upload
@@ -68,7 +68,17 @@ func jointAccount(sources []source) (joint recording.Account) {
 	return joint
 }
 
-func (c *chores) busy() bool { return c.repairs.busy || c.deliveries.busy }
+func (c *chores) lanes() []*lane {
+	lanes := []*lane{&c.repairs, &c.deliveries}
+	for _, comparison := range c.comparisons {
+		lanes = append(lanes, &comparison.lane)
+	}
+	return lanes
+}
+
+func (c *chores) busy() bool {
+	return slices.ContainsFunc(c.lanes(), func(l *lane) bool { return l.busy })
+}
 
 func (l *lane) stop() {
 	if l.cancel != nil {
@@ -101,11 +111,14 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	p.sources = slices.SortedStableFunc(slices.Values(all[:len(all)-1]), func(a, b source) int {
 		return cmp.Or(last(!adds(a), !adds(b)), last(a.Unfit, b.Unfit), last(a.Region != own.Region, b.Region != own.Region))
 	})
-	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) && !awaitsLarger(reach, all) &&
+	if own.Running > 0 {
+		p.until = own.Clock - settle
+	}
+	j.startComparisons(ctx, p)
+	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) && !j.uncompared(reach, 0) && (own.Meta.Lacking() != nil || !awaitsLarger(reach, all)) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit })
 	p.final = j.allPresent(reach) && !j.mayCloseGap(reach) && p.readyFor > lingerFor || p.readyFor > longestWait
 	if own.Running > 0 {
-		p.until = own.Clock - settle
 		p.unattended = j.unattended(reach, all, recording.Before(p.until-settle))
 	} else if p.mayEnd {
 		p.unattended = j.unattended(reach, all, recording.Before(recording.Forever))

@@ -18,10 +18,12 @@ const noBucket = "none"
 type outlets struct {
 	Bucket  string `json:"bucket,omitempty"`
 	Webhook bool   `json:"webhook,omitempty"`
+	// Erases says that it plays no sample that has been erased.
+	Erases bool `json:"erases,omitempty"`
 }
 
 func (s *Service) ownOutlets() outlets {
-	own := outlets{noBucket, s.Announce != nil}
+	own := outlets{noBucket, s.Announce != nil, true}
 	if s.Bucket != nil {
 		own.Bucket = s.Bucket.Name()
 	}
@@ -113,7 +115,7 @@ func level(all []source) []source {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(s source) bool {
-		return s.catchesUp(all) || due.Without(s.Meta.Covers) != nil || s.outweighedBy(all) || s.trails(all)
+		return s.catchesUp(all) || due.Without(s.Meta.Covers) != nil || s.starves() || s.outweighedBy(all) || s.trails(all)
 	})
 }
 
@@ -125,6 +127,9 @@ func (s source) catchesUp(holders []source) bool {
 		return past.Within(h.Meta.Covers) != nil || !s.Meta.Covers.Has(first) && h.Running > s.Running+overlap/2
 	})
 }
+
+// starves reports whether a copy is slow to get what it has missed. In a window of which each has missed some, none covers more.
+func (s source) starves() bool { return s.Behind && s.Meta.Short != nil }
 
 // trails is outweighedBy for a live copy.
 func (s source) trails(holders []source) bool {
@@ -141,21 +146,21 @@ func (j *job) thin(reach *reach) bool {
 	return (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
 }
 
-// lags reports whether too few recorders keep up with their repairs. Sizes do not show what a large copy lacks of a smaller one.
-func (j *job) lags(reach *reach) bool {
-	whole := level(j.sources(reach))
-	return j.recorder.runs() && len(whole) >= reach.wanted() && len(slices.DeleteFunc(whole, func(s source) bool { return s.Behind })) < reach.wanted()
-}
-
 // Custody is Behind until the relays in reach have made again the copies that this one has come back without.
 func (s *Service) Custody() custody.State {
 	s.look()
 	reach, state := s.reach.Load(), custody.State{Behind: s.behind(), Failure: s.disk.Failure()}
 	var thin []recording.Info
+	starved := ""
 	for _, j := range s.allJobs() {
 		j.mu.Lock()
-		if j.thin(reach) || j.lags(reach) {
+		if j.thin(reach) || j.uncompared(reach, dueAfter) {
 			thin = append(thin, j.info)
+			for _, s := range j.sources(reach) {
+				if s.starves() {
+					starved = s.Name
+				}
+			}
 		}
 		j.mu.Unlock()
 	}
@@ -168,6 +173,9 @@ func (s *Service) Custody() custody.State {
 	}
 	if len(thin) > 1 {
 		state.Thin += fmt.Sprintf(", as have %d more", len(thin)-1)
+	}
+	if starved != "" {
+		state.Thin += fmt.Sprintf(". %s is fetching what it missed, behind live media: wait for that, or widen its trunk", starved)
 	}
 	return state
 }

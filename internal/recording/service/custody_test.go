@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
 )
@@ -16,21 +15,6 @@ func TestRecordersThatBeganTogetherAreLevelThoughOneHasSavedFirst(t *testing.T) 
 		saved.Meta.Cover(recording.Window(recording.WindowOf(began)))
 		if got := len(level([]source{saved, unsaved})); got != 2 {
 			t.Errorf("after a start at %v, %d are level", began, got)
-		}
-	}
-}
-
-func TestARecordingIsAtRiskWhileItsRecordersCannotKeepUpWithEachOther(t *testing.T) {
-	relays := []cluster.Relay{{ID: 1, Stage: cluster.Active}, {ID: 2, Stage: cluster.Active}, {ID: 3, Stage: cluster.Active}}
-	all := &reach{layout: &cluster.Layout{Regions: []cluster.Region{{Relays: relays}}}, relays: relays}
-	j := &job{Service: new(Service), recorder: new(recorder), peers: map[cluster.RelayID]*peer{}}
-	for _, relay := range relays {
-		j.peers[relay.ID] = &peer{status: status{Meta: replica.Meta{Since: 1}}, answeredAt: time.Now()}
-	}
-	for i, relay := range relays {
-		j.peers[relay.ID].Behind = true
-		if got := j.lags(all); got != (i > 0) {
-			t.Errorf("with %d of three behind, it lags: %v", i+1, got)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/recording"
@@ -12,9 +14,10 @@ import (
 
 // receipt says that a listing of the bucket has shown all of a copy.
 type receipt struct {
-	of     replica.Meta
-	record *bucket.Record
-	at     time.Time
+	of       replica.Meta
+	record   *bucket.Record
+	at       time.Time
+	unedited atomic.Bool // this relay is yet to erase something from the bucket
 }
 
 func (r *receipt) isFor(meta replica.Meta) bool {
@@ -31,16 +34,18 @@ func (j *job) deliver(ctx context.Context, p plan) error {
 	r := &receipt{of: p.held.Meta()}
 	record, err := j.store(ctx, p, r.of)
 	r.record, r.at = record, time.Now()
+	r.unedited.Store(record != nil && p.rank >= 0 && j.chores.upload.Unedited())
 	j.mu.Lock()
 	j.chores.receipt = nil
 	if record != nil {
 		j.chores.receipt = r
 	}
 	j.mu.Unlock()
+	unerased := j.eraseFromBucket(ctx, r)
 	if p.rank == 0 && (j.Bucket == nil || record != nil || err != nil) {
 		j.announce(ctx, p, record)
 	}
-	return err
+	return cmp.Or(err, unerased)
 }
 
 // store gives the bucket's Record once that has all of the copy.
@@ -88,7 +93,7 @@ func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
 	_ = p.held.Save() // for its totals; a round of repairs saves again
 	meta := p.held.Meta()
 	info := meta.Info
-	info.Missing = meta.Lacking()
+	info.Missing, info.Interrupted = meta.Lacking(), meta.Interruptions()
 	if record != nil {
 		info = record.Info
 	}

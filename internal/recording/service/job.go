@@ -184,19 +184,31 @@ func (j *job) pace() time.Duration {
 
 // takeUp begins a copy and a recorder, if this relay has been chosen. A new holder first hears from those that it might displace.
 func (j *job) takeUp(ctx context.Context, reach *reach) {
-	if j.rank(j.Self) < 0 {
+	stopgap := j.isStopgap(reach)
+	if j.rank(j.Self) < 0 && !stopgap {
 		return
 	}
-	if j.held.Load() == nil && !j.chores.busy() && (j.begins() || j.heardAll(reach)) &&
+	if j.held.Load() == nil && !j.chores.busy() && (stopgap || j.begins() || j.heardAll(reach)) &&
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
 		j.beginCopy()
-		if late := j.Moderation.Date().Sub(j.info.Started); late < absence && len(j.holders(reach)) == 0 && !j.Moderation.Noted(j.info.Meeting, j.info.ID) && reach.missing() < 2 {
+		if late := j.Moderation.Date().Sub(j.info.Started); late < absence && !stopgap && len(j.holders(reach)) == 0 && !j.Moderation.Noted(j.info.Meeting, j.info.ID) && reach.missing() < 2 {
 			j.held.Load().Update(func(m *replica.Meta) { m.Cover(recording.Before(late - recording.PieceSpan)) }) // it is the first, so the recording begins here
 		}
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
 		j.startRecorder(ctx, held)
 	}
+}
+
+// isStopgap reports whether a voice of this relay's has lost its recorders. Only this relay has what it has said since.
+func (j *job) isStopgap(reach *reach) (lost bool) {
+	for id, p := range j.peers {
+		if p.Running >= overlap && reach.has(id) {
+			return false
+		}
+		lost = lost || p.Running > 0 && !reach.has(id)
+	}
+	return lost && j.live.Load() && reach.speaks[j.info.Meeting] && !j.unfit()
 }
 
 func (j *job) beginCopy() {
@@ -233,7 +245,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 		m.Generation = max(m.Generation, generation)
 		if live {
 			if before != recording.Live { // it may have covered all that follows its stop
-				m.Covers = m.Covers.Within(recording.Before(m.Pieces.End()))
+				m.Trim(recording.Before(m.Pieces.End()))
 			}
 			m.State, m.End, m.Announced, m.Warned = recording.Live, recording.End{At: recording.Forever, Of: j.version}, false, false
 		} else {
@@ -321,6 +333,7 @@ func (j *job) status() status {
 	s.Behind = j.chores.repairs.behind()
 	if r := j.recorder; r.runs() {
 		s.Running, s.Clock, s.Saves, s.Rolling = time.Since(r.began)+1, r.clock(), j.disk.Fit(), r.rolling.Load()
+		s.Empty = time.Duration(r.empty.Load())
 		s.DueBytes = s.Meta.Bytes - held.BytesFrom(recording.WindowOf(s.Clock-dueAfter))
 	}
 	return s

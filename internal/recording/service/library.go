@@ -195,7 +195,7 @@ func (s *Service) refreshFromHolders(ctx context.Context, v *view, holders []sou
 	for i, from := range order {
 		if !wasRead(from) || from.Meta.Digest != v.digest {
 			var changes replica.Changes
-			changes, err = s.fetchChanges(ctx, from.ID, from.Meta.ID, v.cursor)
+			changes, err = s.fetchChanges(ctx, from.ID, request{ID: from.Meta.ID, Since: v.cursor})
 			if err != nil {
 				continue
 			}

@@ -14,7 +14,7 @@ import (
 
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
-	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/durable"
 )
 
 // A recording in the bucket is this cluster's if the ledger has noted it, or it has the mark of one of the cluster's keys,
@@ -65,7 +65,7 @@ func (s *Service) followKeys() {
 		if len(seen) == 1 || slices.Equal(marks, saved) {
 			continue
 		}
-		if !slices.Equal(seen, kept) && replica.Replace(filepath.Join(s.Dir, rotationsFile), []byte(strings.Join(seen, "\n"))) == nil {
+		if !slices.Equal(seen, kept) && durable.Replace(filepath.Join(s.Dir, rotationsFile), []byte(strings.Join(seen, "\n"))) == nil {
 			kept = seen
 		}
 		if all, err := s.withPast(s.stopping, seen); err == nil && s.Bucket.SetLineage(s.stopping, marks[0], all) == nil {
@@ -77,8 +77,14 @@ func (s *Service) followKeys() {
 // record is the bucket's, or errForeign.
 func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Record, error) {
 	record, err := s.Bucket.Record(ctx, info)
-	if record.Cluster == "" || s.Moderation.Noted(info.Meeting, info.ID) || slices.Contains(s.marks(), record.Cluster) {
+	if err != nil || s.Moderation.Noted(info.Meeting, info.ID) || slices.Contains(s.marks(), record.Cluster) {
 		return record, err
+	}
+	if record.Cluster == "" {
+		if err := s.checkRegion(ctx, record.Region); err != nil {
+			return bucket.Record{}, err
+		}
+		return record, nil
 	}
 	if marks, err := s.withPast(ctx, s.marks()); !slices.Contains(marks, record.Cluster) {
 		return bucket.Record{}, cmp.Or(err, errForeign)

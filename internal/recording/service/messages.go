@@ -38,6 +38,8 @@ type status struct {
 	// Running is for how long it has been recording, and Clock the recording's time.
 	Running time.Duration `json:"running,omitempty"`
 	Clock   time.Duration `json:"clock,omitempty"`
+	// Empty is for how long its recorder has seen nobody.
+	Empty time.Duration `json:"empty,omitempty"`
 	// Saves says that it records, on a disk that works. Rolling is capture.Capture's.
 	Saves   bool `json:"saves,omitempty"`
 	Rolling bool `json:"rolling,omitempty"`
@@ -63,6 +65,13 @@ type request struct {
 	// Spans, if there are any, are all that is wanted of the piece.
 	Spans []recording.Span `json:"spans,omitempty"`
 	Since replica.Cursor   `json:"since,omitzero"`
+	// Compares says that it is urgent, and asks for what the copy seeks too.
+	Compares bool `json:"compares,omitempty"`
+}
+
+func isUrgent(text []byte) bool {
+	var r request
+	return json.Unmarshal(text, &r) == nil && r.Compares
 }
 
 // mostSpans fit a question.
@@ -162,10 +171,13 @@ func sleep(ctx context.Context, span time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, id string, since replica.Cursor) (replica.Changes, error) {
-	data, err := s.fetch(ctx, from, request{ID: id, Since: since})
+func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, asked request) (replica.Changes, error) {
+	data, err := s.fetch(ctx, from, asked)
 	r := pack.NewReader(data)
 	changes := replica.Changes{Cursor: replica.Cursor{Epoch: r.Uint64(), Count: r.Uint()}, Digest: r.Uint64(), Pieces: recording.ReadManifest(&r)}
+	if r.More() {
+		changes.Sought = recording.ReadManifest(&r)
+	}
 	return changes, cmp.Or(err, r.Err())
 }
 
@@ -229,5 +241,9 @@ func (s *Service) fromDisk(r request) ([]byte, error) {
 		return piece, err
 	}
 	c, err := held.Changes(r.Since)
-	return c.Pieces.Append(pack.Writer{}.Uint64(c.Cursor.Epoch).Uint(c.Cursor.Count).Uint64(c.Digest)), err
+	answer := c.Pieces.Append(pack.Writer{}.Uint64(c.Cursor.Epoch).Uint(c.Cursor.Count).Uint64(c.Digest))
+	if r.Compares {
+		answer = c.Sought.Append(answer)
+	}
+	return answer, err
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/durable"
 )
 
 // A holder of an older release reports no thin recording. But it asks after each copy that it knew of, so a relay that has
@@ -22,7 +22,7 @@ const newDiskFile = "new-disk"
 func isStillNew(dir string, empty bool) bool {
 	path := filepath.Join(dir, newDiskFile)
 	if empty {
-		_ = replica.Replace(path, nil) // the status tells of a disk that fails
+		_ = durable.Replace(path, nil) // the status tells of a disk that fails
 	}
 	_, unmarked := os.Stat(path)
 	return empty || unmarked == nil

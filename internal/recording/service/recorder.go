@@ -2,8 +2,6 @@ package service
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +19,8 @@ import (
 const (
 	// lateness is how long after its end a window is saved. A sample that comes later costs a second write.
 	lateness = 400 * time.Millisecond
+	// captionWait is how long after it was posted a caption reaches a recorder, in a batch.
+	captionWait = 600 * time.Millisecond
 	// leeway is how far two recorders' clocks may differ.
 	leeway = 10 * time.Millisecond
 	// backlog is how many pieces wait in memory for a slow or full disk.
@@ -45,7 +45,9 @@ type recorder struct {
 	// informed says that it would know of a source, since it reaches most relays or the recording's region.
 	informed   atomic.Bool
 	attendedAt atomic.Int64 // the mono.Time at which it last saw anybody, or zero
-	held       *replica.Replica
+	// empty is for how long the meeting has been. Until it sees somebody, it also goes by the senior recorder's word.
+	empty, seniorEmpty atomic.Int64
+	held               *replica.Replica
 	// first is the window in which it began. junior says that another ran then.
 	first  int
 	junior atomic.Bool
@@ -60,6 +62,10 @@ type recorder struct {
 	ticks    []tick
 	tickedAt mono.Time
 	pieces   chan piece
+	tails    chan batch
+	awaited  atomic.Int64      // the window that the writer is to account for next
+	stuck    recording.Windows // that the ledger was last told of
+	tailed   int               // how much of pending has gone there
 }
 
 type dated struct {
@@ -104,6 +110,7 @@ func (j *job) steer(reach *reach) {
 			senior = p
 		}
 	}
+	r.seniorEmpty.Store(int64(senior.Empty))
 	age, doubt := senior.age(time.Now())
 	if senior.Running > 0 && senior.Running+age > time.Since(r.began)+lateness && r.first > 0 {
 		r.junior.Store(true)
@@ -127,14 +134,16 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
-	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan piece, backlog)}
-	r.noted = noted{map[sender]bool{}, map[recording.Matter]uint64{}}
+	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan piece, backlog), tails: make(chan batch, backlog)}
+	r.noted = noted{map[sender]bool{}, map[recording.Matter]recording.Ruled{}}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
 	if !j.begins() {
 		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
 	}
 	r.first = recording.WindowOf(r.clock())
+	r.awaited.Store(int64(r.first))
+	started := mono.Now().Add(min(0, time.UnixMilli(int64(j.version)).Sub(j.Moderation.Date())))
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
 	if j.recorders[j.info.Meeting] != nil {
@@ -143,7 +152,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	j.Log.Info("recording", "meeting", j.info.Meeting, "recording", j.info.ID)
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
-	j.running.Go(func() { r.capture(capturing) })
+	j.running.Go(func() { r.capture(capturing, max(started, mono.Time(r.origin.Load()))) })
 	late := !j.begins()
 	j.running.Go(func() { r.write(ctx, late) })
 }
@@ -156,9 +165,13 @@ func (j *job) stopRecorder() {
 	}
 }
 
-func (r *recorder) capture(ctx context.Context) {
+// capture takes the time of the last start.
+func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	meeting := r.info.Meeting
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
+		if s.Track == recording.Voice && at < started { // from the relay's cache
+			return
+		}
 		s.Vantage = recording.Vantage(r.vantage.Load())
 		r.pending = append(r.pending, dated{at, s})
 	})
@@ -168,15 +181,12 @@ func (r *recorder) capture(ctx context.Context) {
 	for running := true; running; {
 		running = sleep(ctx, capture.Tick)
 		r.Service.mu.Lock()
-		now, events, captions := mono.Now(), r.events, r.captions
-		for _, id := range r.deleted {
-			r.pending = append(r.pending, dated{now, recording.Retraction(id)})
-		}
-		r.events, r.captions, r.deleted = make([]feed.Event, 0, len(events)), nil, nil
+		now, events := mono.Now(), r.events
+		r.events = make([]feed.Event, 0, len(events))
 		r.Service.mu.Unlock()
 		c.Advance(now, events, r.Backbone.Delays(meeting))
 		r.rolling.Store(c.Rolling())
-		r.takeCaptions(now, captions)
+		r.takeCaptions(mono.Never)
 		r.noteSenders(now, events)
 		if r.ruled.Swap(false) {
 			r.noteRulings(now)
@@ -188,18 +198,22 @@ func (r *recorder) capture(ctx context.Context) {
 		r.ticks = append(r.ticks, tick{now, c.OnAir(), r.informed.Load()})
 		r.flush(recording.StartOf(recording.WindowOf(r.timeOf(now.Add(-lateness)))))
 		empty = r.countEmpty(empty, now, c.Attended())
+		r.empty.Store(int64(empty))
 		r.tickedAt = now
 	}
 	c.Close()
-	leave()
-	if r.ended.Load() {
-		r.ticks = append(r.ticks, tick{at: mono.Now().Add(lateness), informed: true})
+	r.Service.mu.Lock()
+	delete(r.recorders, meeting)
+	r.Service.mu.Unlock()
+	if stop := mono.Now(); r.ended.Load() {
+		r.ticks = append(r.ticks, tick{at: stop.Add(lateness), informed: true})
+		r.flush(recording.Forever)
+		sleep(r.stopping, captionWait)
+		r.takeCaptions(stop)
 	}
+	leave()
 	r.flush(recording.Forever)
 	close(r.pieces)
-	r.Service.mu.Lock()
-	defer r.Service.mu.Unlock()
-	delete(r.recorders, meeting)
 }
 
 // countEmpty adds a tick to the time for which the recorder has seen an empty meeting, and gives that up when it is due.
@@ -210,6 +224,8 @@ func (r *recorder) countEmpty(empty time.Duration, now mono.Time, attended bool)
 		return 0
 	case !r.informed.Load() || !r.reach.Load().most():
 		return 0
+	case r.attendedAt.Load() == 0 && empty < min(emptyFor, time.Duration(r.seniorEmpty.Load())):
+		return time.Duration(r.seniorEmpty.Load())
 	case empty < emptyFor || empty < unusedFor && r.attendedAt.Load() == 0 && r.held.Meta().Duration == 0:
 		return empty + min(now.Sub(r.tickedAt), steadily) // a relay that stood still has seen nothing
 	}
@@ -241,88 +257,19 @@ func (r *recorder) followCaptions(generation uint64) (leave func()) {
 	return func() { r.Activity(func(now mono.Time, n *activity.Node) { n.Leave(now, member) }) }
 }
 
-func (r *recorder) takeCaptions(now mono.Time, captions []protocol.Item) {
+// takeCaptions leaves out those that were posted after a time.
+func (r *recorder) takeCaptions(until mono.Time) {
+	r.Service.mu.Lock()
+	now, captions, deleted := mono.Now(), r.captions, r.deleted
+	r.captions, r.deleted = nil, nil
+	r.Service.mu.Unlock()
+	for _, id := range deleted {
+		r.pending = append(r.pending, dated{min(now, until), recording.Retraction(id)})
+	}
 	for _, item := range captions {
-		if posted := time.UnixMilli(int64(item.At)); posted.After(r.info.Started) {
-			r.pending = append(r.pending, dated{now.Add(min(0, posted.Sub(r.Moderation.EarlierDate()))), recording.CaptionOf(item)})
+		posted := time.UnixMilli(int64(item.At))
+		if at := now.Add(min(0, posted.Sub(r.Moderation.EarlierDate()))); posted.After(r.info.Started) && at <= until {
+			r.pending = append(r.pending, dated{at, recording.CaptionOf(item)})
 		}
 	}
-}
-
-// flush hands the writer what lies before a time.
-func (r *recorder) flush(before time.Duration) {
-	pieces := map[int]*piece{}
-	pieceAt := func(at time.Duration) *piece {
-		window := recording.WindowOf(at)
-		if pieces[window] == nil {
-			pieces[window] = &piece{window: window}
-		}
-		return pieces[window]
-	}
-	r.pending = slices.DeleteFunc(r.pending, func(s dated) bool {
-		at := r.timeOf(s.at)
-		if at < before {
-			p := pieceAt(at)
-			s.At = at - recording.StartOf(p.window)
-			p.samples, p.kept = append(p.samples, s.Sample), true
-		}
-		return at < before
-	})
-	r.ticks = slices.DeleteFunc(r.ticks, func(t tick) bool {
-		at := r.timeOf(t.at)
-		if at < before {
-			p := pieceAt(at)
-			p.kept, p.covered = p.kept || t.onAir, p.covered || t.informed || len(p.samples) > 0
-		}
-		return at < before
-	})
-	if p := pieces[r.first]; p != nil && r.junior.Load() { // another has how it began
-		p.covered = false
-	}
-	for _, window := range slices.Sorted(maps.Keys(pieces)) {
-		select {
-		case r.pieces <- *pieces[window]:
-		default: // the disk is unfit, so other relays take over
-			r.account(*pieces[window], false)
-		}
-	}
-}
-
-// write has the ledger note a late recorder's first piece, since no other holder may ever hear of its copy.
-func (r *recorder) write(ctx context.Context, late bool) {
-	defer wake(r.woken)
-	defer r.done.Store(true)
-	for p := range r.pieces {
-		saved := p.kept && r.save(ctx, p)
-		r.account(p, saved)
-		if late && saved && p.covered {
-			late = false
-			r.Moderation.NoteTakenUp(r.info, p.window)
-		}
-	}
-}
-
-func (r *recorder) save(ctx context.Context, p piece) bool {
-	for tries := 0; ; tries++ {
-		err := r.held.Add(p.window, p.samples)
-		if err == nil || errors.Is(err, recording.ErrNotFound) {
-			return err == nil
-		}
-		if tries == 0 {
-			r.Log.Error("a recording cannot be saved on this disk", "meeting", r.info.Meeting, "recording", r.info.ID, "error", err)
-		}
-		if !sleep(ctx, steadily) {
-			return false
-		}
-	}
-}
-
-func (r *recorder) account(p piece, saved bool) {
-	r.held.Update(func(m *replica.Meta) {
-		if window := recording.Window(p.window); p.kept && !saved {
-			m.Merge(recording.Account{Lost: window})
-		} else if p.covered {
-			m.Cover(window)
-		}
-	})
 }

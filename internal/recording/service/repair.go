@@ -35,7 +35,7 @@ func (j *job) repair(ctx context.Context, p plan) error {
 	if p.rank < 0 {
 		return err
 	}
-	round, cancel := context.WithTimeout(ctx, shift+j.chores.overrun)
+	round, cancel := context.WithTimeout(ctx, shift)
 	defer cancel()
 	for _, from := range p.sources {
 		if failure := j.takeFrom(round, p, from); !from.Unfit {
@@ -43,13 +43,17 @@ func (j *job) repair(ctx context.Context, p plan) error {
 		}
 	}
 	if round.Err() != nil {
-		j.chores.overrun += shift
 		return context.Canceled // which is no fault
 	}
-	j.chores.overrun = 0
+	ends := err == nil && p.mayEnd
+	if ends {
+		var waits bool
+		waits, err = j.eraseFromCopy(ctx, p.held)
+		ends = !waits || p.readyFor > overlap // it renames pieces, which had better come first
+	}
 	p.held.Update(func(m *replica.Meta) {
-		m.Cover(p.unattended.Without(m.Lost))
-		if err == nil && p.mayEnd && m.State != recording.Live && m.Lacking().Within(jointAccount(p.sources).Covers) == nil {
+		m.Close(p.unattended.Without(m.Lost))
+		if ends && m.State != recording.Live && m.Lacking().Within(jointAccount(p.sources).Covers) == nil {
 			m.State = m.Verdict()
 		}
 	})
@@ -69,11 +73,13 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source) error {
 	}
 	r := c.readers[from.ID]
 	if own.Taken[from.ID] == from.Meta.Digest {
-		r.note(p.held, func(m *replica.Meta) { m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost}) })
+		r.note(p.held, func(m *replica.Meta) {
+			m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended})
+		})
 		return nil
 	}
 	if r.digest != from.Meta.Digest {
-		changes, err := j.fetchChanges(ctx, from.ID, j.info.ID, r.cursor)
+		changes, err := j.fetchChanges(ctx, from.ID, request{ID: j.info.ID, Since: r.cursor})
 		if err != nil {
 			return err
 		}
@@ -87,7 +93,7 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source) error {
 		}
 		covers := from.Meta.Covers.Without(from.Meta.Pieces.Without(r.seen)).Without(r.unseen.Windows())
 		r.note(p.held, func(m *replica.Meta) {
-			m.Merge(recording.Account{Covers: covers, Lost: from.Meta.Lost})
+			m.Merge(recording.Account{Covers: covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended})
 			if len(r.unseen) == 0 {
 				m.SetTaken(from.ID, r.digest)
 			}
@@ -127,9 +133,18 @@ func (j *job) takePieces(ctx context.Context, p plan, from source, r *reader) (b
 			wanted = append(wanted, excerptOf(j.info.ID, r.unseen[seen].Window, spans))
 		}
 	}
-	samples, err := j.fetchAll(ctx, from, wanted)
-	for i := 0; err == nil && i < len(wanted); i++ {
-		err = p.held.Add(*wanted[i].Window, samples[i])
+	if len(wanted) > 0 {
+		if err := j.disk.CheckRoom(); err != nil {
+			return false, err
+		}
+	}
+	pieces, err := j.fetchAll(ctx, from, wanted)
+	for i, piece := range pieces {
+		if samples, damaged := recording.Parse(piece); damaged != nil {
+			err = cmp.Or(err, damaged)
+		} else if unsaved := p.held.Add(*wanted[i].Window, samples); unsaved != nil {
+			return false, unsaved
+		}
 	}
 	if err == nil {
 		r.seen, r.unseen = r.seen.With(r.unseen[:seen].Windows()), slices.Clone(r.unseen[seen:])
@@ -138,7 +153,7 @@ func (j *job) takePieces(ctx context.Context, p plan, from source, r *reader) (b
 }
 
 // fetchAll takes turns with the other finished recordings, of which a lost disk can leave hundreds to copy.
-func (j *job) fetchAll(ctx context.Context, from source, wanted []request) ([][]recording.Sample, error) {
+func (j *job) fetchAll(ctx context.Context, from source, wanted []request) ([][]byte, error) {
 	if from.Meta.State.Over() && len(wanted) > 0 {
 		if err := j.copying.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -146,13 +161,12 @@ func (j *job) fetchAll(ctx context.Context, from source, wanted []request) ([][]
 		defer j.copying.Release(1)
 	}
 	var fetches errgroup.Group
-	samples := make([][]recording.Sample, len(wanted))
+	pieces := make([][]byte, len(wanted))
 	for i := range wanted {
 		fetches.Go(func() (err error) {
-			piece, unread := j.fetch(ctx, from.ID, wanted[i])
-			samples[i], err = recording.Parse(piece)
-			return cmp.Or(unread, err)
+			pieces[i], err = j.fetch(ctx, from.ID, wanted[i])
+			return err
 		})
 	}
-	return samples, fetches.Wait()
+	return pieces, fetches.Wait()
 }

@@ -36,7 +36,7 @@ func (j *job) retire(reach *reach) {
 // Only a copy says that the webhook is yet to be told.
 func (j *job) bucketRelieves(reach *reach, own status) bool {
 	r := j.chores.receipt
-	if !r.isFor(own.Meta) || j.behind() || len(j.otherBuckets(reach)) > 0 || !told(own.Meta, r.record.State) {
+	if !r.isFor(own.Meta) || r.unedited.Load() || j.behind() || len(j.otherBuckets(reach)) > 0 || !told(own.Meta, r.record.State) {
 		return false
 	}
 	if time.Since(r.at) > overlap {
@@ -69,8 +69,9 @@ func (j *job) drop(gone bool) {
 	if held == nil {
 		return
 	}
-	j.chores.repairs.stop()
-	j.chores.deliveries.stop()
+	for _, l := range j.chores.lanes() {
+		l.stop()
+	}
 	if j.chores.busy() {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
 	sources map[sender]bool
-	rulings map[recording.Matter]uint64 // by version
+	rulings map[recording.Matter]recording.Ruled
 }
 
 // sender is noted again when a renewed token makes it a host.
@@ -26,6 +26,7 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 	for _, event := range events {
 		if e, is := event.(feed.SourceChanged); is && e.Meeting == r.info.Meeting && !r.noted.sources[sender{e.ID, e.Host}] {
 			r.noted.sources[sender{e.ID, e.Host}] = true
+			r.ruled.Store(true) // nothing tells of a lapse
 			kinds := []media.Kind{e.Kind}
 			if e.Voice.Screen {
 				kinds = append(kinds, media.Screen)
@@ -38,10 +39,37 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 }
 
 func (r *recorder) noteRulings(now mono.Time) {
-	for _, ruling := range r.Moderation.RulingsOnSenders(r.info.Meeting) {
-		if r.noted.rulings[ruling.Matter] != ruling.Version {
-			r.noted.rulings[ruling.Matter] = ruling.Version
-			r.pending = append(r.pending, dated{now, ruling.Sample(uint32(r.Self))})
+	r.noted.inherit(r.held.Rulings(), uint64(r.info.Started.UnixMilli()))
+	known := r.Moderation.Knows(r.info.Meeting)
+	for _, ruling := range r.noted.news(r.Moderation.RulingsOnSenders(r.info.Meeting), known) {
+		r.pending = append(r.pending, dated{now, ruling.Sample(uint32(r.Self))})
+	}
+}
+
+// inherit takes what earlier recorders have noted, so that its lapse is too. Of a ruling since the start, this relay may not have heard yet.
+func (n noted) inherit(rulings []recording.Ruled, started uint64) {
+	for _, ruling := range rulings {
+		if own := n.rulings[ruling.Matter].Version; ruling.Version < started && (own < ruling.Version || own == ruling.Version && ruling.Stops) {
+			n.rulings[ruling.Matter] = ruling
 		}
 	}
+}
+
+// news gives those of some rulings that are yet to be noted. If they are all that there are, a stop that has lapsed is undone.
+func (n noted) news(rulings []recording.Ruled, all bool) (news []recording.Ruled) {
+	present := map[recording.Matter]recording.Ruled{}
+	for _, ruling := range rulings {
+		present[ruling.Matter] = ruling
+	}
+	for matter, old := range n.rulings {
+		if ruling := present[matter]; all && old.Stops && !ruling.Stops && ruling.Version <= old.Version {
+			present[matter] = recording.Ruled{Matter: matter, Version: old.Version + 1}
+		}
+	}
+	for matter, ruling := range present {
+		if n.rulings[matter].Version < ruling.Version {
+			n.rulings[matter], news = ruling, append(news, ruling)
+		}
+	}
+	return news
 }

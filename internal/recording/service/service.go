@@ -29,12 +29,14 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/ops/inquiry"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"
 	"trunkline/internal/recording/transfer"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // Config names the parts of a running relay.
@@ -54,8 +56,9 @@ type Config struct {
 	Announce func(context.Context, recording.Info) bool
 	Stranded func() bool
 	// Send and SendBulk offer datagrams to HandleDatagram and HandleBulk on another relay. They must not block.
-	Send, SendBulk func(to cluster.RelayID, payload []byte)
-	Log            *slog.Logger
+	// SendUrgently is SendBulk that does not wait behind media.
+	Send, SendBulk, SendUrgently func(to cluster.RelayID, payload []byte)
+	Log                          *slog.Logger
 }
 
 // Service is a recording.Library. Any goroutine may call its methods.
@@ -74,7 +77,7 @@ type Service struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
-	mu        sync.Mutex
+	mu        sync.Mutex      // the moderation store takes it under its own, so nothing calls that store under it
 	jobs      map[string]*job // by id
 	recorders map[string]*recorder
 	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
@@ -90,6 +93,7 @@ type reach struct {
 	layout *cluster.Layout
 	relays []cluster.Relay
 	sends  map[string]bool // the meetings that have a source here
+	speaks map[string]bool // those that have a microphone here
 }
 
 func (r *reach) has(id cluster.RelayID) bool {
@@ -115,6 +119,7 @@ func Start(config Config) *Service {
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
+	s.transfer.Hasten(isUrgent, config.SendUrgently)
 	s.tap = config.Backbone.Tap(s.deliver)
 	s.look()
 	replicas, err := s.disk.Replicas()
@@ -271,7 +276,7 @@ func (s *Service) begin(meeting string, waiters []func()) {
 
 // look brings reach up to date.
 func (s *Service) look() {
-	fresh := &reach{sends: map[string]bool{}}
+	fresh := &reach{sends: map[string]bool{}, speaks: map[string]bool{}}
 	fresh.layout, fresh.relays, _ = s.Backbone.InReach()
 	if fresh.layout == nil { // the backbone has closed
 		return
@@ -279,6 +284,7 @@ func (s *Service) look() {
 	if slices.ContainsFunc(s.allJobs(), func(j *job) bool { return j.live.Load() }) {
 		for _, presence := range s.Backbone.Presences() {
 			fresh.sends[presence.Meeting] = len(presence.Sources) > 0
+			fresh.speaks[presence.Meeting] = slices.ContainsFunc(presence.Sources, func(s inspect.Source) bool { return s.Kind == protocol.Microphone })
 		}
 	}
 	s.reach.Store(fresh)

@@ -100,6 +100,7 @@ func (s *Service) isLive(info recording.Info) bool {
 func (s *Service) describe(from source, holders []source) recording.Info {
 	info := from.Meta.Info
 	info.Missing = s.extentOf(holders).Without(from.Meta.Covers)
+	info.Interrupted = from.Meta.Interruptions()
 	switch {
 	case s.isLive(info):
 		info.State = recording.Live

@@ -75,11 +75,15 @@ func (s *Service) sweep() {
 			continue
 		}
 		folders, err := s.Bucket.Folders(s.stopping, "")
+		unnoted := false
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
-				s.Moderation.NoteExpiry(info.Meeting, info.ID)
-				err = errors.Join(err, s.Purge(s.stopping, info.Meeting, info.ID))
+				err = errors.Join(err, s.expire(s.stopping, info))
 			}
+			unnoted = unnoted || !s.Moderation.Noted(info.Meeting, info.ID)
+		}
+		if unnoted {
+			err = errors.Join(err, s.Bucket.SetTenant(s.stopping, s.marks()[0], s.tenant()))
 		}
 		if err != nil && s.stopping.Err() == nil {
 			s.Log.Warn("the bucket was not cleared of old recordings", "error", err)

@@ -21,25 +21,35 @@ const (
 	mostSpread = 200 * time.Millisecond
 	// chunkTime holds a fetch to 37 Mbps, since nothing else does inside a region.
 	chunkTime = 250 * time.Microsecond
+	// The chunks of a Get that has run out of time are kept for pauseFor, in case it is repeated.
+	pauseFor = time.Minute
 )
+
+type subject struct {
+	peer     cluster.RelayID
+	question string
+}
 
 // fetch is a Get that is under way. The Exchange's lock guards it.
 type fetch struct {
 	sum     uint32
 	chunks  [][]byte // nil until one has come
 	missing int
+	expiry  *time.Timer // while it is paused
 	// Of the present round.
-	wanted          []int
-	firstAt, lastAt time.Time
-	ended           chan struct{}
+	wanted                   []int
+	askedAt, firstAt, lastAt time.Time
+	movedAt                  time.Time // when a chunk of it came, or of an earlier one on its path
+	ended                    chan struct{}
 }
 
-// Get returns a relay's answer, and keeps trying until ctx ends.
+// Get returns a relay's answer, and keeps trying until ctx ends. After a deadline, a repeat goes on where it was.
 func (e *Exchange) Get(ctx context.Context, from cluster.RelayID, question []byte) ([]byte, error) {
 	if len(question) > MaxQuestion {
 		return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
 	}
-	c, f := call{from, rand.Uint64()}, new(fetch)
+	about := subject{from, string(question)}
+	c, f := call{from, rand.Uint64()}, e.resume(about)
 	defer func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
@@ -48,6 +58,9 @@ func (e *Exchange) Get(ctx context.Context, from cluster.RelayID, question []byt
 	}()
 	for whole := false; !whole; whole = e.round(ctx, c, f, question) {
 		if ctx.Err() != nil {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				e.pause(about, c)
+			}
 			return nil, ctx.Err()
 		}
 	}
@@ -59,14 +72,38 @@ func (e *Exchange) Get(ctx context.Context, from cluster.RelayID, question []byt
 	return bytes, passed[code]
 }
 
+func (e *Exchange) pause(about subject, c call) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if f := e.fetches[c]; f != nil && f.chunks != nil && len(e.paused) < maxKept {
+		e.paused[about], f.expiry = f, time.AfterFunc(pauseFor, func() { e.resume(about) })
+	}
+}
+
+func (e *Exchange) resume(about subject) *fetch {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f := e.paused[about]
+	if f == nil {
+		return new(fetch)
+	}
+	f.expiry.Stop()
+	delete(e.paused, about)
+	return f
+}
+
 func (e *Exchange) round(ctx context.Context, c call, f *fetch, question []byte) (whole bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	began, size := time.Now(), cmp.Or(e.rounds[c.peer], firstRound)
+	size := cmp.Or(e.rounds[c.peer], firstRound)
+	urgent := e.urgent(question) && len(f.chunks) <= maxUrgent
+	if urgent {
+		size = maxUrgent
+	}
 	e.fetches[c] = f
-	e.send(c.peer, f.pull(pack.Writer{kindPull}.Uint64(c.id).Bytes(question), size))
-	for over := false; !over && time.Since(f.lastAt) < askAgain; {
-		silence := time.After(askAgain - time.Since(f.lastAt))
+	e.sender(urgent)(c.peer, f.pull(pack.Writer{kindPull}.Uint64(c.id).Bytes(question), size))
+	for over := false; !over && time.Since(f.movedAt) < askAgain; {
+		silence := time.After(askAgain - time.Since(f.movedAt))
 		e.mu.Unlock()
 		select {
 		case <-silence:
@@ -74,11 +111,13 @@ func (e *Exchange) round(ctx context.Context, c call, f *fetch, question []byte)
 			over = true
 		case <-f.ended:
 			over = true
-			time.Sleep(time.Duration(len(f.wanted))*chunkTime - time.Since(began))
+			time.Sleep(time.Duration(len(f.wanted))*chunkTime - time.Since(f.askedAt))
 		}
 		e.mu.Lock()
 	}
-	e.rounds[c.peer] = f.nextSize(size)
+	if !urgent {
+		e.rounds[c.peer] = f.nextSize(size)
+	}
 	return f.whole()
 }
 
@@ -89,6 +128,7 @@ func (f *fetch) lacks(i int) bool { return f.chunks == nil || i < len(f.chunks) 
 // pull begins a round.
 func (f *fetch) pull(w pack.Writer, size int) []byte {
 	f.wanted, f.firstAt, f.lastAt, f.ended = f.wanted[:0], time.Time{}, time.Now(), make(chan struct{}, 1)
+	f.askedAt, f.movedAt = f.lastAt, f.lastAt
 	for i := 0; len(f.wanted) < size && i < max(size, len(f.chunks)); i++ {
 		if f.lacks(i) {
 			f.wanted = append(f.wanted, i)
@@ -110,6 +150,16 @@ func (f *fetch) nextSize(size int) int {
 		return min(2*size, maxRound)
 	}
 	return size
+}
+
+// receive keeps the rounds that are queued behind a chunk from being asked for twice.
+func (e *Exchange) receive(peer cluster.RelayID, f *fetch, r *pack.Reader) {
+	f.receive(r)
+	for c, other := range e.fetches {
+		if c.peer == peer && !other.askedAt.Before(f.askedAt) && other.movedAt.Before(f.lastAt) {
+			other.movedAt = f.lastAt
+		}
+	}
 }
 
 func (f *fetch) receive(r *pack.Reader) {

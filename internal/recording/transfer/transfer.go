@@ -26,6 +26,8 @@ const (
 	// An answer is kept for keepFor after it was last asked for. New questions wait while maxKept are.
 	keepFor = 3 * time.Second
 	maxKept = 128
+	// An urgent answer of more chunks than maxUrgent waits like any other.
+	maxUrgent = 8
 )
 
 // The first byte of a datagram. The call's id follows it.
@@ -41,14 +43,19 @@ var passed = []error{nil, recording.ErrNotFound, recording.ErrChanged}
 // Serve answers a question, on a goroutine of its own. Its context ends when the asker gives up. Its answer is not changed.
 type Serve func(ctx context.Context, from cluster.RelayID, question []byte) ([]byte, error)
 
+// Send must neither block, call back nor keep the datagram.
+type Send func(to cluster.RelayID, datagram []byte)
+
 // Exchange asks and answers for one relay. Any goroutine may call its methods.
 type Exchange struct {
-	send  func(to cluster.RelayID, datagram []byte)
-	serve Serve
+	send, sendUrgently Send
+	urgent             func(question []byte) bool
+	serve              Serve
 
 	mu      sync.Mutex
 	answers map[call]*answer
 	fetches map[call]*fetch
+	paused  map[subject]*fetch
 	rounds  map[cluster.RelayID]int // the size that each path last bore
 }
 
@@ -60,14 +67,30 @@ type call struct {
 type answer struct {
 	bytes  []byte // nil while it is being made
 	sum    uint32
+	urgent bool
 	wanted []int
 	expiry *time.Timer
 	cancel context.CancelFunc
 }
 
-// New returns an Exchange. send must neither block, call back nor keep the datagram.
-func New(send func(to cluster.RelayID, datagram []byte), serve Serve) *Exchange {
-	return &Exchange{send: send, serve: serve, answers: map[call]*answer{}, fetches: map[call]*fetch{}, rounds: map[cluster.RelayID]int{}}
+// New returns an Exchange.
+func New(send Send, serve Serve) *Exchange {
+	return &Exchange{
+		send: send, urgent: func([]byte) bool { return false }, serve: serve,
+		answers: map[call]*answer{}, fetches: map[call]*fetch{}, paused: map[subject]*fetch{}, rounds: map[cluster.RelayID]int{},
+	}
+}
+
+// Hasten has some questions, and short answers to them, sent another way. Call it before any other method.
+func (e *Exchange) Hasten(urgent func(question []byte) bool, send Send) {
+	e.urgent, e.sendUrgently = urgent, send
+}
+
+func (e *Exchange) sender(urgent bool) Send {
+	if urgent {
+		return e.sendUrgently
+	}
+	return e.send
 }
 
 // Handle takes a datagram from another relay. It neither blocks nor keeps the datagram.
@@ -83,7 +106,7 @@ func (e *Exchange) Handle(from cluster.RelayID, datagram []byte) {
 	case kind == kindDone:
 		e.forget(c)
 	case kind == kindChunk && f != nil:
-		f.receive(&r)
+		e.receive(from, f, &r)
 	}
 }
 
@@ -98,7 +121,7 @@ func (e *Exchange) pulled(c call, r *pack.Reader) {
 	}
 	if a == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		a = &answer{cancel: cancel, expiry: time.AfterFunc(keepFor, func() {
+		a = &answer{urgent: e.urgent(question), cancel: cancel, expiry: time.AfterFunc(keepFor, func() {
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			e.forget(c)
@@ -135,7 +158,7 @@ func (e *Exchange) sendWanted(c call, a *answer) {
 	header := make(pack.Writer, 0, 1200).Byte(kindChunk).Uint64(c.id).Uint32(a.sum).Uint(uint64(count))
 	for _, i := range a.wanted {
 		if i < count {
-			e.send(c.peer, header.Uint(uint64(i)).Fixed(a.bytes[i*chunkBytes:min(len(a.bytes), (i+1)*chunkBytes)]))
+			e.sender(a.urgent && count <= maxUrgent)(c.peer, header.Uint(uint64(i)).Fixed(a.bytes[i*chunkBytes:min(len(a.bytes), (i+1)*chunkBytes)]))
 		}
 	}
 }

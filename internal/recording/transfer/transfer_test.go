@@ -75,3 +75,55 @@ func TestErrorsReachTheAsker(t *testing.T) {
 		}
 	})
 }
+
+func TestAFetchThatRunsOutOfTimeGoesOnWhereItWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		piece := make([]byte, 600_000)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(piece)
+		asker := (&path{byteTime: 8 * time.Microsecond}).connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return piece, nil })
+		for range 6 {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			got, _ := asker.Get(ctx, 1, nil)
+			cancel()
+			if bytes.Equal(got, piece) {
+				return
+			}
+		}
+		t.Error("it has not crossed")
+	})
+}
+
+func TestOnlyAShortAnswerToAnUrgentQuestionIsHastened(t *testing.T) {
+	for _, size := range []int{100, 100_000} {
+		synctest.Test(t, func(t *testing.T) {
+			var ends [2]*Exchange
+			for from := range cluster.RelayID(2) {
+				ends[from] = New(func(cluster.RelayID, []byte) {}, func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return make([]byte, size), nil })
+				ends[from].Hasten(func(question []byte) bool { return len(question) > 0 }, func(to cluster.RelayID, datagram []byte) { go ends[to].Handle(from, bytes.Clone(datagram)) })
+			}
+			for _, question := range []string{"", "urgent"} {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				if _, err := ends[0].Get(ctx, 1, []byte(question)); (err == nil) != (question != "" && size == 100) {
+					t.Errorf("%d bytes for %q: %v", size, question, err)
+				}
+				cancel()
+			}
+		})
+	}
+}
+
+func TestFetchesThatShareAThinPathGetEachChunkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, count = 1_500_000, 4
+		p, began := &path{byteTime: 8 * time.Microsecond}, time.Now()
+		asker := p.connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return make([]byte, size), nil })
+		var fetches sync.WaitGroup
+		for range count {
+			fetches.Go(func() { _, _ = asker.Get(t.Context(), 1, nil) }) // it tries until it has all
+		}
+		fetches.Wait()
+		if took, least := time.Since(began), size*count*p.byteTime; took > least*11/10 {
+			t.Errorf("they took %v, of which the path needs %v", took, least)
+		}
+	})
+}

@@ -98,9 +98,26 @@ func (l *List) Check() error {
 
 func malformed(rule string) bool {
 	if kind, name, _ := strings.Cut(rule, ":"); kind == "group" || kind == "id" {
-		return name == "" || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unicode.IsControl)
+		return name == "" || name != strings.TrimFunc(name, unseen) || strings.ContainsFunc(name, unicode.IsControl)
 	}
 	local, domain, _ := strings.Cut(rule, "@")
-	odd := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("*@,;:<>", r) }
+	odd := func(r rune) bool { return unseen(r) || strings.ContainsRune("*@,;:<>\"\ufffd", r) }
 	return rule != "*" && (local == "" || domain == "" || local != "*" && strings.ContainsFunc(local, odd) || strings.ContainsFunc(domain, odd))
+}
+
+// unseen is true of a space, a byte order mark and their like.
+func unseen(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cc, unicode.Cf) }
+
+// ReadRules takes a rule from each line that has one, as a spreadsheet saves a column.
+func ReadRules(lines string) (rules []string) {
+	for line := range strings.Lines(lines) {
+		rule := strings.TrimFunc(line, unseen)
+		if inner, quoted := strings.CutPrefix(rule, `"`); quoted && strings.HasSuffix(inner, `"`) {
+			rule = strings.TrimSuffix(inner, `"`)
+		}
+		if rule != "" {
+			rules = append(rules, rule)
+		}
+	}
+	return rules
 }

@@ -7,7 +7,8 @@ import (
 	"os"
 
 	"github.com/go-jose/go-jose/v4"
-	"github.com/google/renameio/v2"
+
+	"trunkline/internal/sys/durable"
 )
 
 // keep reads a provider's saved keys, and saves those that are fetched. Nothing waits for it, since a disk can hang.
@@ -33,7 +34,7 @@ func (p *provider) keep(ctx context.Context) {
 				continue
 			}
 			saved = text
-			if err := renameio.WriteFile(p.path, text, 0o600, renameio.WithTempDir(p.config.Dir)); err != nil {
+			if err := durable.Replace(p.path, text); err != nil {
 				saved = nil
 				p.config.Log.Warn("cannot save a token issuer's keys for the next start", "cause", err)
 			}

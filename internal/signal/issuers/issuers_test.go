@@ -162,13 +162,29 @@ func TestStrangersCannotFloodTheProvider(t *testing.T) {
 }
 
 func TestAProviderCanWithdrawItsOnlyKey(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, signed := newWorld(t, "ed"), sign("EdDSA", "ed", keys["ed"], nil)
+		w.says(signed, "audience")
+		w.body.Store(`{"keys": []}`)
+		time.Sleep(3 * time.Minute)
+		w.says(signed, "bad_token")
+		w.body.Store("")
+		w.Restart("east-1")
+		w.says(signed, "overloaded: cannot fetch")
+		w.publish("ed")
+		w.says(signed, "audience")
+	})
+}
+
+func TestAKeyThatIsWithdrawnOutOfReachOpensNothing(t *testing.T) {
 	known.Bug(t, "bug-the-only-key-cannot-be-withdrawn", "got audience", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
 			w, signed := newWorld(t, "ed"), sign("EdDSA", "ed", keys["ed"], nil)
 			w.says(signed, "audience")
-			w.body.Store(`{"keys": []}`)
+			w.body.Store("")
 			time.Sleep(3 * time.Minute)
-			w.says(signed, "bad_token")
+			w.says(signed, "overloaded")
 		})
 	})
 }

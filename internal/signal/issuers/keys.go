@@ -46,6 +46,8 @@ func (k Keys) fitting(parsed *jwt.Token) (fitting jwt.VerificationKeySet) {
 type keySet struct {
 	usable  []jose.JSONWebKey
 	leftOut []leftOutKey
+	// lasting says that the provider has had no usable key for a RefreshEvery. Some answer so for a moment, while they start.
+	lasting bool
 }
 
 type leftOutKey struct {
@@ -55,14 +57,10 @@ type leftOutKey struct {
 
 func (k leftOutKey) String() string { return fmt.Sprintf("%.64q: %v", k.id, k.why) }
 
-// parseKeys fails for a set that lists nothing, which is how some providers answer while they are down.
 func parseKeys(text []byte) (set keySet, err error) {
 	var listed struct{ Keys []json.RawMessage }
 	if json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &listed) != nil || listed.Keys == nil {
 		return set, errors.New(`jwks_url did not give a key set, which is JSON with "keys": it is the jwks_uri of the provider's openid-configuration`)
-	}
-	if len(listed.Keys) == 0 {
-		return set, errors.New("jwks_url lists no key")
 	}
 	for _, raw := range listed.Keys {
 		var members jwk
@@ -76,9 +74,9 @@ func parseKeys(text []byte) (set keySet, err error) {
 	return set, nil
 }
 
-// after returns the keys to use in place of old. A set with no usable key withdraws only those that it names as having another use.
+// after returns the keys to use in place of old. Until it is lasting, a set with no usable key withdraws only those that it names as having another use.
 func (s keySet) after(old []jose.JSONWebKey) []jose.JSONWebKey {
-	if len(s.usable) > 0 {
+	if len(s.usable) > 0 || s.lasting {
 		return s.usable
 	}
 	return slices.DeleteFunc(slices.Clone(old), func(key jose.JSONWebKey) bool {

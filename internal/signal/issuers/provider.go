@@ -42,8 +42,9 @@ type provider struct {
 	wake   chan struct{}
 	stop   func()
 	// unsaved takes each fetch to the disk. It holds only the latest.
-	unsaved chan keySet
-	fetched string // the text of the last reply
+	unsaved      chan keySet
+	fetched      string    // the text of the last reply
+	keylessSince time.Time // zero unless that had no usable key
 
 	mu     sync.Mutex
 	keys   Keys
@@ -140,7 +141,19 @@ func (p *provider) refresh(ctx context.Context, client *http.Client) error {
 	asked := time.Now()
 	set, text, err := fetch(ctx, client, p.JWKSURL)
 	if err != nil {
+		p.keylessSince = time.Time{} // it may list none both as it stops and as it starts
 		return err
+	}
+	switch {
+	case len(set.usable) > 0:
+		p.keylessSince = time.Time{}
+	case p.keylessSince.IsZero():
+		p.keylessSince = asked
+	default:
+		set.lasting = asked.Sub(p.keylessSince) >= RefreshEvery
+	}
+	if len(set.usable)+len(set.leftOut) == 0 && !set.lasting {
+		return errors.New("jwks_url lists no key")
 	}
 	p.adopt(set, asked)
 	if string(text) != p.fetched {
@@ -172,7 +185,7 @@ func (p *provider) report(set keySet) {
 	log := p.config.Log.With("issuer", p.Issuer.Issuer)
 	switch {
 	case len(set.usable) == 0:
-		log.Warn("a token issuer publishes no usable key, so its last ones stay in use", "left_out", fmt.Sprint(set.leftOut))
+		log.Warn("a token issuer publishes no usable key, which after a minute withdraws its last ones", "left_out", fmt.Sprint(set.leftOut))
 	case slices.ContainsFunc(set.leftOut, func(key leftOutKey) bool { return !errors.Is(key.why, errOtherUse) }):
 		log.Warn("some of a token issuer's keys are not usable", "usable", len(set.usable), "left_out", fmt.Sprint(set.leftOut))
 	default:

@@ -14,7 +14,7 @@ import (
 func sleepToTheSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
 
 // endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one in the second after its acknowledgement.
-func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
+func endAfterIssuing(t *testing.T, ahead time.Duration, byHost, waits bool) {
 	c := start(t, 1, config.Limits{})
 	host, ending := c.Dial("east-1"), protocol.Message{Type: protocol.EndMeeting}
 	host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host), Offer: watching})
@@ -23,7 +23,8 @@ func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
 		Meeting: relaytest.Meeting, Subject: "ada", Role: token.Audience, Issued: time.Now().Add(ahead), Expires: time.Now().Add(time.Hour),
 	}))
 	if byHost {
-		host.Must(ending)
+		ending.Waits = waits
+		time.Sleep(time.Duration(host.Must(ending).WaitMs) * time.Millisecond)
 	} else {
 		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &ending))
 	}
@@ -34,8 +35,8 @@ func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
 
 func TestAnEndingVoidsATokenThatNoRelayWasShown(t *testing.T) {
 	t.Parallel()
-	relaytest.Run(t, "at the API", func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, false) })
-	relaytest.Run(t, "by a host", func(t *testing.T) { endAfterIssuing(t, 2*time.Second, true) })
+	relaytest.Run(t, "at the API", func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, false, false) })
+	relaytest.Run(t, "by a host", func(t *testing.T) { endAfterIssuing(t, 2*time.Second, true, false) })
 }
 
 func TestAHostsEndingVoidsASeenTokenFromAClockThatIsFarAhead(t *testing.T) {
@@ -54,9 +55,8 @@ func TestAHostsEndingVoidsASeenTokenFromAClockThatIsFarAhead(t *testing.T) {
 }
 
 func TestAHostsEndingVoidsAnUnseenTokenFromAClockThatIsFarAhead(t *testing.T) {
-	known.Bug(t, "bug-unseen-token-outlives-an-ending", `want "meeting_ended"`, func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true) })
-	})
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true, true) })
 }
 
 func TestADrainWaitsForTheReplyToAnEnding(t *testing.T) {
@@ -71,5 +71,11 @@ func TestADrainWaitsForTheReplyToAnEnding(t *testing.T) {
 		c.Relays["east-1"].Drain()
 		check(t, c.Relays["east-1"].Close())
 		check(t, <-outcome)
+	})
+}
+
+func TestTheEndingOfAHostThatDoesNotWaitVoidsAnUnseenToken(t *testing.T) {
+	known.Bug(t, "bug-unseen-token-outlives-an-ending", `want "meeting_ended"`, func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true, false) })
 	})
 }

@@ -26,6 +26,9 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 	if claims.Role == protocol.Captioner && role == protocol.Audience { // a standing has no captioners
 		role = protocol.Captioner
 	}
+	if s != nil && s.program && role != protocol.Audience {
+		role = inspect.Program
+	}
 	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
 	if s == nil {
 		arrival.Began, arrival.Incarnation = n.date(), 1

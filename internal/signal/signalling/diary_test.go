@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )
@@ -52,5 +53,20 @@ func TestAClientSoonHoldsTheDateAtWhichItsRecordGoesOn(t *testing.T) {
 	w.run(sweepInterval)
 	if last := p.got[len(p.got)-1]; !store.began.Equal(epoch) || last.Type != protocol.ResumeToken {
 		t.Errorf("the session began at %v, and the client last got %+v", store.began, last)
+	}
+}
+
+func TestAProgramIsRecordedAsOneUnlessItIsInTheAudience(t *testing.T) {
+	for role, want := range map[protocol.Role]protocol.Role{protocol.Speaker: inspect.Program, protocol.Captioner: inspect.Program, protocol.Audience: protocol.Audience} {
+		w, _ := resumingWorld(t, session.State{Meeting: "m"})
+		var got protocol.Role
+		w.node.config.Visit = func(a inspect.Arrival) inspect.Diary {
+			got = a.Role
+			return noDiary{}
+		}
+		entry := must(token.Issue(cluster.Key{}, token.Claims{Meeting: "m", Subject: "feed", Role: role, Expires: w.Date().Add(time.Minute)}))
+		if w.joinWith(protocol.Message{Token: entry, Resume: "stored", Program: true}); got != want {
+			t.Errorf("a %s is recorded as %q", role, got)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
@@ -29,7 +30,7 @@ func TestAResumeEndsTheSourcesThatItDoesNotSend(t *testing.T) {
 	} {
 		w, store := resumingWorld(t, session.State{Meeting: "m", Publications: c.saved})
 		var ended []protocol.SourceID
-		w.node.config.EndEarlier = func(_ string, id protocol.SourceID, _ uint32) { ended = append(ended, id) }
+		w.node.config.EndEarlier = func(source feed.Source) { ended = append(ended, source.ID) }
 		entry := must(token.Issue(cluster.Key{}, token.Claims{Meeting: "m", Subject: "ada", Role: c.role, Expires: epoch.AddDate(1, 0, 0)}))
 		p := w.joinWith(protocol.Message{Token: entry, Resume: "stored", Offer: offer.SDP, Publish: c.stated})
 		if len(ended) > 0 {

@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"errors"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/store/session"
@@ -37,7 +38,7 @@ func (c *Conn) join(r request) *refusal {
 		return badRequest("%v", err)
 	}
 	s := &clientSession{
-		node: n, conn: c, claims: claims, standing: standing.Restating(m.Backstage), standby: m.Standby, linger: m.Linger,
+		node: n, conn: c, claims: claims, standing: standing.Restating(m.Backstage), standby: m.Standby, linger: m.Linger, program: m.Program,
 		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}, withheld: withheld{lasts: m.ResumesAtUnmute},
 		viewed: len(agreed.Slots) == 0 && m.Saved == 0, // it has no view to state
 	}
@@ -54,6 +55,9 @@ func (c *Conn) join(r request) *refusal {
 	events := session.Events{
 		Holder: claims.Names(), Date: n.date(), Saved: m.Saved, Found: later(n, s.adopt), Confirmed: later(n, s.confirmed),
 		Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) },
+	}
+	if m.NewSession {
+		events.Replaced = func() { n.post(s.replaced) }
 	}
 	if m.Resume == "" {
 		s.record = n.config.Sessions.Create(claims.Meeting, events)
@@ -130,17 +134,17 @@ func (s *clientSession) confirm(at mono.Time) {
 }
 
 // lost closes the connection. A sender whose id is taken first has its other sources ended, and gets a token for new ids.
-func (s *clientSession) lost(reason protocol.Reason, detail string) {
-	if detail == feed.ErrIDTaken.Error() && !s.conn.closed && !s.leaving {
+func (s *clientSession) lost(reason protocol.Reason, cause error) {
+	if errors.Is(cause, feed.ErrIDTaken) && !s.conn.closed && !s.leaving {
 		s.media.Publish(nil)
 		s.record.Redraw()
 		s.sendResumeToken()
 	}
-	s.conn.close(&refusal{reason, detail})
+	s.conn.close(&refusal{reason, cause.Error()})
 }
 
-func (n *Node) onLost(c client) func(protocol.Reason, string) {
-	return laterPair(n, func(reason protocol.Reason, detail string) { c.close(&refusal{reason, detail}) })
+func (n *Node) onLost(c client) func(protocol.Reason, error) {
+	return laterPair(n, func(reason protocol.Reason, cause error) { c.close(&refusal{reason, cause.Error()}) })
 }
 
 func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *refusal {

@@ -49,7 +49,7 @@ type Config struct {
 	LogFull func() bool
 
 	// EndEarlier, if set, is the backbone's.
-	EndEarlier func(meeting string, id protocol.SourceID, incarnation uint32)
+	EndEarlier func(feed.Source)
 	// Sit is the backbone's too. It leads to SetSeat on each relay that serves the meeting.
 	Sit func(who feed.Source, taken bool)
 
@@ -103,11 +103,13 @@ type Session interface {
 	Arrive(cluster.RelayID, time.Time) (previous cluster.RelayID, began time.Time)
 	Rebegin(time.Time)
 	Alive(time.Time)
+	Reached(version uint64)
 	Carry(session.Hand) (previous session.Hand)
 	Bind(session.Terms) (changed bool)
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))
 	InUse()
+	Take()
 	Hasten()
 	End(done func(error))
 	Detach()

@@ -104,6 +104,7 @@ func (s *clientSession) restate() mono.Time {
 	if s.node.now >= s.restateAt {
 		s.setEntitled(s.node.date())
 		s.record.Alive(s.entitled)
+		s.record.Reached(s.savedVersion)
 		s.sendResumeToken()
 	}
 	return s.restateAt

@@ -149,7 +149,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 	if s.standing.Role != protocol.Host {
 		return &refusal{protocol.Forbidden, "only a host may do that"}
 	}
-	c := s.conn
+	c, askedAt := s.conn, s.node.now
 	request := moderation.Request{
 		Meeting: s.claims.Meeting, Message: m, Pin: pin, Seen: m.Version, Sequence: m.Sequence,
 		Subject: s.claims.Subject, Entry: moderation.EntryOf(s.claims), Arrived: readAt,
@@ -159,6 +159,8 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 		if o.Err != nil {
 			c.node.refusals[protocol.NoQuorum]++
 			reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, protocol.NoQuorum, o.Err.Error(), o.Applied()
+		} else if m.Type == protocol.EndMeeting && m.Waits {
+			reply.WaitMs = uint32(max(0, token.ClockSkew.Milliseconds()-c.node.now.Sub(askedAt).Milliseconds()))
 		}
 		c.send(reply)
 		s.rulings--

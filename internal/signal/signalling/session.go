@@ -29,6 +29,7 @@ type clientSession struct {
 	claims      token.Claims
 	standing    moderation.Standing
 	standby     bool // it may state publications while in the audience
+	program     bool
 	withheld    withheld
 	goingOffAir int // moves backstage that the shard has yet to make
 	listing     listing
@@ -49,7 +50,8 @@ type clientSession struct {
 	restateAt mono.Time
 
 	// state is what the client has asked for, saved or not. Its publications have no ids.
-	state session.State
+	state        session.State
+	savedVersion uint64 // of its view, at the last write that succeeded
 	// whole says that state is a new session's, or has taken in what a majority held, so saving it loses nothing.
 	whole bool
 	// These say that this connection has stated its view, and its publications.
@@ -136,6 +138,9 @@ func (s *clientSession) write(acks []pendingAck) {
 			s.write(acks)
 			return
 		}
+		if err == nil {
+			s.savedVersion = version
+		}
 		for _, ack := range acks {
 			s.settle(ack.Message, err)
 		}
@@ -152,6 +157,13 @@ func (s *clientSession) confirmed(held session.State) {
 	if !s.resuming && !s.conn.closed && !s.leaving {
 		s.write(slices.Clone(s.waiting))
 	}
+	s.saveSending()
+}
+
+// replaced offers the client a new session, which has what this connection has stated.
+func (s *clientSession) replaced() {
+	s.conn.send(&protocol.Message{Type: protocol.ResumeToken, Resume: s.resumeToken(), NewSession: true})
+	s.whole = true
 	s.saveSending()
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// format is a frame's first byte. A replica follows.
+	// format is a frame's first byte. A replica follows, and whether it is whole. Earlier releases ignore that.
 	format = 1
 	// saveAgain is how often a disk that has failed is tried again.
 	saveAgain = time.Second
@@ -19,6 +19,7 @@ const (
 
 type disk struct {
 	dirty, saving bool
+	whole         bool // this relay has recovered on it, and kept it since
 	notBefore     mono.Time
 	waiting       []func(mono.Time)
 	covered       int // how many of those the save that is under way lets go
@@ -33,6 +34,7 @@ func (n *Node) load(frame []byte) error {
 	}
 	r := pack.NewReader(frame[1:])
 	n.log = readReplica(&r)
+	n.disk.whole = r.More() && r.Bool() && n.config.Kept
 	if !r.OK() {
 		return errMalformed
 	}
@@ -61,7 +63,7 @@ func (n *Node) save(now mono.Time) mono.Time {
 		return d.notBefore
 	}
 	d.dirty, d.saving, d.covered = false, true, len(d.waiting)
-	n.config.Save(n.log.append(pack.Writer{format}))
+	n.config.Save(n.log.append(pack.Writer{format}).Bool(d.whole))
 	return mono.Never
 }
 

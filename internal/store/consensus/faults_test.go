@@ -15,16 +15,18 @@ type storm struct {
 	relays, voters int
 	badDisks       int // old or empty, at once
 	changesVoters  bool
+	kept           bool // all disks pass for Kept
 }
 
 var storms = map[string]storm{
-	"one voter":                 {2, 1, 0, false},
-	"three voters, a bad disk":  {4, 3, 1, false},
-	"five voters, a bad disk":   {6, 5, 1, false},
-	"five voters, two bad":      {6, 5, 2, false},
-	"one to seven voters":       {7, 3, 0, true},
-	"three to seven, a bad one": {7, 3, 1, true},
-	"five to seven, two bad":    {7, 5, 2, true},
+	"one voter":                 {2, 1, 0, false, false},
+	"three voters, a bad disk":  {4, 3, 1, false, false},
+	"five voters, a bad disk":   {6, 5, 1, false, false},
+	"five voters, two bad":      {6, 5, 2, false, false},
+	"one to seven voters":       {7, 3, 0, true, false},
+	"three to seven, a bad one": {7, 3, 1, true, false},
+	"five to seven, two bad":    {7, 5, 2, true, false},
+	"kept disks, a bad one":     {7, 5, 1, true, true},
 }
 
 func (s storm) run(seed uint64, omits omission) (w *world, err error) {
@@ -99,7 +101,7 @@ func (s storm) crash(r *relay) {
 	if r.node == nil {
 		return
 	}
-	r.node = nil
+	r.node, r.kept = nil, s.kept
 	bad := slices.DeleteFunc(slices.Clone(r.relays), func(other *relay) bool { return !other.badDisk || other == r })
 	if len(bad) < s.badDisks && r.random.IntN(3) > 0 {
 		r.disk, r.badDisk = nil, s.changesVoters || int(r.id) <= s.voters

@@ -8,6 +8,7 @@
 //     hears of a new one forgets the votes and acknowledgements that it has counted.
 //   - No Raft message or answer to a recovery leaves before all that it reflects is on disk.
 //   - So no commit is lost while fewer than half of the voters have an old or empty disk at once.
+//     If all restart and one stays away, only one of those may be an old disk that passes for Kept.
 //   - Snapshots are in one order, also those of different logs. So if a log is founded anew, or too many disks
 //     are lost, relays still end up with the same one.
 package consensus
@@ -31,6 +32,8 @@ const MaxCommand = 900
 type Config struct {
 	Self   cluster.RelayID
 	Random *rand.Rand
+	// Kept says that the frame is from the very file that was last written, for all that can be seen.
+	Kept bool
 	// Apply returns the state after the command at an index. It changes neither argument.
 	Apply func(state []byte, index uint64, command []byte) []byte
 	// Send offers a datagram to another relay's Receive. It may be lost, repeated or overtaken.

@@ -16,8 +16,9 @@ import (
 // question has them save a higher one, and their answers then hold all that it can still be counted for.
 // It takes the most up-to-date of their logs and the highest term, whose vote counts as spent.
 //
-// Each time it needs a majority without itself that has recovered, or else all the others. That goes for every
-// configuration in that log, since any of them may be in force.
+// Each time it needs a majority without itself that has recovered, or else all the others, or else so many whole disks
+// that any majority has two, of which one may have been rolled back. That goes for every configuration in that log, since
+// any of them may be in force.
 
 const (
 	// patience is how long another relay may be silent.
@@ -29,12 +30,12 @@ const (
 // testimony is another relay's answer.
 type testimony struct {
 	replica
-	recovered bool
+	recovered, whole bool
 }
 
 // pack adds a checksum, since a relay that restarts may answer one question twice, and the pieces can then be mixed.
 func (t *testimony) pack() rpc.Packed {
-	text := t.append(nil).Bool(t.recovered)
+	text := t.append(nil).Bool(t.recovered).Bool(t.whole)
 	return rpc.Pack(pack.Writer{}.Uint32(crc32.ChecksumIEEE(text)).Fixed(text))
 }
 
@@ -45,7 +46,7 @@ func unpackTestimony(answer rpc.Packed) *testimony {
 	if err != nil || r.Uint32() != crc32.ChecksumIEEE(r.Rest()) {
 		return nil
 	}
-	if t := (&testimony{readReplica(&r), r.Bool()}); r.OK() {
+	if t := (&testimony{readReplica(&r), r.Bool(), r.More() && r.Bool()}); r.OK() {
 		return t
 	}
 	return nil
@@ -85,7 +86,7 @@ func (n *Node) recover(now mono.Time) mono.Time {
 	for _, witness := range n.recovery.heard {
 		n.log.raiseTerm(witness.term, self)
 	}
-	n.recovery, n.disk.dirty = nil, true
+	n.recovery, n.disk.dirty, n.disk.whole = nil, true, true
 	n.startRaft(now)
 	n.campaignInTurn(now)
 	return mono.Never
@@ -111,14 +112,18 @@ func (n *Node) counts(voter cluster.RelayID) bool {
 }
 
 func (n *Node) lacksWitnesses(voters []cluster.RelayID) bool {
-	counted, unheard := 0, false
+	counted, doubted, unheard := 0, 0, false
 	for _, id := range voters {
+		self, witness := id == n.config.Self, n.recovery.heard[id]
 		if n.counts(id) {
 			counted++
 		}
-		unheard = unheard || id != n.config.Self && n.recovery.heard[id] == nil
+		if whole := self && n.disk.whole || witness != nil && witness.whole; !whole {
+			doubted++
+		}
+		unheard = unheard || !self && witness == nil
 	}
-	return unheard && counted <= len(voters)/2
+	return unheard && counted <= len(voters)/2 && doubted >= len(voters)/2
 }
 
 func (n *Node) askVoters(now mono.Time, voters []cluster.RelayID) mono.Time {
@@ -174,7 +179,7 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 	if version.sameLog(n.log.snapshot.Version) {
 		n.learn(now, incarnations{call.Peer: incarnation})
 	}
-	answer := (&testimony{n.log, n.raft != nil}).pack()
+	answer := (&testimony{n.log, n.raft != nil, n.disk.whole}).pack()
 	send := func(now mono.Time) { n.endpoint.Answer(now, call, answer) }
 	if incarnation == 0 && n.agreed.Version == n.log.snapshot.Version {
 		send(now)

@@ -69,6 +69,11 @@ func readSnapshot(r *pack.Reader) Snapshot {
 	return s
 }
 
+// Successor begins a log with the same voters, which comes before any that Found has begun, or that has a commit.
+func (s Snapshot) Successor(state []byte) Snapshot {
+	return newSnapshot(Version{Generation: 1, Log: s.Generation<<24 + s.Index, Index: 1, Term: 1}, s.Voters, state)
+}
+
 // Marshal encodes it for a relay that has no link yet.
 func (s Snapshot) Marshal() []byte { return s.append(nil) }
 

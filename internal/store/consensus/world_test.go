@@ -45,6 +45,7 @@ type relay struct {
 	disk      []byte
 	backups   [][]byte
 	badDisk   bool // and it has not recovered since
+	kept      bool // as far as it can tell
 	diskFails bool
 	side      int
 	wakeAt    mono.Time
@@ -98,7 +99,7 @@ func (w *world) run(span time.Duration) {
 func (r *relay) start() {
 	var node *Node
 	node, _ = New(Config{
-		Self: r.id, Random: r.random, Send: r.send, Apply: r.apply,
+		Self: r.id, Random: r.random, Send: r.send, Apply: r.apply, Kept: r.kept,
 		Save: func(frame []byte) {
 			r.after(time.Millisecond+r.within(20*time.Millisecond), func() {
 				if r.node == node {

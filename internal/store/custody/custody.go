@@ -32,6 +32,10 @@ type Store struct {
 	HandedOver func() bool
 }
 
+func (s Store) cannotSave(failure error) string {
+	return fmt.Sprintf("it cannot save %s: %v", s.Contents, failure)
+}
+
 // Stores are those of one relay.
 type Stores struct {
 	all      []Store
@@ -44,7 +48,12 @@ func Of(stores []Store) *Stores { return &Stores{stores, make([]atomic.Bool, len
 // Unready names the first store that has been behind ever since the start, or is empty.
 func (s *Stores) Unready() string {
 	for i, store := range s.all {
-		if !s.caughtUp[i].Load() && store.State().Behind {
+		if s.caughtUp[i].Load() {
+			continue
+		}
+		if state := store.State(); state.Behind && state.Failure != nil {
+			return store.cannotSave(state.Failure)
+		} else if state.Behind {
 			return "fetching " + store.Contents
 		}
 		s.caughtUp[i].Store(true)
@@ -57,7 +66,7 @@ func (s *Stores) Risks() (risks []string, failing bool) {
 	for _, store := range s.all {
 		state := store.State()
 		if state.Failure != nil {
-			risks, failing = append(risks, fmt.Sprintf("it cannot save %s: %v", store.Contents, state.Failure)), true
+			risks, failing = append(risks, store.cannotSave(state.Failure)), true
 		} else if state.Behind {
 			risks = append(risks, "it is still fetching "+store.Contents)
 		}

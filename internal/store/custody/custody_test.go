@@ -25,3 +25,10 @@ func TestOnlyAStoreThatHasNeverCaughtUpHoldsReadiness(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatCannotSaveWhatItFetchesSaysSo(t *testing.T) {
+	full := Store{Contents: "sessions", State: func() State { return State{Behind: true, Failure: errors.New("no space")} }}
+	if why := Of([]Store{full}).Unready(); why != "it cannot save sessions: no space" {
+		t.Error(why)
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"trunkline/internal/sys/durable"
 )
 
 var errNotStarted = errors.New("a log must be replaced before it is added to")
@@ -27,47 +29,37 @@ type Log struct {
 
 // Open locks a log's directory, creating it if need be, and reads the log.
 func Open(path string) (*Log, Contents, error) {
-	dir := filepath.Dir(path)
-	if err := makeDirectory(dir); err != nil {
-		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
-	}
-	handle, err := os.Open(dir)
+	log, err := lock(path)
 	if err != nil {
-		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
+		return nil, Contents{}, err
 	}
-	log := &Log{dir: handle, path: path}
-	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, Contents{}, errors.Join(fmt.Errorf("data directory %s is in use by another relay", dir), log.Close())
-	} else if err != nil {
-		return nil, Contents{}, errors.Join(fmt.Errorf("locking data directory %s: %w", dir, err), log.Close())
-	}
-	contents, err := read(log.path)
+	contents, err := Read(path)
 	if err != nil {
-		return nil, Contents{}, errors.Join(fmt.Errorf("log %s: %w", log.path, err), log.Close())
+		return nil, Contents{}, errors.Join(fmt.Errorf("log %s: %w", path, err), log.Close())
 	}
 	return log, contents, nil
 }
 
-// makeDirectory is os.MkdirAll, but syncs each directory to which it adds one. Otherwise a loss of power
-// could take a new directory, and with it logs that were synced.
-func makeDirectory(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
-		return err
+func lock(path string) (*Log, error) {
+	dir := filepath.Dir(path)
+	if err := durable.MakeDir(dir); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
 	}
-	if err := makeDirectory(filepath.Dir(dir)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil { // another relay may be making it too
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(dir))
+	handle, err := os.Open(dir)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("data directory: %w", err)
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	log := &Log{dir: handle, path: path}
+	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another relay", dir), log.Close())
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("locking data directory %s: %w", dir, err), log.Close())
+	}
+	return log, nil
 }
 
-func read(path string) (Contents, error) {
+// Read is Open for a look only.
+func Read(path string) (Contents, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Contents{}, nil
@@ -77,7 +69,7 @@ func read(path string) (Contents, error) {
 	data, err := io.ReadAll(file)
 	id, synced := identity(file), markedSize(file)
 	if err := errors.Join(err, file.Close()); err != nil { // which may pass, so it is no proof of damage
-		return Contents{}, fmt.Errorf("%w: if that lasts and other relays have the data, move this file away", err)
+		return Contents{}, err
 	}
 	contents, err := parse(data, id)
 	contents.Copied = contents.Copied || !contents.Corrupt && len(data) < synced

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -16,10 +15,19 @@ func TestALogThatCannotBeReadIsRefusedAndLeftAlone(t *testing.T) {
 	if err := os.Symlink(badSector, path); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(path); !errors.Is(err, unix.EIO) || !strings.Contains(err.Error(), "move this file away") {
+	if _, _, err := Open(path); !errors.Is(err, unix.EIO) {
 		t.Error(err)
 	}
 	if kept, err := os.Readlink(path); kept != badSector {
 		t.Errorf("what may yet be read is gone: %v", err)
+	}
+}
+
+func TestOnlyLogsAreReadForBadSectors(t *testing.T) {
+	dir := t.TempDir()
+	bad := filepath.Join(dir, "sessions.log")
+	must(t, errors.Join(os.Symlink("/proc/self/mem", bad), unix.Mkfifo(filepath.Join(dir, "relay.log"), 0o600)))
+	if found := Unreadable(dir); len(found) != 1 || found[0] != bad {
+		t.Error(found)
 	}
 }

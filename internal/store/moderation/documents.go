@@ -68,11 +68,8 @@ func (s *Store) unlisted(claims token.Claims) bool {
 	return list != nil && !list.Upholds(claims.Grounds, uint64(ruling.At))
 }
 
-// partChanged tells of an event whose parts have come after it, and takes an emptied part off the disk. The caller holds the lock.
+// partChanged tells of an event whose parts have come after it. The caller holds the lock.
 func (s *Store) partChanged(part ledger.Ruling) {
-	if part.Value == "" {
-		s.calls = append(s.calls, func() { s.do(func(mono.Time) { s.ledger.Scrub(part.Meeting) }) })
-	}
 	if event := s.ledger.Lookup(ledger.Question{Meeting: part.Meeting, Topic: ledger.Event}); event.HasPart(part.Question) {
 		s.tell(func(w Watcher) { w.Ruled(part.Meeting, "") })
 	}
@@ -84,6 +81,7 @@ func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done fun
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	w.Seen = ledger.Date(r.Seen) // a token's generation says nothing of a set-up
 	return s.ledger.WriteDocument(now, w, text, func(version ledger.Date, unreached []string, err error) {
 		outcome := Outcome{uint64(version), unreached, err}
 		if w.Topic == ledger.Event && (err == nil || outcome.Applied()) {

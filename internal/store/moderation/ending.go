@@ -28,7 +28,11 @@ func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration
 	if !r.IfSeen { // a host has seen the version of any ruling, which must not date the ending
 		w.Seen = ledger.Date(r.Entry.Generation)
 	}
-	return s.ledger.End(now, w, ledger.Date(r.Seen), lead, func(unreached []string, err error) {
+	ahead := lead
+	if r.Waits { // its client waits for the rest
+		ahead = token.ClockSkew
+	}
+	return s.ledger.End(now, w, ledger.Date(r.Seen), ahead, func(unreached []string, err error) {
 		due := now.Add(lead)
 		if err != nil {
 			due = now

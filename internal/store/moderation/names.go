@@ -1,23 +1,36 @@
 package moderation
 
 import (
+	"slices"
+
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 )
 
 // subs finds the sub in a full name. One that is a hash does not give it, but can be matched with the subs that a meeting's rulings name.
 type subs struct {
-	issuers []string
-	rulings func() []ledger.Ruling
-	hashed  map[string]token.Claims // nil until it is needed
+	issuers, listed []string
+	rulings         func() []ledger.Ruling
+	hashed          map[string]token.Claims // nil until it is needed
 }
 
 func (s *Store) subsOf(rulings func() []ledger.Ruling) *subs {
-	issuers := []string{token.OwnIssuer}
+	listed := s.noteIssuers()
+	return &subs{issuers: s.issuers, listed: listed, rulings: rulings}
+}
+
+// noteIssuers returns those that the file lists now. The caller holds the lock.
+func (s *Store) noteIssuers() []string {
+	listed := []string{token.OwnIssuer}
 	if s.config.Issuers != nil {
-		issuers = append(issuers, s.config.Issuers()...)
+		listed = append(listed, s.config.Issuers()...)
 	}
-	return &subs{issuers: issuers, rulings: rulings}
+	for _, issuer := range listed {
+		if !slices.Contains(s.issuers, issuer) {
+			s.issuers = append(s.issuers, issuer)
+		}
+	}
+	return listed
 }
 
 // otherNames are those under which a ruling can mean somebody whom this name means.
@@ -50,7 +63,7 @@ func (s *subs) holdersOf(name string) (holders []token.Claims) {
 	if holder := s.holderOf(name); holder.Issuer != "" {
 		return []token.Claims{holder}
 	}
-	for _, issuer := range s.issuers {
+	for _, issuer := range s.listed {
 		holders = append(holders, token.Claims{Subject: name, Issuer: issuer, Sub: name})
 	}
 	return holders

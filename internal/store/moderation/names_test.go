@@ -2,9 +2,12 @@ package moderation
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/attendance"
@@ -72,4 +75,28 @@ func TestAHashedFullNameIsMatchedWithItsSub(t *testing.T) {
 	if s.Standing(long).Barred != "" {
 		t.Error("her readmission is acknowledged, and does not hold")
 	}
+}
+
+func TestARemovalBySubStopsTheSourceOfAProviderThatHasBeenDropped(t *testing.T) {
+	today := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(today)) // a bubble begins before package mono's zero
+		var dropped, forbidden atomic.Bool
+		s, err := Open(Config{
+			Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1, Dir: t.TempDir(),
+			Issuers: func() []string { return map[bool][]string{false: {ada.Issuer}}[dropped.Load()] },
+			Forbid: func(_, name string, _ func(media.Kind, bool) bool) {
+				forbidden.CompareAndSwap(false, name == ada.Subject)
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		<-s.Current()
+		dropped.Store(true)
+		if _, err := s.Rule(t.Context(), ada.Meeting, &protocol.Message{Type: protocol.Remove, Participant: ada.Sub}); err != nil || !forbidden.Load() {
+			t.Errorf("her source stays listed, and the error is %v", err)
+		}
+	})
 }

@@ -38,7 +38,7 @@ func Open(config Config) (*Store, error) {
 		Log: log, Logger: logger, Contents: "hosts' rulings", Turn: func() mono.Time { return s.Turn() }, Saved: func(err error) { s.Saved(err) },
 	})
 	driver := Driver{Now: mono.Now, Date: date, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Save: k.Save, Wake: k.Wake}
-	driver.FirstStartAt = mono.Now().Add(FirstStartWait)
+	driver.FirstStartAt, driver.Discard = mono.Now().Add(FirstStartWait), log.Discard
 	s, err = New(config, driver, contents)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), k.Close())

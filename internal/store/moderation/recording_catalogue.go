@@ -23,7 +23,7 @@ const (
 	// made is followed by an id, so that a recording whose copies are all out of reach is not taken for none. Its value is the
 	// generation, the start in Unix milliseconds and the region, parted by spaces. Yes says that it has expired.
 	made noteKind = "\x01"
-	// takenUp is followed by an id, a space, and the first window that a later recorder has saved.
+	// takenUp is followed by an id, a space, and a window that was recorded, though no disk may show that.
 	takenUp noteKind = "\x02"
 	// retracted is followed by the id of a caption that has been deleted.
 	retracted noteKind = "\x03"
@@ -83,7 +83,7 @@ func (s *Store) NotedRecordings(meeting string) (noted []recording.Info) {
 	return noted
 }
 
-// NoteTakenUp says that a recorder which began late has saved its first piece.
+// NoteTakenUp says that a recorder which began late has saved its first piece, or that one cannot save a piece.
 func (s *Store) NoteTakenUp(info recording.Info, window int) {
 	s.tryWrite(ledger.Write{Question: takenUp.of(info.Meeting, fmt.Sprint(info.ID, " ", window))})
 }

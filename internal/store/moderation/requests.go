@@ -21,6 +21,7 @@ import (
 var (
 	ErrNoQuorum   = ledger.ErrNoQuorum
 	ErrChanged    = ledger.ErrChanged
+	ErrUndone     = ledger.ErrUndone
 	ErrSuperseded = ledger.ErrSuperseded
 	ErrOvertaken  = ledger.ErrOvertaken
 	ErrInvalid    = errors.New("not a valid ruling")
@@ -39,6 +40,8 @@ type Request struct {
 	// Seen is the latest version that the caller knows of. With IfSeen it is the register's, and must still be.
 	Seen   uint64
 	IfSeen bool
+	// Tie is ledger.Write's.
+	Tie ledger.Tie
 	// Subject and Entry are a host's.
 	Subject string
 	Entry   ledger.Entry
@@ -46,7 +49,7 @@ type Request struct {
 	Sequence string
 	// Arrived is when the request was read. From By on, unless that is zero, it is ErrStale.
 	Arrived, By mono.Time
-	// HeldSince and Idle are ledger.Write's.
+	// HeldSince and Idle are ledger.Write's. A Sequence takes their place, unless the register may have forgotten its caller.
 	HeldSince mono.Time
 	Idle      bool
 
@@ -56,7 +59,7 @@ type Request struct {
 
 // Outcome is what has become of a Request.
 type Outcome struct {
-	// Version is that of the write, or with ErrChanged or ErrSuperseded the register's.
+	// Version is that of the write, or with ErrChanged, ErrUndone or ErrSuperseded the register's.
 	Version uint64
 	// Unreached names the relays that do not have the write yet.
 	Unreached []string
@@ -90,18 +93,32 @@ func (s *Store) Call(r Request, done func(Outcome)) {
 	if r.issued != nil {
 		w.Issued = func() { s.calls = append(s.calls, r.issued) }
 	}
+	refuse := func(err error) {
+		_, version := s.ledger.Register(w.Question, s.aliases(w.Question))
+		s.answer(done, Outcome{Version: uint64(version), Err: err})
+	}
+	settled := func(o Outcome) {
+		if errors.Is(o.Err, ErrUndone) {
+			s.do(func(mono.Time) { refuse(o.Err) })
+		} else {
+			done(o)
+		}
+	}
 	s.do(func(now mono.Time) {
 		if err != nil {
 			s.answer(done, Outcome{Err: err})
 			return
 		}
 		s.whenKnown(now, r.Meeting, func(now mono.Time, err error) {
+			w.Aliases = s.aliases(w.Question)
+			if r.Sequence != "" && !s.ledger.MayHaveForgotten(w, w.HeldSince) {
+				w.HeldSince, w.Idle = 0, false
+			}
 			if err == nil {
-				err = s.begin(now, r, w, token.ClockSkew, done)
+				err = s.begin(now, r, w, token.ClockSkew, settled)
 			}
 			if err != nil {
-				_, version := s.ledger.Register(w.Question, s.aliases(w.Question))
-				s.answer(done, Outcome{Version: uint64(version), Err: err})
+				refuse(err)
 			}
 		})
 	})
@@ -151,7 +168,7 @@ func (s *Store) aliases(q ledger.Question) []string {
 
 // write checks the request, and puts it in the ledger's terms.
 func (r Request) write() (ledger.Write, error) {
-	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Entry.Generation)), IfSeen: r.IfSeen}
+	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Entry.Generation)), IfSeen: r.IfSeen, Tie: r.Tie}
 	var err, badSequence error
 	w.Question, w.Yes, err = interpret(r.Meeting, r.Message)
 	w.Stamp, badSequence = stampOf(r.Subject, r.Sequence)

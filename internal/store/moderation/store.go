@@ -67,6 +67,8 @@ type Driver struct {
 	Random *rand.Rand
 	// Save starts a commit, during a Turn. There is no other until Store.Saved.
 	Save func(quorum.Commit)
+	// Discard, if set, is ledger.Config's.
+	Discard func(failure error) bool
 	// Wake asks for a Turn. It must not block.
 	Wake func()
 	// FirstStartAt is ledger.Config's.
@@ -103,6 +105,7 @@ type Store struct {
 	calls   []func() // to make without the lock
 	waits   []wait
 	lastKey uint64
+	issuers []string // all since its start, as their users' sessions go on
 	events  parsed[protocol.Event]
 	lists   parsed[access.List]
 	copies  map[string]*int // by recording
@@ -120,6 +123,7 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 	config.Log = cmp.Or(config.Log, slog.Default())
 	s = &Store{config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
 	s.events, s.lists = parsed[protocol.Event]{}, parsed[access.List]{}
+	s.noteIssuers()
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.board = attendance.New(attendance.Config{
 		Listen: config.Listen, Send: config.SendAttendance, Date: func(now mono.Time) uint64 { return uint64(driver.Date(now)) },
@@ -129,13 +133,16 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 	})
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: driver.Random, Date: driver.Date, Send: config.SendRulings, Save: driver.Save,
-		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed, FirstStartAt: driver.FirstStartAt,
+		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed, FirstStartAt: driver.FirstStartAt, Discard: driver.Discard,
 	}, saved.Frames)
 	return s, err
 }
 
 // changed passes on a ruling that is news. The caller holds the lock.
 func (s *Store) changed(r ledger.Ruling) {
+	if r.Topic == ledger.Reused || r.Topic == ledger.WentLive && !s.ledger.Lookup(ledger.Question{Meeting: r.Meeting, Topic: ledger.Backstage}).Yes {
+		return
+	}
 	if r.Topic == ledger.Part {
 		s.partChanged(r)
 		return
@@ -182,7 +189,10 @@ func pastOf(log disklog.Contents, joined bool) ledger.Past {
 
 // Reload takes a changed layout.
 func (s *Store) Reload(layout *cluster.Layout) {
-	s.do(func(mono.Time) { s.ledger.Reload(layout) })
+	s.do(func(mono.Time) {
+		s.noteIssuers()
+		s.ledger.Reload(layout)
+	})
 }
 
 // SetWatcher names the one Watcher.
@@ -209,7 +219,7 @@ func (s *Store) Knows(meeting string) bool {
 	return known
 }
 
-// Use counts a client of a known meeting in, with +1, or out. The meeting stays known while it has one.
+// Use counts a client or an office in, with +1, or out. The meeting is fetched, and stays known while it has one.
 func (s *Store) Use(meeting string, change int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -69,6 +69,9 @@ type Events struct {
 	// Moved says that the session is now saved in another record. Its client must get the new Token
 	// before the outcome of any call that finishes later.
 	Moved func()
+	// Replaced is Moved for a new session, which takes the place of one whose cell is out of reach. Nothing more succeeds
+	// until Take. If it is nil, the session waits for its cell.
+	Replaced func()
 }
 
 func (s *Session) quorumEvents() quorum.Events {
@@ -91,7 +94,7 @@ type Session struct {
 	store  *Store
 	events Events
 
-	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes the record and cell
+	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes record, cell and replaced
 	claims claims
 
 	// These belong to the store's goroutine.
@@ -129,7 +132,7 @@ func (s *Store) Resume(token, meeting string, events Events, done func(State, er
 	stayed := c.alive != 0 && events.Date.Sub(time.UnixMilli(int64(c.alive))).Abs() <= quorum.Lease
 	s.do(func(now mono.Time) {
 		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, session.quorumEvents(), withState(done))
-		session.holder.AtLeast(events.Saved)
+		session.holder.AtLeast(max(events.Saved, c.saved))
 		if stayed {
 			session.holder.Stayed()
 		}
@@ -177,6 +180,13 @@ func (s *Session) Alive(date time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.claims.alive = uint64(date.UnixMilli())
+}
+
+// Reached has the session's tokens state a version of its view that has been saved. They then find no lower one, as with Events.Saved.
+func (s *Session) Reached(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims.saved = max(s.claims.saved, version)
 }
 
 // Carry has the session's tokens state a hand, which so keeps its place where it cannot be saved. It returns the one that they stated before.
@@ -242,7 +252,17 @@ func (s *Session) Recall(done func(State, error)) {
 
 // InUse says that the client is known to have had the Token, so its earlier tries to resume were given up.
 // Until then this one does not displace another that had the same token.
-func (s *Session) InUse() { s.store.do(func(now mono.Time) { s.store.node.InUse(now, s.holder) }) }
+func (s *Session) InUse() {
+	s.store.do(func(now mono.Time) {
+		s.store.node.InUse(now, s.holder)
+		if s.claims.replaced {
+			s.store.node.Succeed(s.holder)
+		}
+	})
+}
+
+// Take says that the client has the Token from after Replaced, and gives the former session up.
+func (s *Session) Take() { s.store.do(func(now mono.Time) { s.store.node.Take(now, s.holder) }) }
 
 // Hasten says that the client plays what a resume finds, which may be old, until it is answered. So the resume is
 // refused early if no path leads to a majority.

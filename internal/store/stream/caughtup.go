@@ -10,7 +10,7 @@ func (n *Node) CaughtUp() bool {
 		nearIsWhole = nearIsWhole || p.local && p.whole
 	}
 	for _, p := range n.peers.All() {
-		if trickles := n.config.Trickle && !p.local && nearIsWhole; n.place.keeps && !p.silent && !trickles && n.owes(p) {
+		if mayLag := n.config.Bulky && !p.local && nearIsWhole; n.place.keeps && !p.silent && !mayLag && n.owes(p) {
 			return false
 		}
 	}

@@ -141,7 +141,7 @@ func (n *Node) sendDraft(now mono.Time, p *peer) {
 	for _, w := range p.window.draft.wants {
 		datagram = appendID(datagram, w.localCopy.id).Uint(uint64(w.from)).Uint(uint64(w.to - w.from))
 	}
-	p.window.launch(now, n.requests, n.gapFor(now, p))
+	p.window.launch(now, n.requests)
 	n.config.Send(p.id, datagram)
 }
 

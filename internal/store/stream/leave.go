@@ -80,10 +80,7 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 	return heirs
 }
 
-func (n *Node) receiveAskSynced(now mono.Time, from cluster.RelayID, fields *pack.Reader) {
-	if !n.place.inRegion(from) {
-		n.Hurry(now.Add(pollEvery))
-	}
+func (n *Node) receiveAskSynced(from cluster.RelayID, fields *pack.Reader) {
 	answer := pack.Writer{kindAreSynced}
 	for len(fields.Rest()) > 0 {
 		id, end := readID(fields), Cursor(fields.Uint())

@@ -87,9 +87,8 @@ type Config struct {
 	Scrub bool
 	// Discard, if set, is disklog.Log's. It is called when a Scrub has failed, and two others have all that the log holds.
 	Discard func(failure error) bool
-	// Trickle fetches from other regions at about 200 kbps a trunk, but for a Hurry. Turn it on where much is
-	// written in bursts and seldom read. See journal/control-on-a-trunk.md.
-	Trickle bool
+	// Bulky lets a replica be CaughtUp with its own region alone. Set it where a full trunk could take long over a backlog.
+	Bulky bool
 }
 
 // Node is one relay's copies. After any input, call Advance.
@@ -114,7 +113,6 @@ type Node struct {
 	wanted      ordered.Map[ID, *localCopy] // may lack what a peer has
 	requests    uint64                      // the last id
 	tendAt      mono.Time
-	hurryUntil  mono.Time
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
 	handOver    *handOver                // nil unless it is leaving

@@ -57,8 +57,8 @@ func (w *window) opensAt() mono.Time {
 	return w.nextAt
 }
 
-// launch notes that the draft is sent. The next waits for a gap at least.
-func (w *window) launch(now mono.Time, id uint64, gap time.Duration) {
+// launch notes that the draft is sent.
+func (w *window) launch(now mono.Time, id uint64) {
 	if len(w.flight) == 0 && now.Sub(w.busyAt) > idleAfter && !w.stalled {
 		w.size, w.threshold, w.least, w.busyAt = firstWindow, maxWindow, 0, now
 	}
@@ -69,7 +69,7 @@ func (w *window) launch(now mono.Time, id uint64, gap time.Duration) {
 	if roundTrip == 0 {
 		roundTrip = firstRoundTrip
 	}
-	gap = max(gap, time.Duration(float64(roundTrip)/w.size))
+	gap := max(leastGap, time.Duration(float64(roundTrip)/w.size))
 	w.draft.id, w.draft.sentAt = id, now
 	w.flight, w.draft = append(w.flight, w.draft), request{}
 	w.nextAt = max(w.nextAt, now.Add(-makeUp)).Add(gap)

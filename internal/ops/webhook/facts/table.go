@@ -154,6 +154,23 @@ func (t *Table) Apply(change *Table) {
 	t.applyLost(change.Lost)
 }
 
+// Merge adds the runs and stays that only another table has. An open stay goes on only if its relay restates it within UnreachedFor.
+func (t *Table) Merge(now Date, other *Table) {
+	t.unsettled = nil
+	for meeting, spans := range other.Spans {
+		for key, s := range spans {
+			if t.Spans[meeting][key] != nil || s.State == dormant {
+				continue
+			}
+			added := *s
+			if s.isOpen() {
+				added.Until, added.Due = max(s.From, other.At), now.Add(UnreachedFor)
+			}
+			t.set(meeting, key, &added)
+		}
+	}
+}
+
 func (t *Table) applyLost(change map[cluster.RelayID]Date) {
 	if t.Lost == nil {
 		t.Lost = map[cluster.RelayID]Date{}

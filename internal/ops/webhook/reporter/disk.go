@@ -19,6 +19,7 @@ const (
 type savedFrame struct {
 	receipt
 	votes
+	Strays []*stray `json:"strays,omitempty"` // with the whole outbox
 }
 
 // disk is what a relay knows of its saved copy of the outbox.
@@ -30,11 +31,17 @@ type disk struct {
 	busyAt mono.Time
 	failed bool
 	saved  uint64 // the version in the last write that has succeeded
+	saving uint64 // and in the one that is under way
 	// asked counts the calls of save. The write that is under way covers those up to writing, and the disk those up to done.
 	asked, writing, done uint64
 }
 
 func (d *disk) failing(now mono.Time) bool { return d.failed || d.busy && now.Sub(d.busyAt) > patience }
+
+// rewrite has the next write replace all.
+func (d *disk) rewrite() { d.has, d.votes, d.room = edition{}, votes{}, 0 }
+
+func (d *disk) lacks(b *outbox, v votes) bool { return d.has != b.edition || d.votes != v }
 
 // holding is the outbox that a relay has: on its disk, or only in memory if that fails or hangs.
 type holding struct {
@@ -62,7 +69,7 @@ func (n *Node) restore(frames [][]byte) {
 		var saved savedFrame
 		if json.Unmarshal(frame, &saved) == nil {
 			n.outbox.take(saved.Version, saved.Update)
-			n.votes = saved.votes
+			n.votes, n.strays = saved.votes, append(n.strays, saved.Strays...)
 		}
 	}
 	n.disk.has, n.disk.votes, n.disk.saved = n.outbox.edition, n.votes, n.outbox.Version
@@ -91,10 +98,13 @@ func (n *Node) write(now mono.Time) {
 	if d.room <= 0 || b.empty() {
 		news = &update{Whole: b}
 	}
-	frame, _ := json.Marshal(savedFrame{receipt{b.Version, news}, n.votes}) // it is plain data
-	whole := news != nil && news.Whole != nil
+	saved, whole := savedFrame{receipt: receipt{b.Version, news}, votes: n.votes}, news != nil && news.Whole != nil
+	if whole {
+		saved.Strays = n.strays
+	}
+	frame, _ := json.Marshal(saved) // it is plain data
 	d.has, d.votes, d.room, d.busy, d.writing = b.edition, n.votes, d.room-len(frame), true, d.asked
-	d.busyAt = now
+	d.busyAt, d.saving = now, b.Version
 	if whole {
 		d.room = len(frame) + rewriteSlack
 	}
@@ -106,8 +116,8 @@ func (n *Node) OutboxSaved(err error) {
 	d := &n.disk
 	d.busy, d.done, d.failed = false, d.writing, err != nil
 	if d.failed {
-		d.has, d.votes, d.room = edition{}, votes{}, 0
+		d.rewrite()
 	} else {
-		d.saved = d.has.Version
+		d.saved = d.saving
 	}
 }

@@ -25,6 +25,8 @@ type votes struct {
 	Promised uint64 `json:"promised,omitempty"`
 	// Blank says that it has started with no outbox or one that may be old, and has not been given a reporter's since.
 	Blank bool `json:"blank,omitempty"`
+	// Safe is the last Step of its outbox that a majority is known to have saved, whose facts may thus be gone.
+	Safe uint64 `json:"safe,omitempty"`
 }
 
 type election struct {
@@ -141,8 +143,12 @@ func (n *Node) takeOffice(now mono.Time, e *election, newest uint64) {
 		return
 	}
 	n.warnOnce(false, awaitWarning)
-	n.outbox.Version, n.outbox.Durable, n.votes.Blank = e.ballot, true, false
-	n.office = &office{ballot: e.ballot, copies: map[cluster.RelayID]holding{}, bypass: bypass{held: map[string]mono.Time{}, taken: map[string]bool{}}}
+	n.outbox.beginTerm(e.ballot)
+	n.votes.Blank = false
+	n.office = &office{
+		ballot: e.ballot, copies: map[cluster.RelayID]holding{}, strays: map[cluster.RelayID][]*outbox{},
+		bypass: bypass{held: map[string]mono.Time{}, taken: map[string]bool{}},
+	}
 	n.outlook.heard.id, n.outlook.heard.first = 0, false
 	n.tenure.since = cmp.Or(n.tenure.since, now)
 	n.report(now)

@@ -19,6 +19,14 @@ func (n *Node) fold(now mono.Time, clock clock) {
 	if n.outbox.Table == nil {
 		n.outbox.startTable(clock.date(now))
 	}
+	strays := n.unmerged()
+	for _, relay := range n.relays {
+		strays = append(strays, n.office.strays[relay.ID]...)
+	}
+	slices.SortStableFunc(strays, func(a, b *outbox) int { return cmp.Compare(b.Version, a.Version) })
+	for _, stray := range strays {
+		n.outbox.merge(clock.date(now), stray)
+	}
 	held, stored := map[cluster.RelayID][]stream.Head{}, map[facts.Writer]bool{}
 	for _, h := range n.Streams.Heads(facts.Topic) {
 		read, _ := n.outbox.Table.Cursor(facts.WriterOf(h.ID))

@@ -73,6 +73,7 @@ type Node struct {
 	reachedAt         map[cluster.RelayID]mono.Time // when each was last in reach, of this relay or of one that has voted for it
 
 	outbox   *outbox
+	strays   []*stray
 	votes    votes
 	votedFor uint64 // the last ballot, in this boot
 	fetching map[cluster.RelayID]bool

@@ -17,7 +17,8 @@ type office struct {
 	ballot uint64
 	// outdated says that a deputy has no outbox, and needs an election to be given one.
 	outdated bool
-	copies   map[cluster.RelayID]holding // as each relay has said in this term
+	copies   map[cluster.RelayID]holding   // as each relay has said in this term
+	strays   map[cluster.RelayID][]*outbox // likewise
 	recount  bool
 	// confirmed says that the last fold's events may go, and durable that a majority has saved it. The first sendable events of the queue may go.
 	confirmed, durable bool
@@ -42,7 +43,7 @@ func (n *Node) report(now mono.Time) {
 		o.confirmed = n.outbox.Step == step
 		o.durable = o.durable && o.confirmed
 	}
-	if version := n.outbox.Version; o.copies[n.config.Self] != (holding{version: version}) {
+	if version := n.outbox.Version; o.copies[n.config.Self] != (holding{version: version}) || n.disk.lacks(n.outbox, n.votes) {
 		n.save(now, func(now mono.Time) { o.noteCopy(n.config.Self, holdingOf(version, n.disk.saved, n.disk.failing(now))) })
 	}
 	news := n.hasNews()
@@ -59,7 +60,7 @@ func (n *Node) report(now mono.Time) {
 
 // copyTo has a deputy fetch the outbox if it lacks it, and say how far its facts go.
 func (n *Node) copyTo(now mono.Time, o *office, deputy cluster.RelayID, restate bool) {
-	mine := offer{edition: n.outbox.edition, votes: votes{Promised: o.ballot}, Copy: true, Restate: restate}
+	mine := offer{edition: n.outbox.edition, votes: votes{Promised: o.ballot, Safe: n.votes.Safe}, Copy: true, Restate: restate}
 	n.ask(now, deputy, mine, func(_ mono.Time, theirs *reply) {
 		switch {
 		case theirs == nil || theirs.Claim == nil:
@@ -68,6 +69,7 @@ func (n *Node) copyTo(now mono.Time, o *office, deputy cluster.RelayID, restate 
 			o.outdated = o.outdated || !theirs.Voted
 		default:
 			o.noteCopy(deputy, theirs.holding())
+			o.strays[deputy] = theirs.Strays
 		}
 	})
 }
@@ -85,6 +87,9 @@ func (n *Node) tally() {
 	o.recount = false
 	holders, savers := n.holders(o.copies, max(o.ballot, n.outbox.Step))
 	o.durable = n.isMajority(savers)
+	if o.durable {
+		n.noteSafe(n.outbox.Step)
+	}
 	if n.suffice(holders, savers) {
 		o.confirmed, o.sendable = true, len(n.outbox.Queue)
 		n.tenure.lastTerm = holders

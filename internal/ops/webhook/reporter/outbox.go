@@ -37,6 +37,8 @@ type outbox struct {
 	At time.Time `json:"at,omitzero"`
 	// Table is nil in the outbox of a reporter that polls.
 	Table *facts.Table `json:"table,omitempty"`
+	// Terms are its lineage, oldest first. An earlier release drops them.
+	Terms []term `json:"terms,omitempty"`
 
 	recent []*update // the newest, in order
 }
@@ -55,8 +57,9 @@ type update struct {
 	Changes   []*facts.Table `json:"changes,omitempty"`
 	Step      uint64         `json:"step,omitempty"`
 	// Waiting is how many of the newest events are still in the queue.
-	Waiting int  `json:"waiting,omitempty"`
-	Durable bool `json:"durable,omitempty"`
+	Waiting int    `json:"waiting,omitempty"`
+	Durable bool   `json:"durable,omitempty"`
+	Terms   []term `json:"terms,omitempty"` // if one has begun
 
 	size int
 }
@@ -135,6 +138,9 @@ func (b *outbox) updateFor(theirs edition) *update {
 		return nil
 	}
 	u := &update{After: theirs.Last, AfterStep: theirs.Step, Step: b.Step, Waiting: len(b.Queue), Durable: b.Durable}
+	if len(b.Terms) > 0 && theirs.Version < b.Terms[len(b.Terms)-1].Ballot {
+		u.Terms = b.Terms
+	}
 	if theirs.Last == b.Last && theirs.Step == b.Step {
 		return u
 	}
@@ -160,6 +166,9 @@ func (b *outbox) take(version uint64, u *update) {
 		}
 		for _, change := range u.Changes {
 			b.Table.Apply(change)
+		}
+		if u.Terms != nil {
+			b.Terms = u.Terms
 		}
 		b.apply(u)
 		b.Version, b.Durable, b.Queue = version, u.Durable, b.Queue[max(0, len(b.Queue)-u.Waiting):]

@@ -63,6 +63,8 @@ type reply struct {
 	Defers bool `json:"defers,omitempty"`
 	// Lost comes with a vote. See Node.lost.
 	Lost map[cluster.RelayID]time.Duration `json:"lost,omitempty"`
+	// Strays are for a reporter.
+	Strays []*outbox `json:"strays,omitempty"`
 	// Claim is nil from a relay that polls.
 	Claim *claim `json:"claim,omitempty"`
 }
@@ -98,6 +100,9 @@ func (n *Node) takeReply(from cluster.RelayID, theirs *reply) {
 	n.noteFollowed(from, theirs.Follows)
 	if theirs.Update != nil && theirs.Version > n.outbox.Version {
 		n.office = nil
+		if whole := theirs.Update.Whole; whole != nil {
+			n.setAside(whole)
+		}
 		n.outbox.take(theirs.Version, theirs.Update)
 	}
 }
@@ -152,6 +157,9 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 		return
 	}
 	n.outlook.offeredAt = now
+	if n.outbox.Version >= theirs.Version {
+		n.noteSafe(theirs.Safe)
+	}
 	if n.outbox.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
 		n.votes.Blank = false
 	}
@@ -167,7 +175,7 @@ func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 		mine.Lost = n.lost(now)
 	}
 	if theirs.Copy && mine.Update == nil {
-		mine.Version = saved
+		mine.Version, mine.Strays = saved, n.unmerged()
 	}
 	text, _ := json.Marshal(mine) // it is plain data
 	n.endpoint.Answer(now, call, rpc.Pack(text))

@@ -37,9 +37,10 @@ type world struct {
 	whole []cluster.Relay // if set, what every relay reaches
 	sent  int             // bytes, but for those of the streams
 
-	apart    []string               // relays that reach only each other
-	unlinked func(a, b string) bool // or nil; no relay passes anything on between such a pair
-	orders   map[string][]int       // the places of the relays in the files that have another order
+	apart     []string               // relays that reach only each other
+	recovered bool                   // those take themselves for the whole cluster
+	unlinked  func(a, b string) bool // or nil; no relay passes anything on between such a pair
+	orders    map[string][]int       // the places of the relays in the files that have another order
 	// homes has each party's one relay. A party is a meeting, or with "/" and a suffix some more clients of it.
 	homes    map[string]string
 	senders  map[string]protocol.SourceID // the one source of a party, if it has any
@@ -165,6 +166,9 @@ func (h *host) start() {
 		Passive: h.passive, OutboxMayBeOld: h.copied,
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			reachable := w.reachable(h.Relay)
+			if w.recovered && slices.Contains(w.apart, h.Name) {
+				return w.layout.Only(func(r cluster.Relay) bool { return slices.Contains(w.apart, r.Name) }), reachable, reachable
+			}
 			return new(w.layout), reachable, reachable
 		},
 		Inspect:     h.inspect,

@@ -22,19 +22,22 @@ const (
 
 // receipt is a promise to tell an issuer that its ruling is on disk, or to send a leaver the last page of its proof.
 type receipt struct {
-	to   cluster.RelayID
-	hash uint64
-	page *message
+	to          cluster.RelayID
+	hash        uint64
+	conditional Question // of that ruling, if it was
+	page        *message
 }
 
 type disk struct {
-	unsaved      pack.Writer
-	owed, saving []receipt
-	busy         bool
-	room         int // bytes that may be appended; with none, the next commit is a snapshot
-	retryAt      mono.Time
-	date         Date // that was believed at the last snapshot, or zero
-	proving      proving
+	unsaved       pack.Writer
+	owed, saving  []receipt
+	busy          bool
+	room          int // bytes that may be appended; with none, the next commit is a snapshot
+	retryAt       mono.Time
+	failure       error // of the last commit
+	stale, scrubs bool  // the log has parts that have been emptied; the commit on its way takes those off
+	date          Date  // that was believed at the last snapshot, or zero
+	proving       proving
 }
 
 func (d *disk) owe(r receipt) {
@@ -124,6 +127,8 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	case now < d.retryAt:
 		return d.retryAt
 	}
+	n.makeRoom()
+	d.stale, d.scrubs = false, d.stale
 	commit := quorum.Commit{Data: d.unsaved, Snapshot: d.room <= 0}
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
@@ -156,9 +161,12 @@ func (n *Node) commit(now mono.Time) mono.Time {
 func (n *Node) Saved(now mono.Time, err error) {
 	d := &n.disk
 	receipts := d.saving
-	d.busy, d.saving = false, nil
+	if err != nil && d.failure == nil && !n.leaving {
+		clear(n.taken)
+	}
+	d.busy, d.saving, d.failure = false, nil, err
 	if err != nil {
-		d.retryAt = now.Add(saveRetry)
+		d.retryAt, d.stale = now.Add(saveRetry), d.stale || d.scrubs
 		n.rewrite()
 		for _, r := range receipts {
 			d.owe(r)

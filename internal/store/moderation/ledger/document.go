@@ -14,7 +14,7 @@ import (
 
 // A document is a value that is too long for a register. Its bytes are in registers of the Part topic, under a name that
 // no other write has. Its own register names them, and is written only once they are saved, so it changes whole or not
-// at all. The parts of the document that it replaces are then emptied, and logs rewritten. A document never lapses.
+// at all. The parts of a document that has lost to another are emptied, and logs rewritten. A document never lapses.
 
 // MaxDocument is in bytes.
 const MaxDocument = 16 << 10
@@ -22,12 +22,15 @@ const MaxDocument = 16 << 10
 // Why a document is not written or read.
 var (
 	ErrPartsUnsaved = errors.New("too few relays are in reach to save this, so nothing was done")
+	ErrUnseen       = errors.New("somebody else has just changed this, so nothing was done: look at it, and save again")
 	ErrPartsMissing = errors.New("this relay does not have all of that yet: ask again")
 )
 
+func (r *Ruling) namesDocument() bool { return r.Topic == Event || r.Topic == Access }
+
 // lasting says that a ruling is a document's, has some of one, or deletes a recording.
 func (r *Ruling) lasting() bool {
-	return r.Topic == Event || r.Topic == Access || r.Topic == RecordingDeleted || r.Topic == Part && r.Value != ""
+	return r.namesDocument() || r.Topic == RecordingDeleted || r.Topic == Part && r.Value != ""
 }
 
 // partsOf takes a document's value: a name, a space and a count. A control character keeps each key from being a participant's.
@@ -67,6 +70,9 @@ func (n *Node) WriteDocument(now mono.Time, w Write, text []byte, done func(vers
 	if _, err := n.check(now, w); err != nil {
 		return err
 	}
+	if standing := n.Lookup(w.Question); w.Stamp.Caller != 0 && w.Seen != 0 && w.Seen < standing.At && !w.Stamp.sameCaller(standing.Stamp) {
+		return ErrUnseen // a host restates all of it
+	}
 	w.Arrived = cmp.Or(w.Arrived, now)
 	parts := partsOf(w.Meeting, w.Value)
 	waiting, failed := len(parts)+1, false
@@ -79,7 +85,8 @@ func (n *Node) WriteDocument(now mono.Time, w Write, text []byte, done func(vers
 		}
 	}
 	for i, piece := range slices.Collect(slices.Chunk(text, MaxText)) {
-		n.setPart(now, parts[i], string(piece), saved)
+		at := max(n.Date(now), n.Lookup(parts[i]).At+1, n.Lookup(w.Question).At+1)
+		n.Issue(now, Ruling{Question: parts[i], Value: string(piece), At: at}, saved)
 	}
 	saved(nil, nil)
 	return nil
@@ -87,21 +94,19 @@ func (n *Node) WriteDocument(now mono.Time, w Write, text []byte, done func(vers
 
 // replaceDocument writes the register of a document whose parts are saved.
 func (n *Node) replaceDocument(now mono.Time, w Write, done func(Date, []string, error)) {
-	discard := func(now mono.Time, value string) {
-		for _, part := range partsOf(w.Meeting, value) {
-			if value != n.Lookup(w.Question).Value {
-				n.setPart(now, part, "", func([]string, error) {})
+	replaced := n.Lookup(w.Question).Value
+	tidy := func(now mono.Time) {
+		for _, q := range partsOf(w.Meeting, replaced) {
+			if part := n.Lookup(q); part.At != 0 && part.Value == "" { // an earlier release must be told
+				n.Issue(now, part, func([]string, error) {})
 			}
 		}
+		n.discardOrphans(now, w.Meeting)
 	}
-	replaced := n.Lookup(w.Question).Value
 	var version Date
 	version, err := n.Write(now, w, func(unreached []string, err error) {
 		if err == nil {
-			n.sequels = append(n.sequels, func(now mono.Time) {
-				discard(now, replaced)
-				n.discardOrphans(now, w.Meeting)
-			})
+			n.sequels = append(n.sequels, tidy)
 		}
 		done(version, unreached, err)
 	})
@@ -110,23 +115,28 @@ func (n *Node) replaceDocument(now mono.Time, w Write, done func(Date, []string,
 	}
 }
 
-// discardOrphans empties the parts of writes that failed or lost. Those that are older than both documents can be neither's.
-func (n *Node) discardOrphans(now mono.Time, meeting string) {
-	event, access := n.Lookup(Question{Meeting: meeting, Topic: Event}), n.Lookup(Question{Meeting: meeting, Topic: Access})
-	for _, r := range n.Rulings(meeting) {
-		if r.Topic == Part && r.Value != "" && r.At < min(event.Rank(), access.Rank()) && !event.HasPart(r.Question) && !access.HasPart(r.Question) {
-			n.Issue(now, Ruling{Question: r.Question, At: r.At + 1}, func([]string, error) {})
+// discardLosers empties the parts of those documents that do not stand. Every relay that has seen both works out the same.
+func (n *Node) discardLosers(documents ...Ruling) {
+	for _, d := range documents {
+		if d.Value == n.Lookup(d.Question).Value {
+			continue
+		}
+		for _, q := range partsOf(d.Meeting, d.Value) {
+			if part := n.Lookup(q); part.Value != "" {
+				n.learn(part.emptied())
+			}
 		}
 	}
 }
 
-func (n *Node) setPart(now mono.Time, part Question, value string, done func([]string, error)) {
-	n.Issue(now, Ruling{Question: part, Value: value, At: max(n.Date(now), n.Lookup(part).At+1)}, done)
-}
+func (r *Ruling) emptied() Ruling { return Ruling{Question: r.Question, At: r.At + 1} }
 
-// Scrub has the log rewritten if it holds a meeting, so that the disk forgets what has been emptied.
-func (n *Node) Scrub(meeting string) {
-	if n.held.has(partitionOf(meeting)) {
-		n.rewrite()
+// discardOrphans empties the parts of writes that failed. Those that are older than both documents can be neither's.
+func (n *Node) discardOrphans(now mono.Time, meeting string) {
+	event, access := n.Lookup(Question{Meeting: meeting, Topic: Event}), n.Lookup(Question{Meeting: meeting, Topic: Access})
+	for _, r := range n.Rulings(meeting) {
+		if r.Topic == Part && r.Value != "" && r.At < min(event.Rank(), access.Rank()) && !event.HasPart(r.Question) && !access.HasPart(r.Question) {
+			n.Issue(now, r.emptied(), func([]string, error) {})
+		}
 	}
 }

@@ -54,6 +54,9 @@ func (b *table) reopened(meeting string) Date {
 }
 
 func (b *table) present(r *Ruling) bool {
+	if b.outlived(r) {
+		return false
+	}
 	return b.continues(r.Meeting, r.Stamp.Known) || r.Rank() > b.reopened(r.Meeting) && !b.over(r.Meeting, r.Stamp.Entry)
 }
 

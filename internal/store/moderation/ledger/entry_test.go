@@ -1,6 +1,9 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestARulingKeepsItsEntryBesideACopyThatAnEarlierReleaseHasStripped(t *testing.T) {
 	stripped := Ruling{Question: removal("ada"), Yes: true, At: 20, Stamp: Stamp{Caller: 7, Sequence: 1}}.replacing(Ruling{At: 3, Stamp: Stamp{Caller: 8}})
@@ -28,5 +31,20 @@ func TestAConditionalPinLosesToOneOfTheSameVersionThatItDidNotSee(t *testing.T) 
 		if got := merge(plain, conditional); got.Value != plain.Value || got != merge(conditional, plain) || got != merge(got, conditional) || got != merge(got, plain) {
 			t.Errorf("%+v stands", got)
 		}
+	}
+}
+
+func TestAnUpgradedRelayGetsBackWhatAnEarlierReleaseHasStripped(t *testing.T) {
+	w := startApart(t)
+	whole := Ruling{Question: removal("ada"), Yes: true, At: someDay, Stamp: Stamp{Entry: Entry{Issued: 5}, Known: 4}}
+	stripped := Ruling{Question: whole.Question, Yes: true, At: whole.At}
+	for i, ruling := range []Ruling{stripped, whole, whole} {
+		w.relays[i].node.learn(ruling)
+	}
+	w.wait(4 * syncTime)
+	w.start(w.relays[0])
+	w.within(5*time.Second, "its start", w.relays[0].node.Current)
+	if got := w.relays[0].node.Lookup(whole.Question); got != whole {
+		t.Errorf("it has %+v", got)
 	}
 }

@@ -76,7 +76,7 @@ func (n *Node) vouch(now mono.Time, f *following, replica cluster.RelayID, parti
 	f.known = len(f.vouchers) >= cell.Witnesses()
 }
 
-// Use counts a client of a meeting in, with +1, or out. A meeting that has one stays known, and nothing in it lapses.
+// Use counts a client of a meeting in, with +1, or out. A meeting that has one is fetched and stays known, and nothing in it lapses.
 func (n *Node) Use(now mono.Time, meeting string, change int) {
 	f := n.follow(now, meeting)
 	if f.users == 0 {
@@ -136,10 +136,15 @@ func (n *Node) tend(now mono.Time) {
 		if f.users > 0 && n.table.meetings[meeting].count > 0 {
 			n.tendLease(now, meeting, f)
 		}
+		if (f.users > 0 || now < f.until) && n.knows(meeting, f) {
+			n.keepEnding(now, meeting)
+		}
 		switch partition := partitionOf(meeting); {
 		case f.users == 0 && now >= f.until:
 			n.followed.Delete(meeting)
 			stale = stale || !n.held.has(partition) && n.table.meetings[meeting].count > 0
+		case f.users > 0 && !n.knows(meeting, f):
+			n.Knows(now, meeting)
 		case f.known && !n.held.has(partition) && now >= f.askAt && asked < refreshes:
 			asked++
 			f.askAt = now.Add(gossipInterval * time.Duration(n.followed.Len()/refreshes))

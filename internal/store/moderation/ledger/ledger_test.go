@@ -78,6 +78,10 @@ func (w *world) start(r *relay) {
 		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(Ruling) {}, Fetched: func() {},
 		Date: func(now mono.Time) Date { return someDay + r.clockAhead + Date(time.Duration(now).Milliseconds()) },
 		Send: func(to cluster.RelayID, packet []byte) { w.send(r, w.relays[to-1], packet) },
+		Discard: func(error) bool {
+			r.disk = nil
+			return true
+		},
 		Save: func(commit quorum.Commit) {
 			w.after(syncTime, func() {
 				switch {

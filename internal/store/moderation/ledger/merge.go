@@ -18,7 +18,7 @@ type Stamp struct {
 	// Otherwise Over is the last version by anybody else that it replaced.
 	IfSeen bool
 	Over   Date
-	// Origin is the version that a ruling had before it was raised, or zero.
+	// Origin is the version that a ruling had before it was raised, or zero. With IfSeen it may instead be what its Tie gives.
 	Origin Date
 	// Entry is that of the host who wrote it. The ruling ends with that meeting, whatever its date.
 	Entry Entry
@@ -78,6 +78,8 @@ func (s Stamp) marks() (marks []mark) {
 	return marks
 }
 
+func (s Stamp) sameCaller(other Stamp) bool { return s.Caller != 0 && s.Caller == other.Caller }
+
 // follows reports whether this stamp's write has replaced the other's, or a later one of its caller.
 func (s Stamp) follows(other Stamp) bool {
 	replaced := func(m mark) bool { return m.caller == other.Caller && m.sequence >= other.Sequence }
@@ -86,7 +88,7 @@ func (s Stamp) follows(other Stamp) bool {
 
 // replacing notes the callers of a ruling that has lost to this one.
 func (r Ruling) replacing(loser Ruling) Ruling {
-	marks := slices.Concat(r.Stamp.marks(), loser.Stamp.marks(), []mark{{loser.Stamp.Caller, loser.Stamp.Sequence, loser.origin()}})
+	marks := slices.Concat(r.Stamp.marks(), loser.Stamp.marks(), []mark{{loser.Stamp.Caller, loser.Stamp.Sequence, min(loser.origin(), loser.At)}})
 	marks = slices.DeleteFunc(marks, func(m mark) bool { return m.caller == 0 || m.caller == r.Stamp.Caller })
 	slices.SortFunc(marks, func(a, b mark) int {
 		return cmp.Or(cmp.Compare(a.caller, b.caller), cmp.Compare(b.sequence, a.sequence), cmp.Compare(b.at, a.at))

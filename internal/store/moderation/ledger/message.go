@@ -14,7 +14,7 @@ type kind uint64
 
 const (
 	kindPush kind = iota + 1 // rulings: save these; with unsaved, though you are no replica
-	kindHave                 // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory
+	kindHave                 // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory. rulings: that later one, if the first was conditional
 	kindPull                 // nonce, meeting or without, before, digest: what do you have of those before it, if that differs from mine?
 	kindPage                 // nonce, last, past, unsure, without, rulings, newest first
 	kindDate                 // asked: what is your date? echo: this is mine
@@ -22,12 +22,13 @@ const (
 
 // message is one datagram.
 type message struct {
-	kind                kind
-	nonce, digest, hash uint64
-	before              position
-	last                bool
-	past                Past
-	rulings             []Ruling
+	kind        kind
+	nonce, hash uint64
+	digest      digest
+	before      position
+	last        bool
+	past        Past
+	rulings     []Ruling
 
 	date     Date // its sender's, by its own clock
 	steady   Date // that by which its sender's rulings lapse
@@ -75,6 +76,7 @@ const (
 	tagRoster
 	tagLeaving
 	tagProven
+	tagPlaces
 )
 
 const (
@@ -88,7 +90,7 @@ const (
 )
 
 func (m *message) encode() []byte {
-	w := tagged.Writer{}.Uint(tagKind, uint64(m.kind)).Uint64(tagNonce, m.nonce).Uint64(tagDigest, m.digest).Uint64(tagHash, m.hash)
+	w := tagged.Writer{}.Uint(tagKind, uint64(m.kind)).Uint64(tagNonce, m.nonce).Uint64(tagDigest, m.digest.decisions).Uint64(tagHash, m.hash)
 	w = w.Uint(tagBeforeDate, uint64(m.before.at)).Uint64(tagBeforeHash, m.before.hash).Bool(tagLast, m.last)
 	if m.unsure == 0 {
 		w = w.Uint(tagPast, uint64(m.past))
@@ -97,7 +99,7 @@ func (m *message) encode() []byte {
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
-	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster).Bool(tagLeaving, m.leaving).Uint(tagProven, uint64(m.proven))
+	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster).Bool(tagLeaving, m.leaving).Uint(tagProven, uint64(m.proven)).Uint64(tagPlaces, m.digest.places)
 	if m.steady < m.provenAt {
 		w = w.Uint(tagProvenAt, uint64(m.provenAt))
 	}
@@ -120,7 +122,7 @@ func decode(packet []byte) (message, error) {
 		return message{}, errMalformed
 	}
 	m := message{
-		kind: kind(f.Uint(tagKind)), nonce: f.Uint64(tagNonce), digest: f.Uint64(tagDigest), hash: f.Uint64(tagHash),
+		kind: kind(f.Uint(tagKind)), nonce: f.Uint64(tagNonce), digest: digest{f.Uint64(tagDigest), f.Uint64(tagPlaces)}, hash: f.Uint64(tagHash),
 		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast) | f.Uint(tagPartialPast)),
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: partitions(f.Uint64(tagWithout)), unsure: partitions(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),

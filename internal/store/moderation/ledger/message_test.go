@@ -19,7 +19,7 @@ var goldens = []struct {
 }{
 	{message{kind: kindPush, rulings: []Ruling{named}}, "08014a140a016d12036164611801200128ac023203416461"},
 	{message{kind: kindHave, hash: 2}, "0802210200000000000000"},
-	{message{kind: kindPull, nonce: 1, digest: 2, before: position{3, 4}}, "08031101000000000000001902000000000000002803310400000000000000"},
+	{message{kind: kindPull, nonce: 1, digest: digest{decisions: 2}, before: position{3, 4}}, "08031101000000000000001902000000000000002803310400000000000000"},
 	{message{kind: kindPage, nonce: 1, last: true, past: caughtUp, rulings: []Ruling{{Question: Question{Meeting: "m"}}}}, "0804110100000000000000380140034a030a016d"},
 	{message{kind: kindHave, hash: 2, unsaved: true}, "08022102000000000000005001"},
 	{message{kind: kindPull, meeting: "m", without: 1, offer: true}, "08035a016d6101000000000000007801"},

@@ -33,6 +33,8 @@ type Config struct {
 	Send func(to cluster.RelayID, packet []byte)
 	// Save starts a commit. There is no other until Node.Saved reports on it.
 	Save func(quorum.Commit)
+	// Discard, if set, is disklog.Log's. It is called when a deleted document is left in a log of which others have all.
+	Discard func(failure error) bool
 	// Changed tells of each ruling that is news, and again when one that was Unreached is so no longer.
 	Changed func(Ruling)
 	// Fetched says that Knows may now have another answer.
@@ -171,9 +173,16 @@ func (n *Node) learn(ruling Ruling) {
 	if ruling.Topic == Ended {
 		n.compareEndings(ruling)
 	}
+	before := n.Lookup(ruling.Question)
+	if ruling.namesDocument() {
+		defer n.discardLosers(before, ruling)
+	}
 	ruling, news := n.table.add(ruling)
 	if !news {
 		return
+	}
+	if ruling.Topic == Part && ruling.Value == "" && before.Value != "" {
+		n.scrub(ruling.Meeting)
 	}
 	if partition := partitionOf(ruling.Meeting); n.held.has(partition) {
 		n.disk.unsaved = appendSaved(n.disk.unsaved, &ruling)
@@ -183,8 +192,16 @@ func (n *Node) learn(ruling Ruling) {
 			}
 		}
 	}
+	for _, p := range n.pushes {
+		if p.replaced != nil && p.ruling.Question == ruling.Question {
+			p.replaced(ruling)
+		}
+	}
 	n.config.Changed(ruling)
-	if ruling.Topic == Occupied {
+	if ruling.Topic == Backstage && !ruling.Yes {
+		n.learn(Ruling{Question: Question{Meeting: ruling.Meeting, Topic: WentLive}, At: ruling.At})
+	}
+	if ruling.sparesOthers() {
 		n.bringBack()
 	}
 }
@@ -201,18 +218,21 @@ func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling, lodged
 	if _, high := n.Medians(now); ruling.overAt(midnights{midnightOf(high), midnightOf(high)}) {
 		return // where opinion on the date is split, the later one may be right
 	}
-	hash := ruling.position().hash
+	r := receipt{to: issuer, hash: ruling.position().hash}
+	if ruling.Stamp.IfSeen {
+		r.conditional = ruling.Question
+	}
 	if n.held.has(partitionOf(ruling.Meeting)) && !n.leaving {
-		n.disk.owe(receipt{to: issuer, hash: hash})
+		n.disk.owe(r)
 		return
 	}
 	n.follow(now, ruling.Meeting)
 	if lodged && !n.leaving {
 		n.lodge(ruling.Question)
-		n.disk.owe(receipt{to: issuer, hash: hash})
+		n.disk.owe(r)
 		return
 	}
-	n.confirm(receipt{to: issuer, hash: hash}, true)
+	n.confirm(r, true)
 }
 
 func (n *Node) confirm(r receipt, unsaved bool) {
@@ -222,7 +242,11 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 	case r.to == n.config.Self:
 		n.onHave(r.to, r.hash, n.newestRoster(), unsaved)
 	default:
-		n.send(r.to, message{kind: kindHave, hash: r.hash, unsaved: unsaved, roster: n.newestRoster()})
+		have := message{kind: kindHave, hash: r.hash, unsaved: unsaved, roster: n.newestRoster()}
+		if l := n.table.byQuestion[r.conditional]; l != nil && l.hash != r.hash {
+			have.rulings = []Ruling{l.Ruling}
+		}
+		n.send(r.to, have)
 	}
 }
 
@@ -251,6 +275,10 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 			n.take(now, from, ruling, m.unsaved)
 		}
 	case kindHave:
+		for _, ruling := range m.rulings {
+			n.follow(now, ruling.Meeting)
+			n.learn(ruling)
+		}
 		n.onHave(from, m.hash, m.roster, m.unsaved)
 	case kindPull:
 		n.hearRoster(now, from, m.roster)

@@ -29,7 +29,7 @@ type pull struct {
 	nonce uint64
 	scope
 	offer    bool   // see message
-	offered  uint64 // the digest when it began
+	offered  digest // when it began
 	proof    *proof // nil unless this relay is leaving
 	before   position
 	says     word // the least that the other has said during the walk
@@ -94,7 +94,7 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 	for _, p := range n.pulls {
 		if now >= p.sendAt {
 			n.send(p.from, message{
-				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.table.digestOf(p.scope, n.table.search(p.before)),
+				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.table.digestOf(p.scope, n.table.search(p.before)).sent(),
 				meeting: p.meeting, without: ^p.partitions, offer: p.offer, leaving: p.proof != nil, roster: n.config.Layout.Roster,
 			})
 			p.sendAt = now.Add(pullRetry)
@@ -117,7 +117,7 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.table.search(m.before)
-	alike, vouches := n.table.digestOf(part, left) == m.digest, m.offer && ^m.without&^n.current == 0
+	alike, vouches := n.table.digestOf(part, left).matches(m.digest), m.offer && ^m.without&^n.current == 0
 	if alike {
 		left, page.offer = 0, vouches && m.before == pastTheEnd && n.disk.idle()
 	} else if m.offer && n.current == n.held {

@@ -26,18 +26,19 @@ var ErrNoQuorum = errors.New("this is in force, but too few relays are in reach 
 
 // push is a ruling on its way from its issuer to every relay.
 type push struct {
-	ruling  Ruling
-	hash    uint64
-	targets []cluster.RelayID
-	roster  uint64 // the newest that a receipt has given
-	missing []cluster.RelayID
-	unsaved []cluster.RelayID // those that have it only in memory, the quickest first
-	saved   int               // how many have it on disk
-	wanted  int               // a majority of its replicas in this region
-	began   mono.Time
-	sendAt  mono.Time
-	sent    func()                // nil once called
-	done    func([]string, error) // nil once called
+	ruling   Ruling
+	hash     uint64
+	targets  []cluster.RelayID
+	roster   uint64 // the newest that a receipt has given
+	missing  []cluster.RelayID
+	unsaved  []cluster.RelayID // those that have it only in memory, the quickest first
+	saved    int               // how many have it on disk
+	wanted   int               // a majority of its replicas in this region
+	began    mono.Time
+	sendAt   mono.Time
+	sent     func()                // nil once called
+	done     func([]string, error) // nil once called
+	replaced func(by Ruling)       // if set, it is told of each ruling that comes to stand on the question
 }
 
 // Issue spreads a ruling that has its version. done is called once, within quorum.Timeout and from Poll. It gets nil when
@@ -46,13 +47,14 @@ func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string,
 	n.issue(now, ruling, nil, done)
 }
 
-func (n *Node) issue(now mono.Time, ruling Ruling, sent func(), done func([]string, error)) {
+func (n *Node) issue(now mono.Time, ruling Ruling, sent func(), done func([]string, error)) *push {
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash, targets: n.others,
 		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, sent: sent, done: done,
 	}
 	n.pushes, n.table.now = append(n.pushes, p), now
 	n.take(now, n.config.Self, ruling, false)
+	return p
 }
 
 // Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay

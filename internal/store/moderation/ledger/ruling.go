@@ -37,6 +37,8 @@ const (
 	Recording   // of the whole meeting: its value names the one that is live
 	RecordingDeleted
 	Continued // of the whole meeting: the ending of its version has not ended the generation that is its value
+	Reused    // of the whole meeting: its name was in use at this version, so its ending does not lapse
+	WentLive  // of the whole meeting: it outlasts the ruling of its version on Backstage, and those which that has overruled
 )
 
 func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }
@@ -109,12 +111,31 @@ func (r *Ruling) position() position {
 	return position{r.At, binary.BigEndian.Uint64(sum[:])}
 }
 
-// digest tells apart the rulings that decide otherwise. Tables are compared by it.
-func (r *Ruling) digest(p position) uint64 {
-	if r.Topic < Pinned {
-		return p.hash
+// digest sums up some rulings. Tables are compared by it.
+type digest struct {
+	decisions uint64
+	// places has the meetings that they belong to, which an earlier release drops from its copies. It sends none.
+	places uint64
+}
+
+func (r *Ruling) digest(p position) digest {
+	d := digest{decisions: p.hash, places: p.hash * uint64(crc32.ChecksumIEEE([]byte(r.Stamp.placeOnly().encode())))}
+	if r.Topic >= Pinned {
+		d.decisions ^= uint64(crc32.ChecksumIEEE([]byte(r.Value)))
 	}
-	return p.hash ^ uint64(crc32.ChecksumIEEE([]byte(r.Value)))
+	return d
+}
+
+// with adds some rulings, or takes them out again.
+func (d digest) with(other digest) digest {
+	return digest{d.decisions ^ other.decisions, d.places ^ other.places}
+}
+
+// sent has places that are not zero.
+func (d digest) sent() digest { return digest{d.decisions, d.places | 1} }
+
+func (d digest) matches(sent digest) bool {
+	return sent == d.sent() || sent == digest{decisions: d.decisions}
 }
 
 func (p position) compare(q position) int {

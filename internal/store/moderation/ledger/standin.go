@@ -66,6 +66,9 @@ func (n *Node) pushLodged(now mono.Time) {
 				n.send(replica, message{kind: kindPush, rulings: []Ruling{l.ruling}})
 			}
 		}
+		if !lacking && l.ruling.Topic == Part { // it may never hear of the deletion
+			n.rewrite()
+		}
 		return !lacking || n.Lookup(l.ruling.Question).At == 0
 	})
 }

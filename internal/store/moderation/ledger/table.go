@@ -14,8 +14,8 @@ const MaxPerMeeting = 50000
 type table struct {
 	byQuestion     map[Question]*line
 	meetings       map[string]tally
-	lines          []*line                // in order of position
-	digests        [partitionCount]uint64 // the XOR of each partition's digests
+	lines          []*line // in order of position
+	digests        [partitionCount]digest
 	midnights      midnights
 	proven         clock // the last date that was fit to delete by
 	provenMidnight Date  // by which mutes lapse
@@ -37,7 +37,7 @@ type lapsed struct {
 type line struct {
 	Ruling
 	position
-	digest    uint64
+	digest    digest
 	partition int
 	learnt    mono.Time
 }
@@ -45,7 +45,7 @@ type line struct {
 // tally sums up one meeting's lines.
 type tally struct {
 	count  int
-	digest uint64
+	digest digest
 	newest Date
 }
 
@@ -60,17 +60,22 @@ func (s scope) has(meeting string, partition int) bool {
 }
 
 // HasRoom reports whether a ruling on a question may be made. One that stands may always be changed,
-// and a meeting ended or pinned. Those of ended meetings take no room. Rulings from other relays are taken regardless, so that all agree.
+// and a meeting ended or pinned. Those of ended meetings, set-ups and recordings take no room.
+// Rulings from other relays are taken regardless, so that all agree.
 func (n *Node) HasRoom(q Question) bool {
 	b := &n.table
-	if q.Participant == "" || b.byQuestion[q] != nil || b.meetings[q.Meeting].count < MaxPerMeeting {
+	if !q.takesRoom() || b.byQuestion[q] != nil || b.meetings[q.Meeting].count < MaxPerMeeting {
 		return true
 	}
 	taken := 0
 	for _, l := range b.lines[b.search(position{at: b.reopened(q.Meeting) + 1}):] {
-		taken += count(l.Meeting == q.Meeting)
+		taken += count(l.Meeting == q.Meeting && l.takesRoom())
 	}
 	return taken < MaxPerMeeting
+}
+
+func (q Question) takesRoom() bool {
+	return q.Participant != "" && q.Topic != Part && q.Topic != RecordingDeleted
 }
 
 func (b *table) lookup(q Question) Ruling {
@@ -88,7 +93,7 @@ func (b *table) search(p position) int {
 
 // expired says that a ruling's time was over at the last midnight. All forget then, so that tables stay alike.
 func (b *table) expired(r *Ruling) bool {
-	if r.onMute() && r.At+stageSpan >= b.provenMidnight {
+	if r.onMute() && r.At+stageSpan >= b.provenMidnight || r.ofEnding() && b.lookup(Question{Meeting: r.Meeting, Topic: Reused}).At != 0 {
 		return false
 	}
 	return r.overAt(b.midnights) && (!r.brief() || r.Topic == Occupied || !b.spares(r))
@@ -128,26 +133,26 @@ func (b *table) add(ruling Ruling) (Ruling, bool) {
 }
 
 func (b *table) count(l *line, change int) {
-	b.digests[l.partition] ^= l.digest
+	b.digests[l.partition] = b.digests[l.partition].with(l.digest)
 	before := b.meetings[l.Meeting]
-	b.meetings[l.Meeting] = tally{before.count + change, before.digest ^ l.digest, max(before.newest, l.At)}
+	b.meetings[l.Meeting] = tally{before.count + change, before.digest.with(l.digest), max(before.newest, l.At)}
 	if before.count+change == 0 {
 		delete(b.meetings, l.Meeting)
 	}
 }
 
 // digestOf sums up a scope's part of the first count lines. It costs as much as there are lines after them.
-func (b *table) digestOf(s scope, count int) uint64 {
-	digest := b.meetings[s.meeting].digest
+func (b *table) digestOf(s scope, count int) digest {
+	sum := b.meetings[s.meeting].digest
 	for partition := range s.partitions.all() {
-		digest ^= b.digests[partition]
+		sum = sum.with(b.digests[partition])
 	}
 	for _, l := range b.lines[count:] {
 		if s.has(l.Meeting, l.partition) {
-			digest ^= l.digest
+			sum = sum.with(l.digest)
 		}
 	}
-	return digest
+	return sum
 }
 
 func (b *table) forget(unwanted func(*line) bool) {
@@ -171,7 +176,7 @@ func (b *table) setDates(date, running Date) bool {
 		return false
 	}
 	b.midnights, b.provenMidnight = last, proven
-	b.forget(func(l *line) bool { return l.Topic == Occupied && b.setAside(l.Ruling) }) // first, since it spares others
+	b.forget(func(l *line) bool { return l.sparesOthers() && b.setAside(l.Ruling) })
 	b.forget(func(l *line) bool { return b.setAside(l.Ruling) })
 	return true
 }

@@ -38,3 +38,15 @@ func TestAnEndingGivesAMeetingItsRoomBack(t *testing.T) {
 		t.Error("the next meeting has no limit")
 	}
 }
+
+func TestSetUpsAndRecordingsTakeNoRoomFromHosts(t *testing.T) {
+	for _, topic := range []Topic{Part, RecordingDeleted} {
+		n := &Node{table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
+		for at := Date(1); at <= MaxPerMeeting; at++ {
+			n.table.add(Ruling{Question: Question{"m", fmt.Sprint(at), topic}, At: at})
+		}
+		if !n.HasRoom(Question{"m", "ada", Removed}) || !n.HasRoom(Question{"m", "an id", RecordingDeleted}) {
+			t.Errorf("rulings of topic %d fill the meeting", topic)
+		}
+	}
+}

@@ -11,8 +11,19 @@ import (
 // Why a Write is not made.
 var (
 	ErrChanged    = errors.New("this has changed since the version that the request names, so nothing was done")
+	ErrUndone     = errors.New("another change was made on the same version at the same time, and has undone this one")
 	ErrSuperseded = errors.New("its caller has already made a request with this sequence number or a higher one, so nothing was done")
 	ErrOvertaken  = errors.New("the opposite may have been ruled since this request was sent, so nothing was done: repeat it")
+)
+
+// Tie says which of two conditional writes on one version stands. A Stamp's Origin carries it, by which every release merges.
+type Tie uint8
+
+// The ties.
+const (
+	LastWins Tie = iota
+	FirstWins
+	Yields
 )
 
 // Write is a request to change a register.
@@ -27,6 +38,8 @@ type Write struct {
 	Seen Date
 	// IfSeen refuses the write if anybody else has changed the register since Seen.
 	IfSeen bool
+	// Tie decides between such a write and another on the same version.
+	Tie Tie
 	// Stamp gives the Caller, Sequence and Entry, if any.
 	Stamp Stamp
 	// Arrived is when a request came that has waited since, or else zero.
@@ -63,8 +76,23 @@ func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err e
 			w.Value = cmp.Or(w.Value, n.Lookup(w.Question).Value)
 		}
 		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
+		if w.Tie == FirstWins {
+			standing.Stamp.Origin = lastDate - standing.At
+		}
 	}
-	n.issue(now, standing, w.Issued, done)
+	undone, origin := false, standing.origin()
+	n.issue(now, standing, w.Issued, func(unreached []string, err error) {
+		if undone {
+			err = ErrUndone
+		}
+		done(unreached, err)
+	}).replaced = func(by Ruling) {
+		if w.Tie == Yields && by.Rank() == standing.Rank() && by.origin() == origin+1 { // a successor that yields too
+			origin++
+		} else if w.IfSeen && by.Rank() <= standing.At && !by.Stamp.sameCaller(w.Stamp) {
+			undone = differs(w, by)
+		}
+	}
 	return n.Lookup(standing.Question).At, nil
 }
 
@@ -91,7 +119,7 @@ func (n *Node) Version(meeting string) Date {
 // check says why a write may not be made, or that it has been made already.
 func (n *Node) check(now mono.Time, w Write) (repeat bool, err error) {
 	standing, version := n.Register(w.Question, w.Aliases)
-	own := w.Stamp.Caller != 0 && w.Stamp.Caller == standing.Stamp.Caller
+	own := w.Stamp.sameCaller(standing.Stamp)
 	switch {
 	case own && w.Stamp.Sequence == standing.Stamp.Sequence && w.Yes == standing.Yes && !differs(w, standing) && version == standing.At:
 		return true, nil
@@ -108,6 +136,14 @@ func (n *Node) check(now mono.Time, w Write) (repeat bool, err error) {
 	return false, err
 }
 
+// MayHaveForgotten reports whether so many others have written to a register since a time that it need not have a caller's last number.
+func (n *Node) MayHaveForgotten(w Write, since mono.Time) bool {
+	standing, _ := n.Register(w.Question, w.Aliases)
+	marks := standing.Stamp.marks()
+	remembered := w.Stamp.sameCaller(standing.Stamp) || slices.ContainsFunc(marks, func(m mark) bool { return m.caller == w.Stamp.Caller })
+	return !remembered && len(marks) == maxMarks && marks[maxMarks-1].at >= n.slowestDate(since)
+}
+
 // differs reports whether a write decides otherwise than a ruling. A participant's name decides nothing, and an ending's value is the relay's.
 func differs(w Write, r Ruling) bool {
 	return w.Yes != r.Yes || w.Participant == "" && w.Topic != Ended && w.Value != r.Value
@@ -119,6 +155,10 @@ func (n *Node) stamp(w Write, over Date) Stamp {
 		stamp.Known = uint64(n.Lookup(Question{Meeting: w.Meeting, Topic: Ended}).At)
 	}
 	switch standing, version := n.Register(w.Question, w.Aliases); {
+	case w.Tie == Yields && standing.Stamp.IfSeen && n.Present(standing): // which may have yielded too
+		stamp.Over, stamp.Origin = standing.Stamp.Over, standing.origin()+1
+	case w.Tie == Yields:
+		stamp.Over, stamp.Origin = w.Seen, w.Seen+1
 	case w.IfSeen:
 		stamp.Over = w.Seen
 	case stamp.Caller == 0:
@@ -153,12 +193,13 @@ func (n *Node) undoneBy(w Write) (undone []Ruling) {
 // ruledSince reports whether the ruling on a question is news since a time, and by some relay's clock may have been made since.
 func (n *Node) ruledSince(since mono.Time, q Question) bool {
 	l := n.table.byQuestion[q]
-	if l == nil || l.learnt <= since {
-		return false
+	return l != nil && l.learnt > since && l.At >= n.slowestDate(since)
+}
+
+func (n *Node) slowestDate(at mono.Time) Date {
+	date := n.Date(at)
+	if slowest := n.clocks.leasts; len(slowest) > 0 && slowest[0].dateAt(at) < date {
+		date -= min(date-slowest[0].dateAt(at), 2*clockSlack) // a slower clock goes by the others'
 	}
-	date := n.Date(since)
-	if slowest := n.clocks.leasts; len(slowest) > 0 && slowest[0].dateAt(since) < date {
-		date -= min(date-slowest[0].dateAt(since), 2*clockSlack) // a slower clock goes by the others'
-	}
-	return l.At >= date
+	return date
 }

@@ -200,3 +200,89 @@ func TestAVersionFromTheFarFutureMakesNoRulingLastLonger(t *testing.T) {
 		t.Errorf("its version is %d", at)
 	}
 }
+
+func TestOfTwoWritesOnOneVersionOnlyOneIsConfirmed(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(t, seed, 3, 1)
+		w.wait(5 * time.Second)
+		w.loss = 0.2
+		var confirmed []string
+		for _, r := range w.relays {
+			write := Write{Question: spotlight, Yes: true, Value: r.Name, IfSeen: true}
+			_, err := r.node.Write(w.now, write, func(_ []string, err error) {
+				if !errors.Is(err, ErrUndone) {
+					confirmed = append(confirmed, r.Name)
+				}
+			})
+			if w.wait(time.Duration(seed%3) * step); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if w.wait(5 * time.Second); len(confirmed) != 1 {
+			t.Fatalf("with seed %d, %v are confirmed", seed, confirmed)
+		}
+		w.wantAll(spotlight, true, confirmed[0])
+	}
+}
+
+func TestWritesThatYieldLoseToAnEarlierOneOnTheirFirstVersion(t *testing.T) {
+	for _, rival := range []bool{false, true} {
+		w, want := startApart(t), "third"
+		seen := w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: "before"})
+		if w.relays[2].cut = true; rival {
+			want = "confirmed"
+			w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: want, Seen: seen, IfSeen: true})
+		}
+		for _, value := range []string{"first", "second", "third"} {
+			seen = w.mustWrite(w.relays[2], Write{Question: spotlight, Yes: true, Value: value, Seen: seen, IfSeen: true, Tie: Yields})
+		}
+		w.wantAll(spotlight, true, want)
+	}
+}
+
+func TestAWriteFromARelayThatIsJustBackLosesToOneThatWasConfirmed(t *testing.T) {
+	w := startApart(t)
+	w.relays[2].cut = true
+	w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: "confirmed", IfSeen: true, Tie: FirstWins})
+	w.relays[2].cut = false
+	if err := w.write(w.relays[2], Write{Question: spotlight, Yes: true, Value: "stale", IfSeen: true, Tie: FirstWins}); !errors.Is(err, ErrUndone) {
+		t.Errorf("it gets %v", err)
+	}
+	w.wantAll(spotlight, true, "confirmed")
+}
+
+func TestAWriteThatHasLostIsNotConfirmedThoughAThirdFollowsTheWinner(t *testing.T) {
+	w, outcomes := startApart(t), map[string]error{}
+	w.relays[2].cut = true
+	write := func(r *relay, value string, seen Date) {
+		change := Write{Question: spotlight, Yes: true, Value: value, Seen: seen, IfSeen: true, Tie: FirstWins}
+		if _, err := r.node.Write(w.now, change, func(_ []string, err error) { outcomes[value] = err }); err != nil {
+			t.Fatal(err)
+		}
+		w.wait(step)
+	}
+	write(w.relays[0], "winner", 0)
+	write(w.relays[1], "loser", 0)
+	w.wait(reachWait / 2)
+	write(w.relays[0], "third", w.relays[0].node.Lookup(spotlight).At)
+	w.wantAll(spotlight, true, "third")
+	if outcomes["winner"] != nil || !errors.Is(outcomes["loser"], ErrUndone) || outcomes["third"] != nil {
+		t.Errorf("the outcomes are %v", outcomes)
+	}
+}
+
+func TestAWriteThatYieldsIsNotUndoneByItsSuccessor(t *testing.T) {
+	w := startApart(t)
+	for _, value := range []string{"first", "second", "third"} {
+		n := w.relays[0].node
+		_, err := n.Write(w.now, Write{Question: spotlight, Yes: true, Value: value, Seen: n.Lookup(spotlight).At, IfSeen: true, Tie: Yields}, func(_ []string, err error) {
+			if err != nil {
+				t.Errorf("the %s gets %v", value, err)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.wantAll(spotlight, true, "third")
+}

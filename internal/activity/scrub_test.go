@@ -1,0 +1,67 @@
+package activity
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+func (w *world) expectOnNoDisk(texts ...string) {
+	w.Helper()
+	w.run(2*expireEvery + settle)
+	for _, text := range texts {
+		if count := w.disksWith(text); count > 0 {
+			w.Errorf("%d disks have %q", count, text)
+		}
+	}
+}
+
+func TestADeletedItemLeavesTheDisks(t *testing.T) {
+	w := newWorld(t, 1, 5, 3)
+	chair := w.hosts[4].open("ann", protocol.Host)
+	for _, m := range []protocol.Message{chat("a password"), poll("sack", "keep"), post(protocol.Item{Kind: protocol.Question, Text: "a slur", Anonymous: true})} {
+		chair.expect("", setState(chair.expect("", m).ID, protocol.ItemDeleted))
+		chair.expect("", m)
+	}
+	w.hosts[6].open("bo", protocol.Audience).expect("", chat("hello"))
+	w.run(settle)
+	old := w.hosts[0].disk
+	w.expectOnNoDisk("a password", "sack", "a slur", "Dr ann")
+
+	w.hosts[0].disk = old
+	for _, h := range w.hosts {
+		h.start()
+	}
+	w.hosts[3].open("ann", protocol.Host).expect("", chat("a password"))
+	w.expectOnNoDisk("a password")
+	for _, h := range w.hosts {
+		h.open("cy", protocol.Host).expectOrder("hello")
+	}
+}
+
+func TestADeletedItemLeavesTheDiskOfARelayThatOnceServedIt(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	operator := Who{Meeting: allHands, Role: protocol.Host}
+	id := (&tab{Who: operator, host: w.hosts[4]}).expect("", chat("a password")).ID
+	w.run(3 * idleFor)
+	(&tab{Who: operator, host: w.hosts[0]}).expect("", setState(id, protocol.ItemDeleted))
+	w.expectOnNoDisk("a password")
+}
+
+func TestAnItemThatWasCarriedLeavesBothGenerations(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	next := Meeting{allHands.Name, w.hosts[0].node.date()}
+	w.run(time.Second)
+	operator := &tab{Who: Who{Meeting: allHands, Role: protocol.Host, Entered: math.MaxUint64}, host: w.hosts[0]}
+	id := operator.expect("", chat("a password")).ID
+	for _, h := range w.hosts {
+		h.node.config.Generation = func(string) uint64 { return next.Generation }
+		h.node.config.Began, h.node.config.FetchGeneration = h.node.config.Generation, func(string) {}
+	}
+	w.run(settle)
+	operator.Meeting = next
+	operator.expect("", setState(id, protocol.ItemDeleted))
+	w.expectOnNoDisk("a password")
+}

@@ -1,0 +1,122 @@
+package event
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"trunkline/internal/recording"
+)
+
+// muteBeyondACut leaves the cut, and returns the sounds that the east has heard well after the mute.
+func (w *taping) muteBeyondACut() (muted []uint32) {
+	w.start()
+	w.cut(west...)
+	time.Sleep(5 * time.Second)
+	w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+	time.Sleep(2 * time.Second)
+	return w.listen(12 * time.Second)
+}
+
+func (w *taping) listen(span time.Duration) (heard []uint32) {
+	w.locked(func() { w.played[recording.Voice] = nil })
+	time.Sleep(span)
+	w.locked(func() { heard = w.played[recording.Voice] })
+	return heard
+}
+
+// countIn counts some sounds in a stored piece.
+func countIn(piece []byte, sounds []uint32) int {
+	return len(slices.DeleteFunc(must(recording.Parse(piece)), func(s recording.Sample) bool {
+		return s.Track != recording.Voice || s.Data == nil || !slices.Contains(sounds, numberOf(s.Data))
+	}))
+}
+
+func (w *taping) countOnDisks(sounds []uint32) (count int) {
+	for _, relay := range w.onDisk() {
+		for _, file := range must(filepath.Glob(filepath.Join(w.folder(relay), "*.piece"))) {
+			count += countIn(must(os.ReadFile(file)), sounds)
+		}
+		count += len(must(filepath.Glob(filepath.Join(w.folder(relay), "tail-*"))))
+	}
+	return count
+}
+
+// stopAfterAnUnmute heals the cut first, and wants what follows to be whole.
+func (w *taping) stopAfterAnUnmute() {
+	w.cut()
+	time.Sleep(10 * time.Second)
+	w.api("west-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusNoContent)
+	w.listen(5 * time.Second)
+	w.stop()
+	time.Sleep(time.Minute)
+	w.isReady()
+}
+
+func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		muted := w.muteBeyondACut()
+		w.stopAfterAnUnmute()
+		if count := w.countOnDisks(muted); count > 0 || len(muted) == 0 {
+			t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+		}
+	})
+}
+
+func forgetsAMutedVoice(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	muted := w.muteBeyondACut()
+	w.stopAfterAnUnmute()
+	w.awaitDrop()
+	for _, key := range s.pieces() {
+		body, _, _, err := minio.Core{Client: s3Client(s.address)}.GetObject(t.Context(), s.bucket, key, minio.GetObjectOptions{})
+		w.ok(err)
+		if count := countIn(must(io.ReadAll(body)), muted); count > 0 {
+			t.Errorf("%s still has %d of the %d sounds", key, count, len(muted))
+		}
+		w.ok(body.Close())
+	}
+}
+
+func keepsTwoCopiesUntilItIsErased(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.muteBeyondACut()
+	w.Crash("west-3")
+	w.cut()
+	time.Sleep(10 * time.Second)
+	w.stop()
+	w.ada.Close()
+	for range 30 {
+		time.Sleep(time.Second)
+		if len(w.onDisk()) < 2 { // it would be made again, over and over
+			t.Fatalf("only %v has a copy", w.onDisk())
+		}
+	}
+	w.Restart("west-3")
+	time.Sleep(70 * time.Second)
+	w.awaitDrop()
+}
+
+func TestNothingIsErasedWhileARelayIsAwayThatMayKnowOfAnUnmute(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		muted := w.muteBeyondACut()
+		const away = "west-3"
+		w.Crash(away)
+		w.cut()
+		time.Sleep(10 * time.Second)
+		w.stop()
+		for _, kept := range []bool{true, false} {
+			time.Sleep(time.Minute)
+			if count := w.countOnDisks(muted); (count > 0) != kept {
+				t.Errorf("the disks have %d of the sounds, while a relay is away: %v", count, kept)
+			}
+			w.Restart(away)
+		}
+	})
+}

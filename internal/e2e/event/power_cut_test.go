@@ -1,0 +1,113 @@
+package event
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
+	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+// losePower is crashAll, but the recorders save nothing more. It returns the sounds that had been played.
+func (w *taping) losePower() (heard []uint32) {
+	synctest.Wait()
+	w.locked(func() { w.counts, heard = false, w.played[recording.Voice] })
+	disks := map[string]string{}
+	for _, relay := range w.onDisk() {
+		disks[relay] = w.t.TempDir()
+		w.ok(os.CopyFS(disks[relay], os.DirFS(w.folder(relay))))
+	}
+	w.crashAll()
+	for relay, disk := range disks {
+		w.ok(os.RemoveAll(w.folder(relay)))
+		w.ok(os.CopyFS(w.folder(relay), os.DirFS(disk)))
+	}
+	return heard
+}
+
+func TestAPowerCutOfAllRecordersTakesOnlyAMomentAndIsNamed(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(time.Until(w.contents("east-1").Started.Add(9500 * time.Millisecond)))
+		heard := w.losePower()
+		time.Sleep(10 * time.Second)
+		w.StartAll()
+		time.Sleep(15 * time.Second)
+		w.stop()
+		for _, s := range w.samples("west-1") {
+			if s.Track == recording.Voice {
+				heard = slices.DeleteFunc(heard, func(number uint32) bool { return number == numberOf(s.Data) })
+			}
+		}
+		if lost := time.Duration(len(heard)) * 40 * time.Millisecond; lost > 200*time.Millisecond {
+			t.Errorf("%v that was heard is on no disk", lost)
+		}
+		time.Sleep(time.Minute)
+		told := []recording.Listing{w.contents("west-1").Listing, w.list("east-1").Recordings[0]}
+		w.locked(func() { told = append(told, *w.ready[0].Recording) })
+		for _, got := range told {
+			if got.State != recording.Ready || len(got.Interrupted) != 1 || got.Interrupted[0].From != 8 || got.Interrupted[0].To < 18 || got.Interrupted[0].To > 26 {
+				t.Errorf("it is listed as %+v", got)
+			}
+		}
+	})
+}
+
+func TestAPowerCutOfAllRecordersLosesNothingThatWasPlayed(t *testing.T) {
+	known.Bug(t, "bug-a-power-cut-loses-a-recordings-last-seconds", "on no disk", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.start()
+			time.Sleep(5 * time.Second)
+			for range 20 {
+				time.Sleep(10 * time.Millisecond)
+				synctest.Wait()
+				var sound []byte
+				w.locked(func() { sound = binary.BigEndian.AppendUint32(make([]byte, 30), slices.Max(w.played[recording.Voice])) })
+				var files []string
+				for _, relay := range w.onDisk() {
+					files = append(files, must(filepath.Glob(filepath.Join(w.folder(relay), "*")))...)
+				}
+				if !slices.ContainsFunc(files, func(file string) bool { return bytes.Contains(must(os.ReadFile(file)), sound) }) {
+					t.Fatal("a sound that was heard is on no disk")
+				}
+			}
+		})
+	})
+}
+
+func TestWhatNoDiskCouldSaveIsNotTakenForAPowerCut(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}), t}}
+		w.join("east-1", "ada", token.Speaker)
+		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
+		w.id = w.list("east-1").Recordings[0].ID
+		time.Sleep(10 * time.Second)
+		w.fill("east-1")
+		w.fill("east-2")
+		time.Sleep(20 * time.Second)
+		w.losePower()
+		for _, relay := range w.onDisk() {
+			for _, obstacle := range must(filepath.Glob(filepath.Join(w.folder(relay), "*.new"))) {
+				w.ok(os.RemoveAll(obstacle))
+			}
+		}
+		w.StartAll()
+		time.Sleep(20 * time.Second)
+		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+		time.Sleep(5 * time.Second)
+		if got := w.list("east-2").Recordings[0]; got.State != recording.Incomplete || !recording.WindowsOf(got.Missing).Has(10) {
+			t.Errorf("it lists %+v", got)
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package members
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
+	"trunkline/internal/membership"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/relay/relaytest"
+)
+
+// waitsFor wants a relay to be unready, and to name another.
+func (f *fleet) waitsFor(name, other string) {
+	f.t.Helper()
+	if code, why := f.request(f.HTTP(name), "GET", "/readyz", ""); code == 200 || !strings.Contains(string(why), other) {
+		f.t.Errorf("without %s, /readyz of %s is %d %s", other, name, code, why)
+	}
+}
+
+func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
+	for run := range 8 {
+		listed, leave, comeBack := 1+run&2, run%2 == 0, run >= 4
+		relaytest.Run(t, fmt.Sprint(listed, " leave=", leave, " back=", comeBack), func(t *testing.T) {
+			f := rebuiltFile(t, listed, leave)
+			f.Crash("east-4")
+			f.Crash("east-5")
+			for _, name := range names("east", 1, listed) {
+				f.Restart(name)
+			}
+			time.Sleep(20 * time.Second)
+			f.waitsFor("east-1", "east-4")
+			if !comeBack {
+				f.call("east-1", "POST", admin.Prefix+"/recover", "")
+				f.awaitWhole("east-1", listed)
+				return
+			}
+			f.join("east-4", "east-5")
+			f.awaitWhole("east-1", listed+2)
+			f.read("east-1", "heckler", 4)
+		})
+	}
+}
+
+func TestTheFilesRelaysComeBackOnNewMachinesBeforeThoseThatHaveJoined(t *testing.T) {
+	known.Bug(t, "bug-the-files-relays-begin-again", "is 200 ready", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			p := pods{fleet: rebuiltFile(t, 1, false)}
+			p.crash("east-4", "east-5")
+			p.wipe("east-1")
+			p.Restart("east-1")
+			time.Sleep(5 * time.Second)
+			p.waitsFor("east-1", "east-4")
+		})
+	})
+}
+
+// They are all the voters, and most of the relays.
+func TestFoundersThatComeBackEmptyDoNotTakeOutTheRelayWithTheRulings(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, "east-4")
+		p.crash(names("east", 1, 4)...)
+		p.wipeData(founders...)
+		for _, j := range p.joiners(founders...) {
+			go func() { _, _ = p.try(t.Context(), j) }()
+		}
+		time.Sleep(membership.DeadAfter + 30*time.Second)
+		p.waitsFor("east-1", "east-4")
+		p.up("east-4")
+		p.awaitWhole("east-1", 4)
+		p.refuses("east-1", "heckler", 4)
+	})
+}
+
+func TestADirectoryIsMadeForTheSpareListOfMembers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := pods{fleet: describe(t, 1, 0)}
+		p.Config.SetSpareDir(filepath.Join(t.TempDir(), "new"))
+		p.StartAll()
+		p.join("east-2")
+		p.crash("east-1", "east-2")
+		p.wipeData("east-1")
+		p.Restart("east-1")
+		time.Sleep(5 * time.Second)
+		p.waitsFor("east-1", "east-2")
+	})
+}
+
+func TestAForgottenSpareListYieldsToOneInADataDirectory(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := pods{fleet: rebuiltFile(t, 3, false)}
+		p.crash("east-4", "east-5")
+		p.wipe("east-1", "east-2")
+		p.Restart("east-1")
+		p.Restart("east-2")
+		time.Sleep(5 * time.Second)
+		spare := filepath.Join(p.Config.SpareDir(), "east-3.members")
+		p.must(os.Rename(spare, spare+".kept"))
+		p.Restart("east-3")
+		time.Sleep(5 * time.Second)
+		p.crash("east-3")
+		p.wipe("east-3")
+		p.must(os.Rename(spare+".kept", spare))
+		p.crash("east-1", "east-2")
+		p.Restart("east-3")
+		time.Sleep(10 * time.Second)
+		p.Restart("east-1")
+		p.Restart("east-2")
+		p.awaitWhole("east-3", 3)
+	})
+}
+
+func TestANewKeyBeginsANewClusterInThePlaceOfAnOldOne(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := rebuiltFile(t, 1, false)
+		f.Crash("east-4")
+		f.Crash("east-5")
+		f.Amend(func(file *config.File) { file.Key = config.NewKey() })
+		f.Restart("east-1")
+		f.awaitWhole("east-1", 1)
+	})
+}
+
+func TestFoundersNameTheRelayThatStoppedLast(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, "east-4")
+		p.terminate(founders...)
+		p.terminate("east-4")
+		for _, j := range p.joiners(founders...) {
+			go func() { _, _ = p.try(t.Context(), j) }()
+		}
+		time.Sleep(5 * time.Second)
+		p.waitsFor("east-3", "start east-4")
+		if code, why := p.request(p.HTTP("east-2"), "GET", admin.Prefix+"/status", ""); !strings.Contains(string(why), "start east-4") {
+			t.Errorf("the status is %d %s", code, why)
+		}
+		p.up("east-4")
+		p.awaitWhole("east-4", 4)
+	})
+}
+
+func TestARelayJoinsAfterAPowerCutThoughAVoterIsGone(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p, all := install(t, "east-4", "east-5"), names("east", 1, 5)
+		p.crash(all...)
+		p.up(all[:4]...)
+		p.up("east-6")
+		p.read("east-6", "heckler", 4)
+	})
+}
+
+// The five have the same disks as if nothing had happened after the first rack stopped.
+func TestFiveOfSixRelaysWaitForARulingThatOnlyTheSixthStillHas(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := start(t, 6, 0)
+		time.Sleep(5 * time.Second)
+		f.terminate(names("east", 1, 3)...)
+		time.Sleep(4 * time.Second)
+		f.terminate("east-4", "east-5")
+		log, snapshot := filepath.Join(f.joiner("east-4").Entry.DataDir, "moderation/rulings.log"), filepath.Join(t.TempDir(), "snapshot")
+		f.must(os.Link(log, snapshot))
+		f.Restart("east-4")
+		time.Sleep(5 * time.Second)
+		f.call("east-6", "DELETE", meetingPath(0)+"/attendees/heckler", "")
+		f.terminate("east-4", "east-6")
+		f.must(os.Rename(snapshot, log))
+		for _, name := range names("east", 1, 5) {
+			f.Restart(name)
+		}
+		time.Sleep(30 * time.Second)
+		f.waitsFor("east-4", "east-6")
+		f.Restart("east-6")
+		f.awaitWhole("east-4", 6)
+		f.refuses("east-4", "heckler", 1)
+	})
+}
+
+func TestFoundersNameTheOneThatHasNotStarted(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := describe(t, 0, 0)
+		p := pods{f, f.Config}
+		for _, j := range p.joiners("east-1", "east-3") {
+			go func() { _, _ = p.try(t.Context(), j) }()
+		}
+		time.Sleep(5 * time.Second)
+		p.waitsFor("east-1", "start east-2,")
+		p.waitsFor("east-3", "start east-2,")
+		if code, why := p.request(p.HTTP("east-1"), "POST", admin.Prefix+"/recover", ""); !strings.Contains(string(why), "--founders") {
+			t.Errorf("recover gives %d %s", code, why)
+		}
+		p.up("east-2")
+		p.awaitWhole("east-2", 3)
+	})
+}
+
+func TestAClusterThatHasShrunkToOneRelayRestartsByItself(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := install(t, "east-4")
+		p.terminate(founders...)
+		p.terminate("east-4")
+		p.up("east-4")
+		p.read("east-4", "heckler", 4)
+	})
+}

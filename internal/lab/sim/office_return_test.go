@@ -1,0 +1,37 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+
+	"trunkline/internal/lab/known"
+	"trunkline/internal/lab/scenario"
+)
+
+const officeRelayReturns = "open/an-office-relay-returns-to-a-full-line"
+
+func TestAnOfficeRelayThatReturnsOverflowsNoBasePackets(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("testdata/" + officeRelayReturns + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for s.Seed = 1; s.Seed <= 16; s.Seed++ {
+		if failure := runSeed(s).Failure(); strings.Contains(failure, "overflowed") {
+			t.Errorf("seed %d: %s", s.Seed, failure)
+		}
+	}
+}
+
+func TestAMoveToAnOfficeRelayNeverBreaksAPromise(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-a-second-after-a-move-in-an-office", "base packets overflowed", alwaysHolds("open/a-move-to-an-office-relay"))
+}
+
+// Over a third of the seeds once did.
+func TestAMoveToAnOfficeRelaySeldomBreaksAPromise(t *testing.T) {
+	t.Parallel()
+	if failed := failures(t, "open/a-move-to-an-office-relay", 24); failed > 4 {
+		t.Errorf("%d of 24 seeds break a promise", failed)
+	}
+}

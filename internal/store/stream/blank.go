@@ -1,0 +1,13 @@
+package stream
+
+// Blank lets a function overwrite bytes of each record of a topic, in this node's copy and then on its disk. It reports whether any was changed.
+// Another node may then fetch a record of which any part is as it was before.
+func (n *Node) Blank(name string, blank func(record []byte) (changed bool)) (changed bool) {
+	for id := range n.streamsOf(name) {
+		for _, record := range n.Read(id, 0) {
+			changed = blank(record) || changed
+		}
+	}
+	n.disk.stale, n.disk.due = n.disk.stale || changed, n.disk.due || changed
+	return changed
+}

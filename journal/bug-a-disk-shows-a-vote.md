@@ -1,0 +1,8 @@
+# A relay's disk shows how a subject voted
+
+**Open.** A review of the manual's caveats counted it as a bug. `TestADiskDoesNotShowHowASubjectVoted` shows it.
+
+**Cause.** A vote is saved under a hash of the meeting and the subject, with no key.
+
+**Why it stays.** After every relay has restarted, one must still tell a person their own choice, and replace it when they vote again. So whoever has a relay's disk and its key can do the same, by running it.
+That leaves a disk without its key. A keyed hash would hide votes from that, but a vote under a key that has been retired can be tied to nobody. Each rotation would give everybody a second vote, and so would a relay of an earlier release. That trades a leak to the operator for wrong totals.

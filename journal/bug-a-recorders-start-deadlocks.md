@@ -1,0 +1,9 @@
+# A recorder's start could deadlock its relay
+
+**Found by** the full test run, which hung. No release has it: it came with [the fix for a voice at a cut](bug-a-cut-takes-half-a-second-of-a-recorded-voice.md).
+
+**Cause.** A starting recorder asked the moderation store for the date while it held the recording service's lock. That store tells the service of each ruling under its own lock.
+
+**Fix.** The date is read first, and the lock's comment gives the order.
+
+**Test.** None shows it on every run. It takes a ruling within a few microseconds of a recorder's start.

@@ -1,0 +1,20 @@
+# What a copy seeks
+
+[The account](the-account-of-a-recording.md) said which windows a recorder had attended, and nothing of how well. Three rules by size and by timers made up for that, and each had a hole or a false alarm.
+
+Holders now compare the summaries of their pieces apart from the pieces themselves, with each other holder at once, and ahead of media.
+A copy that falls short of another's piece saves the runs that it lacks, and does not cover that window until it has them. It passes them on with its own summaries, so a copy that never met the better one knows too.
+`ready`, `missing`, `holders`, the hosts' number of copies and `status` all follow from the account as before.
+
+| Option | Verdict |
+|---|---|
+| A recorder marks the windows in which it got less than it asked for | It cannot tell a sender's thin line from a trunk's, and knows nothing of a speaker beyond a cut or of a lost slide. |
+| Gossip each window's size | Copies date a keyframe into different windows, and a merged piece is larger with nothing more to play. |
+| Gossip only the poor windows | A stale mark would come back to a copy that has been mended, for good. |
+| **Gossip the runs** | Chosen. That a sample exists stays true, and each copy can tell whether it has it. |
+
+Recorders always differ a little, and a crash must not make a recording `incomplete` for that. So a run counts only if the copy has nothing as good for over half a second: the same voice, or a picture in no lower layer.
+
+**Cost.** A second fetch of each summary, about 1 kbps from each other holder. An answer of over 9 kB, as after a long cut, still waits behind media. `status` fails if it has not come in 9 s.
+
+**Limit.** What a holder had not told of when its disk was lost is not missed: its last 4 s, or [all that it took down beyond a cut](bug-a-loss-beyond-a-cut-is-not-named.md) that had not healed.
