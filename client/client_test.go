@@ -111,7 +111,7 @@ func TestResumeInAnotherClient(t *testing.T) {
 	})
 }
 
-func TestANewClientsViewPlaysAndIsSavedWhileItsCellIsAway(t *testing.T) {
+func TestANewClientsViewPlaysWhileItsCellIsAwayAndIsSavedLater(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := twoRegions(t)
@@ -131,12 +131,13 @@ func TestANewClientsViewPlaysAndIsSavedWhileItsCellIsAway(t *testing.T) {
 		second.Sees(t, s, protocol.Medium)
 		second.Close()
 		third := newViewer(t, cluster, "east-3", client.Config{Resume: second.ResumeToken()})
-		must(t, third.SetView(t.Context(), *tile(protocol.High)))
+		wantRefusal(t, third.SetView(t.Context(), *tile(protocol.High)), protocol.NoQuorum)
 		third.Sees(t, s, protocol.High)
 
 		for _, name := range west {
 			cluster.Restart(name)
 		}
+		relaytest.Await(t, "the view to be saved", func() bool { return third.SetView(t.Context(), *tile(protocol.High)) == nil })
 		third.Close()
 		newViewer(t, cluster, "west-2", client.Config{Resume: third.ResumeToken()}).Sees(t, s, protocol.High)
 	})

@@ -1,7 +1,6 @@
-# The sessions of a dead region had every change refused
+# The sessions of a dead region have every change refused
 
-**Open** for a token that its client has given up. Beyond a cut, or on a relay of an earlier release, it finds the former session's view, unless the join states `saved`. If the new token is resumed too, both can go on.
-`TestATokenThatWasGivenUpFindsNoOlderViewBeyondACut` shows the first. [No relay there can know](bug-an-earlier-token-beyond-a-cut.md#why-saving-had-to-go).
+**Open, and it cannot be known.** `TestALargeOutageThatLastsSavesEveryChange` shows it.
 
 **Found by.** A run of `harborline-outages` at 0.4 of its audience, seed 913, with 9,223 refused changes. It came with [the fix for earlier tokens](bug-an-earlier-token-beyond-a-cut.md).
 
@@ -16,17 +15,22 @@
 
 **Cause.** A relay cannot tell a dead cell from one beyond a cut, which still serves the session. So the session may not be saved elsewhere.
 
-**Fix.** Its client can give it up, since that is the one party who knows which token it will use. A join says `new_session`. The relay then saves what the connection has stated in a new record, and offers its token.
-Nothing is acknowledged until the client answers `session_taken`. Only then is the former record marked, by a bit that spreads like those of leaves.
+## Built, and taken back
 
-| Design | Why not |
+A join could say `new_session`. Its relay then saved what the connection had stated in a new record, and offered that token. Once the client had taken it, changes were acknowledged again, and a bit marked the former record.
+The simulator then refused no change in `harborline-outages` at 0.02, seed 913, where it had refused 459.
+
+But the bit cannot cross a cut, and an earlier release ignores it. There the former token found an older view, a session that had left went on, and both tokens could be resumed at once.
+The Go client hands its tokens to its application, so it cannot vouch that none will be used. That was a wrong answer in place of a refusal, and it was never released.
+
+| To close the hole | Why not |
 |---|---|
+| Refuse such a session's token while two relays are out of reach, unless the join states `saved` | A token alone must find its view while its cell is whole, as when one zone of three is down. It also mends neither the leave nor the earlier release. |
+| Offer a new session only to clients that never hand a token out | Any client can say so, and its earlier tokens are then answered wrongly as before. |
 | The client joins afresh | A gap in media, new source ids, a hand's place lost, and no way in with an expired token. |
-| No answer from the client | One that missed the offer would lose its session to the mark, as [once before](bug-a-former-connection-moves-at-a-heal.md). With no mark, two sessions would share source ids after the heal. |
-| A name of its own, and a mark that closes every holder of the former record | This was built first. A tester showed that leaves and later resumes then missed the new session at the heal, and that an idle connection shut out a later resume. The mark now refuses only the token of the connection that gave the record up. |
 
-A stand-in takes such sessions only after 5 s. Its relay may be the one that is cut off, and its clients then leave for their cell.
+[The proof](bug-an-earlier-token-beyond-a-cut.md#why-saving-had-to-go) holds for a new session too: the cell's side gets the same messages whether the far side is dead or has made one.
 
-**Tests.** `replace_test.go`, whose seeded test has clients that miss offers. `TestALargeOutageRefusesNobodyAndSavesEveryChange` again allows no refused change. The simulator refuses none in `harborline-outages` at 0.02, seed 913, and 459 if clients do not ask.
+**Test.** `TestATokenThatAClientHasHandedOutFindsNoOlderViewBeyondACut` failed while new sessions were offered.
 
-**Cost.** One more record and two more syncs for each such session, and a few more characters in its token. Clients that do not ask wait as before. A relay of an earlier release offers nothing, resumes a new session as any other, and does not heed the mark.
+**Cost.** The refusals above. Media goes on, and removing the dead relays ends them.

@@ -1,13 +1,10 @@
-# A newcomer in the first second of an outage was not saved
+# A newcomer in the first second of an outage is not saved
 
-**Open** for clients that take no new session: `TestNewcomersThatTakeNoNewSessionAreSavedThroughAnOutage`.
+**Open.** It came with [the fix for earlier tokens](bug-an-earlier-token-beyond-a-cut.md), and `TestNewcomersAreSavedThroughAnOutage` shows it.
 
-**Found by.** `TestNewcomersAreSavedThroughAnOutage`, which failed after [the fix for earlier tokens](bug-an-earlier-token-beyond-a-cut.md).
+**Shows.** Most of a relay's cell goes down, and somebody joins before the relay has seen that. The join gets `no_quorum`. The Go client then begins afresh, and is saved. A browser plays on unsaved, like those who joined a second earlier.
 
-**Showed.** Most of a relay's cell went down, and somebody joined before the relay had seen that. The join got `no_quorum`. The Go client then dialled again and began afresh. A browser played on unsaved.
+**Cause.** The answer's token already names the cell. Such a session used to move to a stand-in.
 
-**Cause.** The answer's token already named the cell. Beyond a cut that cell may have the first write, so the session cannot move.
-
-**Fix.** The client [takes a new session](bug-a-dead-cell-refuses-every-change.md). One that has had nothing acknowledged gets it as soon as its relay has a stand-in, so the join itself is acknowledged.
-
-**Test.** The same, whose clients now take new sessions. `TestNewcomersAreSavedOnceAnOutageIsSeen` has clients that do not: they are still refused in that second, and can join again.
+**Why it stays.** Beyond a cut, the cell may have the first write, and would give its view to the first token. If it has none, it takes a client's restatement, even after a leave on this side.
+So the move gives wrong answers, and this is a refusal. To ask the cell before each answer would narrow the second to a round trip, and delay every join's media by one. That was not built.

@@ -41,4 +41,4 @@ Trunkline keeps the second promise. To keep the first would end every session th
 
 We had `goOnAlone` go on refusing whenever the session may have ended. The marked test then passed, and 13 others failed, each of which has a session go on without its record.
 Unlike [a refusal in a cut](bug-an-earlier-token-beyond-a-cut.md), this one never ends: after a region is rebuilt or removed, none of its sessions is saved again. To answer `ended` instead would stop the media of every released client.
-So it was left out. Our clients could now [take a new session](bug-a-dead-cell-refuses-every-change.md) instead, but they never resume after a leave. So it would only take the second promise from all other clients.
+So it was left out.

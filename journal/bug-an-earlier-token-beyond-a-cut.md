@@ -23,7 +23,6 @@ All 3,000 then passed.
 
 **Cost.** While most of a cell is down, its sessions get `no_quorum`. So does one that begins there in the second before its relay has seen the outage.
 At a twentieth of the audience, the simulator refuses 117 changes in `zone-silent` and 8 in `large-region-silent`, where it refused none. It refuses no join, ends no session, and breaks none of the lab's promises.
-Clients that [take a new session](bug-a-dead-cell-refuses-every-change.md), as ours do, no longer pay that.
 
 ## Why saving had to go
 
@@ -54,6 +53,7 @@ So a relay can be right for a client that breaks *order* only by refusing one th
 | Refuse a resume with no `saved` while two relays have been absent for 5 s | While any region is silent, every such client anywhere is refused, though its cell is whole. An open connection proves nothing, since a client may hold two. |
 | Let tokens run out after a few seconds of an outage, and have the far side wait that long | The first run's client is still refused. It also orders by clocks, and needs a new token for each client every few seconds. |
 | Save again only for clients that state `saved` | Every client written to the first protocol goes unsaved in an outage, to protect those that break it. |
+| Have the client give its session up for a new one | [Built, and taken back](bug-a-dead-cell-refuses-every-change.md): its earlier tokens still found the older view. |
 | Let the half of a cell of four that has its first member go on | Its tombstone is then on two disks. If one is emptied while the other is cut off, three members serve the old view. |
 
 The first was taken. Each that lets one side go on makes the other refuse sessions whose cell is whole, which is a wider refusal than the doubt.

@@ -22,8 +22,6 @@ const (
 	KeyframeTaken Type = "keyframe_taken"
 	// NextSequence answers a Sequence, with its MID and Next. It too has no ID and gets no reply.
 	NextSequence Type = "next_sequence"
-	// SessionTaken answers a ResumeToken that says NewSession, likewise.
-	SessionTaken Type = "session_taken"
 
 	// A client that leaves a draining relay joins the next with Overlap, and then sends these.
 	HandOver Type = "hand_over" // to the old relay; the Ack has Marks
@@ -56,7 +54,7 @@ const (
 )
 
 // IsAnswer reports whether a client's message answers one of the relay's, and so is no request.
-func (t Type) IsAnswer() bool { return t == KeyframeTaken || t == NextSequence || t == SessionTaken }
+func (t Type) IsAnswer() bool { return t == KeyframeTaken || t == NextSequence }
 
 // MaxGone is how many of the sources that it has been told are gone a client may name in a Join.
 const MaxGone = 64
@@ -71,8 +69,6 @@ type Message struct {
 	Resume string `json:"resume,omitempty"`
 	// Saved, in a Join that resumes, is the last version of the view that a relay has acknowledged. The client is given no older one.
 	Saved uint64 `json:"saved,omitempty"`
-	// NewSession, in a Join, says that the client takes one if its own cannot be saved. In a ResumeToken it says that this is one.
-	NewSession bool `json:"new_session,omitempty"`
 	// Incarnation, in an Answer, is 1 for a new session and rises at each resume.
 	Incarnation uint32 `json:"incarnation,omitempty"`
 

@@ -130,7 +130,7 @@ func (c *Client) join(a attempt, hello *protocol.Message, advised bool, now mono
 func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	offer := h.offer
 	join := &protocol.Message{
-		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, NewSession: true, Offer: offer.SDP,
+		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP,
 		Linger: c.config.receives(), Overlap: h.held, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0, SequenceMessages: len(c.config.Tracks) > 0, Heartbeats: len(c.config.Tracks) == 0, StoodMs: c.stoodMs(now),
 		Marks: c.playout.Marks(), LastResort: lastResort, Raised: c.wishes.hand(),
@@ -240,9 +240,6 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.reviewSpare()
 	case protocol.ResumeToken:
 		c.resume = message.Resume
-		if message.NewSession {
-			h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.SessionTaken})
-		}
 		return
 	case protocol.Move:
 		h.told, h.company = stateAfter(message), message.Company

@@ -100,7 +100,6 @@ export class Home {
         door.line.tell({ ...message, type: "keyframe_taken" });
       }
       if (message.type === "sequence") door.line.tell({ type: "next_sequence", mid: message.mid });
-      if (message.type === "resume_token" && message.new_session) door.line.tell({ type: "session_taken" });
       if (message.type === "standing") this.#noteWithheld(message);
       if (message.type === "status") this.#noteStatus(message);
       if (message.type === "answer") {
@@ -227,7 +226,7 @@ export class Home {
     const offer = await this.transport.offer(ownTURN && granted?.turn ? [...(granted.ice_servers ?? []), granted.turn] : granted?.ice_servers);
     const described = hello.deflates && offer && canDeflate() ? { deflated: await deflate(offer) } : { offer };
     const lastResort = hello.reason === "stranded" || hello.reason === "overloaded";
-    return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, confirms_live: true, new_session: true, heartbeats: true, ...wishes() });
+    return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, confirms_live: true, heartbeats: true, ...wishes() });
   }
 
   /** Waits for media, once the browser has the answer. */

@@ -90,7 +90,6 @@
  * @property {string} [deflated]
  * @property {boolean} [deflates]
  * @property {string} [resume]
- * @property {boolean} [new_session]
  * @property {number} [wait_ms]
  * @property {Publication[]} [publish]
  * @property {Source[]} [sources]

@@ -123,8 +123,6 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 		c.session.media.KeyframeTaken(m.MID, m.RID)
 	case m.Type == protocol.NextSequence && c.session != nil: // likewise, or its source would stay withheld
 		c.session.media.NextSequence(m.MID, m.Next)
-	case m.Type == protocol.SessionTaken && c.session != nil: // likewise, or nothing more would be saved
-		c.session.record.Take()
 	case why != nil && m.ID == 0:
 		c.close(why)
 	case why != nil:

@@ -56,9 +56,6 @@ func (c *Conn) join(r request) *refusal {
 		Holder: claims.Names(), Date: n.date(), Saved: m.Saved, Found: later(n, s.adopt), Confirmed: later(n, s.confirmed),
 		Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) },
 	}
-	if m.NewSession {
-		events.Replaced = func() { n.post(s.replaced) }
-	}
 	if m.Resume == "" {
 		s.record = n.config.Sessions.Create(claims.Meeting, events)
 	} else {

@@ -109,7 +109,6 @@ type Session interface {
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))
 	InUse()
-	Take()
 	Hasten()
 	End(done func(error))
 	Detach()

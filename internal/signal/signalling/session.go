@@ -160,13 +160,6 @@ func (s *clientSession) confirmed(held session.State) {
 	s.saveSending()
 }
 
-// replaced offers the client a new session, which has what this connection has stated.
-func (s *clientSession) replaced() {
-	s.conn.send(&protocol.Message{Type: protocol.ResumeToken, Resume: s.resumeToken(), NewSession: true})
-	s.whole = true
-	s.saveSending()
-}
-
 // adopt starts media from a state that the session held, which a majority may not have confirmed yet.
 func (s *clientSession) adopt(held session.State) {
 	if s.isReused(held) && !s.leaving {

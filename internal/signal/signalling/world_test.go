@@ -38,9 +38,7 @@ func must[T any](value T, err error) T {
 // world is one Node on virtual time. It is also the Node's stores and shards, as far as the tests use them.
 type world struct {
 	attachment       shard.Attachment // the last
-	events           session.Events   // of the last new session
 	reached          uint64
-	taken            int
 	confirmed        []mono.Time
 	carried          session.Hand // by every token
 	seed             string       // likewise
@@ -131,10 +129,7 @@ func (idleMedia) SetView(protocol.View)          {}
 func (idleMedia) Publish([]protocol.Publication) {}
 func (idleMedia) Detach(bool)                    {}
 
-func (w *world) Create(_ string, events session.Events) Session {
-	w.events = events
-	return record{world: w}
-}
+func (w *world) Create(string, session.Events) Session { return record{world: w} }
 
 func (w *world) Resume(_, _ string, events session.Events, done func(session.State, error)) (Session, error) {
 	w.resumedAt = events.Date

@@ -10,8 +10,7 @@
 // (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
 // Records whose holder stops renewing them expire, and are then forgotten (forget.go). An end is not (ended.go).
 // So a holder whose client has stayed is stopped only by an end or a later holder (verdict.go).
-// While its cell is out of reach it waits, or is replaced (replace.go), and new records go to another (outage.go).
-// Members that leave hand their last copies off (handoff.go).
+// While its cell is out of reach it waits, and new records go to another (outage.go). Members that leave hand their last copies off (handoff.go).
 //
 // # The log
 //
@@ -33,7 +32,7 @@
 //  1. A counter that orders changes, and 256 ended bits. Bit N, lowest first, is for the key that has N as its first byte,
 //     and then the note's first 15. With its last bit flipped, that key says that a record was copied away from its cell. With an
 //     incarnation XORed into bytes 8 to 11, it says that a later incarnation is in use; with the last bit but one flipped
-//     as well, that this incarnation made the copy. With the last bit but two flipped instead, that it replaced the record.
+//     as well, that this incarnation made the copy.
 //  2. The age before which records may have been forgotten. Without this note, that is the frame's age.
 //  3. Relay ids:32 whose records this log has had in full.
 //  4. Those of them that it has on the word of others.

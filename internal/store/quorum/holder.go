@@ -71,7 +71,6 @@ type Holder struct {
 	harmless          uint8  // a bit for each member that has the tombstone, or whose word does not count
 	endedAt           ticket // requests from then on carry the tombstone
 
-	replaces   []Key       // until its client has taken it: see Replace
 	retirement *retirement // see retire
 	outdates   uint32      // the counter that its claim found, if last copies may have that: see retire.go
 
@@ -139,12 +138,9 @@ func (pr *proposer) Resume(now mono.Time, key Key, cell Cell, counter uint32, ev
 }
 
 func (pr *proposer) seatClaim(now mono.Time, h *Holder) {
-	switch old := pr.localRival(h); {
-	case pr.endings.keys.has(givenUpKey(h.key, h.entry.epoch.counter-1)):
-		pr.close(h, ErrSuperseded)
-	case old != nil:
+	if old := pr.localRival(h); old != nil {
 		pr.standBackFor(now, h.claim, old.entry.epoch)
-	default:
+	} else {
 		pr.seat(h)
 	}
 }
@@ -206,7 +202,7 @@ func (pr *proposer) endWith(now mono.Time, h *Holder, last Value, done Done) {
 func (pr *proposer) Detach(h *Holder) {
 	h.detached = true
 	// A claim that nobody wants any more could only fence the rightful holder.
-	if !h.active || h.lost || h.replaces != nil || h.claim != nil && !h.leaving {
+	if !h.active || h.lost || h.claim != nil && !h.leaving {
 		pr.close(h, ErrNoQuorum)
 	}
 }

@@ -25,7 +25,6 @@ type acceptor struct {
 
 	cell     Cell          // for the records created here
 	standIn  Cell          // for them instead, unless it is empty; see outage.go
-	wholeAt  mono.Time     // when it last needed none
 	nextCell Cell          // which the layout gives; see changeCell
 	cells    []Cell        // all of the layout's that have this relay
 	loaded   map[Cell]bool // those of the records that were on the disk

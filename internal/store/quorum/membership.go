@@ -88,8 +88,7 @@ func (pr *proposer) exposed(h *Holder, among func(cluster.RelayID) bool) bool {
 
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
 func (h *Holder) Settled() (value Value, version uint64, ok bool) {
-	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && h.former == nil && h.replaces == nil &&
-		(h.lost || (h.established || h.born != 0) && h.round.rivals == 0)
+	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && h.former == nil && (h.lost || (h.established || h.born != 0) && h.round.rivals == 0)
 }
 
 // abandon gives up a claim that cannot end, because the members that it needs have left the file. The holder's own write goes on.

@@ -8,7 +8,7 @@ import (
 )
 
 // While most of its own cell is absent, a relay creates records in a stand-in: a cell of relays that are present.
-// A record that exists waits for its cell, or is given up by its client (replace.go).
+// A record that exists waits for its cell. No relay can tell a cut from a death, and members beyond a cut still serve it.
 
 // These take the place of a layout's epoch in a cell's Membership, which tokens of every release carry.
 const (
@@ -37,7 +37,6 @@ func (c *Cell) standsIn() bool { return c.Membership == standInEpoch }
 func (a *acceptor) chooseStandIn(now mono.Time) {
 	a.standIn = Cell{}
 	if a.roster.mostPresent(&a.cell) || now.Sub(a.started) < reachSpan {
-		a.wholeAt = now
 		return
 	}
 	layout := a.config.Layout

@@ -67,7 +67,7 @@ func (pr *proposer) driveHolders(now mono.Time) mono.Time {
 			return true
 		}
 		next = min(next, pr.expire(now, h))
-		if h.closed == nil && h.seated && !h.lost && h.former == nil && h.replaces == nil {
+		if h.closed == nil && h.seated && !h.lost && h.former == nil {
 			next = min(next, pr.request(now, h))
 		}
 		return false

@@ -15,16 +15,13 @@ type calamity struct {
 	snapshots map[*virtualRelay][][]byte
 	stayers   []*stayer
 	calm      bool
-	replaces  bool // clients take new sessions
 }
 
 // stayer does as our clients do. It restates its view after a refusal, and moves at once if its relay stops.
 type stayer struct {
 	guest
-	home    *Store
-	gone    bool   // it has asked to leave
-	token   string // from before a new session that it has yet to hear of
-	offered bool
+	home *Store
+	gone bool // it has asked to leave
 }
 
 func (c *calamity) eventsOf(s *stayer, session **Session) Events {
@@ -36,33 +33,12 @@ func (c *calamity) eventsOf(s *stayer, session **Session) Events {
 	if c.disks == "rolled back" {
 		events.Saved = s.saved
 	}
-	if c.replaces {
-		events.Moved = func() { s.latestToken() }
-		events.Replaced = func() {
-			s.offered = s.offered || s.session == *session
-			c.after(c.upTo(time.Second), func() {
-				if s.session == *session {
-					s.offered = false
-					s.session.Take()
-					s.latestToken()
-				}
-			})
-		}
-	}
 	return events
-}
-
-func (s *stayer) latestToken() string {
-	if !s.offered {
-		s.token = s.session.Token()
-	}
-	return s.token
 }
 
 // connect has media come up a little later.
 func (c *calamity) connect(s *stayer, home *Store, session *Session) {
-	s.home, s.session, s.offered = home, session, false
-	s.latestToken()
+	s.home, s.session = home, session
 	c.after(c.upTo(300*time.Millisecond), func() {
 		if s.session == session {
 			session.InUse()
@@ -84,7 +60,7 @@ func (c *calamity) arrive() {
 func (c *calamity) move(s *stayer) {
 	var session *Session
 	home, check, former := c.anyUp().store, c.expect(&s.guest), s.session
-	session, err := home.Resume(s.latestToken(), meeting, c.eventsOf(s, &session), func(got State, err error) {
+	session, err := home.Resume(former.Token(), meeting, c.eventsOf(s, &session), func(got State, err error) {
 		if check(got.View.Version, err); errors.Is(err, ErrNoQuorum) && s.session == session && !s.gone {
 			session.Alive(c.date())
 			c.change(&s.guest)
@@ -102,7 +78,6 @@ func (c *calamity) live(s *stayer) {
 	running := slices.ContainsFunc(c.relays, func(r *virtualRelay) bool { return r.store == s.home })
 	if running {
 		s.session.Alive(c.date())
-		s.latestToken()
 	}
 	switch dice := c.dice.IntN(200); {
 	case !running || dice < 20:
@@ -145,19 +120,18 @@ func (c *calamity) strike() {
 }
 
 func TestConnectedSessionsOutliveAnyOutage(t *testing.T) {
-	runCalamities(t, [][]int{{3, 3}, {5, 3}, {1, 2, 3}, {4, 1}, {3}}, false)
+	runCalamities(t, [][]int{{3, 3}, {5, 3}, {1, 2, 3}, {4, 1}, {3}})
 }
 
 func TestConnectedSessionsOutliveOneStandInAfterAnother(t *testing.T) {
-	runCalamities(t, [][]int{{4}, {8}, {4, 4}, {5}}, false)
+	runCalamities(t, [][]int{{4}, {8}, {4, 4}, {5}})
 }
 
-func runCalamities(t *testing.T, shapes [][]int, replaces bool) {
+func runCalamities(t *testing.T, shapes [][]int) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := &calamity{shakeUp: newShakeUp(t, seed, shapes), disks: []string{"kept", "emptied", "rolled back"}[seed%3], snapshots: map[*virtualRelay][][]byte{}}
-			c.replaces = replaces
 			for range 8 {
 				c.arrive()
 			}

@@ -26,7 +26,7 @@ func (s *Store) review(now mono.Time) {
 	var due []*Session
 	shouldMove := s.node.ShouldMove()
 	for session := range s.held {
-		if session.successor == nil && (shouldMove(session.holder) || session.shouldReplace(now)) {
+		if session.successor == nil && shouldMove(session.holder) {
 			due = append(due, session)
 		}
 	}
@@ -38,66 +38,39 @@ func (s *Store) review(now mono.Time) {
 	}
 }
 
-func (s *Session) shouldReplace(now mono.Time) bool {
-	return s.events.Replaced != nil && s.store.node.ShouldReplace(now, s.holder)
-}
-
-// move is the copying of a session to another record.
-type move struct {
-	target claims
-	latest func(*quorum.Holder) (value quorum.Value, version uint64, ok bool)
-	finish func(now mono.Time, target claims)
-}
-
 func (s *Session) startMove(now mono.Time) {
-	m := move{latest: (*quorum.Holder).Settled, finish: s.finishMove}
-	if s.shouldReplace(now) {
-		m = move{latest: (*quorum.Holder).Stated, finish: s.replace}
-	}
-	value, _, ok := m.latest(s.holder)
+	value, _, ok := s.holder.Settled()
 	if !ok {
 		return
 	}
 	s.mu.Lock()
-	m.target = s.claims
+	target := s.claims
 	s.mu.Unlock()
-	target := &m.target
 	target.cell = s.store.node.CellForCopies()
 	target.record = s.store.recordKey()
 	s.successor = s.store.node.Create(now, target.record, target.cell, value, s.quorumEvents())
 	s.store.node.Name(s.successor, target.id, target.counter)
-	s.copyOver(now, m)
+	s.copyOver(now, target)
 }
 
 // copyOver saves the session's latest write in the copy, until that is still the latest when it is saved.
-func (s *Session) copyOver(now mono.Time, m move) {
+func (s *Session) copyOver(now mono.Time, target claims) {
 	node, successor := s.store.node, s.successor
-	value, copied, _ := m.latest(s.holder)
+	value, copied, _ := s.holder.Settled()
 	node.Write(now, successor, value, func(_ quorum.Value, err error) {
 		s.store.do(func(now mono.Time) {
-			switch _, latest, ok := m.latest(s.holder); {
+			switch _, latest, ok := s.holder.Settled(); {
 			case s.successor != successor:
 			case err != nil || !ok:
 				node.Detach(successor)
 				s.successor = nil
 			case latest != copied:
-				s.copyOver(now, m)
+				s.copyOver(now, target)
 			default:
-				m.finish(now, m.target)
+				s.finishMove(now, target)
 			}
 		})
 	})
-}
-
-// replace offers the copy to the client as a new session.
-func (s *Session) replace(now mono.Time, target claims) {
-	former := s.holder
-	s.holder, s.successor = s.successor, nil
-	s.store.node.Replace(now, former, s.holder)
-	s.mu.Lock()
-	s.claims.replaced, s.claims.record, s.claims.cell = true, target.record, target.cell
-	s.mu.Unlock()
-	s.events.Replaced()
 }
 
 // finishMove ends the former record. A client that has missed its new token resumes there, and is led on.

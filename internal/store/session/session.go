@@ -69,9 +69,6 @@ type Events struct {
 	// Moved says that the session is now saved in another record. Its client must get the new Token
 	// before the outcome of any call that finishes later.
 	Moved func()
-	// Replaced is Moved for a new session, which takes the place of one whose cell is out of reach. Nothing more succeeds
-	// until Take. If it is nil, the session waits for its cell.
-	Replaced func()
 }
 
 func (s *Session) quorumEvents() quorum.Events {
@@ -94,7 +91,7 @@ type Session struct {
 	store  *Store
 	events Events
 
-	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes record, cell and replaced
+	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes the record and cell
 	claims claims
 
 	// These belong to the store's goroutine.
@@ -252,17 +249,7 @@ func (s *Session) Recall(done func(State, error)) {
 
 // InUse says that the client is known to have had the Token, so its earlier tries to resume were given up.
 // Until then this one does not displace another that had the same token.
-func (s *Session) InUse() {
-	s.store.do(func(now mono.Time) {
-		s.store.node.InUse(now, s.holder)
-		if s.claims.replaced {
-			s.store.node.Succeed(s.holder)
-		}
-	})
-}
-
-// Take says that the client has the Token from after Replaced, and gives the former session up.
-func (s *Session) Take() { s.store.do(func(now mono.Time) { s.store.node.Take(now, s.holder) }) }
+func (s *Session) InUse() { s.store.do(func(now mono.Time) { s.store.node.InUse(now, s.holder) }) }
 
 // Hasten says that the client plays what a resume finds, which may be old, until it is answered. So the resume is
 // refused early if no path leads to a majority.

@@ -12,12 +12,11 @@ import (
 // client treats its session as a relay does: it has its token dated, and restates its view when a resume is refused.
 type client struct {
 	*virtualRig
-	session  *Session
-	view     uint64 // the last that it has sent
-	outcome  error  // of its last resume
-	found    uint64
-	fenced   error
-	replaced func(*Session) // set if its resumes may be offered a new session
+	session *Session
+	view    uint64 // the last that it has sent
+	outcome error  // of its last resume
+	found   uint64
+	fenced  error
 }
 
 func (r *virtualRig) date() time.Time { return time.Unix(1e9, int64(r.now)) }
@@ -46,9 +45,6 @@ func (c *client) moveTo(on *virtualRelay, token string) {
 			c.fenced = err
 		}
 	}}
-	if c.replaced != nil {
-		events.Replaced = func() { c.replaced(session) }
-	}
 	session, err := on.store.Resume(token, meeting, events, func(got State, err error) {
 		if c.outcome, c.found = err, got.View.Version; errors.Is(err, ErrNoQuorum) {
 			session.Alive(c.date())

@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms | [draw | [replaced | [saved]]]]]]]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms | [draw | [0 | saved]]]]]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved; a token that names none means its id
@@ -35,11 +35,10 @@ type claims struct {
 	holder holderHash
 	hand   Hand // see Carry
 	// alive is when the client was last known to be connected, in milliseconds since 1970. See Alive.
-	alive    uint64
-	terms    Terms
-	draw     byte   // see Redraw
-	replaced bool   // see Events.Replaced
-	saved    uint64 // see Reached
+	alive uint64
+	terms Terms
+	draw  byte   // see Redraw
+	saved uint64 // see Reached
 }
 
 // Terms are those on which a session is held. A relay must know them before it answers a resume, even beyond a cut.
@@ -86,8 +85,7 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	flagged := c.replaced || c.saved != 0
-	drawn := c.draw != 0 || flagged
+	drawn := c.draw != 0 || c.saved != 0
 	bound := c.terms != Terms{} || drawn
 	dated := c.alive != 0 || bound
 	held := c.holder != holderHash{} || c.hand != Hand{} || dated
@@ -112,11 +110,8 @@ func (keys tokenKeys) sign(c *claims) string {
 	if drawn {
 		body = body.Byte(c.draw)
 	}
-	if flagged {
-		body = body.Bool(c.replaced)
-	}
 	if c.saved != 0 {
-		body = body.Uint(c.saved)
+		body = body.Uint(0).Uint(c.saved)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -161,10 +156,7 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 		c.draw = r.Byte()
 	}
 	if r.More() {
-		c.replaced = r.Bool()
-	}
-	if r.More() {
-		c.saved = r.Uint()
+		_, c.saved = r.Uint(), r.Uint()
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

@@ -77,29 +77,21 @@ func TestASessionWaitsForItsCellAndIsThenSavedAgain(t *testing.T) {
 	}
 }
 
-func TestNewcomersAreSavedThroughAnOutage(t *testing.T) { joinThroughOutages(t, taking) }
-
-func TestNewcomersThatTakeNoNewSessionAreSavedThroughAnOutage(t *testing.T) {
+func TestNewcomersAreSavedThroughAnOutage(t *testing.T) {
 	known.Bug(t, "bug-a-newcomer-at-the-start-of-an-outage", "are out of reach", func(t *testing.T) {
-		joinThroughOutages(t, func(events Events, _ **Session) Events { return events })
-	})
-}
-
-func joinThroughOutages(t *testing.T, eventsOf func(Events, **Session) Events) {
-	eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
-		r.stop(dead...)
-		for range 50 {
-			for _, relay := range alive {
-				var s *Session
-				s = relay.store.Create(meeting, eventsOf(Events{}, &s))
-				s.Write(stateWith(1, 1), func(err error) { must(r.t, err) })
-				if !relay.store.CanSave() {
-					r.t.Fatalf("relay %d is not ready", relay.ID)
+		eachOutage(t, func(r *virtualRig, dead, alive []*virtualRelay) {
+			r.stop(dead...)
+			for range 50 {
+				for _, relay := range alive {
+					relay.store.Create(meeting, Events{}).Write(stateWith(1, 1), func(err error) { must(r.t, err) })
+					if !relay.store.CanSave() {
+						r.t.Fatalf("relay %d is not ready", relay.ID)
+					}
 				}
+				r.run(200 * time.Millisecond)
 			}
-			r.run(200 * time.Millisecond)
-		}
-		r.run(3 * time.Second)
+			r.run(3 * time.Second)
+		})
 	})
 }
 
