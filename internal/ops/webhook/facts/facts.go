@@ -49,8 +49,8 @@ type Event struct {
 // Source is a sender's camera, microphone or screen.
 type Source struct {
 	ID          protocol.SourceID `json:"id"`
-	Kind        protocol.Kind     `json:"kind"`
-	Participant string            `json:"participant"`
+	Kind        protocol.Kind     `json:"kind,omitempty"` // a run has only the id
+	Participant string            `json:"participant,omitempty"`
 	Name        string            `json:"name,omitempty"`
 }
 

@@ -19,6 +19,7 @@ type Fold struct {
 	table   *Table
 	change  Table
 	now     Date
+	step    uint64
 	events  []dueEvent
 	horizon Horizon
 	awaits  Date // see Result
@@ -57,9 +58,9 @@ type Result struct {
 	Awaits Date
 }
 
-// Fold begins a change. If the clock has been set back, so is every span, but for the dates that the receiver has had.
-func (t *Table) Fold(now Date) *Fold {
-	f := &Fold{table: t, now: now}
+// Fold begins a change, which step names. If the clock has been set back, so is every span, but for the dates that the receiver has had.
+func (t *Table) Fold(now Date, step uint64) *Fold {
+	f := &Fold{table: t, now: now, step: step}
 	if back := t.At - now; back > 0 {
 		for meeting, spans := range t.Spans {
 			for key, s := range spans {
@@ -87,16 +88,15 @@ func (f *Fold) put(meeting, key string, s *span) {
 // Read takes a stream's next facts, each with the cursor after it. What lay before first has been trimmed.
 // lag is how far the writer's clock is behind the reporter's.
 func (f *Fold) Read(writer Writer, first stream.Cursor, records iter.Seq2[stream.Cursor, []byte], lag time.Duration) {
-	var was cursor
-	was.At, was.Gap = f.table.Cursor(writer)
-	is := cursor{max(was.At, first), was.Gap || first > was.At}
+	was := f.table.cursorOf(writer)
+	is := cursor{max(was.At, first), was.Gap || first > was.At, was.Forgotten}
 	for next, record := range records {
 		var said fact
 		if json.Unmarshal(record, &said) == nil {
 			said.At = max(1, min(said.At.Add(lag), f.now))
 			f.take(writer, said)
 		}
-		is = cursor{next, is.Gap && said.Kind != restates}
+		is.At, is.Gap = next, is.Gap && said.Kind != restates
 	}
 	if is != was {
 		f.table.setCursor(writer, &is)
@@ -118,7 +118,11 @@ func (f *Fold) take(writer Writer, said fact) {
 	case said.Kind == begins && s != nil:
 		f.reopen(said.Meeting, key)
 	case said.Kind == begins:
-		f.put(said.Meeting, key, &span{Source: said.Source, Incarnation: said.Incarnation, From: said.At, Writer: writer})
+		s = &span{Source: said.Source, Incarnation: said.Incarnation, From: said.At, Writer: writer}
+		if reported := f.table.cursorOf(writer).Forgotten; said.At <= reported {
+			s.takeUpAt(reported)
+		}
+		f.put(said.Meeting, key, s)
 	case s != nil && said.Kind == polled:
 		f.notePolled(said.Meeting, key)
 	case s != nil && (said.Kind == ends || said.Kind == moves):
@@ -164,6 +168,7 @@ func (f *Fold) judge(meeting, key string, s *span, relay Standing) {
 		f.reopen(meeting, key)
 	case s.State == dormant && !relay.Listed:
 		f.put(meeting, key, nil)
+		f.change.setCursor(s.Writer, f.table.askToRestate(s.Writer, s.Until))
 	case s.isOpen() && f.silent(relay):
 		closed := *s
 		closed.State, closed.Until, closed.Due = presumed, max(s.From, min(relay.LastAt, cmp.Or(f.table.Lost[s.Writer.Relay], never))), f.now

@@ -76,11 +76,7 @@ func link(parts []*chain) (chains []*chain) {
 func (f *Fold) sweep(meeting string) {
 	bySource := map[protocol.SourceID][]entry{}
 	for key, s := range f.table.Spans[meeting] {
-		var id protocol.SourceID
-		if s.Source != nil {
-			id = s.Source.ID
-		}
-		bySource[id] = append(bySource[id], entry{key, s})
+		bySource[s.sourceID()] = append(bySource[s.sourceID()], entry{key, s})
 	}
 	parts := partsOf(bySource[0])
 	for _, id := range slices.Sorted(maps.Keys(bySource)) {
@@ -187,7 +183,7 @@ func (f *Fold) start(meeting string, c *chain, earliest Date, order *Date) bool 
 	case open || c.due <= f.horizon.Events:
 		at := max(c.from, earliest)
 		id := f.emit(meeting, c, MeetingStarted, SourceStarted, c.opener, at, c.from, order)
-		c.run = &span{State: running, StartID: id[len(id)-20:], StartAt: at}
+		c.run = &span{State: running, StartID: id[len(id)-20:], StartAt: at, Step: f.step}
 		if c.source != nil {
 			c.run.Source = &Source{ID: c.source.ID}
 		}

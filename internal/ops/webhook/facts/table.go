@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/stream"
+	"trunkline/protocol"
 )
 
 const (
@@ -70,8 +71,10 @@ func (w *Writer) UnmarshalText(text []byte) error {
 
 type cursor struct {
 	At stream.Cursor `json:"at"`
-	// Gap says that facts before it were trimmed unseen, and that the writer has not restated since.
+	// Gap says that the table may lack stays, as when facts were trimmed unseen, and that the writer has not restated since.
 	Gap bool `json:"gap,omitempty"`
+	// Forgotten is the date up to which the writer's open stays were reported, when it left the cluster.
+	Forgotten Date `json:"forgotten,omitempty"`
 }
 
 // state is a span's. Its numbers are saved.
@@ -100,13 +103,25 @@ type span struct {
 
 	// Of a stay: its relay, how often it has been taken up again, and whether a poller has reported it.
 	Writer Writer `json:"by,omitzero"`
-	Round  int    `json:"round,omitempty"`
+	Round  int64  `json:"round,omitempty"`
 	Polled bool   `json:"polled,omitempty"`
 	// Of a run: the end of its started event's id, that event's date, and the latest date of its sources' events.
 	StartID string `json:"id,omitempty"`
 	StartAt Date   `json:"at,omitempty"`
 	Latest  Date   `json:"last,omitempty"`
+	// Step is that of the fold that started a run. An earlier release drops it.
+	Step uint64 `json:"step,omitempty"`
 }
+
+func (s *span) sourceID() protocol.SourceID {
+	if s.Source == nil {
+		return 0
+	}
+	return s.Source.ID
+}
+
+// takeUpAt is for a stay whose rounds have been forgotten. The date is above them all, so its next start has a new id.
+func (s *span) takeUpAt(at Date) { s.From, s.Round = at, int64(at) }
 
 func (s *span) isStay() bool { return s.State == staying || s.State == presumed }
 
@@ -121,10 +136,22 @@ func (s *span) due() Date {
 
 // Cursor is how far a stream has been folded, and whether its writer should restate.
 func (t *Table) Cursor(of Writer) (at stream.Cursor, gap bool) {
-	if c := t.Cursors[of]; c != nil {
-		return c.At, c.Gap
+	c := t.cursorOf(of)
+	return c.At, c.Gap
+}
+
+func (t *Table) cursorOf(writer Writer) cursor {
+	if c := t.Cursors[writer]; c != nil {
+		return *c
 	}
-	return 0, false
+	return cursor{}
+}
+
+func (t *Table) askToRestate(writer Writer, forgotten Date) *cursor {
+	c := t.cursorOf(writer)
+	c.Gap, c.Forgotten = true, max(c.Forgotten, forgotten)
+	t.setCursor(writer, &c)
+	return &c
 }
 
 // Size counts its entries.
@@ -152,23 +179,6 @@ func (t *Table) Apply(change *Table) {
 		}
 	}
 	t.applyLost(change.Lost)
-}
-
-// Merge adds the runs and stays that only another table has. An open stay goes on only if its relay restates it within UnreachedFor.
-func (t *Table) Merge(now Date, other *Table) {
-	t.unsettled = nil
-	for meeting, spans := range other.Spans {
-		for key, s := range spans {
-			if t.Spans[meeting][key] != nil || s.State == dormant {
-				continue
-			}
-			added := *s
-			if s.isOpen() {
-				added.Until, added.Due = max(s.From, other.At), now.Add(UnreachedFor)
-			}
-			t.set(meeting, key, &added)
-		}
-	}
 }
 
 func (t *Table) applyLost(change map[cluster.RelayID]Date) {

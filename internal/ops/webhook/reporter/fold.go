@@ -43,7 +43,7 @@ func (n *Node) fold(now mono.Time, clock clock) {
 	}
 	self.noteReply(now, now, &reply{Claim: n.claim(now)})
 
-	f, standings := n.outbox.Table.Fold(clock.date(now)), map[cluster.RelayID]facts.Standing{}
+	f, standings := n.outbox.Table.Fold(clock.date(now), n.outbox.Version+1), map[cluster.RelayID]facts.Standing{}
 	horizon := facts.Horizon{Events: clock.date(now), All: clock.date(now)}
 	for _, relay := range n.relays {
 		p := n.peer(now, relay.ID)

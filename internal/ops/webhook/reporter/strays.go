@@ -45,11 +45,22 @@ func (b *outbox) beginTerm(ballot uint64) {
 	b.Version, b.Durable = ballot, true
 }
 
+func (b *outbox) fork() facts.Fork {
+	return facts.Fork{Table: b.Table, Has: func(step uint64) bool { return len(b.Terms) > 0 && b.descendsFrom(step) }}
+}
+
 // merge adds another outbox's waiting events and its runs, but for those of what is running here.
 func (b *outbox) merge(now facts.Date, other *outbox) {
 	if b.descendsFrom(other.Step) {
 		return
 	}
+	b.fork().Merge(now, other.fork(), func(meeting string, source protocol.SourceID) {
+		if source == 0 {
+			delete(b.Meetings, meeting)
+		} else if m := b.Meetings[meeting]; m != nil {
+			delete(m.Sources, source)
+		}
+	})
 	queued := map[string]bool{}
 	for _, event := range b.Queue {
 		queued[event.ID] = true
@@ -62,7 +73,6 @@ func (b *outbox) merge(now facts.Date, other *outbox) {
 		return queued[event.ID] || b.has(event.Meeting, source)
 	})
 	b.Version++
-	b.Table.Merge(now, other.Table)
 	b.apply(&update{Events: events, Step: b.Version})
 	terms := slices.DeleteFunc(other.pastTerms(), func(t term) bool { return t.Ballot < b.Terms[0].Ballot || b.descendsFrom(t.Until) })
 	terms = append(terms, term{other.Step, other.Step}) // a reporter of an earlier release lists no term

@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
+	"trunkline/internal/lab/receiver"
+	"trunkline/protocol"
 )
 
 // expectEach wants each of some meetings to have been reported whole and once, and no relay's disk to name one.
@@ -119,15 +120,45 @@ func TestNoMeetingOfARecoveredSideIsLost(t *testing.T) {
 	}
 }
 
+// Four relays in the west keep a majority and an outbox of their own. Three do not.
 func TestAMeetingThatWasPresumedEndedInARecoverStartsAgain(t *testing.T) {
-	known.Bug(t, "bug-two-outboxes-meet", "is live, and", func(t *testing.T) {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.after(5*time.Second, w.meet("room", "west-2", 1))
-			w.after(5*time.Second, func() { w.apart, w.recovered = []string{"east-1", "east-2", "east-3"}, true })
-			w.after(time.Minute, func() { w.apart, w.recovered = nil, false })
-			if w.run(time.Minute); w.story[len(w.story)-1] != "source.started room" {
-				t.Errorf("the meeting is live, and the receiver has %q", w.story)
+	for _, west := range []int{3, 4} {
+		for _, homes := range [][]string{{"west-2"}, {"east-2"}, {"west-2", "east-2"}} {
+			for _, restarts := range []string{"east-1", "west-1"} { // so that its side has the higher ballot
+				for _, refusing := range []bool{false, true} {
+					t.Run(fmt.Sprint(west, homes, restarts, refusing), func(t *testing.T) {
+						inWorldOf(t, 3, west, func(t *testing.T, w *world) { w.meetThroughARecover(t, homes, restarts, refusing) })
+					})
+				}
 			}
-		})
-	})
+		}
+	}
+}
+
+func (w *world) meetThroughARecover(t *testing.T, homes []string, restarts string, refusing bool) {
+	expectRunning := func(want bool) {
+		t.Helper()
+		w.run(2 * time.Minute)
+		for source := range protocol.SourceID(len(homes) + 1) {
+			if runs := w.receiver.Running(receiver.Subject{Meeting: "room", Source: source}) != nil; runs != want {
+				t.Fatalf("that source %d runs is %t, and the receiver has %q", source, want, w.story)
+			}
+		}
+	}
+	for i, home := range homes {
+		w.after(5*time.Second, w.meet("room/"+home, home, protocol.SourceID(i+1)))
+	}
+	w.after(5*time.Second, func() { w.apart, w.recovered, w.refusing = []string{"east-1", "east-2", "east-3"}, true, refusing })
+	for range 3 {
+		w.run(time.Minute)
+		w.powerCut(w.host(restarts).Relay)
+	}
+	w.after(time.Minute, func() { w.apart, w.recovered = nil, false })
+	w.after(10*time.Second, func() { w.refusing = false })
+	expectRunning(true)
+	w.after(0, func() { clear(w.homes) })
+	expectRunning(false)
+	if w.presumed[len(w.presumed)-1] {
+		t.Error("its real end is presumed")
+	}
 }
