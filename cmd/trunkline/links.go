@@ -49,6 +49,9 @@ func (c *linksCommand) link(ctx context.Context) (*stafflist.List, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.URL == "" && len(cluster.Relays) == 0 {
+		return nil, errNoURL
+	}
 	claims := token.Claims{Meeting: c.Meeting, Subject: "anybody", Role: token.Audience, Expires: time.Now().Add(c.ValidFor.Std())}
 	if _, err := token.Issue(cluster.Key, claims); err != nil {
 		return nil, err
@@ -117,12 +120,11 @@ func (c *linksCommand) door(cluster *config.Cluster, region string) (string, err
 	if c.URL != "" {
 		return strings.TrimRight(c.URL, "/"), nil
 	}
-	if len(cluster.Relays) == 0 {
-		return "", errNoURL
-	}
 	var names []string
-	for _, known := range cluster.Layout.Regions {
-		if region == "" || strings.EqualFold(known.Name, region) {
+	for _, known := range cluster.Declared().Regions {
+		if named := strings.EqualFold(known.Name, region); named && len(known.Relays) == 0 {
+			return "", fmt.Errorf("the cluster file lists no relay in %s: leave the region empty, or give --url", known.Name)
+		} else if named || region == "" && len(known.Relays) > 0 {
 			relay, err := cluster.Relay(known.Relays[0].Name)
 			return relay.HTTP.URL, err
 		}

@@ -68,3 +68,14 @@ func TestLinksForAListAsPeopleSaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksAskForAURLWhereTheFileListsNoRelay(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "staff.csv")
+	if err := os.WriteFile(path, []byte("id,region\n1,west\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for listed, says := range []string{"trunkline: the cluster file lists no relay: give", ":2: the cluster file lists no relay in west: "} {
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: listed}, relaytest.Region{Name: "west"})
+		command(t, []string{"links", path, "--config", c.File(), "--meeting=m", "--offline"}, exitBadInput, says)
+	}
+}
