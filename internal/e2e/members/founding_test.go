@@ -23,6 +23,37 @@ func (f *fleet) waitsFor(name, other string) {
 	}
 }
 
+func (f *fleet) restart(names ...string) {
+	for _, name := range names {
+		f.Restart(name)
+	}
+}
+
+func (p pods) upUnawaited(names ...string) {
+	for _, j := range p.joiners(names...) {
+		go func() { _, _ = p.try(p.t.Context(), j) }()
+	}
+}
+
+// shrunkAndStopped has east-4 as its last member.
+func shrunkAndStopped(t *testing.T) pods {
+	t.Helper()
+	p := install(t, "east-4")
+	p.terminate(founders...)
+	p.terminate("east-4")
+	return p
+}
+
+// firstRackStopped has east-4 to east-6 running.
+func firstRackStopped(t *testing.T) *fleet {
+	t.Helper()
+	f := start(t, 6, 0)
+	time.Sleep(5 * time.Second)
+	f.terminate(names("east", 1, 3)...)
+	time.Sleep(4 * time.Second)
+	return f
+}
+
 func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
 	for run := range 8 {
 		listed, leave, comeBack := 1+run&2, run%2 == 0, run >= 4
@@ -30,9 +61,7 @@ func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
 			f := rebuiltFile(t, listed, leave)
 			f.Crash("east-4")
 			f.Crash("east-5")
-			for _, name := range names("east", 1, listed) {
-				f.Restart(name)
-			}
+			f.restart(names("east", 1, listed)...)
 			time.Sleep(20 * time.Second)
 			f.waitsFor("east-1", "east-4")
 			if !comeBack {
@@ -66,9 +95,7 @@ func TestFoundersThatComeBackEmptyDoNotTakeOutTheRelayWithTheRulings(t *testing.
 		p := install(t, "east-4")
 		p.crash(names("east", 1, 4)...)
 		p.wipeData(founders...)
-		for _, j := range p.joiners(founders...) {
-			go func() { _, _ = p.try(t.Context(), j) }()
-		}
+		p.upUnawaited(founders...)
 		time.Sleep(membership.DeadAfter + 30*time.Second)
 		p.waitsFor("east-1", "east-4")
 		p.up("east-4")
@@ -128,12 +155,8 @@ func TestANewKeyBeginsANewClusterInThePlaceOfAnOldOne(t *testing.T) {
 
 func TestFoundersNameTheRelayThatStoppedLast(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		p := install(t, "east-4")
-		p.terminate(founders...)
-		p.terminate("east-4")
-		for _, j := range p.joiners(founders...) {
-			go func() { _, _ = p.try(t.Context(), j) }()
-		}
+		p := shrunkAndStopped(t)
+		p.upUnawaited(founders...)
 		time.Sleep(5 * time.Second)
 		p.waitsFor("east-3", "start east-4")
 		if code, why := p.request(p.HTTP("east-2"), "GET", admin.Prefix+"/status", ""); !strings.Contains(string(why), "start east-4") {
@@ -157,10 +180,7 @@ func TestARelayJoinsAfterAPowerCutThoughAVoterIsGone(t *testing.T) {
 // The five have the same disks as if nothing had happened after the first rack stopped.
 func TestFiveOfSixRelaysWaitForARulingThatOnlyTheSixthStillHas(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		f := start(t, 6, 0)
-		time.Sleep(5 * time.Second)
-		f.terminate(names("east", 1, 3)...)
-		time.Sleep(4 * time.Second)
+		f := firstRackStopped(t)
 		f.terminate("east-4", "east-5")
 		log, snapshot := filepath.Join(f.joiner("east-4").Entry.DataDir, "moderation/rulings.log"), filepath.Join(t.TempDir(), "snapshot")
 		f.must(os.Link(log, snapshot))
@@ -169,9 +189,7 @@ func TestFiveOfSixRelaysWaitForARulingThatOnlyTheSixthStillHas(t *testing.T) {
 		f.call("east-6", "DELETE", meetingPath(0)+"/attendees/heckler", "")
 		f.terminate("east-4", "east-6")
 		f.must(os.Rename(snapshot, log))
-		for _, name := range names("east", 1, 5) {
-			f.Restart(name)
-		}
+		f.restart(names("east", 1, 5)...)
 		time.Sleep(30 * time.Second)
 		f.waitsFor("east-4", "east-6")
 		f.Restart("east-6")
@@ -184,9 +202,7 @@ func TestFoundersNameTheOneThatHasNotStarted(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		f := describe(t, 0, 0)
 		p := pods{f, f.Config}
-		for _, j := range p.joiners("east-1", "east-3") {
-			go func() { _, _ = p.try(t.Context(), j) }()
-		}
+		p.upUnawaited("east-1", "east-3")
 		time.Sleep(5 * time.Second)
 		p.waitsFor("east-1", "start east-2,")
 		p.waitsFor("east-3", "start east-2,")
@@ -200,9 +216,7 @@ func TestFoundersNameTheOneThatHasNotStarted(t *testing.T) {
 
 func TestAClusterThatHasShrunkToOneRelayRestartsByItself(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		p := install(t, "east-4")
-		p.terminate(founders...)
-		p.terminate("east-4")
+		p := shrunkAndStopped(t)
 		p.up("east-4")
 		p.read("east-4", "heckler", 4)
 	})

@@ -245,9 +245,7 @@ func TestEmptyDisksWaitForAllOfTheFilesRelaysOrForRecover(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			p.crash("east-1", "east-2", "west-1")
 			p.wipe(east...)
-			for _, name := range east {
-				p.Restart(name)
-			}
+			p.restart(east...)
 			time.Sleep(time.Minute)
 			if code, why := p.request(p.HTTP("east-1"), "GET", "/readyz", ""); code == 200 || !strings.Contains(string(why), "west-1") {
 				t.Fatalf("without the rulings, /readyz is %d %s", code, why)
@@ -277,14 +275,9 @@ func TestALeaveEndsWhenMostVotersDieDuringIt(t *testing.T) {
 func TestFiveOfSixRelaysServeAfterTheirRacksStoppedInTurn(t *testing.T) {
 	known.Bug(t, "bug-racks-that-stop-in-turn", "is not ready", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
-			f := start(t, 6, 0)
-			time.Sleep(5 * time.Second)
-			f.terminate(names("east", 1, 3)...)
-			time.Sleep(4 * time.Second)
+			f := firstRackStopped(t)
 			f.terminate(names("east", 4, 3)...)
-			for _, name := range names("east", 1, 5) {
-				f.Restart(name)
-			}
+			f.restart(names("east", 1, 5)...)
 			if time.Sleep(time.Minute); !f.Relays["east-4"].Ready() {
 				t.Error("east-4 is not ready")
 			}
@@ -356,9 +349,7 @@ func TestTheLastMemberReturnsToAClusterThatWentOnWithoutIt(t *testing.T) {
 func TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown(t *testing.T) {
 	known.Bug(t, "bug-recover-does-without-rulings", "lets later into", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
-			p := install(t, "east-4")
-			p.terminate(founders...)
-			p.terminate("east-4")
+			p := shrunkAndStopped(t)
 			url := p.HTTP("east-1")
 			time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
 			p.up(founders...)
