@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"reflect"
 	"runtime/debug"
+	"sync"
 	"syscall"
 
 	"trunkline/internal/config"
@@ -42,7 +43,7 @@ type logFlags struct {
 func (c *relayCommand) Run(ctx context.Context) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	start, err := c.prepare(ctx)
+	start, err := c.prepare(nil)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
@@ -54,7 +55,7 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 			err = errors.Join(err, errors.New("records of visits are lost, since the log cannot be written"))
 		}
 	}()
-	running, err := start(log)
+	running, err := c.startOrReload(ctx, start, hangups, log)
 	if errors.Is(err, context.Canceled) {
 		return exitError{0, fmt.Errorf("%s has stopped before it joined", c.Name)}
 	} else if err != nil {
@@ -66,14 +67,53 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 	go threads.Follow(ctx, running.Loops, running.Quotas(), running.Contended)
 	go func() {
 		for range hangups {
-			err := c.reload(running)
-			if err != nil {
-				log.Error("the cluster file is refused, and the relay runs on as it was", "relay", c.Name, "cause", err)
-			}
-			go answerReload(running.DataDir(), err) // the disk may hang
+			c.answer(log, running.DataDir(), c.reload(running))
 		}
 	}()
 	return running.Run(ctx)
+}
+
+type starter func(context.Context, *slog.Logger) (*relay.Relay, error)
+
+// startOrReload has a relay that waits, for its disk or to join, begin again at each reload.
+func (c *relayCommand) startOrReload(ctx context.Context, start starter, hangups chan os.Signal, log *slog.Logger) (*relay.Relay, error) {
+	for {
+		try, stop := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			select {
+			case <-try.Done():
+			case hangup := <-hangups:
+				stop()
+				select {
+				case hangups <- hangup: // it is yet to be answered
+				default:
+				}
+			}
+		})
+		running, err := start(try, log)
+		stop()
+		watching.Wait()
+		waiting, waited := errors.AsType[relay.Unstarted](err)
+		if !waited || !errors.Is(err, context.Canceled) || ctx.Err() != nil || len(hangups) == 0 {
+			return running, err
+		}
+		<-hangups
+		fresh, err := c.prepare(waiting.Check)
+		if c.answer(log, waiting.DataDir(), err); err == nil {
+			log.Info("reloaded", "relay", c.Name)
+			start = fresh
+		}
+	}
+}
+
+func (c *relayCommand) answer(log *slog.Logger, dataDir string, refusal error) {
+	if refusal != nil {
+		log.Error("the cluster file is refused, and the relay runs on as it was", "relay", c.Name, "cause", refusal)
+	}
+	if dataDir != "" {
+		go answerReload(dataDir, refusal) // the disk may hang
+	}
 }
 
 func (c *logFlags) format(out io.Writer) slog.Handler {
@@ -84,8 +124,8 @@ func (c *logFlags) format(out io.Writer) slog.Handler {
 	return slog.NewTextHandler(out, options)
 }
 
-// prepare checks what can be checked before the relay starts.
-func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*relay.Relay, error), err error) {
+// prepare checks what can be checked before the relay starts. check may be nil.
+func (c *relayCommand) prepare(check func(*config.Cluster) error) (start starter, err error) {
 	var cluster *config.Cluster
 	if c.Config != "" {
 		cluster, err = config.Load(c.Config)
@@ -93,12 +133,15 @@ func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*
 	if cluster != nil {
 		cluster.SetSpareDir(c.SpareDir)
 	}
+	if cluster != nil && err == nil && check != nil {
+		err = check(cluster)
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case !reflect.ValueOf(c.Joining).IsZero():
 		j, err := c.Joining.joiner(c.Name, cluster)
-		return func(log *slog.Logger) (*relay.Relay, error) { return join(ctx, j, log) }, err
+		return func(ctx context.Context, log *slog.Logger) (*relay.Relay, error) { return join(ctx, j, log) }, err
 	case cluster == nil:
 		return nil, errors.New("give --config, or have the relay join with --region, --join and --key-file")
 	}
@@ -106,7 +149,7 @@ func (c *relayCommand) prepare(ctx context.Context) (start func(*slog.Logger) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w (with --region it would join)", err)
 	}
-	return func(log *slog.Logger) (*relay.Relay, error) {
+	return func(ctx context.Context, log *slog.Logger) (*relay.Relay, error) {
 		return relay.StartListed(ctx, schedule.System, cluster, c.Name, log)
 	}, self.Unresolved
 }

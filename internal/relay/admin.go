@@ -1,6 +1,9 @@
 package relay
 
 import (
+	"context"
+	"time"
+
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/admin"
@@ -28,6 +31,17 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	r.stores = custody.Of(r.listStores())
 	service.Stores = r.stores
 	r.admin.Store(service)
+}
+
+const readyPoll = 250 * time.Millisecond
+
+func (r *Relay) reportReady(ctx context.Context) {
+	for !r.Ready() {
+		if !wait(ctx, readyPoll) {
+			return
+		}
+	}
+	r.webhooks.Load().Ready()
 }
 
 func (r *Relay) startVisits(c *config.Cluster) {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
+	"trunkline/internal/sys/schedule"
 )
 
 // A failed read proves no loss, and relays that share storage can all have one at once. Any two disks may be the only ones
@@ -23,6 +25,7 @@ const (
 	refillingRisk = "its disk is still being refilled"
 	asideRisk     = "it has set aside a log that it could not read"
 
+	awaitsLog  = "a file on its disk cannot be read, and other relays cannot refill it yet: see its log"
 	damageCure = "restore it from a backup, or move it away to do without it"
 )
 
@@ -38,15 +41,26 @@ type damage struct {
 	aside atomic.Pointer[[]string]
 }
 
-// mendLogs waits until each log can be read, or has been set aside.
-func (r *Relay) mendLogs(ctx context.Context, known *config.Cluster) error {
+// mendLogs waits until each log can be read, or has been set aside. Meanwhile it answers health checks.
+func (r *Relay) mendLogs(ctx context.Context, host schedule.Host, known *config.Cluster) error {
+	if len(disklog.Unreadable(r.self.DataDir)) == 0 {
+		return nil
+	}
+	mux := http.NewServeMux()
+	registerProbes(mux, func() string { return awaitsLog })
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, awaitsLog, http.StatusServiceUnavailable) })
+	stop, err := r.serveWhileWaiting(host, mux)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	var urls, unreadable []string
 	for _, other := range known.Relays {
 		if other.Name != r.name {
 			urls = append(urls, other.HTTP.URL)
 		}
 	}
-	err := r.clusterAt(urls).AwaitRefill(ctx, r.member, r.log, func() error {
+	err = r.clusterAt(urls).AwaitRefill(ctx, r.member, r.log, func() error {
 		unreadable = disklog.Unreadable(r.self.DataDir)
 		if len(unreadable) == 0 {
 			return nil

@@ -43,7 +43,7 @@ func Join(ctx context.Context, host schedule.Host, j Joiner, log *slog.Logger) (
 		err = BadJoiner{err}
 	}
 	if err != nil {
-		return nil, errors.Join(err, r.Close())
+		return nil, r.giveUp(err)
 	}
 	return r.start(host, self)
 }
@@ -70,14 +70,14 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 	if err := membership.CheckApplicant(c.Declared(), r.member); err != nil {
 		return self, BadJoiner{err}
 	}
-	if err := r.openDisk(ctx, c, self); err != nil {
+	if err := r.openDisk(ctx, host, c, self); err != nil {
 		return self, err
 	}
 	admitted, unsure := r.isStillAdmitted(ctx)
 	if admitted && !unsure {
 		return self, nil
 	}
-	stop, err := r.serveWhileJoining(host, self)
+	stop, err := r.serveWhileJoining(host)
 	if err != nil {
 		return self, err
 	}
@@ -94,7 +94,7 @@ func (r *Relay) isStillAdmitted(ctx context.Context) (is, unsure bool) {
 	if !r.members.View().Admitted {
 		return false, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, rejoinEvery)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rejoinEvery)
 	defer cancel()
 	err := r.members.Apply(ctx, r.clusterAt(nil)) // all may be down
 	view, file := r.members.View(), r.cluster.Load().Declared()
@@ -113,7 +113,16 @@ func (r *Relay) clusterAt(urls []string) members.Client {
 }
 
 // serveWhileJoining also lets founders find each other.
-func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop func(), err error) {
+func (r *Relay) serveWhileJoining(host schedule.Host) (stop func(), err error) {
+	mux := http.NewServeMux()
+	r.registerMembers(mux)
+	admin.RegisterWhileJoining(mux, admin.Config{Cluster: r.cluster.Load, Name: r.name, Members: r.members})
+	registerProbes(mux, r.members.Joining)
+	return r.serveWhileWaiting(host, mux)
+}
+
+func (r *Relay) serveWhileWaiting(host schedule.Host, mux *http.ServeMux) (stop func(), err error) {
+	self := r.self
 	listener, err := host.Listen(self.HTTP.Listen.AddrPort)
 	if err != nil {
 		return nil, err
@@ -124,10 +133,6 @@ func (r *Relay) serveWhileJoining(host schedule.Host, self config.Relay) (stop f
 		}
 		listener = r.secure.Listener
 	}
-	mux := http.NewServeMux()
-	r.registerMembers(mux)
-	admin.RegisterWhileJoining(mux, admin.Config{Cluster: r.cluster.Load, Name: r.name, Members: r.members})
-	registerProbes(mux, r.members.Joining)
 	server, served := r.serverFor(mux), new(sync.WaitGroup)
 	served.Go(func() { _ = server.Serve(listener) }) // the relay's own server follows
 	return func() {

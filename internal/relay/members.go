@@ -15,6 +15,7 @@ import (
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/schedule"
 )
 
 const (
@@ -32,14 +33,14 @@ const (
 )
 
 // openDisk opens the log of members, since the saved roster is part of the layout, and sees to it that the others can be opened.
-func (r *Relay) openDisk(ctx context.Context, c *config.Cluster, self config.Relay) error {
+func (r *Relay) openDisk(ctx context.Context, host schedule.Host, c *config.Cluster, self config.Relay) error {
 	r.self = self
 	r.cluster.Store(c.For(self))
 	r.placeSpare(c.SpareDir())
 	err := r.openMembers()
 	if errors.Is(err, disklog.ErrUnreadable) {
 		known, _ := r.withRoster(c, members.RosterIn(r.readSpare()))
-		err = r.mendLogs(ctx, known)
+		err = r.mendLogs(ctx, host, known)
 		if err == nil {
 			err = r.openMembers()
 		}
@@ -48,7 +49,7 @@ func (r *Relay) openDisk(ctx context.Context, c *config.Cluster, self config.Rel
 		return err
 	}
 	known, _ := r.withMembers(c)
-	if err := r.mendLogs(ctx, known); err != nil {
+	if err := r.mendLogs(ctx, host, known); err != nil {
 		return err
 	}
 	return r.noteDamage(len(known.Relays) == 1 && r.members.View().IsMember)

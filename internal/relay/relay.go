@@ -128,8 +128,8 @@ func StartListed(ctx context.Context, host schedule.Host, c *config.Cluster, nam
 	r := newRelay(name, log)
 	listed, _ := c.Layout.Find(cluster.IDOf(name))
 	r.member = membership.Member{Name: name, Region: c.Layout.Regions[listed.Region].Name, Listed: true}
-	if err := r.openDisk(ctx, c, self); err != nil {
-		return nil, errors.Join(err, r.Close())
+	if err := r.openDisk(ctx, host, c, self); err != nil {
+		return nil, r.giveUp(err)
 	}
 	return r.start(host, self)
 }
@@ -162,6 +162,7 @@ func (r *Relay) start(host schedule.Host, self config.Relay) (*Relay, error) {
 	r.startAdmin(c, r.name)
 	r.startMembers(running)
 	r.warnOfNames(c)
+	r.chores.Go(func() { r.reportReady(running) })
 	r.chores.Go(func() { r.followNames(running) })
 	r.chores.Go(func() { r.followOwnAddresses(running, r.surveyor) })
 	r.server = r.newServer()

@@ -16,7 +16,7 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 	r.reloading.Lock()
 	defer r.reloading.Unlock()
 	old := r.cluster.Load().Listed()
-	if err := cmp.Or(checkPlace(stated, r.member), checkChange(old, stated)); err != nil {
+	if err := r.checkReload(stated); err != nil {
 		return err
 	}
 	c, deferred := keepFixed(old, stated, r.name)
@@ -35,6 +35,26 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 
 // DataDir is the one that the relay started with.
 func (r *Relay) DataDir() string { return r.self.DataDir }
+
+// Unstarted is the error of a relay that has stopped waiting for its disk, or to join.
+type Unstarted struct {
+	error
+	relay *Relay
+}
+
+func (r *Relay) giveUp(cause error) error { return Unstarted{errors.Join(cause, r.Close()), r} }
+
+func (u Unstarted) Unwrap() error { return u.error }
+
+// DataDir is empty if the relay has not got so far.
+func (u Unstarted) DataDir() string { return u.relay.DataDir() }
+
+// Check refuses a file as Reload would have.
+func (u Unstarted) Check(stated *config.Cluster) error { return u.relay.checkReload(stated) }
+
+func (r *Relay) checkReload(stated *config.Cluster) error {
+	return cmp.Or(checkPlace(stated, r.member), checkChange(r.cluster.Load().Listed(), stated))
+}
 
 func checkPlace(fresh *config.Cluster, self membership.Member) error {
 	is, stays := fresh.Layout.Find(self.ID())

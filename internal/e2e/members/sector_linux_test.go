@@ -253,3 +253,25 @@ func TestALoneRelayDeletesNoLogThatWasMovedAway(t *testing.T) {
 		f.must(errors.Join(os.Remove(path+".damaged"), os.Remove(path+".set-aside")))
 	})
 }
+
+func TestARelayThatWaitsForALogAnswersProbes(t *testing.T) {
+	for _, log := range []string{rulingsLog, "members/members.log"} {
+		relaytest.Run(t, filepath.Dir(log), func(t *testing.T) {
+			p := pods{fleet: start(t, 3, 0)}
+			p.write("east-1", "heckler", 1)
+			time.Sleep(10 * time.Second)
+			p.crash("east-1", "east-2")
+			mend := p.spoil("east-1", log)
+			p.launch("east-1")
+			time.Sleep(time.Second)
+			if code, text := p.request(p.HTTP("east-1"), "GET", "/healthz", ""); code != 200 {
+				t.Errorf("/healthz is %d %s", code, text)
+			}
+			p.waitsFor("east-1", "cannot be read")
+			mend()
+			time.Sleep(5 * time.Second)
+			p.Restart("east-2")
+			p.awaitWhole("east-1", 3)
+		})
+	}
+}

@@ -165,3 +165,34 @@ func TestWhatPassesOnLoneRegionsIsReportedFromTheirDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestAMeetingDoesNotEndWhileRelaysThatHaveBootedAdmitNobody(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		app := &receiver{t: t}
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+		c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets}
+		c.StartAll()
+		viewer, err := relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{c.URL("east-1")}, Token: c.Token("ada", token.Audience)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer viewer.Close()
+		app.await("the start", func() bool { return len(app.story) > 0 })
+		for _, relay := range slices.Backward(c.Config.Relays) {
+			if err := c.Relays[relay.Name].Close(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.Restart("east-1")
+		c.Restart("east-2")
+		time.Sleep(20 * time.Second)
+		c.Restart("east-3")
+		time.Sleep(time.Minute)
+		app.mu.Lock()
+		defer app.mu.Unlock()
+		if len(app.story) != 1 {
+			t.Errorf("the receiver has %q", app.story)
+		}
+	})
+}

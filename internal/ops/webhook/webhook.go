@@ -108,7 +108,7 @@ func Start(config Config) *Reporter {
 	})
 	r.node = reporter.New(mono.Now(), reporter.Config{
 		Self: config.Self, Reach: config.Reach, Send: config.Send, SendStreams: config.SendStreams, Nudge: config.Nudge, Log: config.Log,
-		Passive: config.Target == nil, OutboxMayBeOld: outbox.Corrupt || outbox.Copied,
+		Passive: config.Target == nil, Unready: true, OutboxMayBeOld: outbox.Corrupt || outbox.Copied,
 		Date:        func(at mono.Time) time.Time { return time.Now().Add(at.Sub(mono.Now())) },
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		SaveOutbox:  func(frame []byte, snapshot bool) { r.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
@@ -140,6 +140,9 @@ func openLog(path string) (persist.Log, disklog.Contents) {
 	}
 	return log, contents
 }
+
+// Ready says that the relay admits clients.
+func (r *Reporter) Ready() { r.later(r.node.Ready) }
 
 // Record takes what the relay has just gained or lost.
 func (r *Reporter) Record(change inspect.Change) {

@@ -32,6 +32,8 @@ type Standing struct {
 	// All its facts up to Known have been read. It then ran as Boot, which started at BootAt. Known is zero if it has not been heard.
 	Known, BootAt Date
 	Boot          uint64
+	// Unready is how long after BootAt it had yet to admit clients, by then.
+	Unready time.Duration
 	// Heard says that this was learnt just now.
 	Heard bool
 	// LastAt is when it was last in touch, or when the reporter began, if that is later.
@@ -110,8 +112,10 @@ func (f *Fold) take(writer Writer, said fact) {
 	case said.Kind == restates:
 		for meeting, spans := range f.table.Spans {
 			for key, s := range spans {
-				if s.Writer == writer || s.Writer.Relay == writer.Relay && s.From <= said.At {
-					f.close(meeting, key, said.At, s.Writer != writer)
+				if s.Writer == writer {
+					f.close(meeting, key, said.At, false)
+				} else if s.Writer.Relay == writer.Relay && s.From <= said.At {
+					f.cut(meeting, key, said.At)
 				}
 			}
 		}
@@ -139,15 +143,37 @@ func (f *Fold) close(meeting, key string, at Date, mayResume bool) {
 	if s.State == dormant {
 		s.From, s.Round = min(s.Until, at), s.Round+1
 	}
-	grace := GoneFor
-	if s.Source == nil {
-		grace = EmptyFor
-	} else if mayResume {
-		grace = cascade.ResumeWithin
-	}
 	s.State, s.Until = staying, max(s.From, at)
-	s.Due = s.Until.Add(grace)
+	s.Due = s.Until.Add(s.grace(mayResume))
 	f.put(meeting, key, &s)
+}
+
+func (s *span) grace(mayResume bool) time.Duration {
+	if s.Source == nil {
+		return EmptyFor
+	} else if mayResume {
+		return cascade.ResumeWithin
+	}
+	return GoneFor
+}
+
+// cut closes a stay of a relay that has restarted.
+func (f *Fold) cut(meeting, key string, at Date) {
+	was := f.table.Spans[meeting][key]
+	f.close(meeting, key, at, true)
+	if s := *f.table.Spans[meeting][key]; s != *was {
+		s.Cut = true
+		f.put(meeting, key, &s)
+	}
+}
+
+// awaitReturn has a cut stay's grace run from when its relay was ready, since its clients may have had no way back until then.
+func (f *Fold) awaitReturn(meeting, key string, relay Standing) {
+	if s := f.table.Spans[meeting][key]; s != nil && s.Cut && s.Due > s.Until {
+		longer := *s
+		longer.Due = max(s.Due, s.Until.Add(min(relay.Unready, UnreachedFor)+s.grace(true)))
+		f.put(meeting, key, &longer)
+	}
 }
 
 func (f *Fold) reopen(meeting, key string) {
@@ -163,7 +189,7 @@ func (f *Fold) reopen(meeting, key string) {
 func (f *Fold) judge(meeting, key string, s *span, relay Standing) {
 	switch {
 	case relay.Boot != s.Writer.Boot && s.From <= relay.Known:
-		f.close(meeting, key, relay.BootAt, true)
+		f.cut(meeting, key, relay.BootAt)
 	case relay.Heard && !s.isOpen():
 		f.reopen(meeting, key)
 	case s.State == dormant && !relay.Listed:
@@ -198,6 +224,7 @@ func (f *Fold) Finish(horizon Horizon, standings map[cluster.RelayID]Standing) (
 			if s.isOpen() || s.State == presumed || s.State == dormant {
 				f.judge(meeting, key, s, standings[s.Writer.Relay])
 			}
+			f.awaitReturn(meeting, key, standings[s.Writer.Relay])
 		}
 		f.sweep(meeting)
 		for _, s := range f.table.Spans[meeting] {

@@ -105,6 +105,8 @@ type span struct {
 	Writer Writer `json:"by,omitzero"`
 	Round  int64  `json:"round,omitempty"`
 	Polled bool   `json:"polled,omitempty"`
+	// Cut says that its relay's restart has closed it.
+	Cut bool `json:"cut,omitempty"`
 	// Of a run: the end of its started event's id, that event's date, and the latest date of its sources' events.
 	StartID string `json:"id,omitempty"`
 	StartAt Date   `json:"at,omitempty"`

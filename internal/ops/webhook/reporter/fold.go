@@ -83,7 +83,7 @@ func (n *Node) within(now, since mono.Time) bool {
 func (n *Node) standing(now mono.Time, clock clock, relay cluster.RelayID) facts.Standing {
 	p := n.peer(now, relay)
 	return facts.Standing{
-		Known: clock.date(p.known.askedAt), Boot: p.known.Boot, BootAt: clock.date(p.known.answeredAt).Add(-p.known.Uptime),
+		Known: clock.date(p.known.askedAt), Boot: p.known.Boot, BootAt: clock.date(p.known.answeredAt).Add(-p.known.Uptime), Unready: p.known.Unready,
 		LastAt: clock.date(max(p.touchedAt, n.tenure.since)), Away: !p.inReach, LostAt: clock.date(n.reachedAt[relay]),
 	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Self cluster.RelayID
 	// Passive says that the relay has no receiver.
 	Passive bool
+	// Unready says that the relay admits nobody until Ready.
+	Unready bool
 	// OutboxMayBeOld says that its log is a copy, or has lost its end.
 	OutboxMayBeOld bool
 	// Reach gives the cluster file, and the relays that have a path from here, this one included, in its order.
@@ -62,6 +64,7 @@ type Node struct {
 	config    Config
 	boot      uint64
 	startedAt mono.Time
+	readyAt   mono.Time
 	recorder  *facts.Recorder
 	endpoint  *rpc.Endpoint
 	tickAt    mono.Time
@@ -99,10 +102,13 @@ type wait struct {
 // New returns the node of a relay that has just started, with the frames of its two logs.
 func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 	n := &Node{
-		config: config, startedAt: now, tickAt: now.Add(tick), dormant: config.Passive,
+		config: config, startedAt: now, readyAt: now, tickAt: now.Add(tick), dormant: config.Passive,
 		// The date puts a relay's boots in order. Only the random bits need to keep them apart.
 		boot:  uint64(max(0, config.Date(now).UnixMilli()))<<20 | config.Random.Uint64N(1<<20),
 		peers: map[cluster.RelayID]*peer{}, reachedAt: map[cluster.RelayID]mono.Time{}, fetching: map[cluster.RelayID]bool{}, warned: map[string]bool{},
+	}
+	if config.Unready {
+		n.readyAt = mono.Never
 	}
 	n.courier = n.NewCourier()
 	n.Streams = stream.New(stream.Config{Self: config.Self, Boot: n.boot, Send: config.SendStreams, Save: config.SaveStreams}, streams)
@@ -113,6 +119,9 @@ func New(now mono.Time, config Config, outbox, streams [][]byte) *Node {
 	n.noteRecorded(n.recorder.Flush(n.wall(now)))
 	return n
 }
+
+// Ready says that the relay admits clients.
+func (n *Node) Ready(now mono.Time) { n.readyAt = min(n.readyAt, now) }
 
 // Record takes what the relay gained or lost at an instant.
 func (n *Node) Record(at mono.Time, change inspect.Change) {

@@ -17,10 +17,11 @@ const clockNoise = 250 * time.Millisecond
 // claim is how far a relay's facts go. The reporter reads them up to there, so it never sees half of what has happened,
 // and knows that nothing else had when it asked.
 type claim struct {
-	Boot   uint64        `json:"boot"`
-	Uptime time.Duration `json:"uptime"`
-	Date   facts.Date    `json:"date"`
-	Heads  []head        `json:"heads,omitempty"`
+	Boot    uint64        `json:"boot"`
+	Uptime  time.Duration `json:"uptime"`
+	Unready time.Duration `json:"unready,omitempty"` // at the start of that
+	Date    facts.Date    `json:"date"`
+	Heads   []head        `json:"heads,omitempty"`
 
 	askedAt, answeredAt mono.Time
 }
@@ -32,7 +33,7 @@ type head struct {
 }
 
 func (n *Node) claim(now mono.Time) *claim {
-	c := &claim{Boot: n.boot, Uptime: now.Sub(n.startedAt), Date: n.wall(now), askedAt: now, answeredAt: now}
+	c := &claim{Boot: n.boot, Uptime: now.Sub(n.startedAt), Unready: min(now, n.readyAt).Sub(n.startedAt), Date: n.wall(now), askedAt: now, answeredAt: now}
 	for _, h := range n.Streams.Heads(facts.Topic) {
 		if h.Relay == n.config.Self && (h.End > h.First || h.Boot == n.boot) {
 			c.Heads = append(c.Heads, head{h.Boot, h.First, h.End})
