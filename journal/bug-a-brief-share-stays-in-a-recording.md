@@ -1,9 +1,12 @@
-# A screen that was shared for a moment can stay in a recording
+# A screen that was shared for a moment stayed in a recording
 
-**Open.** If a screen is shared for under a second over one that rests, the recording shows it until that one's next keyframe. This is the cost of [a fix for a commoner fault](bug-a-still-slide-is-left-out-of-a-recording.md), whose author listed it.
+**Found by** the author of [a fix for a commoner fault](bug-a-still-slide-is-left-out-of-a-recording.md), which caused it. If a screen was shared for under a second over one that rested, the recording showed it until that one's next keyframe.
 
-**Cause.** The first screen's return is stored just as a keyframe is that a recorder took before it changed.
+**Cause.** The first screen's return was stored just as a keyframe is that a recorder took before it changed.
 
-**What to build.** A recorder would note the end of each screen, also when another picture follows. This was not tried.
+**Fix.** Each recorder notes when each share begins and ends. A keyframe gives way only to a screen that was still shared a second later.
+Earlier releases pass over the notes. Their recordings have none, so there only a keyframe within 150 ms of the change gives way.
 
-`TestASlideReturnsAfterAScreenThatWasSharedForAMoment` shows it.
+**Not chosen.** A black picture after each share. It would flash before the next picture, and a recorder that had not yet shown the screen would write none.
+
+**Tests.** `TestASlideReturnsAfterAScreenThatWasSharedForAMoment`, and with relays `TestARecordedSlideReturnsHoweverBriefTheShareOverIt`.

@@ -7,6 +7,6 @@
 **Fix.** A source that ends within 5 s of a screen's start gives way to that screen, unless it has come back after a pause. The slide was stored, so earlier recordings are mended too.
 A tester of the fix had the first screen rest too, so that its late keyframe passed for a return. Nothing in a screen's first second does now.
 
-**Cost.** [A very brief share can stay](bug-a-brief-share-stays-in-a-recording.md).
+**What it broke.** [A very brief share then stayed](bug-a-brief-share-stays-in-a-recording.md).
 
 **Test.** `TestAStillSlideOutlastsWhatALateRecorderTookOfTheLastSource`.

@@ -78,14 +78,14 @@ func (m Manifest) gops(muted Mutes) (gops []*gop) {
 
 // cut chooses the stage: the gops that are shown, each from its start until the next.
 func (m Manifest) cut(muted Mutes) (shown []*gop) {
-	gops := m.gops(muted)
+	gops, shares := m.gops(muted), m.shares()
 	var first *gop // of the source that is shown
 	seen := map[protocol.SourceID]time.Duration{}
 	for i, g := range gops {
 		last, known := seen[g.Source]
 		seen[g.Source] = max(last, g.to)
-		goesOn := known && (g.from-last <= changeSpread || g.from-first.from <= 2*changeSpread) // a screen may have rested
-		if first != nil && (goesOn && g.givesWayTo(first, gops[i+1:]) || !g.replaces(shown[len(shown)-1], gops[i+1:])) {
+		late := known && shares.outlasts(first, g.from, last) && g.givesWayTo(first, gops[i+1:])
+		if late || first != nil && !g.replaces(shown[len(shown)-1], gops[i+1:]) {
 			continue
 		}
 		if first == nil || first.Source != g.Source || g.Blank() {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -45,12 +44,29 @@ func TestAStillSlideOutlastsWhatALateRecorderTookOfTheLastSource(t *testing.T) {
 }
 
 func TestASlideReturnsAfterAScreenThatWasSharedForAMoment(t *testing.T) {
-	known.Bug(t, "bug-a-brief-share-stays-in-a-recording", "it ends with", func(t *testing.T) {
+	for name, test := range map[string]struct {
+		key   time.Duration // of the first screen
+		notes []time.Duration
+		want  protocol.SourceID
+	}{
+		"by an earlier release":       {3800 * ms, nil, 1},
+		"briefer, by such a release":  {3200 * ms, nil, 1},
+		"for one picture":             {3040 * ms, []time.Duration{3000 * ms, 3030 * ms}, 1},
+		"whose end was heard of late": {3300 * ms, []time.Duration{3000 * ms, 3700 * ms}, 1},
+		"but not if it stays":         {3800 * ms, []time.Duration{3000 * ms}, 2},
+		"nor if it ends later":        {3800 * ms, []time.Duration{3000 * ms, 6000 * ms}, 2},
+		"nor if it is shared again":   {3800 * ms, []time.Duration{500 * ms, 1000 * ms, 3000 * ms}, 2},
+	} {
 		first := shot(Stream{Track: Screen, Source: 1}, 0, 40*ms, 0, AtHome)
-		first[1].At, first[1].Key = 3800*ms, true
-		played := new(memoryCopy).add(first, shot(Stream{Track: Screen, Source: 2}, 3000*ms, 3020*ms, 0, AtHome)).play(t, Forever)
-		if last := played[len(played)-1]; last.Source != 1 {
-			t.Errorf("it ends with source %d", last.Source)
+		first[1].At, first[1].Key = test.key, true
+		var notes []Sample
+		for i, at := range test.notes {
+			notes = append(notes, Share(2, int64(i), i%2 == 0))
+			notes[i].At = at
 		}
-	})
+		played := new(memoryCopy).add(first, notes, shot(Stream{Track: Screen, Source: 2}, 3000*ms, 3020*ms, 0, AtHome)).play(t, Forever)
+		if last := played[len(played)-1]; last.Source != test.want {
+			t.Errorf("%s: it ends with source %d", name, last.Source)
+		}
+	}
 }

@@ -21,7 +21,7 @@ const (
 	Voice
 	Caption
 	Chapter // somebody has taken the floor
-	Sender  // these two are in mutes.go, and are not played
+	Sender  // these two are in mutes.go and shares.go, and are not played
 	Ruling
 )
 

@@ -58,6 +58,7 @@ type recorder struct {
 	deleted  []protocol.ItemID
 
 	noted    noted
+	screens  map[protocol.SourceID]bool // that it has noted as shared
 	pending  []dated
 	ticks    []tick
 	tickedAt mono.Time
@@ -136,6 +137,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan piece, backlog), tails: make(chan batch, backlog)}
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]recording.Ruled{}}
+	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
 	if !j.begins() {
@@ -188,6 +190,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.rolling.Store(c.Rolling())
 		r.takeCaptions(mono.Never)
 		r.noteSenders(now, events)
+		r.noteShares(now, events)
 		if r.ruled.Swap(false) {
 			r.noteRulings(now)
 			if later := r.Moderation.Generation(meeting); later != generation {

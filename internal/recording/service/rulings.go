@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/recording"
+	"trunkline/internal/recording/capture"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -33,6 +34,23 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 			}
 			for _, matter := range r.Moderation.MattersOf(e.Meeting, cmp.Or(e.FullName, e.Participant), e.Host, kinds) {
 				r.pending = append(r.pending, dated{now, matter.Sample(e.ID)})
+			}
+		}
+	}
+}
+
+func (r *recorder) noteShares(now mono.Time, events []feed.Event) {
+	for i, event := range events {
+		switch e := event.(type) {
+		case feed.SourceChanged:
+			if e.Meeting == r.info.Meeting && e.Kind == media.Screen && !r.screens[e.ID] {
+				r.screens[e.ID] = true
+				r.pending = append(r.pending, dated{now, recording.Share(e.ID, int64(now)+int64(i), true)})
+			}
+		case feed.SourceGone:
+			if e.Meeting == r.info.Meeting && r.screens[e.ID] {
+				delete(r.screens, e.ID)
+				r.pending = append(r.pending, dated{now.Add(-capture.Tick), recording.Share(e.ID, int64(now)+int64(i), false)})
 			}
 		}
 	}
