@@ -11,10 +11,10 @@ With a bucket, only the bucket has every copy's notes. So a holder keeps its cop
 
 Erasing makes a wrong mute final. A mute that lapsed during a recording was never noted as over, so that is noted now.
 At first only the recorder that had noted the mute did so. A tester of the fix restarted it, and lost a whole voice. A recorder now goes by its copy's notes too: `TestARecorderNotesTheLapseOfAMuteThatAnEarlierOneNoted`.
-And only a mute that was made during the recording, after any ending, erases, since that cannot have lapsed: `TestOnlyAMuteThatCannotHaveLapsedErases`.
+And only a mute that cannot have lapsed erases: `TestOnlyAMuteThatCannotHaveLapsedErases`.
 
 **What failed.** A relay of the last release played the emptied samples at a mute's edges, so nothing is erased beside one. Erasing just after `ready` renamed pieces under their first reader, so it comes first where it can.
 
-**Cost.** With a bucket, two copies stay on disks while a relay is away. Nothing is erased from [an `incomplete` recording](bug-an-incomplete-recording-keeps-a-muted-voice.md), or from a copy that an earlier release made.
+**Cost.** With a bucket, two copies stay on disks while a relay is away. At first nothing was erased from [an `incomplete` recording, or a copy that an earlier release made](bug-an-upgrade-never-erases.md).
 
 **Tests.** `TestAVoiceThatWasMutedBeyondACutLeavesTheDisks`, "forgets a muted voice" in `TestABucketIsTrustedOnlyOnProof`, `TestNothingIsErasedWhileARelayIsAwayThatMayKnowOfAnUnmute` and `TestASourceThatObeysAMuteLosesNothingAtItsEdges`.

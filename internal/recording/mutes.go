@@ -66,14 +66,12 @@ type hearing struct {
 type Mutes map[protocol.SourceID][][2]time.Duration
 
 // Mutes is final only once the copy has every recorder's notes.
-func (m Manifest) Mutes() Mutes { return m.mutesSince(0) }
-
-// ProvenMutes are those that cannot have lapsed unnoted, since they were made during the recording, and after any ending.
-func (m Manifest) ProvenMutes(info Info) Mutes {
-	return m.mutesSince(max(uint64(info.Started.UnixMilli()), info.Generation))
+func (m Manifest) Mutes() Mutes {
+	return m.mutesBy(func(_ []Matter, hearings []hearing) []hearing { return hearings })
 }
 
-func (m Manifest) mutesSince(version uint64) Mutes {
+// mutesBy takes a way to choose among the hearings on a source's matters of one topic.
+func (m Manifest) mutesBy(choose func([]Matter, []hearing) []hearing) Mutes {
 	type subject struct {
 		source protocol.SourceID
 		topic  uint8
@@ -84,7 +82,7 @@ func (m Manifest) mutesSince(version uint64) Mutes {
 			matter := Matter{r.Text, uint8(r.Incarnation)}
 			if who := (subject{r.Source, matter.Topic}); r.Track == Sender && !slices.Contains(matters[who], matter) {
 				matters[who] = append(matters[who], matter)
-			} else if r.Track == Ruling && r.ruled().Version >= version {
+			} else if r.Track == Ruling {
 				heard[matter] = append(heard[matter], hearing{r.ruled(), StartOf(piece.Window) + r.From})
 			}
 		}
@@ -98,7 +96,7 @@ func (m Manifest) mutesSince(version uint64) Mutes {
 		for _, matter := range own {
 			hearings = append(hearings, heard[matter]...)
 		}
-		for _, span := range stoppedBy(hearings) {
+		for _, span := range stoppedBy(choose(own, hearings)) {
 			if span[0] < span[1] {
 				spans[who.source] = append(spans[who.source], m.widened(who.source, span))
 			}

@@ -66,9 +66,34 @@ func TestJustWhatIsNotPlayedIsErasedAndNoMergeBringsItBack(t *testing.T) {
 
 func TestOnlyAMuteThatCannotHaveLapsedErases(t *testing.T) {
 	m := mutedFrom4To11(shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome)).manifest
-	for i, info := range []Info{{Started: time.UnixMilli(5)}, {Started: time.UnixMilli(7)}, {Started: time.UnixMilli(5), Generation: 7}} {
-		if defied := m.ProvenMutes(info).Defied(m); (defied != nil) != (i == 0) {
+	for i, info := range []Info{{Started: time.UnixMilli(5)}, {Started: time.UnixMilli(40_006)}, {Started: time.UnixMilli(40_007)}, {Started: time.UnixMilli(5), Generation: 7}} {
+		if defied := m.ProvenMutes(info, Ledger{Lasts: time.Minute}).Defied(m); (defied != nil) != (i < 2) {
 			t.Errorf("of %+v, %v would be erased", info, defied)
+		}
+	}
+}
+
+func TestNothingIsErasedThatAMissingPieceMayHaveUnmuted(t *testing.T) {
+	matter := Matter{"ada", 3}
+	mute := Ruled{matter, 200_000, true}
+	note := mute.Sample(1)
+	note.At = 200 * time.Second
+	m := new(memoryCopy).add([]Sample{matter.Sample(1), note}, shot(Stream{Track: Voice, Source: 1}, 190*time.Second, 240*time.Second, 0, AtHome)).manifest
+	later := Ledger{Rulings: []Ruled{{matter, 210_000, true}}}
+	for name, test := range map[string]struct {
+		missing int
+		ledger  Ledger
+		want    Windows
+	}{
+		"it is the last ruling":        {110, Ledger{Rulings: []Ruled{mute}}, Windows{{100, 120}}},
+		"there is a later one":         {110, later, Windows{{100, 110}}},
+		"the ledger has forgotten it":  {110, Ledger{}, Windows{{100, 110}}},
+		"the gap is long before it":    {1, later, Windows{{100, 120}}},
+		"it is within the dates' skew": {90, later, nil},
+		"she may have become a host":   {1, Ledger{Rulings: []Ruled{mute}, SparesHosts: matter.Topic}, nil},
+	} {
+		if got := m.ProvenMutes(Info{Started: time.UnixMilli(0), Missing: Window(test.missing)}, test.ledger).Defied(m); !slices.Equal(got, test.want) {
+			t.Errorf("%s: %v would be erased", name, got)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
 		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation, "owes an event": owesAnEvent, "outlives an ending": outlivesAnEnding,
 		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
-		"waits to erase":            keepsTwoCopiesUntilItIsErased,
+		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft,
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {

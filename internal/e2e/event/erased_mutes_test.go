@@ -1,11 +1,14 @@
 package event
 
 import (
+	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,13 +77,16 @@ func forgetsAMutedVoice(t *testing.T, s *store) {
 	muted := w.muteBeyondACut()
 	w.stopAfterAnUnmute()
 	w.awaitDrop()
+	s.lacks(muted)
+}
+
+func (s *store) lacks(muted []uint32) {
 	for _, key := range s.pieces() {
-		body, _, _, err := minio.Core{Client: s3Client(s.address)}.GetObject(t.Context(), s.bucket, key, minio.GetObjectOptions{})
-		w.ok(err)
-		if count := countIn(must(io.ReadAll(body)), muted); count > 0 {
-			t.Errorf("%s still has %d of the %d sounds", key, count, len(muted))
+		body, _, _, err := minio.Core{Client: s3Client(s.address)}.GetObject(s.t.Context(), s.bucket, key, minio.GetObjectOptions{})
+		if count := countIn(must(io.ReadAll(must(body, err))), muted); count > 0 {
+			s.t.Errorf("%s still has %d of the %d sounds", key, count, len(muted))
 		}
-		w.ok(body.Close())
+		must(key, body.Close())
 	}
 }
 
@@ -119,4 +125,80 @@ func TestNothingIsErasedWhileARelayIsAwayThatMayKnowOfAnUnmute(t *testing.T) {
 			w.Restart(away)
 		}
 	})
+}
+
+func (w *taping) healAndLose(window int) {
+	w.cut()
+	time.Sleep(20 * time.Second)
+	w.crashAll()
+	for _, relay := range w.onDisk() {
+		w.ok(os.RemoveAll(w.pieceOn(relay, window)))
+	}
+	w.StartAll()
+	time.Sleep(10 * time.Second)
+}
+
+func TestAMutedVoiceLeavesAnIncompleteRecording(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		muted := w.muteBeyondACut()
+		w.healAndLose(1)
+		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+		time.Sleep(30 * time.Second)
+		if count := w.countOnDisks(muted); count > 0 {
+			t.Errorf("the disks still have %d of the sounds", count)
+		}
+	})
+}
+
+// asOfAnEarlierRelease leaves a recording.json only the fields that such a release wrote.
+func asOfAnEarlierRelease(text []byte) []byte {
+	var fields map[string]json.RawMessage
+	must(text, json.Unmarshal(text, &fields))
+	const known = "format id meeting generation region started state duration_ns bytes since end covers pieces digest taken others from_start announced"
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(strings.Fields(known), name) })
+	return must(json.Marshal(fields))
+}
+
+// finishUnerased stops all relays, while one that is away holds the erasure up.
+func (w *taping) finishUnerased() (muted []uint32) {
+	muted = w.muteBeyondACut()
+	w.Crash("west-3")
+	w.cut()
+	time.Sleep(10 * time.Second)
+	w.stop()
+	w.ada.Close()
+	time.Sleep(time.Minute)
+	w.crashAll()
+	w.ok(os.RemoveAll(w.folder("west-3")))
+	return muted
+}
+
+func TestAMutedVoiceLeavesTheCopiesOfAnEarlierRelease(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		muted := w.finishUnerased()
+		for _, relay := range w.onDisk() {
+			path := filepath.Join(w.folder(relay), "recording.json")
+			w.ok(os.WriteFile(path, asOfAnEarlierRelease(must(os.ReadFile(path))), 0o600))
+		}
+		before := w.countOnDisks(muted)
+		w.StartAll()
+		time.Sleep(70 * time.Second)
+		if count := w.countOnDisks(muted); count > 0 || before == 0 {
+			t.Errorf("the disks still have %d of %d sounds", count, before)
+		}
+	})
+}
+
+func forgetsWhatAnEarlierReleaseLeft(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	muted := w.finishUnerased()
+	for _, relay := range w.onDisk() {
+		w.ok(os.RemoveAll(w.folder(relay)))
+	}
+	w.StartAll()
+	time.Sleep(70 * time.Second)
+	s.lacks(muted)
+	if got := w.contents("east-1"); got.State != recording.Ready || len(w.samples("east-1")) == 0 {
+		t.Errorf("the API has %+v", got.Listing)
+	}
 }

@@ -2,7 +2,6 @@ package event
 
 import (
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -31,18 +30,29 @@ func TestWhatOnlyLostDisksBeyondACutHadIsNamed(t *testing.T) {
 	})
 }
 
-func TestAMutedVoiceLeavesAnIncompleteRecording(t *testing.T) {
+func TestARecordingThatStartsInACutLacksWhatWasMutedBeyondIt(t *testing.T) {
+	known.Bug(t, "bug-a-start-in-a-cut-misses-a-mute", "still have", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.cut(west...)
+			time.Sleep(5 * time.Second)
+			w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+			time.Sleep(5 * time.Second)
+			w.start()
+			muted := w.listen(12 * time.Second)
+			w.stopAfterAnUnmute()
+			if count := w.countOnDisks(muted); count > 0 {
+				t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+			}
+		})
+	})
+}
+
+func TestAMutedVoiceLeavesARecordingThatLacksAPieceOfTheMute(t *testing.T) {
 	known.Bug(t, "bug-an-incomplete-recording-keeps-a-muted-voice", "still have", func(t *testing.T) {
 		inTaping(t, func(t *testing.T, w *taping) {
 			muted := w.muteBeyondACut()
-			w.cut()
-			time.Sleep(20 * time.Second)
-			w.crashAll()
-			for _, relay := range w.onDisk() {
-				w.ok(os.RemoveAll(w.pieceOn(relay, 1)))
-			}
-			w.StartAll()
-			time.Sleep(10 * time.Second)
+			w.healAndLose(5)
+			w.api("west-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusNoContent)
 			w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
 			time.Sleep(30 * time.Second)
 			if count := w.countOnDisks(muted); count > 0 {

@@ -56,6 +56,8 @@ type Record struct {
 	Account recording.Account `json:"account"`
 	// Cluster is a digest of the key of the cluster that made it, or empty from such a release.
 	Cluster string `json:"cluster,omitempty"`
+	// Erased is the Manifest, if that is as Erase has left it.
+	Erased string `json:"erased,omitempty"`
 
 	tag string
 }

@@ -14,13 +14,15 @@ import (
 // Unedited reports whether the bucket, as it was last read, may have something to Erase.
 func (u *Upload) Unedited() bool { return u.unedited }
 
-// Erase applies recording.Mutes.Erase to a ready recording, and deletes the earlier pieces that still have any of that.
-func (u *Upload) Erase(ctx context.Context) error {
+// Erase applies recording.Mutes.Erase to a recording of which it has every listed piece, and deletes the earlier pieces that still have any of that.
+func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 	record, has, err := u.stored(ctx)
-	if err != nil || record.State != recording.Ready {
+	if err != nil || record.Manifest != manifestName(has) {
 		return cmp.Or(err, recording.ErrChanged)
+	} else if !u.unedited {
+		return nil
 	}
-	muted, earlier := has.ProvenMutes(record.Info), slices.Collect(maps.Keys(u.stock))
+	muted, earlier := has.ProvenMutes(record.Info, ledger), slices.Collect(maps.Keys(u.stock))
 	defied := muted.Defied(has)
 	for window := range defied.All() {
 		old, _ := has.Find(window)
@@ -35,8 +37,8 @@ func (u *Upload) Erase(ctx context.Context) error {
 		}
 	}
 	unwritten := u.write(ctx, record, has)
-	now, _, err := u.stored(ctx)
-	if err != nil || now.State != recording.Ready || now.Manifest != manifestName(has) {
+	now, found, err := u.stored(ctx)
+	if err != nil || now.Manifest != manifestName(has) || now.Manifest != manifestName(found) {
 		return cmp.Or(err, unwritten, recording.ErrChanged)
 	}
 	for _, name := range earlier {
@@ -53,8 +55,10 @@ func (u *Upload) Erase(ctx context.Context) error {
 			return err
 		}
 	}
-	u.unedited, u.edited = false, now.Manifest
-	return nil
+	now.Erased = now.Manifest
+	err = u.write(ctx, now, has)
+	u.unedited = err != nil
+	return err
 }
 
 func (u *Upload) erased(ctx context.Context, muted recording.Mutes, window int, hash uint64) ([]byte, error) {

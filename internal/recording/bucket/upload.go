@@ -18,8 +18,7 @@ type Upload struct {
 	bucket   *Bucket
 	info     recording.Info
 	read     func(window int) ([]byte, error)
-	stock    stock  // as last listed, and what has been sent since
-	edited   string // the manifest that Erase has left
+	stock    stock // as last listed, and what has been sent since
 	unedited bool
 }
 
@@ -74,7 +73,7 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 	}
 	u.stock = listed
 	listed.verify(&record, &has)
-	u.unedited = record.State == recording.Ready && record.Manifest != u.edited && has.ProvenMutes(record.Info).Defied(has) != nil
+	u.unedited = record.Manifest == manifestName(has) && record.Manifest != record.Erased && has.Mutes().Defied(has) != nil
 	return record, has, nil
 }
 
@@ -122,6 +121,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 		return &record, nil
 	}
 	record.take(account)
+	record.Erased = ""
 	record.Generation, record.Cluster = max(record.Generation, described.Generation), described.Cluster
 	for _, s := range before(own, record.End) {
 		if record.Manifest == "" && u.stock.has(s) {

@@ -7,13 +7,12 @@ import (
 )
 
 // Erase applies recording.Mutes.Erase to the copy, if that is still as it was when its mutes were found to be final.
-func (r *Replica) Erase(digest uint64) error {
+func (r *Replica) Erase(digest uint64, muted recording.Mutes) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if err := cmp.Or(r.save(), r.load()); err != nil || r.Meta().Digest != digest {
 		return err
 	}
-	muted := r.manifest.ProvenMutes(r.Meta().Info)
 	for window := range muted.Defied(r.manifest).All() {
 		old, _ := r.manifest.Find(window)
 		piece, unread := r.readOrSetAside(old)
@@ -26,6 +25,6 @@ func (r *Replica) Erase(digest uint64) error {
 			return err
 		}
 	}
-	r.Update(func(m *Meta) { m.Unedited = false })
+	r.Update(func(m *Meta) { m.Erased = m.Edition() })
 	return r.save()
 }

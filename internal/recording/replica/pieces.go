@@ -236,7 +236,7 @@ func (r *Replica) put(s recording.Summary, piece []byte) error {
 	if err == nil {
 		r.change(func() {
 			r.manifest.Put(s)
-			r.changed, r.meta.Unedited = append(r.changed, s.Window), true
+			r.changed = append(r.changed, s.Window)
 		})
 	}
 	return err

@@ -53,14 +53,17 @@ type Meta struct {
 	// Announced says that the webhook has been told that it is ready, and Warned that it is incomplete.
 	Announced bool `json:"announced,omitempty"`
 	Warned    bool `json:"warned,omitempty"`
-	// Unedited says that it has gained samples since Erase.
-	Unedited bool `json:"unedited,omitempty"`
+	// Erased is its Edition after the last Erase.
+	Erased uint64 `json:"erased,omitempty"`
 	// Losses counts the times that it has had to compare everything anew, since the relay started.
 	Losses int `json:"-"`
 }
 
 // MostBytes allows for the few bytes more that the same samples take with other times.
 func (m *Meta) MostBytes() int64 { return m.Bytes + 128*int64(m.Pieces.Count()) }
+
+// Edition changes with its pieces, and with what it lacks.
+func (m *Meta) Edition() uint64 { return m.Digest + uint64(m.Lacking().Count()) }
 
 // Upgrade gives an Account to the Meta of a release that kept none. It takes the copy's word, up to its end or else a time.
 func (m *Meta) Upgrade(until time.Duration) {

@@ -68,6 +68,7 @@ func (s *Service) purgeUploads(info recording.Info) {
 
 // sweep has one relay clear the bucket of what has gone, every hour.
 func (s *Service) sweep() {
+	erased := map[string]bool{}
 	for wait := time.Minute; s.Bucket != nil && sleep(s.stopping, wait); wait = time.Hour {
 		s.look()
 		reach := s.reach.Load()
@@ -79,6 +80,9 @@ func (s *Service) sweep() {
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
 				err = errors.Join(err, s.expire(s.stopping, info))
+			} else if !erased[info.ID] && s.Moderation.Noted(info.Meeting, info.ID) {
+				done, failure := s.eraseUnheld(s.stopping, info)
+				erased[info.ID], err = done, errors.Join(err, failure)
 			}
 			unnoted = unnoted || !s.Moderation.Noted(info.Meeting, info.ID)
 		}

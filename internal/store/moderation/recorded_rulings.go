@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"slices"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/recording"
@@ -24,6 +25,11 @@ func (s *Store) RulingsOnSenders(meeting string) (rulings []recording.Ruled) {
 		}
 	}
 	return rulings
+}
+
+// ProofOfMutes is right for a meeting that the store Knows. It allows an hour for relays' dates to differ.
+func (s *Store) ProofOfMutes(meeting string) recording.Ledger {
+	return recording.Ledger{Rulings: s.RulingsOnSenders(meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage)}
 }
 
 // MattersOf lists what can stop a source that is listed under a name, whoever has issued its sender's token.
