@@ -78,3 +78,17 @@ func TestARecordingIsReadyThoughItsHoldersHaveSwappedVolumes(t *testing.T) {
 		}
 	})
 }
+
+func TestARecordingIsWholeThoughAllItsRecordersDisksFillAtOnce(t *testing.T) {
+	inTaping(t, func(_ *testing.T, w *taping) {
+		w.start()
+		time.Sleep(10 * time.Second)
+		for _, relay := range w.onDisk() {
+			w.fill(relay)
+		}
+		time.Sleep(15 * time.Second)
+		w.stop()
+		time.Sleep(20 * time.Second)
+		w.isReady()
+	})
+}

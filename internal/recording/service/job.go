@@ -35,6 +35,7 @@ type job struct {
 	live  atomic.Bool
 	// bequeathed says that the heir has its part of this copy.
 	bequeathed atomic.Bool
+	unsaved    unsaved
 
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer
@@ -328,6 +329,9 @@ func (j *job) status() status {
 	if held == nil {
 		s.Meta.End, s.Meta.Announced, s.Meta.Warned = j.dropped.End, j.dropped.Announced, j.dropped.Warned
 		return s
+	}
+	if !j.disk.Fit() {
+		s.Unsaved, s.Silent = j.unsaved.windows()
 	}
 	s.Meta = held.Meta()
 	s.Behind = j.chores.repairs.behind()

@@ -47,6 +47,9 @@ type status struct {
 	Behind bool `json:"behind,omitempty"`
 	// DueBytes is the size of the part of a live copy that the others should have by now.
 	DueBytes int64 `json:"due_bytes,omitempty"`
+	// Unsaved has the windows that it has taken down, and that its failing disk holds up. Silent has those of them with no piece.
+	Unsaved recording.Windows `json:"unsaved,omitempty"`
+	Silent  recording.Windows `json:"silent,omitempty"`
 	// Dropping says that nobody may rely on its copy.
 	Dropping bool `json:"dropping,omitempty"`
 	// The last status of an answer is the relay's own, and has these two. Owes answers a greeting: a copy is yet to be made again.
@@ -65,6 +68,8 @@ type request struct {
 	// Spans, if there are any, are all that is wanted of the piece.
 	Spans []recording.Span `json:"spans,omitempty"`
 	Since replica.Cursor   `json:"since,omitzero"`
+	// Unsaved asks for the piece that waits for the disk.
+	Unsaved bool `json:"unsaved,omitempty"`
 	// Compares says that it is urgent, and asks for what the copy seeks too.
 	Compares bool `json:"compares,omitempty"`
 }
@@ -230,6 +235,9 @@ func (s *Service) fromDisk(r request) ([]byte, error) {
 			wake(j.woken)
 		}
 	}(held.Meta().Losses)
+	if r.Window != nil && r.Unsaved {
+		return j.unsaved.piece(*r.Window)
+	}
 	if r.Window != nil {
 		piece, err := held.Piece(*r.Window)
 		if summary, _ := recording.Summarize(*r.Window, piece); err == nil && r.Hash != 0 && r.Hash != summary.Hash {

@@ -122,7 +122,7 @@ func (j *job) settled(own status) bool {
 
 // has reports whether a relay vouches for all of another's copy.
 func (s *status) has(id cluster.RelayID, other status) bool {
-	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest && s.Meta.Lacking().Within(other.Meta.Covers) == nil
+	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest && s.Meta.Lacking().Within(other.Meta.Covers.With(other.Unsaved)) == nil
 }
 
 // strangersOf gives the candidates among some relays, if none had a copy.

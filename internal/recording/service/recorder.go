@@ -62,7 +62,7 @@ type recorder struct {
 	pending  []dated
 	ticks    []tick
 	tickedAt mono.Time
-	pieces   chan piece
+	pieces   chan *piece
 	tails    chan batch
 	awaited  atomic.Int64      // the window that the writer is to account for next
 	stuck    recording.Windows // that the ledger was last told of
@@ -135,7 +135,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
-	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan piece, backlog), tails: make(chan batch, backlog)}
+	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan *piece, backlog), tails: make(chan batch, backlog)}
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]recording.Ruled{}}
 	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)

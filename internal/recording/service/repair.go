@@ -22,11 +22,12 @@ const (
 
 // reader follows another holder's copy.
 type reader struct {
-	cursor replica.Cursor
-	digest uint64
-	unseen recording.Manifest // that has not been compared with this copy
-	seen   recording.Windows
-	losses int // this copy's, when the reader began
+	cursor  replica.Cursor
+	digest  uint64
+	unseen  recording.Manifest // that has not been compared with this copy
+	seen    recording.Windows
+	unsaved recording.Windows // that have been taken from its memory
+	losses  int               // this copy's, when the reader began
 }
 
 // repair takes what a chosen copy lacks from the others. Once all have stopped, and none has more, its account says how it is.
@@ -38,7 +39,8 @@ func (j *job) repair(ctx context.Context, p plan) error {
 	round, cancel := context.WithTimeout(ctx, shift)
 	defer cancel()
 	for _, from := range p.sources {
-		if failure := j.takeFrom(round, p, from); !from.Unfit {
+		r := j.chores.readerOf(from.ID, p.held.Meta().Losses)
+		if failure := cmp.Or(j.takeUnsaved(round, p, from, r), j.takeFrom(round, p, from, r)); !from.Unfit {
 			err = cmp.Or(failure, err)
 		}
 	}
@@ -63,16 +65,18 @@ func (j *job) repair(ctx context.Context, p plan) error {
 	return err
 }
 
-func (j *job) takeFrom(ctx context.Context, p plan, from source) error {
-	c, own := &j.chores, p.held.Meta()
+func (c *chores) readerOf(id cluster.RelayID, losses int) *reader {
 	if c.readers == nil {
 		c.readers = map[cluster.RelayID]*reader{}
 	}
-	if r := c.readers[from.ID]; r == nil || r.losses != own.Losses {
-		c.readers[from.ID] = &reader{losses: own.Losses}
+	if r := c.readers[id]; r == nil || r.losses != losses {
+		c.readers[id] = &reader{losses: losses}
 	}
-	r := c.readers[from.ID]
-	if own.Taken[from.ID] == from.Meta.Digest {
+	return c.readers[id]
+}
+
+func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) error {
+	if p.held.Meta().Taken[from.ID] == from.Meta.Digest {
 		r.note(p.held, func(m *replica.Meta) {
 			m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended})
 		})

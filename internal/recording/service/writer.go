@@ -60,10 +60,11 @@ func (r *recorder) flush(before time.Duration) {
 		p.covered = false
 	}
 	for _, window := range slices.Sorted(maps.Keys(pieces)) {
+		r.unsaved.add(pieces[window])
 		select {
-		case r.pieces <- *pieces[window]:
+		case r.pieces <- pieces[window]:
 		default: // the disk is unfit, so other relays take over
-			r.account(*pieces[window], false)
+			r.account(pieces[window], false)
 		}
 	}
 }
@@ -121,9 +122,9 @@ func (r *recorder) saveTails(tail batch) {
 	}
 }
 
-func (r *recorder) save(ctx context.Context, p piece) bool {
+func (r *recorder) save(ctx context.Context, p *piece) bool {
 	for tries := 0; ; tries++ {
-		err := r.held.Add(p.window, p.samples)
+		err := r.held.Add(p.window, slices.Clone(p.samples)) // which it sorts
 		if err == nil || errors.Is(err, recording.ErrNotFound) {
 			return err == nil
 		}
@@ -136,7 +137,8 @@ func (r *recorder) save(ctx context.Context, p piece) bool {
 	}
 }
 
-func (r *recorder) account(p piece, saved bool) {
+func (r *recorder) account(p *piece, saved bool) {
+	defer r.unsaved.remove(p)
 	r.held.Update(func(m *replica.Meta) {
 		if window := recording.Window(p.window); p.kept && !saved {
 			m.Merge(recording.Account{Lost: window})
