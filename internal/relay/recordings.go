@@ -16,9 +16,10 @@ import (
 func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error) {
 	described := recordings.Config{
 		Self: cluster.IDOf(self.Name), Dir: self.DataDir, NewDisk: r.newDisk, Backbone: r.backbone.Load(), Moderation: r.moderation, Activity: r.activity.Load().Do,
-		Keep: func() time.Duration { return r.cluster.Load().KeepRecordings },
-		Keys: func() []cluster.Key { return r.cluster.Load().Keys() },
-		Send: r.sender(recordingChannel), SendBulk: r.bulkSender(pieceChannel), SendUrgently: r.sender(pieceChannel), Log: r.log,
+		Restored: r.damage.doubt.Load(),
+		Keep:     func() time.Duration { return r.cluster.Load().KeepRecordings },
+		Keys:     func() []cluster.Key { return r.cluster.Load().Keys() },
+		Send:     r.sender(recordingChannel), SendBulk: r.bulkSender(pieceChannel), SendUrgently: r.sender(pieceChannel), Log: r.log,
 		Stranded: func() bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()

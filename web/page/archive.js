@@ -4,7 +4,8 @@ import { relaysByHTTP } from "./entry.js";
 
 /**
  * Times are in seconds.
- * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: {from_s: number, to_s?: number}[]}} Summary What is missing counts from when the recording began.
+ * @typedef {{from_s: number, to_s?: number}} Gap It counts from when the recording began.
+ * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[]}} Summary
  * @typedef {{at: number, text: string, language?: string}} Note
  * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
  * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec.
@@ -46,7 +47,7 @@ export class Archive {
     this.#relays.push(...this.#relays.splice(1, Math.random() * this.#relays.length)); // so that one relay's viewers do not all go to the same next
   }
 
-  /** @returns {Promise<{title: string, recordings: Summary[], unreached?: number}>} So many more recordings are out of reach. */
+  /** @returns {Promise<{title: string, recordings: Summary[], unreached?: number, starting?: boolean}>} So many more recordings are out of reach, and one may have nothing yet. */
   async list() {
     const reply = await new Response(await this.#get("")).json();
     this.#regions = reply.relays ?? [];

@@ -108,7 +108,7 @@ export class Lobby {
     const token = tokenIn(this.#token.value);
     const claims = this.#claims();
     const review = this.#reviews;
-    void offerRecordings(byId("lobby-recordings"), claims ? token : "");
+    void offerRecordings(byId("lobby-recordings"), claims ? token : "", (title) => setText(byId("lobby-title"), title));
     if (!claims) return this.#refuse(token && flawIn(token));
     this.#refused = false;
     this.#offer("Checking your invitation…");

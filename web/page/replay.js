@@ -8,7 +8,7 @@ import { askEvery } from "./entry.js";
 import { memory, remember } from "./memory.js";
 import { canPlay, Player } from "./player.js";
 
-/** @import { Contents, Summary } from "./archive.js" */
+/** @import { Contents, Gap, Summary } from "./archive.js" */
 
 /** In seconds: one step back or on, and how long a caption stays. */
 const step = 10;
@@ -31,6 +31,12 @@ function clockWords(seconds) {
   return [...(hours ? [hours] : []), minutes, rest].map((part, i) => String(part).padStart(i ? 2 : 1, "0")).join(":");
 }
 
+/** @type {(what: string, gaps?: Gap[]) => string} */
+function gapWords(what, gaps = []) {
+  const spans = gaps.slice(0, mostGaps).map(({ from_s: from, to_s: to }) => `${clockWords(from)} to ${to ? clockWords(to) : "the end"}`);
+  return gaps.length ? `${what}: ${spans.join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "";
+}
+
 /** @param {Summary} recording */
 const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
@@ -38,8 +44,9 @@ const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateSt
  * Fills a place with a button for each recording that a token opens, newest first. It asks again while the answer is lacking or may change.
  * @param {HTMLElement} place
  * @param {string} token
+ * @param {(title: string) => void} [entitle] Is told the meeting's, which an ended one gives nowhere else.
  */
-export async function offerRecordings(place, token) {
+export async function offerRecordings(place, token, entitle) {
   const mark = element("p", { className: "faint", hidden: true }, "Some recordings cannot be reached just now.");
   place.replaceChildren(mark);
   if (!token) return;
@@ -48,7 +55,7 @@ export async function offerRecordings(place, token) {
   const buttons = new Map();
   /** Resolves with whether that is final. */
   const offer = async () => {
-    const { title, recordings, unreached } = await archive.list().catch((error) => (error instanceof ArchiveError ? { title: "", recordings: [], unreached: 0 } : Promise.reject(error))); // the lobby says what is wrong with a token
+    const { title, recordings, unreached, starting } = await archive.list().catch((error) => (error instanceof ArchiveError ? { title: "", recordings: [], unreached: 0, starting: false } : Promise.reject(error))); // the lobby says what is wrong with a token
     const buttonFor = (/** @type {Summary} */ recording) => {
       const [words, button] = [offerWords(recording, recordings), buttons.get(recording.id) ?? element("button", { type: "button" })];
       buttons.set(recording.id, Object.assign(button, { ariaLabel: words, onclick: () => watch(archive, title, recording).then(offer).catch(() => {}) }));
@@ -56,8 +63,9 @@ export async function offerRecordings(place, token) {
       return button;
     };
     mark.hidden = !unreached;
+    if (mark.isConnected && title) entitle?.(title);
     if (mark.isConnected) setChildren(place, [...recordings.map(buttonFor).reverse(), mark]); // unless a later call has replaced it
-    return !unreached && !recordings.some(({ live }) => live);
+    return !unreached && !starting && !recordings.some(({ live }) => live);
   };
   while (mark.isConnected && !place.closest("[hidden]") && !(await offer().catch(() => false))) await sleep(askEvery);
 }
@@ -70,16 +78,17 @@ function offerWords(recording, all) {
 }
 
 /**
- * Shows the newest recording, until the person goes back to the meeting.
+ * Shows the live recording, until the person goes back to the meeting.
  * @param {string} token
- * @returns {Promise<boolean>} Whether there is one.
+ * @param {string} [id]
+ * @returns {Promise<boolean>} Whether it has anything yet.
  */
-export async function watchFromTheStart(token) {
+export async function watchFromTheStart(token, id) {
   const archive = new Archive(token);
   const { title, recordings } = await archive.list();
-  const newest = recordings.at(-1);
-  if (newest) await watch(archive, title, newest);
-  return Boolean(newest);
+  const live = recordings.find((recording) => recording.id === id);
+  if (live) await watch(archive, title, live);
+  return Boolean(live);
 }
 
 /**
@@ -225,13 +234,13 @@ class Controls {
       return lacks ? "This browser cannot show this part’s picture, which is H.264." : sound.muted ? "There is no sound. Connect speakers, and open the recording again." : "";
     }
     if (cutOff) return "Connection lost. Reconnecting…";
+    if (contents.live && !contents.duration) return "The recording has only just begun. It will play in a moment.";
     return contents.live && contents.duration - sound.currentTime < 1 ? "You have caught up with the meeting." : "Loading…";
   }
 
   /** Leaves the buttons that are still right, since one may have the focus. @param {Contents} contents */
-  #list({ chapters, captions, missing = [] }) {
-    const gaps = missing.map(({ from_s: from, to_s: to }) => `${clockWords(from)} to ${to ? clockWords(to) : "the end"}`);
-    setText(byId("replay-missing"), gaps.length ? `Part of this recording is missing: ${gaps.slice(0, mostGaps).join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "");
+  #list({ chapters, captions, missing, interrupted }) {
+    setText(byId("replay-missing"), `${gapWords("Part of this recording is missing", missing)} ${gapWords("The recording was interrupted", interrupted)}`.trim());
     const list = byId("replay-chapters");
     for (const [index, { at, text }] of chapters.entries()) {
       const button = element("button", { type: "button", onclick: () => this.#player.seek(at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));

@@ -107,7 +107,7 @@ export class Room {
     if (this.#rewound) return;
     this.#rewound = true;
     this.#meeting.setVolume(0);
-    const found = await watchFromTheStart(memory.inside?.token ?? "").catch(() => false);
+    const found = await watchFromTheStart(memory.inside?.token ?? "", this.#meeting.recording?.id).catch(() => false);
     this.#rewound = false;
     this.#meeting.setVolume(memory.volume);
     if (!found) this.tell("The recording cannot be watched yet. Try again in a moment.");

@@ -24,6 +24,8 @@ func TestAHostRecordsAndEverybodySeesThat(t *testing.T) {
 	gil.enter()
 	gil.Await(sign)
 	gil.Expect(false, warned+" || Boolean(button('Stop recording'))")
+	gil.Do("void document.getElementById('room').classList.add('theatre')") // as full screen does
+	gil.Expect(true, sign)
 
 	hana.press("Stop recording")
 	hana.press("Stop and keep it")

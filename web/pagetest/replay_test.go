@@ -46,7 +46,7 @@ func inBothBrowsers(t *testing.T, test func(t *testing.T, open opener, chromium 
 }
 
 // serveShow serves the page and a recording on two addresses. The link leads to the first, which can be made to hang.
-func serveShow(t *testing.T, show *recordingtest.Show, hangs *atomic.Bool) (link string) {
+func serveShow(t *testing.T, show recording.Library, hangs *atomic.Bool) (link string) {
 	region := replay.NewRegion(replay.RegionConfig{Members: func() []layout.Relay { return nil }, Library: show, Folder: t.TempDir()})
 	t.Cleanup(region.Close)
 	mux := http.NewServeMux()
@@ -60,10 +60,10 @@ func serveShow(t *testing.T, show *recordingtest.Show, hangs *atomic.Bool) (link
 	t.Cleanup(second.Close)
 	web.Site{Relays: func() []string { return []string{first.URL, second.URL} }}.Register(mux)
 	replay.Register(mux, replay.Config{Region: region, Relays: func() []string { return nil }, Admit: func(context.Context, string) (replay.Viewer, error) {
-		return replay.Viewer{Meeting: show.Whole.Meeting, Title: "Harborline: the year ahead", May: func(recording.Info) bool { return true }}, nil
+		return replay.Viewer{Meeting: "all-hands", Title: "Harborline: the year ahead", May: func(recording.Info) bool { return true }}, nil
 	}})
 	mux.HandleFunc("POST /v1/standing", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"reason": "meeting_ended"}`)) })
-	claims := token.Claims{Meeting: show.Whole.Meeting, Subject: "gil", Role: token.Audience, Expires: time.Now().Add(time.Hour)}
+	claims := token.Claims{Meeting: "all-hands", Subject: "gil", Role: token.Audience, Expires: time.Now().Add(time.Hour)}
 	return first.URL + "/#token=" + rig.Must(token.Issue(layout.Key{}, claims))(t)
 }
 

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -93,7 +92,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
 		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation, "owes an event": owesAnEvent, "outlives an ending": outlivesAnEnding,
 		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
-		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft,
+		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft, "mends a backup": hasWhatFollowedABackup,
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {
@@ -334,22 +333,14 @@ func missesARotation(t *testing.T, s *store) {
 
 // The backup is from the middle of the recording.
 func outlivesABackup(t *testing.T, s *store) {
-	w, backup := tape(t, s.kept), t.TempDir()
+	w := tape(t, s.kept)
 	w.start()
 	time.Sleep(5 * time.Second)
-	synctest.Wait()
-	for _, relay := range w.Config.Relays {
-		w.ok(os.CopyFS(filepath.Join(backup, relay.Name), os.DirFS(relay.DataDir)))
-	}
+	restore := w.backUp()
 	time.Sleep(10 * time.Second)
 	w.stop()
 	w.awaitDrop()
-	w.crashAll()
-	for _, relay := range w.Config.Relays {
-		w.ok(os.RemoveAll(relay.DataDir))
-		w.ok(os.Rename(filepath.Join(backup, relay.Name), relay.DataDir))
-	}
-	w.StartAll()
+	restore()
 	time.Sleep(15 * time.Second)
 	w.isReady()
 	w.awaitDrop()

@@ -111,3 +111,21 @@ func TestWhatNoDiskCouldSaveIsNotTakenForAPowerCut(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIntervalBeforeAPowerCutIsNoGap(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(6 * time.Second)
+		w.ok(w.host.GoBackstage(t.Context()))
+		time.Sleep(20 * time.Second)
+		w.ok(w.host.GoLive(t.Context()))
+		time.Sleep(15 * time.Second)
+		w.losePower()
+		w.StartAll()
+		time.Sleep(15 * time.Second)
+		w.stop()
+		if got := w.contents("west-1").Listing; got.Missing != nil || recording.WindowsOf(got.Interrupted).Within(recording.Before(36*time.Second)) != nil {
+			t.Errorf("it is listed as %+v", got)
+		}
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -211,6 +212,17 @@ type stock map[string]int
 
 func (s stock) has(piece recording.Summary) bool {
 	return s[pieceName(piece.Window, piece.Hash)] == piece.Bytes
+}
+
+// pieces gives their windows and hashes, in order.
+func (s stock) pieces() (pieces []recording.Summary) {
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		var piece recording.Summary
+		if _, other := fmt.Sscanf(name, pieceFormat, &piece.Window, &piece.Hash); other == nil {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
 }
 
 func (s stock) verify(record *Record, manifest *recording.Manifest) {

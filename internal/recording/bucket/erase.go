@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
 
 	"trunkline/internal/recording"
 )
@@ -22,7 +19,7 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 	} else if !u.unedited {
 		return nil
 	}
-	muted, earlier := has.ProvenMutes(record.Info, ledger), slices.Collect(maps.Keys(u.stock))
+	muted, earlier := has.ProvenMutes(record.Info, ledger), u.stock.pieces()
 	defied := muted.Defied(has)
 	for window := range defied.All() {
 		old, _ := has.Find(window)
@@ -41,15 +38,13 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 	if err != nil || now.Manifest != manifestName(has) || now.Manifest != manifestName(found) {
 		return cmp.Or(err, unwritten, recording.ErrChanged)
 	}
-	for _, name := range earlier {
-		var s recording.Summary
-		_, other := fmt.Sscanf(name, pieceFormat, &s.Window, &s.Hash)
-		if listed, _ := has.Find(s.Window); other != nil || listed.Hash == s.Hash || defied.Within(recording.Near(s.Window)) == nil {
+	for _, s := range earlier {
+		if listed, _ := has.Find(s.Window); listed.Hash == s.Hash || defied.Within(recording.Near(s.Window)) == nil {
 			continue
 		}
 		piece, err := u.erased(ctx, muted, s.Window, s.Hash)
 		if piece != nil || errors.Is(err, recording.ErrDamaged) {
-			err = u.bucket.deleteAll(ctx, u.bucket.keyOf(u.info, name))
+			err = u.bucket.deleteAll(ctx, u.bucket.keyOf(u.info, pieceName(s.Window, s.Hash)))
 		}
 		if err != nil && !errors.Is(err, recording.ErrChanged) { // or another holder has deleted it
 			return err

@@ -133,11 +133,38 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 			return nil, err
 		}
 	}
+	if err := u.adopt(ctx, &record, &has); err != nil {
+		return nil, err
+	}
 	unwritten := u.write(ctx, record, has)
 	if done, err := u.Done(ctx, own, account); done != nil || err != nil {
 		return done, err
 	}
 	return nil, cmp.Or(unwritten, errors.New("the bucket does not list all that it was sent"))
+}
+
+// adopt takes the pieces of missing windows that a copy sent Ahead before it was lost.
+func (u *Upload) adopt(ctx context.Context, record *Record, has *recording.Manifest) error {
+	for _, sent := range u.stock.pieces() {
+		if !record.Missing.Has(sent.Window) {
+			continue
+		}
+		piece, err := u.bucket.Piece(ctx, u.info, sent.Window, sent.Hash)
+		if err != nil {
+			return err
+		}
+		samples, damaged := recording.Parse(piece)
+		s, _ := recording.Summarize(sent.Window, piece) // Parse fails too
+		if _, lacks := has.Lacks(s); damaged != nil || !lacks {
+			continue
+		}
+		if err := u.add(ctx, has, s.Window, samples); err != nil {
+			return err
+		}
+		record.Account.Cover(recording.Window(s.Window).Without(record.Account.Lost))
+	}
+	record.judge()
+	return nil
 }
 
 func (u *Upload) write(ctx context.Context, record Record, has recording.Manifest) error {
@@ -165,8 +192,12 @@ func (u *Upload) merge(ctx context.Context, has *recording.Manifest, s recording
 	if err := cmp.Or(unread, err); err != nil {
 		return err
 	}
+	return u.add(ctx, has, s.Window, samples)
+}
+
+func (u *Upload) add(ctx context.Context, has *recording.Manifest, window int, samples []recording.Sample) error {
 	read := func(s recording.Summary) ([]byte, error) { return u.bucket.Piece(ctx, u.info, s.Window, s.Hash) }
-	return has.Merge(s.Window, samples, read, func(s recording.Summary, piece []byte) error {
+	return has.Merge(window, samples, read, func(s recording.Summary, piece []byte) error {
 		has.Put(s)
 		return u.send(ctx, s, piece)
 	})

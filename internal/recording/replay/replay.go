@@ -3,7 +3,7 @@
 // Each request has a token of the meeting, as "Authorization: Bearer". Any relay gives the same answers, so a player that
 // loses its relay asks the next for the same thing.
 //
-//	GET /v1/recordings                 those that the token opens, how many more are unreached, and a relay of each region
+//	GET /v1/recordings                 those that the token opens, how many more are unreached, whether one is starting, and a relay of each region
 //	GET /v1/recordings/ID              its pieces, captions and chapters
 //	GET /v1/recordings/ID/PLACE?tag=T  a piece as a segment, or 409 if the piece at that place now has another tag
 //
@@ -114,18 +114,19 @@ func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) e
 
 // summary and the rest have their times in seconds.
 type summary struct {
-	ID       string          `json:"id"`
-	Started  time.Time       `json:"started"`
-	Duration float64         `json:"duration"`
-	Live     bool            `json:"live"`
-	Missing  []recording.Gap `json:"missing,omitempty"`
+	ID          string          `json:"id"`
+	Started     time.Time       `json:"started"`
+	Duration    float64         `json:"duration"`
+	Live        bool            `json:"live"`
+	Missing     []recording.Gap `json:"missing,omitempty"`
+	Interrupted []recording.Gap `json:"interrupted,omitempty"`
 }
 
 func summarize(info recording.Info) summary {
 	if info.State == recording.Finishing { // the player takes it for one that still grows
 		info.Missing = nil
 	}
-	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps()}
+	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps(), info.Interrupted.Gaps()}
 }
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
@@ -133,7 +134,7 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 	if err != nil {
 		return err
 	}
-	open, unreached := []summary{}, 0
+	open, unreached, starting := []summary{}, 0, false
 	for _, info := range all.Recordings {
 		switch {
 		case !viewer.May(info):
@@ -141,12 +142,14 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 			unreached++
 		case info.Duration > 0:
 			open = append(open, summarize(info))
+		case !info.State.Over():
+			starting = true
 		}
 	}
 	if len(open) == 0 && (unreached > 0 || slices.Contains(all.Unheard, recording.TheBucket)) {
 		return errors.New("this meeting's recordings are out of reach")
 	}
-	reply := map[string]any{"title": viewer.Title, "recordings": open, "unreached": unreached, "relays": s.config.Relays()}
+	reply := map[string]any{"title": viewer.Title, "recordings": open, "unreached": unreached, "starting": starting, "relays": s.config.Relays()}
 	_ = json.NewEncoder(w).Encode(reply) // fails only when the reader has gone
 	return nil
 }

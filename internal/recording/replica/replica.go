@@ -34,6 +34,8 @@ type Meta struct {
 	recording.Info
 	// Since is when this copy was begun, in Unix milliseconds.
 	Since int64 `json:"since"`
+	// Restored is when it last came from a backup, likewise. It knows nothing of what followed that backup.
+	Restored int64 `json:"restored,omitempty"`
 	recording.Account
 	// Pieces has the windows of which it has one.
 	Pieces recording.Windows `json:"pieces,omitempty"`
@@ -191,7 +193,8 @@ func (r *Replica) save() error {
 	}
 	meta, saved := r.Meta(), r.saved
 	holes := recording.Before(max(saved.Covers.End(), saved.Pieces.End())).Without(saved.Covers) // the pieces do not show that one is filled
-	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) && holes.Within(meta.Covers) == nil {
+	silences := meta.Covers.Without(meta.Pieces).Without(saved.Covers)
+	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) && holes.Within(meta.Covers) == nil && silences == nil {
 		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
 		saved.Pieces, saved.Covers, saved.Ahead = meta.Pieces, meta.Covers, meta.Ahead
 	}

@@ -41,6 +41,15 @@ func (r *Replica) Seek(pieces []recording.Summary) error {
 	return nil
 }
 
+// SeekTrace is Seek for what a trace stands for.
+func (r *Replica) SeekTrace(t recording.Trace) error {
+	var sought recording.Manifest
+	if err := r.read(func() { sought = r.manifest.Sought(t) }); err != nil {
+		return err
+	}
+	return r.Seek(sought)
+}
+
 // review covers those of some windows in which all that was sought has come. The caller holds writing.
 func (r *Replica) review(near recording.Windows) {
 	for _, s := range slices.Clone(r.sought) {

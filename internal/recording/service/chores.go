@@ -28,6 +28,7 @@ type chores struct {
 
 	// These belong to the round of repairs.
 	readers map[cluster.RelayID]*reader
+	traces  []recording.Trace // that have been sought
 
 	// These belong to the round of deliveries.
 	upload   *bucket.Upload

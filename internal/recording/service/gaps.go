@@ -22,7 +22,7 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
 		witnesses, recorders := 0, 1
 		for _, s := range all {
-			if s.Unfit || s.Meta.Since > before {
+			if s.Unfit || max(s.Meta.Since, s.Meta.Restored) > before {
 				continue
 			}
 			others := slices.DeleteFunc(slices.Collect(maps.Values(s.Meta.Others)), func(since int64) bool { return since > before })

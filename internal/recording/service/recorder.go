@@ -66,6 +66,7 @@ type recorder struct {
 	tails    chan batch
 	awaited  atomic.Int64      // the window that the writer is to account for next
 	stuck    recording.Windows // that the ledger was last told of
+	tracer   tracer            // the writer's
 	tailed   int               // how much of pending has gone there
 }
 

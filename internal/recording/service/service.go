@@ -44,6 +44,7 @@ type Config struct {
 	Self       cluster.RelayID
 	Dir        string // this relay's data directory
 	NewDisk    bool   // that was empty at the start
+	Restored   bool   // that may be from a backup
 	Backbone   *backbone.Backbone
 	Moderation *moderation.Store
 	Activity   func(task func(mono.Time, *activity.Node))
@@ -127,6 +128,10 @@ func Start(config Config) *Service {
 		s.Log.Error("some recordings on this disk cannot be opened", "error", err)
 	}
 	for _, held := range replicas {
+		if s.Restored && held.Meta().State != recording.Ready {
+			held.Update(func(m *replica.Meta) { m.Restored = time.Now().UnixMilli() })
+			s.running.Go(func() { _ = held.Save() }) // or its job does
+		}
 		s.jobFor(held.Meta().Info, held)
 	}
 	s.mu.Lock()

@@ -97,6 +97,7 @@ func (r *recorder) write(ctx context.Context, late bool) {
 			saved := p.kept && r.save(ctx, p)
 			whole = whole && saved == p.kept
 			r.account(p, saved)
+			r.trace(p)
 			if time.Since(r.began) < absence {
 				r.ruled.Store(true) // the past may have come, with its rulings
 			}

@@ -27,6 +27,8 @@ const (
 	takenUp noteKind = "\x02"
 	// retracted is followed by the id of a caption that has been deleted.
 	retracted noteKind = "\x03"
+	// traced is followed by an id, a space, a window and a source. Its value is a recording.Trace.
+	traced noteKind = "\x04"
 )
 
 func (k noteKind) of(meeting, key string) ledger.Question {
@@ -95,6 +97,19 @@ func (s *Store) TakenUp(info recording.Info) (windows recording.Windows) {
 		windows = windows.With(recording.Window(window))
 	}
 	return windows
+}
+
+// NoteTrace says what a recorder has taken down during a cut.
+func (s *Store) NoteTrace(info recording.Info, t recording.Trace) {
+	s.tryWrite(ledger.Write{Question: traced.of(info.Meeting, fmt.Sprintf("%s %d %d", info.ID, t.Window, t.Run.Source)), Value: t.String()})
+}
+
+// Traces lists those.
+func (s *Store) Traces(info recording.Info) (traces []recording.Trace) {
+	for _, r := range s.notes(traced.of(info.Meeting, info.ID+" ")) {
+		traces = append(traces, recording.ParseTrace(r.Value))
+	}
+	return traces
 }
 
 // RetractCaption has a meeting's recordings played without it, if it has any.
