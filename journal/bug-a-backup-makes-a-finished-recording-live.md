@@ -7,6 +7,8 @@ It was `live` again, and readers got only what the backup had. Hosts were told t
 
 **Fix.** The first holder of a live recording reads the bucket's record as it begins, and every 30 s. If that has a host's stop of this very start, it repeats the stop, on condition of the start's version. The next press of Record makes a new recording.
 
+A tester of the operator's tools found the same for a recording that had stopped because its meeting was empty. That is now given up again, unless people are there: "stays abandoned" in the test below.
+
 To start it again under a new version would have kept what followed. But a relay beyond a cut sees the same, and would so have undone a host's stop at the heal.
 
 **Cost.** One read of the bucket every 30 s for each live recording.

@@ -92,3 +92,18 @@ func TestARecordingIsWholeThoughAllItsRecordersDisksFillAtOnce(t *testing.T) {
 		w.isReady()
 	})
 }
+
+func TestAReaderFindsTheRecordersThatHaveReplacedThoseItKnew(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(10 * time.Second)
+		reader := w.other(w.onDisk()...)
+		for _, relay := range w.contents(reader).Holders[:2] {
+			w.Crash(relay)
+		}
+		time.Sleep(5 * time.Second)
+		if holders := w.contents(reader).Holders; len(holders) < 2 || len(holders) != len(w.list(reader).Recordings[0].Holders) {
+			t.Errorf("it names %v, where the list has %+v", holders, w.list(reader))
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/hex"
 	"maps"
 	"net/http"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"trunkline/client"
+	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
@@ -68,6 +71,22 @@ func hasWhatFollowedABackup(t *testing.T, s *store) {
 	w.whole("west-1")
 }
 
+func staysAbandonedThroughARestore(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.start()
+	time.Sleep(5 * time.Second)
+	restore := w.backUp()
+	time.Sleep(10 * time.Second)
+	for _, c := range []*client.Client{w.ada.Client, w.host.Client, w.witness} {
+		w.ok(c.Leave(t.Context()))
+	}
+	time.Sleep(330 * time.Second)
+	w.awaitDrop()
+	restore()
+	time.Sleep(40 * time.Second)
+	w.isReady()
+}
+
 func TestWhatTheBucketHasOfALiveRecordingOutlivesEveryDisk(t *testing.T) {
 	t.Parallel()
 	address := startSeaweedFS(t) // skips without it
@@ -77,6 +96,27 @@ func TestWhatTheBucketHasOfALiveRecordingOutlivesEveryDisk(t *testing.T) {
 			w.start()
 			time.Sleep(20 * time.Second)
 			w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+			time.Sleep(10 * time.Second)
+			if len(w.list("east-1").Recordings) == 0 {
+				t.Error("it is not listed")
+			}
+		})
+	})
+}
+
+func TestARestoreFromBeforeTwoRotationsFindsTheLaterRecordings(t *testing.T) {
+	t.Parallel()
+	address := startSeaweedFS(t) // skips without it
+	known.Bug(t, "bug-a-restored-key-hides-recordings", "is not listed", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w := tape(t, newStore(t, address, "rotated").kept)
+			first, restore := w.Config.Key, w.backUp()
+			for range 2 {
+				w.rotateKey()
+			}
+			w.finish(3 * time.Second)
+			w.Amend(func(f *config.File) { f.Key, f.KeyFile = hex.EncodeToString(first[:]), "" })
+			restore()
 			time.Sleep(10 * time.Second)
 			if len(w.list("east-1").Recordings) == 0 {
 				t.Error("it is not listed")

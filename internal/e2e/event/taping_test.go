@@ -29,6 +29,7 @@ import (
 type taping struct {
 	*world
 	host, ada *person
+	witness   *client.Client
 	id        string
 	refuses   atomic.Bool // the webhook's receiver does
 
@@ -66,10 +67,11 @@ func tape(t *testing.T, kept config.Recordings) *taping {
 			}
 		})
 	}
-	t.Cleanup(must(relaytest.Join(relaytest.Context(t), client.Config{
+	w.witness = must(relaytest.Join(relaytest.Context(t), client.Config{
 		Relays: []string{w.URL("east-3")}, Token: w.Token("witness", token.Audience), View: &protocol.View{Stage: &protocol.Tile{}},
 		OnFrame: func(f client.Frame) { note(recording.Camera, f.Data) }, OnSound: func(s client.Sound) { note(recording.Voice, s.Data) },
-	})).Close)
+	}))
+	t.Cleanup(w.witness.Close)
 	return w
 }
 

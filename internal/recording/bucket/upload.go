@@ -86,10 +86,10 @@ func (r *Record) includes(has, own recording.Manifest, account recording.Account
 		})
 }
 
-// take merges a copy's account. If the recording was started again, nothing is missing between its stop and that start.
+// take merges a copy's account. If the recording was started again, even by a backup, nothing is missing between its stop and that start.
 func (r *Record) take(account recording.Account) {
 	a := &r.Account
-	resumed, stop := r.State == recording.Ready && a.End.Of < account.End.Of, a.Extent().End()
+	resumed, stop := r.State == recording.Ready && (a.End.Of < account.End.Of || a.End.Idle > 0), a.Extent().End()
 	a.Merge(account)
 	a.Trim(a.Extent())
 	if gaps := a.Lacking(); resumed && gaps != nil && recording.StartOf(gaps[0][0]) == stop && a.Covers.Has(gaps[0][1]) {

@@ -72,8 +72,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	return none, err
 }
 
-// heedStoredStop ends a recording that the bucket says a host has stopped. A backup from before that brings it back live,
-// and nothing after the stop would be kept.
+// heedStoredStop ends a recording that the bucket says has stopped. A backup from before that brings it back live.
 func (j *job) heedStoredStop(ctx context.Context, version uint64) {
 	if time.Since(j.chores.lookedAt) < rarely {
 		return
@@ -81,8 +80,16 @@ func (j *job) heedStoredStop(ctx context.Context, version uint64) {
 	j.chores.lookedAt = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	if record, err := j.Bucket.Record(ctx, j.info); err == nil && record.End < recording.Forever && record.Account.End.Of >= version {
+	record, err := j.Bucket.Record(ctx, j.info)
+	j.mu.Lock()
+	attended := j.recorder.attended()
+	j.mu.Unlock()
+	switch {
+	case err != nil || record.Account.End.Of < version:
+	case record.End < recording.Forever:
 		j.Moderation.RepeatStop(j.info.Meeting, version)
+	case record.Account.End.Idle > 0 && !attended:
+		j.Moderation.AbandonRecording(j.info.Meeting, version)
 	}
 }
 
