@@ -19,6 +19,9 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 	} else if !u.unedited {
 		return nil
 	}
+	if err := u.adopt(ctx, &record, &has); err != nil { // or they would go as earlier pieces
+		return err
+	}
 	muted, earlier := has.ProvenMutes(record.Info, ledger), u.stock.pieces()
 	defied := muted.Defied(has)
 	for window := range defied.All() {
