@@ -24,6 +24,8 @@ export class Gallery {
   /** The last other person who had the floor, and the last of all. */
   #speaker = "";
   #anySpeaker = "";
+  /** The floor's source, if it has failed since it got the floor. A status lapses once its source is off the page. */
+  #failed = 0;
 
   /**
    * @param {Meeting} meeting
@@ -95,17 +97,24 @@ export class Gallery {
     if (speaker.participant !== me?.participant) this.#speaker = this.#anySpeaker;
   }
 
+  /** A floor that has failed gives way to its person's newer device, also before they speak there. */
+  #liveFloor() {
+    const { floor } = this.#meeting;
+    if (floor?.id !== this.#failed) this.#failed = floor && this.#meeting.status(floor.id)?.reason.startsWith("source_") ? floor.id : 0;
+    return this.#failed ? undefined : floor;
+  }
+
   /** The person's own picture comes back through the relay, as the audience gets it. */
   #audienceStage() {
     const { sources, seats } = this.#meeting;
-    const chosen = stageOf(seatsOf([...sources.values()], seats), { key: "" }, this.#anySpeaker);
+    const chosen = stageOf(seatsOf([...sources.values()], seats, this.#liveFloor()), { key: "" }, this.#anySpeaker);
     return this.seats.find(({ key }) => key === chosen?.key) ?? chosen;
   }
 
   #listSeats() {
     const meeting = this.#meeting;
     const { me } = meeting;
-    const all = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)), meeting.seats);
+    const all = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)), meeting.seats, this.#liveFloor());
     if (!me || meeting.role === "audience") return all;
     const elsewhere = all.find((seat) => !seat.screen && seat.participant === me.participant); // one tile each, whatever else they have open
     const track = meeting.published("camera");

@@ -6,7 +6,7 @@ import { Finder } from "./finder.js";
 import { panel } from "./panel.js";
 import { Row } from "./row.js";
 import { actionLabels, hasTurned, stageFirst, stateWords } from "./rows.js";
-import { hasSpotlight, isUpstaged } from "./seats.js";
+import { hasSpotlight, isUpstaged, seatsOf } from "./seats.js";
 import { failureWords } from "./words.js";
 
 /** @import { Meeting, Person } from "../src/index.js" */
@@ -144,10 +144,11 @@ export class People {
    * @param {boolean} hasNamesake
    */
   #drawRow(person, full, hasNamesake) {
-    const { sources, me } = this.#meeting;
+    const { sources, me, floor } = this.#meeting;
     const { participant } = person;
     const sent = person.present ? [...sources.values()].filter((source) => source.participant === participant) : [];
-    const video = sent.findLast(({ kind }) => kind === "camera") ?? sent.findLast(({ kind }) => kind === "screen");
+    const seats = seatsOf(sent, [], floor);
+    const video = seats.find(({ screen }) => !screen)?.video ?? seats.find(({ screen }) => screen)?.video;
     const spotlit = this.#isSpotlit(participant);
     const context = {
       full,

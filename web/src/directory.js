@@ -98,7 +98,8 @@ export class Directory {
   cameraOf(microphone) {
     const { participant, screen } = this.sources.get(microphone) ?? {};
     if (screen) return undefined;
-    return [...this.sources.values()].findLast((source) => source.kind === "camera" && source.participant === participant)?.id;
+    const cameras = [...this.sources.values()].filter((source) => source.kind === "camera" && source.participant === participant);
+    return (cameras.find(({ id }) => id === this.floor) ?? cameras.at(-1))?.id;
   }
 
   /** A relay gives one reason at a time, so it does not say that a screen is still if it has lowered it. @param {number} source */
