@@ -37,7 +37,7 @@ var lent = map[string][]string{
 	"udp":  {"Path"},
 
 	"config":     {"Cluster"},
-	"moderation": {"Standing", "HostList", "Request", "Outcome", "EntryOf"},
+	"moderation": {"Standing", "HostList", "Request", "Outcome", "EntryOf", "VoidsFor"},
 	"session":    strings.Fields("ID State Terms Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
 	"token":      strings.Fields("Claims ClockSkew Verify UnderAny OtherName FullName HashLength OwnIssuer ErrExpired ErrTooEarly ErrSignature ErrAwaitingKeys"),

@@ -13,7 +13,7 @@ import (
 
 func sleepToTheSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
 
-// endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one in the second after its acknowledgement.
+// endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one as soon as the call returns.
 func endAfterIssuing(t *testing.T, ahead time.Duration, byHost, waits bool) {
 	c := start(t, 1, config.Limits{})
 	host, ending := c.Dial("east-1"), protocol.Message{Type: protocol.EndMeeting}
@@ -28,9 +28,12 @@ func endAfterIssuing(t *testing.T, ahead time.Duration, byHost, waits bool) {
 	} else {
 		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &ending))
 	}
+	if byHost && !waits {
+		sleepToTheSecond()
+	}
+	next := c.Token("ada", token.Audience)
 	wantReason(t, c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}), protocol.MeetingEnded)
-	sleepToTheSecond()
-	c.Dial("east-1").Must(protocol.Message{Type: protocol.GetICEServers, Token: c.Token("ada", token.Audience)})
+	c.Dial("east-1").Must(protocol.Message{Type: protocol.GetICEServers, Token: next})
 }
 
 func TestAnEndingVoidsATokenThatNoRelayWasShown(t *testing.T) {

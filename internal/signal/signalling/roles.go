@@ -160,7 +160,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 			c.node.refusals[protocol.NoQuorum]++
 			reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, protocol.NoQuorum, o.Err.Error(), o.Applied()
 		} else if m.Type == protocol.EndMeeting && m.Waits {
-			reply.WaitMs = uint32(max(0, token.ClockSkew.Milliseconds()-c.node.now.Sub(askedAt).Milliseconds()))
+			reply.WaitMs = uint32(max(0, moderation.VoidsFor(o.Version).Milliseconds()-c.node.now.Sub(askedAt).Milliseconds()))
 		}
 		c.send(reply)
 		s.rulings--

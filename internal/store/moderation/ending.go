@@ -23,6 +23,11 @@ func leadAfter(waited time.Duration) time.Duration {
 	return max(0, hostsLead-(2*waited).Truncate(time.Millisecond))
 }
 
+// VoidsFor is how long after its request an ending of that version still voids new tokens, whose dates count whole seconds.
+func VoidsFor(version uint64) time.Duration {
+	return token.ClockSkew + time.Second - time.Duration(version%1000)*time.Millisecond
+}
+
 // end issues an ending, which acts at once. The caller holds the lock.
 func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration, done func(Outcome)) error {
 	if !r.IfSeen { // a host has seen the version of any ruling, which must not date the ending
@@ -33,11 +38,14 @@ func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration
 		ahead = token.ClockSkew
 	}
 	return s.ledger.End(now, w, ledger.Date(r.Seen), ahead, func(unreached []string, err error) {
-		due := now.Add(lead)
-		if err != nil {
-			due = now
-		}
 		outcome := Outcome{uint64(s.ledger.Lookup(w.Question).At), unreached, err}
+		due := now.Add(lead)
+		switch {
+		case err != nil:
+			due = now
+		case r.Subject == "": // the API
+			due = now.Add(VoidsFor(outcome.Version))
+		}
 		s.waits = append(s.waits, wait{until: due, task: func(mono.Time, bool) { s.answer(done, outcome) }})
 	})
 }

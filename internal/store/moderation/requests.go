@@ -86,7 +86,7 @@ func (s *Store) Submit(r Request, done func(Outcome)) error {
 	return err
 }
 
-// Call starts a request to the API, for any meeting. done is called once. An ending takes token.ClockSkew.
+// Call starts a request to the API, for any meeting. done is called once. An ending takes VoidsFor.
 func (s *Store) Call(r Request, done func(Outcome)) {
 	w, err := r.write()
 	w.Arrived, w.HeldSince, w.Idle = r.Arrived, r.HeldSince, r.Idle
