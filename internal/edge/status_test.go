@@ -31,9 +31,10 @@ func TestASourceThatMayBeBeyondACutIsNotCalledEnded(t *testing.T) {
 		before []feed.Event
 		inCut  protocol.Reason
 	}{
-		"never listed": {nil, protocol.SourceUnreachable},
-		"expired":      {listedAndGone(true), protocol.SourceUnreachable},
-		"seen to end":  {listedAndGone(false), protocol.SourceUnknown},
+		"never listed":            {nil, protocol.SourceUnreachable},
+		"expired":                 {listedAndGone(true, false), protocol.SourceUnreachable},
+		"seen to end":             {listedAndGone(false, false), protocol.SourceUnknown},
+		"ended as its relay hung": {listedAndGone(true, true), protocol.SourceUnknown},
 	} {
 		w := newWorld(t)
 		var reason protocol.Reason
@@ -53,9 +54,9 @@ func TestASourceThatMayBeBeyondACutIsNotCalledEnded(t *testing.T) {
 	}
 }
 
-func listedAndGone(unreachable bool) []feed.Event {
+func listedAndGone(unreachable, ended bool) []feed.Event {
 	return []feed.Event{
 		feed.SourceChanged{Source: feed.Source{Meeting: room, ID: 1, Incarnation: 1}, Unreachable: unreachable},
-		feed.SourceGone{Meeting: room, ID: 1, Incarnation: 1},
+		feed.SourceGone{Meeting: room, ID: 1, Incarnation: 1, Ended: ended},
 	}
 }

@@ -104,7 +104,7 @@ func (in *intake) receive(now mono.Time, m *message) {
 	case m.Gone != nil:
 		if s := in.sources.Get(media.KeyOf(m.Gone.Meeting, m.Gone.ID)); s != nil && s.Incarnation <= m.Gone.Incarnation {
 			s.Incarnation = m.Gone.Incarnation
-			in.remove(now, s)
+			in.remove(now, s, m.Gone.Ended)
 		}
 	case m.Floor != nil:
 		in.setFloor(now, *m.Floor)
@@ -154,10 +154,10 @@ func (in *intake) noteListed(m *takenMeeting) {
 	}
 }
 
-func (in *intake) remove(now mono.Time, s *takenSource) {
+func (in *intake) remove(now mono.Time, s *takenSource, ended bool) {
 	s.meeting.gone[s.ID] = max(s.meeting.gone[s.ID], s.Incarnation)
 	in.sources.Delete(media.KeyOf(s.Meeting, s.ID))
-	in.fanout.handle(now, feed.SourceGone{Meeting: s.Meeting, ID: s.ID, Incarnation: s.Incarnation})
+	in.fanout.handle(now, feed.SourceGone{Meeting: s.Meeting, ID: s.ID, Incarnation: s.Incarnation, Ended: ended})
 }
 
 func (in *intake) vouch(now mono.Time, e feed.Vouched) {
@@ -210,7 +210,7 @@ func (in *intake) tend(now mono.Time) {
 	}
 	for _, s := range in.sources.All() {
 		if s.unconfirmed && s.meeting.gatherUntil == 0 {
-			in.remove(now, s)
+			in.remove(now, s, false)
 			continue
 		}
 		s.cache.Tend(now, func(need feed.WantKeyframe) { in.request(need) })

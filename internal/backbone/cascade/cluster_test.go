@@ -83,6 +83,7 @@ type relay struct {
 	wakeUps      int // that it has been sent
 	vouched      []feed.Vouched
 	cut          bool
+	gone         feed.SourceGone // the last
 	displaced    []string
 	farthest     time.Duration
 	frames       [protocol.LayerCount][]*media.Frame
@@ -262,6 +263,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.sources[e.ID] = e
 	case feed.SourceGone:
 		delete(r.sources, e.ID)
+		r.gone = e
 	case feed.FloorChanged:
 		r.floor, r.pinned, r.claim, r.floorSince = e.Source, e.Pinned, e.Claim, e.Since
 	case feed.CountChanged:

@@ -230,7 +230,7 @@ func (fw *forwarder) announce(s *source) {
 	}
 	s.announced = fresh
 	if e.state == ended {
-		fw.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID, Incarnation: e.Incarnation})
+		fw.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID, Incarnation: e.Incarnation, Ended: !e.lapsed})
 	} else {
 		fw.tell(e.meeting, fresh)
 	}

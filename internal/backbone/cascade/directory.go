@@ -118,6 +118,7 @@ type entry struct {
 	via      *mesh.Peer // the link towards its home; see inquiry
 	// forbidden is the edition that it had when a host last ruled against it. See Forbid.
 	forbidden edition
+	lapsed    bool // it has been dropped with no word of its end
 	// backAt is when a source that had gone came back from another home, until that home has vouched for it. The first
 	// home's news of an end can overtake the second's entries, which may have been followed by an end of their own.
 	backAt mono.Time
@@ -290,7 +291,7 @@ func (d *directory) tendEntry(now mono.Time, e *entry) {
 func (d *directory) dropEntry(now mono.Time, e *entry) {
 	e.meeting.entries.Delete(e.key)
 	d.staleEntries.Delete(e)
-	e.state = ended
+	e.lapsed, e.state = e.state != ended && e.forbidden != e.edition(), ended
 	d.observer.noteListing(now, e)
 	if e.source != nil {
 		e.source.entry = nil

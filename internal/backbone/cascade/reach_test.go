@@ -3,6 +3,9 @@ package cascade_test
 import (
 	"testing"
 	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 )
 
 func TestATapKnowsOfACutUntilTheSourcesBeyondItAreListed(t *testing.T) {
@@ -21,5 +24,25 @@ func TestATapKnowsOfACutUntilTheSourcesBeyondItAreListed(t *testing.T) {
 	}
 	if far.cut {
 		t.Error("it has not heard of the heal")
+	}
+}
+
+func TestATapIsToldWhetherASourceOutOfReachHasEndedOrOnlyExpired(t *testing.T) {
+	for name, end := range map[string]func(*relay){
+		"expired": func(*relay) {},
+		"left":    func(r *relay) { r.EndEarlier(r.world.now, feed.Source{Meeting: meeting, ID: 1, Incarnation: 2}) },
+		"muted":   func(r *relay) { r.Forbid(r.world.now, meeting, "", func(media.Kind, bool) bool { return true }) },
+	} {
+		w := newWorld(t, []int{2})
+		home, other := w.relays["a0"], w.relays["a1"]
+		home.publish(1, 1)
+		other.send(oneClient)
+		w.run(time.Second)
+		home.down = true
+		w.run(3 * time.Second)
+		end(other)
+		if w.run(20 * time.Second); other.gone.ID != 1 || other.gone.Ended == (name == "expired") {
+			t.Errorf("%s: it was told %+v", name, other.gone)
+		}
 	}
 }

@@ -204,6 +204,7 @@ func (m *Meeting) RemoveSource(event feed.SourceGone) *Entry {
 		return nil
 	}
 	e.Listed, e.vouching, m.directory = false, vouching{}, nil
+	e.Unreachable = e.Unreachable && !event.Ended
 	m.Listed = slices.DeleteFunc(m.Listed, func(other *Entry) bool { return other == e })
 	message := protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{event.ID}}
 	if event.Incarnation > 0 {

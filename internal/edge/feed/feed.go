@@ -152,6 +152,8 @@ type SourceGone struct {
 	Meeting     string
 	ID          protocol.SourceID
 	Incarnation uint32
+	// Ended says that its home or a host has ended it. One that has only expired may be live out of reach.
+	Ended bool
 }
 
 // FloorChanged tells who speaks. Source is zero when nobody does.
