@@ -16,10 +16,13 @@ import (
 	"trunkline/protocol"
 )
 
-// encoders has each codec's colour matrix and options. libvpx gets one thread, since its threads spin while they wait.
-var encoders = map[client.Codec]struct{ matrix, options string }{
-	client.H264: {"bt709", "-c:v libx264 -profile:v baseline -tune zerolatency -preset:v veryfast -preset:v:2 superfast -sc_threshold 0 -forced-idr 1 -colorspace bt709 -threads:v 1 -threads:v:2 4"},
-	client.VP8:  {"bt601", "-c:v libvpx -deadline realtime -cpu-used -16 -lag-in-frames 0 -qmax:v 63 -static-thresh 100 -max-intra-rate 500 -threads:v 1"},
+// encoders has each codec's id, colour matrix and options. libvpx gets one thread, since its threads spin while they wait.
+var encoders = map[client.Codec]struct {
+	id              matroska.Codec
+	matrix, options string
+}{
+	client.H264: {matroska.H264, "bt709", "-c:v libx264 -profile:v baseline -tune zerolatency -preset:v veryfast -preset:v:2 superfast -sc_threshold 0 -forced-idr 1 -colorspace bt709 -threads:v 1 -threads:v:2 4"},
+	client.VP8:  {matroska.VP8, "bt601", "-c:v libvpx -deadline realtime -cpu-used -16 -lag-in-frames 0 -qmax:v 63 -static-thresh 100 -max-intra-rate 500 -threads:v 1"},
 }
 
 // Quality bounds the highest layer. The lower two are a browser's: 180p at 150 kbps, and 360p at 500.
@@ -93,13 +96,21 @@ func (p *Publisher) encode(ctx context.Context, k kind, input []string, stream i
 	} else if stream == nil {
 		options = p.Top.options(p.Top.steady())
 	}
-	err := p.FFmpeg.Run(ctx, slices.Concat(input, options, strings.Fields(output)), stream, func(from io.Reader) error {
-		return matroska.Read(from, func(b matroska.Block) { give(ctx, to, packet{first + b.Track - 1, b.At, b.Data, b.Key}) })
+	err := p.transcode(ctx, slices.Concat(input, options), stream, func(next packet) {
+		next.track += first
+		give(ctx, to, next)
 	})
 	if err != nil && strings.Contains(err.Error(), "matches no streams") {
 		return errNoTrack[k]
 	}
 	return err
+}
+
+// transcode runs ffmpeg, and numbers the tracks of its output from zero.
+func (p *Publisher) transcode(ctx context.Context, options []string, stream io.ReadCloser, take func(packet)) error {
+	return p.FFmpeg.Run(ctx, slices.Concat(options, strings.Fields(output)), stream, func(from io.Reader) error {
+		return matroska.Read(from, func(b matroska.Block) { take(packet{b.Track - 1, b.At, b.Data, b.Key}) })
+	})
 }
 
 func give(ctx context.Context, to chan<- packet, next packet) {

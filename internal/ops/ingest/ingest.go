@@ -92,9 +92,11 @@ func (p *Publisher) Publish(ctx context.Context, feed Feed) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	due := produce(group, 0, func(to chan<- packet) error { return feed.play(running, p, to) })
+	_, isFile := feed.(file)
+	shown := &still{ordered: isFile, remake: func(frames []packet) []packet { return p.keyframesOf(running, frames) }}
 	group.Go(func() (err error) {
 		for err == nil {
-			err = p.send(running, c, due)
+			err = p.send(running, c, due, shown)
 			p.leave(ctx, c)
 			if refused, is := errors.AsType[*client.RefusedError](err); !is || refused.Reason != protocol.Ended {
 				break
@@ -128,43 +130,36 @@ func (p *Publisher) Serve(ctx context.Context, gate *Gate) error {
 	}
 }
 
-// ffmpeg makes no frame while its input rests, so a last frame that is a keyframe is repeated.
-// Its timestamp goes on by one tick, which keeps it before the feed's next.
-const stillEvery, stillStep = 1500 * time.Millisecond, 12 * time.Microsecond
-
 // send writes packets until they or the session end.
-func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packet) (err error) {
+func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packet, shown *still) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go takeFreeFloor(ctx, c)
 	meter, announce := opuslevel.New(media.Silence), sync.OnceFunc(func() { p.Log.Info("on air") })
-	write := func(frame packet) error {
-		return c.WriteFrame(protocol.Camera, protocol.Layer(frame.track), frame.at, frame.data)
-	}
-	var last [protocol.LayerCount]packet
-	for still := time.NewTicker(stillEvery); err == nil; {
+	for rest := time.NewTicker(stillEvery); err == nil; {
+		var frames []packet
 		select {
 		case <-c.Done():
 			return c.Err()
-		case <-still.C:
-			for layer := range last {
-				if frame := &last[layer]; frame.key {
-					frame.at += stillStep
-					err = cmp.Or(err, write(*frame))
-				}
-			}
+		case <-rest.C:
+			frames = shown.repeat()
+		case made := <-shown.making:
+			frames = shown.replace(made)
 		case next, more := <-due:
 			switch {
 			case !more:
 				return nil
 			case next.track == soundTrack:
+				shown.noteSound(next.at)
 				err = c.WriteSound(next.at, uint8(meter.Level(mono.Time(next.at), next.data)), next.data)
 			default:
 				announce()
-				last[next.track] = next
-				still.Reset(stillEvery)
-				err = write(next)
+				rest.Reset(stillEvery)
+				frames = shown.take(next)
 			}
+		}
+		for _, frame := range frames {
+			err = cmp.Or(err, c.WriteFrame(protocol.Camera, protocol.Layer(frame.track), frame.at, frame.data))
 		}
 	}
 	return err

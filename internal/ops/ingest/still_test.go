@@ -1,14 +1,19 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/base/matroska"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
@@ -16,35 +21,90 @@ import (
 	"trunkline/protocol"
 )
 
-// slide has so many frames, whose last byte counts them, and then rests.
-type slide byte
+// slide has one frame, whose last byte is 1, and then rests.
+type slide struct{}
 
-func (s slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
-	for i := range byte(s) {
-		for layer := range protocol.LayerCount {
-			data := make([]byte, 100)
-			data[0], data[99] = min(i, 1), i+1
-			give(ctx, due, packet{track: layer, at: time.Duration(i) * time.Second / 10, data: data, key: i == 0})
-		}
-		time.Sleep(time.Second / 10)
+func (slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
+	for layer := range protocol.LayerCount {
+		give(ctx, due, packet{track: layer, data: append(make([]byte, 99), 1), key: true})
 	}
 	<-ctx.Done()
 	return nil
 }
 
-func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) { showStill(t, 1) }
+// resting is a live feed that has a file's frames, and then none.
+type resting struct{ file }
 
-func TestAPictureThatHasMovedAndRestsReachesLatecomers(t *testing.T) {
-	known.Bug(t, "bug-an-ingested-still-misses-latecomers", "a latecomer on west-1 has frame 0", func(t *testing.T) { showStill(t, 10) })
+func (r resting) play(ctx context.Context, p *Publisher, due chan<- packet) error {
+	err := r.file.play(ctx, p, due)
+	<-ctx.Done()
+	return err
 }
 
-func showStill(t *testing.T, frames slide) {
+// Only the last of its ten frames is white.
+func TestAPictureThatHasMovedAndRestsReachesLatecomers(t *testing.T) {
+	program, show := findFFmpeg(t), file{path: filepath.Join(t.TempDir(), "show.mp4")}
+	must(t, run(t.Context(), program, "-f lavfi -i color=black:160x90:r=30,trim=end_frame=10,negate=enable=eq(n\\,9) -t 90 "+someSound+h264AndAAC+show.path, io.Discard))
+	for codec, feed := range map[client.Codec]Feed{client.H264: show, client.VP8: resting{show}} {
+		t.Run(fmt.Sprintf("%T", feed), func(t *testing.T) {
+			cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+			ctx, stop := context.WithCancel(t.Context())
+			publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
+			publisher.FFmpeg, publisher.Top.Codec = program, codec
+			go func() { ended <- publisher.Publish(ctx, feed) }()
+			defer func() { stop(); <-ended }()
+			time.Sleep(4 * time.Second)
+			var last atomic.Pointer[[]byte]
+			viewer, err := relaytest.Join(t.Context(), client.Config{
+				Relays: []string{cluster.URL("east-1")}, Token: cluster.Token("late", token.Audience), View: &protocol.View{Stage: &protocol.Tile{}},
+				OnFrame: func(f client.Frame) { last.Store(new(bytes.Clone(f.Data))) },
+			})
+			must(t, err)
+			defer viewer.Close()
+			relaytest.Await(t, "a white keyframe", func() (white bool) {
+				if frame := last.Swap(nil); frame != nil {
+					stream := append(matroska.Head(matroska.Track{Number: 1, Codec: encoders[codec].id}), matroska.Cluster(matroska.Block{Track: 1, Key: true, Data: *frame})...)
+					_ = program.Run(ctx, strings.Fields("-i - -fps_mode passthrough -pix_fmt gray -f rawvideo -"), io.NopCloser(bytes.NewReader(stream)), func(from io.Reader) error {
+						pixels, err := io.ReadAll(from)
+						white = len(pixels) == 160*90 && slices.Min(pixels) > 200
+						return err
+					})
+				}
+				return white
+			})
+		})
+	}
+}
+
+func TestAFeedThatGoesOnAfterARemadeKeyframeWaitsForItsOwnNext(t *testing.T) {
+	layers := func(at time.Duration, key bool) []packet {
+		return []packet{{0, at, nil, key}, {1, at, nil, key}, {2, at, nil, key}}
+	}
+	s := still{remake: func([]packet) []packet { return layers(0, true) }}
+	var sent []time.Duration
+	for i := range time.Duration(5) {
+		for _, frame := range layers(i*time.Second, i%3 == 0) {
+			if len(s.take(frame)) > 0 {
+				sent = append(sent, frame.at)
+			}
+		}
+		if s.noteSound(time.Minute); i == 1 {
+			s.repeat()
+			sent = append(sent, s.replace(<-s.making)[0].at)
+		}
+	}
+	if sent = slices.Compact(sent); !slices.Equal(sent, []time.Duration{0, time.Second, time.Second + stillStep, 3 * time.Second, 4 * time.Second}) {
+		t.Errorf("it sent the frames of %v", sent)
+	}
+}
+
+func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
 		ctx, stop := context.WithCancel(t.Context())
 		publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
 		publisher.Top.Codec = client.VP8
-		go func() { ended <- publisher.Publish(ctx, frames) }()
+		go func() { ended <- publisher.Publish(ctx, slide{}) }()
 		defer func() { stop(); must(t, <-ended) }()
 		comeLate := func(relay string) {
 			time.Sleep(20 * time.Second)
@@ -55,7 +115,7 @@ func showStill(t *testing.T, frames slide) {
 			})
 			must(t, err)
 			defer viewer.Close()
-			if time.Sleep(3 * time.Second); last.Load() != int32(frames) {
+			if time.Sleep(3 * time.Second); last.Load() != 1 {
 				t.Errorf("a latecomer on %s has frame %d", relay, last.Load())
 			}
 		}
