@@ -1,16 +1,16 @@
 # At `max_sources`, a speaker who was in could be refused
 
-**Open** for the source that waited.
-
 **Found by.** A tester of the promises, on real processes, with a limit of two.
 
 **How it showed.** A third camera waited. After a failover, or in the next room, it got in first, and the speaker got `full`.
 
 **Cause.** A source kept its place only if the relay still listed it. A new room lists nothing, nor does a relay that is new to the meeting.
 
-**Fix.** A source that resumes or changes room with the date of its earlier listing is let in. A sender states that date itself, so this holds only up to twice the limit.
+**What failed.** Letting in any source with the date of an earlier listing, up to twice the limit. Those that waited got in too, so a tester found the meeting over its limit. With enough of them the speaker was still refused. That was undone.
 
-**Test.** `TestASourceThatWasInIsNotRefusedInAnotherRoom` failed before.
+**Fix.** A source that was told `full` waits on until the new list has been full once, or for 10 s. At a change of room its relay knows that. At a failover its client says so, with `waited`.
 
-**Still open.** The one that waited gets in too, so the meeting is over its limit until a source ends. `TestASourceThatWaitedWaitsOnInAnotherRoom` is expected to fail.
-Every source with no date could wait until the list is whole. That would delay those of any meeting by seconds, so it was not built.
+**Tests.** `TestASourceThatWasInIsNotRefusedInAnotherRoom`, `TestASourceThatWaitedWaitsOnInAnotherRoom` and `TestASourceThatWaitedTakesNoSpeakersPlaceAtAFailover`.
+
+**Cost.** If a speaker does not come back, its place can stay empty for those 10 s.
+A source that is new in that moment can still take a free place, as can one whose client does not say `waited`. To the relay it looks like the first of a new meeting.

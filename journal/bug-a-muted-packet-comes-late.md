@@ -54,11 +54,31 @@ The home now follows the encoder's sound timestamps through a mute too. At an un
 ## An encoder's picture
 
 A stall through an unmute showed the muted keyframe that the line held, and all that followed it. The same rule now holds for pictures, with no margin for the line, which would drop the keyframe that the unmute asks for.
-It applies only to an encoder that drew in the mute, and so needs a new keyframe anyway.
 
 **Cost.** One that answers under an old timestamp is shown at a later answer. A tester measured up to 2.9 s.
 
 **Tests.** `TestAnEncodersKeyframeFromBeforeAnUnmuteIsNotShown` failed before. `TestAnEncoderThatRepeatsAnOldTimestampIsShownAfterAnUnmute` guards it.
+
+## A stall over the whole mute
+
+**Found by.** A tester of the two fixes above. Viewers got all the pictures and sound of the mute.
+
+**Cause.** The home forgot an encoder's pace at the mute, and no packet came to teach it again.
+
+**Fix.** It keeps the pace. But a resting encoder's clock may stand still, and a slide of its that is dropped may be lost for good.
+So the first new packet decides. One that is dated before the stream was last heard, by a packet or a report, cannot be from a backlog, and all passes as before.
+
+**Cost.** If such a clock stood, and nothing was heard since its last frame, the encoder's first 0.3 s are dropped.
+
+**Tests.** `TestAnEncoderWhoseLineStallsOverAWholeMuteShowsNothingOfIt` failed before. `TestASlideJustAfterAnUnmuteIsShownThoughItsEncodersClockStood` guards it. On real relays, 338 muted frames and packets of three mutes became none.
+
+## An old timestamp on going live
+
+**Found by.** The same tester. A resting encoder whose clock stood still had no picture for 11 s, since all its keyframes seemed to be from the rehearsal.
+
+**Fix.** The home also follows the dates in its reports. One that was written since the move, and finds the stream at rest, shows that the line holds nothing older. The picture then came after 1.1 s.
+
+**Test.** `TestAnEncoderThatRepeatsAnOldTimestampGoesLiveOnceItsLineIsEmpty` failed before.
 
 ## What cannot be known
 

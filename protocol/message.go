@@ -258,6 +258,8 @@ type Publication struct {
 	Layers uint8 `json:"layers,omitempty"`
 	// Since is the date that it was listed with, which a resuming client gives back. It is not saved.
 	Since uint64 `json:"since,omitempty"`
+	// Waited says that the client's last relay had no room for it. It is not saved.
+	Waited bool `json:"waited,omitempty"`
 	// Host says that its sender is one. The relay fills that in too.
 	Host bool `json:"-"`
 }

@@ -48,7 +48,7 @@ type Client struct {
 	heldOn       string // the relay that last answered a join
 	again        bool   // it has given a session up
 	publications []protocol.Publication
-	since        map[protocol.SourceID]uint64 // of its own sources
+	places       map[protocol.SourceID]place // of its own sources
 	keyframes    keyframeRequests
 	wishes       wishes
 	deeds        deeds

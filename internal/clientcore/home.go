@@ -145,8 +145,8 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	join.Office = now >= c.directUntil
 	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {
-		since := c.since[c.Publication(track.Kind).Source]
-		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: since})
+		had := c.places[c.Publication(track.Kind).Source]
+		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: had.since, Waited: had.waits})
 	}
 	w := &c.wishes
 	if !h.resumes {
@@ -171,15 +171,19 @@ func (c *Client) viewForJoin() *protocol.View {
 	return c.wishes.view
 }
 
-// noteDates keeps the dates of the client's own sources, which its next relay may not have heard of.
-func (c *Client) noteDates(sources []protocol.Source) {
-	for _, source := range sources {
-		if slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == source.ID }) {
-			if c.since == nil {
-				c.since = map[protocol.SourceID]uint64{}
-			}
-			c.since[source.ID] = source.Since
+// place is the date that a source was listed with, or that it waits for room.
+type place struct {
+	since uint64
+	waits bool
+}
+
+// notePlace keeps that of one of the client's own sources, which its next relay may not have heard of.
+func (c *Client) notePlace(id protocol.SourceID, has place) {
+	if slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == id }) {
+		if c.places == nil {
+			c.places = map[protocol.SourceID]place{}
 		}
+		c.places[id] = has
 	}
 }
 
@@ -214,7 +218,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.takeReply(h, message, now)
 	case protocol.Sources:
 		c.gone.note(message, now)
-		c.noteDates(message.Sources)
+		for _, source := range message.Sources {
+			c.notePlace(source.ID, place{since: source.Since})
+		}
 		return
 	case protocol.Floor:
 		h.pinned = message.Pinned
@@ -222,6 +228,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.Status:
 		h.noteStatus(message)
+		if message.Reason == protocol.Full {
+			c.notePlace(message.Source, place{waits: true})
+		}
 	case protocol.Keyframe, protocol.Sequence:
 		c.answerForSender(h, message, now)
 	case protocol.Prefer:

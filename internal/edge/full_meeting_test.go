@@ -6,7 +6,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -35,9 +34,7 @@ func TestASourceThatWasInIsNotRefusedInAnotherRoom(t *testing.T) {
 }
 
 func TestASourceThatWaitedWaitsOnInAnotherRoom(t *testing.T) {
-	known.Bug(t, "bug-a-full-meeting-refuses-a-speaker-who-is-in", "over the limit", func(t *testing.T) {
-		if listed := len(fullMeetingMoves(t).Listed); listed > 1 {
-			t.Errorf("%d sources are over the limit of one", listed)
-		}
-	})
+	if listed := len(fullMeetingMoves(t).Listed); listed > 1 {
+		t.Errorf("%d sources are over the limit of one", listed)
+	}
 }

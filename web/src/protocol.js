@@ -7,7 +7,7 @@
 /** @typedef {{name: string, region: string, url: string}} Relay */
 /** @typedef {{source?: number, layer: Layer}} Tile */
 /** @typedef {{stage?: Tile, tiles: Tile[]}} View */
-/** @typedef {{mid: string, kind: SentKind, source?: number, layers?: number, since?: number}} Publication */
+/** @typedef {{mid: string, kind: SentKind, source?: number, layers?: number, since?: number, waited?: boolean}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
 /** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean}} Seat A session that is on stage, whether or not it sends. */

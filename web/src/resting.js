@@ -14,8 +14,8 @@ export class RestingScreen {
   /** How many keyframes the relay had asked for. Only a new frame can be one. */
   #asked = 0;
 
-  /** The sender has been given a track, and gets none of the frames that it made before. */
-  noteNewTrack() {
+  /** The sender needs a frame: it has been given a track, or asked for a keyframe. */
+  noteNeed() {
     this.#behind = true;
     this.#repeated = false;
   }

@@ -71,8 +71,8 @@ export class Session {
   #owner;
   #resume = "";
   #again = false;
-  /** The dates that its own sources were listed with. @type {Map<import("./protocol.js").SentKind, number | undefined>} */
-  #since = new Map();
+  /** The dates that its own sources were listed with, or that they wait for room. @type {Map<import("./protocol.js").SentKind, {since?: number, waited?: boolean}>} */
+  #places = new Map();
   #routes = new Routes();
   #homing = new Homing();
   #gone = new GoneList();
@@ -198,7 +198,7 @@ export class Session {
     const { home } = this;
     const { tracks } = this.#owner;
     this.#handover?.silence();
-    for (const kind of this.#since.keys()) if (!tracks.has(kind)) this.#since.delete(kind);
+    for (const kind of this.#places.keys()) if (!tracks.has(kind)) this.#places.delete(kind);
     if (!home || home.cause || this.#leaving) return false;
     if (!home.transport.sends && tracks.size > 0) {
       this.#orders.turnTo(undefined); // a claim to the floor needs the tracks
@@ -331,7 +331,7 @@ export class Session {
     const wishes = () => {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.forJoin(performance.now());
-      const publish = stated.publish?.map((sent) => ({ ...sent, since: this.#since.get(sent.kind) }));
+      const publish = stated.publish?.map((sent) => ({ ...sent, ...this.#places.get(sent.kind) }));
       // A packet that made no frame was not seen. A hidden page is told of no frames.
       const quiet = handover || !this.#frameAt || globalThis.document?.hidden ? undefined : Math.floor(performance.now() - this.#frameAt);
       return { ...stated, publish, quiet_ms: quiet, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
@@ -393,7 +393,7 @@ export class Session {
   #startAfresh() {
     this.#resume = "";
     this.#again = true;
-    this.#since.clear();
+    this.#places.clear();
     this.sourceIds.clear();
   }
 
@@ -416,7 +416,8 @@ export class Session {
     if (message.type === "fallback" || message.type === "relays") this.#keepSpare();
     if (message.type === "prefer") void this.#tryPreferred(message);
     this.#noteSourceIds(message);
-    for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#since.set(kind, since);
+    for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#places.set(kind, { since });
+    if (message.type === "status" && message.reason === "full") for (const [kind, id] of this.sourceIds) if (id === message.source) this.#places.set(kind, { waited: true });
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message);
     if (message.type === "standing") this.#floor.noteStanding(message, this.sourceIds);
     if (message.type === "standing") this.#leaveForScreen();

@@ -170,6 +170,7 @@ export class Transport {
       return parameters && sender?.setParameters(parameters, { encodingOptions: parameters.encodings.map((one) => ({ keyFrame: one.rid === rid })) });
     };
     this.#inTurn(change).catch(() => {}); // the relay then asks by RTCP
+    if (sender === this.#uplinks.get("screen")?.sender) this.#restingScreen.noteNeed();
   }
 
   /** Whether makeKeyframe works in this browser. One that knows the option reads it before it refuses the rest. */
@@ -225,7 +226,7 @@ export class Transport {
       await sender.setParameters(parameters);
     }
     await sender.replaceTrack(track);
-    if (kind === "screen") this.#restingScreen.noteNewTrack();
+    if (kind === "screen") this.#restingScreen.noteNeed();
   }
 
   /** A track repeats its last frame for each new sink. */

@@ -74,3 +74,21 @@ test("a resting screen is repeated when the relay asks for a keyframe", async ({
   await world.pass(5000);
   assert.equal(sentSince().length, 1);
 });
+
+test("a resting screen is repeated when the relay asks by message", async ({ mock }) => {
+  const { world, sentSince } = await presenter(mock);
+  const { mid } = world.requests.findLast((request) => request.publish?.length).publish[0];
+  world.held.socket.tell({ type: "keyframe", mid, rid: "low" });
+  await world.pass(5000);
+  assert.equal(sentSince().length, 1);
+});
+
+test("a source that was told `full` says so when it resumes", async ({ mock }) => {
+  const { world } = await presenter(mock);
+  const published = () => world.requests.findLast((request) => request.publish?.length).publish;
+  world.held.socket.tell({ type: "status", source: "screen".length, reason: "full" });
+  await world.pass(100);
+  world.crash();
+  await world.pass(500);
+  assert.equal(published()[0].waited, true);
+});

@@ -195,7 +195,7 @@ function installBrowser(world) {
     addTransceiver() {
       const sender = { track: null, getParameters: () => ({ encodings: [] }), setParameters: async () => {}, replaceTrack: async (track) => (sender.track = track) };
       world.senders.push(sender);
-      return { setCodecPreferences() {}, sender, receiver: { getContributingSources: () => [], getSynchronizationSources: () => [] } };
+      return { mid: String(world.senders.length), setCodecPreferences() {}, sender, receiver: { getContributingSources: () => [], getSynchronizationSources: () => [] } };
     }
     getTransceivers = () => [];
     #pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };

@@ -237,3 +237,34 @@ func TestASlowLeaveIsNoFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestASourceThatWaitedTakesNoSpeakersPlaceAtAFailover(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{MaxSources: 1}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
+		var people [2]*relaytest.Speaker
+		for i, name := range []string{"in", "waiting"} {
+			p, err := relaytest.Speak(t.Context(), client.Config{Relays: []string{c.HTTP("east-1")}, Token: c.Token(name, token.Speaker)})
+			must(t, err)
+			defer p.Close()
+			people[i] = p
+			time.Sleep(2 * time.Second)
+		}
+		in, waiting := people[0], people[1]
+		wantOnly := func(p *relaytest.Speaker) {
+			t.Helper()
+			if sources := waiting.Sources(); len(sources) != 1 || sources[0].ID != p.ID {
+				t.Fatalf("the meeting lists %v", sources)
+			}
+		}
+		in.Stalled.Store(true)
+		c.Crash("east-1")
+		time.Sleep(4 * time.Second)
+		in.Stalled.Store(false)
+		time.Sleep(2 * time.Second)
+		wantOnly(in)
+		must(t, in.Leave(t.Context()))
+		time.Sleep(2 * time.Second)
+		wantOnly(waiting)
+	})
+}

@@ -172,8 +172,17 @@ func (pub *Publisher) SenderReport(now mono.Time, ssrc uint32, ntp uint64, times
 			if u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
 				u.noteCount(now, counts{packets, octets})
+				u.noteReportDate(now, ntp)
 				u.clock = senderClock{ntp, timestamp}
 			}
+			if u.SSRC == ssrc || u.RTX == ssrc {
+				return
+			}
+		}
+	}
+	if packets > 0 { // and none has come to say whose SSRC this is
+		for _, t := range pub.tracks {
+			t.askAfterLoss(now)
 		}
 	}
 }

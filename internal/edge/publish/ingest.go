@@ -55,7 +55,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 })
 		return
 	}
-	if t.withholds(now, u, packet.Timestamp) {
+	if t.withholds(now, u, packet, resent) {
 		if !resent {
 			t.noteWithheld(now, u, packet, format.Codec)
 		}
@@ -84,11 +84,11 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	u.ingest(now, packet, format.Codec, resent)
 }
 
-func (t *track) withholds(now mono.Time, u *uplink, timestamp uint32) bool {
+func (t *track) withholds(now mono.Time, u *uplink, packet *rtp.Packet, resent bool) bool {
 	if t.returning && t.pub.Encoder { // its bound is not set yet
 		t.bringBack(now)
 	}
-	return t.withheld() || u.pace.predatesMove(now, timestamp, t.source.Kind)
+	return t.withheld() || u.madeUnseen(now, packet, resent)
 }
 
 // charge counts bytes that a packet has cost beyond its own. Later packets pay for them.
@@ -156,7 +156,7 @@ func (pub *Publisher) route(now mono.Time, packet *rtp.Packet, format media.Code
 	if u.SSRC != 0 || !u.past.stated {
 		u.past = past{}
 	}
-	u.SSRC, u.packetAt = packet.SSRC, now
+	u.SSRC, u.packetAt, u.pace = packet.SSRC, now, pace{}
 	return t, u
 }
 

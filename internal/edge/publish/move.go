@@ -29,6 +29,7 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 		}
 	}
 	pub.Publish(nil)
+	pub.gatheredAt = now.Add(gatherSpan)
 	pub.Meeting, pub.Resumed = room, pub.Resumed && !slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.hasSent })
 	pub.Publish(publications)
 	if floor != 0 {
@@ -45,13 +46,16 @@ const longestLine = 300 * time.Millisecond
 // pace tells by its timestamp that a packet was made in the last room, and has been on the sender's line since.
 // It goes by the quickest recent packet, which was made before it came. So it never takes a later one for such.
 type pace struct {
-	at, movedAt          mono.Time
+	at, notedAt, movedAt mono.Time
 	timestamp, movedFrom uint32
 	moving               bool
 	// doubts says that its sender's clock may have stood still. The first late packet is then noted.
 	doubts bool
 	lateAt mono.Time
 	late   uint32
+	// silent says that nothing new has come since a mute began. Its line had by the unmute brought all that a true clock dates before heardUpTo.
+	silent    bool
+	heardUpTo uint32
 }
 
 // ticks is how far a kind's timestamps go in a time.
@@ -68,6 +72,7 @@ func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
 }
 
 func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind) {
+	p.notedAt = now
 	if p.at == 0 || now.Sub(p.at) > paceSpan || int32(timestamp-p.timestampAt(now, kind)) > 0 {
 		p.at, p.timestamp = now, timestamp
 	}
@@ -86,11 +91,12 @@ func (p *pace) confirm(now mono.Time, kind media.Kind) {
 }
 
 // restart forgets the pace, unless the track only moves. A browser's timestamps stand still while it has no track.
-func (p *pace) restart() {
-	if !p.moving {
+// An encoder's is kept, since its line may stall for the whole mute.
+func (p *pace) restart(encoder bool) {
+	if !p.moving && !encoder {
 		p.at = 0
 	}
-	p.moving = false
+	p.silent, p.moving = encoder && !p.moving, false
 }
 
 func (p *pace) bounds(now mono.Time) bool { return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan }
@@ -101,13 +107,22 @@ func (p *pace) predatesMove(now mono.Time, timestamp uint32, kind media.Kind) bo
 
 // assume is confirm for an encoder, which gives no word. Only an unmute gives it the benefit of the doubt.
 // A picture gets no margin for its line, or the keyframe that is now asked for would be dropped.
-func (p *pace) assume(now mono.Time, kind media.Kind) {
+func (p *pace) assume(now, heardAt mono.Time, kind media.Kind) {
+	p.heardUpTo = p.timestampAt(heardAt, kind) - ticks(longestLine, kind)
 	moved := p.bounds(now) && !p.doubts
 	if kind == media.Microphone {
 		now = now.Add(longestLine)
 	}
 	p.confirm(now, kind)
 	p.doubts, p.lateAt = !moved, 0
+}
+
+// checkClock drops the bound if the first packet after a silent mute is dated too early to have been on the line.
+func (p *pace) checkClock(timestamp uint32) {
+	if p.silent && int32(timestamp-p.heardUpTo) < 0 {
+		p.movedAt = 0
+	}
+	p.silent = false
 }
 
 // catchesUp tells a line's backlog, which comes faster than it was made, from a clock that has stood still.

@@ -95,6 +95,7 @@ type Publisher struct {
 	pool       *Pool
 	tracks     []*track
 	numberings map[protocol.SourceID]*numbering
+	gatheredAt mono.Time // when all that were in its last room, or on its last relay, are listed here
 
 	lossy   bool // its line has lost a packet
 	pads    bool // it has sent padding
@@ -119,6 +120,7 @@ type Publisher struct {
 // Add starts with the gates shut, since a sender whose session was lost may just have been asked by another relay.
 func (p *Pool) Add(now mono.Time, config Config, tracks []Track) *Publisher {
 	pub := &Publisher{Config: config, pool: p, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never}
+	pub.gatheredAt = now.Add(gatherSpan)
 	for _, section := range tracks {
 		t := &track{pub: pub, mid: section.MID}
 		for i := range max(len(section.Layers), 1) {

@@ -4,6 +4,8 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -35,7 +37,12 @@ func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, forma
 		u.shelved = nil
 	}
 	if t.pub.Encoder && u.shelved == nil && len(packet.Payload) > 0 {
-		u.pace.note(now, packet.Timestamp, t.source.Kind)
+		kind := media.Camera // a muted track has no source to tell
+		if format == media.Opus {
+			kind = media.Microphone
+		}
+		u.pace.note(now, packet.Timestamp, kind)
+		u.pace.silent = false
 	}
 	u.past.note(packet.SequenceNumber)
 	t.lastCodec, t.hasSent = format, true
@@ -48,7 +55,8 @@ func (t *track) bringBack(now mono.Time) {
 	}
 	for _, u := range t.layers {
 		if t.pub.Encoder {
-			u.pace.assume(now, t.source.Kind)
+			u.pace.assume(now, max(u.pace.notedAt, u.reports.notedAt), t.source.Kind)
+			u.reports.move(now, media.Camera)
 		}
 	}
 	if t.source.Kind == media.Microphone {
@@ -57,6 +65,7 @@ func (t *track) bringBack(now mono.Time) {
 	for _, u := range t.layers {
 		if old := u.shelved; old != nil && old.SSRC == u.SSRC && old.kept[0].Source == t.key && old.kept[0].Incarnation == t.source.Incarnation {
 			old.Encoding, old.gate, old.firs, old.past = u.Encoding, u.gate, u.firs, u.past
+			old.pace, old.reports = u.pace, u.reports
 			old.awaitAnew(now)
 			*u = *old
 		}
@@ -66,6 +75,34 @@ func (t *track) bringBack(now mono.Time) {
 		t.announce(now, t.lastCodec)
 	}
 	t.askOpening(now)
+}
+
+// madeUnseen reports whether a packet's timestamp dates it in a mute or a room that its track has left.
+func (u *uplink) madeUnseen(now mono.Time, packet *rtp.Packet, resent bool) bool {
+	timestamp := packet.Timestamp
+	if u.seal.last != 0 && int32(timestamp-u.seal.timestamp) <= 0 { // a repair, which the seal judges
+		return false
+	}
+	if !resent && len(packet.Payload) > 0 {
+		u.pace.checkClock(timestamp)
+	}
+	return u.pace.predatesMove(now, timestamp, u.track.source.Kind)
+}
+
+// noteReportDate ends those doubts at a report that was written since, and finds its uplink at rest: the line holds nothing older.
+func (u *uplink) noteReportDate(now mono.Time, ntp uint64) {
+	written := uint32(ntp >> 16 * rewrite.VideoClockRate >> 16)
+	u.reports.note(now, written, media.Camera)
+	if u.reports.movedAt == u.pace.movedAt && !u.reports.predatesMove(now, written, media.Camera) && now.Sub(u.packetAt) >= feed.QuietAfter {
+		u.pace.movedAt = 0
+	}
+}
+
+// askAfterLoss is called when a track may have sent its opening in vain: that was lost, or came when the meeting was full.
+func (t *track) askAfterLoss(now mono.Time) {
+	if t.source.MayRest() && !t.refused && !t.announced && t.hasRoom(now) {
+		t.askOpening(now)
+	}
 }
 
 // askOpening asks for a keyframe on each layer of a track that has sent none since it was published.

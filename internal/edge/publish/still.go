@@ -65,8 +65,8 @@ func (u *uplink) noteCount(now mono.Time, reported counts) {
 			u.judgeRest(now, reported)
 		}
 		t.pub.wake(now)
-	case !t.announced && count > 0 && t.hasRoom(): // its opening was lost, or came when the meeting was full
-		t.askOpening(now)
+	case count > 0:
+		t.askAfterLoss(now)
 	}
 	u.reported = count
 	if rests && u.gate.tries > 0 && u.layer != media.NoLayer && !t.lacksNews(u) && u.repeats.Take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll() {

@@ -27,6 +27,9 @@ const (
 	turnEvery    = time.Second
 )
 
+// gatherSpan is how long the slowest sender takes to fail over or to change room.
+const gatherSpan = 10 * time.Second
+
 // usualRates stand in for the half second before a layer's rate has been measured.
 var usualRates = [protocol.LayerCount]units.Rate{150 * units.Kbps, 500 * units.Kbps, 1500 * units.Kbps}
 
@@ -94,6 +97,9 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound},
 		}
 		t.expectedAt = 0
+		if p.Waited {
+			t.warned = protocol.Full
+		}
 		if t.lapsed && pub.SequenceMessages || t.unconfirmed && p.Kind != protocol.Screen {
 			t.unconfirmed = false
 			t.askSequence()
@@ -137,6 +143,7 @@ func (t *track) unpublish(ended bool) {
 		if u.losses.highest != 0 {
 			before = past{any: true, number: uint16(u.losses.highest)}
 		}
+		u.pace.restart(t.pub.Encoder)
 		u.restart()
 		u.past, u.shelved = before, shelved
 	}
@@ -178,7 +185,7 @@ func (t *track) findsRoom(now mono.Time) bool {
 		t.pub.Conn.Fail(feed.ErrIDTaken)
 		return false
 	}
-	if t.hasRoom() {
+	if t.hasRoom(now) {
 		return true
 	}
 	if t.refusals.Take(now, overRateNotice, overRateNotice) {
@@ -194,12 +201,17 @@ func (t *track) isTaken() bool {
 	return listed != nil && listed.Listed && listed.Sender().IsNot(t.source.Sender())
 }
 
-// hasRoom also lets in a source that has a date, and so has been listed by another relay or in another room.
-// That may rest on its sender's word, so it holds only up to twice the limit.
-func (t *track) hasRoom() bool {
-	src, listed, most := t.pub.Meeting.Find(t.source.ID), len(t.pub.Meeting.Listed), t.pub.pool.maxSources
-	wasIn := t.source.Since != 0 && (t.pub.Resumed || t.hasSent)
-	return listed < most || src != nil && src.Listed || wasIn && listed/2 < most
+// hasRoom keeps a source that has waited elsewhere from the places of those that were in, until they have come too.
+func (t *track) hasRoom(now mono.Time) bool {
+	pub := t.pub
+	if src := pub.Meeting.Find(t.source.ID); src != nil && src.Listed {
+		return true
+	}
+	if len(pub.Meeting.Listed) >= pub.pool.maxSources {
+		pub.gatheredAt = now
+		return false
+	}
+	return t.warned != protocol.Full || now >= pub.gatheredAt
 }
 
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,

@@ -17,9 +17,10 @@ import (
 type uplink struct {
 	track *track
 	Encoding
-	layer protocol.Layer // media.NoLayer if the track has more uplinks than a source has layers
-	gate  gate
-	pace  pace
+	layer   protocol.Layer // media.NoLayer if the track has more uplinks than a source has layers
+	gate    gate
+	pace    pace
+	reports pace // of the dates in an encoder's reports
 
 	clock      senderClock
 	transit    transit
@@ -72,9 +73,8 @@ type arrival struct {
 // restart forgets a publication. The encoder goes on, so its parameter sets still hold.
 func (u *uplink) restart() {
 	u.gate.restart()
-	u.pace.restart()
 	sets := u.framer.ParameterSets
-	*u = uplink{track: u.track, Encoding: u.Encoding, layer: u.layer, gate: u.gate, pace: u.pace, firs: u.firs}
+	*u = uplink{track: u.track, Encoding: u.Encoding, layer: u.layer, gate: u.gate, pace: u.pace, reports: u.reports, firs: u.firs}
 	u.framer.ParameterSets = sets
 }
 
