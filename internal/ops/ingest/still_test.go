@@ -49,10 +49,10 @@ func TestAPictureThatHasMovedAndRestsReachesLatecomers(t *testing.T) {
 		t.Run(fmt.Sprintf("%T", feed), func(t *testing.T) {
 			cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
 			ctx, stop := context.WithCancel(t.Context())
-			publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
+			publisher, ended := publisherAt(cluster), make(chan error, 1)
 			publisher.FFmpeg, publisher.Top.Codec = program, codec
 			go func() { ended <- publisher.Publish(ctx, feed) }()
-			defer func() { stop(); <-ended }()
+			defer func() { stop(); t.Log(<-ended) }()
 			time.Sleep(4 * time.Second)
 			var last atomic.Pointer[[]byte]
 			viewer, err := relaytest.Join(t.Context(), client.Config{
@@ -82,8 +82,8 @@ func TestAFeedThatGoesOnAfterARemadeKeyframeWaitsForItsOwnNext(t *testing.T) {
 	}
 	s := still{remake: func([]packet) []packet { return layers(0, true) }}
 	var sent []time.Duration
-	for i := range time.Duration(5) {
-		for _, frame := range layers(i*time.Second, i%3 == 0) {
+	for i := range 5 {
+		for _, frame := range layers(time.Duration(i)*time.Second, i%3 == 0) {
 			if len(s.take(frame)) > 0 {
 				sent = append(sent, frame.at)
 			}
@@ -102,7 +102,7 @@ func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
 		ctx, stop := context.WithCancel(t.Context())
-		publisher, ended := publisherAt(cluster, "east-1"), make(chan error, 1)
+		publisher, ended := publisherAt(cluster), make(chan error, 1)
 		publisher.Top.Codec = client.VP8
 		go func() { ended <- publisher.Publish(ctx, slide{}) }()
 		defer func() { stop(); must(t, <-ended) }()

@@ -245,7 +245,7 @@ func (stalled) play(ctx context.Context, _ *Publisher, _ chan<- packet) error {
 func TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
-		publisher := publisherAt(cluster, "east-1")
+		publisher := publisherAt(cluster)
 		must(t, publisher.Check(t.Context()))
 		cluster.Crash("east-1")
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
@@ -264,9 +264,9 @@ func TestAFeedFindsAnotherRelayAndLearnsOfItsRemovalWhileSilent(t *testing.T) {
 	})
 }
 
-func publisherAt(cluster *relaytest.Cluster, relay string) *Publisher {
+func publisherAt(cluster *relaytest.Cluster) *Publisher {
 	return &Publisher{Top: usual, Log: quiet, Join: func(ctx context.Context, c client.Config) (*client.Client, error) {
-		c.Relays, c.Token = slices.Concat([]string{cluster.URL(relay)}, c.Relays), cluster.Token("studio", token.Speaker)
+		c.Relays, c.Token = slices.Concat([]string{cluster.URL("east-1")}, c.Relays), cluster.Token("studio", token.Speaker)
 		return relaytest.Join(ctx, c)
 	}}
 }
@@ -276,7 +276,7 @@ func TestAFeedOutlastsItsSession(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
 		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer stop()
-		publisher, log, ended := publisherAt(cluster, "east-1"), new(bytes.Buffer), make(chan error, 1)
+		publisher, log, ended := publisherAt(cluster), new(bytes.Buffer), make(chan error, 1)
 		publisher.Log = slog.New(slog.NewTextHandler(log, nil))
 		go func() { ended <- publisher.Publish(ctx, stalled{}) }()
 		time.Sleep(10 * time.Second)
