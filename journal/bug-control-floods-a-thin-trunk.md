@@ -67,3 +67,5 @@ Booking only one voice against a picture that already flows, so that it queues t
 With one voice on 300 kbps, or many on 1.5 Mbps, 2 of 100 seeds each still break `resume_3s`. `TestAPictureAlwaysPlaysBesideAVoiceOn300Kbps` and `TestPicturesAlwaysPlayBesideManyVoicesOnAWiderTrunk` are expected to fail.
 
 Carrying only the loudest voice on a trunk of under 400 kbps took the two voices' file from 18 failures of 60 to 13. It silences a speaker and is no cure, so it was not kept.
+
+Sound seed 8800368 is of this kind, with a new speaker every 1.8 s. `quick-speakers-on-300-kbps-8800368.yaml` fails on 10 of 30 seeds, and on none without its sound.

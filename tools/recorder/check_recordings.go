@@ -56,9 +56,11 @@ func (c *checker) checkRecordings() {
 				c.judgeFilms(p)
 			}
 			earlier = has
-			maps.DeleteFunc(earlier, func(id sampleID, _ bool) bool { // the earlier release plays what was muted beyond a cut
-				return p.Earlier && slices.ContainsFunc(c.Rulings, func(r Ruling) bool { return r.Person == int(id.sender) })
-			})
+			for _, g := range p.Samples { // the earlier release plays what was muted beyond a cut
+				if p.Earlier && c.mayBeMuted(g.Tag, longestGap) {
+					delete(earlier, g.id())
+				}
+			}
 		}
 		if c.Webhook && !take.Deleted && !slices.ContainsFunc(c.Events, func(e Event) bool { return e.Taken && e.Recording.ID == take.ID }) {
 			c.violate("recordings", take.To, "no webhook says that %s is ready", take.ID)
@@ -125,17 +127,21 @@ func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 	return has
 }
 
+// mayBeMuted reports whether a mute may cover a packet that takes up to so long to reach its relay.
+func (c *checker) mayBeMuted(t Tag, way T) bool {
+	return slices.ContainsFunc(c.Rulings, func(r Ruling) bool {
+		mayApply := r.Reply == "ack" || r.Reply == "no_quorum" || r.Reply == undecided
+		return mayApply && r.Person == int(t.Sender) && (r.Kind == "microphone") == (t.Layer == voice) && t.Captured+way > r.From && (r.Lifted.To == 0 || t.Captured < r.Lifted.To)
+	})
+}
+
 // owed reports whether a recording must have a packet. A power cut takes the last half second, or 2.5 s on the earlier release.
 func (c *checker) owed(take *Take, t Tag) bool {
 	at, from := t.Captured, take.From
 	if c.unreached(take.Unreached, c.People[t.Sender].lastRelay(at), Span{from, from}) {
 		from = c.healed(from)
 	}
-	muted := slices.ContainsFunc(c.Rulings, func(r Ruling) bool {
-		mayApply := r.Reply == "ack" || r.Reply == "no_quorum" || r.Reply == undecided
-		return mayApply && r.Person == int(t.Sender) && (r.Kind == "microphone") == (t.Layer == voice) && at > r.From && (r.Lifted.To == 0 || at < r.Lifted.To)
-	})
-	return !muted && at > from+second && at < take.To-second && !c.dark(at, at+map[bool]T{false: 500 * ms, true: 2500 * ms}[c.Earlier])
+	return !c.mayBeMuted(t, 0) && at > from+second && at < take.To-second && !c.dark(at, at+map[bool]T{false: 500 * ms, true: 2500 * ms}[c.Earlier])
 }
 
 // judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.

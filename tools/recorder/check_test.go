@@ -40,6 +40,12 @@ var controlPlants = []plant{
 			r.Events = append(r.Events, e)
 		}
 	})},
+	{"webhooks", "a camera starts again after its sender's microphone is unmuted", always(func(r *Record) {
+		r.Rulings = []Ruling{{Span: Span{ms, 2 * ms}, Type: "mute", Kind: "microphone", Reply: "ack", Person: len(r.People) - 1, Lifted: Span{3 * ms, 4 * ms}}}
+		again := slices.Clone(r.Events[2:4])
+		again[0].ID, again[1].ID = "second start", "second end"
+		r.Events = slices.Insert(r.Events, 4, again...)
+	})},
 	{"survivors", "clients dial on and on", always(func(r *Record) {
 		r.Faults = []Fault{{Span: Span{r.Start, r.End}, Kind: "crash", Relays: relaysOf(2)}}
 		r.viewer().Dials = slices.Repeat([]T{r.Start + 20*second}, 100)

@@ -50,23 +50,23 @@ func (c *checker) lives() map[subject]life {
 			listed := slices.ContainsFunc(p.Log, func(l Logged) bool {
 				return slices.ContainsFunc(l.M.Sources, func(s Source) bool { return s.ID == source })
 			})
-			unmuted := slices.ContainsFunc(c.Rulings, func(r Ruling) bool { return r.Person == number && r.Lifted.From != 0 })
-			add(subject{p.Room, source}, life{Span{span.From, min(span.To, c.mutedAt(source))}, listed, int(bit(unmuted, 0))})
+			muted, unmuted := c.mutedAt(source)
+			add(subject{p.Room, source}, life{Span{span.From, min(span.To, muted)}, listed, int(bit(unmuted, 0))})
 			add(subject{meeting: p.Room}, life{span, listed, 0})
 		}
 	}
 	return lives
 }
 
-// mutedAt is when a host first asked to mute a source, which ends it too.
-func (c *checker) mutedAt(source uint32) T {
+// mutedAt is when a host first asked to mute a source, which ends it too, and whether that was undone.
+func (c *checker) mutedAt(source uint32) (at T, unmuted bool) {
 	for _, r := range c.Rulings {
 		named := func(p Publication) bool { return p.Source == source && p.Kind == r.Kind }
 		if r.Type == "mute" && slices.ContainsFunc(c.People[r.Person].Log, func(l Logged) bool { return slices.ContainsFunc(l.M.Publish, named) }) {
-			return r.From
+			return r.From, r.Lifted.From != 0
 		}
 	}
-	return never
+	return never, false
 }
 
 // distinctEvents returns the first POST of each id. All must be signed, say the same, and be taken in the end.

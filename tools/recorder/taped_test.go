@@ -88,6 +88,7 @@ var tapedPlants = []plant{
 	{"versions", "a relay that is not new is excused as one", always(func(r *Record) { r.Calls[0].Unreached = []string{newRelays} })},
 	{"recordings", "a sound is lost in an upgrade", always(func(r *Record) {
 		r.Playbacks[0].Earlier = true
+		r.Rulings = []Ruling{{Span: Span{r.End, r.End}, Type: "mute", Kind: "microphone", Reply: "ack"}} // long after it
 		final := &r.Playbacks[1]
 		i := slices.IndexFunc(final.Samples, func(g Got) bool { return g.Layer == voice })
 		final.Samples = slices.Delete(final.Samples, i, i+1)

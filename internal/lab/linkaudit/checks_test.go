@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/protocol"
 )
@@ -79,6 +80,16 @@ func TestOneCopy(t *testing.T) {
 		}},
 		{"a fifth after a crash", "", copiesAfterCrash(2)},
 		{"more after a crash", "27% of the media bytes between a and b", copiesAfterCrash(3)},
+	})
+}
+
+func TestAPacketThatAStallHeldUpIsNoCopy(t *testing.T) {
+	known.Bug(t, "bug-the-lab-forgets-a-late-packet", "no sender sent in the last", func(t *testing.T) {
+		s := &story{}
+		s.route(8*time.Second, s.send(0, 1, protocol.High), a1, b1)
+		if promises, _ := s.audit(t); promises[audit.OneCopy].Violations > 0 {
+			t.Error(promises[audit.OneCopy].Examples)
+		}
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
 		"base_last/an-office-relay-dies-as-its-viewers-join":                12,
+		"base_last/a-trunk-returns-far-from-its-senders-602341":             40,
 		"base_last/jittery-policer":                                         40,
 		"base_last/sources-that-have-left-hold-a-trunks-room-2002830":       8,
 		"explicit_refusal/join-unanswered-under-a-quota-7102588":            12,

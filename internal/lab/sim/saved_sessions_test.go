@@ -33,8 +33,7 @@ func TestACrashInAPairRefusesNewcomersAndEndsNoSession(t *testing.T) {
 		t.Errorf("%d sessions were ended, and %d joins refused", clients.SessionsEnded, clients.Refused)
 	}
 	for _, name := range sim.PromiseNames {
-		// Records lie dormant for a day while the other relay is dead.
-		if tally := result.Promises[name]; tally.Violations > 0 && name != sim.NothingLeft {
+		if tally := result.Promises[name]; tally.Violations > 0 {
 			t.Error(name, tally.Examples)
 		}
 	}
