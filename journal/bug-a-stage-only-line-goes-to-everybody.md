@@ -8,4 +8,8 @@
 
 **What failed.** Ticking it on going live kept all later lines from the audience too, and missed a page that was reloading. A tester of the fix showed both. The mark now goes with the draft.
 
-**Test.** `TestALineForTheStageIsNotMadePublicUnasked`.
+Only the chat heeded that mark at first, so a question, a poll or a caption that was begun backstage still went to everybody. The box now belongs to the outbox, which all four share. What is already on its way was marked when it was sent.
+
+**Cost.** A host who drafts a poll backstage for the audience must untick the box.
+
+**Tests.** `TestALineForTheStageIsNotMadePublicUnasked`, `TestWhatIsBegunBackstageIsNotMadePublicUnasked`.

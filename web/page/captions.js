@@ -115,5 +115,5 @@ export function addCaptionDesk(meeting) {
     details: () => ({ language: language.value.trim() }),
     sent: ({ text }) => sent.appendChild(element("p", { className: "said", dir: "auto" }, text)).scrollIntoView({ block: "nearest" }),
   });
-  tab.body.append(element("label", {}, "Language, such as en or pt-BR", language), sent, problem.node, composer.form);
+  tab.body.append(element("label", {}, "Language, such as en or pt-BR", language), sent, problem.node, composer.form, composer.outbox.aside.label);
 }

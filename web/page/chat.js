@@ -1,6 +1,5 @@
-import { byline, checkbox, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
-import { element, setChildren, setText } from "./dom.js";
-import { memory, remember } from "./memory.js";
+import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
+import { checkbox, element, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
@@ -22,7 +21,6 @@ export class Chat {
   #earlier = element("button", { type: "button", className: "more", onclick: () => void this.#showEarlier() }, "Earlier messages");
   #scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Messages", tabIndex: 0 }, this.#earlier, this.#list);
   #note = element("p", { className: "faint", role: "status" });
-  #aside = checkbox("Send to the stage only");
   #stageOnly = checkbox("Only the stage may write");
   #slow = element("select");
   #settings = element("details", {}, element("summary", {}, "Chat settings"), this.#stageOnly.label, element("label", {}, "Each person may write", this.#slow));
@@ -42,19 +40,12 @@ export class Chat {
     this.#composer = new Composer(meeting, { kind: "chat", label: "Write a message", button: "Send" }, this.#problem, {
       details: () => {
         this.#toEnd();
-        return { backstage: this.#aside.box.checked };
+        return {};
       },
-      returned: () => this.#drawAside(),
     });
-    for (const type of ["input", "submit"]) this.#composer.form.addEventListener(type, () => this.#drawAside());
-    this.#aside.box.onchange = () => {
-      remember({ aside: this.#aside.box.checked });
-      this.#composer.outbox.keep({ backstage: false });
-      this.#drawAside();
-    };
     this.#stageOnly.box.onchange = () => this.#problem.attempt(editor.change({ stage_chat: this.#stageOnly.box.checked })).then(() => this.draw());
     this.#slow.onchange = () => this.#problem.attempt(editor.change({ slow_seconds: Number(this.#slow.value) })).then(() => this.draw());
-    this.#tab.body.append(this.#settings, this.#scroller, this.#note, this.#problem.node, this.#composer.form, this.#aside.label);
+    this.#tab.body.append(this.#settings, this.#scroller, this.#note, this.#problem.node, this.#composer.form, this.#composer.outbox.aside.label);
     this.#tab.onchange = () => {
       this.draw();
       this.#toEnd();
@@ -102,7 +93,6 @@ export class Chat {
     }
     if (watches && this.#slow.value !== String(slow)) setText(this.#problem.node, ""); // it may be of the last rule
     if (this.#slow.value !== String(slow)) this.#slow.value = String(slow);
-    this.#drawAside();
     this.#composer.form.hidden = watches && stageOnly;
     const notes = [
       watches && stageOnly && "A host has limited the chat to the stage.",
@@ -111,13 +101,6 @@ export class Chat {
       lines === 0 && "Nobody has written yet.",
     ];
     setText(this.#note, notes.find(Boolean) || "");
-  }
-
-  /** A line that was begun for the stage stays so, until its writer chooses otherwise. */
-  #drawAside() {
-    const { box, label } = this.#aside;
-    box.checked = memory.aside || Boolean(this.#composer.outbox.kept.backstage);
-    label.hidden = this.#meeting.role === "audience" ? !box.checked : this.#meeting.backstage;
   }
 
   #toEnd() {

@@ -41,9 +41,9 @@ export class Composer {
    * @param {Meeting} meeting
    * @param {{kind: Draft["kind"], label: string, button: string}} what
    * @param {Problem} problem
-   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void, returned?: () => void}} owner `details` is called as each text is sent.
+   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void}} owner `details` is called as each text is sent.
    */
-  constructor(meeting, { kind, label, button }, problem, { details, sent, returned: onreturned }) {
+  constructor(meeting, { kind, label, button }, problem, { details, sent }) {
     const outbox = (this.outbox = new Outbox(meeting, kind));
     const box = element("textarea", { value: outbox.kept.text, ariaLabel: label, placeholder: label, rows: 1, dir: "auto", enterKeyHint: "send" });
     const submit = element("button", { className: "round on" });
@@ -59,7 +59,6 @@ export class Composer {
       returned = `${returned} ${text}`.trim();
       box.value = `${returned} ${rest}`.trim();
       outbox.write(box.value, letter.draft.backstage || outbox.kept.backstage);
-      onreturned?.();
     };
     outbox.kept.sending.forEach(send);
     box.onkeydown = (event) => {
@@ -125,12 +124,6 @@ export function deleteButton(meeting, { id, kind, text }, problem) {
   button.onclick = () => confirmThen(words, () => void problem.attempt(meeting.activity.setState(id, "deleted")));
   dress(button, "bin", `Delete this ${noun}`);
   return button;
-}
-
-/** @param {string} words */
-export function checkbox(words) {
-  const box = element("input", { type: "checkbox" });
-  return { box, label: element("label", { className: "check" }, box, words) };
 }
 
 /** A host's controls for the rules. Those that are on their way stand in for the meeting's, so that a second change keeps the first. */

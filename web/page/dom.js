@@ -69,6 +69,12 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
+/** @param {string} words */
+export function checkbox(words) {
+  const box = element("input", { type: "checkbox" });
+  return { box, label: element("label", { className: "check" }, box, words) };
+}
+
 /** @param {Icon} name */
 export function icon(name) {
   const namespace = "http://www.w3.org/2000/svg";

@@ -2,7 +2,7 @@
 
 import { randomKey } from "../src/activity.js";
 import { MeetingError } from "../src/index.js";
-import { element } from "./dom.js";
+import { checkbox, element } from "./dom.js";
 import { memory, remember } from "./memory.js";
 
 /** @import { Draft } from "../src/activity.js" */
@@ -15,6 +15,8 @@ const undecided = ["disconnected", "unconfirmed", "no_quorum", "rate_limited"];
 
 export class Outbox {
   node = element("div", { className: "outbox faint" });
+  /** What was begun for the stage stays so, until its writer chooses otherwise. The chat always offers that choice to the stage. */
+  aside = checkbox("Send to the stage only");
   #meeting;
   #kind;
 
@@ -25,6 +27,12 @@ export class Outbox {
   constructor(meeting, kind) {
     this.#meeting = meeting;
     this.#kind = kind;
+    this.aside.box.oninput = () => {
+      if (kind === "chat") remember({ aside: this.aside.box.checked });
+      this.keep({ backstage: false });
+    };
+    meeting.on("change", () => this.#drawAside());
+    this.#drawAside();
   }
 
   /** @returns {Writing} */
@@ -36,6 +44,14 @@ export class Outbox {
   keep(change) {
     if (this.#meeting.state === "ended") return; // as when the page is reloaded
     remember({ writing: { ...memory.writing, [this.#kind]: { ...this.kept, ...change } } });
+    this.#drawAside();
+  }
+
+  #drawAside() {
+    const chat = this.#kind === "chat";
+    const { box, label } = this.aside;
+    box.checked = (chat && memory.aside) || Boolean(this.kept.backstage);
+    label.hidden = this.#rehearses || !(box.checked || (chat && this.#meeting.role !== "audience"));
   }
 
   get #rehearses() {
@@ -49,7 +65,7 @@ export class Outbox {
 
   /** Takes a text out of the box. @param {Omit<Draft, "kind">} written @returns {Letter} */
   seal(written) {
-    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: written.backstage || this.#rehearses } };
+    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: this.aside.box.checked || this.#rehearses } };
     this.keep({ text: "", key: undefined, backstage: false, sending: [...this.kept.sending, letter] });
     return letter;
   }

@@ -35,11 +35,12 @@ export class PollMaker {
     const question = element("input", { name: "question", value: keptQuestion, required: true, dir: "auto", autocomplete: "off" });
     const options = element("textarea", { name: "options", value: keptOptions.join("\n"), required: true, dir: "auto", rows: 4 });
     const open = element("button", { className: "primary" }, "Open the poll");
-    const form = element("form", {}, element("label", {}, "Question", question), element("label", {}, "Options, one on each line", options), this.#note, open);
+    const form = element("form", {}, element("label", {}, "Question", question), element("label", {}, "Options, one on each line", options), this.#note, outbox.aside.label, open);
     this.node = element("details", { open: outbox.kept.text !== "" }, element("summary", {}, "New poll"), form);
-    const keepText = (form.oninput = () => outbox.keep({ text: `${question.value}\n${options.value}`.trimEnd() }));
+    const keepText = (backstage = outbox.kept.backstage) => outbox.write(`${question.value}\n${options.value}`.trimEnd(), backstage);
+    form.oninput = () => keepText();
     const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
-      keepText();
+      keepText(letter.draft.backstage);
       open.disabled = true;
       const opened = await problem.attempt(outbox.send(letter));
       open.disabled = false;

@@ -1,6 +1,6 @@
 import { Aim, listChanged } from "./aim.js";
-import { byline, checkbox, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
-import { element, icon, setChildren, setText } from "./dom.js";
+import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
+import { checkbox, element, icon, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
 
@@ -69,7 +69,7 @@ export class Questions {
       this.draw();
     };
     const scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Questions", tabIndex: 0 }, this.#settings, this.#order, this.#list, this.#more);
-    this.#tab.body.append(scroller, this.#note, this.#problem.node, composer.form, this.#anonymous.label);
+    this.#tab.body.append(scroller, this.#note, this.#problem.node, composer.form, composer.outbox.aside.label, this.#anonymous.label);
     this.#tab.onchange = () => this.draw();
   }
 
