@@ -6,6 +6,8 @@
 
 **Fix.** `set_rules` may carry `was`. The relay then changes only the rules that differ from those, and the page always sends it.
 
-**Open.** The rules are still one register. Of two changes on relays that have not heard of each other's, as in a cut, the later stands whole. A tester of the fix saw that within 50 ms. A register for each rule has not been tried. `TestChangesOfTwoRulesOnBothSidesOfACutBothStand` is expected to fail.
+**What failed.** The rules were still one register. Of two changes on relays that had not heard of each other's, as in a cut, the later stood whole. A tester of the fix saw that within 50 ms. Each rule now has its own stamp (`board/rules.go`).
 
-**Test.** `TestAChangeOfOneRuleKeepsAnotherThatItsHostHadNotSeen`.
+**Cost.** About 60 bytes more in each record of rules. A relay of an earlier release still goes by the later record as a whole, and its own records set every rule.
+
+**Tests.** `TestAChangeOfOneRuleKeepsAnotherThatItsHostHadNotSeen`, `TestChangesOfTwoRulesOnBothSidesOfACutBothStand`, `TestADelayedChangeIsSupersededOnlyByOneOfItsOwnRule`.

@@ -3,7 +3,6 @@ package activity
 import (
 	"testing"
 
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -20,7 +19,7 @@ func TestAChangeOfOneRuleKeepsAnotherThatItsHostHadNotSeen(t *testing.T) {
 }
 
 func TestChangesOfTwoRulesOnBothSidesOfACutBothStand(t *testing.T) {
-	known.Bug(t, "bug-a-co-hosts-setting-undoes-approval", "the rules are", func(t *testing.T) {
+	for _, erasers := range [][]int{nil, {0}, {4}, {0, 4}} {
 		w := newWorld(t, 1, 3, 3)
 		ann, bo := w.hosts[0].open("ann", protocol.Host), w.hosts[4].open("bo", protocol.Host)
 		w.run(settle)
@@ -29,10 +28,36 @@ func TestChangesOfTwoRulesOnBothSidesOfACutBothStand(t *testing.T) {
 		approve.Was, limit.Was = new(protocol.Rules), new(protocol.Rules)
 		ann.expect("", approve)
 		bo.expect("", limit)
-		w.apart = never
-		w.run(2 * settle)
-		if rules := w.hosts[1].call((*Node).Export).Activity.Rules; !rules.Approval || !rules.StageChat {
-			t.Errorf("the rules are %+v", rules)
+		for _, i := range erasers {
+			w.hosts[i].call((*Node).Erase)
 		}
-	})
+		w.apart = never
+		w.run(3 * expireEvery)
+		for range 2 {
+			for _, h := range w.hosts {
+				if rules := h.call((*Node).Export).Activity.Rules; !rules.Approval || !rules.StageChat {
+					t.Fatalf("with erasures on %v, the rules are %+v", erasers, rules)
+				}
+			}
+			w.restartAll()
+		}
+	}
+}
+
+func TestADelayedChangeIsSupersededOnlyByOneOfItsOwnRule(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	ann := w.hosts[0].open("ann", protocol.Host)
+	w.run(settle)
+	first := ann.version
+	change := func(rules protocol.Rules, version uint64) protocol.Message {
+		m := setRules(rules)
+		m.Was, m.Version = new(protocol.Rules), first+version
+		return m
+	}
+	ann.expect("", change(protocol.Rules{SlowSeconds: 5}, 3))
+	ann.expect(protocol.Superseded, change(protocol.Rules{SlowSeconds: 30}, 2))
+	ann.expect("", change(protocol.Rules{Approval: true}, 1))
+	if rules := w.hosts[1].call((*Node).Export).Activity.Rules; *rules != (protocol.Rules{Approval: true, SlowSeconds: 5}) {
+		t.Errorf("the rules are %+v", rules)
+	}
 }

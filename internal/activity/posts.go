@@ -222,7 +222,8 @@ func (r *room) vote(q *request) *refusal {
 		standing, voter = own[i], own[i].Voter
 	}
 	stamp, why := r.stamp(q, standing.Stamp)
-	switch repeat := standing.Target != 0 && int(standing.Choice) == q.Choice; {
+	// With a higher version the same choice is a new vote, since it beats any that this relay has missed.
+	switch repeat := standing.Target != 0 && int(standing.Choice) == q.Choice && stamp.Version == standing.Version; {
 	case p.Choices() == 0:
 		return refuse(protocol.BadRequest, "only a question or a poll takes votes")
 	case q.Choice < 0 || q.Choice > p.Choices():

@@ -34,6 +34,28 @@ func TestAClosedPollTakesNoVoteBeyondACut(t *testing.T) {
 	}
 }
 
+func TestAnEarlierChoiceThatIsMadeAgainChangesNoClosedPoll(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	chair, near, far := w.hosts[1].open("ann", protocol.Host), w.hosts[0].open("bo", protocol.Audience), w.hosts[7].open("bo", protocol.Audience)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.run(settle)
+	first := vote(id, 1, far.version+1)
+	far.expect("", first)
+	w.run(settle)
+	w.apart = lastRegionApart
+	w.run(settle)
+	near.expect("", vote(id, 2, first.Version+1))
+	chair.expect("", setState(id, protocol.ItemClosed))
+	far.expect(protocol.NoQuorum, vote(id, 1, first.Version+2))
+	far.expect(protocol.NoQuorum, vote(id, 1, 0))
+	far.expect("", first)
+	w.apart = never
+	w.run(2 * settle)
+	if votes := chair.items[id].Votes; votes[0] != 0 || votes[1] != 1 {
+		t.Errorf("the totals are %v", votes)
+	}
+}
+
 func TestOnlyTheLargerSideAcknowledgesAClosing(t *testing.T) {
 	for _, regions := range [][]int{{3, 3}, {3, 3, 3}} {
 		w := newWorld(t, 1, regions...)

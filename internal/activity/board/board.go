@@ -3,7 +3,7 @@
 // The same records give the same board, in any order and with any repeats:
 //
 //   - Copies of a post have one id. The item has the earliest one's date, and is hidden only if all say so.
-//   - A person's vote on an item, an item's state and the rules are registers, in which the highest Stamp stands.
+//   - A person's vote on an item, an item's state and each rule are registers, in which the highest Stamp stands.
 //     A deletion stands against any.
 //   - An erasure drops all that is dated up to it, but for the rules.
 //
@@ -12,7 +12,6 @@
 package board
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -29,7 +28,7 @@ type Board struct {
 	ballots  map[Voter][]Vote
 	rules    Ruling
 	erased   uint64
-	restated Stamp // of the rules, by that erasure
+	restated Ruling // by that erasure
 	latest   uint64
 	earliest uint64 // of an item, or zero
 	births   []uint64
@@ -74,14 +73,12 @@ func (b *Board) Apply(r *Record) {
 	if b.Erases(r) {
 		b.erased = r.Erased
 		for _, ruling := range r.Rulings {
-			b.restated = ruling.Stamp
+			b.restated = ruling
 		}
 	}
 	b.latest = max(b.latest, r.At, b.erased+1)
 	for _, ruling := range r.Rulings {
-		if cmp.Or(ruling.compare(b.rules.Stamp), bytes.Compare(ruling.encode(), b.rules.encode())) > 0 {
-			b.rules = ruling
-		}
+		b.rules = b.rules.merge(ruling)
 	}
 	for _, p := range r.Posts {
 		if p.At > b.erased && b.lists[p.Kind] != nil {
@@ -216,14 +213,15 @@ func (b *Board) Show(overdue uint64, most int) bool {
 // Erased is the date of the last erasure.
 func (b *Board) Erased() uint64 { return b.erased }
 
-// Erases reports whether a record leaves less of the others than the last erasure: it is a later one, or restates later rules.
+// Erases reports whether a record leaves less of the others than the last erasure: it is a later one, or restates the same rules and more.
 func (b *Board) Erases(r *Record) bool {
-	return r.Erased > b.erased || r.Erased == b.erased && r.Erased != 0 && b.outlasts(r)
+	restates := func(ruling Ruling) bool { return ruling.covers(b.restated) }
+	return r.Erased > b.erased || r.Erased == b.erased && r.Erased != 0 && b.outlasts(r) && slices.ContainsFunc(r.Rulings, restates)
 }
 
 // outlasts reports whether a record has rules that the last erasure has not restated.
 func (b *Board) outlasts(r *Record) bool {
-	return slices.ContainsFunc(r.Rulings, func(ruling Ruling) bool { return ruling.compare(b.restated) > 0 })
+	return slices.ContainsFunc(r.Rulings, func(ruling Ruling) bool { return !b.restated.covers(ruling) })
 }
 
 // Void reports whether that erasure has left nothing of a record.

@@ -25,7 +25,7 @@ func randomRecord(random *rand.Rand) *Record {
 	case 3:
 		r.Marks = []Mark{{stamp, id, []protocol.ItemState{"open", "open", "answered", "answered", "deleted"}[random.IntN(5)]}}
 	case 4:
-		r.Rulings = []Ruling{{stamp, protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, 0}}
+		r.Rulings = []Ruling{Ruling{}.Amended(Amendment{protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, &protocol.Rules{Approval: flip()}}, stamp, 0)}
 	default:
 		r.Votes = []Vote{{stamp, id, Voter(random.IntN(3)), uint8(random.IntN(2))}}
 	}
@@ -61,7 +61,7 @@ func TestTheFirstFormatOpens(t *testing.T) {
 		}, protocol.Place{ID: 4, At: 3}, false, 0, 0, 0}},
 		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2}, {Stamp{9, 9}, 5, 3, 0}},
 		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed}},
-		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, 0}},
+		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, 0, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},
 	}
 	saved, _ := hex.DecodeString("080910021a1e020000000000000005000000000000000102028000000000000000030000" +
 		"223509050000000000000010081a04706f6c6c2201702a016e30013a01744202656e4801500159040000000000000060036a01616a0162" +
@@ -76,5 +76,20 @@ func TestAPostThatOvertakesOpens(t *testing.T) {
 	saved, _ := hex.DecodeString("22081a04636861747001")
 	if got := Decode(saved); !reflect.DeepEqual(got, want) {
 		t.Errorf("it reads as %+v, and would now be written as %x", got, want.Encode())
+	}
+}
+
+// Otherwise a relay would fold them in turn for ever.
+func TestOfTwoErasuresThatRestateDifferentRulesNeitherReplacesTheOther(t *testing.T) {
+	erasure := func(rules protocol.Rules, at uint64) *Record {
+		return &Record{At: 10, Erased: 9, Rulings: []Ruling{Ruling{}.Amended(Amendment{rules, new(protocol.Rules)}, Stamp{at, at}, 0)}}
+	}
+	both := []*Record{erasure(protocol.Rules{Approval: true}, 1), erasure(protocol.Rules{StageChat: true}, 2)}
+	for i, first := range both {
+		b := New()
+		b.Apply(first)
+		if b.Erases(both[1-i]) {
+			t.Errorf("erasure %d is replaced", i)
+		}
 	}
 }

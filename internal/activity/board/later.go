@@ -45,7 +45,7 @@ func (b *Board) Later(late func(entered uint64) bool) (r Record) {
 func (b *Board) Lacking(r *Record) (changes []Record) {
 	copies := b.CopiesOf(r.Posts)
 	for _, ruling := range r.Rulings {
-		if ruling.compare(b.rules.Stamp) > 0 {
+		if !b.rules.covers(ruling) {
 			changes = append(changes, Record{At: max(ruling.At, b.erased+1), Rulings: []Ruling{ruling}})
 		}
 	}

@@ -47,13 +47,6 @@ type Mark struct {
 	State  protocol.ItemState
 }
 
-// Ruling is a host's change to the rules.
-type Ruling struct {
-	Stamp
-	protocol.Rules
-	Entered uint64 // as a Post's
-}
-
 // Record is what one relay has written in one batch.
 type Record struct {
 	// At is the latest date in it, in Unix milliseconds.
@@ -74,10 +67,6 @@ const sameTarget = 0x80
 func (s Stamp) encode() tagged.Writer { return tagged.Writer(nil).Uint(1, s.Version).Uint(2, s.At) }
 
 func stampOf(f *tagged.Fields) Stamp { return Stamp{f.Uint(1), f.Uint(2)} }
-
-func (r Ruling) encode() tagged.Writer {
-	return r.Stamp.encode().Bool(3, r.StageChat).Uint(4, uint64(r.SlowSeconds)).Bool(5, r.Approval).Bool(6, r.NamedOnly).Uint(7, r.Entered)
-}
 
 // Encode gives the bytes that relays exchange and save. Votes are most of them, so those are packed.
 func (r *Record) Encode() []byte {
@@ -138,8 +127,7 @@ func Decode(record []byte) *Record {
 		r.Marks = append(r.Marks, decodeMark(&m))
 	}
 	for m := range f.Messages(6) {
-		rules := protocol.Rules{StageChat: m.Bool(3), SlowSeconds: int(m.Uint(4)), Approval: m.Bool(5), NamedOnly: m.Bool(6)}
-		r.Rulings = append(r.Rulings, Ruling{stampOf(&m), rules, m.Uint(7)})
+		r.Rulings = append(r.Rulings, decodeRuling(&m))
 	}
 	return r
 }

@@ -42,3 +42,20 @@ func TestALatecomersLineDoesNotReplaceTheSpreadsheet(t *testing.T) {
 		}
 	})
 }
+
+func TestAMeetingWithOnlyRulesDoesNotReplaceTheExport(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		w.api("east-1", "PUT /event", `{}`, http.StatusNoContent)
+		w.api("east-1", "DELETE /backstage", "", http.StatusNoContent)
+		w.ask(w.attend("west-1", w.Token("ann", token.Audience)), "what about pay?")
+		for range 2 {
+			w.api("east-1", "DELETE ", "", http.StatusNoContent)
+			w.api("east-1", "POST /activity", `{"type": "set_rules", "rules": {"named_only": true}}`, http.StatusNoContent)
+			w.answers("/activity", "what about pay?")
+			w.answers("/activity.csv", "what about pay?")
+		}
+		time.Sleep(time.Second)
+		w.ask(w.attend("west-1", w.Token("bo", token.Audience)), "did I miss it?")
+		w.answers("/activity.csv", "what about pay?")
+	})
+}

@@ -119,16 +119,26 @@ func (s *Service) getActivity(r *http.Request) any {
 	}
 	_, coverage := s.askAll(r.Context(), question{})
 	all, problem := s.readActivity(r, wanted)
-	if problem == nil && wanted == 0 && len(all.Generations) > 0 {
-		if last := all.Generations[len(all.Generations)-1]; last < all.Generation {
-			all, problem = s.readActivity(r, last)
-		}
+	if problem == nil && wanted == 0 && len(all.Items) == 0 && len(all.Generations) > 0 {
+		all, problem = s.lastWithItems(r, all.Generations)
 	}
 	if problem != nil {
 		return problem
 	}
 	all.Coverage = coverage
 	return all
+}
+
+// lastWithItems reads the last of some generations that has an item, or else the last of all.
+func (s *Service) lastWithItems(r *http.Request, generations []uint64) (last *Activity, _ *Problem) {
+	for _, generation := range slices.Backward(generations) {
+		all, problem := s.readActivity(r, generation)
+		if problem != nil || len(all.Items) > 0 {
+			return all, problem
+		}
+		last = cmp.Or(last, all)
+	}
+	return last, nil
 }
 
 func (s *Service) eraseActivity(r *http.Request) any {
@@ -214,12 +224,12 @@ func (s *Service) addEnded(r *http.Request, all *Activity) (others []uint64, pro
 	if problem != nil || len(others) == 0 || !phase.Yes || phase.Stands || all.Generation != s.Moderation.Generation(r.PathValue("meeting")) {
 		return others, problem
 	}
-	ended, problem := s.readActivity(r, others[len(others)-1])
+	ended, problem := s.lastWithItems(r, others)
 	if problem != nil {
 		return nil, problem
 	}
 	all.Items = append(ended.Items, all.Items...)
-	return others[:len(others)-1], nil
+	return slices.DeleteFunc(others, func(generation uint64) bool { return generation == ended.Generation }), nil
 }
 
 // spreadsheet is a reply in CSV.
