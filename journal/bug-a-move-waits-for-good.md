@@ -40,4 +40,7 @@ So do sessions that are held outside the cell, while one of the two is down and 
 **Open.** After the removal of one that has not done so, the refusals remain if the restart comes before the exchange, which takes a few round trips from the reload, or if both relays restart together. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
 
 **Why no full fix is possible.** The two then hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
-Any answer could be an older view, and no wait brings the removed relay back. Pledges that were saved on disk could mend the restart of both. That was not built.
+Any answer could be an older view, and no wait brings the removed relay back. To apply a removal only once both have pledged would wait for good here, since a relay that cannot count cannot pledge.
+
+**What was tried.** A trial saved each pledge on both disks, and restored a member only if both said so. A session then outlasted the restart of both, and the seeded tests passed, with 1,500 seeds where they take a count.
+But the marked test still failed, since its restart comes before any pledge. So it would add a kind of note to the log, and a sync to each pledge, to spare only some of these refusals. It was left out.

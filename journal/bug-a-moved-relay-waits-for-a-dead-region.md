@@ -25,4 +25,5 @@ By reading, a vote that it casts before it first hears a fellow has a lease of t
 Two more trials had it leap at once, and both made it ready. In the first the other two ignored its age, as in a larger cell. They could then not recover, and refused their sessions.
 In the second it took its records along, and they listened. Their sessions then ended, and one that had left came back from its disk. `TestAMovedRelayBringsBackNothingThatEndedWhileItWasDown` guards against that.
 
-**Why not the same for four.** With two in each region, the file does not say which two have moved. By reading, each pair would then let its leases go if it did not hear the other within a second, and absent clients would lose their sessions.
+**Why not the same for four.** With two in each region, the file does not say which two have moved. A trial let each pair go on if it did not hear the other within a second, and the moved relays were then ready.
+But a client that was away lost its session whenever the pairs started 10 s or a minute apart, in either order. Without the trial it kept it each time. That trades a wait for a loss, so it was dropped.

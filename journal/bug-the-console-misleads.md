@@ -10,8 +10,10 @@
 | Somebody in another meeting was "not found" | The other meetings are searched once for each text. |
 | The link "east" listed Eastwood and southeast | It was a text search. `region:` and `office:` match a whole name. |
 | A viewer whose connection was silent had "0.0% loss" for 15 s | The figures were the last reported. A connection now has `silent_s`, which the person's detail shows in their place. |
+| "The upload of s37 is failing", among 50 meetings | A relay names only the id. The status now adds the name and meeting, and the menu marks that meeting. |
+| Two figures called "Attendees" differed by a feed | The ranking counts all clients, and now says so. A note says that one who moves can count twice. |
 | A double click saved two reports, and names stayed after Sign out | Neither was guarded. |
 
-**Not mended.** The ranking does not mark a silent viewer. The header names a failing upload by id alone.
+**Not mended.** The ranking does not mark a silent viewer. Another relay's console asks for the token again, since a link must not carry it.
 
-**Tests.** `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestTheConsoleSaysThatAClientHasGoneSilent`, `TestASearchFindsANameAsPeopleTypeIt`.
+**Tests.** `TestTheConsoleLeadsToTheMeetingWhoseSenderFails`, `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestTheConsoleSaysThatAClientHasGoneSilent`, `TestASearchFindsANameAsPeopleTypeIt`.

@@ -127,6 +127,9 @@ func (n *Node) Recover(now mono.Time, waiting []Member) (removed []string, err e
 			state = apply(state, index, encode(command{m, !m.Listed}))
 		}
 	}
+	for _, m := range ParseRoster(state).Placeless(n.config.File()) {
+		state, removed = apply(state, index, encode(command{m, true})), append(removed, m.Name)
+	}
 	if sound := n.saving(now, running); len(sound) > 0 {
 		running = sound
 	}

@@ -29,6 +29,8 @@ const (
 	idleLook, busyLook = time.Second, 50 * time.Millisecond
 	// requestAgain is how often a request is repeated.
 	requestAgain = 250 * time.Millisecond
+	// leaderlessAfter outlasts an election.
+	leaderlessAfter = 5 * time.Second
 	// maxMember leaves room in a command for what the leader adds.
 	maxMember = consensus.MaxCommand - 100
 )
@@ -83,6 +85,9 @@ type Node struct {
 	layout    *cluster.Layout // as at the last look
 	reachable map[cluster.RelayID]bool
 	lookedAt  mono.Time
+	// ledAt is the last look at which it had a leader, or needed none, or had a new log.
+	ledAt      mono.Time
+	ledVersion consensus.Version
 
 	requested   request
 	requestedAt mono.Time
@@ -126,6 +131,9 @@ func (n *Node) Adopt(now mono.Time, s consensus.Snapshot) { n.log.Adopt(now, s) 
 
 // Leads reports whether this relay is the log's leader.
 func (n *Node) Leads() bool { return n.log.Leader() == n.id }
+
+// Leaderless reports whether this relay is a voter that has long had no leader.
+func (n *Node) Leaderless() bool { return n.lookedAt.Sub(n.ledAt) >= leaderlessAfter }
 
 // Receive takes a datagram from another relay, and does not keep it.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
@@ -171,6 +179,9 @@ func (n *Node) lookAt() mono.Time {
 // look makes the first relay of each region its hub. That keeps the region up to date, and the hubs of the next.
 func (n *Node) look(now mono.Time) {
 	n.lookedAt = now
+	if log := n.log.Snapshot(); n.log.Leader() != 0 || !slices.Contains(log.Voters, n.id) || log.Version != n.ledVersion {
+		n.ledAt, n.ledVersion = now, log.Version
+	}
 	layout, reachable, near := n.config.Reach()
 	if layout == nil {
 		return

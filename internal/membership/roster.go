@@ -126,6 +126,21 @@ func (r *Roster) Over(file *cluster.Layout, self Member) (serving, linked *clust
 	return all.Only(func(relay cluster.Relay) bool { return relay.Stage < cluster.Left }), all.Only(func(cluster.Relay) bool { return true })
 }
 
+// Placeless lists the relays that have joined a region which a file lacks, and have not left. Over leaves them out, though they may run.
+func (r *Roster) Placeless(file *cluster.Layout) []Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool {
+		if m.Listed || m.Stage >= cluster.Left || hasRegion(file, m.Region) {
+			return true
+		}
+		_, elsewhere := file.Find(m.ID())
+		return elsewhere
+	})
+}
+
+func hasRegion(file *cluster.Layout, name string) bool {
+	return slices.ContainsFunc(file.Regions, func(region cluster.Region) bool { return region.Name == name })
+}
+
 func relaysOf(file *cluster.Layout, region int, members []Member) []cluster.Relay {
 	relays := slices.Clone(file.Regions[region].Relays)
 	for _, m := range members {
@@ -145,7 +160,7 @@ func relaysOf(file *cluster.Layout, region int, members []Member) []cluster.Rela
 
 // CheckApplicant says why a cluster file has no place for a relay that would join, if it has none.
 func CheckApplicant(file *cluster.Layout, applicant Member) error {
-	if !slices.ContainsFunc(file.Regions, func(region cluster.Region) bool { return region.Name == applicant.Region }) {
+	if !hasRegion(file, applicant.Region) {
 		return fmt.Errorf("the cluster has no region %q: add it to the cluster file, with `relays: []` and its trunks", applicant.Region)
 	}
 	if listed, found := file.Find(applicant.ID()); found {

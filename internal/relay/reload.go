@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 )
 
@@ -53,7 +54,20 @@ func (u Unstarted) DataDir() string { return u.relay.DataDir() }
 func (u Unstarted) Check(stated *config.Cluster) error { return u.relay.checkReload(stated) }
 
 func (r *Relay) checkReload(stated *config.Cluster) error {
-	return cmp.Or(checkPlace(stated, r.member), checkChange(r.cluster.Load().Listed(), stated))
+	return cmp.Or(checkPlace(stated, r.member), checkChange(r.cluster.Load().Listed(), stated), r.checkRegions(stated))
+}
+
+func (r *Relay) checkRegions(stated *config.Cluster) error {
+	b := r.backbone.Load()
+	if b == nil {
+		return nil
+	}
+	for _, m := range r.members.View().Roster.Placeless(stated.Declared()) {
+		if slices.ContainsFunc(b.Reachable(), func(relay cluster.Relay) bool { return relay.ID == m.ID() }) {
+			return fmt.Errorf("the file lacks the region %s, in which %s runs: have that leave first", m.Region, m.Name)
+		}
+	}
+	return nil
 }
 
 func checkPlace(fresh *config.Cluster, self membership.Member) error {

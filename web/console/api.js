@@ -3,7 +3,7 @@
 /**
  * @typedef {"low" | "medium" | "high"} Layer
  * @typedef {Record<Layer, number>} PerLayer
- * @typedef {{ready: boolean, trouble?: string, fault?: {kind: string, evidence: string}, version: string, layout: string, uptime_s: number, attendees: number, senders: number, sending?: number, frozen?: number, failing_senders?: string[], load: number}} Health
+ * @typedef {{ready: boolean, trouble?: string, fault?: {kind: string, evidence: string}, version: string, layout: string, uptime_s: number, attendees: number, senders: number, sending?: number, frozen?: number, load: number}} Health
  * @typedef {{name: string, region: string, url: string, member?: number, stage?: string, voter?: boolean, health?: Health}} Relay
  * @typedef {"no_room" | "loss" | "unsteady" | "cost" | "no_transit"} Cause
  * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer, avoided?: Cause}} Way
@@ -11,7 +11,7 @@
  * @typedef {{address: string, viewers: number, lowered: number, stopped: number, rate_bps: number, capacity_bps: number, wanted_bps: number, meetings: string[]}} Line
  * @typedef {{name: string, load: number, parent?: string, websocket?: boolean, draining?: boolean}} OfficeRelay
  * @typedef {{name: string, viewers: number, rate_bps: number, saved_bps: number, capacity_bps: number, shed: number, meetings: string[], relays: OfficeRelay[]}} Office
- * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], lines?: Line[], offices?: Office[], meetings: {name: string, clients: number}[]}} Status
+ * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], lines?: Line[], offices?: Office[], meetings: {name: string, clients: number}[], failing_senders?: {meeting?: string, participant: string, name?: string}[]}} Status
  * @typedef {{id: number, kind: string, participant: string, name?: string, home: string, has_floor: boolean, lost: boolean}} Source
  * @typedef {{from: string, to: string, cause: Cause}} Avoided
  * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[], avoids?: Avoided}} Hop

@@ -14,12 +14,12 @@ export function showVerdict(text, style) {
 const total = (relays, of) => sum(relays.map(({ health }) => health?.[of] ?? 0));
 
 /** @param {Status} status */
-function judge({ unreached, relays, trunks, lines = [], offices = [], answered_by: asked }) {
+function judge({ unreached, relays, trunks, lines = [], offices = [], failing_senders: senders = [], answered_by: asked }) {
   const mostNamed = 4;
   const unready = relays.filter((relay) => relay.health?.ready === false).map((relay) => relay.name);
   /** @param {string[]} names */
   const some = (names) => (names.length > mostNamed ? `${names.length} relays` : names.join(", "));
-  const failing = relays.flatMap(({ health }) => health?.failing_senders ?? []), frozen = total(relays, "frozen");
+  const failing = senders.map(({ meeting, participant, name }) => (name || participant) + (meeting ? ` in ${meeting}` : "")), frozen = total(relays, "frozen");
   const faulty = relays.flatMap(({ name, health }) => (health?.fault ? [`${name} (${health.fault.kind})`] : []));
   if (unreached.length) showVerdict(`${asked} cannot reach ${some(unreached)}`, "bad");
   else if (trunks.some((trunk) => trunk.ways.length < 2)) showVerdict("A trunk has no gateway", "bad");

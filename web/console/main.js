@@ -69,7 +69,8 @@ async function update(current) {
   showSignedIn(true);
   drawCluster(status);
   drawTree(status, meeting, connections);
-  showOptions("meeting", meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
+  const failing = new Set(status.failing_senders?.map((sender) => sender.meeting));
+  showOptions("meeting", meetings.map(({ name, clients }) => [name, `${name} (${count(clients)}${failing.has(name) ? ", an upload fails" : ""})`]), chosen.meeting);
   suggestReport(chosen.meeting);
   drawSources(meeting.sources, chosen.source);
   show("places-title", chosen.meeting ? `Trouble in ${chosen.meeting}` : "Trouble");

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -68,4 +70,40 @@ func TestTheConsoleSaysThatAClientHasGoneSilent(t *testing.T) {
 	p.Do("new MutationObserver(() => (window.warned ||= says('Nothing has come from them'))).observe(document.body, {subtree: true, childList: true})")
 	rig.Must(0, studio.Process.Signal(syscall.SIGSTOP))(t)
 	p.Await("window.warned")
+}
+
+func TestTheConsoleLeadsToTheMeetingWhoseSenderFails(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	claims := token.Claims{Meeting: "team", Subject: "s37", Name: "Sam", Role: token.Speaker, Expires: time.Now().Add(time.Hour)}
+	as := func() client.Config {
+		return client.Config{Relays: []string{c.URL("east-1")}, Token: rig.Must(token.Issue(c.Key, claims))(t), Slots: 1}
+	}
+	speaker := rig.Must(relaytest.Speak(t.Context(), as()))(t)
+	defer speaker.Close()
+	claims.Subject, claims.Name, claims.Role = "v1", "Priya", token.Audience
+	watcher := as()
+	watcher.View = &protocol.View{Stage: &protocol.Tile{Source: speaker.ID}}
+	viewer := rig.Must(relaytest.Watch(t.Context(), watcher))(t)
+	defer viewer.Close()
+	viewer.Sees(t, speaker, protocol.Low)
+	for _, name := range []string{"Ada", "Bo", "Cy"} {
+		c.seat("large", name, "east-1")
+	}
+	p := c.console(open, "east-1")
+	speaker.Stalled.Store(true)
+	p.Await("says('The upload of Sam in team is failing') && says('team (2, an upload fails)') && says('Trouble in large')")
+
+	t.Log("a reload keeps the meeting, and a long search the table")
+	p.fill("#meeting", "team")
+	p.Await("says('Trouble in team')")
+	p.Act(chromedp.Reload())
+	p.Do(helpers)
+	p.Await("says('Trouble in team')")
+	p.fill("#search", strings.Repeat("é", 100))
+	p.Await("says('Nobody found') && visible('#places tr').length === 1")
+	p.fill("#search", "")
+
+	speaker.Close()
+	p.Await("!button('Sam') && says('Frozen now.') && says('Pictures are frozen for 1 of 4')")
 }

@@ -38,6 +38,7 @@ type View struct {
 	Roster                    *membership.Roster // with each member where it is now
 	Stage                     cluster.Stage
 	IsMember, Admitted, Leads bool
+	Leaderless                bool
 	moves                     []membership.Member
 }
 
@@ -145,7 +146,7 @@ func (s *Service) turn() mono.Time {
 }
 
 func (s *Service) publish() {
-	view := &View{s.node.Snapshot(), s.node.Placed(), s.node.Stage(), s.node.IsMember(), s.node.Admitted(), s.node.Leads(), s.node.Moves()}
+	view := &View{s.node.Snapshot(), s.node.Placed(), s.node.Stage(), s.node.IsMember(), s.node.Admitted(), s.node.Leads(), s.node.Leaderless(), s.node.Moves()}
 	if old := s.view.Swap(view); old != nil && old.Roster != view.Roster {
 		select {
 		case s.changed <- struct{}{}:

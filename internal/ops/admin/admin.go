@@ -268,6 +268,7 @@ func (s *Service) health() inspect.Health {
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready, h.Fault = h.Trouble == "", s.Backbone.Fault()
+	h.Leaderless = s.Members.View().Leaderless
 	h.Risks, h.DiskFails = s.Stores.Risks()
 	h.Attendees, h.Senders, h.Connecting = s.Signalling.Counts()
 	h.Encoders = s.Signalling.Encoders()

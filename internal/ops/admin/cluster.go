@@ -32,14 +32,40 @@ type Trunk struct {
 	Ways []inspect.Way `json:"ways"`
 }
 
+// Sender is somebody who sends in a meeting.
+type Sender struct {
+	Meeting     string `json:"meeting,omitempty"`
+	Participant string `json:"participant"`
+	Name        string `json:"name,omitempty"`
+}
+
+// senderOf leaves the meeting out for somebody who sends in several on this relay.
+func (a *answer) senderOf(participant string) Sender {
+	var found []Sender
+	for _, presence := range a.Presences {
+		if i := slices.IndexFunc(presence.Sources, func(s inspect.Source) bool { return s.Participant == participant }); i >= 0 {
+			found = append(found, Sender{presence.Meeting, participant, presence.Sources[i].Name})
+		}
+	}
+	if len(found) != 1 {
+		return Sender{Participant: participant}
+	}
+	return found[0]
+}
+
 // Status is the whole cluster at a glance.
 type Status struct {
 	Coverage
 	Relays   []Relay   `json:"relays"`
 	Trunks   []Trunk   `json:"trunks"`
 	Meetings []Summary `json:"meetings"`
+	// FailingSenders are those of every relay's Health.
+	FailingSenders []Sender `json:"failing_senders,omitempty"`
 	// Stopped are relays of the file that have left only because they stopped together.
 	Stopped []string `json:"stopped,omitempty"`
+	// Placeless are members whose region the file lacks, and DroppedVoters counts the voters that are not among the Relays.
+	Placeless     []string `json:"placeless,omitempty"`
+	DroppedVoters int      `json:"dropped_voters,omitempty"`
 	// Lines are those that viewers are known to share.
 	Lines   inspect.Lines    `json:"lines,omitempty"`
 	Offices []inspect.Office `json:"offices,omitempty"`
@@ -72,11 +98,7 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 		relay.LinkVersion = cmp.Or(relay.LinkVersion, otherVersions[member.Name])
 		status.Relays = append(status.Relays, relay)
 	}
-	for _, listed := range file.Declared().Relays() {
-		if m, _ := s.Members.View().Roster.Find(listed.Name); m.ExpectedBack && m.Stage >= cluster.Left {
-			status.Stopped = append(status.Stopped, m.Name)
-		}
-	}
+	s.addUnlisted(status, file)
 	for _, stated := range layout.Trunks {
 		trunk := Trunk{Between: [2]string{layout.Regions[stated.Between[0]].Name, layout.Regions[stated.Between[1]].Name}, Ways: []inspect.Way{}}
 		for end, from := range trunk.Between {
@@ -93,6 +115,9 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 	for _, a := range answers {
 		for _, part := range a.Lines {
 			status.Lines.Add(part)
+		}
+		for _, participant := range cmp.Or(a.Health, &inspect.Health{}).FailingSenders {
+			status.FailingSenders = append(status.FailingSenders, a.senderOf(participant))
 		}
 	}
 	status.Offices = mergeOffices(file.Offices, answers)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/token"
 )
@@ -43,20 +44,47 @@ func (m Membership) describe() string {
 	return strings.Join(words, ",")
 }
 
-func (s *Status) voterTroubles() []string {
-	voters, unreached := 0, 0
+// addUnlisted tells of the members that the layout leaves out.
+func (s *Service) addUnlisted(status *Status, file *config.Cluster) {
+	view := s.Members.View()
+	for _, listed := range file.Declared().Relays() {
+		if m, _ := view.Roster.Find(listed.Name); m.ExpectedBack && m.Stage >= cluster.Left {
+			status.Stopped = append(status.Stopped, m.Name)
+		}
+	}
+	for _, m := range view.Roster.Placeless(file.Declared()) {
+		status.Placeless = append(status.Placeless, m.Name)
+	}
+	for _, voter := range view.Voters {
+		if _, found := file.Layout.Find(voter); !found {
+			status.DroppedVoters++
+		}
+	}
+}
+
+func (s *Status) memberTroubles() (troubles []string) {
+	if len(s.Placeless) > 0 {
+		troubles = append(troubles, "the cluster file lacks the region of "+strings.Join(s.Placeless, ", ")+
+			", which may be serving apart: put it back until they have left, or stop them and run `trunkline recover`")
+	}
+	voters, unreached, leaderless := s.DroppedVoters, s.DroppedVoters, 0
 	for _, relay := range s.Relays {
-		if relay.Voter {
-			voters++
-		}
-		if relay.Voter && relay.Health == nil {
+		switch {
+		case !relay.Voter:
+			continue
+		case relay.Health == nil:
 			unreached++
+		case relay.Health.Leaderless:
+			leaderless++
 		}
+		voters++
 	}
-	if voters == 0 || 2*unreached < voters {
-		return nil
+	if voters > 0 && (2*unreached >= voters || unreached > 0 && unreached+leaderless == voters) {
+		troubles = append(troubles, fmt.Sprintf("no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters))
+	} else if voters > 0 && leaderless == voters {
+		troubles = append(troubles, "no relay can join or leave while the voters have no leader: if that lasts, run `trunkline recover`")
 	}
-	return []string{fmt.Sprintf("no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters)}
+	return troubles
 }
 
 // Relays asks each member for its Health.

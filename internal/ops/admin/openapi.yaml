@@ -616,12 +616,21 @@ components:
       type: object
       required: [answered_by, unreached, relays, trunks, meetings]
       properties:
+        placeless: {type: array, items: {type: string}, description: Members whose region the cluster file lacks}
+        dropped_voters: {type: integer, description: Voters that are not among the relays}
         stopped: {type: array, items: {type: string}, description: "Relays of the file that have left only because they stopped together"}
         answered_by: {type: string}
         unreached: {$ref: "#/components/schemas/Unreached"}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         trunks: {type: array, items: {$ref: "#/components/schemas/Trunk"}}
         meetings: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        failing_senders:
+          type: array
+          description: Those of every relay. Somebody who sends in several meetings on one relay has only a `participant`.
+          items:
+            type: object
+            required: [participant]
+            properties: {meeting: {type: string}, participant: {type: string}, name: {type: string}}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
         offices: {type: array, items: {$ref: "#/components/schemas/Office"}}
     Relays:
@@ -771,6 +780,7 @@ components:
         ready: {type: boolean}
         trouble: {type: string, description: Why it is not ready}
         risks: {type: array, items: {type: string}, description: "Why no other relay should be taken down now: what it is fetching, cannot save, or holds too few copies of"}
+        leaderless: {type: boolean, description: "It is a voter, and has had no leader for 5 s"}
         disk_fails: {type: boolean}
         version: {type: string}
         epoch: {type: integer, description: Of its cluster file}

@@ -70,7 +70,7 @@ func (s *Status) Troubles() (troubles []string) {
 	if s.expected != nil && len(s.Stopped) > 0 {
 		troubles = append(troubles, s.stopped()+": start them, or take them out of this cluster file")
 	}
-	troubles = append(troubles, s.voterTroubles()...)
+	troubles = append(troubles, s.memberTroubles()...)
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
 			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))

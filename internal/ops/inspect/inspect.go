@@ -16,6 +16,8 @@ type Health struct {
 	// Risks say why no other relay should be taken down now, and DiskFails that its disk is a cause.
 	Risks     []string `json:"risks,omitempty"`
 	DiskFails bool     `json:"disk_fails,omitempty"`
+	// Leaderless says that it votes on the members, and has long had no leader for that.
+	Leaderless bool `json:"leaderless,omitempty"`
 	// Fault is absent while there is none. A relay may be ready in spite of one.
 	Fault   Fault  `json:"fault,omitzero"`
 	Version string `json:"version"`

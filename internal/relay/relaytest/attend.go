@@ -12,6 +12,15 @@ import (
 // Attend dials and joins, with an offer of its own whose media connection it keeps up. Without one, a relay hangs up after rtc.ConnectTimeout.
 func (c *Cluster) Attend(name string, join protocol.Message) *Signal {
 	c.t.Helper()
+	s, offer := c.DialToAttend(name)
+	join.Offer = offer
+	s.Must(join)
+	return s
+}
+
+// DialToAttend is Attend for a caller that sends the join itself, with this offer.
+func (c *Cluster) DialToAttend(name string) (*Signal, string) {
+	c.t.Helper()
 	identity, err := rtc.NewIdentity()
 	c.must(err)
 	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 2})
@@ -22,9 +31,7 @@ func (c *Cluster) Attend(name string, join protocol.Message) *Signal {
 		c.must(err)
 		go keepUp(ListenUDP(c.t), identity, agreed)
 	}
-	join.Offer = offer.SDP
-	s.Must(join)
-	return s
+	return s, offer.SDP
 }
 
 // keepUp makes a media connection, and sends a check every second until the socket is closed.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/inquiry/rpc"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/webhook/facts"
@@ -191,4 +192,21 @@ func TestARelayThatIsUpgradedBetweenTwoLooksNudgesThePoller(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASourceThatAPollerHasMissedComesWithinItsMeeting(t *testing.T) {
+	known.Bug(t, "bug-a-poller-misses-a-source", "the receiver has", func(t *testing.T) {
+		inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+			p := w.runPoller("east-3")
+			w.after(3*time.Second, w.meet("room", "east-2", 0))
+			p.report(0, [2]string{facts.MeetingStarted, "room"})
+			w.after(3*time.Second, w.meet("room/brief", "east-1", 1))
+			w.after(500*time.Millisecond, w.leave("room/brief"))
+			w.after(5*time.Second, w.leave("room"))
+			w.run(5 * time.Second)
+			p.report(0, [2]string{facts.MeetingEnded, "room"})
+			w.restart(p.host.Relay)
+			w.expect(t, time.Minute, wholeMeeting("room")...)
+		})
+	})
 }
