@@ -100,7 +100,8 @@ func (c *relayCommand) startOrReload(ctx context.Context, start starter, hangups
 		}
 		<-hangups
 		fresh, err := c.prepare(waiting.Check)
-		if c.answer(log, waiting.DataDir(), err); err == nil {
+		c.answer(log, waiting.DataDir(), err)
+		if err == nil {
 			log.Info("reloaded", "relay", c.Name)
 			start = fresh
 		}

@@ -10,6 +10,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
@@ -85,5 +86,20 @@ func TestAnOutageOfAViewersLineIsInItsRecord(t *testing.T) {
 		if record.Frozen < (outage - 3*time.Second).Seconds() {
 			t.Errorf("it was not heard for %v and then resumed, and its record has frozen_s %v", outage, record.Frozen)
 		}
+	})
+}
+
+func TestALeaveThatIsHeldUpAddsNothingToAVisitWithNoPicture(t *testing.T) {
+	known.Bug(t, "bug-a-pause-is-added-to-a-stay", "after its last packet", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			record, diedAt := visitOnADeadLine(t, func(_ *scene, p *peer) {
+				p.Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 100}})
+				time.Sleep(6 * time.Second)
+				p.Must(protocol.Message{Type: protocol.Leave})
+			})
+			if late := record.Left.Sub(diedAt); late > 3*time.Second {
+				t.Errorf("it left %v after its last packet", late.Round(time.Millisecond))
+			}
+		})
 	})
 }
