@@ -59,6 +59,7 @@ var (
 	refusedUnknown = &refusal{protocol.NoQuorum, "this relay has not heard of that item, so nothing was done"}
 
 	refusedUnsaved  = &refusal{protocol.NoQuorum, "too few relays have saved it so far"}
+	refusedUnspread = &refusal{protocol.NoQuorum, "it is saved, but some relays in reach have not confirmed it, and may not go by it yet"}
 	refusedStopping = &refusal{protocol.NoQuorum, "this relay is stopping, so nothing was done: ask another"}
 	refusedCutShort = &refusal{protocol.NoQuorum, "this relay is stopping, and too few have saved it so far: repeat it through another"}
 	refusedFull     = &refusal{protocol.Full, "the cluster holds as much activity as it may: the operator must erase some"}
@@ -144,7 +145,7 @@ func (r *room) reply(q *request, why *refusal) {
 	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack}
 	if why != nil {
 		reply.Type, reply.Reason, reply.Detail = protocol.Refused, why.reason, why.detail
-		reply.Applied = why == refusedUnsaved || why == refusedOpenBeyond || why == refusedCutShort
+		reply.Applied = why == refusedUnsaved || why == refusedUnspread || why == refusedOpenBeyond || why == refusedCutShort
 	}
 	if q.who.isOperator() {
 		q.done(reply)
@@ -235,6 +236,9 @@ func (r *room) save() mono.Time {
 			var why *refusal
 			if q.then != nil {
 				why = q.then()
+			}
+			if why == nil && r.node.awaits(q.round) {
+				why = refusedUnspread
 			}
 			r.reply(q, why)
 		case now >= q.due:

@@ -23,6 +23,7 @@ type round struct {
 	written      []stream.Head
 	generation   uint64 // the meeting's latest that any has named
 	askAt, until mono.Time
+	insists      bool // after until, it still waits for those in reach
 }
 
 func (n *Node) newRound() *round {
@@ -36,10 +37,20 @@ func (n *Node) newRound() *round {
 	return c
 }
 
+// spread holds a request's ack until every relay in reach has its record.
+func (n *Node) spread(q *request) {
+	q.round = n.newRound()
+	q.round.insists = true
+}
+
+func (n *Node) awaits(c *round) bool {
+	return c != nil && c.insists && slices.ContainsFunc(n.reachable, func(relay cluster.Relay) bool { return slices.Contains(c.unheard, relay.ID) })
+}
+
 // askRound returns when it is next due, or zero once the request's round is over.
 func (r *room) askRound(q *request) mono.Time {
 	n, c := r.node, q.round
-	if c == nil || len(c.unheard) == 0 || n.now >= min(c.until, q.due) {
+	if c == nil || len(c.unheard) == 0 || n.now >= q.due || n.now >= c.until && !n.awaits(c) {
 		return 0
 	}
 	if n.now >= c.askAt {

@@ -21,6 +21,6 @@ func (r *room) setRules(q *request) *refusal {
 	}
 	ruling := standing.Amended(change, stamp, r.entered(q))
 	r.write(q, &board.Record{At: ruling.At, Rulings: []board.Ruling{ruling}})
-	q.round = r.node.newRound()
+	r.node.spread(q)
 	return nil
 }

@@ -93,7 +93,7 @@ func (r *room) level() {
 // spreadClosing holds the ack until every relay has the closing, or has had time to see that it is cut off.
 func (r *room) spreadClosing(q *request, p *board.Post) {
 	n := r.node
-	q.round = n.newRound()
+	n.spread(q)
 	if n.sideNow().away > 1 {
 		q.notBefore = min(q.due, q.round.until)
 	}
