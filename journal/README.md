@@ -219,6 +219,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`drain` of a hung relay that had joined never returned](bug-drain-waits-for-a-hung-relay.md)
 - [`event set` changed more, or less, than its flags named](bug-event-set-changes-other-things.md)
 - [`ingest --file slide.jpg --loop` sent nothing, and ffmpeg spun](bug-a-looped-jpeg-spins.md)
+- [`links` said that a region with no listed relay did not exist](bug-links-deny-an-empty-region.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
 - [`office add` printed an entry that made the cluster file invalid](bug-office-add-takes-a-bad-name.md)
 - [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
@@ -229,6 +230,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`recover` took out relays that were running](bug-recover-takes-out-running-relays.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
+- [`status` was well though the file had dropped a voter or a region's members](bug-status-hides-dropped-members.md)
 - [`systemctl reload` failed for a file that the relay had taken](bug-a-taken-reload-fails.md)
 - [`systemctl reload` succeeded for a file that the relay refused](bug-a-refused-reload-succeeds.md)
 - [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
@@ -281,8 +283,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A click landed on a poll or a question that had just changed](bug-a-click-lands-on-a-changed-poll.md)
 - [A client that continued a rehearsing session went on air](bug-a-continued-rehearsal-goes-live.md)
 - [A closed poll took votes beyond a cut](bug-a-closed-poll-takes-votes-beyond-a-cut.md)
+- [A closed poll took votes during a rolling restart](bug-a-closed-poll-takes-votes-beside-a-drain.md)
 - [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
-- [A co-host's chat setting turned the approval of questions off](bug-a-co-hosts-setting-undoes-approval.md) **Open**
+- [A co-host's chat setting turned the approval of questions off](bug-a-co-hosts-setting-undoes-approval.md)
 - [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
 - [A copy that a thin trunk had starved counted as whole](bug-a-starved-copy-counts-as-whole.md)
 - [A copy that a thin trunk had starved was called ready](bug-a-starved-copy-is-ready.md)
@@ -341,6 +344,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
 - [A relay that restarted quickly kept its dead sources alive for 20 s](bug-restarted-home-keeps-dead-sources.md)
 - [A relay that stuttered told its clients to move seconds late](bug-a-stutterer-says-move-too-late.md)
+- [A relay that waited to start answered no probe and no reload](bug-a-waiting-relay-answers-nothing.md)
 - [A relay that was cut off and then paused no longer sent its clients away](bug-a-pause-makes-a-stranded-relay-forget.md)
 - [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
@@ -367,6 +371,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
 - [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
+- [A restore from before two key rotations hides the bucket's later recordings](bug-a-restored-key-hides-recordings.md) **Open**
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that came too late left a second record of its visit](bug-a-late-resume-leaves-a-second-visit.md)
 - [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
@@ -384,6 +389,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A sender's numbers ran out, and its relay spun for ever](bug-end-of-numbers.md)
 - [A session that had left went on, if it resumed out of its cell's reach](bug-a-long-cut-revives-a-session-that-left.md)
 - [A session that had moved and left resumed with its earlier token](bug-an-earlier-token-revives-a-moved-session.md)
+- [A setting in the next meeting emptied the last one's export](bug-a-setting-empties-the-export.md)
 - [A shared canvas at rest was lost when its sender moved](bug-resting-canvas-after-a-move.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
@@ -391,6 +397,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
+- [A source that ended as its relay hung was called unreachable](bug-an-ended-source-is-called-unreachable.md)
 - [A source that ended on a paused relay lifted a later pin](bug-late-end-lifts-a-later-pin.md)
 - [A source whose join was never saved is announced as ended, and comes back](bug-unsaved-source-ends-and-returns.md)
 - [A speaker who joined again left the floor with her dead camera](bug-a-voice-leaves-the-floor-with-her-dead-camera.md)
@@ -430,17 +437,21 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
 - [After a removal was taken back, one crash gave `no_quorum`](bug-a-pledge-outlives-the-removal.md)
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
-- [After a removal, a session resumed though it had been told `ended`](bug-an-end-on-one-disk.md)
+- [A session resumed after it had been told `ended`](bug-an-end-on-one-disk.md)
 - [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md) **Open**
 - [Beyond a cut, an earlier resume token found an older view](bug-an-earlier-token-beyond-a-cut.md)
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
+- [After a restart, an earlier interval was called a gap](bug-an-interval-is-called-an-outage.md)
+- [After a restore, an author's later posts are hidden for a minute](bug-a-restore-hides-later-posts.md) **Open**
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
+- [An absent client's session ends if most of its cell lose their disks](bug-most-of-a-cells-disks-are-lost.md) **Open**
 - [A speaker who joins beyond a cut is live](bug-a-speaker-joins-beyond-a-cut.md) **Open**
 - [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
+- [An earlier choice, made again, changed a closed poll](bug-an-earlier-choice-changes-a-closed-poll.md)
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
 - [Too few last copies after a restart](bug-too-few-last-copies-after-a-restart.md)
@@ -469,7 +480,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A line for the stage went to everybody](bug-a-stage-only-line-goes-to-everybody.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A live source beyond a cut is called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
+- [A live recording goes with every disk, though the bucket has its pieces](bug-a-live-recording-goes-with-every-disk.md) **Open**
+- [A live source beyond a cut was called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
 - [A microphone could take the floor, and blank every stage](bug-a-microphone-takes-the-floor.md)
@@ -477,20 +489,23 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A missing colon put a credential into every relay's log](bug-a-typo-logs-a-credential.md)
 - [A new recorder left the past uncopied for 15 s](bug-a-new-recorder-leaves-the-past.md)
 - [A new relay took a cut `keep_days` from one that had refused it](bug-a-joiner-takes-a-cut-keep-days.md)
-- [A newcomer in the first second of an outage was not saved](bug-a-newcomer-at-the-start-of-an-outage.md) **Open**
-- [A power cut of all recorders loses a recording's last seconds](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
+- [A newcomer in the first second of an outage is not saved](bug-a-newcomer-at-the-start-of-an-outage.md) **Open**
+- [A power cut of all recorders loses a recording's last moment](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
 - [A recorder's start could deadlock its relay](bug-a-recorders-start-deadlocks.md)
 - [A recording lacked a caption from just before its stop](bug-a-recording-lacks-its-last-caption.md)
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
 - [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
+- [A recording that starts during a cut has what was muted beyond it](bug-a-start-in-a-cut-misses-a-mute.md) **Open**
+- [A recording that was restored from its middle was ready, and short](bug-a-restored-recording-is-ready-and-short.md)
+- [A recording was ready without what lost recorders beyond a cut had](bug-lost-recorders-beyond-a-cut-leave-no-trace.md)
 - [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
 - [A region with no transit withholds acknowledged posts](bug-no-transit-withholds-posts.md)
 - [A relay cut a large meeting's first viewer off as a slow reader](bug-a-first-viewer-is-cut-as-slow.md)
 - [A relay is ready with a certificate that clients refuse](bug-certificates-that-clients-refuse.md)
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
-- [A relay that is cut off misses a removal, new rules or a poll's closing](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
+- [A relay that is cut off misses a removal or new rules](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
 - [A relay that restarted counted relays that had never run](bug-a-restart-counts-relays-that-never-ran.md) **Open**
 - [A relay that returned took a live meeting backstage](bug-an-old-disk-brings-an-interval-back.md)
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
@@ -498,13 +513,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
 - [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
 - [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md) **Open**
+- [A relay's short pause is added to the stay of somebody who hangs up during it](bug-a-pause-is-added-to-a-stay.md) **Open**
 - [A reload lost a poll that was being written](bug-a-reload-loses-a-poll.md)
-- [A report can lack the last of some visits](bug-what-a-report-miscounts.md) **Open**
+- [A report can lack the last seconds of some visits](bug-what-a-report-miscounts.md) **Open**
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
 - [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
-- [A screen that was shared for a moment can stay in a recording](bug-a-brief-share-stays-in-a-recording.md) **Open**
+- [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
@@ -530,16 +546,18 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A speaker whose laptop had slept went to a far region](bug-a-woken-speaker-goes-abroad.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
-- [A still picture from `ingest` never reached a latecomer](bug-an-ingested-still-misses-latecomers.md) **Open**
+- [A still picture from `ingest` missed latecomers](bug-an-ingested-still-misses-latecomers.md)
 - [A still screen that failed over in a mute was not listed at the unmute](bug-an-unmuted-screen-is-never-asked.md)
+- [A still screen whose first packets were lost was not asked for them](bug-a-screens-lost-opening-is-not-asked-for.md)
 - [A still slide was left out of a recording](bug-a-still-slide-is-left-out-of-a-recording.md)
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
 - [A test for a shared line wiped what each last mile had found](bug-a-test-for-a-shared-line-wipes-findings.md)
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
 - [A tile that played kept its status after a change of room](bug-a-status-outlives-a-change-of-room.md)
-- [A token issuer's last keys stay good while it is down, or lists none](bug-the-only-key-cannot-be-withdrawn.md) **Open**
+- [A token issuer could not withdraw its only key](bug-the-only-key-cannot-be-withdrawn.md) **Open**
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
+- [A token that was issued as soon as an ending returned was void](bug-a-token-right-after-an-ending-is-void.md)
 - [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
 - [Beside a download, an office's stages stand and its tiles come late](bug-an-offices-stages-stand-beside-a-download.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
@@ -569,6 +587,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
 - [On a busy machine a policer passed for a download, and every picture stood for 10 s](bug-a-policer-passes-for-a-download.md)
+- [On a host that stalls, the lab counts late packets and refusals as wrong answers](bug-the-lab-forgets-a-late-packet.md) **Open**
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
 - [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
 - [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)
@@ -612,6 +631,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
 - [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)
 - [After a rolling restart, an empty meeting's recording did not stop](bug-a-restart-forgets-an-empty-meeting.md)
+- [After a short power cut, the webhook was told that a meeting had ended](bug-a-slow-boot-ends-a-meeting.md)
 - [After a sleep, old captions were shown as live](bug-old-captions-are-shown-as-live.md)
 - [After a stall of an encoder's line, its sound was half a second late](bug-sound-is-late-after-a-burst.md)
 - [After an interval the stage was blank, if a viewer had come before the speaker](bug-an-interval-loses-the-floor.md)
@@ -628,12 +648,12 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
 - [An export right after the stop lacked the last seconds](bug-an-export-at-the-stop-is-short.md)
-- [An incomplete recording keeps what was muted beyond a cut](bug-an-incomplete-recording-keeps-a-muted-voice.md) **Open**
+- [An incomplete recording can keep what was muted beyond a cut](bug-an-incomplete-recording-keeps-a-muted-voice.md) **Open**
 - [An item that a host deleted stayed on the relays' disks](bug-a-deleted-item-stays-on-disks.md)
 - [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
 - [An upgrade onto new disks lost recordings](bug-an-upgrade-onto-new-disks-loses-recordings.md)
 - [Any two lost disks excused every earlier post](bug-two-lost-disks-excuse-every-post.md)
-- [At `max_sources`, a speaker who was in could be refused](bug-a-full-meeting-refuses-a-speaker-who-is-in.md) **Open**
+- [At `max_sources`, a speaker who was in could be refused](bug-a-full-meeting-refuses-a-speaker-who-is-in.md)
 - [At a heal, a former connection moved a session away from its latest token](bug-a-former-connection-moves-at-a-heal.md)
 - [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
 - [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
@@ -644,23 +664,27 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Copying every data directory dropped the webhook events that waited](bug-a-restore-drops-webhook-events.md)
 - [Deleted and expired recordings stayed in the bucket](bug-deleted-recordings-stay-in-the-bucket.md)
 - [Deleting a report lost visits that went on, and kept one that had ended](bug-a-deleted-report-misplaces-visits.md)
+- [Disks that filled together left a gap in a recording](bug-disks-that-fill-together-leave-a-gap.md)
 - [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
 - [Erased posts returned from a relay that was away for a week](bug-erased-posts-return-after-a-week.md)
+- [For a moment after a heal, answers lack what the other side acknowledged](bug-stale-answers-at-a-heal.md) **Open**
 - [Founders waited for the pod that stopped last, and only their logs named it](bug-founders-do-not-name-the-last-pod.md)
 - [Four answers to an operator left out their cause](bug-answers-that-leave-out-the-cause.md)
 - [Full disks left a gap in a recording, which a restart then hid](bug-full-disks-leave-a-gap.md)
 - [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
-- [In a shared bucket, an earlier release's recordings are every cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
+- [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
+- [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
+- [Incomplete and upgraded recordings kept all that was muted beyond a cut](bug-an-upgrade-never-erases.md)
 - [Last quarter's ending lapsed, and took this quarter's questions](bug-a-generation-runs-backwards.md)
 - [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
 - [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
 - [Once the relay of `--url` had died, no encoder could get on air](bug-ingest-forgets-the-relays.md)
 - [One bad disk stops posts and leaves on sound relays](bug-one-bad-disk-stops-the-rest.md)
-- [One bad sector in a log keeps a relay from starting](bug-a-bad-sector-stops-a-start.md)
+- [One bad sector in a log kept a relay from starting](bug-a-bad-sector-stops-a-start.md)
 - [One cluster listed and deleted another's recordings](bug-two-clusters-share-a-bucket.md)
 - [One cut-off relay expired a meeting that was in use](bug-a-cut-off-relay-expires-a-meeting.md)
 - [One dead HTTP/2 connection kept a withdrawn key good, and stopped webhook events](bug-a-dead-connection-is-used-again.md)
@@ -691,15 +715,17 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The library announced no item that was posted just after the join](bug-an-early-post-is-not-announced.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The lobby started devices at a host's press, and kept old news](bug-the-lobby-checks-once.md)
-- [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
+- [Relays without `webhook` reported no meetings, and made the last one with it hang](bug-webhook-on-some-relays.md)
 - [The manual's rotation emptied a key file that had a blank line](bug-rotation-empties-a-key-file.md)
 - [The next meeting of a name listed a camera of the one that was ended](bug-ended-meeting-leaves-a-camera.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
+- [The page played an earlier recording, and other faults of its offers](bug-the-page-offers-the-wrong-recording.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
+- [The page stayed on a dead encoder, though its backup had the floor](bug-the-page-ignores-a-backup.md)
 - [The player stopped for good after ten minutes](bug-the-player-stops-after-ten-minutes.md)
 - [The report gave a captioner the role `audience`](bug-a-captioner-is-reported-as-audience.md)
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
-- [The sessions of a dead region had every change refused](bug-a-dead-cell-refuses-every-change.md) **Open**
+- [The sessions of a dead region have every change refused](bug-a-dead-cell-refuses-every-change.md) **Open**
 - [The side panel said what was no longer so, and had dead ends](bug-the-panel-keeps-old-news.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
 - [The simulator's judge of rulings excused too much](bug-the-history-excused-a-held-up-write.md)
@@ -709,12 +735,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
+- [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md) **Open**
 - [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
+- [Two meetings that end in one cut share their lists for good](bug-two-endings-in-a-cut.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
-- [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
+- [Rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Two regions showed different speakers after a session was continued](bug-a-continued-speaker-splits-the-floor.md)
 - [Two restarts counted part of a visit twice](bug-two-restarts-repeat-a-visit.md)
 - [Two sources drew one id, and one's picture had the other's name](bug-two-sources-draw-one-id.md)
@@ -734,8 +762,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
 - [What was muted beyond a cut stayed in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md)
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
+- [When all relays restart during a cut, Go clients land beyond it](bug-a-restart-scatters-clients.md) **Open**
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
-- [When two webhook outboxes met, one was dropped whole](bug-two-outboxes-meet.md) **Open**
+- [When two webhook outboxes met, one was dropped whole](bug-two-outboxes-meet.md)
 - [While a spotlit person's camera was off, viewers had different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
