@@ -94,6 +94,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
 		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft, "mends a backup": hasWhatFollowedABackup,
 		"stays abandoned":           staysAbandonedThroughARestore,
+		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
 	} {

@@ -174,3 +174,23 @@ func staysExpired(t *testing.T, w *taping) {
 	}
 	w.api("west-1", "GET /recordings/"+w.id, "", http.StatusNotFound)
 }
+
+func TestARecordingIsRemovedOnlyOnceEveryRelayWouldExpireIt(t *testing.T) {
+	inTaping(t, outlivesShorterKeeps)
+}
+
+func outlivesShorterKeeps(_ *testing.T, w *taping) {
+	w.finish(3 * time.Second)
+	keeper := w.other(append(w.onDisk(), "east-1")...)
+	for name, relay := range w.Relays {
+		brief := must(config.Load(w.File()))
+		brief.KeepRecordings = time.Second
+		if name != keeper {
+			w.ok(relay.Reload(brief))
+		}
+	}
+	time.Sleep(time.Minute)
+	w.keepFor(time.Hour)
+	time.Sleep(5 * time.Second)
+	w.isReady()
+}

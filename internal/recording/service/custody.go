@@ -19,11 +19,12 @@ type outlets struct {
 	Bucket  string `json:"bucket,omitempty"`
 	Webhook bool   `json:"webhook,omitempty"`
 	// Erases says that it plays no sample that has been erased.
-	Erases bool `json:"erases,omitempty"`
+	Erases bool          `json:"erases,omitempty"`
+	Keep   time.Duration `json:"keep_ns,omitempty"`
 }
 
 func (s *Service) ownOutlets() outlets {
-	own := outlets{noBucket, s.Announce != nil, true}
+	own := outlets{noBucket, s.Announce != nil, true, s.Keep()}
 	if s.Bucket != nil {
 		own.Bucket = s.Bucket.Name()
 	}

@@ -44,6 +44,7 @@ type job struct {
 	begunAt   time.Time
 	invitedAt time.Time
 	changedAt time.Time // when the State last did
+	expiredAt time.Time // when the other relays last agreed to that
 	waiters   []func()
 	recorder  *recorder // the last one, or nil
 	chores    chores
@@ -122,7 +123,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	if j.gone(reach, j.info) {
 		j.stopRecorder()
 		j.watches = false
-		if !j.bequeaths(ctx, ruled) {
+		if !j.bequeaths(ctx, ruled) && j.mayRemove(ctx) {
 			j.drop(true)
 		}
 		return steadily

@@ -72,6 +72,7 @@ type Service struct {
 	tap      *backbone.Tap
 	copying  *semaphore.Weighted
 	leaving  atomic.Bool
+	longest  longestKeep
 	reach    atomic.Pointer[reach]
 	woken    chan struct{}
 	stopping context.Context //nolint:containedctx // jobs begin at any time

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
@@ -48,11 +49,14 @@ func (s *Service) checkRegion(ctx context.Context, region string) error {
 	return err
 }
 
-// expire is Purge, unless the recording may be another cluster's, which would still keep it.
-func (s *Service) expire(ctx context.Context, info recording.Info) error {
+// expire is Purge, unless another relay would still keep the recording, or another cluster whose it may be.
+func (s *Service) expire(ctx context.Context, info recording.Info, longest time.Duration) error {
+	age := s.Moderation.SteadyDate().Sub(info.Started)
+	if age <= longest && !s.Moderation.Deleted(info.Meeting, info.ID) {
+		return nil
+	}
 	if !s.Moderation.Noted(info.Meeting, info.ID) && !s.Moderation.Deleted(info.Meeting, info.ID) {
 		if record, _ := s.Bucket.Record(ctx, info); record.Cluster == "" { // Purge tells of an error
-			age := s.Moderation.SteadyDate().Sub(info.Started)
 			other, err := s.otherTenant(ctx, func(t bucket.Tenant) bool { return t.Keep == 0 || t.Keep >= age })
 			if other != "" {
 				s.Log.Warn("an expired recording stays in the bucket, since it may be another cluster's", "meeting", info.Meeting, "recording", info.ID, "cluster", other)

@@ -1,0 +1,72 @@
+package service
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+)
+
+// A relay's file may be old or mistyped. So it hides a recording by its own Keep, but removes it only by the longest in the cluster.
+
+type longestKeep struct {
+	mu      sync.Mutex
+	askedAt time.Time
+	keep    time.Duration
+}
+
+// hasExpired takes the word of every relay in reach, which must be more than half of them.
+func (s *Service) hasExpired(ctx context.Context, info recording.Info) bool {
+	s.longest.mu.Lock()
+	due := time.Since(s.longest.askedAt) > steadily
+	keep := s.longest.keep
+	if due {
+		s.longest.askedAt, s.longest.keep = time.Now(), recording.Forever
+	}
+	s.longest.mu.Unlock()
+	if due {
+		keep = s.askKeep(ctx)
+		s.longest.mu.Lock()
+		s.longest.askedAt, s.longest.keep = time.Now(), keep
+		s.longest.mu.Unlock()
+	}
+	return s.Moderation.SteadyDate().Sub(info.Started) > keep
+}
+
+func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
+	reach := s.reach.Load()
+	keeps := make([]time.Duration, len(reach.relays))
+	var all sync.WaitGroup
+	for i, relay := range reach.relays {
+		all.Go(func() {
+			statuses, _ := s.ask(ctx, relay.ID, question{}) // or it is zero, as from an older release
+			keeps[i] = statuses[0].Keep
+		})
+	}
+	all.Wait()
+	for _, keep := range keeps {
+		if keep == 0 || reach.missing() >= cluster.CountMembers(reach.relays) {
+			return recording.Forever
+		}
+		longest = max(longest, keep)
+	}
+	return longest
+}
+
+// mayRemove reports whether the copy of a recording that is gone may be removed.
+func (j *job) mayRemove(ctx context.Context) bool {
+	if j.held.Load() == nil || j.Moderation.Deleted(j.info.Meeting, j.info.ID) || time.Since(j.expiredAt) < lingerFor {
+		return true
+	}
+	j.running.Go(func() {
+		if j.hasExpired(ctx, j.info) {
+			j.mu.Lock()
+			defer j.mu.Unlock()
+			j.expiredAt = time.Now()
+			wake(j.woken)
+		}
+	})
+	return false
+}

@@ -1,0 +1,11 @@
+# One relay with an old `keep_days` emptied the bucket
+
+**Found by** a tester of the operator's tools. `keep_days` was raised while the first relay was down. That came back with its old file, and a minute later had deleted the cluster's recordings.
+
+**Cause.** The sweep, and each holder, went by their own setting alone.
+
+**Fix.** A relay first asks all others in reach, which must be more than half, and goes by the longest. So do holders for their disks. One that does not answer, or runs an earlier release, counts as keeping for good.
+
+**Cost.** Expired recordings are hidden but stay during an upgrade, or while half of the relays are away.
+
+**Tests.** `TestARecordingIsRemovedOnlyOnceEveryRelayWouldExpireIt`, and "outlives shorter keeps" in `TestABucketIsTrustedOnlyOnProof`.
