@@ -204,6 +204,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A second reading of recordings and offices](twelfth-reading.md) | The faster judge gives the same verdicts. Three loosened tests each hid a fault, and the judge had four gaps. |
 | [A second reading of leaves and rushes](thirteenth-reading.md) | A narrowed test hid a lost session, and three excuses of the judges were too wide. |
 | [Trials of sessions and of what operators see](tenth-trials.md) | Real processes showed no older view and no revived session. They did show a dip of the head count. |
+| [Starved runs, read again](starved-runs-read-again.md) | What runs with too little CPU break, and whether the relays or the lab did it. |
+| [Tests that were changed](tests-that-were-changed.md) | Which changes to tests had loosened them, and which are strict again. |
 
 ## Bugs
 
@@ -596,6 +598,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [One long Opus packet ended every relay that had a listener](bug-long-sound-crash.md)
 - [One meeting beyond a cut erased what the majority had noted while it awaited the book](bug-a-meeting-beyond-a-cut-erases-notes.md)
 - [One refused view ended a client at its next failover](bug-refused-request-ends-a-client.md)
+- [One relay with an old `keep_days` emptied the bucket](bug-one-stale-file-empties-the-bucket.md)
 - [Planted bugs passed the lab's checks](bug-the-judge-excused-too-much.md)
 - [Records of visits had wrong times](bug-wrong-times-in-visits.md)
 - [Records of visits were lost while the log had no reader](bug-visits-lost-without-a-reader.md)
