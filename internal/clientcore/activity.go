@@ -39,7 +39,7 @@ func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*pr
 		all.version = 1 + max(all.version, all.told+uint64(max(0, now.Sub(all.toldAt).Milliseconds())))
 		message.Version = all.version
 	}
-	if message.Item != nil && c.wishes.backstage != 0 && c.wishes.role.MaySend() { // the meeting may be live by the time it arrives
+	if message.Item != nil && c.wishes.backstage != 0 && (c.wishes.role.MaySend() || message.Item.Kind == protocol.Caption) { // the meeting may be live by the time it arrives
 		message.Item = new(*message.Item)
 		message.Item.Backstage = true
 	}

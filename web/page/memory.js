@@ -10,6 +10,7 @@
  * @property {import("./former.js").Former | null} former Their session, while they are on stage.
  * @property {string} raisedAs The role in which their hand is up, if it is.
  * @property {Record<string, import("./outbox.js").Writing>} writing By the kind of item.
+ * @property {import("./votes.js").Ballot[]} voting Those on their way.
  * @property {boolean} anonymous Whether they ask so.
  * @property {boolean} aside Whether they chat to the stage only.
  * @property {boolean} sawLive
@@ -30,7 +31,7 @@
 /** Several clusters may share an origin, each under a folder. */
 const storageKey = `trunkline:${location.pathname}`;
 
-const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, aside: false, sawLive: false, sharing: false, wentAt: 0 };
+const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, voting: [], aside: false, sawLive: false, sharing: false, wentAt: 0 };
 
 /** @type {Readonly<Memory>} */
 export const memory = {

@@ -65,7 +65,8 @@ export class Outbox {
 
   /** Takes a text out of the box. @param {Omit<Draft, "kind">} written @returns {Letter} */
   seal(written) {
-    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage: this.aside.box.checked || this.#rehearses } };
+    const backstage = this.aside.box.checked || (this.#kind === "caption" ? this.#meeting.backstage : this.#rehearses);
+    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage } };
     this.keep({ text: "", key: undefined, backstage: false, sending: [...this.kept.sending, letter] });
     return letter;
   }

@@ -3,6 +3,7 @@ import { deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
 import { PollMaker } from "./pollmaker.js";
+import { Votes } from "./votes.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 
@@ -14,6 +15,7 @@ export class Polls {
   #list = element("ul");
   #maker;
   #aim;
+  #votes;
 
   /**
    * @param {Meeting} meeting
@@ -21,6 +23,7 @@ export class Polls {
    */
   constructor(meeting, signal) {
     this.#meeting = meeting;
+    this.#votes = new Votes(meeting, "poll", this.#problem);
     this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => {} }, signal);
     this.#maker = new PollMaker(meeting, this.#problem, () => this.#tab.handle.focus());
     this.#tab.body.append(element("div", { className: "scroller" }, this.#maker.node, this.#list), this.#problem.node);
@@ -44,7 +47,7 @@ export class Polls {
       const share = element("span");
       const button = element("button", { type: "button", className: "option" }, element("bdi", {}, words), " ", share);
       button.dataset.means = words;
-      button.onclick = () => button.ariaDisabled !== "true" && this.#problem.attempt(activity.vote(id, index + 1));
+      button.onclick = () => button.ariaDisabled !== "true" && this.#votes.cast(id, index + 1);
       return { button, share };
     });
     const [summary, step] = [element("p", { className: "byline" }), element("button", { type: "button" })];

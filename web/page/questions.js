@@ -3,6 +3,7 @@ import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./compose
 import { checkbox, element, icon, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
+import { Votes } from "./votes.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 /** @import { RuleEditor } from "./composer.js" */
@@ -37,6 +38,7 @@ export class Questions {
   #namedOnly = checkbox("Refuse anonymous questions");
   #settings = element("details", {}, element("summary", {}, "Q&A settings"), this.#approval.label, this.#namedOnly.label);
   #aim;
+  #votes;
   #most = page;
   /** The place of each on the page, by its id. @type {Map<string, number>} */
   #places = new Map();
@@ -51,6 +53,7 @@ export class Questions {
   constructor(meeting, editor, signal) {
     this.#meeting = meeting;
     this.#editor = editor;
+    this.#votes = new Votes(meeting, "question", this.#problem);
     this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => this.draw() }, signal);
     const composer = new Composer(meeting, { kind: "question", label: "Ask a question", button: "Ask" }, this.#problem, {
       details: () => ({ anonymous: this.#anonymous.box.checked }),
@@ -106,7 +109,7 @@ export class Questions {
     const [count, tag, text] = [element("span"), element("span", { className: "tag" }), Object.assign(textOf(first), { id: `question-${id}` })];
     const upvote = element("button", { type: "button", className: "upvote" }, icon("up"), count);
     upvote.dataset.means = "upvote";
-    upvote.onclick = () => this.#problem.attempt(activity.vote(id, activity.choice(id) ? 0 : 1));
+    upvote.onclick = () => this.#votes.cast(id, activity.choice(id) ? 0 : 1);
     const step = element("button", { type: "button" });
     for (const button of [upvote, step]) button.setAttribute("aria-describedby", text.id);
     const hosting = element("div", { className: "hosting" }, step, deleteButton(this.#meeting, first, this.#problem));

@@ -185,3 +185,51 @@ func TestWhatIsBegunBackstageIsNotMadePublicUnasked(t *testing.T) {
 	gil.Await(items + ".length")
 	gil.Expect("Any news?", items+".map((item) => item.text).join()")
 }
+
+func TestVotesOutlastAReloadInAnOutage(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, gil := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Gil", token.Audience, "east-1")
+	hana.Do(pageMeeting + ".activity.post({ kind: 'poll', text: 'Where?', options: ['Lisbon', 'Toronto'] })")
+	hana.Do(pageMeeting + ".activity.post({ kind: 'question', text: 'Why?' })")
+	gil.awaitCopy()
+	gil.press("Questions")
+	gil.reads("#questions", "Why?")
+	c.Process("east-1").Kill()
+	gil.Do("visible('.upvote')[0].click()")
+	gil.openTab("Polls")
+	gil.Do("visible('.option').forEach((option) => option.click())")
+	for range 2 {
+		gil.reload()
+		gil.Await("says('keeps trying')")
+	}
+	rig.Must(0, c.Process("east-1").Start())(t)
+	hana.Do("void (window.activity = " + pageMeeting + ".activity)")
+	hana.Await("['poll', 'question'].map((kind) => activity.items(kind)[0]?.votes).join(' ') === '0,1 1'")
+	gil.Await("JSON.parse(sessionStorage.getItem('trunkline:/')).voting.length === 0")
+}
+
+func TestACaptionThatIsSentBackstageStaysThereThoughItArrivesLive(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, cat := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Cat", token.Captioner, "east-1")
+	hana.Do("void (window.activity = " + pageMeeting + ".activity)")
+	hana.Do(pageMeeting + ".host.goBackstage()")
+	cat.Await("says('We will be right back')")
+	cat.press("Write captions")
+
+	t.Log("the posts of the desk and of the library are held up")
+	cat.Do(`void ((send) => {
+		const held = [];
+		window.release = () => { WebSocket.prototype.send = send; held.forEach((go) => go()); };
+		WebSocket.prototype.send = function (data) { String(data).includes('"post"') ? held.push(() => send.call(this, data)) : send.call(this, data); };
+	})(WebSocket.prototype.send)`)
+	cat.say("Testing")
+	cat.Do("void " + pageMeeting + ".activity.post({ kind: 'caption', language: 'en', text: 'One, two' })")
+	hana.Do(pageMeeting + ".host.goLive()")
+	cat.Await("!says('We will be right back')")
+	cat.Do("release()")
+	cat.say("Welcome")
+	hana.Await("activity.items('caption').length === 3")
+	hana.Expect("Welcome", "activity.items('caption').filter((item) => !item.backstage).map((item) => item.text).join()")
+}

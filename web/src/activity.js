@@ -87,7 +87,7 @@ export class Activity extends Emitter {
 
   /**
    * @param {(request: Request, onsend?: () => void, patience?: number) => Promise<Message>} request
-   * @param {() => boolean} rehearses
+   * @param {(kind: ItemKind) => boolean} rehearses Whether what is posted now is for the stage only.
    * @param {Cursor} [cursor]
    */
   constructor(request, rehearses, cursor) {
@@ -133,7 +133,7 @@ export class Activity extends Emitter {
    */
   async post(draft, key = randomKey()) {
     /** @type {Request} */
-    const request = { type: "post", key, item: { ...draft, backstage: draft.backstage || this.#rehearses() } };
+    const request = { type: "post", key, item: { ...draft, backstage: draft.backstage || this.#rehearses(draft.kind) } };
     const { item } = await (draft.anonymous ? untilDecided((onsend) => this.#request(request, onsend)) : this.#posts.send(request));
     return { id: item?.id ?? "", pending: item?.state === "pending" };
   }
@@ -141,9 +141,15 @@ export class Activity extends Emitter {
   /**
    * @param {string} id
    * @param {number} choice A poll's option, counted from 1, or 1 for an upvote. Zero takes a vote back.
+   * @param {number} [version] From `nextVersion`. A vote that is repeated with it, as after a reload, undoes no later one.
    */
-  async vote(id, choice) {
-    await this.#decide({ type: "vote", target: id, choice });
+  async vote(id, choice, version) {
+    await this.#decide({ type: "vote", target: id, choice }, version);
+  }
+
+  /** A version above all that this client has seen and done, whichever relay gets it and whenever. */
+  nextVersion() {
+    return (this.#version &&= 1 + Math.max(this.#version, Math.floor(this.#epoch + performance.now())));
   }
 
   /** It goes to no second relay, where it would count twice. @param {Reaction} reaction */
@@ -215,10 +221,10 @@ export class Activity extends Emitter {
     return !this.#deleted.has(id) && (at > joinedAt || at >= (this.#read.get(participant) ?? 0));
   }
 
-  /** Its version goes above all that this client has seen and done, whichever relay gets it and whenever. @param {Request} request */
-  #decide(request) {
-    this.#version &&= 1 + Math.max(this.#version, Math.floor(this.#epoch + performance.now()));
-    return this.#ask({ ...request, version: this.#version });
+  /** @param {Request} request */
+  #decide(request, version = this.nextVersion()) {
+    this.#version = Math.max(this.#version, version);
+    return this.#ask({ ...request, version });
   }
 
   /**

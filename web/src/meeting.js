@@ -70,7 +70,7 @@ export class Meeting extends Emitter {
   /** Questions, polls, chat, captions and reactions. @type {Activity} */
   activity = new Activity(
     (request, onsend, patience) => this.#session.request(request, onsend, patience),
-    () => this.backstage && !this.held,
+    (kind) => this.backstage && (!this.held || kind === "caption"),
     storedCursor(() => this.#claims),
   );
   /** What only a host may do. */
