@@ -35,6 +35,8 @@ type Config struct {
 	Again bool
 	// Program says that this is a feed or a bot, which reports do not count as a person. In the audience it has no effect.
 	Program bool
+	// Studio says that any other studio or WHIP encoder of this participant's sends the same programme, so only one is heard.
+	Studio bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
 
@@ -129,7 +131,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

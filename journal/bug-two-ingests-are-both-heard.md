@@ -1,13 +1,15 @@
-# Two `ingest` feeds of one subject are both heard
+# Two `ingest` feeds of one subject were both heard
 
-**Open.** No fix has been tried.
-
-**Found by.** A tester of the clients, on real processes, and on e234fa3c too.
+**Found by** a tester of the clients, on real processes, and on e234fa3c too.
 
 **How it showed.** A main and a backup `ingest` had one token. The audience heard both in 28 of 40 samples. Of two WHIP encoders it heard one.
 
-**Cause.** The rule for backups goes by `feed.Voice.Programme`, which only a WHIP encoder's home sets. `ingest` joins as an ordinary client.
+**Cause.** The rule for backups goes by `feed.Voice.Programme`, which only a WHIP encoder's home set. `ingest` joins as an ordinary client.
 
-**What is left.** A join must say that it is a studio's feed. `program` will not do, since other programs may send different sound under one subject. Each `ingest` also claims the floor by its own sound, and the rule follows the floor.
+**Fix.** Its join says `studio`, and its home then sets that. `program` would not do, since other programs may send different sound under one subject.
 
-**Test.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard` is expected to fail.
+That was not enough. Each `ingest` claims the floor by its sound, and the rule follows the floor. A feed that ran 0.6 s behind took it at every pause, and the last words came twice. Now a feed that has not just begun to speak waits a second before it takes the floor from its own subject. So the floor settles on the feed that is ahead.
+
+**Cost.** A backup whose main stops in mid-sentence has the stage up to a second later. Two different programmes need two subjects. The join has a new field, which an older relay ignores: its feed is then heard as before. Feeds that are over a second apart can still take turns at long pauses.
+
+**Tests.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard`, `TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent`.

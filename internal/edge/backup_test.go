@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,28 @@ func TestATestToneOnTheBackupIsHeardBesideADeadInput(t *testing.T) {
 	}
 	talk()
 	p.hearsAllOf(talk, 102)
+}
+
+func TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent(t *testing.T) {
+	const lag = 600 * time.Millisecond
+	p := newParty(t, 0, 0)
+	for range 2 {
+		p.add(0, func(s *Session) { s.Participant, s.Studio = "studio", true })
+	}
+	listener := p.add(3)
+	p.talk(time.Second)
+	for range 3 {
+		p.talk(lag, usual)
+		p.talk(2*time.Second, usual, usual)
+		p.talk(lag, quietRoom, usual)
+		p.talk(2 * time.Second)
+	}
+	if heard := listener.voices(); heard[101] == 0 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
+		t.Fatalf("the floor went to %v, and the packets heard are %v", p.floors, heard)
+	}
+	p.talk(2*time.Second, usual, usual)
+	p.talk(2*time.Second, quietRoom, usual)
+	if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
+		t.Errorf("with the first silent, the floor went to %v, and the packets heard are %v", p.floors, heard)
+	}
 }

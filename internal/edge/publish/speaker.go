@@ -98,7 +98,8 @@ func (m *microphone) claimFloor(now mono.Time) {
 		return
 	}
 	holders, all := t.contenders(holder)
-	if next(all, holders == 0 && now.Sub(s.began) < together).id != t.source.ID {
+	justBegun := now.Sub(s.began) < together
+	if next(all, holders == 0 && justBegun).id != t.source.ID {
 		return
 	}
 	if own.Loudness < holders+talkOverBy {
@@ -114,7 +115,9 @@ func (m *microphone) claimFloor(now mono.Time) {
 		way = meeting.Farthest
 	}
 	needed := min(max(newsTime, way+usualPacket), longestRivalry)
-	if holders != 0 {
+	// A backup that runs behind the holder still speaks as each of its pauses begins.
+	trails := own.Programme && holder != nil && holder.Participant == t.pub.Participant && !justBegun
+	if holders != 0 || trails {
 		needed = talkOverFor
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {

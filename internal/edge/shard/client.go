@@ -42,8 +42,8 @@ type Attachment struct {
 	UnaskedMs       map[string][]uint32
 	GoneIn, StoodMs map[protocol.SourceID]uint32
 	QuietMs         uint32
-	// KeyframeMessages, SequenceMessages and ConfirmsLive are too.
-	KeyframeMessages, SequenceMessages, ConfirmsLive bool
+	// KeyframeMessages, SequenceMessages, ConfirmsLive and Studio are too.
+	KeyframeMessages, SequenceMessages, ConfirmsLive, Studio bool
 	// Guest says that the client has no signalling. It cannot ask for the floor, and its end is told by DTLS, either way.
 	Guest bool
 	Peer  *rtc.Session

@@ -48,7 +48,7 @@ type Publisher struct {
 
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
-		Relays: p.relays, Again: again, SendOnly: true, Program: true,
+		Relays: p.relays, Again: again, SendOnly: true, Program: true, Studio: true,
 		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
