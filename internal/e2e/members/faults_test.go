@@ -174,8 +174,7 @@ func TestTheFilesRelaysComeBackEmptyToThoseThatHaveJoined(t *testing.T) {
 func TestAClusterThatBeganAgainMergesWithThoseThatHadJoined(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		f := rebuiltFile(t, 1, true)
-		f.Crash("east-4")
-		f.Crash("east-5")
+		f.crash("east-4", "east-5")
 		f.must(os.Remove(filepath.Join(f.Config.SpareDir(), "east-1.members"))) // with its whole machine
 		f.Restart("east-1")
 		time.Sleep(5 * time.Second)

@@ -50,6 +50,18 @@ func start(t *testing.T, east, west int) *fleet {
 	return f
 }
 
+func (f *fleet) crash(names ...string) {
+	for _, name := range names {
+		f.Crash(name)
+	}
+}
+
+func (f *fleet) restart(names ...string) {
+	for _, name := range names {
+		f.Restart(name)
+	}
+}
+
 func (f *fleet) must(err error) {
 	f.t.Helper()
 	if err != nil {

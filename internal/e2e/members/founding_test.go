@@ -23,12 +23,6 @@ func (f *fleet) waitsFor(name, other string) {
 	}
 }
 
-func (f *fleet) restart(names ...string) {
-	for _, name := range names {
-		f.Restart(name)
-	}
-}
-
 func (p pods) upUnawaited(names ...string) {
 	for _, j := range p.joiners(names...) {
 		go func() { _, _ = p.try(p.t.Context(), j) }()
@@ -59,8 +53,7 @@ func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
 		listed, leave, comeBack := 1+run&2, run%2 == 0, run >= 4
 		relaytest.Run(t, fmt.Sprint(listed, " leave=", leave, " back=", comeBack), func(t *testing.T) {
 			f := rebuiltFile(t, listed, leave)
-			f.Crash("east-4")
-			f.Crash("east-5")
+			f.crash("east-4", "east-5")
 			f.restart(names("east", 1, listed)...)
 			time.Sleep(20 * time.Second)
 			f.waitsFor("east-1", "east-4")
@@ -123,8 +116,7 @@ func TestAForgottenSpareListYieldsToOneInADataDirectory(t *testing.T) {
 		p := pods{fleet: rebuiltFile(t, 3, false)}
 		p.crash("east-4", "east-5")
 		p.wipe("east-1", "east-2")
-		p.Restart("east-1")
-		p.Restart("east-2")
+		p.restart("east-1", "east-2")
 		time.Sleep(5 * time.Second)
 		spare := filepath.Join(p.Config.SpareDir(), "east-3.members")
 		p.must(os.Rename(spare, spare+".kept"))
@@ -136,8 +128,7 @@ func TestAForgottenSpareListYieldsToOneInADataDirectory(t *testing.T) {
 		p.crash("east-1", "east-2")
 		p.Restart("east-3")
 		time.Sleep(10 * time.Second)
-		p.Restart("east-1")
-		p.Restart("east-2")
+		p.restart("east-1", "east-2")
 		p.awaitWhole("east-3", 3)
 	})
 }
@@ -145,8 +136,7 @@ func TestAForgottenSpareListYieldsToOneInADataDirectory(t *testing.T) {
 func TestANewKeyBeginsANewClusterInThePlaceOfAnOldOne(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		f := rebuiltFile(t, 1, false)
-		f.Crash("east-4")
-		f.Crash("east-5")
+		f.crash("east-4", "east-5")
 		f.Amend(func(file *config.File) { file.Key = config.NewKey() })
 		f.Restart("east-1")
 		f.awaitWhole("east-1", 1)

@@ -76,12 +76,6 @@ func (p pods) swap() {
 	}
 }
 
-func (p pods) crash(names ...string) {
-	for _, name := range names {
-		p.Crash(name)
-	}
-}
-
 // wipe leaves a relay nothing, as in a pod.
 func (p pods) wipe(names ...string) {
 	p.wipeData(names...)

@@ -55,12 +55,8 @@ func TestFourteenRelaysJoinAndLeaveAtOnceAndNothingIsLost(t *testing.T) {
 
 func (f *fleet) restartListed(east, west int) {
 	all := slices.Concat(names("east", 1, east), names("west", 1, west))
-	for _, name := range all {
-		f.Crash(name)
-	}
-	for _, name := range all {
-		f.Restart(name)
-	}
+	f.crash(all...)
+	f.restart(all...)
 	f.awaitWhole("east-1", len(all))
 }
 
