@@ -59,6 +59,7 @@ type Tracker struct {
 	stop     func()
 	running  sync.WaitGroup
 	absences absences
+	pauses   pauses
 
 	mu        sync.Mutex
 	bySession map[[16]byte][]*visit
@@ -79,6 +80,7 @@ func Start(config Config) *Tracker {
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	b.stop = stop
+	b.running.Go(func() { b.pauses.watch(ctx) })
 	b.running.Go(func() {
 		for {
 			select {

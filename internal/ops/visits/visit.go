@@ -203,6 +203,9 @@ func (v *visit) close(why protocol.Reason) {
 		if !unheardFrom.IsZero() { // even a leave may have waited out a pause or a cut
 			v.endAt(unheardFrom)
 		}
+		if pausedAt := v.tracker.pauses.recent(); pausedAt.After(v.openedAt) {
+			v.endAt(v.dateOf(pausedAt))
+		}
 	}
 }
 
