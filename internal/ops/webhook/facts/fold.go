@@ -130,6 +130,9 @@ func (f *Fold) take(writer Writer, said fact) {
 	case s != nil && said.Kind == polled:
 		f.notePolled(said.Meeting, key)
 	case s != nil && (said.Kind == ends || said.Kind == moves):
+		if s.Guessed {
+			f.reopen(said.Meeting, key)
+		}
 		f.close(said.Meeting, key, said.At, said.Kind == moves)
 	}
 }
@@ -181,7 +184,7 @@ func (f *Fold) reopen(meeting, key string) {
 	if s.State == dormant {
 		s.From, s.Round = s.Until, s.Round+1
 	}
-	s.State, s.Until, s.Due = staying, 0, 0
+	s.State, s.Until, s.Due, s.Guessed = staying, 0, 0, false
 	f.put(meeting, key, &s)
 }
 

@@ -20,6 +20,7 @@ func (t Fork) Merge(now Date, other Fork, dropped func(meeting string, source pr
 	theirs.Apply(other.Table)
 	theirs.dropEndedBy(t, func(string, protocol.SourceID) {})
 	t.dropEndedBy(other, dropped)
+	t.learnEnds(other.Table)
 	t.unsettled = nil
 	for meeting, spans := range theirs.Spans {
 		for key, s := range spans {
@@ -28,10 +29,28 @@ func (t Fork) Merge(now Date, other Fork, dropped func(meeting string, source pr
 			}
 			added := *s
 			if s.isOpen() {
-				added.Until, added.Due = max(s.From, other.At), now.Add(UnreachedFor)
+				added.Until, added.Due, added.Guessed = max(s.From, other.At), now.Add(UnreachedFor), true
 				t.askToRestate(s.Writer, 0)
 			}
 			t.set(meeting, key, &added)
+		}
+	}
+}
+
+// learnEnds takes the ends of stays from a table that has read as much of their relays' facts, which may since have been trimmed.
+func (t *Table) learnEnds(other *Table) {
+	for meeting, spans := range t.Spans {
+		for key, s := range spans {
+			theirs, read := other.Spans[meeting][key], other.cursorOf(s.Writer)
+			closed := theirs != nil && theirs.State == staying && !theirs.isOpen() && !theirs.Guessed
+			switch {
+			case read.Gap || read.At < t.cursorOf(s.Writer).At:
+			case s.State == dormant && (closed || theirs == nil):
+				t.set(meeting, key, nil)
+				t.tidy(meeting, key)
+			case closed:
+				t.set(meeting, key, theirs)
+			}
 		}
 	}
 }

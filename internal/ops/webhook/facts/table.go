@@ -107,6 +107,8 @@ type span struct {
 	Polled bool   `json:"polled,omitempty"`
 	// Cut says that its relay's restart has closed it.
 	Cut bool `json:"cut,omitempty"`
+	// Guessed says that a merge has closed it, for want of its relay's word.
+	Guessed bool `json:"guessed,omitempty"`
 	// Of a run: the end of its started event's id, that event's date, and the latest date of its sources' events.
 	StartID string `json:"id,omitempty"`
 	StartAt Date   `json:"at,omitempty"`

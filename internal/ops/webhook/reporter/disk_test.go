@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 )
 
 func TestEventsOutliveARestartOfEveryRelay(t *testing.T) {
@@ -53,6 +54,31 @@ func TestEventsComeThoughNoDiskWorks(t *testing.T) {
 		w.noDisks = true
 		w.after(0, func() { w.homes["long"] = "west-2" })
 		w.expect(t, 5*time.Second, "meeting.started long")
+	})
+}
+
+// crashWithNoDisk has a meeting begin once every disk has failed. Then all relays crash, and their disks work again.
+func (w *world) crashWithNoDisk(meanwhile func()) {
+	w.after(10*time.Second, func() { w.noDisks = true })
+	w.after(5*time.Second, w.meet("room", "west-2", 1))
+	w.after(5*time.Second, meanwhile)
+	w.after(time.Minute, func() { w.noDisks = false })
+	w.powerCut(w.layout.Relays()...)
+}
+
+func TestAMeetingThatNoDiskHasSavedIsNotLostInACrash(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.crashWithNoDisk(w.leave("room"))
+		w.expect(t, time.Minute, wholeMeeting("room")...)
+	})
+}
+
+func TestAStartThatNoDiskHasSavedComesOnce(t *testing.T) {
+	known.Bug(t, "bug-a-start-that-no-disk-saved", "comes while that runs", func(t *testing.T) {
+		inWorld(t, func(_ *testing.T, w *world) {
+			w.crashWithNoDisk(func() {})
+			w.run(time.Minute)
+		})
 	})
 }
 
