@@ -2,12 +2,18 @@ package visitreport
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"trunkline/internal/ops/visitlog"
 )
 
 // mostNamed bounds the relays that a report names for one reason.
 const mostNamed = 8
+
+// backWithin is how long after a relay's failure its clients are in the records again.
+const backWithin = time.Minute
 
 func some(names []string) string {
 	if len(names) > mostNamed {
@@ -23,6 +29,11 @@ func (r *Report) within(periods []Period) (count int) {
 		}
 	}
 	return count
+}
+
+// endsAll reports whether no relay has written soon after an outage. That is how a backup ends.
+func (h *history) endsAll(o Outage) bool {
+	return !slices.ContainsFunc(h.batches, func(b visitlog.Batch) bool { return b.At.After(o.At) && b.At.Sub(o.At) <= backWithin })
 }
 
 func (r *Report) addLacks(in Input, h *history) {
@@ -48,9 +59,11 @@ func (r *Report) addLacks(in Input, h *history) {
 			headless++
 		}
 	}
+	blank := slices.ContainsFunc(r.Outages, h.endsAll)
 	// The clients of one relay that is dead or alone move to the others.
-	r.mayLackPeople = len(in.Unreached) > 1 || len(in.Older)+r.within(h.trimmed)+r.within(h.refused)+h.unreadable > 0 || in.Full || in.Short
+	r.mayLackPeople = len(in.Unreached) > 1 || len(in.Older)+r.within(h.trimmed)+r.within(h.refused)+h.unreadable > 0 || in.Full || in.Short || blank
 	lack(len(outages) > 0, "Records break off on %s. Those who did not come back count as leaving then. The freeze of that failure is not timed, and their own earlier troubles may be understated.", some(outages))
+	lack(blank, "No relay has records of the time just after that. If the disks were restored from a backup, whoever came only then is missing.")
 	lack(len(stalls) > 0, "A relay that stands still cannot time the freeze which that causes. It happened on %s.", some(stalls))
 	lack(len(in.Unreached) > 0, "No answer came from %s. Visits there are missing unless they had been copied to other relays.", some(in.Unreached))
 	lack(len(in.Older) > 0, "An older release, which keeps no records for reports, runs on %s. Visits there are missing.", some(in.Older))

@@ -162,3 +162,16 @@ func TestAProgramHasARowButIsNoPerson(t *testing.T) {
 		t.Errorf("with no people the page gives %v:\n%s", err, &page)
 	}
 }
+
+// A backup from the middle of a meeting has its first minute, and then what has happened since the restore.
+func TestTheSpreadsheetSaysThatAllRecordsBreakOff(t *testing.T) {
+	for next, want := range map[int]bool{0: true, 65: false, 600: true} {
+		in := of(written("east", 60, stay(1, "ada", 0, 0)), written("west", 58, stay(2, "bo", 0, 0)))
+		if next > 0 {
+			in.Streams = append(in.Streams, written("east", next, stay(3, "cy", next-1, next)))
+		}
+		if sheet := string(Make(in).CSV()); strings.Contains(sheet, ",missing,") != want {
+			t.Errorf("with the next record at %d s:\n%s", next, sheet)
+		}
+	}
+}
