@@ -16,8 +16,10 @@ The other breaches of `hop-disks` that we read were [a start on too few cores](b
 | Nothing | 20 of 20 | 4 of 4 | 11 of 20 |
 | A far relay must answer a ping, while a near one is dialled again | 0 | 4, one of them void | 11 |
 | Far relays that are starting are passed over for 300 ms | 0 | 0 | 20 |
+| Whoever lands far away, senders too, dials its own region for 2 s, and moves there | 16 | Not run | 19 |
 
-Neither was kept. The first is no cure, since real relays never start in the same instant. The second is, but delays every power cut in which a region boots late, which is far more common.
+None was kept. The first is no cure, since real relays never start in the same instant. The second is, but delays every power cut in which a region boots late, which is far more common.
+The third halves the late pictures in a cut, but leaves most runs with some, and its second move makes others late after a power cut.
 A client cannot know which of the two it is in.
 
 **Test.** `TestOpenBugs`, from [its table](../internal/lab/sim/testdata/open/bug-a-restart-scatters-clients.txt).
