@@ -46,4 +46,17 @@ The same with `--audience 0.5`, at e234fa3c and fac5f042. The two pairs on a qui
 
 The lab counts none of these figures toward its targets. In the quiet runs of both builds, thin last miles lacked base layers that fit.
 
+## With the fixes to moves at `max_sources` and to stalled mutes
+
+The same at half the audience, at e234fa3c and 442cbcd2. All six runs are valid, and broke no promise. The relays' CPU follows what the host withheld, and shows no cost.
+
+| Seed | Build | Core-seconds withheld | Relays' cores | Join p99, ms | Ack p99, ms | Frozen, s | Largest relay, MB |
+|---|---|---|---|---|---|---|---|
+| 601 | old | 26 | 8.58 | 1,040 | 206 | 2.9 | 113 |
+| 601 | new | 10 | 8.32 | 1,068 | 197 | 3.1 | 112 |
+| 602 | old | 4 | 8.13 | 1,000 | 188 | 2.8 | 112 |
+| 602 | new | 4 | 8.17 | 1,006 | 192 | 3.3 | 112 |
+| 603 | old | 2 | 7.87 | 982 | 177 | 3.2 | 113 |
+| 603 | new | 14 | 8.44 | 1,076 | 268 | 2.6 | 101 |
+
 Each bug's page has its own cost.
