@@ -30,6 +30,9 @@ export class ArchiveError extends Error {
   }
 }
 
+/** A relay has answered that it cannot tell. Another may. */
+export class UnreachedError extends Error {}
+
 /** @param {string} relay */
 const knock = (relay) => fetch(`${relay}/v1/recordings`, { method: "HEAD", signal: AbortSignal.timeout(patience) });
 
@@ -95,6 +98,7 @@ export class Archive {
    * @param {AbortSignal} [signal]
    */
   async #get(path, signal) {
+    let unreached;
     for (let left = Math.min(this.#relays.length, mostRelaysAsked); ; ) {
       const [relay = ""] = this.#relays;
       try {
@@ -102,7 +106,8 @@ export class Archive {
       } catch (error) {
         if (error instanceof ArchiveError || signal?.aborted) throw error;
         this.#relays = [...this.#relays.filter((other) => other !== relay), relay];
-        if (--left === 0) throw error;
+        if (error instanceof UnreachedError) unreached = error;
+        if (--left === 0) throw unreached ?? error;
       }
     }
   }
@@ -121,7 +126,7 @@ export class Archive {
     try {
       const response = await fetch(`${relay}/v1/recordings${path}`, { headers: { Authorization: `Bearer ${this.#token}` }, signal: asking.signal });
       if ([403, 409, 410].includes(response.status)) throw new ArchiveError(response.status, await response.text());
-      if (!response.ok) throw new Error(await response.text());
+      if (!response.ok) throw new (response.status === 503 ? UnreachedError : Error)(await response.text());
       const noted = new TransformStream({
         transform: (chunk, out) => {
           this.#heardAt = performance.now();

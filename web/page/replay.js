@@ -1,7 +1,7 @@
 // Watching a recording: the buttons that offer it, and the player's dialog, which covers the lobby or the meeting.
 
 import { sleep } from "../src/async.js";
-import { Archive, ArchiveError } from "./archive.js";
+import { Archive, ArchiveError, UnreachedError } from "./archive.js";
 import { favourite, nameOf } from "./captions.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { askEvery } from "./entry.js";
@@ -67,7 +67,8 @@ export async function offerRecordings(place, token, entitle) {
     if (mark.isConnected) setChildren(place, [...recordings.map(buttonFor).reverse(), mark]); // unless a later call has replaced it
     return !unreached && !starting && !recordings.some(({ live }) => live);
   };
-  while (mark.isConnected && !place.closest("[hidden]") && !(await offer().catch(() => false))) await sleep(askEvery);
+  const fail = (/** @type {unknown} */ error) => void (mark.hidden &&= !(error instanceof UnreachedError));
+  while (mark.isConnected && !place.closest("[hidden]") && !(await offer().catch(fail))) await sleep(askEvery);
 }
 
 /** @type {(recording: Summary, all: Summary[]) => string} */

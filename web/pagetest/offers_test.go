@@ -41,7 +41,7 @@ func TestTheOffersAndThePlayerSayWhatIsSo(t *testing.T) {
 	p := startChromium(t)(serveShow(t, show, new(atomic.Bool)))
 	p.Do(helpers)
 	p.Do(replayHelpers)
-	p.Await("says('has ended')")
+	p.Await("says('has ended') && says('cannot be reached just now')")
 
 	t.Log("the offers come after an outage, and when a recording has got its first piece")
 	live := func(pieces int) {
@@ -52,6 +52,7 @@ func TestTheOffersAndThePlayerSayWhatIsSo(t *testing.T) {
 	}
 	live(0)
 	p.Await("button('Watch the recording') && visible('#lobby-title')[0].textContent === 'Harborline: the year ahead'")
+	p.Expect(false, "says('cannot be reached just now')")
 	live(1)
 	p.press("Watch from the start")
 	p.Await("says('has only just begun')")
