@@ -128,7 +128,11 @@ func (d *Disk) CheckRoom() error {
 
 func (d *Disk) room() (margin uint64, full error) {
 	var stat unix.Statfs_t
-	d.watch(func() { _ = d.statfs(filepath.Dir(d.root), &stat) }) // or the write fails too
+	d.watch(func() {
+		if d.statfs(d.root, &stat) != nil { // it may be a volume of its own, or yet to be made
+			_ = d.statfs(filepath.Dir(d.root), &stat) // or the write fails too
+		}
+	})
 	free, kept := stat.Bavail*uint64(stat.Bsize), min(reserve, stat.Blocks*uint64(stat.Bsize)/10)
 	margin = min(mostMargin, kept)
 	switch {

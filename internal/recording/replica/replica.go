@@ -59,6 +59,8 @@ type Meta struct {
 	Erased uint64 `json:"erased,omitempty"`
 	// Losses counts the times that it has had to compare everything anew, since the relay started.
 	Losses int `json:"-"`
+	// presumed says that Upgrade has made its Account.
+	presumed bool
 }
 
 // MostBytes allows for the few bytes more that the same samples take with other times.
@@ -73,8 +75,20 @@ func (m *Meta) Upgrade(until time.Duration) {
 		until = m.End.Time()
 	}
 	if m.FromStart && m.Covers == nil {
-		m.Covers = recording.Before(until)
+		m.Covers, m.presumed = recording.Before(until), true
 	}
+}
+
+// Heed takes back that word if an incomplete copy has as much.
+func (m *Meta) Heed(known Meta) {
+	if m.presumed && known.State == recording.Incomplete && m.End.Of == known.End.Of && m.Duration <= known.Duration && m.Bytes <= known.MostBytes() {
+		m.adopt(known)
+	}
+}
+
+func (m *Meta) adopt(known Meta) {
+	known.End = known.End.Or(m.End)
+	m.Account, m.State = known.Account, known.State
 }
 
 // Replica is one copy. Any goroutine may call its methods. Meta and Update never wait for the disk.
@@ -117,6 +131,10 @@ func (d *Disk) open(id string) (*Replica, error) {
 		r.saved = meta
 	}
 	r.meta.Upgrade(r.meta.Duration)
+	if r.meta.presumed && spare.Since == meta.Since && spare.State.Over() && spare.End.Of == meta.End.Of { // after a rollback
+		r.meta.adopt(spare)
+		r.meta.Pieces = spare.Pieces
+	}
 	r.loadSought()
 	r.crashed = !r.meta.State.Over()
 	return r, nil

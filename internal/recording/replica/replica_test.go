@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -163,5 +164,58 @@ func TestADiskThatFillsIsUnfitWellBeforeItRefusesPieces(t *testing.T) {
 	r.Update(func(m *Meta) { m.Lose(recording.Window(99)) })
 	if err := r.Save(); err != nil || whileUnfit < 200 || free < 256 {
 		t.Errorf("it took %d pieces while unfit, and left %d blocks: %v", whileUnfit, free, err)
+	}
+}
+
+// incomplete has the first of three pieces.
+func incomplete(end recording.End) Meta {
+	return Meta{Info: recording.Info{ID: "a", State: recording.Incomplete}, Account: recording.Account{End: end, Covers: recording.Window(0)}}
+}
+
+func TestALossOutlivesAReleaseThatKeepsNoAccount(t *testing.T) {
+	for _, end := range []recording.End{{At: recording.StartOf(3)}, {At: recording.Forever, Idle: recording.StartOf(3)}} {
+		disk := NewDisk(t.TempDir())
+		r := disk.Create(incomplete(end))
+		older := fmt.Sprintf(`{"format": 1, "id": "a", "state": "ready", "from_start": true, "end": {"at_ns": %d}}`, end.At)
+		if err := errors.Join(r.Save(), os.WriteFile(filepath.Join(r.dir, metaFile), []byte(older), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		r, err := disk.open("a")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if meta := r.Meta(); meta.State != recording.Incomplete || meta.Lacking().Count() != 2 {
+			t.Errorf("it is %s, and lacks %v", meta.State, meta.Lacking())
+		}
+	}
+}
+
+func TestACopyWithNoAccountIsBelievedOnlyIfItHasMore(t *testing.T) {
+	end := recording.End{At: recording.StartOf(3)}
+	known := incomplete(end)
+	known.Duration = recording.StartOf(1)
+	for pieces, want := range map[int]recording.State{1: recording.Incomplete, 3: recording.Ready} {
+		older := Meta{Info: recording.Info{State: recording.Ready, Duration: recording.StartOf(pieces)}, Account: recording.Account{End: end}, FromStart: true}
+		older.Upgrade(0)
+		if older.Heed(known); older.Verdict() != want {
+			t.Errorf("with %d pieces it covers %v", pieces, older.Covers)
+		}
+	}
+}
+
+func TestRoomIsMeasuredWhereTheRecordingsAre(t *testing.T) {
+	disk := NewDisk(t.TempDir())
+	if err := disk.CheckRoom(); err != nil {
+		t.Errorf("before the first recording: %v", err)
+	}
+	disk.statfs = func(path string, stat *unix.Statfs_t) error {
+		stat.Bsize, stat.Blocks, stat.Bavail = 4096, 1<<20, 1<<20
+		if path == disk.root {
+			stat.Bavail = 0
+		}
+		return nil
+	}
+	if disk.CheckRoom() == nil {
+		t.Error("a full volume has room")
 	}
 }

@@ -174,6 +174,7 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 	}
 	if held := j.held.Load(); held != nil {
 		held.Update(func(m *replica.Meta) {
+			p.Meta.Heed(*m)
 			noteHolder(m, id, p.Meta, date)
 			noteAhead(m, id, p.status)
 		})
