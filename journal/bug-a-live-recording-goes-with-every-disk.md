@@ -1,9 +1,11 @@
-# A live recording goes with every disk, though the bucket has its pieces
+# A live recording went with every disk, though the bucket had its pieces
 
-**Open.** If every relay loses its disk during a recording, and there is no backup from after its start, it is not listed and cannot be exported. Its pieces stay in the bucket. A tester of the operator's tools found this.
+**Found by** a tester of the operator's tools. Every relay lost its disk during a recording, with no backup from after its start. It was not listed, and could not be exported.
 
-**Cause.** The bucket gets its `recording.json` at the stop. Without that or the ledger, nothing says which cluster made the pieces, which tokens may open them, or whether another cluster still records.
+**Cause.** The bucket got its `recording.json` at the stop. Without that or the ledger, nothing said which cluster had made the pieces, or which tokens may open them.
 
-**What to build.** A record at the start, under a name that earlier releases do not read. This was not tried. [With a backup the pieces are taken in](bug-a-restored-recording-is-ready-and-short.md).
+**Fix.** `start.json` goes into the bucket with the first piece. Earlier releases do not read it. A relay that is asked for such a recording, and hears from every relay that none has a copy, [takes the pieces in](bug-a-restored-recording-is-ready-and-short.md) and writes the record. A copy that turns up later is merged into that.
 
-`TestWhatTheBucketHasOfALiveRecordingOutlivesEveryDisk` shows it.
+**Cost.** One more object for each recording. Nothing tells its silences from its losses, so both are `missing`, as is all after its last piece. No webhook event is sent.
+
+**Test.** "has an orphan" in `TestABucketIsTrustedOnlyOnProof`.

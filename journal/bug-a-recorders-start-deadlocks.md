@@ -6,4 +6,4 @@
 
 **Fix.** The date is read first, and the lock's comment gives the order.
 
-**Test.** None shows it on every run. It takes a ruling within a few microseconds of a recorder's start.
+**Test.** `TestARecorderStartsThoughARulingComesWheneverItAsksTheStore`. In real use it takes a ruling within a few microseconds of a recorder's start, so the test's store tells of one each time it is asked anything.

@@ -1,9 +1,15 @@
-# A restore from before two key rotations hides the bucket's later recordings
+# A restore from before two key rotations does not play the bucket's later recordings
 
-**Open.** A cluster is restored with a key that it has since replaced twice. It does not list what it recorded under the last key, until the operator takes `cluster` out of each `recording.json`. Nothing is deleted. A tester of the operator's tools found this.
+**Found by** a tester of the operator's tools. A cluster was restored with a key that it had since replaced twice. It answered that it had no recordings.
 
-**Cause.** A key's lineage in the bucket names the keys before it, and only the next one.
+**Cause.** A key's lineage in the bucket names the keys before it, and only the next one. The last key's recordings were taken for another cluster's.
 
-**Why it stays.** To follow the lineage further is easy. But a restored cluster looks just like a second cluster that was cloned from the same backup, which would then play and expire the first one's recordings through any number of rotations.
+**Fix.** If the lineage of a recording's key has one of this cluster's present keys, the recording is listed as `unreached`. Reading it gets 503, with the two ways to claim it. It is neither played nor removed.
 
-`TestARestoreFromBeforeTwoRotationsFindsTheLaterRecordings` shows it.
+**What cannot be known.** Take two histories. In one, a cluster rotates twice, records, and is restored. In the other, a second cluster is made from the same backup, rotates twice and records, while the first stands still. The first cluster's disks, its key and the bucket are alike in both. Only the second cluster differs, which the first cannot reach. The recording must be played and expired in one, and in the other must not.
+
+**Not chosen.** To follow the lineage to its end would let either cluster expire the other's recordings through any number of rotations.
+
+**Cost.** In the second history, the first cluster lists the other's recordings as `unreached`.
+
+**Tests.** "has a later key" in `TestABucketIsTrustedOnlyOnProof`. `TestARestoreFromBeforeTwoRotationsPlaysTheLaterRecordings` is marked as expected to fail.

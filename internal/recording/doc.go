@@ -25,5 +25,5 @@
 // Pieces from the admin API have one picture for each instant and only the tracks that are played. They decode from their key_piece on.
 //
 // A bucket has PREFIX/MEETING/ID/NNNNNN-HASH.piece, by the table's hash. Its recording.json names a manifest, which lists
-// the pieces that count (summary.go).
+// the pieces that count (summary.go). start.json has the same form, with no manifest, and comes with the first piece.
 package recording

@@ -93,6 +93,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"outlives a backup": outlivesABackup, "misses a rotation": missesARotation, "owes an event": owesAnEvent, "outlives an ending": outlivesAnEnding,
 		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
 		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft, "mends a backup": hasWhatFollowedABackup,
+		"loses a mute": losesAMuteByARestore, "has an orphan": hasAnOrphan, "has a later key": namesWhatALaterKeyMade,
 		"stays abandoned":           staysAbandonedThroughARestore,
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },

@@ -129,3 +129,66 @@ func TestAnIntervalBeforeAPowerCutIsNoGap(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartWithinOnePieceIsNamed(t *testing.T) {
+	for name, stop := range map[string]func(*taping){"in order": (*taping).crashAll, "by a power cut": func(w *taping) { w.losePower() }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relaytest.Virtual(t, func(t *testing.T) {
+				w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}), t}}
+				w.join("east-1", "ada", token.Speaker)
+				w.api("east-1", "PUT /recording", "", http.StatusNoContent)
+				live := w.list("east-1").Recordings[0]
+				w.id = live.ID
+				time.Sleep(time.Until(live.Started.Add(10600 * time.Millisecond)))
+				stop(w)
+				time.Sleep(600 * time.Millisecond)
+				w.StartAll()
+				time.Sleep(15 * time.Second)
+				w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+				time.Sleep(5 * time.Second)
+				if got := w.list("east-1").Recordings[0]; got.State != recording.Ready || !slices.Equal(got.Interrupted, []recording.Gap{{From: 10, To: 12}}) {
+					t.Errorf("it lists %+v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestRecordersThatRestartInTurnInterruptNothing(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		for _, relay := range w.Config.Relays {
+			time.Sleep(5300 * time.Millisecond)
+			w.Restart(relay.Name)
+		}
+		time.Sleep(5 * time.Second)
+		w.stop()
+		if got := w.contents("west-1").Listing; got.Interrupted != nil || w.ready[0].Recording.Interrupted != nil {
+			t.Errorf("it is listed as %+v, and the webhook got %+v", got, w.ready[0].Recording)
+		}
+	})
+}
+
+func TestADiskThatIsReplacedOnceAPowerCutIsOverLeavesNoGap(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(9 * time.Second)
+		holder := w.contents("east-1").Holders[0]
+		w.losePower()
+		time.Sleep(3 * time.Second)
+		w.StartAll()
+		relaytest.Await(t, "nothing to be at risk", func() bool {
+			return !slices.ContainsFunc(w.Config.Relays, func(relay config.Relay) bool {
+				state := w.Relays[relay.Name].Recordings().Custody()
+				return state.Behind || state.Thin != ""
+			})
+		})
+		w.wipe(holder)
+		time.Sleep(20 * time.Second)
+		w.stop()
+		if got := w.contents("west-1").Listing; got.State != recording.Ready {
+			t.Errorf("it is listed as %+v", got)
+		}
+	})
+}

@@ -179,6 +179,35 @@ func TestARecordingIsRemovedOnlyOnceEveryRelayWouldExpireIt(t *testing.T) {
 	inTaping(t, outlivesShorterKeeps)
 }
 
+func TestNobodyWaitsForACopyThatHasExpiredAndStays(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		holders := w.finish(3 * time.Second)
+		keeper := w.other(holders...)
+		expire := func(name string) {
+			brief := must(config.Load(w.File()))
+			brief.KeepRecordings = time.Second
+			w.ok(w.Relays[name].Reload(brief))
+		}
+		for name := range w.Relays {
+			if name != keeper {
+				expire(name)
+			}
+		}
+		time.Sleep(time.Minute)
+		w.Restart(holders[0])
+		expire(holders[0])
+		time.Sleep(10 * time.Second)
+		for _, name := range holders {
+			if state := w.Relays[name].Recordings().Custody(); state.Behind || state.Thin != "" {
+				t.Errorf("%s is %+v", name, state)
+			}
+		}
+		if !w.Relays[holders[1]].Recordings().HandOn() || len(w.onDisk()) != 2 {
+			t.Errorf("%s cannot leave, or the copies are on %v", holders[1], w.onDisk())
+		}
+	})
+}
+
 func outlivesShorterKeeps(_ *testing.T, w *taping) {
 	w.finish(3 * time.Second)
 	keeper := w.other(append(w.onDisk(), "east-1")...)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
 
 // backUp copies every disk. restore stops all relays, and starts them from that.
@@ -71,6 +74,27 @@ func hasWhatFollowedABackup(t *testing.T, s *store) {
 	w.whole("west-1")
 }
 
+func losesAMuteByARestore(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.start()
+	time.Sleep(6 * time.Second)
+	restore := w.backUp()
+	time.Sleep(4 * time.Second)
+	w.api("east-1", "PUT /attendees/ada/muted/microphone", "", http.StatusNoContent)
+	time.Sleep(20 * time.Second)
+	w.ada.Close()
+	restore()
+	time.Sleep(10 * time.Second)
+	w.ada = w.join("east-2", "ada", token.Speaker)
+	time.Sleep(10 * time.Second)
+	w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+	time.Sleep(30 * time.Second)
+	later := w.ada.Source(protocol.Microphone)
+	if voice := slices.DeleteFunc(w.samples("east-1"), func(s recording.Sample) bool { return s.Track != recording.Voice || s.Source != later }); len(voice) < 225 {
+		t.Errorf("of 10 s after the restore, it has %d sounds", len(voice))
+	}
+}
+
 func staysAbandonedThroughARestore(t *testing.T, s *store) {
 	w := tape(t, s.kept)
 	w.start()
@@ -87,39 +111,75 @@ func staysAbandonedThroughARestore(t *testing.T, s *store) {
 	w.isReady()
 }
 
-func TestWhatTheBucketHasOfALiveRecordingOutlivesEveryDisk(t *testing.T) {
-	t.Parallel()
-	address := startSeaweedFS(t) // skips without it
-	known.Bug(t, "bug-a-live-recording-goes-with-every-disk", "is not listed", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			w := tape(t, newStore(t, address, "orphan").kept)
-			w.start()
-			time.Sleep(20 * time.Second)
-			w.wipe(slices.Collect(maps.Keys(w.Relays))...)
-			time.Sleep(10 * time.Second)
-			if len(w.list("east-1").Recordings) == 0 {
-				t.Error("it is not listed")
-			}
-		})
-	})
+func hasAnOrphan(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.start()
+	time.Sleep(10 * time.Second)
+	w.locked(func() { w.counts = false })
+	time.Sleep(14 * time.Second)
+	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+	time.Sleep(10 * time.Second)
+	if list := tape(t, s.kept).list("east-1"); len(list.Recordings)+len(list.Unreached) > 0 {
+		t.Errorf("another cluster lists %+v", list)
+	}
+	w.cut("west-3")
+	time.Sleep(5 * time.Second)
+	if list := w.list("east-1").Recordings; len(list) != 1 || list[0].State != recording.Unreached {
+		t.Fatalf("while a relay is away, it lists %+v", list)
+	}
+	w.cut()
+	time.Sleep(5 * time.Second)
+	relaytest.Await(t, "it to be finished", func() bool { return w.contents("east-2").State != recording.Finishing })
+	if got := w.list("west-1").Recordings; len(got) != 1 || got[0].State != recording.Incomplete || got[0].Missing[0].From < 10 || got[0].Missing[0].To != 0 {
+		t.Errorf("it lists %+v", got)
+	}
+	w.whole("west-1")
+	w.api("east-1", "DELETE /recordings/"+w.id, "", http.StatusNoContent)
+	if left := s.pieces(); len(left) > 0 {
+		t.Errorf("the bucket has %v", left)
+	}
 }
 
-func TestARestoreFromBeforeTwoRotationsFindsTheLaterRecordings(t *testing.T) {
+// restoreAnEarlierKey records after two rotations, and goes back to a backup from before them. It gives the last key.
+func restoreAnEarlierKey(t *testing.T, s *store) (w *taping, last string) {
+	w = tape(t, s.kept)
+	first, restore := w.Config.Key, w.backUp()
+	for range 2 {
+		w.rotateKey()
+	}
+	w.finish(3 * time.Second)
+	last = hex.EncodeToString(w.Config.Key[:])
+	w.Amend(func(f *config.File) { f.Key, f.KeyFile = hex.EncodeToString(first[:]), "" })
+	restore()
+	time.Sleep(10 * time.Second)
+	return w, last
+}
+
+func namesWhatALaterKeyMade(t *testing.T, s *store) {
+	w, last := restoreAnEarlierKey(t, s)
+	if list := w.list("east-1").Recordings; len(list) != 1 || list[0].State != recording.Unreached {
+		t.Errorf("it lists %+v", list)
+	}
+	if refusal := w.api("east-1", "GET /recordings/"+w.id, "", http.StatusServiceUnavailable); !strings.Contains(refusal, "add the later key") {
+		t.Errorf("it says %s", refusal)
+	}
+	w.keepFor(time.Second)
+	time.Sleep(time.Minute)
+	keyFile := filepath.Join(t.TempDir(), "cluster.key")
+	w.ok(os.WriteFile(keyFile, []byte(hex.EncodeToString(w.Config.Key[:])+"\n"+last+"\n"), 0o600))
+	w.Amend(func(f *config.File) { f.Key, f.KeyFile = "", keyFile })
+	w.keepFor(0)
+	w.isReady()
+}
+
+func TestARestoreFromBeforeTwoRotationsPlaysTheLaterRecordings(t *testing.T) {
 	t.Parallel()
 	address := startSeaweedFS(t) // skips without it
-	known.Bug(t, "bug-a-restored-key-hides-recordings", "is not listed", func(t *testing.T) {
+	known.Bug(t, "bug-a-restored-key-hides-recordings", "is not ready", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
-			w := tape(t, newStore(t, address, "rotated").kept)
-			first, restore := w.Config.Key, w.backUp()
-			for range 2 {
-				w.rotateKey()
-			}
-			w.finish(3 * time.Second)
-			w.Amend(func(f *config.File) { f.Key, f.KeyFile = hex.EncodeToString(first[:]), "" })
-			restore()
-			time.Sleep(10 * time.Second)
-			if len(w.list("east-1").Recordings) == 0 {
-				t.Error("it is not listed")
+			w, _ := restoreAnEarlierKey(t, newStore(t, address, "rotated"))
+			if list := w.list("east-1").Recordings; len(list) == 0 || list[0].State != recording.Ready {
+				t.Error("it is not ready")
 			}
 		})
 	})

@@ -15,11 +15,12 @@ import (
 
 // Upload moves one copy into the bucket. It is for one goroutine at a time.
 type Upload struct {
-	bucket   *Bucket
-	info     recording.Info
-	read     func(window int) ([]byte, error)
-	stock    stock // as last listed, and what has been sent since
-	unedited bool
+	bucket    *Bucket
+	info      recording.Info
+	read      func(window int) ([]byte, error)
+	stock     stock // as last listed, and what has been sent since
+	unedited  bool
+	described []byte // as it was last sent
 }
 
 // Upload takes the way to read the copy's pieces.

@@ -38,8 +38,13 @@ func (s *Service) List(ctx context.Context, meeting string) (recording.Catalogue
 		infos[id] = s.describe(holders[0], holders)
 	}
 	for _, record := range records {
-		if record.ID != "" && s.prefers(record, copies[record.ID]) {
+		switch {
+		case record.State.Over() && s.prefers(record, copies[record.ID]):
 			record.Holders = infos[record.ID].Holders
+			infos[record.ID] = record.Info
+		case record.State == recording.Live && copies[record.ID] == nil:
+			infos[record.ID] = s.orphan(record, unheard)
+		case record.State == recording.Unreached && copies[record.ID] == nil:
 			infos[record.ID] = record.Info
 		}
 	}
@@ -106,7 +111,7 @@ func (s *Service) listBucket(ctx context.Context, meeting string) ([]bucket.Reco
 	for i, folder := range folders {
 		reads.Go(func() (err error) {
 			records[i], err = s.record(ctx, folder)
-			if errors.Is(err, recording.ErrNotFound) {
+			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errLaterKey) {
 				return nil
 			}
 			return err

@@ -144,7 +144,7 @@ func includes(sources []source, id cluster.RelayID) bool {
 // thin reports whether this relay holds or watches a recording that the loss of one more disk could shorten.
 func (j *job) thin(reach *reach) bool {
 	held := j.held.Load()
-	return (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
+	return !j.hidden && (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
 }
 
 // Custody is Behind until the relays in reach have made again the copies that this one has come back without.
@@ -155,7 +155,7 @@ func (s *Service) Custody() custody.State {
 	starved := ""
 	for _, j := range s.allJobs() {
 		j.mu.Lock()
-		if j.thin(reach) || j.uncompared(reach, dueAfter) {
+		if j.thin(reach) || !j.hidden && j.uncompared(reach, dueAfter) || j.closesGap(reach) {
 			thin = append(thin, j.info)
 			for _, s := range j.sources(reach) {
 				if s.starves() {

@@ -62,7 +62,9 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	case err != nil:
 	case meta.State == recording.Live:
 		j.heedStoredStop(ctx, meta.End.Of)
-		err = c.upload.Ahead(ctx, slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }))
+		if due := slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }); len(due) > 0 {
+			err = cmp.Or(c.upload.Describe(ctx, meta.Generation, j.marks()[0]), c.upload.Ahead(ctx, due))
+		}
 	case own.Digest != meta.Digest: // so the account may be of other pieces
 	case meta.State.Over() && p.rank == 0:
 		return c.upload.Finish(ctx, own.Pieces, bucket.Record{Info: meta.Info, Account: meta.Account, Cluster: j.marks()[0]})

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 )
@@ -12,27 +14,22 @@ import (
 // A relay's file may be old or mistyped. So it hides a recording by its own Keep, but removes it only by the longest in the cluster.
 
 type longestKeep struct {
-	mu      sync.Mutex
+	turn    *semaphore.Weighted // guards the rest
 	askedAt time.Time
 	keep    time.Duration
 }
 
 // hasExpired takes the word of every relay in reach, which must be more than half of them.
 func (s *Service) hasExpired(ctx context.Context, info recording.Info) bool {
-	s.longest.mu.Lock()
-	due := time.Since(s.longest.askedAt) > steadily
-	keep := s.longest.keep
-	if due {
-		s.longest.askedAt, s.longest.keep = time.Now(), recording.Forever
+	if s.longest.turn.Acquire(ctx, 1) != nil {
+		return false
 	}
-	s.longest.mu.Unlock()
-	if due {
-		keep = s.askKeep(ctx)
-		s.longest.mu.Lock()
-		s.longest.askedAt, s.longest.keep = time.Now(), keep
-		s.longest.mu.Unlock()
+	defer s.longest.turn.Release(1)
+	if time.Since(s.longest.askedAt) > steadily {
+		s.longest.keep = s.askKeep(ctx)
+		s.longest.askedAt = time.Now()
 	}
-	return s.Moderation.SteadyDate().Sub(info.Started) > keep
+	return s.Moderation.SteadyDate().Sub(info.Started) > s.longest.keep
 }
 
 func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
@@ -56,12 +53,12 @@ func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
 }
 
 // mayRemove reports whether the copy of a recording that is gone may be removed.
-func (j *job) mayRemove(ctx context.Context) bool {
+func (j *job) mayRemove() bool {
 	if j.held.Load() == nil || j.Moderation.Deleted(j.info.Meeting, j.info.ID) || time.Since(j.expiredAt) < lingerFor {
 		return true
 	}
 	j.running.Go(func() {
-		if j.hasExpired(ctx, j.info) {
+		if j.hasExpired(j.stopping, j.info) {
 			j.mu.Lock()
 			defer j.mu.Unlock()
 			j.expiredAt = time.Now()

@@ -48,6 +48,11 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 	return gaps.Without(joint.Lost)
 }
 
+// closesGap reports whether this recorder has yet to close a gap from before it began. That needs every copy that there is now.
+func (j *job) closesGap(reach *reach) bool {
+	return j.recorder.runs() && j.reopened && j.rank(j.Self) >= 0 && j.unattended(reach, j.sources(reach), recording.Before(recording.StartOf(j.recorder.first))) != nil
+}
+
 // awaitsHolder reports whether a member that is known to have a copy has not answered.
 func (j *job) awaitsHolder(reach *reach) bool {
 	for id, p := range j.peers {

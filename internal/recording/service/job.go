@@ -35,6 +35,7 @@ type job struct {
 	live  atomic.Bool
 	// bequeathed says that the heir has its part of this copy.
 	bequeathed atomic.Bool
+	reopened   bool // its copy was on the disk at the start
 	unsaved    unsaved
 
 	mu        sync.Mutex // taken before the Service's
@@ -49,6 +50,7 @@ type job struct {
 	recorder  *recorder // the last one, or nil
 	chores    chores
 	watches   bool // for a holder of an older release
+	hidden    bool // it is gone, so nobody waits for its copies, though one may stay a while
 	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
 	droppingAt, droppedAt time.Time
 	dropped               replica.Meta
@@ -65,6 +67,7 @@ func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
 	j := &job{Service: s, info: info, woken: make(chan struct{}, 1), peers: map[cluster.RelayID]*peer{}, changedAt: time.Now()}
 	if held != nil {
 		j.held.Store(held)
+		j.reopened = true
 		held.Update(j.recallPeers)
 	}
 	if s.stopping.Err() == nil {
@@ -120,10 +123,11 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	if j.live.Load() {
 		j.version = ruled.Version
 	}
-	if j.gone(reach, j.info) {
+	j.hidden = j.gone(reach, j.info)
+	if j.hidden {
 		j.stopRecorder()
 		j.watches = false
-		if !j.bequeaths(ctx, ruled) && j.mayRemove(ctx) {
+		if !j.bequeaths(ctx, ruled) && j.mayRemove() {
 			j.drop(true)
 		}
 		return steadily

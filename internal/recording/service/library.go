@@ -153,8 +153,11 @@ func (s *Service) refresh(ctx context.Context, v *view, info recording.Info, ver
 		return s.refreshFromHolders(ctx, v, holders)
 	}
 	v.name, v.holders = "", nil
-	switch {
-	case !errors.Is(err, recording.ErrNotFound):
+	switch unfinished, is := errors.AsType[orphanError](err); {
+	case is && len(unheard) == 0:
+		v.index = &recording.Index{Info: s.orphan(unfinished.start, nil)}
+		return nil
+	case !is && !errors.Is(err, recording.ErrNotFound):
 		return err
 	case len(unheard) > 0:
 		return fmt.Errorf("%w: %s", errUnreached, strings.Join(unheard, ", "))
@@ -221,6 +224,9 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	record, err := s.record(ctx, info)
+	if err == nil && record.State == recording.Live {
+		return orphanError{record}
+	}
 	manifest, stated := v.manifest, record.Missing
 	if err == nil && record.Manifest != v.name {
 		manifest, err = s.Bucket.Manifest(ctx, record)

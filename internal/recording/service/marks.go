@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,6 +22,10 @@ import (
 // present or past. The marks outlast the loss of every disk.
 
 var errForeign = fmt.Errorf("%w: the bucket has it for a cluster with another key", recording.ErrNotFound)
+
+// A cluster that was restored with an earlier key looks just like a second one that was made from the same backup.
+var errLaterKey = errors.New(`the bucket has this recording from a cluster that has since replaced this one's key: ` +
+	`if it is yours, add the later key to the key file, or take "cluster" out of its recording.json`)
 
 // marks gives the bucket.Record.Cluster of each key.
 func (s *Service) marks() (marks []string) {
@@ -74,9 +79,12 @@ func (s *Service) followKeys() {
 	}
 }
 
-// record is the bucket's, or errForeign.
+// record is the bucket's, or else its Start, or errForeign. With errLaterKey it has only what a list needs.
 func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Record, error) {
 	record, err := s.Bucket.Record(ctx, info)
+	if errors.Is(err, recording.ErrNotFound) {
+		record, err = s.Bucket.Start(ctx, info)
+	}
 	if err != nil || s.Moderation.Noted(info.Meeting, info.ID) || slices.Contains(s.marks(), record.Cluster) {
 		return record, err
 	}
@@ -86,8 +94,14 @@ func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Recor
 		}
 		return record, nil
 	}
-	if marks, err := s.withPast(ctx, s.marks()); !slices.Contains(marks, record.Cluster) {
-		return bucket.Record{}, cmp.Or(err, errForeign)
+	own, unread := s.withPast(ctx, s.marks())
+	if slices.Contains(own, record.Cluster) {
+		return record, nil
 	}
-	return record, nil
+	theirs, err := s.Bucket.Lineage(ctx, record.Cluster)
+	if unread == nil && slices.ContainsFunc(s.marks(), func(mark string) bool { return slices.Contains(theirs, mark) }) {
+		info.Generation, info.State, info.InBucket = record.Generation, recording.Unreached, true
+		return bucket.Record{Info: info}, errLaterKey
+	}
+	return bucket.Record{}, cmp.Or(unread, err, errForeign)
 }

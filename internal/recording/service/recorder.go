@@ -33,15 +33,16 @@ const (
 // recorder drives a capture, and writes its pieces. A nil one has stopped.
 type recorder struct {
 	*job
-	began   time.Time
-	halt    context.CancelFunc
-	halted  bool
-	origin  atomic.Int64 // the mono.Time at which the recording's clock is zero
-	vantage atomic.Uint32
-	rolling atomic.Bool
-	ruled   atomic.Bool // there may be rulings to note
-	done    atomic.Bool // all is saved
-	ended   atomic.Bool // it has heard of the stop
+	began    time.Time
+	halt     context.CancelFunc
+	halted   bool
+	origin   atomic.Int64 // the mono.Time at which the recording's clock is zero
+	vantage  atomic.Uint32
+	rolling  atomic.Bool
+	restored atomic.Int64 // the latest Meta.Restored of any copy
+	ruled    atomic.Bool  // there may be rulings to note
+	done     atomic.Bool  // all is saved
+	ended    atomic.Bool  // it has heard of the stop
 	// informed says that it would know of a source, since it reaches most relays or the recording's region.
 	informed   atomic.Bool
 	attendedAt atomic.Int64 // the mono.Time at which it last saw anybody, or zero
@@ -51,6 +52,8 @@ type recorder struct {
 	// first is the window in which it began. junior says that another ran then.
 	first  int
 	junior atomic.Bool
+	// seams has the windows in which its relay came back or went, of which it has missed a part.
+	seams recording.Windows
 
 	// The Service's lock guards these.
 	events   []feed.Event
@@ -86,6 +89,7 @@ type piece struct {
 	samples []recording.Sample
 	// kept says that it is to be saved, and covered that the window is then accounted for.
 	kept, covered bool
+	seam          bool
 }
 
 func (r *recorder) runs() bool           { return r != nil && !r.halted }
@@ -110,6 +114,12 @@ func (j *job) steer(reach *reach) {
 	for _, relay := range j.holders(reach) {
 		if p := j.peers[relay.ID]; p.Running > senior.Running {
 			senior = p
+		}
+	}
+	for _, s := range j.sources(reach) {
+		if s.Meta.Restored > r.restored.Load() {
+			r.restored.Store(s.Meta.Restored)
+			r.ruled.Store(true)
 		}
 	}
 	r.seniorEmpty.Store(int64(senior.Empty))
@@ -137,7 +147,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan *piece, backlog), tails: make(chan batch, backlog)}
-	r.noted = noted{map[sender]bool{}, map[recording.Matter]recording.Ruled{}}
+	r.noted = noted{map[sender]bool{}, map[recording.Matter]bool{}, map[recording.Matter]recording.Ruled{}}
 	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))
@@ -146,6 +156,9 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	}
 	r.first = recording.WindowOf(r.clock())
 	r.awaited.Store(int64(r.first))
+	if j.reopened && j.recorder == nil && !j.Restored { // after a restore, the rest may have been recorded
+		r.seams = recording.Window(r.first)
+	}
 	started := mono.Now().Add(min(0, time.UnixMilli(int64(j.version)).Sub(j.Moderation.Date())))
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
@@ -214,6 +227,8 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.flush(recording.Forever)
 		sleep(r.stopping, captionWait)
 		r.takeCaptions(stop)
+	} else {
+		r.seams = r.seams.With(recording.Window(recording.WindowOf(r.timeOf(r.tickedAt))))
 	}
 	leave()
 	r.flush(recording.Forever)

@@ -59,7 +59,7 @@ func (j *job) vouchers(reach *reach, own status, after time.Time) (count int) {
 func (j *job) handedOn() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.held.Load() == nil ||
+	return j.held.Load() == nil || j.hidden && !j.Moderation.Deleted(j.info.Meeting, j.info.ID) ||
 		(j.recorder.saved() || !j.recorder.runs() && !j.disk.Fit()) && len(j.chosen) > 0 && j.vouchers(j.reach.Load(), j.status(), time.Time{}) >= min(2, len(j.chosen))
 }
 

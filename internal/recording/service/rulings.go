@@ -14,6 +14,7 @@ import (
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
 	sources map[sender]bool
+	matters map[recording.Matter]bool // that apply to those
 	rulings map[recording.Matter]recording.Ruled
 }
 
@@ -33,7 +34,7 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 				kinds = append(kinds, media.Screen)
 			}
 			for _, matter := range r.Moderation.MattersOf(e.Meeting, cmp.Or(e.FullName, e.Participant), e.Host, kinds) {
-				r.pending = append(r.pending, dated{now, matter.Sample(e.ID)})
+				r.pending, r.noted.matters[matter] = append(r.pending, dated{now, matter.Sample(e.ID)}), true
 			}
 		}
 	}
@@ -59,7 +60,11 @@ func (r *recorder) noteShares(now mono.Time, events []feed.Event) {
 func (r *recorder) noteRulings(now mono.Time) {
 	r.noted.inherit(r.held.Rulings(), uint64(r.info.Started.UnixMilli()))
 	known := r.Moderation.Knows(r.info.Meeting)
-	for _, ruling := range r.noted.news(r.Moderation.RulingsOnSenders(r.info.Meeting), known) {
+	news := r.noted.news(r.Moderation.RulingsOnSenders(r.info.Meeting), known)
+	if known {
+		news = append(news, r.noted.undo(uint64(r.restored.Load()))...)
+	}
+	for _, ruling := range news {
 		r.pending = append(r.pending, dated{now, ruling.Sample(uint32(r.Self))})
 	}
 }
@@ -71,6 +76,17 @@ func (n noted) inherit(rulings []recording.Ruled, started uint64) {
 			n.rulings[ruling.Matter] = ruling
 		}
 	}
+}
+
+// undo overrules whatever stop the ledger has lost by a restore of some date. A later piece than the backup's ledger may have its note.
+func (n noted) undo(restored uint64) (news []recording.Ruled) {
+	for matter := range n.matters {
+		if stands := n.rulings[matter]; !stands.Stops && stands.Version < restored {
+			n.rulings[matter] = recording.Ruled{Matter: matter, Version: restored}
+			news = append(news, n.rulings[matter])
+		}
+	}
+	return news
 }
 
 // news gives those of some rulings that are yet to be noted. If they are all that there are, a stop that has lapsed is undone.

@@ -84,6 +84,7 @@ type Service struct {
 	recorders map[string]*recorder
 	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
 	hosted    map[string]bool
+	orphans   map[string]bool // that this relay is finishing, by id
 	views     map[[2]string]*view
 	outlets   map[cluster.RelayID]outlets
 	metAt     map[cluster.RelayID]time.Time // when each was first heard
@@ -116,7 +117,7 @@ func Start(config Config) *Service {
 	s := &Service{
 		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
-		metAt: map[cluster.RelayID]time.Time{},
+		metAt: map[cluster.RelayID]time.Time{}, orphans: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
 	s.stopping, s.stop = context.WithCancel(context.Background())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
@@ -50,13 +49,13 @@ func (s *Service) checkRegion(ctx context.Context, region string) error {
 }
 
 // expire is Purge, unless another relay would still keep the recording, or another cluster whose it may be.
-func (s *Service) expire(ctx context.Context, info recording.Info, longest time.Duration) error {
-	age := s.Moderation.SteadyDate().Sub(info.Started)
-	if age <= longest && !s.Moderation.Deleted(info.Meeting, info.ID) {
+func (s *Service) expire(ctx context.Context, info recording.Info) error {
+	if !s.Moderation.Deleted(info.Meeting, info.ID) && !s.hasExpired(ctx, info) {
 		return nil
 	}
 	if !s.Moderation.Noted(info.Meeting, info.ID) && !s.Moderation.Deleted(info.Meeting, info.ID) {
 		if record, _ := s.Bucket.Record(ctx, info); record.Cluster == "" { // Purge tells of an error
+			age := s.Moderation.SteadyDate().Sub(info.Started)
 			other, err := s.otherTenant(ctx, func(t bucket.Tenant) bool { return t.Keep == 0 || t.Keep >= age })
 			if other != "" {
 				s.Log.Warn("an expired recording stays in the bucket, since it may be another cluster's", "meeting", info.Meeting, "recording", info.ID, "cluster", other)

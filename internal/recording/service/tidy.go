@@ -76,10 +76,10 @@ func (s *Service) sweep() {
 			continue
 		}
 		folders, err := s.Bucket.Folders(s.stopping, "")
-		unnoted, longest := false, s.askKeep(s.stopping)
+		unnoted := false
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
-				err = errors.Join(err, s.expire(s.stopping, info, longest))
+				err = errors.Join(err, s.expire(s.stopping, info))
 			} else if !erased[info.ID] && s.Moderation.Noted(info.Meeting, info.ID) {
 				done, failure := s.eraseUnheld(s.stopping, info)
 				erased[info.ID], err = done, errors.Join(err, failure)

@@ -60,6 +60,7 @@ func (r *recorder) flush(before time.Duration) {
 		p.covered = false
 	}
 	for _, window := range slices.Sorted(maps.Keys(pieces)) {
+		pieces[window].seam = r.seams.Has(window)
 		r.unsaved.add(pieces[window])
 		select {
 		case r.pieces <- pieces[window]:
@@ -143,6 +144,8 @@ func (r *recorder) account(p *piece, saved bool) {
 	r.held.Update(func(m *replica.Meta) {
 		if window := recording.Window(p.window); p.kept && !saved {
 			m.Merge(recording.Account{Lost: window})
+		} else if p.covered && p.seam {
+			m.Close(window)
 		} else if p.covered {
 			m.Cover(window)
 		}

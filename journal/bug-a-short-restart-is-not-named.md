@@ -1,0 +1,11 @@
+# A short restart of all recorders was not named
+
+**Found by** a tester of recordings. The recording lacked 0.8 s, and `interrupted` was empty.
+
+**Cause.** A recorder covered each window that it had seen any part of, so a gap was named only if it took in a whole one.
+
+**Fix.** The window in which a recorder is halted before the stop, and the one in which it goes on after a restart, are noted as unattended. Another copy that has all of the window takes that back, as for any gap.
+
+**Wrong turn.** At first a restored copy did so too, and said that no relay had recorded what was only lost.
+
+**Tests.** `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.
