@@ -62,6 +62,9 @@ func (n *Node) watchEnding(topic string) {
 	}
 	generation = max(generation, e.generation)
 	ended := min(cmp.Or(generation, e.nextKept), cmp.Or(e.nextKept, generation))
+	if n.config.MissedAfter != nil {
+		ended = min(ended, cmp.Or(n.config.MissedAfter(meeting.Name, meeting.Generation), ended))
+	}
 	goesOn := generation != 0 && n.config.Began(meeting.Name) <= meeting.Generation && n.config.Generation(meeting.Name) == generation
 	if e.generation == generation && e.ended == ended && e.held == held && e.goesOn == goesOn {
 		return
@@ -84,7 +87,7 @@ func (r *room) successor() (next Meeting, late func(entered uint64) bool) {
 	if n.endingOf(r.topic).goesOn {
 		return next, func(uint64) bool { return true }
 	}
-	for _, generation := range n.Generations(own.Name) {
+	for _, generation := range append(n.Generations(own.Name), n.endingOf(r.topic).ended) {
 		if generation > own.Generation {
 			next.Generation = min(next.Generation, generation)
 		}

@@ -62,6 +62,8 @@ type Config struct {
 	SteadyDate func() time.Time
 	// Generation, if set, gives a meeting's, as far as the relay knows. Those from Began up to that are one meeting.
 	Generation, Began func(meeting string) uint64
+	// MissedAfter, if set, gives the next generation whose start some relay has missed, or zero. It need have no records yet.
+	MissedAfter func(meeting string, generation uint64) uint64
 	// FetchGeneration has Generation know it soon.
 	FetchGeneration func(meeting string)
 	// CaptionDeleted, if set, is told of each that a host deletes here.

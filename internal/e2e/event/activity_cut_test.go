@@ -197,6 +197,23 @@ func TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo(t *testing.T) {
 	})
 }
 
+func TestMeetingsThatEndInOneCutKeepTheirOwnLists(t *testing.T) {
+	for _, second := range []string{"west-1", "east-1"} {
+		t.Run("the second ends at "+second, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.ask(w.attend("east-1", w.Token("former", token.Audience)), "first")
+				w.endBeyondACut()
+				w.ask(w.attend("west-1", w.Token("far", token.Audience)), "second")
+				w.api(second, "DELETE ", "", http.StatusAccepted)
+				w.heal()
+				if first, last := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "first[0]" || last != "second[0]" {
+					t.Errorf("the first meeting has %q, and the second %q", first, last)
+				}
+			})
+		})
+	}
+}
+
 func TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const post = `{"type": "post", "key": "7b3e55c09d1f42a8b6e4", "item": {"kind": "question", "text": "why"}}`

@@ -60,6 +60,13 @@ func (s *Store) Began(meeting string) uint64 {
 	return s.ledger.Began(meeting)
 }
 
+// MissedAfter is ledger.Node's.
+func (s *Store) MissedAfter(meeting string, generation uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.MissedAfter(meeting, generation)
+}
+
 // Version is the highest that this relay knows in a meeting.
 func (s *Store) Version(meeting string) uint64 {
 	s.mu.Lock()

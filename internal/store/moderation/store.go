@@ -140,7 +140,7 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 
 // changed passes on a ruling that is news. The caller holds the lock.
 func (s *Store) changed(r ledger.Ruling) {
-	if r.Topic == ledger.Reused || r.Topic == ledger.WentLive && !s.ledger.Lookup(ledger.Question{Meeting: r.Meeting, Topic: ledger.Backstage}).Yes {
+	if r.Topic == ledger.Reused || r.Topic == ledger.Missed || r.Topic == ledger.WentLive && !s.ledger.Lookup(ledger.Question{Meeting: r.Meeting, Topic: ledger.Backstage}).Yes {
 		return
 	}
 	if r.Topic == ledger.Part {

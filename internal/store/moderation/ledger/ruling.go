@@ -39,6 +39,7 @@ const (
 	Continued // of the whole meeting: the ending of its version has not ended the generation that is its value
 	Reused    // of the whole meeting: its name was in use at this version, so its ending does not lapse
 	WentLive  // of the whole meeting: it outlasts the ruling of its version on Backstage, and those which that has overruled
+	Missed    // the ending of its version, which names its register too, did not reach every relay
 )
 
 func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }
