@@ -1,9 +1,16 @@
-# For a moment after a heal, answers lack what the other side acknowledged
+# For a moment after a heal, answers lacked what the other side had acknowledged
 
-**Open.** `TestNoRelayAnswersWithoutAMinoritysRulingOnceACutHasHealed` shows it for rulings. The export has no test.
+**Found by** the recorded check, on a relay that had restarted with an old disk. A tester of the promises then saw it at a plain heal.
 
-**Found by** the recorded check, on a relay that had restarted with an old disk. A tester of the promises then saw it at a plain heal: for about 0.3 s, `GET .../removed` denied a removal and named nobody `unreached`. An export lacked a question as the only two relays that had it restarted.
+**Showed.** For about 0.3 s, `GET .../removed` denied a removal and named nobody `unreached`. An export lacked a question as the only two relays that had it restarted.
 
-**Cause.** By reading, `unreached` says who has no path now, and not with whom the relay has caught up. In an export's round, a relay names only what it has written since its own start.
+**Cause.** `unreached` said who had no path, and not with whom the relay had caught up.
 
-**Not tried.** Asking every relay in reach for the register's version at each read, as `GET /generation` does. Naming the streams of earlier starts in a round.
+| Case | Fix | Test |
+|---|---|---|
+| A ruling, the set-up or the access list | The relay asks all for the register's version, and fetches the meeting from one that is ahead. | `TestNoAnswerAtAHealLacksWhatTheOtherSideAcknowledged` |
+| An export's generation | The same, and each relay names the generations that it keeps. | The same |
+| An export's items | A relay named only the stream of its present start. It now names all that it holds. | `TestAnExportHasWhatOnlyRelaysThatHaveJustRestartedHold` |
+| A relay that does not answer an export | It is named `unreached`. | `TestAnExportNamesTheRelaysThatHaveNotAnsweredIt` |
+
+**Cost.** Those reads take a round trip to the farthest relay, and 1.5 s while one hangs. They get 503 if a later ruling cannot be fetched in as long again. Relays of earlier releases name no version, and only their own stream.

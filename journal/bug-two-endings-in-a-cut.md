@@ -1,9 +1,15 @@
-# Two meetings that end in one cut share their lists for good
+# Two meetings that ended in one cut shared their lists for good
 
-**Open, with no test.** One was written, but these steps did not show the fault in the simulated network.
+**Found by** a tester of the promises.
 
-**Found by** a tester of the promises. A meeting was ended on one side of a cut. The next was held and ended on the other. The first one's export then had the questions of both.
+**Showed.** A meeting was ended on one side of a cut. People of the next posted on the other side, and that meeting was ended too. The first one's export then had the questions of both.
 
-**Cause.** By reading, the ledger keeps only the last ending. `successor` takes that for the next meeting's start, so no post counts as late.
+**Cause.** The ledger kept only the last ending. [Carrying](bug-posts-go-to-an-ended-meeting.md) took that for the next meeting's start, so no post counted as late.
 
-**Not tried.** Saving the earlier ending's date in the meeting's activity.
+**Fix.** An ending that does not reach every relay leaves a ruling of its own, on `Missed`, which no later ending replaces. Carrying goes by the first of those. Earlier releases keep the ruling and pass it on.
+
+**Not chosen.** An empty record in the next generation would list a meeting that never was. Comparing the two endings at the heal does nothing if one side has made both.
+
+**Test.** `TestMeetingsThatEndInOneCutKeepTheirOwnLists`.
+
+**Cost.** About 50 bytes for 90 days, for each ending while a relay is away.

@@ -95,6 +95,13 @@ func (r *room) successor() (next Meeting, late func(entered uint64) bool) {
 	return next, func(entered uint64) bool { return entered > next.began() && entered < n.date()+maxLead }
 }
 
+// mayCarryTo reports whether the relay holds records of an earlier generation that were written after a meeting began.
+func (n *Node) mayCarryTo(meeting Meeting) bool {
+	return slices.ContainsFunc(n.Generations(meeting.Name), func(generation uint64) bool {
+		return generation < meeting.Generation && n.lastDate(n.streams.Heads(Meeting{meeting.Name, generation}.topic())) > meeting.began()
+	})
+}
+
 func (r *room) carry() {
 	r.carries = false
 	next, late := r.successor()

@@ -41,3 +41,26 @@ func TestRulesHoldFromTheFirstRequestUnderARepeatedEndingsGeneration(t *testing.
 	h.node.config.FetchGeneration = func(string) {}
 	(&tab{Who: Who{Meeting: next, Participant: "bo", Role: protocol.Audience}, host: h}).expect(protocol.Forbidden, chat("hello"))
 }
+
+func TestOnlyTheRulesThatItsOwnHostsSetAreCarriedToAMeeting(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	h := w.hosts[0]
+	former, later := h.open("ann", protocol.Host), h.open("bo", protocol.Host)
+	next := Meeting{allHands.Name, h.node.date()}
+	former.Entered, later.Entered = next.Generation-1, next.Generation+1
+	w.run(settle)
+	for i, rule := range []protocol.Rules{{StageChat: true}, {Approval: true}, {NamedOnly: true}, {SlowSeconds: 5}} {
+		change := setRules(rule)
+		change.Was = new(protocol.Rules)
+		[]*tab{former, later, later, former}[i].expect("", change)
+	}
+	h.node.config.Generation = func(string) uint64 { return next.Generation }
+	h.node.config.Began, h.node.config.FetchGeneration = h.node.config.Generation, func(string) {}
+	w.run(settle)
+	all := h.call(func(n *Node, now mono.Time, _ Meeting, due mono.Time, done func(*protocol.Message)) {
+		n.Export(now, next, due, done)
+	})
+	if rules := *all.Activity.Rules; rules != (protocol.Rules{Approval: true, NamedOnly: true}) {
+		t.Errorf("the next meeting has %+v", rules)
+	}
+}

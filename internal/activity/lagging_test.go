@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -36,18 +35,4 @@ func TestAHostsDecisionIsNotAcknowledgedWhileARelayInReachLacksIt(t *testing.T) 
 			}
 		}
 	}
-}
-
-func TestAnExportHasAPostThatFollowsALostOne(t *testing.T) {
-	known.Bug(t, "bug-a-restore-hides-later-posts", "the export has 0 items", func(t *testing.T) {
-		w := newWorld(t, 1, 3, 3)
-		next := chat("after the restore")
-		next.After = &protocol.Place{ID: 1, At: w.hosts[0].node.date() - 1000}
-		w.hosts[0].open("ann", protocol.Audience).expect("", next)
-		w.run(2 * holdOverTrunks)
-		w.restartAll()
-		if items := w.hosts[1].call((*Node).Export).Activity.Items; len(items) != 1 {
-			t.Errorf("the export has %d items", len(items))
-		}
-	})
 }

@@ -108,14 +108,15 @@ type Node struct {
 	reactions reactions
 	expireAt  mono.Time
 	scrubAt   mono.Time
-	scrubbed  uint64             // the streams' version
-	spells    map[string]spell   // the first of each topic that began long ago
-	endings   map[string]*ending // by topic
+	scrubbed  uint64                 // the streams' version
+	spells    map[string]spell       // the first of each topic that began long ago
+	endings   map[string]*ending     // by topic
+	unfetched map[string][]unfetched // by topic
 }
 
 // New returns a node that holds the saved frames.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config, boot: config.Random.Uint64() >> 15, endings: map[string]*ending{}}
+	n := &Node{config: config, boot: config.Random.Uint64() >> 15, endings: map[string]*ending{}, unfetched: map[string][]unfetched{}}
 	n.streams = stream.New(stream.Config{
 		Self: config.Self, Boot: n.boot, Save: config.Save, Discard: config.Discard,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
@@ -241,10 +242,12 @@ func (n *Node) look() {
 	for topic, r := range n.rooms.All() {
 		n.watchEnding(topic)
 		r.completeLists()
+		r.seekLost(unreached)
 	}
 	if n.now >= n.expireAt {
 		n.expireAt = n.now.Add(expireEvery)
 		n.expire()
+		n.forgetUnfetched()
 	}
 }
 

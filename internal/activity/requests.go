@@ -35,6 +35,7 @@ type request struct {
 	// serve acts on it once the board has caught up. Unless it refuses, the ack follows when what it has written is committed.
 	serve     func(*room, *request) *refusal
 	ack       protocol.Interaction
+	unreached []string // for the ack
 	written   bool
 	notBefore mono.Time       // for the ack
 	round     *round          // nil unless the ack waits for every relay
@@ -79,19 +80,22 @@ func (n *Node) Ask(now mono.Time, who Who, message *protocol.Message, due mono.T
 	n.enqueue(now, &request{Message: message, who: who, due: due, done: done, serve: servers[message.Type]})
 }
 
-// Export is Ask for all that a meeting holds. The ack has it as Activity.
+// Export is Ask for all that a meeting holds. The ack has it as Activity, and has Unreached.
 func (n *Node) Export(now mono.Time, meeting Meeting, due mono.Time, done func(*protocol.Message)) {
 	n.enqueue(now, &request{Message: new(protocol.Message), who: Who{Meeting: meeting}, due: due, done: done, serve: (*room).export})
 }
 
-// Find is Ask for whether a meeting has an item, even a deleted one. The ack has it as Item, or none if no relay in reach has.
+// Find is Ask for whether a meeting has an item, even a deleted one. The ack has it as Item, or else has Unreached.
 func (n *Node) Find(now mono.Time, meeting Meeting, id protocol.ItemID, due mono.Time, done func(*protocol.Message)) {
 	n.enqueue(now, &request{Message: new(protocol.Message), who: Who{Meeting: meeting}, due: due, done: done, serve: func(r *room, q *request) *refusal {
 		if p, _, found := r.board.Find(id); found {
 			q.ack.Item = &protocol.Item{Place: p.Place}
-		} else if !r.hasAll(q) {
+			return nil
+		}
+		if !r.hasAll(q) {
 			return refusedBehind
 		}
+		q.unreached = r.node.unreached(q.round)
 		return nil
 	}})
 }
@@ -109,7 +113,7 @@ func (n *Node) enqueue(now mono.Time, q *request) {
 // try reports false if the request has to wait.
 func (r *room) try(q *request) bool {
 	why := refusedBehind
-	if r.current && r.node.streams.Current(r.topic) && !r.abandoned(q) {
+	if r.current && r.node.streams.Current(r.topic) && r.hasConfirmed() && !r.abandoned(q) {
 		why = q.serve(r, q)
 	}
 	switch {
@@ -142,7 +146,7 @@ func (r *room) reply(q *request, why *refusal) {
 		}
 		return
 	}
-	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack}
+	reply := &protocol.Message{Type: protocol.Ack, ID: q.ID, Interaction: q.ack, Unreached: q.unreached}
 	if why != nil {
 		reply.Type, reply.Reason, reply.Detail = protocol.Refused, why.reason, why.detail
 		reply.Applied = why == refusedUnsaved || why == refusedUnspread || why == refusedOpenBeyond || why == refusedCutShort
@@ -189,7 +193,7 @@ func (r *room) write(q *request, change *board.Record) {
 	r.board.Apply(change)
 	r.tellSoon()
 	b, by := &r.batch, r.node.now
-	if len(b.Votes) == recordVotes || len(b.Posts)+len(b.Marks)+len(b.Rulings) == recordRest {
+	if len(b.Votes) == recordVotes || len(b.Posts)+len(b.Marks)+len(b.Rulings)+len(b.Lost) == recordRest {
 		r.commit()
 	}
 	if len(change.Votes) > 0 {
@@ -198,6 +202,7 @@ func (r *room) write(q *request, change *board.Record) {
 	q.written, r.batchBy, b.At = true, min(cmp.Or(r.batchBy, by), by), max(b.At, change.At)
 	b.Posts, b.Votes = append(b.Posts, change.Posts...), append(b.Votes, change.Votes...)
 	b.Marks, b.Rulings = append(b.Marks, change.Marks...), append(b.Rulings, change.Rulings...)
+	b.Lost = append(b.Lost, change.Lost...)
 }
 
 // commit puts the batch into the stream. If that is full, the batch comes off the board again.
@@ -269,7 +274,8 @@ func (r *room) export(q *request) *refusal {
 		return refusedBehind
 	}
 	r.board.Show(r.node.overdue, math.MaxInt)
-	all := r.board.All()
+	q.unreached = r.node.unreached(q.round)
+	all := r.board.All(len(q.unreached) < 2) // no acknowledged post can then be missing before those that wait
 	items, known := r.withoutLater(all.Items)
 	if !known {
 		return refusedBehind

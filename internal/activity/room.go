@@ -111,6 +111,7 @@ type room struct {
 	carries          bool      // it is to look for what belongs to the next meeting
 	levels           bool      // it is to catch up after a cut
 	levelAt, levelBy mono.Time // when the last try that succeeded began, and when the last one ends
+	seekAt           mono.Time // when it may next ask all relays for posts that have not come
 
 	people    map[board.Voter]*person
 	members   ordered.Map[*Member, struct{}]

@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,30 +12,58 @@ import (
 )
 
 // Records take time to spread, and each relay goes by its own board. So some requests ask every relay in reach.
-// New rules, or a poll's closing, are acknowledged once all have them. An export waits for what all have written.
+// New rules, or a poll's closing, are acknowledged once all have them. An export waits for all that any of them holds.
 
 // roundWait is how long a request waits for a relay that hangs, or is of an older release.
 const roundWait = 700 * time.Millisecond
+
+// headsPerAnswer keeps a datagram within its size.
+const headsPerAnswer = 40
 
 // round is such a question. A relay answers once it holds the request's record, if there is one, and says how far it has written.
 type round struct {
 	number       uint64
 	unheard      []cluster.RelayID
-	written      []stream.Head
-	generation   uint64 // the meeting's latest that any has named
+	away         []cluster.RelayID
+	listing      *listing // nil unless it asks what they hold
+	generation   uint64   // the meeting's latest that any has named
 	askAt, until mono.Time
 	insists      bool // after until, it still waits for those in reach
 }
 
+// listing is what relays hold of a topic. An older release names only the stream that it writes.
+type listing struct {
+	ends  map[stream.ID]stream.Cursor // of those that are still to be fetched
+	parts map[cluster.RelayID]map[uint64]bool
+	// open says that some relay is of an older release, or has records that may yet be carried here.
+	open bool
+}
+
 func (n *Node) newRound() *round {
-	_, reachable, _ := n.config.Reach() // a cut may have healed since the last look
+	layout, reachable, _ := n.config.Reach() // a cut may have healed since the last look
 	c := &round{number: n.config.Random.Uint64(), until: n.now.Add(roundWait)}
 	for _, relay := range reachable {
 		if relay.ID != n.config.Self {
 			c.unheard = append(c.unheard, relay.ID)
 		}
 	}
+	for _, relay := range cmp.Or(layout, new(cluster.Layout)).Relays() {
+		if relay.ID != n.config.Self && relay.Stage < cluster.Left && !slices.Contains(c.unheard, relay.ID) {
+			c.away = append(c.away, relay.ID)
+		}
+	}
 	return c
+}
+
+// unreached names the relays that have not answered a round.
+func (n *Node) unreached(c *round) (names []string) {
+	layout, _, _ := n.config.Reach()
+	for _, relay := range cmp.Or(layout, new(cluster.Layout)).Relays() {
+		if slices.Contains(c.away, relay.ID) || slices.Contains(c.unheard, relay.ID) {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
 }
 
 // spread holds a request's ack until every relay in reach has its record.
@@ -56,19 +85,25 @@ func (r *room) askRound(q *request) mono.Time {
 	if n.now >= c.askAt {
 		c.askAt = n.now.Add(remindEvery / 2)
 		for _, relay := range c.unheard {
-			n.config.Send(relay, pack.Writer{kindRound}.Text(r.topic).Uint64(c.number).Uint(n.boot).Uint(uint64(q.cursor)))
+			n.config.Send(relay, pack.Writer{kindRound}.Text(r.topic).Uint64(c.number).Uint(n.boot).Uint(uint64(q.cursor)).Bool(c.listing != nil))
 		}
 	}
 	return min(c.askAt, q.due)
 }
 
-// hasAll reports whether the board has what all relays in reach had written when a request first asked, or has no room for it.
+// hasAll reports whether the board has what all relays in reach held when a request first asked, or has no room for it.
 func (r *room) hasAll(q *request) bool {
 	if q.round == nil {
 		q.round = r.node.newRound()
+		q.round.listing = &listing{ends: map[stream.ID]stream.Cursor{}, parts: map[cluster.RelayID]map[uint64]bool{}}
 	}
-	lacks := func(head stream.Head) bool { return !r.node.holds(head) }
-	return r.askRound(q) == 0 && (!slices.ContainsFunc(q.round.written, lacks) || r.node.streams.Fullness(r.topic) >= 1)
+	lacking := q.round.listing.ends
+	for _, head := range r.node.streams.Heads(r.topic) {
+		if head.End >= lacking[head.ID] {
+			delete(lacking, head.ID)
+		}
+	}
+	return r.askRound(q) == 0 && (len(lacking) == 0 || r.node.streams.Fullness(r.topic) >= 1)
 }
 
 // endOf is zero for a stream that is unknown or empty.
@@ -91,16 +126,39 @@ func readRound(from cluster.RelayID, fields *pack.Reader) (number uint64, head s
 	return number, head
 }
 
-// receiveRound answers at once if the relay has no board, since a new one catches up first.
+// receiveRound answers once the board has the asker's record, and the stream has all that was taken before that.
 func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 	number, head := readRound(from, fields)
-	if fields.OK() && (n.rooms.Get(head.Topic) == nil || n.holds(head)) {
-		own := n.endOf(stream.ID{Topic: head.Topic, Relay: n.config.Self, Boot: n.boot})
-		var generation uint64
-		if n.config.Generation != nil {
-			generation = n.config.Generation(meetingOf(head.Topic).Name)
+	switch r := n.rooms.Get(head.Topic); {
+	case !fields.OK(), r != nil && !n.holds(head):
+		return
+	case r == nil && !n.holds(head):
+		n.unfetched[head.Topic] = append(n.unfetched[head.Topic], unfetched{head, n.now})
+	case r != nil && r.current:
+		r.fold(head.ID, false)
+		if r.batchBy != 0 {
+			r.commit()
 		}
-		n.config.Send(from, pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(generation))
+	}
+	own := n.endOf(stream.ID{Topic: head.Topic, Relay: n.config.Self, Boot: n.boot})
+	var generation uint64
+	if n.config.Generation != nil {
+		generation = n.config.Generation(meetingOf(head.Topic).Name)
+	}
+	answer := pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(generation)
+	if lists := fields.Bool(); !lists {
+		n.config.Send(from, answer)
+		return
+	}
+	heads := n.streams.HeadsFor(head.Topic, from)
+	parts := len(heads)/headsPerAnswer + 1
+	answer = answer.Bool(n.mayCarryTo(meetingOf(head.Topic))).Uint(uint64(parts))
+	for part := range parts {
+		w := slices.Clip(answer).Uint(uint64(part))
+		for _, h := range heads[part*headsPerAnswer : min(len(heads), (part+1)*headsPerAnswer)] {
+			w = w.Uint32(uint32(h.Relay)).Uint(h.Boot).Uint(uint64(h.End))
+		}
+		n.config.Send(from, w)
 	}
 }
 
@@ -111,9 +169,31 @@ func (n *Node) receiveRoundAnswer(from cluster.RelayID, fields *pack.Reader) {
 		return
 	}
 	for _, q := range slices.Concat(r.waiting, r.saving) {
-		if c := q.round; c != nil && c.number == number {
-			c.unheard, c.written = slices.DeleteFunc(c.unheard, func(id cluster.RelayID) bool { return id == from }), append(c.written, head)
+		if c := q.round; c != nil && c.number == number && slices.Contains(c.unheard, from) {
 			c.generation = max(c.generation, fields.Uint())
+			if c.listing == nil || c.listing.take(head, fields) {
+				c.unheard = slices.DeleteFunc(c.unheard, func(id cluster.RelayID) bool { return id == from })
+			}
 		}
 	}
+}
+
+// take reads one part of the answer of the relay that writes a stream. It reports whether all have come.
+func (l *listing) take(own stream.Head, fields *pack.Reader) bool {
+	note := func(id stream.ID, end stream.Cursor) {
+		if end > l.ends[id] {
+			l.ends[id] = end
+		}
+	}
+	note(own.ID, own.End)
+	carries, parts, part := fields.Bool(), fields.Uint(), fields.Uint()
+	l.open = l.open || carries || parts == 0
+	for fields.More() {
+		note(stream.ID{Topic: own.Topic, Relay: cluster.RelayID(fields.Uint32()), Boot: fields.Uint()}, stream.Cursor(fields.Uint()))
+	}
+	if l.parts[own.Relay] == nil {
+		l.parts[own.Relay] = map[uint64]bool{}
+	}
+	l.parts[own.Relay][part] = true
+	return uint64(len(l.parts[own.Relay])) >= parts
 }

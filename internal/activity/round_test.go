@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -43,5 +44,34 @@ func TestAnExportHasWhatAnyRelayInReachHasAcknowledged(t *testing.T) {
 		if got := w.hosts[1].exported(); got != i+1 {
 			t.Errorf("it has %d lines of %d", got, i+1)
 		}
+	}
+}
+
+func TestAnExportHasWhatOnlyRelaysThatHaveJustRestartedHold(t *testing.T) {
+	for _, streams := range []int{1, 2*headsPerAnswer + 1} {
+		w := newWorld(t, 1, 3, 2)
+		w.hosts[1].exported()
+		w.apart = betweenRegions
+		for i := range streams {
+			w.run(settle)
+			w.hosts[3].open("bo", protocol.Audience).expect("", chat(strconv.Itoa(i)))
+			w.hosts[1].exported()
+			w.hosts[3].start()
+		}
+		w.hosts[4].start()
+		w.apart = never
+		if got := w.hosts[1].exported(); got != streams {
+			t.Errorf("it has %d lines of %d", got, streams)
+		}
+	}
+}
+
+func TestAnExportNamesTheRelaysThatHaveNotAnsweredIt(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2)
+	want := w.name(2)
+	w.hosts[1].exported()
+	w.deafen(time.Minute)
+	if got := w.hosts[1].call((*Node).Export).Unreached; !slices.Equal(got, want) {
+		t.Errorf("it names %v", got)
 	}
 }

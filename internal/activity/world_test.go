@@ -40,6 +40,7 @@ type host struct {
 	disk     [][]byte
 	diskHung bool
 	wakeAt   mono.Time
+	drops    func(to *host, datagram []byte) bool // if set
 }
 
 func newWorld(t *testing.T, seed uint64, regions ...int) *world {
@@ -130,7 +131,7 @@ func (h *host) send(id cluster.RelayID, datagram []byte) {
 	if h.Region == 0 && to.Region == 1 {
 		w.trunkBytes += len(datagram)
 	}
-	if w.apart(h, to) || h.Region != to.Region && w.random.Float64() < w.loss {
+	if w.apart(h, to) || h.drops != nil && h.drops(to, datagram) || h.Region != to.Region && w.random.Float64() < w.loss {
 		return
 	}
 	if h.Region != to.Region {

@@ -22,11 +22,11 @@ func TestAPostThatIsFetchedWhileItIsBlankedShowsWholeOrNotAtAll(t *testing.T) {
 			b := New()
 			b.Apply(Decode(torn))
 			b.Show(0, math.MaxInt)
-			if first := b.All().Items[0]; first.ID == poll.ID && (first.Text != poll.Text || !slices.Equal(first.Options, poll.Options)) {
+			if first := b.All(false).Items[0]; first.ID == poll.ID && (first.Text != poll.Text || !slices.Equal(first.Options, poll.Options)) {
 				t.Fatalf("it shows %+v", first)
 			}
-			if b.Apply(mark); b.Count(protocol.Poll) != 0 || len(b.All().Items) != 1 || b.All().Items[0].Text != line.Text {
-				t.Fatalf("it has %+v, and counts %d polls", b.All().Items, b.Count(protocol.Poll))
+			if b.Apply(mark); b.Count(protocol.Poll) != 0 || len(b.All(false).Items) != 1 || b.All(false).Items[0].Text != line.Text {
+				t.Fatalf("it has %+v, and counts %d polls", b.All(false).Items, b.Count(protocol.Poll))
 			}
 		}
 	}
@@ -41,7 +41,7 @@ func TestARepeatThatIsBlankedStillKeepsItsOriginalFromBeingCarried(t *testing.T)
 	for _, change := range b.Lacking(&Record{Posts: []Post{original}}) {
 		b.Apply(&change)
 	}
-	if b.Show(0, math.MaxInt); len(b.All().Items) > 0 {
-		t.Errorf("it shows %+v", b.All().Items)
+	if b.Show(0, math.MaxInt); len(b.All(false).Items) > 0 {
+		t.Errorf("it shows %+v", b.All(false).Items)
 	}
 }

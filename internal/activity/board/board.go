@@ -27,6 +27,7 @@ type Board struct {
 	entries  map[protocol.ItemID]*entry
 	ballots  map[Voter][]Vote
 	rules    Ruling
+	rulings  []Ruling // all whose hosts may belong to a later meeting
 	erased   uint64
 	restated Ruling // by that erasure
 	latest   uint64
@@ -48,6 +49,7 @@ type entry struct {
 	shown   bool
 	late    bool // it was overtaken
 	blanked bool
+	lost    bool // nothing waits for it to come
 	mark    Mark
 	totals  [1 + protocol.MaxOptions]int32 // by choice
 }
@@ -79,6 +81,9 @@ func (b *Board) Apply(r *Record) {
 	b.latest = max(b.latest, r.At, b.erased+1)
 	for _, ruling := range r.Rulings {
 		b.rules = b.rules.merge(ruling)
+		if ruling.Entered != 0 {
+			b.rulings = append(b.rulings, ruling)
+		}
 	}
 	for _, p := range r.Posts {
 		if p.At > b.erased && b.lists[p.Kind] != nil {
@@ -94,6 +99,9 @@ func (b *Board) Apply(r *Record) {
 		if m.At > b.erased {
 			b.setMark(m)
 		}
+	}
+	for _, id := range r.Lost {
+		b.entry(id).lost = true
 	}
 }
 
@@ -187,7 +195,7 @@ func (b *Board) Show(overdue uint64, most int) bool {
 	slices.SortFunc(b.held, byPlace)
 	b.held = slices.DeleteFunc(b.held, func(e *entry) bool {
 		before := b.entries[e.After.ID]
-		waits := e.After.At > b.erased && (before == nil || !before.shown) && e.At > overdue
+		waits := (b.lacksLast(e) || e.After.At > b.erased && before != nil && before.posted() && !before.shown) && e.At > overdue
 		if waits || most == 0 {
 			return false
 		}
@@ -208,6 +216,22 @@ func (b *Board) Show(overdue uint64, most int) bool {
 		return true
 	})
 	return len(b.held) > 0
+}
+
+// lacksLast reports whether an item follows one that has not come, and may.
+func (b *Board) lacksLast(e *entry) bool {
+	before := b.entries[e.After.ID]
+	return e.After.At > b.erased && (before == nil || !before.posted() && !before.lost)
+}
+
+// Waiting gives the items, up to a date, that are held for one that has not come.
+func (b *Board) Waiting(upTo uint64) (posts []Post) {
+	for _, e := range b.held {
+		if e.At <= upTo && b.lacksLast(e) {
+			posts = append(posts, e.Post)
+		}
+	}
+	return posts
 }
 
 // Erased is the date of the last erasure.

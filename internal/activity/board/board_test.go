@@ -46,7 +46,7 @@ func TestTheOrderOfRecordsAndTheirRepeatsChangeNothing(t *testing.T) {
 			shuffled.Show(0, math.MaxInt)
 		}
 		direct.Show(0, math.MaxInt)
-		if a, b := direct.All(), shuffled.All(); !reflect.DeepEqual(a, b) || len(a.Items) != shuffled.Count(protocol.Question) {
+		if a, b := direct.All(false), shuffled.All(false); !reflect.DeepEqual(a, b) || len(a.Items) != shuffled.Count(protocol.Question) {
 			t.Fatalf("seed %d:\n%+v\n%+v", seed, a, b)
 		}
 	}

@@ -13,7 +13,12 @@ func (b *Board) Later(late func(entered uint64) bool) (r Record) {
 	goes := func(id protocol.ItemID) bool {
 		return b.entries[id] != nil && b.entries[id].posted() && late(b.entries[id].Entered)
 	}
-	if late(b.rules.Entered) {
+	for _, ruling := range b.rulings {
+		if late(ruling.Entered) {
+			r.Rulings = append(r.Rulings, ruling.change())
+		}
+	}
+	if late(0) { // the meeting goes on, with all its rules
 		r.Rulings = []Ruling{b.rules}
 	}
 	for id, e := range b.entries {

@@ -59,6 +59,8 @@ type Record struct {
 	Erased uint64
 	// Asked is when that was asked for, which may be earlier. Up to then it holds for later generations too.
 	Asked uint64
+	// Lost are posts that others follow, and that no relay had when all were asked.
+	Lost []protocol.ItemID
 }
 
 // sameTarget is set in the choice of a vote that is on the same item as the one before.
@@ -95,7 +97,11 @@ func (r *Record) Encode() []byte {
 	for _, ruling := range r.Rulings {
 		w = w.Item(6, ruling.encode())
 	}
-	return w.Uint(7, r.Asked)
+	var lost pack.Writer
+	for _, id := range r.Lost {
+		lost = lost.Uint64(uint64(id))
+	}
+	return w.Uint(7, r.Asked).Bytes(8, lost)
 }
 
 // DateOf is the At of an encoded Record.
@@ -128,6 +134,9 @@ func Decode(record []byte) *Record {
 	}
 	for m := range f.Messages(6) {
 		r.Rulings = append(r.Rulings, decodeRuling(&m))
+	}
+	for lost := pack.NewReader(f.Bytes(8)); lost.More(); {
+		r.Lost = append(r.Lost, protocol.ItemID(lost.Uint64()))
 	}
 	return r
 }

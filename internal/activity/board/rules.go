@@ -2,6 +2,7 @@ package board
 
 import (
 	"cmp"
+	"slices"
 
 	"trunkline/internal/base/tagged"
 	"trunkline/protocol"
@@ -67,6 +68,18 @@ func (r Ruling) merge(other Ruling) Ruling {
 	}
 	if cmp.Or(other.compare(r.Stamp), cmp.Compare(other.Entered, r.Entered)) > 0 {
 		r.Stamp, r.Entered = other.Stamp, other.Entered
+	}
+	r.Rules = rulesOf(values)
+	return r
+}
+
+// change has only the rules that its writer set, which are those with the last date.
+func (r Ruling) change() Ruling {
+	values, last := valuesOf(r.Rules), slices.MaxFunc(r.set[:], func(s, t Stamp) int { return cmp.Compare(s.At, t.At) })
+	for rule, stamp := range r.set {
+		if stamp.At != last.At {
+			values[rule], r.set[rule] = 0, Stamp{}
+		}
 	}
 	r.Rules = rulesOf(values)
 	return r

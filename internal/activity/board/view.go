@@ -173,9 +173,14 @@ func (b *Board) ChatBefore(before *protocol.Place, sight Sight) protocol.Activit
 	return protocol.Activity{Items: itemsOf(lines, sight), Earlier: earlier}
 }
 
-// All is everything that a host may see.
-func (b *Board) All() protocol.Activity {
+// All is everything that a host may see, and maybe what waits for its author's last.
+func (b *Board) All(withHeld bool) protocol.Activity {
 	var entries []*entry
+	for _, held := range b.held {
+		e := *held
+		e.shown = withHeld
+		entries = append(entries, &e)
+	}
 	for _, l := range b.lists {
 		entries = append(entries, l.entries...)
 	}

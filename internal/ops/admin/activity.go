@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/csv"
 	"encoding/json"
@@ -76,16 +77,16 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 	if problem != nil {
 		return nil, problem
 	}
-	kept, err := s.generations(r)
+	kept, err := s.generations(r.Context(), r.PathValue("meeting"))
 	if err != nil {
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
-	return &Activity{Coverage{}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
+	return &Activity{Coverage{Unreached: ack.Unreached}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
 }
 
-func (s *Service) generations(r *http.Request) ([]uint64, error) {
-	return service.Call(r.Context(), s.Activity, func(_ mono.Time, n *activity.Node, done func([]uint64)) { done(n.Generations(r.PathValue("meeting"))) })
+func (s *Service) generations(ctx context.Context, meeting string) ([]uint64, error) {
+	return service.Call(ctx, s.Activity, func(_ mono.Time, n *activity.Node, done func([]uint64)) { done(n.Generations(meeting)) })
 }
 
 // generationOf finds an item in the present generation, or else in the last that has it.
@@ -93,19 +94,20 @@ func (s *Service) generationOf(r *http.Request, id protocol.ItemID, present uint
 	find := func(n *activity.Node, now mono.Time, meeting activity.Meeting, due mono.Time, done func(*protocol.Message)) {
 		n.Find(now, meeting, id, due, done)
 	}
-	if ack, problem := s.callActivity(r, present, find); problem != nil || ack.Item != nil {
+	ack, problem := s.callActivity(r, present, find)
+	if problem != nil || ack.Item != nil {
 		return present, problem
 	}
-	kept, err := s.generations(r)
-	if err != nil {
-		return 0, unavailable(err)
-	}
-	for _, generation := range slices.Backward(kept) {
-		if ack, problem := s.callActivity(r, generation, find); problem != nil || ack.Item != nil {
+	answers, coverage := s.askAll(r.Context(), question{Meeting: r.PathValue("meeting"), Kept: true})
+	unsure := len(ack.Unreached)+len(coverage.Unreached) > 0
+	for _, generation := range slices.Backward(keptBy(answers, nil)) {
+		ack, problem := s.callActivity(r, generation, find)
+		if problem != nil || ack.Item != nil {
 			return generation, problem
 		}
+		unsure = unsure || len(ack.Unreached) > 0
 	}
-	if _, coverage := s.askAll(r.Context(), question{}); len(coverage.Unreached) > 0 {
+	if unsure {
 		return present, nil // it may still come
 	}
 	return 0, notFound("this meeting has no such item", nil)
@@ -117,16 +119,41 @@ func (s *Service) getActivity(r *http.Request) any {
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: "the generation is a number"}
 	}
-	_, coverage := s.askAll(r.Context(), question{})
-	all, problem := s.readActivity(r, wanted)
-	if problem == nil && wanted == 0 && len(all.Items) == 0 && len(all.Generations) > 0 {
-		all, problem = s.lastWithItems(r, all.Generations)
-	}
+	_, answers, coverage, problem := s.readLatest(r, protocol.EndMeeting, question{Kept: true})
 	if problem != nil {
 		return problem
 	}
-	all.Coverage = coverage
+	all, problem := s.readActivity(r, wanted)
+	if problem != nil {
+		return problem
+	}
+	kept := keptBy(answers, slices.Clone(all.Generations))
+	if wanted == 0 && len(all.Items) == 0 && len(kept) > 0 {
+		present := all
+		all, problem = s.lastWithItems(r, kept)
+		if problem != nil {
+			return problem
+		}
+		if slices.Contains(kept, present.Generation) { // a change of rules would go there
+			all.Rules, all.Version = present.Rules, present.Version
+		}
+	}
+	for _, name := range all.Unreached {
+		if !slices.Contains(coverage.Unreached, name) {
+			coverage.Unreached = append(coverage.Unreached, name)
+		}
+	}
+	all.Coverage, all.Generations = coverage, keptBy(answers, all.Generations)
 	return all
+}
+
+// keptBy adds other relays' generations to this one's.
+func keptBy(answers []*answer, generations []uint64) []uint64 {
+	for _, a := range answers {
+		generations = append(generations, a.Kept...)
+	}
+	slices.Sort(generations)
+	return slices.Compact(generations)
 }
 
 // lastWithItems reads the last of some generations that has an item, or else the last of all.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -180,18 +181,26 @@ func TestTheAPIPostsExportsAndErases(t *testing.T) {
 func TestANewClientsPostWaitsForTheLastOfItsFormer(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newTalkingWorld(t)
-		former := w.talk("east-1", "bo", token.Audience)
+		former, reader := w.talk("east-1", "bo", token.Audience), w.talk("west-2", "cy", token.Audience)
+		var west []netip.AddrPort
+		for _, name := range []string{"west-1", "west-2", "west-3"} {
+			west = append(west, must(w.Config.Relay(name)).Link.Listen.AddrPort)
+		}
+		relaytest.Network(t).Cut(west...)
 		first := must(former.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "first"}))
 		config := w.client("west-1", "bo", token.Audience)
 		if config.LastPost, config.OnActivity = former.LastPost(), func(client.News) {}; config.LastPost.ID != first {
 			t.Fatalf("the last post is %v, not %v", config.LastPost.ID, first)
 		}
-		config.LastPost.ID++ // as if a cut hid it
 		next := must(relaytest.Join(t.Context(), config))
 		t.Cleanup(next.Close)
 		must(next.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "second"}))
-		if time.Sleep(5 * time.Second); !slices.Equal(former.handed(), []string{"first"}) {
-			t.Errorf("the lines came as %q", former.handed())
+		if time.Sleep(5 * time.Second); len(reader.handed()) > 0 {
+			t.Errorf("in the cut the lines came as %q", reader.handed())
+		}
+		relaytest.Network(t).Cut()
+		if time.Sleep(10 * time.Second); !slices.Equal(reader.handed(), []string{"first", "second"}) {
+			t.Errorf("the lines came as %q", reader.handed())
 		}
 	})
 }

@@ -107,6 +107,10 @@ type question struct {
 	Rank *rankQuestion `json:"rank,omitempty"`
 	// Flush has the relay write the visits of Meeting. It is answered with Mark.
 	Flush bool `json:"flush,omitempty"`
+	// Register is answered with the Version of what such a request would change in Meeting.
+	Register *protocol.Message `json:"register,omitempty"`
+	// Kept is answered with the generations of Meeting that have activity.
+	Kept bool `json:"kept,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
 	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned. Only an upgrade needs it.
@@ -135,6 +139,8 @@ type answer struct {
 	People        attendance.Statement `json:"people,omitempty"`
 	Changes       *changes             `json:"changes,omitempty"`
 	Generation    uint64               `json:"generation,omitempty"`
+	Version       uint64               `json:"version,omitempty"`
+	Kept          []uint64             `json:"kept,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
 	Ranked        *ranked              `json:"ranked,omitempty"`
 	Mark          *visitlog.Mark       `json:"mark,omitempty"`
@@ -226,8 +232,8 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 			a.Attendees = append(a.Attendees, seat.Attendee)
 		}
 	}
-	if q.About&aboutGeneration != 0 {
-		a.Generation = s.Moderation.Generation(q.Meeting)
+	if !s.addVersions(ctx, q, a) {
+		return nil
 	}
 	if q.About&aboutPeople != 0 {
 		a.People = s.Moderation.Attending(q.Meeting)

@@ -24,11 +24,11 @@ type Phase struct {
 }
 
 func (s *Service) getPhase(r *http.Request) any {
-	reading, problem := s.read(r, protocol.GoBackstage)
+	reading, _, coverage, problem := s.readLatest(r, protocol.GoBackstage, question{})
 	if problem != nil {
 		return problem
 	}
-	return versioned{reading.Version, &Phase{reading.Yes, s.beyondReach()}}
+	return versioned{reading.Version, &Phase{reading.Yes, coverage.mayHide()}}
 }
 
 // foldBackstage lists the sources of each backstage with its meeting, where their senders are counted already.
@@ -68,8 +68,8 @@ var (
 
 func (d document) get(s *Service, r *http.Request) any {
 	meeting, body := r.PathValue("meeting"), d.blank()
-	if err := s.Moderation.Await(r.Context(), meeting); err != nil {
-		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+	if _, _, _, problem := s.readLatest(r, d.kind, question{}); problem != nil {
+		return problem
 	}
 	text, version, err := s.Moderation.Document(meeting, d.kind)
 	set := len(text) > 0

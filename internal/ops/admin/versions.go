@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/moderation"
@@ -13,6 +16,9 @@ import (
 
 // SequenceHeader carries moderation.Request.Sequence.
 const SequenceHeader = "Trunkline-Sequence"
+
+// catchUpEvery is how often a read looks for a later version that another relay has.
+const catchUpEvery = 20 * time.Millisecond
 
 // versioned is a reply with an ETag.
 type versioned struct {
@@ -50,13 +56,17 @@ func takeIfMatch(r *http.Request, change *moderation.Request) *Problem {
 	return nil
 }
 
-func (s *Service) read(r *http.Request, kind protocol.Type) (moderation.Reading, *Problem) {
+func registerOf(r *http.Request, kind protocol.Type) *protocol.Message {
 	subject := subjectOf(r, kind)
 	subject.Role = protocol.Speaker // either names the same register
+	return subject
+}
+
+func (s *Service) read(r *http.Request, kind protocol.Type) (moderation.Reading, *Problem) {
 	var reading moderation.Reading
 	err := s.Moderation.Await(r.Context(), r.PathValue("meeting"))
 	if err == nil {
-		reading, err = s.Moderation.Read(r.PathValue("meeting"), subject)
+		reading, err = s.Moderation.Read(r.PathValue("meeting"), registerOf(r, kind))
 	}
 	switch {
 	case errors.Is(err, moderation.ErrInvalid):
@@ -67,14 +77,52 @@ func (s *Service) read(r *http.Request, kind protocol.Type) (moderation.Reading,
 	return reading, nil
 }
 
+// addVersions reports false if the relay cannot tell.
+func (s *Service) addVersions(ctx context.Context, q question, a *answer) bool {
+	if q.About&aboutGeneration != 0 {
+		a.Generation = s.Moderation.Generation(q.Meeting)
+	}
+	if q.Register != nil {
+		reading, _ := s.Moderation.Read(q.Meeting, q.Register) // the asker has checked it
+		a.Version = reading.Version
+	}
+	var err error
+	if q.Kept {
+		a.Kept, err = s.generations(ctx, q.Meeting)
+	}
+	return err == nil
+}
+
+// readLatest is read, once this relay has the latest version that any in reach has: it may be back from a cut or a pause, or they may be.
+// It gives their answers to a question, and names the relays that gave none.
+func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (moderation.Reading, []*answer, Coverage, *Problem) {
+	reading, problem := s.read(r, kind)
+	if problem != nil {
+		return reading, nil, Coverage{}, problem
+	}
+	q.Meeting, q.Register = r.PathValue("meeting"), registerOf(r, kind)
+	answers, coverage := s.askAll(r.Context(), q)
+	for began := time.Now(); ; time.Sleep(catchUpEvery) {
+		reading, problem = s.read(r, kind)
+		ahead := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.Version <= reading.Version })
+		switch {
+		case problem != nil || len(ahead) == 0:
+			return reading, answers, coverage, problem
+		case time.Since(began) > patience:
+			return reading, nil, coverage, &Problem{code: http.StatusServiceUnavailable, Message: ahead[0].relay.Name + " has a later ruling, which has yet to come here: ask again"}
+		}
+		s.Moderation.Fetch(q.Meeting, ahead[0].relay.ID)
+	}
+}
+
 // register makes a handler that reads what requests of a kind change.
 func register(kind protocol.Type) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
-		reading, problem := s.read(r, kind)
+		reading, _, coverage, problem := s.readLatest(r, kind, question{})
 		if problem != nil {
 			return problem
 		}
-		body := &Register{Source: reading.Pin.Source, Unreached: s.beyondReach()}
+		body := &Register{Source: reading.Pin.Source, Unreached: coverage.mayHide()}
 		switch {
 		case kind == protocol.Remove:
 			body.Removed = &reading.Yes

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -65,6 +66,11 @@ func (s *Store) MissedAfter(meeting string, generation uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.ledger.MissedAfter(meeting, generation)
+}
+
+// Fetch gets what another relay has of a meeting that the store Knows.
+func (s *Store) Fetch(meeting string, from cluster.RelayID) {
+	s.do(func(now mono.Time) { s.ledger.Fetch(now, meeting, from) })
 }
 
 // Version is the highest that this relay knows in a meeting.

@@ -176,6 +176,11 @@ func (n *Node) Heads(name string) (heads []Head) {
 	return heads
 }
 
+// HeadsFor has those of them that have records here, which can go to another relay.
+func (n *Node) HeadsFor(name string, to cluster.RelayID) []Head {
+	return slices.DeleteFunc(n.Heads(name), func(h Head) bool { return h.End == h.First || !n.place.passesOn(h.ID, to) })
+}
+
 func (n *Node) streamsOf(name string) iter.Seq2[ID, *localCopy] {
 	if t := n.topics[name]; t != nil {
 		return t.streams.All()

@@ -56,6 +56,11 @@ func (n *Node) Knows(now mono.Time, meeting string) bool {
 	return false
 }
 
+// Fetch compares a meeting that the node Knows with any other relay, unless that is under way.
+func (n *Node) Fetch(now mono.Time, meeting string, from cluster.RelayID) {
+	n.pullFrom(now, from, scope{meeting: meeting})
+}
+
 func (n *Node) knows(meeting string, f *following) bool {
 	return f.known || n.current.has(partitionOf(meeting))
 }

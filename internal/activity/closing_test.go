@@ -1,0 +1,70 @@
+package activity
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/known"
+	"trunkline/protocol"
+)
+
+func TestAPollsResultStandsOnceItsClosingIsAcknowledged(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	chair, voter := w.hosts[0].open("ann", protocol.Host), w.hosts[2].open("bo", protocol.Audience)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.run(settle)
+	w.run(time.Duration(voteBatch+1-w.hosts[2].node.config.Date(w.now).UnixMilli()%voteBatch) * time.Millisecond)
+	voter.send(vote(id, 1, 0), func(*protocol.Message) {})
+	chair.expect("", setState(id, protocol.ItemClosed))
+	for range 2 {
+		if votes := chair.host.call((*Node).Export).Activity.Items[0].Votes; !slices.Equal(votes, []int{1, 0}) {
+			t.Errorf("the result is %v", votes)
+		}
+		w.run(settle)
+	}
+}
+
+// Records stop coming to the second region, whose relays have no board and answer the closing's round.
+func closeBesideALaggingRegion(t *testing.T) (w *world, id protocol.ItemID, mend func()) {
+	w = newWorld(t, 1, 3, 3)
+	chair := w.hosts[0].open("ann", protocol.Host)
+	id = chair.expect("", poll("yes", "no")).ID
+	w.run(settle)
+	lags := true
+	for _, h := range w.hosts {
+		h.drops = func(to *host, datagram []byte) bool {
+			return lags && h.Region != to.Region && datagram[0] == kindStream
+		}
+	}
+	chair.expect("", setState(id, protocol.ItemClosed))
+	return w, id, func() { lags = false }
+}
+
+func TestARelayThatHadNoBoardTakesNoVoteAfterAClosing(t *testing.T) {
+	w, id, mend := closeBesideALaggingRegion(t)
+	newcomer := w.hosts[4].open("bo", protocol.Audience)
+	newcomer.expect(protocol.NoQuorum, vote(id, 1, 0))
+	mend()
+	newcomer.expect(protocol.Forbidden, vote(id, 1, 0))
+}
+
+func TestARelayThatIsCutOffFromAClosingStillTakesChat(t *testing.T) {
+	w, _, _ := closeBesideALaggingRegion(t)
+	w.apart = betweenRegions
+	w.run(holdOnLAN)
+	w.hosts[4].open("bo", protocol.Audience).expect("", chat("hello"))
+}
+
+func TestAPollThatIsRepeatedAcrossACutTakesNoVoteAfterItsClosing(t *testing.T) {
+	known.Bug(t, "bug-a-poll-repeated-across-a-cut", `vote gets ""`, func(t *testing.T) {
+		w := newWorld(t, 1, 3, 2)
+		w.apart = betweenRegions
+		w.run(5 * time.Second)
+		chair, far := w.hosts[0].open("ann", protocol.Host), w.hosts[3].open("ann", protocol.Host)
+		far.expect("", poll("yes", "no"))
+		id := chair.expect("", poll("yes", "no")).ID
+		chair.expect("", setState(id, protocol.ItemClosed))
+		far.expect(protocol.NoQuorum, vote(id, 1, 0))
+	})
+}
