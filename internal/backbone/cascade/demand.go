@@ -132,7 +132,7 @@ func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fie
 	case wanted == demand{}:
 		s.prune(from)
 	case b != nil:
-		b.demand, b.transferred, b.outrun = wanted, b.transferred&wanted.claims.Regions, false
+		b.demand, b.transferred, b.outrun = wanted, b.transferred.And(wanted.claims), false
 	case from.roomy:
 		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer), allowed: media.AllLayers})
 	default:

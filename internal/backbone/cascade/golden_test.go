@@ -85,7 +85,12 @@ var goldenMessages = []struct {
 	{
 		"a transfer", "a1", []string{"1808f48e0315010000001801200128b6800430b880043802"},
 		func(r *relay) any { return r.TransfersOf(firstSource, protocol.Medium) },
-		"[{first:65590 last:65592 regions:2}]",
+		"[{first:65590 last:65592 tickets:{Regions:2 Relays:0}}]",
+	},
+	{
+		"a transfer for a relay", "a1", []string{"1808f48e0315010000001801200128b6800430b880044004"},
+		func(r *relay) any { return r.TransfersOf(firstSource, protocol.Medium) },
+		"[{first:65590 last:65592 tickets:{Regions:0 Relays:4}}]",
 	},
 	{
 		"a question", "a0", []string{"150908f48e0315010000001d14b7241b25070000002da7b8241c"},

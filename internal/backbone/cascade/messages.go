@@ -133,6 +133,7 @@ const (
 	transferFirst
 	transferLast
 	transferRegions
+	transferRelays
 )
 
 // A letter is a question or an answer.

@@ -6,7 +6,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -54,27 +53,30 @@ func TestASendersOldHomeDrawsNoNeighboursKeyframe(t *testing.T) {
 	}
 }
 
+// It needs no second keyframe: its picture is back as soon as the link's loss is known.
 func TestANeighbourWithNoLinkToASendersNewHomeGetsItsOpeningKeyframe(t *testing.T) {
-	known.Bug(t, "bug-a-gap-at-a-drain", "it had no frame for", func(t *testing.T) {
-		w := newWorld(t, []int{3})
-		old, home, cutOff := w.relays["a0"], w.relays["a1"], w.relays["a2"]
-		old.publish(1, 1)
-		w.watchEverywhere()
-		w.run(3 * time.Second)
-		w.cut = map[[2]string]bool{{"a1", "a2"}: true, {"a2", "a1"}: true}
-		w.run(200 * time.Millisecond)
-		old.paused = media.AllLayers
-		old.send(feed.Unpublish{Source: firstSource, Incarnation: 1})
-		w.run(30 * time.Millisecond)
-		moved := w.now
-		home.gated = true
-		home.publish(1, 2)
-		for range 10 {
-			w.run(100 * time.Millisecond)
-			cutOff.send(feed.WantKeyframe{Source: firstSource, Incarnation: 2})
+	for _, cut := range []map[[2]string]bool{{{"a1", "a2"}: true}, {{"a2", "a1"}: true}, {{"a1", "a2"}: true, {"a2", "a1"}: true}} {
+		for before := time.Duration(0); before <= 600*time.Millisecond; before += 100 * time.Millisecond {
+			w := newWorld(t, []int{3})
+			old, home, cutOff := w.relays["a0"], w.relays["a1"], w.relays["a2"]
+			old.publish(1, 1)
+			w.watchEverywhere()
+			w.run(3 * time.Second)
+			w.cut = cut
+			w.run(before)
+			old.paused = media.AllLayers
+			old.send(feed.Unpublish{Source: firstSource, Incarnation: 1})
+			w.run(30 * time.Millisecond)
+			moved := w.now
+			home.gated = true
+			home.publish(1, 2)
+			for range 10 {
+				w.run(100 * time.Millisecond)
+				cutOff.send(feed.WantKeyframe{Source: firstSource, Incarnation: 2})
+			}
+			if gap := cutOff.longestGap(protocol.Low, moved); gap > 800*time.Millisecond-before {
+				t.Errorf("with %v cut %v before the move, it had no frame for %v", cut, before, gap)
+			}
 		}
-		if gap := cutOff.longestGap(protocol.Low, moved); gap > 800*time.Millisecond {
-			t.Errorf("it had no frame for %v", gap)
-		}
-	})
+	}
 }

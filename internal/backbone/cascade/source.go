@@ -50,7 +50,7 @@ type branch struct {
 	peer *neighbour
 	demand
 	ways        mesh.Tickets   // that it leads to, in the source's tree
-	transferred mesh.RegionSet // the tickets that transferTickets has sent it
+	transferred mesh.Tickets   // the tickets that transferTickets has sent it
 	allowed     media.LayerSet // by the link's capacity
 	flowing     media.LayerSet // at the last allocation
 	withheld    media.LayerSet // as it was last told

@@ -89,7 +89,7 @@ func (st *stream) add(arrival cached) *cached {
 	}
 	c := st.cache.Cover(int64(seq))
 	*c = arrival
-	c.tickets.Regions |= st.transferred(seq)
+	c.tickets = c.tickets.Or(st.transferred(seq))
 	if key := st.at(st.keyframe); key != nil && key.Timestamp == c.Timestamp && !isPadding(c.Packet) {
 		st.keyframeAt = c.at
 	}

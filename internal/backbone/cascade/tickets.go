@@ -79,7 +79,10 @@ func (s *source) reaches(c *cached, b *branch) bool {
 func (u *upper) Withdrawn(tickets mesh.Tickets) {
 	for _, s := range u.sources.All() {
 		for layer := range s.streams {
-			cache := &s.streams[layer].cache
+			cache, ahead := &s.streams[layer].cache, s.streams[layer].transfers
+			for i := range ahead {
+				ahead[i].tickets = ahead[i].tickets.Without(tickets)
+			}
 			for seq := cache.First(); seq < cache.End(); seq++ {
 				cache.At(seq).tickets = cache.At(seq).tickets.Without(tickets)
 			}

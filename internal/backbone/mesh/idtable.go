@@ -123,6 +123,14 @@ func (p *Peer) Regions(theirs uint32) (mine uint32) {
 	return uint32(p.idMapping.translate(Tickets{Regions: RegionSet(theirs)}).Regions)
 }
 
+// Tickets turns the tickets that the neighbour hands over into this relay's numbers.
+func (p *Peer) Tickets(theirs Tickets) Tickets {
+	if p.OnTrunk() {
+		theirs.Relays = 0
+	}
+	return p.idMapping.translate(theirs)
+}
+
 // Claims turns the tickets that the neighbour asks for into this relay's numbers. An owner that this relay's
 // cluster file lacks is given a number, so that it does not starve while files differ.
 func (p *Peer) Claims(theirs Tickets) Tickets {
