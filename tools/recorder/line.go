@@ -41,6 +41,7 @@ type tap struct {
 	originID, numberID uint8
 	streams            map[uint32]*rtpStream // by SSRC
 	offers             []Offer
+	arrived            uint32 // packets of RTP so far
 	arrivals           *twcc.Recorder
 	byNumber           [1 << 12]name
 	reports            map[name]int // that no resend has used up. A name that was ever reported stays.
@@ -54,6 +55,7 @@ type rtpStream struct {
 	started bool
 	newest  uint16
 	bySeq   [1 << 10]name
+	places  [1 << 12]uint32 // in the order of the socket, by sequence number
 }
 
 func (c *client) newTap(relay int) *tap {
@@ -158,6 +160,8 @@ func (s *socket) note(d *datagram, now T, outcome uint8) {
 		return
 	}
 	stream, name := s.streams[h.SSRC], s.nameOf(h)
+	s.arrived++
+	stream.places[int(h.SequenceNumber)%len(stream.places)] = s.arrived
 	if number := h.GetExtension(s.numberID); len(number) == 2 {
 		d.ssrc, d.number = h.SSRC, int(binary.BigEndian.Uint16(number))
 		s.byNumber[d.number%len(s.byNumber)] = name
@@ -283,10 +287,13 @@ func (t *tap) feedback() []rtcp.Packet {
 }
 
 // describe returns what the tap knows of a packet that has come through SRTP.
-func (t *tap) describe(h *rtp.Header) (stream *rtpStream, n name, reported bool) {
+func (t *tap) describe(h *rtp.Header) (stream *rtpStream, n name, place uint32, reported bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n = t.nameOf(h)
 	_, reported = t.reports[n]
-	return t.streams[h.SSRC], n, reported && n.source != 0
+	if stream = t.streams[h.SSRC]; stream != nil {
+		place = stream.places[int(h.SequenceNumber)%len(stream.places)]
+	}
+	return stream, n, place, reported && n.source != 0
 }

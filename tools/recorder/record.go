@@ -174,6 +174,7 @@ type Got struct {
 	Asked        bool // by NACK, or in transport-wide feedback
 	CSRC         uint32
 	Tag
+	place uint32 // among its connection's packets, at the socket
 }
 
 type Sent struct {

@@ -199,7 +199,7 @@ func (v *viewer) receive(k *call, data []byte) {
 	if packet.Unmarshal(data) != nil {
 		return
 	}
-	stream, name, reported := k.tap.describe(&packet.Header)
+	stream, name, place, reported := k.tap.describe(&packet.Header)
 	if stream == nil {
 		return
 	}
@@ -236,11 +236,11 @@ func (v *viewer) receive(k *call, data []byte) {
 	if len(payload) == 0 {
 		return
 	}
-	got := Got{At: now, Conn: int16(k.number), Slot: int16(stream.slot), RTPSeq: seq, RTX: stream.repairs != 0, Damaged: !ok, Asked: reported, Tag: tag}
+	got := Got{At: now, Conn: int16(k.number), Slot: int16(stream.slot), RTPSeq: seq, RTX: stream.repairs != 0, Damaged: !ok, Asked: reported, Tag: tag, place: place}
 	if len(packet.CSRC) == 1 {
 		got.CSRC = packet.CSRC[0]
 	}
-	v.Got = append(v.Got, got)
+	v.record(got)
 	if !ok {
 		return
 	}
@@ -265,6 +265,15 @@ func (v *viewer) receive(k *call, data []byte) {
 			s.stuckSince = now
 		}
 	}
+}
+
+// record keeps the order of the socket, which is lost in pion: it has a reader for each slot.
+func (v *viewer) record(got Got) {
+	i := len(v.Got)
+	for ; i > 0 && v.Got[i-1].Conn == got.Conn && v.Got[i-1].place > got.place; i-- {
+		got.At = v.Got[i-1].At // it had come by then
+	}
+	v.Got = slices.Insert(v.Got, i, got)
 }
 
 func (v *viewer) repair(k *call, ssrc uint32, s *slot, now T) {
