@@ -23,6 +23,7 @@ type gate struct {
 	// A request may be held up on its way, so any keyframe before answerBy may be what shows that it has come.
 	answerBy mono.Time
 	heardAt  mono.Time // of the sender's last packet
+	mediaAt  mono.Time // of this layer's
 	stalled  bool      // the sender has been silent once since sentAt
 	// A request by message is never lost, but may be held up for any time. So none follows it until it has been taken, or until takenBy.
 	byMessage, untaken bool
@@ -101,6 +102,10 @@ func (g *gate) pass(now mono.Time) bool {
 	if g.leaving {
 		g.leaving, g.sentAt, g.stalled = false, now, false
 		g.shut(now)
+	}
+	// A layer that stands cannot show when its request came, and a hold-up of under silentAfter is no stall.
+	if g.sentAt != 0 && !g.byMessage && now >= g.opensAt && g.mediaAt != 0 && now.Sub(g.mediaAt) >= silentAfter {
+		g.reached(g.sentAt.Add(silentAfter))
 	}
 	if g.tries == 0 || g.untaken && now < g.takenBy || now < g.opensAt || g.inStall(now) {
 		return false

@@ -14,6 +14,7 @@ type holdUp struct {
 	lasts   time.Duration
 	silent  bool // it sends nothing meanwhile
 	deaf    bool // it answers no request
+	stands  bool // the layer sends nothing, though the sender's other packets come
 	unasked bool // it makes a keyframe of its own meanwhile
 }
 
@@ -32,6 +33,9 @@ func (h holdUp) check(t *testing.T) {
 	for now := start; now < start.Add(8*time.Second); now = now.Add(ms) {
 		if !h.silent || now < start.Add(oneWay) || now >= release.Add(oneWay) {
 			g.hear(now)
+			if !h.stands || now == start {
+				g.mediaAt = now
+			}
 		}
 		if seq++; now == keyAt {
 			g.keyframe(now, seq)
@@ -58,6 +62,8 @@ func TestRequestsComeASecondApartThoughOneIsHeldUp(t *testing.T) {
 		holdUp{lasts: lasts, silent: true}.check(t)
 		if lasts > silentAfter {
 			holdUp{lasts: lasts, silent: true, deaf: true}.check(t)
+		} else {
+			holdUp{lasts: lasts, stands: true, deaf: true}.check(t)
 		}
 		if lasts <= time.Second {
 			holdUp{lasts: lasts}.check(t)

@@ -131,7 +131,7 @@ func (u *uplink) ingestVP8(now mono.Time, a arrival, info codec.Info) {
 func (u *uplink) forward(now mono.Time, a *arrival) {
 	t := u.track
 	if a.payload != nil {
-		u.heardAt, u.framesThen = now, t.frames
+		u.heardAt, u.framesThen, u.gate.mediaAt = now, t.frames, now
 	}
 	if u.layer == media.NoLayer {
 		return
