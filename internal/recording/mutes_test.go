@@ -71,6 +71,11 @@ func TestOnlyAMuteThatCannotHaveLapsedErases(t *testing.T) {
 			t.Errorf("of %+v, %v would be erased", info, defied)
 		}
 	}
+	for i, info := range []Info{{Started: time.UnixMilli(6)}, {Started: time.UnixMilli(7)}, {Started: time.UnixMilli(5), Generation: 7}} {
+		if defied := m.ProvenMutes(info, Ledger{Lasts: time.Second}).Defied(m); (defied != nil) != (i == 0) {
+			t.Errorf("of %+v, which outlasts a ruling, %v would be erased", info, defied)
+		}
+	}
 }
 
 func TestNothingIsErasedThatAMissingPieceMayHaveUnmuted(t *testing.T) {

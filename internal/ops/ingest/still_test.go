@@ -18,15 +18,18 @@ import (
 	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/ffmpeg"
 	"trunkline/protocol"
 )
 
-// slide has one frame, whose last byte is 1, and then rests.
-type slide struct{}
+// slide has some frames, and then rests.
+type slide []packet
 
-func (slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
-	for layer := range protocol.LayerCount {
-		give(ctx, due, packet{track: layer, data: append(make([]byte, 99), 1), key: true})
+func (s slide) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
+	began := time.Now()
+	for _, frame := range s {
+		time.Sleep(time.Until(began.Add(frame.at)))
+		give(ctx, due, frame)
 	}
 	<-ctx.Done()
 	return nil
@@ -61,19 +64,22 @@ func TestAPictureThatHasMovedAndRestsReachesLatecomers(t *testing.T) {
 			})
 			must(t, err)
 			defer viewer.Close()
-			relaytest.Await(t, "a white keyframe", func() (white bool) {
-				if frame := last.Swap(nil); frame != nil {
-					stream := append(matroska.Head(matroska.Track{Number: 1, Codec: encoders[codec].id}), matroska.Cluster(matroska.Block{Track: 1, Key: true, Data: *frame})...)
-					_ = program.Run(ctx, strings.Fields("-i - -fps_mode passthrough -pix_fmt gray -f rawvideo -"), io.NopCloser(bytes.NewReader(stream)), func(from io.Reader) error {
-						pixels, err := io.ReadAll(from)
-						white = len(pixels) == 160*90 && slices.Min(pixels) > 200
-						return err
-					})
-				}
-				return white
+			relaytest.Await(t, "a white keyframe", func() bool {
+				frame := last.Swap(nil)
+				return frame != nil && isWhiteKeyframe(ctx, publisher, *frame)
 			})
 		})
 	}
+}
+
+func isWhiteKeyframe(ctx context.Context, p *Publisher, frame []byte) (white bool) {
+	stream := append(matroska.Head(matroska.Track{Number: 1, Codec: encoders[p.Top.Codec].id}), matroska.Cluster(matroska.Block{Track: 1, Key: true, Data: frame})...)
+	_ = p.FFmpeg.Run(ctx, strings.Fields("-i - -fps_mode passthrough -pix_fmt gray -f rawvideo -"), io.NopCloser(bytes.NewReader(stream)), func(from io.Reader) error {
+		pixels, err := io.ReadAll(from)
+		white = len(pixels) == 160*90 && slices.Min(pixels) > 200
+		return err
+	})
+	return white
 }
 
 func TestAFeedThatGoesOnAfterARemadeKeyframeWaitsForItsOwnNext(t *testing.T) {
@@ -99,24 +105,45 @@ func TestAFeedThatGoesOnAfterARemadeKeyframeWaitsForItsOwnNext(t *testing.T) {
 }
 
 func TestAStillPictureReachesLatecomersAlsoAfterAFailover(t *testing.T) {
+	var frames slide
+	for layer := range protocol.LayerCount {
+		frames = append(frames, packet{track: layer, data: append(make([]byte, 99), 1), key: true})
+	}
+	showStill(t, ffmpeg.Program{}, frames, func(_ *Publisher, frame []byte) bool { return frame[99] == 1 })
+}
+
+func TestARemadeKeyframeReachesLatecomersAlsoAfterAFailover(t *testing.T) {
+	maker := &Publisher{Top: usual, FFmpeg: findFFmpeg(t)}
+	maker.Top.Codec = client.VP8
+	var frames slide
+	input := strings.Fields("-f lavfi -i color=black:160x90:r=30,trim=end_frame=10,negate=enable=eq(n\\,9)")
+	must(t, maker.transcode(t.Context(), append(input, maker.Top.options("")...), nil, func(next packet) { frames = append(frames, next) }))
+	if frames[len(frames)-1].key {
+		t.Fatal("the last frame needs no remaking")
+	}
+	showStill(t, maker.FFmpeg, frames, func(p *Publisher, frame []byte) bool { return isWhiteKeyframe(t.Context(), p, frame) })
+}
+
+// showStill gives each latecomer 3 s. The virtual clock stands while ffmpeg runs.
+func showStill(t *testing.T, program ffmpeg.Program, frames slide, isLast func(*Publisher, []byte) bool) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 3})
 		ctx, stop := context.WithCancel(t.Context())
 		publisher, ended := publisherAt(cluster), make(chan error, 1)
-		publisher.Top.Codec = client.VP8
-		go func() { ended <- publisher.Publish(ctx, slide{}) }()
+		publisher.FFmpeg, publisher.Top.Codec = program, client.VP8
+		go func() { ended <- publisher.Publish(ctx, frames) }()
 		defer func() { stop(); must(t, <-ended) }()
 		comeLate := func(relay string) {
 			time.Sleep(20 * time.Second)
-			var last atomic.Int32
+			var last atomic.Pointer[[]byte]
 			viewer, err := relaytest.Join(t.Context(), client.Config{
 				Relays: []string{cluster.URL(relay)}, Token: cluster.Token(relay, token.Audience), View: &protocol.View{Stage: &protocol.Tile{}},
-				OnFrame: func(f client.Frame) { last.Store(int32(f.Data[99])) },
+				OnFrame: func(f client.Frame) { last.Store(new(bytes.Clone(f.Data))) },
 			})
 			must(t, err)
 			defer viewer.Close()
-			if time.Sleep(3 * time.Second); last.Load() != 1 {
-				t.Errorf("a latecomer on %s has frame %d", relay, last.Load())
+			if time.Sleep(3 * time.Second); last.Load() == nil || !isLast(publisher, *last.Load()) {
+				t.Errorf("a latecomer on %s lacks the last picture", relay)
 			}
 		}
 		comeLate("west-1")
