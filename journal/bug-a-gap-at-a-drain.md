@@ -61,14 +61,4 @@ Gaps of over 0.5 s showed on 9 of 60 seeds before, on 4 with the first fix, and 
 
 The rest is not traced. `TestAllListedRelaysDrainAtOnceWithNoLongGap` shows it.
 
-**A cost on real relays.** A link that is lost during a drain freezes pictures for about 1.25 s. At e234fa3c that was usually 0.6 s.
-The link is the one between the sender's new home and a neighbour. By the first fix above, the old home takes the opening keyframe without that neighbour's ticket. No second copy may enter the old home, so the neighbour waits at the gate.
-
-| Tried, with the link cut 0.2 s before the drain | The neighbour's gap |
-|---|---|
-| The neighbour states its demand again | 0.7 to 1.2 s |
-| The second fix is undone | 0.5 to 1.2 s |
-| The first fix is undone | 0.3 to 0.5 s |
-
-The first fix stays, since without it the same gap comes with no fault at all. Transfers would have to carry relays' tickets, as they do regions'. That was not built.
-`TestANeighbourWithNoLinkToASendersNewHomeGetsItsOpeningKeyframe` is expected to fail.
+The first of those two fixes [cost a second when a link was lost during a drain](bug-a-lost-link-during-a-drain.md). That is mended.

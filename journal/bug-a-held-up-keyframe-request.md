@@ -18,7 +18,7 @@
 | A keyframe that the sender made by itself was taken for the answer, and the true one was ignored. | Each keyframe in the interval after it counts too. |
 | An unanswered request was repeated into a stalled sender or line, and both came together. | The first silence of 0.3 s after a request keeps the gate shut, until a second after it ends. |
 
-**What is left.** A request that is only late looks like one that was lost, and a lost one must be repeated. So two can come closer if the way down alone holds one for over a second, or if a sender that ignores requests has a line whose delay falls by over 80 ms.
+**What is left.** A request that is only late looks like one that was lost, and a lost one must be repeated. So two can come closer if the way down alone holds one for over a second, or if a sender that sends on and ignores requests has a line whose delay falls by over 80 ms.
 So can a `keyframe` message that a blocked page or a starved relay holds for over 5 s, and the PLI that replaced it. One of 301 simulated clusters on 2 to 20% of their CPU had a message and a PLI together.
 
 **Not built.** Asking always by message would give a receipt for each request, but only from senders that take messages, and it puts each change of speaker behind a page's main thread.
@@ -26,3 +26,11 @@ So can a `keyframe` message that a blocked page or a starved relay holds for ove
 **Cost.** After a sender's stall, or a lost request to a screen at rest, the next request can be up to a second later.
 
 **Tests.** `TestRequestsComeASecondApartThoughOneIsHeldUp` failed before. `TestRequestsComeASecondApartThoughNothingShowsThatOneIsHeldUp` is expected to fail.
+
+## A layer that stands
+
+On starved cores the outside check had five requests 0.82 to 0.98 s after the last. Each time the sender made no frame of that layer between the two, while its other packets came.
+So no keyframe dated the first request, and no silence showed that it had been held up.
+
+An unanswered request to a layer that has stood for 0.3 s is now repeated after 1.3 s, and not 1.08. That covers any hold-up of up to 0.3 s, and a longer one in such a sender is still open.
+It costs a screen at rest 0.22 s after a lost request. `TestRequestsComeASecondApartThoughOneIsHeldUp` has the case, and failed before.

@@ -65,7 +65,7 @@ Faster growth overflows a steady line, and a probe costs the sound of a whole of
 | Tried | What happened |
 |---|---|
 | The mean gap for 1,000 bytes, in blocks of 64 pairs | It missed half of the changes. Feedback counts in 250 µs, which small packets magnify, and each missed block was absorbed into the old mean. |
-| To follow a narrowing too | A false alarm cut a line of 60 Mbps to 34, probably since other relays' packets get between a pair. Losses show a narrowing soon enough. |
+| To follow a narrowing too | A false alarm cut a line of 60 Mbps to 34, probably since other relays' packets get between a pair. [It is now followed where the load still fits](bug-keyframes-overflow-a-narrowed-line.md). |
 | A least-squares fit, and a sample that grows while it disagrees | It found every change within a second, but often from a sample with some of each width, and stopped halfway. |
 | **To start afresh at a change, and follow the new fit's lower bound until the next cut** | Chosen. |
 

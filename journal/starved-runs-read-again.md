@@ -3,9 +3,9 @@
 ## Order in `members-founded`
 
 On two cores, one of five seeds broke `ordered_once`, for three packets. A host went backstage, and a stream moved to another of its slots.
-The record has them in order at the client's socket, within 0.1 ms. They changed places afterwards, inside the recorder's client. So the relay was right. The recorder is not mended, and this has no test.
+The record has them in order at the client's socket, within 0.1 ms. They changed places afterwards, inside the recorder's client. So the relay was right. [The recorder is mended](bug-the-recorder-reorders-two-slots.md).
 
-Two of those runs had keyframe requests 0.82 to 0.98 s apart, each beside a stall of the recorder. One had recorded sound from 212 ms before its sender heard that it was live, where 200 are allowed. Neither is traced.
+Two of those runs had keyframe requests 0.82 to 0.98 s apart, each beside a stall of the recorder. [That is mended](bug-a-held-up-keyframe-request.md#a-layer-that-stands). One had recorded sound from 212 ms before its sender heard that it was live, where 200 are allowed. That is not traced.
 
 ## Other workloads
 
@@ -21,4 +21,4 @@ Each ran once on three cores, with six relays, and so is smaller than the run th
 ## A squeezed office
 
 `zone-and-office.yaml` broke `base_last` once or twice on each of three seeds. In the one that we read, 35 of 1,693 base packets overflowed an office's line, just over a second after it was narrowed.
-It looks like [a shared line that is found late](bug-a-shared-line-is-found-late.md). No fix was tried.
+[That is mended](bug-keyframes-overflow-a-narrowed-line.md).

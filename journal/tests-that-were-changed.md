@@ -13,3 +13,11 @@ Each was read by somebody who had not made it.
 | Mutants got a second edit or a harsher scenario (edca9521, f401335a, f88568d6) | In the simulator, yes. But a relay that reads no log fails the tests of `store/quorum`, and a commit that waits for nothing fails those of `store/stream`. We ran both. | Unchanged |
 | Six excuses (6795c85d, 579611f0, e9aa0514, 7bbd4a62, 7cf68442, 491783df) | By reading, each is as narrow as its cause. `load` still wants one report for each resend, of a packet that it never saw. A host's overtaken request must still have no effect. The divided meeting's excuse is gone. | Unchanged |
 | Virtual time, less of `-race`, and void runs (2e160d0b, 94bef1d6, 290653c9) | A run is void whatever it found, and all void is a failure. The first two do cover less: pauses and unclean crashes are left to the simulator and the recorder, and most state machines meet `-race` only in eight simulated seeds. | Unchanged |
+
+## Three later ones
+
+| Change | Was it looser? | Now |
+|---|---|---|
+| `TestAPictureThatHasMovedAndRestsReachesLatecomers` got real frames (1aeedcc8) | Yes. It lost its second region, its crash, its mute, and its limit of 3 s. | `TestARemadeKeyframeReachesLatecomersAlsoAfterAFailover` has all four, with real frames. It passes, and fails if no keyframe is remade. |
+| `TestOnlyAMuteThatCannotHaveLapsedErases` moved its edge to a ruling's lifetime (a5fd6881) | The new edge is exact to the millisecond. The old one still applies to a recording that outlasts a ruling, and had lost its test. | It checks both. |
+| New sessions were taken back (9bbd1944) | Than 17fd8cd6, yes: three tests no longer want a change saved while its cell is away. They want all that they did at e234fa3c. | Unchanged. Two marked tests keep the stricter demand, and the deleted tests were of the deleted feature. |

@@ -89,7 +89,11 @@ func (c *controller) step(now mono.Time, u *Usage) {
 	if c.state.Rationed() {
 		c.widen(now, u.Pairs)
 	}
-	switch c.signs.Add(u.Signs); {
+	c.signs.Add(u.Signs)
+	if c.state == Shared {
+		c.narrow(now)
+	}
+	switch {
 	case !c.state.Rationed():
 		c.watch(now, u)
 	case c.state == Testing && c.waited != 0:

@@ -9,7 +9,7 @@ import (
 )
 
 // Two packets that leave together arrive as far apart as the line takes over the second, however little else it carries.
-// So pairs show that a line has widened, with no probe. They show nothing of a policer, and jitter hides them.
+// So pairs show that a line has widened or narrowed, with no probe. They show nothing of a policer, and jitter hides them.
 
 const (
 	// A sample has leastPairs, so that its mean is near to normal.
@@ -67,6 +67,7 @@ type width struct {
 	sample    Pairs   // since they last agreed with those
 	share     float64 // of the former width that the viewers had; zero once the rate has been cut again
 	inherited bool    // the capacity is a link's lower bound, and pairs have yet to be heard
+	narrowed  bool    // at its last change, which the rate has yet to follow
 }
 
 // limits reports whether the line is not much wider than a rate, so that a queue and no policer holds it to that.
@@ -93,12 +94,26 @@ func (w *width) follow(pairs Pairs) float64 {
 		w.steady.Add(w.sample)
 		w.sample = Pairs{}
 	case math.Abs(before-after) > sureErrors*math.Sqrt(max(w.steady.variance(), w.sample.variance())*weight):
-		*w = width{} // the sample may have some of each
+		*w = width{narrowed: after > before} // the sample may have some of each
 		if after < before {
 			return before
 		}
 	}
 	return 0
+}
+
+// narrow keeps keyframes from overflowing a line that has narrowed but still holds its load. Others' packets can
+// make it only seem narrower, so this takes no rung away: losses show a line that is too narrow for that.
+func (c *controller) narrow(now mono.Time) {
+	w := &c.width
+	if !w.narrowed || w.steady.Count < 4*leastPairs {
+		return
+	}
+	w.narrowed = false
+	if rate := w.steady.rate().Times(cutShare); rate < c.rate.Times(testShare) && c.load < rate.Times(keepShare) {
+		c.capacity = min(c.capacity, w.steady.rate())
+		c.cut(now, rate, 0)
+	}
 }
 
 // widen gives the viewers the same share of a line's new width as they had of the old, if that was their limit.

@@ -50,3 +50,20 @@ func TestALineTakesTheViewersOfADeadOfficeRelayAndGivesThemBack(t *testing.T) {
 		}
 	}
 }
+
+// The narrower line holds the load, so only the keyframes of a new speaker would show it by losses.
+func TestKeyframesOverflowNoLineThatHasNarrowed(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("../../../scenarios/faults/zone-and-office.yaml")
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Seed = seed + 1
+			if failure := run(s).Failure(); failure != "" {
+				t.Error(failure)
+			}
+		})
+	}
+}
