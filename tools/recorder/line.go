@@ -292,7 +292,8 @@ func (t *tap) describe(h *rtp.Header) (stream *rtpStream, n name, place uint32, 
 	defer t.mu.Unlock()
 	n = t.nameOf(h)
 	_, reported = t.reports[n]
-	if stream = t.streams[h.SSRC]; stream != nil {
+	stream = t.streams[h.SSRC]
+	if stream != nil {
 		place = stream.places[int(h.SequenceNumber)%len(stream.places)]
 	}
 	return stream, n, place, reported && n.source != 0
