@@ -7,9 +7,10 @@ Each such loss is light and brief, and cut the rate by only 6%. Pairs of packets
 
 **Fix.** The rate follows a narrowing that pairs show, if the new width still holds the load. So it slows only bursts. [An earlier try](shared-lines.md#a-line-that-widens) had no such condition, and a false alarm took pictures away.
 
-| Simulated seeds 1 to 20 | Before | After |
+| Seeds that break `base_last` | Before | After |
 |---|---|---|
-| That break `base_last` | 13 | 0 |
+| Simulated, 1 to 20 | 13 | 0 |
+| As processes, 1 to 3 | 3 | 0 |
 
 **Cost.** If a download makes a line seem narrower, keyframes take longer until pairs show its width again.
 
