@@ -6,6 +6,9 @@
 
 **What was tried.** Threads by slice left two frames held, and no deinterlacer left one. So neither mends it. Most encoders make one slice, so the first also decodes on one core. That took 0.37 of a core for 1080p60 at 12 Mbps, so a 4K60 feed that plays today would probably fall behind. Both were undone.
 
+**On going live.** A feed that rests has no picture for up to 11 s. Its repeats keep their old date, so the home takes them for the rehearsal's.
+Two fixes were weighed, and not made. The home could trust the client's sequence numbers alone, or `ingest` could date its repeats by the sound and its next pictures after those. Either would put a rehearsal on air that a stalled ffmpeg still holds.
+
 **What is left.** Choose the decoder's threads by the feed's rate, or end a part when its pictures pause.
 
-**Test.** `TestALiveFeedsLastPictureWaitsForNoLaterOne` is expected to fail.
+**Tests.** `TestALiveFeedsLastPictureWaitsForNoLaterOne` and `TestALiveFeedThatRestsHasAPictureOnGoingLive` are expected to fail.

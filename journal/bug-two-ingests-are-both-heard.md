@@ -8,8 +8,11 @@
 
 **Fix.** Its join says `studio`, and its home then sets that. `program` would not do, since other programs may send different sound under one subject.
 
-That was not enough. Each `ingest` claims the floor by its sound, and the rule follows the floor. A feed that ran 0.6 s behind took it at every pause, and the last words came twice. Now a feed that has not just begun to speak waits a second before it takes the floor from its own subject. So the floor settles on the feed that is ahead.
+That was not enough. Each `ingest` claims the floor by its sound, and the rule follows the floor. A feed that ran 0.6 s behind took it at every pause, and the last words came twice. Now a feed does not claim it from one of its subject that still has sound.
+But a film that was started beside a live feed, with one token, would then never be shown. So a feed takes the stage from its subject's earlier one as it begins, as an encoder does.
 
-**Cost.** A backup whose main stops in mid-sentence has the stage up to a second later. Two different programmes need two subjects. The join has a new field, which an older relay ignores: its feed is then heard as before. Feeds that are over a second apart can still take turns at long pauses.
+**What failed.** First a feed only waited a second before such a claim. Feeds that were 1.5 s apart still took turns at each pause.
 
-**Tests.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard`, `TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent`.
+**Cost.** A backup has the stage up to a second later. Two different programmes need two subjects. The join has a new field, which an older relay ignores: its feed is then heard as before. Feeds that are over a second apart can still take turns where their pauses are digital silence.
+
+**Tests.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard`, `TestOfTwoFeedsOfOneSubjectTheLaterTakesTheStage`, `TestAStudiosBackupTakesTheFloorOnlyWhenTheFirstHasNoSound`.

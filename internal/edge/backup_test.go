@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -108,26 +109,51 @@ func TestATestToneOnTheBackupIsHeardBesideADeadInput(t *testing.T) {
 	p.hearsAllOf(talk, 102)
 }
 
-func TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent(t *testing.T) {
-	const lag = 600 * time.Millisecond
-	p := newParty(t, 0, 0)
-	for range 2 {
-		p.add(0, func(s *Session) { s.Participant, s.Studio = "studio", true })
+func TestAStudiosBackupTakesTheFloorOnlyWhenTheFirstHasNoSound(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause media.Level
+		lag   time.Duration
+		leads bool
+	}{
+		"behind, with silence":   {media.Silence, 600 * time.Millisecond, false},
+		"far behind, in a room":  {quietRoom, 2 * time.Second, false},
+		"far ahead, in the same": {quietRoom, 2 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newParty(t, 0, 0)
+			for range 2 {
+				p.add(0, func(s *Session) { s.Participant, s.Studio = "studio", true })
+			}
+			listener := p.add(3)
+			p.talk(3*time.Second, usual, c.pause)
+			p.talk(3*time.Second, c.pause, c.pause)
+			listener.voices()
+			begins, ends := []media.Level{usual, c.pause}, []media.Level{c.pause, usual}
+			if c.leads {
+				begins, ends = ends, begins
+			}
+			for range 3 {
+				p.talk(c.lag, begins...)
+				p.talk(2*time.Second, usual, usual)
+				p.talk(c.lag, ends...)
+				p.talk(2*time.Second, c.pause, c.pause)
+			}
+			if heard := listener.voices(); heard[101] == 0 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
+				t.Fatalf("the floor went to %v, and the packets heard are %v", p.floors, heard)
+			}
+			p.talk(2*time.Second, usual, usual)
+			p.talk(2*time.Second, media.Silence, usual)
+			if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
+				t.Errorf("with the first silent, the floor went to %v, and the packets heard are %v", p.floors, heard)
+			}
+		})
 	}
-	listener := p.add(3)
-	p.talk(time.Second)
-	for range 3 {
-		p.talk(lag, usual)
-		p.talk(2*time.Second, usual, usual)
-		p.talk(lag, quietRoom, usual)
-		p.talk(2 * time.Second)
-	}
-	if heard := listener.voices(); heard[101] == 0 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
-		t.Fatalf("the floor went to %v, and the packets heard are %v", p.floors, heard)
-	}
-	p.talk(2*time.Second, usual, usual)
-	p.talk(2*time.Second, quietRoom, usual)
-	if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
-		t.Errorf("with the first silent, the floor went to %v, and the packets heard are %v", p.floors, heard)
-	}
+}
+
+func TestAStudiosQuietPassageIsHeardAlsoBesideALoudVoice(t *testing.T) {
+	p := newParty(t, 1, 0)
+	p.add(0, func(s *Session) { s.Studio = true })
+	p.add(3)
+	p.hearsAllOf(func() { p.talk(time.Second, quietRoom, 65) }, 102)
+	p.hearsAllOf(func() { p.talk(time.Second, loud, 65) }, 101, 102)
 }

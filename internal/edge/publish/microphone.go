@@ -118,7 +118,7 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 		return
 	}
 	threshold, wasOpen := m.threshold(now, level), m.open(now)
-	if level <= threshold || !packet.stated && level != media.Silence { // a programme has quiet passages
+	if level <= threshold || (!packet.stated || t.pub.Studio) && level != media.Silence { // a programme has quiet passages
 		m.soundAt = now
 	}
 	if packet.stated {
@@ -153,7 +153,7 @@ func (m *microphone) tend(now mono.Time) mono.Time {
 		measured, _ := m.meter.rate(now)
 		*rate, next = max(*rate, 2*voiceStep, (measured+voiceHeaders+voiceStep-1)/voiceStep*voiceStep), rests
 	}
-	t.source.Voice.Loudness, t.source.Voice.Measured = m.speech.loudness(now), m.levels != nil || t.source.Voice.Screen
+	t.source.Voice.Loudness, t.source.Voice.Measured = m.speech.loudness(now), m.levels != nil || t.source.Voice.Screen || t.pub.Studio
 	if t.source.Voice.Loudness != 0 {
 		next = min(next, m.speech.endsAt())
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"trunkline/client"
 	"trunkline/internal/config"
@@ -45,4 +46,32 @@ func TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard(t *testing.T) {
 	if changes.Load() > 10 {
 		t.Errorf("the voice changed %d times in 300 packets", changes.Load())
 	}
+}
+
+func TestOfTwoFeedsOfOneSubjectTheLaterTakesTheStage(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		viewer, err := relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.URL("east-1")}, Token: cluster.Token("ada", token.Audience)})
+		must(t, err)
+		defer viewer.Close()
+		begin := func() (end func()) {
+			ctx, stop := context.WithCancel(t.Context())
+			publisher, ended := publisherAt(cluster), make(chan error, 1)
+			publisher.Top.Codec = client.VP8
+			go func() { ended <- publisher.Publish(ctx, slide{}) }()
+			time.Sleep(3 * time.Second)
+			return func() { stop(); must(t, <-ended) }
+		}
+		defer begin()()
+		first := viewer.Floor()
+		end := begin()
+		for range 20 {
+			if time.Sleep(time.Second / 10); first == 0 || viewer.Floor() == first {
+				t.Error("the first feed has the floor, or never had it")
+				break
+			}
+		}
+		end()
+		relaytest.Await(t, "the first feed's return to the stage", func() bool { return viewer.Floor() == first })
+	})
 }

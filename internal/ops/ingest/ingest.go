@@ -166,15 +166,20 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 }
 
 // takeFreeFloor puts a silent feed on the stage while nobody else is. One with sound claims the floor as any speaker does.
+// As it begins, it also takes the place of its subject's earlier feed, since only one of them is heard.
 func takeFreeFloor(ctx context.Context, c *client.Client) {
-	for tick := time.Tick(time.Second / 4); ctx.Err() == nil; <-tick {
-		listed := func(id protocol.SourceID) bool {
-			return slices.ContainsFunc(c.Sources(), func(s protocol.Source) bool { return s.ID == id })
+	for tick, begins := time.Tick(time.Second/4), true; ctx.Err() == nil; <-tick {
+		listed := map[protocol.SourceID]protocol.Source{}
+		for _, source := range c.Sources() {
+			listed[source.ID] = source
 		}
-		if listed(c.Source(protocol.Camera)) && !listed(c.Floor()) {
+		own, onAir := listed[c.Source(protocol.Camera)]
+		holder, held := listed[c.Floor()]
+		if onAir && (!held || begins && holder.Kind == protocol.Camera && holder.Participant == own.Participant) {
 			asking, cancel := context.WithTimeout(ctx, requestTimeout)
-			_ = c.TakeFloor(asking) // or at the next tick
+			_ = c.TakeFloor(asking) // a free one is asked for again at the next tick
 			cancel()
 		}
+		begins = begins && !onAir
 	}
 }
