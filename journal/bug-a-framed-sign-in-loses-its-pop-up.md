@@ -12,4 +12,4 @@ A tester of the clients had the provider send `Cross-Origin-Opener-Policy: same-
 
 **Cost.** A second press, at such providers only.
 
-**Test.** The last step of `TestOneLinkSignsPeopleIn`.
+**Test.** The framed steps of `TestOneLinkSignsPeopleIn`.

@@ -8,4 +8,4 @@ A tester of the clients pressed End, and read "Loading…" for good.
 
 **Cost.** A paused player stands that much before its end.
 
-**Test.** The last step of `TestARecordingPlaysAndSeeks`.
+**Test.** The last step of `TestARecordingPlaysAndSeeks` passes without the fix too. So did 16 other seeks in Firefox to the end of a made-up recording, paused and playing, with five lengths of the last piece. So no test shows it.

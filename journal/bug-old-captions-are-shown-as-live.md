@@ -8,4 +8,4 @@
 
 **What failed.** A notice that had waited in the socket set that clock back, as a tester of the fix showed. On one connection it now only goes on.
 
-**Test.** `activity.test.js` covers the age. The page's use of it was checked only with the tester's case.
+**Test.** `activity.test.js` covers the age. `TestACaptionThatComesMinutesLateIsNotShown` covers the page's use of it.

@@ -16,4 +16,5 @@
 
 **Not mended.** The ranking does not mark a silent viewer. Another relay's console asks for the token again, since a link must not carry it.
 
-**Tests.** `TestTheConsoleLeadsToTheMeetingWhoseSenderFails`, `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestTheConsoleSaysThatAClientHasGoneSilent`, `TestASearchFindsANameAsPeopleTypeIt`.
+**Tests.** `TestTheConsoleLeadsToTheMeetingWhoseSenderFails`, `TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale`, `TestTheConsoleSaysThatAClientHasGoneSilent`, `TestASearchFindsANameAsPeopleTypeIt`, `TestTheConsoleSavesAReportOnceAndShowsAPhoneThatItsRelayIsDead`.
+`TestTheConsoleNamesTheOfficeRelayOfAViewer` adds the office to the API's answer, and runs no office relay.

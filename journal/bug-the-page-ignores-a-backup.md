@@ -9,6 +9,9 @@
 **Fix.** A seat takes the source that has the floor, and so do lip sync and a host's spotlight.
 That alone would hold viewers on a dead laptop while its owner is back on a phone and has yet to speak. So a floor whose source has failed gives way to the newest again.
 
-**Test.** `TestTheStageFollowsTheFloorToAPersonsOlderCamera`.
+**What failed.** A tester of that fix stalled the backup once for 2.5 s. Pages then stayed on the hung main encoder for good: the floor's source had left their view, so no relay told them of its recovery. A page now keeps it in the view meanwhile, at the lowest layer.
+That run also showed the last person's picture, dimmed, under the name of one who had sent none yet. A rule of style lacked a condition.
 
-**Cost.** None.
+**Tests.** `TestTheStageFollowsTheFloorToAPersonsOlderCamera`, `TestTheStageReturnsToAFloorThatHasRecovered`.
+
+**Cost.** One slot. A page that has none to spare returns to the floor's camera only when it has.

@@ -78,6 +78,15 @@ func (c *reportCommand) Run(ctx context.Context, stdout io.Writer) error {
 		fmt.Sprintf("%s, from %s to %s UTC", r.Meeting, r.From.Format(time.DateTime), r.To.Format(time.DateTime)),
 		fmt.Sprintf("People: %d. Most at once: %d. Still there: %d. Had a bad time: %d.", r.All.People, r.Peak, r.Present, r.All.Troubled),
 	}
+	var others []string
+	for _, other := range r.Occurrences {
+		if !other.From.Equal(r.From) {
+			others = append(others, other.From.Format(time.RFC3339))
+		}
+	}
+	if len(others) > 0 {
+		lines = append(lines, "Other occurrences began at "+strings.Join(others, ", ")+". Choose one with --at.")
+	}
 	for _, lack := range r.Lacks {
 		lines = append(lines, "Incomplete: "+lack)
 	}

@@ -36,6 +36,13 @@ func TestAReportIsWrittenAndDeletedFromTheCommandLine(t *testing.T) {
 		}
 		prints(exitBadInput, "--force", sheet)
 		prints(exitBadInput, "must end with", "all.pdf")
+		time.Sleep(time.Hour)
+		if guest, err = relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL("east-2")}, Token: c.TokenFor("Q&A/1", "late", token.Audience)}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second)
+		guest.Close()
+		prints(0, "Other occurrences began at 20")
 		prints(0, "", "--delete")
 		prints(exitFailed, "no record of a visit")
 	})

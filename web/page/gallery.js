@@ -1,4 +1,4 @@
-import { byId, dress, setChildren, setText } from "./dom.js";
+import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { keyOf, pageSize, pinOf, seatsOf, stageOf, tileWidth } from "./seats.js";
 import { Tile } from "./tile.js";
@@ -24,8 +24,10 @@ export class Gallery {
   /** The last other person who had the floor, and the last of all. */
   #speaker = "";
   #anySpeaker = "";
-  /** The floor's source, if it has failed since it got the floor. A status lapses once its source is off the page. */
+  /** The floor's source, while it has failed and another stands in for it. */
   #failed = 0;
+  /** Keeps that source in the view, or the relay would not tell of its recovery. */
+  #lookout = element("canvas");
 
   /**
    * @param {Meeting} meeting
@@ -58,6 +60,7 @@ export class Gallery {
   draw(asAudience) {
     const { backstage } = this.#meeting;
     this.#noteSpeaker();
+    this.#noteFailure();
     const seats = (this.seats = this.#listSeats());
     const staged = asAudience || !memory.even || seats.length === 0;
     const onStage = !staged || (asAudience && backstage) ? undefined : asAudience ? this.#audienceStage() : stageOf(seats, memory.pin, this.#speaker);
@@ -80,6 +83,7 @@ export class Gallery {
 
   close() {
     for (const tile of [this.#stage, ...this.#tiles.values()]) tile.close();
+    this.#meeting.hide(this.#lookout);
   }
 
   #togglePin = (/** @type {string} */ key) => {
@@ -98,10 +102,19 @@ export class Gallery {
   }
 
   /** A floor that has failed gives way to its person's newer device, also before they speak there. */
+  #noteFailure() {
+    const meeting = this.#meeting;
+    const { floor, sources } = meeting;
+    const status = floor && meeting.status(floor.id);
+    const fails = floor && status && !status.layer && (floor.id === this.#failed || status.reason.startsWith("source_"));
+    const hasNewer = fails && seatsOf([...sources.values()]).find(({ key }) => key === keyOf(floor))?.video !== floor;
+    this.#failed = hasNewer ? floor.id : 0;
+    if (this.#failed) meeting.show(this.#lookout, { source: this.#failed, layer: "low" });
+    else meeting.hide(this.#lookout);
+  }
+
   #liveFloor() {
-    const { floor } = this.#meeting;
-    if (floor?.id !== this.#failed) this.#failed = floor && this.#meeting.status(floor.id)?.reason.startsWith("source_") ? floor.id : 0;
-    return this.#failed ? undefined : floor;
+    return this.#failed ? undefined : this.#meeting.floor;
   }
 
   /** The person's own picture comes back through the relay, as the audience gets it. */

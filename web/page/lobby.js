@@ -108,14 +108,14 @@ export class Lobby {
     const token = tokenIn(this.#token.value);
     const claims = this.#claims();
     const review = this.#reviews;
-    void offerRecordings(byId("lobby-recordings"), claims ? token : "", (title) => setText(byId("lobby-title"), title));
+    showRecordings(claims ? token : "");
     if (!claims) return this.#refuse(token && flawIn(token));
     this.#refused = false;
     this.#offer("Checking your invitation…");
     showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
     const waits = () => review === this.#reviews && !byId("lobby").hidden;
-    const ask = () => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error)));
-    const first = await ask();
+    const ask = (later = true) => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error, later)));
+    const first = await ask(false);
     if (!waits()) return;
     this.#describe(claims, first ?? { role: claims.role, muted: [], relays: [] }); // a relay that cannot tell leaves it to the join, which tries others too
     this.#start();
@@ -143,8 +143,12 @@ export class Lobby {
     this.#allow(note, (kind) => sends && !muted.includes(kind));
   }
 
-  /** @param {unknown} error */
-  #bar(error) {
+  /**
+   * @param {unknown} error
+   * @param {boolean} later The lobby has been open for a while, so a meeting may have come and gone unseen.
+   */
+  #bar(error, later = true) {
+    if (later && reasonOf(error) === "meeting_ended") showRecordings(tokenIn(this.#token.value));
     const review = ++this.#reviews;
     const byHost = reasonOf(error) !== "bad_token";
     this.#refuse(linkedMeeting && !byHost ? "Your sign-in is no longer valid. Sign in again." : failureWords(error), byHost);
@@ -234,6 +238,11 @@ export class Lobby {
       this.#token.readOnly = false;
     }
   }
+}
+
+/** @param {string} token */
+function showRecordings(token) {
+  void offerRecordings(byId("lobby-recordings"), token, (title) => setText(byId("lobby-title"), title));
 }
 
 /** Has the button say what it waits for, or with nothing offer to join. @param {string} words */

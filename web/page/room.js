@@ -1,3 +1,4 @@
+import { ArchiveError } from "./archive.js";
 import { byId, dress, element, icon, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
 import { listKeys, pressKey } from "./keys.js";
@@ -107,10 +108,11 @@ export class Room {
     if (this.#rewound) return;
     this.#rewound = true;
     this.#meeting.setVolume(0);
-    const found = await watchFromTheStart(memory.inside?.token ?? "", this.#meeting.recording?.id).catch(() => false);
+    const outcome = await watchFromTheStart(memory.inside?.token ?? "", this.#meeting.recording?.id).catch((error) => error instanceof ArchiveError && error);
     this.#rewound = false;
     this.#meeting.setVolume(memory.volume);
-    if (!found) this.tell("The recording cannot be watched yet. Try again in a moment.");
+    if (outcome instanceof ArchiveError) this.tell(`The recording cannot be watched: ${outcome.message}.`);
+    else if (!outcome) this.tell("The recording cannot be watched yet. Try again in a moment.");
   }
 
   /** @param {string} words Empty when the last has passed. */

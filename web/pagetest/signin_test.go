@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/mockprovider"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
 )
 
 // restartWith changes the cluster file.
@@ -73,6 +74,8 @@ func TestOneLinkSignsPeopleIn(t *testing.T) {
 
 	t.Log("in a frame")
 	outer := open(c.URL("east-2") + "/healthz")
+	void := c.Token("Gil", token.Audience) + "AAAA" // the tab has that, and a sign-in that no pop-up will pass on
+	outer.Do("void (sessionStorage['trunkline:/'] = JSON.stringify({ token: %s, signingIn: { state: 'unfinished.x', verifier: 'v' } }))", void)
 	outer.Do("document.body.append(Object.assign(document.createElement('iframe'), { src: %s }))", link("east-2"))
 	const join = "frames[0].document.querySelector('#join')"
 	outer.Await(join + "?.innerText === 'Sign in'")
