@@ -35,9 +35,14 @@ type BucketTarget struct {
 	Secure                                          bool
 }
 
+// DeletesSooner reports whether keep_days is less than an earlier one.
+func (c *Cluster) DeletesSooner(before time.Duration) bool {
+	return c.KeepRecordings != 0 && (before == 0 || c.KeepRecordings < before)
+}
+
 // MayCutKeepDays reports whether that number deletes sooner than before, and may lack digits, in a file that is half copied.
 func (c *Cluster) MayCutKeepDays(before time.Duration) bool {
-	if c.Source == nil || c.KeepRecordings == 0 || before != 0 && c.KeepRecordings >= before {
+	if c.Source == nil || !c.DeletesSooner(before) {
 		return false
 	}
 	daysWith := func(more string) *int {

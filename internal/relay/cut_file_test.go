@@ -82,3 +82,20 @@ func TestAStartTakesNoKeepDaysThatMayBeCut(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartTakesNoLowerKeepDaysFromAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		for _, step := range []struct {
+			epoch      uint32
+			days, want int
+		}{{1, 1, 1}, {3, 365, 365}, {1, 1, 365}, {2, 1, 365}, {1, 400, 400}, {3, 30, 30}} {
+			c.Amend(func(f *config.File) { f.Epoch, f.Recordings.KeepDays = step.epoch, &step.days })
+			c.Restart("east-1")
+			if got := c.Relays["east-1"].KeepsRecordings() / (24 * time.Hour); int(got) != step.want {
+				t.Errorf("after %+v it keeps recordings for %d days", step, got)
+			}
+		}
+	})
+}

@@ -4,15 +4,25 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"trunkline/internal/sys/durable"
 )
 
-// keepFile, in the data directory, says for how long the relay last kept recordings.
-const keepFile = "keep-recordings"
+// These, in the data directory, say for how long the relay last kept recordings, and by a file of which epoch.
+const keepFile, epochFile = "keep-recordings", "keep-recordings-epoch"
 
-var errCutKeepDays = errors.New("the file ends in a keep_days that would delete recordings sooner: if it is whole, end it with a new line")
+var (
+	errCutKeepDays = errors.New("the file ends in a keep_days that would delete recordings sooner: if it is whole, end it with a new line")
+	errOldKeepDays = errors.New("the file is of an earlier epoch, and would delete recordings sooner: to go back, raise its epoch")
+)
+
+func (r *Relay) savedEpoch() uint64 {
+	text, _ := os.ReadFile(filepath.Join(r.self.DataDir, epochFile)) // or it does not parse
+	epoch, _ := strconv.ParseUint(string(text), 10, 32)              // or it is zero
+	return epoch
+}
 
 func (r *Relay) savedKeepDays() (time.Duration, error) {
 	text, _ := os.ReadFile(filepath.Join(r.self.DataDir, keepFile)) // or it does not parse
@@ -21,18 +31,28 @@ func (r *Relay) savedKeepDays() (time.Duration, error) {
 
 // guardKeepDays has a start leave out a number that a reload would refuse.
 func (r *Relay) guardKeepDays() {
-	if before, err := r.savedKeepDays(); err == nil && r.cluster.Load().MayCutKeepDays(before) {
-		r.log.Error("this relay keeps recordings for as long as before", "cause", errCutKeepDays)
-		c := *r.cluster.Load()
-		c.Source = new(*c.Source)
-		c.KeepRecordings, c.Source.KeepRecordings = before, &before
-		r.cluster.Store(&c)
+	defer r.saveKeepDays()
+	before, unsaved := r.savedKeepDays()
+	c, cause := *r.cluster.Load(), errCutKeepDays
+	switch {
+	case unsaved != nil || c.Source == nil || !c.DeletesSooner(before):
+		return
+	case uint64(c.Layout.Epoch) < r.savedEpoch():
+		cause = errOldKeepDays
+	case !c.MayCutKeepDays(before):
+		return
 	}
-	r.saveKeepDays()
+	r.log.Error("this relay keeps recordings for as long as before", "cause", cause)
+	c.Source = new(*c.Source)
+	c.KeepRecordings, c.Source.KeepRecordings = before, &before
+	r.cluster.Store(&c)
 }
 
 func (r *Relay) saveKeepDays() {
-	keep := r.cluster.Load().KeepRecordings
+	keep, epoch := r.cluster.Load().KeepRecordings, uint64(r.cluster.Load().Layout.Epoch)
+	if epoch > r.savedEpoch() {
+		_ = durable.Replace(filepath.Join(r.self.DataDir, epochFile), strconv.AppendUint(nil, epoch, 10)) // as below
+	}
 	if saved, err := r.savedKeepDays(); err != nil || saved != keep {
 		_ = durable.Replace(filepath.Join(r.self.DataDir, keepFile), []byte(keep.String())) // the status tells of a disk that fails
 	}
