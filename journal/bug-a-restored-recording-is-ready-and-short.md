@@ -6,6 +6,8 @@
 
 **Fix.** A relay that finds its log to be a copy notes the date in each unfinished recording, and is no witness for earlier gaps. The final upload takes in what the bucket has of missing windows.
 
+At first only the log of rulings was looked at, which `rsync -a` leaves alone if it has not changed. Another tester showed that, so the log of sessions counts too.
+
 **Cost.** If a recorder's data is moved by copying while all recorders are down, that gap is `missing`, and not `interrupted`.
 
-**Tests.** `TestWhatFollowedABackupIsMissing`, and "mends a backup" in `TestABucketIsTrustedOnlyOnProof`.
+**Tests.** `TestWhatFollowedABackupIsMissing`, `TestWhatFollowedABackupIsMissingThoughTheRulingsAreLeftInPlace`, and "mends a backup" in `TestABucketIsTrustedOnlyOnProof`.

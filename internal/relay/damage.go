@@ -29,16 +29,17 @@ const (
 	damageCure = "restore it from a backup, or move it away to do without it"
 )
 
-const rulingsLog = "moderation/rulings.log"
+const rulingsLog, sessionsLog = "moderation/rulings.log", "sessions.log"
 
 // irreplaceable are the logs that no client restates.
 var irreplaceable = []string{rulingsLog, "activity/streams.log", "visits/streams.log"}
 
 // damage is what a relay's disk lacked at its start.
 type damage struct {
-	lost  bool        // its rulings
-	doubt atomic.Bool // they were lost or a copy, and the relay has not been ready since
-	aside atomic.Pointer[[]string]
+	lost   bool        // its rulings
+	copied bool        // it may be from a backup
+	doubt  atomic.Bool // they were lost or a copy, and the relay has not been ready since
+	aside  atomic.Pointer[[]string]
 }
 
 // mendLogs waits until each log can be read, or has been set aside. Meanwhile it answers health checks.
@@ -87,6 +88,7 @@ func (r *Relay) noteDamage(alone bool) error {
 	rulings := contentsOf(filepath.Join(r.self.DataDir, rulingsLog))
 	r.damage.lost = len(rulings.Frames) == 0
 	r.damage.doubt.Store(r.damage.lost || rulings.Copied)
+	r.damage.copied = r.damage.doubt.Load() || contentsOf(filepath.Join(r.self.DataDir, sessionsLog)).Copied // rsync leaves a log that has not changed
 	r.damage.aside.Store(&aside)
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error) {
 	described := recordings.Config{
 		Self: cluster.IDOf(self.Name), Dir: self.DataDir, NewDisk: r.newDisk, Backbone: r.backbone.Load(), Moderation: r.moderation, Activity: r.activity.Load().Do,
-		Restored: r.damage.doubt.Load(),
+		Restored: r.damage.copied,
 		Keep:     func() time.Duration { return r.cluster.Load().KeepRecordings },
 		Keys:     func() []cluster.Key { return r.cluster.Load().Keys() },
 		Send:     r.sender(recordingChannel), SendBulk: r.bulkSender(pieceChannel), SendUrgently: r.sender(pieceChannel), Log: r.log,

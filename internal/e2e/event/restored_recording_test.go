@@ -66,6 +66,36 @@ func TestWhatFollowedABackupIsMissing(t *testing.T) {
 	})
 }
 
+// rsync leaves a file that has not changed.
+func TestWhatFollowedABackupIsMissingThoughTheRulingsAreLeftInPlace(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		backup := t.TempDir()
+		for _, relay := range w.Config.Relays {
+			w.ok(os.CopyFS(filepath.Join(backup, relay.Name), os.DirFS(relay.DataDir)))
+		}
+		time.Sleep(20 * time.Second)
+		w.crashAll()
+		for _, relay := range w.Config.Relays {
+			w.ok(os.RemoveAll(w.folder(relay.Name)))
+			for _, name := range []string{"sessions.log", filepath.Join("recordings", w.id)} {
+				if err := os.Rename(filepath.Join(backup, relay.Name, name), filepath.Join(relay.DataDir, name)); !os.IsNotExist(err) {
+					w.ok(err)
+				}
+			}
+		}
+		w.StartAll()
+		time.Sleep(20 * time.Second)
+		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+		time.Sleep(30 * time.Second)
+		if got := w.contents("east-1").Listing; !recording.WindowsOf(got.Missing).Has(10) {
+			t.Errorf("it is listed as %+v", got)
+		}
+	})
+}
+
 func hasWhatFollowedABackup(t *testing.T, s *store) {
 	w := tape(t, s.kept)
 	if missing := w.restoreFromItsMiddle(); missing.Within(recording.Before(28*time.Second)) != nil {
