@@ -1,8 +1,11 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
@@ -53,6 +56,34 @@ func TestARepeatedPictureIsDatedWhenItIsRepeated(t *testing.T) {
 		dated := time.Duration(s.frames[len(s.frames)-1].Packets[0].Timestamp-3000) * time.Second / rewrite.VideoClockRate
 		if len(s.frames) != 1+repeats || (dated-s.now.Sub(began)).Abs() > time.Millisecond {
 			t.Fatalf("after %v, frame %d is dated %v", s.now.Sub(began), len(s.frames), dated)
+		}
+	}
+}
+
+func TestAnEncoderThatReportsNoRestIsRepeatedOnlyWhileItsSoundComes(t *testing.T) {
+	for _, sounds := range []bool{true, false} {
+		s := newLoneSender(t, protocol.Camera, true)
+		s.client = s.shard.Attach(s.now, Session{
+			Participant: "studio", Meeting: room, Encoder: true, Up: Formats{Codecs: slices.Concat(testFormats.Codecs, soundFormats.Codecs)}, Notify: func(*Notice) {},
+			Tracks: []SendTrack{{MID: "0", Layers: []SendLayer{{SSRC: loneSSRC}}}, {MID: "1", Layers: []SendLayer{{SSRC: loneSSRC + 1}}}},
+		})
+		s.client.Connect(s.now, &clearLink{rtcp: s.receive})
+		s.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 2, Incarnation: 1}, {MID: "1", Kind: protocol.Microphone, Source: 3, Incarnation: 1}})
+		s.send(1, 3000, true, loneKeyframe...)
+		slide := s.passed[0].Seq
+		for i := range uint16(200) {
+			if i == 100 {
+				s.shard.Handle(s.now, feed.KeyframeWanted{Source: media.KeyOf(room, 2), Incarnation: 1, After: slide})
+			}
+			if sounds || i < 50 {
+				sound, _ := (&rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayload, SSRC: loneSSRC + 1, SequenceNumber: i, Timestamp: 960 * uint32(i)}, Payload: []byte{0x10, 1, 2, 3}}).Marshal()
+				s.client.ReceiveRTP(s.now, sound)
+			}
+			s.run(20 * ms)
+		}
+		keys := slices.DeleteFunc(s.passed, func(p *media.Packet) bool { return p.Source.ID != 2 || !p.Key })
+		if want := map[bool]int{true: 2, false: 1}[sounds]; len(keys) != want {
+			t.Errorf("with sound %v, the slide was sent %d times", sounds, len(keys))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -83,7 +84,7 @@ type voice struct {
 	fadesAt, heardAt, peakAt mono.Time
 	wanted                   bool
 	lostAt                   mono.Time // since when it has been unreachable, or zero
-	variety
+	feed.Programme
 }
 
 // queued is a packet of sound that waits for its listeners' flushes.
@@ -138,7 +139,7 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	if !ok || len(m.places) == 0 {
 		return
 	}
-	src.voice.note(now, sound.Opus)
+	src.voice.Note(now, sound.Opus)
 	if src.standsBy(now) {
 		return
 	}

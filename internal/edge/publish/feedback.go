@@ -154,6 +154,7 @@ func (pub *Publisher) reportReception(now mono.Time) {
 		t.measure(now)
 		t.endWarning(now)
 		for _, u := range t.uplinks {
+			u.noteUnreportedRest(now)
 			if u.reception.Pending() {
 				pub.loss.add(u.reception.Unreported())
 				reports = u.reception.Append(reports, relaySSRC, u.SSRC, now)

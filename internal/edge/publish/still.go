@@ -69,7 +69,22 @@ func (u *uplink) noteCount(now mono.Time, reported counts) {
 		t.askAfterLoss(now)
 	}
 	u.reported = count
-	if rests && u.gate.tries > 0 && u.layer != media.NoLayer && !t.lacksNews(u) && u.repeats.Take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll() {
+	if rests {
+		u.repeatIfWanted(now)
+	}
+}
+
+// noteUnreportedRest is for an encoder that reports only along with its pictures, as ffmpeg does. Its sound shows that the line holds none up.
+func (u *uplink) noteUnreportedRest(now mono.Time) {
+	t := u.track
+	if t.source.Encoder && t.announced && !t.withheld() && u.reports.notedAt <= u.packetAt &&
+		now.Sub(t.heardAt()) >= feed.RestsAfter && now.Sub(t.pub.mediaAt) < feed.QuietAfter {
+		u.repeatIfWanted(now)
+	}
+}
+
+func (u *uplink) repeatIfWanted(now mono.Time) {
+	if u.gate.tries > 0 && u.layer != media.NoLayer && !u.track.lacksNews(u) && u.repeats.Take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll() {
 		u.repeatKept(now)
 	}
 }

@@ -47,9 +47,9 @@ type Capture struct {
 
 type source struct {
 	feed.SourceChanged
-	layers  [protocol.LayerCount]stream
-	heardAt mono.Time
-	delay   time.Duration // from its home
+	layers    [protocol.LayerCount]stream
+	programme feed.Programme
+	delay     time.Duration // from its home
 }
 
 type stream struct {
@@ -175,9 +175,7 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 		return
 	}
 	st.first = cmp.Or(st.first, packet.Seq)
-	if sound.Level != media.Silence {
-		src.heardAt = now
-	}
+	src.programme.Note(now, sound.Opus)
 	st.last, st.recent = packet.Seq, append(st.recent, frame)
 	if st.clock.follow(packet.Timestamp, frame.Ready.Add(-src.delay), sound.Opens, frame.Ready < c.stalledUntil) == 0 {
 		return
@@ -200,12 +198,8 @@ func soundOf(src *source, packet *media.Packet) recording.Sample {
 
 // standsBy reports whether a voice is a backup encoder's, whose programme is being heard from another.
 func (c *Capture) standsBy(now mono.Time, src *source) bool {
-	if !src.Voice.Programme || c.floor.Source != 0 && src.Voice.Camera == c.floor.Source {
-		return false
-	}
 	for _, other := range c.sources.All() {
-		first := other.ID < src.ID || c.floor.Source != 0 && other.Voice.Camera == c.floor.Source
-		if first && other.Voice.Programme && other.Participant == src.Participant && other.heardAt != 0 && now.Sub(other.heardAt) < time.Second {
+		if !other.Unreachable && src.programme.Yields(now, &src.Source, &other.programme, &other.Source, c.floor.Source) {
 			return true
 		}
 	}

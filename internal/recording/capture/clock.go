@@ -47,6 +47,11 @@ func (c *clock) lapsed(now mono.Time) bool { return c.at == 0 || now.Sub(c.at) >
 // settled reports whether its stream has come for a while without catching up.
 func (c *clock) settled() bool { return c.fedAt.Sub(c.setAt) >= Tick }
 
+// stands reports whether a picture is only repeated, under its old timestamp.
+func (c *clock) stands(timestamp uint32, arrived mono.Time) bool {
+	return c.at != 0 && c.dateOf(timestamp).Sub(c.at).Abs() < leastStep && arrived.Sub(c.fedAt) >= Tick
+}
+
 // followPicture may step at any time, and goes by a quicker frame at once.
 func (c *clock) followPicture(timestamp uint32, arrived mono.Time, stalled bool) {
 	if c.at != 0 && c.dateOf(timestamp).Sub(arrived) > smallStep {

@@ -25,9 +25,14 @@ const (
 func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent []*media.Frame) {
 	s, st := &c.stage, &src.layers[layer]
 	for _, frame := range recent {
-		if frame.LastSeq() > st.newest() {
-			st.clock.followPicture(frame.Packets[0].Timestamp, frame.Ready.Add(-src.delay), frame.Ready < c.stalledUntil)
+		if frame.LastSeq() <= st.newest() {
+			continue
 		}
+		timestamp, arrived, stalled := frame.Packets[0].Timestamp, frame.Ready.Add(-src.delay), frame.Ready < c.stalledUntil
+		if frame.Key() && !stalled && st.clock.stands(timestamp, arrived) {
+			st.clock.set(timestamp, arrived)
+		}
+		st.clock.followPicture(timestamp, arrived, stalled)
 	}
 	st.recent, st.fedAt = recent, now
 	if src != s.source || layer != s.layer {
@@ -103,7 +108,7 @@ func (c *Capture) open(now mono.Time, wait time.Duration) {
 }
 
 // current is those of some frames that are due after the last picture, and those that they need. The first must be a keyframe.
-// A screen's last picture is due however old it is.
+// The last picture of a source that may rest is due however old it is.
 func (c *Capture) current(layer protocol.Layer, frames []*media.Frame) (needed []*media.Frame) {
 	s := &c.stage
 	for i, frame := range frames {
@@ -114,7 +119,7 @@ func (c *Capture) current(layer protocol.Layer, frames []*media.Frame) (needed [
 			return needed
 		}
 	}
-	if s.source.Kind == media.Screen {
+	if s.source.Kind == media.Screen || s.source.MayRest() && s.source.layers[layer].clock.at != 0 {
 		return needed
 	}
 	return nil

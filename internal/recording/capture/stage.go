@@ -84,7 +84,9 @@ func (c *Capture) direct(now mono.Time) {
 	}
 	c.switchLayer(now, patience)
 	overdue := s.source == target && s.layer == best && now.Sub(s.keyAt) >= keyEvery && s.sinceKey >= keyAfter
-	if (overdue || !s.playable(best)) && (s.askedAt == 0 || now.Sub(s.askedAt) >= patience) {
+	// A picture that rests as it takes the stage is taken again, to outlast what a later recorder has of the last source.
+	lone := s.source == target && target.Encoder && s.opening == nil && s.lastAt.Sub(s.enteredAt) < stall && now.Sub(s.enteredAt) >= feed.RestsAfter
+	if (overdue || lone || !s.playable(best)) && (s.askedAt == 0 || now.Sub(s.askedAt) >= patience) {
 		s.askedAt = now
 		c.request(feed.WantKeyframe{Source: media.KeyOf(c.meeting, target.ID), Incarnation: target.Incarnation, Layer: best, After: target.layers[best].newest()})
 	}
