@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -77,9 +78,10 @@ func (c *Client) EndMeeting(ctx context.Context) error {
 	}
 	select {
 	case <-time.After(wait):
-	case <-ctx.Done(): // the meeting has ended all the same
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the meeting has ended, but tokens that are issued in the next %v may be void: %w", wait.Round(time.Second), ctx.Err())
 	}
-	return nil
 }
 
 func (c *Client) order(ctx context.Context, message protocol.Message) error {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -53,6 +54,19 @@ func TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat(t *testing.T
 		must(t, host.EndMeeting(t.Context()))
 		if unreached := host.Unreached(); !slices.Equal(unreached, []string{"east-1"}) {
 			t.Fatalf("unreached are %v, not east-1", unreached)
+		}
+	})
+}
+
+func TestAnEndingWhoseContextEndsWhileTokensAreVoidSaysSo(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+		host := join(t, client.Config{Relays: []string{cluster.HTTP("east-1")}, Token: cluster.Token("host", token.Host)})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if err := host.EndMeeting(ctx); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "has ended") {
+			t.Errorf("it returns %v", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
@@ -67,4 +68,41 @@ func TestAPollThatIsRepeatedAcrossACutTakesNoVoteAfterItsClosing(t *testing.T) {
 		chair.expect("", setState(id, protocol.ItemClosed))
 		far.expect(protocol.NoQuorum, vote(id, 1, 0))
 	})
+}
+
+func TestAClosingWaitsUntilThoseBeyondACutHaveSeenIt(t *testing.T) {
+	for _, beyond := range []int{1, 2} {
+		w := newWorld(t, 1, 3, beyond)
+		far := w.hosts[3]
+		chair, voter := w.hosts[0].open("ann", protocol.Host), far.open("bo", protocol.Audience)
+		id := chair.expect("", poll("yes", "no")).ID
+		w.run(settle)
+		layout, reachable, neighbours := far.reach()
+		seesAt := w.now.Add(time.Duration(beyond) * 300 * time.Millisecond)
+		far.node.config.Reach = func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
+			if w.now < seesAt {
+				return layout, reachable, neighbours
+			}
+			return far.reach()
+		}
+		w.apart = betweenRegions
+		chair.expect("", setState(id, protocol.ItemClosed))
+		if reply := voter.ask(vote(id, 1, 0)); reply.Type == protocol.Ack || reply.Applied {
+			t.Errorf("with %d beyond the cut, a vote is taken", beyond)
+		}
+	}
+}
+
+func TestAClosingInACutHoldsWhenTheCutMovesToItsReplicas(t *testing.T) {
+	w := newWorld(t, 1, 8)
+	chair, voter := w.hosts[0].open("ann", protocol.Host), w.hosts[7].open("bo", protocol.Audience)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.run(settle)
+	w.apart = func(a, b *host) bool { return (a.ID > 6) != (b.ID > 6) }
+	w.run(3 * time.Second)
+	chair.expect("", setState(id, protocol.ItemClosed))
+	w.run(time.Second)
+	w.apart = func(a, b *host) bool { return (a.ID > 3) != (b.ID > 3) }
+	w.run(6 * time.Second)
+	voter.expect(protocol.Forbidden, vote(id, 1, 0))
 }

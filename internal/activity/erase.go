@@ -63,6 +63,29 @@ func (r *room) eraseUpTo(date, asked uint64) (stream.Cursor, error) {
 	return cursor, err
 }
 
+// resaveTrimmed has the requests whose records were trimmed wait for a new one, with the erasure and the rules that stand.
+// What is trimmed counts as committed, though neither it nor the erasure need be on any disk.
+func (r *room) resaveTrimmed() {
+	n := r.node
+	first := n.streams.First(stream.ID{Topic: r.topic, Relay: n.config.Self, Boot: n.boot})
+	trimmed := func(q *request) bool { return q.cursor != 0 && q.cursor <= first }
+	if !slices.ContainsFunc(r.saving, trimmed) {
+		return
+	}
+	record := board.Record{At: r.dateAbove(0), Erased: r.board.Erased(), Rulings: []board.Ruling{r.board.Rules()}}
+	cursor, err := n.streams.Commit(r.topic, record.Encode())
+	r.saving = slices.DeleteFunc(r.saving, func(q *request) bool {
+		if !trimmed(q) {
+			return false
+		}
+		q.cursor = cursor
+		if err != nil {
+			r.reply(q, refusedUnsaved)
+		}
+		return err != nil
+	})
+}
+
 // completeErasure has a replica write one again for what was beyond a cut: rules, which keep all that follows them in their
 // stream from being trimmed, or a whole generation.
 func (r *room) completeErasure() {

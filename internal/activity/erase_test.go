@@ -91,3 +91,31 @@ func TestARelayThatWakesCatchesUpBeforeItAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasureDoesNotHaveAnUnsavedChangeAcknowledged(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	lone := w.hosts[2]
+	chair := lone.open("ann", protocol.Host)
+	chair.expect("", question("why"))
+	for _, heals := range []bool{false, true} {
+		w.apart = func(a, b *host) bool { return (a == lone) != (b == lone) }
+		var replies [3]*protocol.Message
+		chair.send(setRules(protocol.Rules{Approval: true}), func(m *protocol.Message) { replies[0] = m })
+		for i := range 2 {
+			lone.after(time.Duration(1+i)*100*time.Millisecond, func() {
+				lone.node.Erase(w.now, allHands, w.now.Add(patience), func(m *protocol.Message) { replies[1+i] = m })
+			})
+		}
+		if w.run(300 * time.Millisecond); heals {
+			w.apart = never
+		}
+		w.run(patience)
+		for i, reply := range replies {
+			if acked := reply.Type == protocol.Ack; acked != heals {
+				t.Errorf("if the cut heals is %v, and request %d gets %s", heals, i, reply.Type)
+			}
+		}
+		w.apart = never
+		w.run(5 * time.Second)
+	}
+}

@@ -231,9 +231,10 @@ func (r *room) save() mono.Time {
 	if r.batchBy != 0 && now >= r.batchBy {
 		r.commit()
 	}
+	r.resaveTrimmed()
 	next := cmp.Or(r.batchBy, mono.Never)
 	r.saving = slices.DeleteFunc(r.saving, func(q *request) bool {
-		switch heldUntil := max(q.notBefore, r.askRound(q)); {
+		switch heldUntil := max(q.notBefore, r.askRound(q), r.node.noticedAt(q)); {
 		case now < heldUntil:
 			next = min(next, heldUntil)
 			return false

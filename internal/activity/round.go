@@ -134,6 +134,9 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		return
 	case r == nil && !n.holds(head):
 		n.unfetched[head.Topic] = append(n.unfetched[head.Topic], unfetched{head, n.now})
+		if n.side.away > 1 { // the cut may move, and leave this relay with those who have missed it
+			n.room(n.now, head.Topic)
+		}
 	case r != nil && r.current:
 		r.fold(head.ID, false)
 		if r.batchBy != 0 {

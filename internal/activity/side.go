@@ -2,9 +2,11 @@ package activity
 
 import (
 	"slices"
+	"time"
 
 	"trunkline/internal/activity/board"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -103,6 +105,21 @@ func (r *room) spreadClosing(q *request, p *board.Post) {
 		}
 		return nil
 	}
+}
+
+// noticedAt is when all who lack a request's closing have had that time, counted from when they were last in reach. It is zero for other requests.
+func (n *Node) noticedAt(q *request) mono.Time {
+	if q.round == nil || q.State != protocol.ItemClosed {
+		return 0
+	}
+	var last uint64
+	for _, id := range slices.Concat(q.round.away, q.round.unheard) {
+		last = max(last, n.census.reachedAt[id])
+	}
+	if last == 0 {
+		return 0
+	}
+	return min(q.due, n.lookedAt.Add(time.Duration(int64(last+noticeWithin-n.dateThen))*time.Millisecond))
 }
 
 func (n *Node) sideNow() side {

@@ -176,6 +176,14 @@ func (n *Node) Heads(name string) (heads []Head) {
 	return heads
 }
 
+// First is the cursor up to which a stream has been trimmed, or at which it began.
+func (n *Node) First(id ID) Cursor {
+	if r := n.streams[id]; r != nil {
+		return r.first
+	}
+	return 0
+}
+
 // HeadsFor has those of them that have records here, which can go to another relay.
 func (n *Node) HeadsFor(name string, to cluster.RelayID) []Head {
 	return slices.DeleteFunc(n.Heads(name), func(h Head) bool { return h.End == h.First || !n.place.passesOn(h.ID, to) })
