@@ -203,7 +203,7 @@ func (v *visit) close(why protocol.Reason) {
 		if !unheardFrom.IsZero() { // even a leave may have waited out a pause or a cut
 			v.endAt(unheardFrom)
 		}
-		if pausedAt := v.tracker.pauses.recent(); pausedAt.After(v.openedAt) {
+		if pausedAt := v.tracker.pauses.recent(); why != present && pausedAt.After(v.openedAt) {
 			v.endAt(v.dateOf(pausedAt))
 		}
 	}
