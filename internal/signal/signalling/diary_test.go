@@ -70,3 +70,25 @@ func TestAProgramIsRecordedAsOneUnlessItIsInTheAudience(t *testing.T) {
 		}
 	}
 }
+
+type connectedDiary struct {
+	noDiary
+	connected bool
+}
+
+func (d *connectedDiary) Connected() { d.connected = true }
+
+func TestAGuestsVisitNotesThatItsMediaCameUpInTime(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		w, diary := readyWorld(t), new(connectedDiary)
+		w.node.config.Visit = func(inspect.Arrival) inspect.Diary { return diary }
+		must(w.play("hall"))
+		if late {
+			w.attachment.Lost(protocol.TimedOut, errors.New("no packet came"))
+		}
+		w.attachment.Connected()
+		if w.run(0); diary.connected == late {
+			t.Errorf("it had closed first: %t, and its diary says connected: %t", late, diary.connected)
+		}
+	}
+}

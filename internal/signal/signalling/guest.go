@@ -94,6 +94,9 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 
 func (g *Guest) connect() {
 	g.onStalled = nil
+	if !g.closed {
+		g.diary.Connected()
+	}
 	g.node.endHandshake(g)
 }
 
