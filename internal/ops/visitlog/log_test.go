@@ -6,6 +6,8 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -206,4 +208,23 @@ func TestWhoComesOrGoesIsWrittenWithinASecond(t *testing.T) {
 
 func TestACrashTakesNothingFromAStay(t *testing.T) {
 	known.Bug(t, "bug-what-a-report-miscounts", "a crash would lose", func(t *testing.T) { expectWrittenWithin(t, 0, 1) })
+}
+
+func TestARelayWarnsOfABriefVisitForWhichThereIsNoRoom(t *testing.T) {
+	runLone(t, func(l *lone) {
+		var said bytes.Buffer
+		l.do(func() {
+			l.config.Log = slog.New(slog.NewTextHandler(&said, nil))
+			for record, i := new(example()).Encode(), 0; l.streams.Append(visitsOf+strconv.Itoa(i), record) == nil; {
+				i++
+			}
+		})
+		l.arrive(1, 0).Closed("", false)
+		l.Flush("m")
+		l.do(func() {
+			if !strings.Contains(said.String(), "delete some reports") {
+				t.Errorf("the log has %q", &said)
+			}
+		})
+	})
 }

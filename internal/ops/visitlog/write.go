@@ -182,7 +182,7 @@ func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 }
 
 func (l *Log) write(meeting string, w *writer, batch Batch) {
-	wasStuck := w.stuck
+	wasStuck, refused := w.stuck, w.refused
 	for _, batch := range w.split(batch) {
 		batch.Refused = w.refused
 		end, err := l.streams.Commit(visitsOf+meeting, batch.Encode())
@@ -197,7 +197,7 @@ func (l *Log) write(meeting string, w *writer, batch Batch) {
 			}
 		}
 	}
-	if w.stuck && !wasStuck {
+	if w.refused > refused && !wasStuck { // a last batch with no entries may still have fitted
 		l.config.Log.Warn("there is no room for the records of a meeting's report: delete some reports", "meeting", meeting)
 	}
 	w.entries, w.date = nil, batch.At
