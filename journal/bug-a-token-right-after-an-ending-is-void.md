@@ -11,3 +11,13 @@
 **Test.** `TestAnEndingVoidsATokenThatNoRelayWasShown` and `TestAHostsEndingVoidsAnUnseenTokenFromAClockThatIsFarAhead`, without that sleep.
 
 **Cost.** An ending takes up to a second longer. A client without `waits` must have its reply in 3 s, so it still has to let the second pass.
+
+## On busy cores, a host's wait ended too soon
+
+**Found by.** A tester of this fix, in 1 try of 240 and two random runs. `EndMeeting` returned 5 to 30 ms early.
+
+**Cause.** `wait_ms` counted from the start of signalling's turn. The ending is dated when the store takes it up, which is later.
+
+**Fix.** The store says when that was.
+
+**Test.** `TestAHostsWaitCountsFromWhenItsEndingWasDated`.

@@ -149,7 +149,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 	if s.standing.Role != protocol.Host {
 		return &refusal{protocol.Forbidden, "only a host may do that"}
 	}
-	c, askedAt := s.conn, s.node.now
+	c := s.conn
 	request := moderation.Request{
 		Meeting: s.claims.Meeting, Message: m, Pin: pin, Seen: m.Version, Sequence: m.Sequence,
 		Subject: s.claims.Subject, Entry: moderation.EntryOf(s.claims), Arrived: readAt,
@@ -160,7 +160,7 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 			c.node.refusals[protocol.NoQuorum]++
 			reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, protocol.NoQuorum, o.Err.Error(), o.Applied()
 		} else if m.Type == protocol.EndMeeting && m.Waits {
-			reply.WaitMs = uint32(max(0, moderation.VoidsFor(o.Version).Milliseconds()-c.node.now.Sub(askedAt).Milliseconds()))
+			reply.WaitMs = uint32(max(0, moderation.VoidsFor(o.Version).Milliseconds()-c.node.now.Sub(o.Began).Milliseconds()))
 		}
 		c.send(reply)
 		s.rulings--

@@ -83,7 +83,7 @@ func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done fun
 	}
 	w.Seen = ledger.Date(r.Seen) // a token's generation says nothing of a set-up
 	return s.ledger.WriteDocument(now, w, text, func(version ledger.Date, unreached []string, err error) {
-		outcome := Outcome{uint64(version), unreached, err}
+		outcome := Outcome{Version: uint64(version), Unreached: unreached, Err: err}
 		if w.Topic == ledger.Event && (err == nil || outcome.Applied()) {
 			s.waits = append(s.waits, wait{task: func(now mono.Time, _ bool) { s.forgetLive(now, w.Meeting, func() { s.answer(done, outcome) }) }})
 			return

@@ -38,7 +38,7 @@ func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration
 		ahead = token.ClockSkew
 	}
 	return s.ledger.End(now, w, ledger.Date(r.Seen), ahead, func(unreached []string, err error) {
-		outcome := Outcome{uint64(s.ledger.Lookup(w.Question).At), unreached, err}
+		outcome := Outcome{Version: uint64(s.ledger.Lookup(w.Question).At), Unreached: unreached, Err: err, Began: now}
 		due := now.Add(lead)
 		switch {
 		case err != nil:

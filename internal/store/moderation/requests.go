@@ -64,6 +64,8 @@ type Outcome struct {
 	// Unreached names the relays that do not have the write yet.
 	Unreached []string
 	Err       error
+	// Began is when the store took up an ending. VoidsFor counts from then.
+	Began mono.Time
 }
 
 // Applied reports that a write is not yet safe, but is in force on every relay in reach, and is saved as soon as it can be.
@@ -79,7 +81,9 @@ func (s *Store) Submit(r Request, done func(Outcome)) error {
 		err = s.begin(now, r, w, leadAfter(now.Sub(r.Arrived)), done)
 		if errors.Is(err, ErrSuperseded) { // a repeat after a failover: it is as safe as the request that has replaced it
 			standing, _ := s.ledger.Register(w.Question, s.aliases(w.Question))
-			s.ledger.Issue(now, standing, func(unreached []string, err error) { s.answer(done, Outcome{uint64(standing.At), unreached, err}) })
+			s.ledger.Issue(now, standing, func(unreached []string, err error) {
+				s.answer(done, Outcome{Version: uint64(standing.At), Unreached: unreached, Err: err, Began: now})
+			})
 			err = nil
 		}
 	})
@@ -152,7 +156,9 @@ func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Durati
 	w.Aliases = s.aliases(w.Question)
 	var version ledger.Date
 	records := s.recordsOnGoingLive(now, w)
-	version, err = s.ledger.Write(now, w, func(unreached []string, err error) { s.answer(done, Outcome{uint64(version), unreached, err}) })
+	version, err = s.ledger.Write(now, w, func(unreached []string, err error) {
+		s.answer(done, Outcome{Version: uint64(version), Unreached: unreached, Err: err})
+	})
 	if err == nil && records {
 		s.recordEvent(now, w.Meeting)
 	}
