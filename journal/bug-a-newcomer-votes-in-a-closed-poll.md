@@ -6,7 +6,9 @@
 
 **Cause.** A relay with no board confirmed the closing at once, since a new board catches up. But that catches up only with its own region, which may lag.
 
-**Fix.** The relay notes what it has confirmed, and a new board serves no request before it has that (`activity/confirmed.go`). It waits up to a minute, or 5 s if the closing's relay is out of reach, so that a cut stops no chat.
+**Fix.** The relay notes what it has confirmed, and a new board serves no request before it has that (`activity/confirmed.go`). It asks all relays in reach, and goes on if none has the record, so that a cut stops no chat.
+
+**What failed.** At first it waited a minute while the closing's relay was in reach. The tester had that relay come back without the record, which stopped all posts (`TestAClosingThatIsLostWithItsRelayHoldsUpNoChat`).
 
 **Not chosen.** Confirming only with the record in hand. Every relay would fetch every meeting, and a restart in any region would have closings refused.
 

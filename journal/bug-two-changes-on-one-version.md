@@ -24,3 +24,14 @@
 **Cost.** With most relays dead, or the half with the first name, no `If-Match` is confirmed, and `event set` exits with 1 though it has acted. The loser of two at the same time was in force for a moment.
 
 **What stays.** Hosts, and requests with no `If-Match`, are still confirmed on the lesser side, since somebody there must be removable. A conditional change of the other side loses to those at the heal. So it does to one that the lesser side made before it, in the half second before seeing the cut. Raising a change once it is confirmed would mend that, but a document could then win after some relay had emptied it. The reply names those relays as `unreached`. `TestAConfirmedVersionOutlastsARulingOfTheLesserSide` shows it.
+
+## What cannot be known
+
+**Claim.** If somebody can be ruled on at the lesser side of a cut, and two dead relays do not stop `If-Match`, a confirmed conditional change can be wrong.
+
+**Proof.** Two relays are out of reach, and a change with `If-Match` comes to one of the rest. Take two runs.
+
+1. The two are dead. The change must be confirmed.
+2. They are cut off, and have just acknowledged a host's ruling on that register. The change must get 412.
+
+The rest see the same in both, so they confirm it in both. In the second, no merge is right: either the confirmed change is undone, or it replaces a ruling that its version did not cover. The heal keeps the host's ruling, and the 202 has named the two as `unreached`.

@@ -53,7 +53,7 @@ func TestARelayThatHadNoBoardTakesNoVoteAfterAClosing(t *testing.T) {
 func TestARelayThatIsCutOffFromAClosingStillTakesChat(t *testing.T) {
 	w, _, _ := closeBesideALaggingRegion(t)
 	w.apart = betweenRegions
-	w.run(holdOnLAN)
+	w.run(time.Second)
 	w.hosts[4].open("bo", protocol.Audience).expect("", chat("hello"))
 }
 
@@ -105,4 +105,17 @@ func TestAClosingInACutHoldsWhenTheCutMovesToItsReplicas(t *testing.T) {
 	w.apart = func(a, b *host) bool { return (a.ID > 3) != (b.ID > 3) }
 	w.run(6 * time.Second)
 	voter.expect(protocol.Forbidden, vote(id, 1, 0))
+}
+
+func TestAClosingThatIsLostWithItsRelayHoldsUpNoChat(t *testing.T) {
+	w := newWorld(t, 1, 6)
+	writer := w.hosts[5]
+	chair := writer.open("ann", protocol.Host)
+	id := chair.expect("", poll("yes", "no")).ID
+	writer.drops = func(_ *host, datagram []byte) bool { return datagram[0] == kindStream }
+	chair.expect(protocol.NoQuorum, setState(id, protocol.ItemClosed))
+	writer.drops, writer.disk = nil, nil
+	writer.start()
+	w.run(settle)
+	w.hosts[4].open("bo", protocol.Audience).expect("", chat("hello"))
 }

@@ -4,13 +4,13 @@ import (
 	"maps"
 	"slices"
 
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A relay with no board confirms a closing or new rules without fetching them. A board that it makes later catches up only with
-// its own region, which may lag. So that board first waits for the record, or briefly if its writer is out of reach.
+// its own region, which may lag. So that board first waits for the record, if any relay in reach has it.
 
 // unfetched is such a record.
 type unfetched struct {
@@ -18,22 +18,36 @@ type unfetched struct {
 	confirmedAt mono.Time
 }
 
-// hasConfirmed reports whether the board has all of them that it waits for.
+// hasConfirmed reports whether the board has all of them. If not, it has the room look for them.
 func (r *room) hasConfirmed() bool {
 	n := r.node
 	for _, u := range n.unfetched[r.topic] {
-		wait := holdOnLAN
-		if slices.ContainsFunc(n.reachable, func(relay cluster.Relay) bool { return relay.ID == u.Relay }) {
-			wait = holdOverTrunks
-		}
-		if n.holds(u.Head) {
-			r.fold(u.ID, false)
-		} else if n.now.Sub(u.confirmedAt) < wait && n.streams.Fullness(r.topic) < 1 {
+		if !n.holds(u.Head) {
+			r.verifies = n.now >= r.verifyBy
 			return false
 		}
+		r.fold(u.ID, false)
 	}
 	delete(n.unfetched, r.topic)
 	return true
+}
+
+// verify fetches what all relays in reach hold. A record that is still missing then is lost, or beyond a cut.
+func (r *room) verify() {
+	n := r.node
+	r.verifies, r.verifyBy = false, n.now.Add(2*roundWait)
+	n.enqueue(n.now, &request{
+		Message: new(protocol.Message), who: Who{Meeting: meetingOf(r.topic)}, due: r.verifyBy, failed: func() {},
+		serve: func(r *room, q *request) *refusal {
+			if !r.hasAll(q) {
+				return refusedBehind
+			}
+			if !slices.ContainsFunc(n.unfetched[r.topic], func(u unfetched) bool { return slices.Contains(q.round.unheard, u.Relay) }) {
+				delete(n.unfetched, r.topic)
+			}
+			return nil
+		},
+	})
 }
 
 func (n *Node) forgetUnfetched() {

@@ -113,7 +113,7 @@ func (n *Node) enqueue(now mono.Time, q *request) {
 // try reports false if the request has to wait.
 func (r *room) try(q *request) bool {
 	why := refusedBehind
-	if r.current && r.node.streams.Current(r.topic) && r.hasConfirmed() && !r.abandoned(q) {
+	if r.current && r.node.streams.Current(r.topic) && (q.failed != nil || r.hasConfirmed()) && !r.abandoned(q) {
 		why = q.serve(r, q)
 	}
 	switch {

@@ -111,6 +111,8 @@ type room struct {
 	carries          bool      // it is to look for what belongs to the next meeting
 	levels           bool      // it is to catch up after a cut
 	levelAt, levelBy mono.Time // when the last try that succeeded began, and when the last one ends
+	verifies         bool      // it is to look for what the relay has confirmed and not fetched
+	verifyBy         mono.Time // when the last try at that ends
 	seekAt           mono.Time // when it may next ask all relays for posts that have not come
 
 	people    map[board.Voter]*person
@@ -211,6 +213,10 @@ func (r *room) advance() mono.Time {
 	}
 	if r.levels {
 		r.level()
+		next = r.node.now
+	}
+	if r.verifies {
+		r.verify()
 		next = r.node.now
 	}
 	if r.carries {
