@@ -6,6 +6,6 @@
 
 **Fix.** The window in which a recorder is halted before the stop, and the one in which it goes on after a restart, are noted as unattended. Another copy that has all of the window takes that back, as for any gap.
 
-**Wrong turn.** At first a restored copy did so too, and said that no relay had recorded what was only lost.
+**Wrong turns.** At first a restored copy did so too, and said that no relay had recorded what was only lost. And on real relays, which stop a little apart, a copy that fetched the rest of such a window then took it for attended.
 
-**Tests.** `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.
+**Tests.** `TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome` and `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.

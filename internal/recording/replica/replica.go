@@ -48,6 +48,8 @@ type Meta struct {
 	Ahead map[cluster.RelayID]int64 `json:"ahead,omitempty"`
 	// Short has the windows that it would cover, but for what it seeks.
 	Short recording.Windows `json:"short,omitempty"`
+	// ShortUnattended has those of them that would be Unattended.
+	ShortUnattended recording.Windows `json:"short_unattended,omitempty"`
 	// Doubted has the windows that it lacked when a copy was found gone which may have had them.
 	Doubted recording.Windows `json:"doubted,omitempty"`
 	// FromStart says that it covers the start. It is all that a release with no Account knows.
@@ -176,6 +178,7 @@ func (r *Replica) Update(change func(*Meta)) {
 	defer r.mu.Unlock()
 	change(&r.meta)
 	if short := r.seeks.Within(r.meta.Covers); short != nil {
+		r.meta.ShortUnattended = r.meta.ShortUnattended.With(short.Without(r.meta.Short)).Without(short.Without(r.meta.Unattended))
 		r.meta.Short = r.meta.Short.With(short)
 		r.meta.Lose(short)
 	}

@@ -219,3 +219,20 @@ func TestRoomIsMeasuredWhereTheRecordingsAre(t *testing.T) {
 		t.Error("a full volume has room")
 	}
 }
+
+func TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome(t *testing.T) {
+	for _, attended := range []bool{false, true} {
+		r, window := beginCopy(t), recording.Window(0)
+		whole, _ := recording.Summarize(0, recording.Encode(sounds(10, 100)))
+		r.Update(func(m *Meta) {
+			if m.Close(window); attended {
+				m.Cover(window)
+			}
+		})
+		err := r.Seek([]recording.Summary{whole})
+		r.Update(func(m *Meta) { m.Close(window) }) // as on another copy's word
+		if err := errors.Join(err, r.Add(0, sounds(10, 100))); err != nil || !r.Meta().Covers.Has(0) || r.Meta().Unattended.Has(0) == attended {
+			t.Errorf("attended %v, it has %+v: %v", attended, r.Meta().Account, err)
+		}
+	}
+}

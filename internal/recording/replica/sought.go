@@ -59,8 +59,9 @@ func (r *Replica) review(near recording.Windows) {
 		r.Update(func(m *Meta) {
 			r.sought.Remove(s.Window)
 			window := recording.Window(s.Window)
-			m.Cover(window.Within(m.Short))
-			r.seeks, m.Short = r.seeks.Without(window), m.Short.Without(window)
+			m.Close(window.Within(m.Short))
+			m.Cover(window.Within(m.Short).Without(m.ShortUnattended))
+			r.seeks, m.Short, m.ShortUnattended = r.seeks.Without(window), m.Short.Without(window), m.ShortUnattended.Without(window)
 		})
 		r.unsaved = r.unsaved || r.seeks == nil // until then the file may have too much
 	}
