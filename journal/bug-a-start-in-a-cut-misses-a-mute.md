@@ -1,9 +1,15 @@
-# A recording that starts during a cut has what was muted beyond it
+# A recording that starts and stops during a cut has what was muted beyond it
 
-**Open.** One side of a cut mutes a speaker on the other, and only that other side starts a recording. The voice is then played and kept up to the heal, as its audience heard it. The author of [the erasure](bug-an-upgrade-never-erases.md) found this.
+**Found by** the author of [the erasure](bug-an-upgrade-never-erases.md). One side of a cut mutes a speaker on the other, and only that other side starts a recording. The voice was played and kept up to the heal, as its audience heard it.
 
 **Cause.** A mute counts from when a recorder first heard of it. The side that made it did not know of the recording, so nobody there noted it.
 
-**Why not by its date.** The two sides' clocks may be a minute apart, so that could hide a minute of what was rightly said. [The first fix](bug-a-voice-muted-beyond-a-cut-is-recorded.md) refused it too.
+**Fix.** While a member is out of reach, a relay remembers when it heard of each ruling that stops a sender. When it then learns of a recording, it writes that ruling's age into the ledger. A recorder notes the ruling that much earlier, if it still stands. Only running time is measured, and any delay makes the mute count from later.
 
-`TestARecordingThatStartsInACutLacksWhatWasMutedBeyondIt` shows it.
+**Still open.** The voice stays if the recording stops or the mute is undone before the heal, or if every relay that heard of it restarts. A stopped copy has no clock to count an age from. And an undone mute would need the note of its end too, whose loss would erase what was rightly said.
+
+**Why not by its date.** The two sides' clocks may be a minute apart, or be stepped, so that could erase what was rightly said. [The first fix](bug-a-voice-muted-beyond-a-cut-is-recorded.md) refused it too.
+
+**Cost.** One lasting note in the ledger for each such ruling.
+
+**Tests.** `TestARecordingThatStartsInACutLacksWhatWasMutedBeyondIt` and `TestARecordingThatStartsInACutKeepsWhatWasSaidBeforeAMuteBeyondIt`. `TestARecordingThatStartsAndStopsInACutLacksWhatWasMutedBeyondIt` is marked as expected to fail.

@@ -13,9 +13,10 @@ import (
 
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
-	sources map[sender]bool
-	matters map[recording.Matter]bool // that apply to those
-	rulings map[recording.Matter]recording.Ruled
+	sources   map[sender]bool
+	matters   map[recording.Matter]bool // that apply to those
+	rulings   map[recording.Matter]recording.Ruled
+	backdated map[recording.Ruled]bool
 }
 
 // sender is noted again when a renewed token makes it a host.
@@ -60,8 +61,10 @@ func (r *recorder) noteShares(now mono.Time, events []feed.Event) {
 func (r *recorder) noteRulings(now mono.Time) {
 	r.noted.inherit(r.held.Rulings(), uint64(r.info.Started.UnixMilli()))
 	known := r.Moderation.Knows(r.info.Meeting)
-	news := r.noted.news(r.Moderation.RulingsOnSenders(r.info.Meeting), known)
+	rulings := r.Moderation.RulingsOnSenders(r.info.Meeting)
+	news := r.noted.news(rulings, known)
 	if known {
+		r.backdate(now, rulings)
 		news = append(news, r.noted.undo(uint64(r.restored.Load()))...)
 	}
 	for _, ruling := range news {

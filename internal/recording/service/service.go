@@ -73,6 +73,7 @@ type Service struct {
 	copying  *semaphore.Weighted
 	leaving  atomic.Bool
 	longest  longestKeep
+	hearings hearings
 	reach    atomic.Pointer[reach]
 	woken    chan struct{}
 	stopping context.Context //nolint:containedctx // jobs begin at any time
@@ -117,7 +118,7 @@ func Start(config Config) *Service {
 	s := &Service{
 		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
-		metAt: map[cluster.RelayID]time.Time{}, orphans: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
+		metAt: map[cluster.RelayID]time.Time{}, hearings: hearings{}, orphans: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -268,7 +269,9 @@ func (s *Service) run() {
 
 // begin starts the job of a meeting's live recording, if it has one.
 func (s *Service) begin(meeting string, waiters []func()) {
-	if ruled := s.Moderation.Recording(meeting); ruled.ID != "" {
+	ruled := s.Moderation.Recording(meeting)
+	s.followStops(meeting, ruled.Info)
+	if ruled.ID != "" {
 		j := s.jobFor(ruled.Info, nil)
 		j.await(waiters)
 		if s.reach.Load().missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting)) > 0 { // as many as all recorders may be
