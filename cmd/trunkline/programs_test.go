@@ -18,7 +18,7 @@ import (
 )
 
 func TestCaptionVisitsAsAProgram(t *testing.T) {
-	visitsAsAProgram(t, token.Captioner, "caption", "--", "dd", "of=/dev/null")
+	visitsAsAProgram(t, token.Captioner, "caption", "--", "wc", "-c") // which keeps its output open, and says nothing
 }
 
 func TestIngestVisitsAsAProgram(t *testing.T) {
