@@ -214,6 +214,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [400 edits of an access list stopped all moderation](bug-edits-of-a-list-stop-moderation.md)
 - [The console said that all is well, while nothing played](bug-all-is-well.md)
 - [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md)
+- [A link that was lost during a drain froze pictures for 1.2 s](bug-a-lost-link-during-a-drain.md)
 - [A few who leave a draining relay have a gap of over 300 ms](bug-a-gap-at-a-drain.md) **Open**
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`caption` dropped a rush of lines, and exited at a long one or an expired session](bug-a-captioner-drops-lines-and-exits.md)
@@ -221,6 +222,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`drain` of a hung relay that had joined never returned](bug-drain-waits-for-a-hung-relay.md)
 - [`event set` changed more, or less, than its flags named](bug-event-set-changes-other-things.md)
 - [`ingest --file slide.jpg --loop` sent nothing, and ffmpeg spun](bug-a-looped-jpeg-spins.md)
+- [`ingest` lost a film's quiet passages](bug-ingest-loses-quiet-passages.md)
 - [`links` said that a region with no listed relay did not exist](bug-links-deny-an-empty-region.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
 - [`office add` printed an entry that made the cluster file invalid](bug-office-add-takes-a-bad-name.md)
@@ -231,6 +233,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`recover` crashed a relay that waited to join](bug-recover-panics.md)
 - [`recover` took out relays that were running](bug-recover-takes-out-running-relays.md)
 - [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
+- [`status` passed before a power cut's gap was closed](bug-status-passes-before-a-gap-is-closed.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
 - [`status` was well though the file had dropped a voter or a region's members](bug-status-hides-dropped-members.md)
 - [`systemctl reload` failed for a file that the relay had taken](bug-a-taken-reload-fails.md)
@@ -244,10 +247,12 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A browser took far relays for hung, and never got back in](bug-far-relays-are-taken-for-hung.md)
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
+- [A caption that was sent backstage reached the audience if it arrived late](bug-a-queued-caption-goes-live.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor beat one that was made after its `ack`](bug-a-waiting-claim-beats-a-later-one.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
+- [A closed poll took votes as a cut began, moved or healed](bug-votes-at-a-cuts-edges.md)
 - [A cluster of one relay lost its pin at a restart](bug-a-cluster-of-one-loses-its-pin.md)
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
@@ -286,6 +291,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A client that continued a rehearsing session went on air](bug-a-continued-rehearsal-goes-live.md)
 - [A closed poll took votes beyond a cut](bug-a-closed-poll-takes-votes-beyond-a-cut.md)
 - [A closed poll took votes during a rolling restart](bug-a-closed-poll-takes-votes-beside-a-drain.md)
+- [A closed poll's result changed after its export](bug-a-closed-polls-result-changes.md)
 - [A cluster does not start again at other addresses](bug-members-that-have-moved-never-start.md)
 - [A co-host's chat setting turned the approval of questions off](bug-a-co-hosts-setting-undoes-approval.md)
 - [A continued session dropped its hand](bug-a-continued-session-drops-its-hand.md)
@@ -316,6 +322,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
+- [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
 - [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
@@ -332,6 +339,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A policed last mile with jitter dropped a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
+- [A poll that is repeated across a cut takes votes after its closing](bug-a-poll-repeated-across-a-cut.md) **Open**
 - [A programme with a backup encoder was heard twice](bug-a-backup-encoder-is-heard-too.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
 - [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
@@ -358,6 +366,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay with a full log said that it was ready](bug-ready-with-a-full-log.md)
 - [A relay's status never ended](bug-status-without-end.md)
 - [A reload during a handover panics the gateway](bug-reload-in-a-handover.md)
+- [A reload in an outage dropped a vote](bug-a-reload-drops-a-vote.md)
 - [A reload that reused a relay's number ended every link](bug-reused-number-ends-links.md)
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
 - [A removal by a hashed full name left a connection open](bug-a-hashed-name-misses-a-connection.md)
@@ -373,7 +382,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
 - [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
-- [A restore from before two key rotations hides the bucket's later recordings](bug-a-restored-key-hides-recordings.md) **Open**
+- [A restore from before two key rotations does not play the bucket's later recordings](bug-a-restored-key-hides-recordings.md) **Open**
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that came too late left a second record of its visit](bug-a-late-resume-leaves-a-second-visit.md)
 - [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
@@ -395,6 +404,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A shared canvas at rest was lost when its sender moved](bug-resting-canvas-after-a-move.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
+- [A short restart of all recorders was not named](bug-a-short-restart-is-not-named.md)
 - [A slide that its sender would not repair left the old one, called still](bug-a-lost-slide-looks-still.md) **Open**
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
@@ -445,7 +455,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
 - [After a restart, an earlier interval was called a gap](bug-an-interval-is-called-an-outage.md)
-- [After a restore, an author's later posts are hidden for a minute](bug-a-restore-hides-later-posts.md) **Open**
+- [After a restore, an author's later posts were hidden for a minute](bug-a-restore-hides-later-posts.md)
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
@@ -463,6 +473,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
+- [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md) **Open**
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
 - [A framed page could not sign in at a provider that isolates its pages](bug-a-framed-sign-in-loses-its-pop-up.md)
@@ -482,7 +493,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A line for the stage went to everybody](bug-a-stage-only-line-goes-to-everybody.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A live recording goes with every disk, though the bucket has its pieces](bug-a-live-recording-goes-with-every-disk.md) **Open**
+- [A live recording went with every disk, though the bucket had its pieces](bug-a-live-recording-goes-with-every-disk.md)
 - [A live source beyond a cut was called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
@@ -495,15 +506,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A power cut of all recorders loses a recording's last moment](bug-a-power-cut-loses-a-recordings-last-seconds.md) **Open**
 - [A receiver that was down for 15 minutes lost events, and a restart lost `visits.ended`](bug-webhook-events-are-given-up.md)
 - [A recorder's start could deadlock its relay](bug-a-recorders-start-deadlocks.md)
+- [A recording "lost 116 sounds that it had"](bug-a-stop-beyond-a-cut-shortens-a-recording.md)
 - [A recording lacked a caption from just before its stop](bug-a-recording-lacks-its-last-caption.md)
+- [A recording lacked a resting encoder's slide, and showed somebody else](bug-a-resting-encoder-is-not-recorded.md)
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
 - [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
-- [A recording that starts during a cut has what was muted beyond it](bug-a-start-in-a-cut-misses-a-mute.md) **Open**
+- [A recording that expired during an upgrade kept a relay from being ready](bug-an-expiry-stops-an-upgrade.md)
+- [A recording that starts and stops during a cut has what was muted beyond it](bug-a-start-in-a-cut-misses-a-mute.md) **Open**
 - [A recording that was restored from its middle was ready, and short](bug-a-restored-recording-is-ready-and-short.md)
 - [A recording was ready without what lost recorders beyond a cut had](bug-lost-recorders-beyond-a-cut-leave-no-trace.md)
 - [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
 - [A region with no transit withholds acknowledged posts](bug-no-transit-withholds-posts.md)
 - [A relay cut a large meeting's first viewer off as a slow reader](bug-a-first-viewer-is-cut-as-slow.md)
+- [A relay did not warn that it had no room for a brief visit](bug-a-full-log-of-visits-gives-no-warning.md)
 - [A relay is ready with a certificate that clients refuse](bug-certificates-that-clients-refuse.md)
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
@@ -515,12 +530,15 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
 - [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
 - [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md) **Open**
-- [A relay's short pause is added to the stay of somebody who hangs up during it](bug-a-pause-is-added-to-a-stay.md) **Open**
+- [A relay's first client voted in a poll that was closed](bug-a-newcomer-votes-in-a-closed-poll.md)
+- [A relay's short pause was added to the stay of somebody who hung up during it](bug-a-pause-is-added-to-a-stay.md) **Open**
 - [A reload lost a poll that was being written](bug-a-reload-loses-a-poll.md)
 - [A report can lack the last seconds of some visits](bug-what-a-report-miscounts.md) **Open**
+- [A report from a backup of the middle of a meeting did not say that people were missing](bug-a-restored-report-lacks-people.md)
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
+- [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md)
 - [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
 - [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
@@ -614,6 +632,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Tests raced with their own rigs](bug-tests-raced-with-their-own-rigs.md)
 - [Tests took a busy relay for a broken one](bug-tests-took-a-busy-relay-for-a-broken-one.md)
 - [The all-hands collapsed on a machine that was a little short of CPU](bug-a-crowded-machine-collapses.md)
+- [The audience heard the backup encoder, and the recording kept the dead input](bug-a-recording-ignores-the-backups-sound.md)
 - [The browser library dropped a microphone's status](bug-a-microphones-status-is-dropped.md)
 - [The browser library gave up where it could have gone on](bug-browser-gives-up-for-good.md)
 - [The console jumped to another meeting, could not show `..`, and killed twice](bug-console-jumps.md)
@@ -630,6 +649,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
+- [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md)
 - [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
 - [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)
@@ -645,8 +665,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An address list from Excel lost its first person](bug-a-list-from-excel-loses-its-first-person.md)
 - [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)
 - [An ended meeting's export was replaced by one line, and could not be edited](bug-an-ended-meetings-export.md)
+- [An ended meeting's rules were taken for the next one's](bug-an-ended-meetings-rules-are-carried.md)
 - [An ending from beyond a cut ended the next meeting too](bug-a-second-ending-ends-the-next-meeting.md)
 - [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
+- [An erasure had unsaved changes acknowledged](bug-an-erasure-acknowledges-what-is-unsaved.md)
 - [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
 - [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
@@ -670,7 +692,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Disks that filled together left a gap in a recording](bug-disks-that-fill-together-leave-a-gap.md)
 - [Empty disks begin a second cluster beside the first](bug-founders-begin-again.md)
 - [Erased posts returned from a relay that was away for a week](bug-erased-posts-return-after-a-week.md)
-- [For a moment after a heal, answers lack what the other side acknowledged](bug-stale-answers-at-a-heal.md) **Open**
+- [Every WHEP player and WHIP encoder was reported as frozen for its whole visit](bug-guests-are-reported-as-blocked.md)
+- [For a moment after a heal, answers lacked what the other side had acknowledged](bug-stale-answers-at-a-heal.md)
 - [Founders waited for the pod that stopped last, and only their logs named it](bug-founders-do-not-name-the-last-pod.md)
 - [Four answers to an operator left out their cause](bug-answers-that-leave-out-the-cause.md)
 - [Full disks left a gap in a recording, which a restart then hid](bug-full-disks-leave-a-gap.md)
@@ -682,6 +705,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
 - [Incomplete and upgraded recordings kept all that was muted beyond a cut](bug-an-upgrade-never-erases.md)
+- [Keyframes overflowed an office's line that had narrowed](bug-keyframes-overflow-a-narrowed-line.md)
 - [Last quarter's ending lapsed, and took this quarter's questions](bug-a-generation-runs-backwards.md)
 - [Nobody could sign in where the userinfo endpoint refuses](bug-userinfo-refusal-stops-sign-in.md)
 - [Of two pins with one version, the wrong one stood](bug-two-pins-of-one-version.md)
@@ -698,6 +722,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Relays that had only lost their data founded a second cluster](bug-a-cluster-is-founded-twice.md)
 - [Replacing disks by the manual lost seconds of a live recording](bug-replacing-disks-loses-seconds-of-a-live-recording.md)
 - [Replacing disks one by one destroyed recordings](bug-new-disks-destroy-recordings.md)
+- [Room for recordings was measured on the wrong volume](bug-a-full-recordings-volume-goes-unseen.md)
 - [RTMP cut off feeds that ffmpeg can play](bug-rtmp-cuts-off-codecs.md)
 - [Seconds after a heal, a relay still denied an acknowledged mute](bug-a-minoritys-ruling-spreads-slowly.md)
 - [Sign-in refused keys and claims that `token_issuers` takes](bug-sign-in-reads-keys-and-claims-its-own-way.md)
@@ -717,6 +742,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The last member returns as a second cluster](bug-the-last-member-is-a-second-cluster.md)
 - [The library announced no item that was posted just after the join](bug-an-early-post-is-not-announced.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
+- [The lobby hid a meeting's only recording while that was out of reach](bug-a-lobby-hides-an-unreached-recording.md)
 - [The lobby started devices at a host's press, and kept old news](bug-the-lobby-checks-once.md)
 - [Relays without `webhook` reported no meetings, and made the last one with it hang](bug-webhook-on-some-relays.md)
 - [The manual's rotation emptied a key file that had a blank line](bug-rotation-empties-a-key-file.md)
@@ -726,6 +752,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The page stayed on a dead encoder, though its backup had the floor](bug-the-page-ignores-a-backup.md)
 - [The player stopped for good after ten minutes](bug-the-player-stops-after-ten-minutes.md)
+- [The recorder reordered two slots' packets, and blamed the relay](bug-the-recorder-reorders-two-slots.md)
 - [The report gave a captioner the role `audience`](bug-a-captioner-is-reported-as-audience.md)
 - [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
 - [The sessions of a dead region have every change refused](bug-a-dead-cell-refuses-every-change.md) **Open**
@@ -735,15 +762,16 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The status leaves settings and stopped relays out](bug-the-status-leaves-settings-out.md)
 - [The test of padded packets failed on a busy machine](bug-the-padding-test-missed-a-stop.md)
 - [The webhook's tests now and then crashed the race detector](bug-the-race-detector-crashes-in-a-bubble.md)
+- [Three answers that misled after a meeting](bug-what-a-latecomer-is-not-told.md)
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
-- [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md) **Open**
+- [Two `ingest` feeds of one subject were both heard](bug-two-ingests-are-both-heard.md)
 - [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
-- [Two meetings that end in one cut share their lists for good](bug-two-endings-in-a-cut.md)
+- [Two meetings that ended in one cut shared their lists for good](bug-two-endings-in-a-cut.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
 - [Rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Two regions showed different speakers after a session was continued](bug-a-continued-speaker-splits-the-floor.md)
