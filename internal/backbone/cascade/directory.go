@@ -106,7 +106,7 @@ type entry struct {
 	home    *mesh.Relay
 	version uint64
 	expires mono.Time
-	born    mono.Time // about when this incarnation began
+	born    mono.Time // about when this incarnation began, or was listed again after an end
 	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
 	// it, since any relay may have to pass it on, or carry its media.
 	flooded bool
@@ -150,6 +150,10 @@ func (e *entry) compare(to edition) int {
 func (e *entry) untell(peer *neighbour) {
 	e.told.remove(peer)
 	e.current.remove(peer)
+}
+
+func (e *entry) beginsWith(fresh *entry) bool {
+	return e.home == nil || e.state == ended || e.Incarnation != fresh.Incarnation
 }
 
 // outdate forgets who has what a new version changes.
@@ -258,7 +262,7 @@ func (d *directory) update(now mono.Time, fresh *entry) *entry {
 		e.backAt = now
 		d.observer.confirmReturn(e.source)
 	}
-	if e.home == nil || e.Incarnation != fresh.Incarnation {
+	if e.beginsWith(fresh) {
 		e.born = fresh.born
 	}
 	if fresh.Voice.Began != 0 {

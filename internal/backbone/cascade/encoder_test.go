@@ -172,3 +172,20 @@ func TestAnEncoderThatEndsBeyondACutLeavesAPersonTheFloor(t *testing.T) {
 		w.expectFloor(person, 5*time.Second, "a1", "b0")
 	}
 }
+
+// Its entry outlasts a short interval, and its first picture may come after the next tick.
+func TestAnEncoderThatIsListedAgainIsNotSilentAtOnce(t *testing.T) {
+	w := newWorld(t, []int{2, 2}, "ab")
+	home, key := w.relays["a0"], media.KeyOf(meeting, mainFeed)
+	later := feed.Source{Meeting: meeting, ID: mainFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 2000}
+	w.relays["a1"].publishAs(feed.Source{Meeting: meeting, ID: backupFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 1000})
+	home.publishAs(later)
+	w.expectFloor(mainFeed, 3*time.Second, "a0", "a1")
+	home.paused = media.AllLayers
+	home.send(feed.Unpublish{Meeting: meeting, Source: key, Incarnation: 1, Ended: true})
+	w.expectFloor(backupFeed, 3*time.Second, "a0", "a1")
+	home.send(feed.Publish{Source: later}, feed.TakeFloor{Source: key})
+	w.expectFloor(mainFeed, time.Second, "a0", "a1")
+	home.paused = 0
+	w.expectFloor(mainFeed, 3*time.Second, "a0", "a1")
+}
