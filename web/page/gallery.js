@@ -101,33 +101,33 @@ export class Gallery {
     if (speaker.participant !== me?.participant) this.#speaker = this.#anySpeaker;
   }
 
-  /** A floor that has failed gives way to its person's newer device, also before they speak there. */
+  /** A floor that has failed gives way to its person's other device, also before they speak there. */
   #noteFailure() {
     const meeting = this.#meeting;
     const { floor, sources } = meeting;
     const status = floor && meeting.status(floor.id);
     const fails = floor && status && !status.layer && (floor.id === this.#failed || status.reason.startsWith("source_"));
-    const hasNewer = fails && seatsOf([...sources.values()]).find(({ key }) => key === keyOf(floor))?.video !== floor;
-    this.#failed = hasNewer ? floor.id : 0;
+    const hasOther = fails && [...sources.values()].some(({ id, kind, participant }) => id !== floor.id && kind === floor.kind && participant === floor.participant);
+    this.#failed = hasOther ? floor.id : 0;
     if (this.#failed) meeting.show(this.#lookout, { source: this.#failed, layer: "low" });
     else meeting.hide(this.#lookout);
   }
 
-  #liveFloor() {
-    return this.#failed ? undefined : this.#meeting.floor;
+  #usableSources() {
+    return [...this.#meeting.sources.values()].filter(({ id }) => id !== this.#failed);
   }
 
   /** The person's own picture comes back through the relay, as the audience gets it. */
   #audienceStage() {
-    const { sources, seats } = this.#meeting;
-    const chosen = stageOf(seatsOf([...sources.values()], seats, this.#liveFloor()), { key: "" }, this.#anySpeaker);
+    const { floor, seats } = this.#meeting;
+    const chosen = stageOf(seatsOf(this.#usableSources(), seats, floor), { key: "" }, this.#anySpeaker);
     return this.seats.find(({ key }) => key === chosen?.key) ?? chosen;
   }
 
   #listSeats() {
     const meeting = this.#meeting;
     const { me } = meeting;
-    const all = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)), meeting.seats, this.#liveFloor());
+    const all = seatsOf(this.#usableSources().filter((source) => !meeting.owns(source)), meeting.seats, meeting.floor);
     if (!me || meeting.role === "audience") return all;
     const elsewhere = all.find((seat) => !seat.screen && seat.participant === me.participant); // one tile each, whatever else they have open
     const track = meeting.published("camera");

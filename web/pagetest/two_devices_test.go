@@ -40,10 +40,12 @@ func TestTheStageReturnsToAFloorThatHasRecovered(t *testing.T) {
 		devices, cameras = append(devices, ada), append(cameras, rig.Eval[int](gil.Tab, camerasListed+".at(-1).id"))
 	}
 	const shows = pageMeeting + ".showing(document.querySelector('#stage canvas')) === %s"
-	devices[0].Do(pageMeeting + ".takeFloor()")
-	gil.Await(shows, cameras[0])
-	devices[0].Do("film(false)")
-	gil.Await(shows, cameras[1])
-	devices[0].Do("film(true)")
-	gil.Await(shows, cameras[0])
+	for i, device := range devices {
+		device.Do(pageMeeting + ".takeFloor()")
+		gil.Await(shows, cameras[i])
+		device.Do("film(false)")
+		gil.Await(shows, cameras[1-i])
+		device.Do("film(true)")
+		gil.Await(shows, cameras[i])
+	}
 }

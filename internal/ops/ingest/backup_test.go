@@ -3,16 +3,21 @@ package ingest
 import (
 	"context"
 	"io"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/pion/opus"
+
 	"trunkline/client"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
 
 func TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard(t *testing.T) {
@@ -73,5 +78,55 @@ func TestOfTwoFeedsOfOneSubjectTheLaterTakesTheStage(t *testing.T) {
 		}
 		end()
 		relaytest.Await(t, "the first feed's return to the stage", func() bool { return viewer.Floor() == first })
+	})
+}
+
+// film has pictures and a loud tone until it is told to hang.
+type film struct{ hangs *atomic.Bool }
+
+func (f film) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
+	encoder, err := opus.NewEncoder()
+	samples := make([]float32, 960)
+	for i := range samples {
+		samples[i] = float32(0.3 * math.Sin(2*math.Pi*float64(i)/96))
+	}
+	for at := time.Duration(0); err == nil && ctx.Err() == nil; at += 20 * time.Millisecond {
+		if time.Sleep(20 * time.Millisecond); f.hangs.Load() {
+			continue
+		}
+		for layer := range protocol.LayerCount {
+			give(ctx, due, packet{track: layer, at: at, data: make([]byte, 100), key: true})
+		}
+		sound, size := make([]byte, 1000), 0
+		size, err = encoder.EncodeFloat32(samples, sound)
+		give(ctx, due, packet{track: soundTrack, at: at, data: sound[:size]})
+	}
+	return err
+}
+
+func TestAFeedInTheSpotlightThatHangsGivesWayToItsBackup(t *testing.T) {
+	known.Bug(t, "bug-a-spotlight-holds-a-hung-ingest", "the hung feed still has the floor", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+			host, err := relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.URL("east-1")}, Token: cluster.Token("ada", token.Host)})
+			must(t, err)
+			defer host.Close()
+			ctx, stop := context.WithCancel(t.Context())
+			var feeds sync.WaitGroup
+			defer func() { stop(); feeds.Wait() }()
+			var hangs [2]atomic.Bool
+			for i := range hangs {
+				publisher := publisherAt(cluster)
+				publisher.Top.Codec = client.VP8
+				feeds.Go(func() { _ = publisher.Publish(ctx, film{&hangs[i]}) })
+				time.Sleep(3 * time.Second)
+			}
+			later := host.Floor()
+			must(t, host.PinFloor(t.Context(), later))
+			hangs[1].Store(true)
+			if time.Sleep(3 * time.Second); host.Floor() == later {
+				t.Error("after 3 s the hung feed still has the floor")
+			}
+		})
 	})
 }
