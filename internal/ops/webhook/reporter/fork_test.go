@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/receiver"
 	"trunkline/protocol"
 )
@@ -69,4 +70,15 @@ func (w *world) endAroundAHeal(t *testing.T) {
 			t.Error(breach)
 		}
 	}
+}
+
+func TestBothSidesOfARecoverGiveAnEndOneDate(t *testing.T) {
+	known.Bug(t, "bug-a-heal-invents-webhook-dates", "has the id of meeting.ended", func(t *testing.T) {
+		inWorld(t, func(_ *testing.T, w *world) {
+			w.after(5*time.Second, w.meet("room", "east-2", 1))
+			w.after(5*time.Second, func() { w.apart, w.recovered = []string{"east-1", "east-2", "east-3"}, true })
+			w.after(time.Minute, w.leave("room"))
+			w.run(time.Minute)
+		})
+	})
 }
