@@ -541,7 +541,8 @@ components:
       description: >-
         400 for bad input, 401 without a valid token, 403 for a change with a read-only one, 404 for
         what was not found, 412 if If-Match or Trunkline-Sequence is out of date,
-        503 for a change that no majority saved in time, or that may have waited while the relay was stopped.
+        503 for a change that no majority saved in time, or that may have waited while the relay was stopped,
+        and for a read that lacks a later ruling which another relay has.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Phase: {type: object, required: [backstage], properties: {backstage: {type: boolean}, unreached: {$ref: "#/components/schemas/Unreached"}}}
