@@ -13,4 +13,6 @@
 | An export's items | A relay named only the stream of its present start. It now names all that it holds. | `TestAnExportHasWhatOnlyRelaysThatHaveJustRestartedHold` |
 | A relay that does not answer an export | It is named `unreached`. | `TestAnExportNamesTheRelaysThatHaveNotAnsweredIt` |
 
+**What failed.** The tester saw exports at rest name a whole region `unreached`. The question and its answers wait behind media on each trunk, and had 0.7 s. They now have 3 s while their relay is in reach, and are repeated less often (`TestAnExportWaitsForAnswersThatASlowTrunkHoldsUp`). Every relay also named every stream. Each now leaves to its region's first replica those that this has too (`TestARegionNamesEachStreamToAnExportAtMostTwice`).
+
 **Cost.** Those reads take a round trip to the farthest relay, and 1.5 s while one hangs. They get 503 if a later ruling cannot be fetched in as long again. Relays of earlier releases name no version, and only their own stream.

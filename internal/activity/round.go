@@ -17,18 +17,21 @@ import (
 // roundWait is how long a request waits for a relay that hangs, or is of an older release.
 const roundWait = 700 * time.Millisecond
 
+// listWait is how long a listing waits for a relay that stays in reach. Its datagrams go behind media on each trunk.
+const listWait = 3 * time.Second
+
 // headsPerAnswer keeps a datagram within its size.
 const headsPerAnswer = 40
 
 // round is such a question. A relay answers once it holds the request's record, if there is one, and says how far it has written.
 type round struct {
-	number       uint64
-	unheard      []cluster.RelayID
-	away         []cluster.RelayID
-	listing      *listing // nil unless it asks what they hold
-	generation   uint64   // the meeting's latest that any has named
-	askAt, until mono.Time
-	insists      bool // after until, it still waits for those in reach
+	number              uint64
+	unheard             []cluster.RelayID
+	away                []cluster.RelayID
+	listing             *listing // nil unless it asks what they hold
+	generation          uint64   // the meeting's latest that any has named
+	began, askAt, until mono.Time
+	insists             bool // after until, it still waits for those in reach
 }
 
 // listing is what relays hold of a topic. An older release names only the stream that it writes.
@@ -41,7 +44,7 @@ type listing struct {
 
 func (n *Node) newRound() *round {
 	layout, reachable, _ := n.config.Reach() // a cut may have healed since the last look
-	c := &round{number: n.config.Random.Uint64(), until: n.now.Add(roundWait)}
+	c := &round{number: n.config.Random.Uint64(), began: n.now, until: n.now.Add(roundWait)}
 	for _, relay := range reachable {
 		if relay.ID != n.config.Self {
 			c.unheard = append(c.unheard, relay.ID)
@@ -73,7 +76,8 @@ func (n *Node) spread(q *request) {
 }
 
 func (n *Node) awaits(c *round) bool {
-	return c != nil && c.insists && slices.ContainsFunc(n.reachable, func(relay cluster.Relay) bool { return slices.Contains(c.unheard, relay.ID) })
+	return c != nil && (c.insists || c.listing != nil && n.now.Sub(c.began) < listWait) &&
+		slices.ContainsFunc(n.reachable, func(relay cluster.Relay) bool { return slices.Contains(c.unheard, relay.ID) })
 }
 
 // askRound returns when it is next due, or zero once the request's round is over.
@@ -84,6 +88,9 @@ func (r *room) askRound(q *request) mono.Time {
 	}
 	if n.now >= c.askAt {
 		c.askAt = n.now.Add(remindEvery / 2)
+		if c.listing != nil { // or repeats would fill a slow trunk
+			c.askAt = c.askAt.Add(n.now.Sub(c.began) / 2)
+		}
 		for _, relay := range c.unheard {
 			n.config.Send(relay, pack.Writer{kindRound}.Text(r.topic).Uint64(c.number).Uint(n.boot).Uint(uint64(q.cursor)).Bool(c.listing != nil))
 		}

@@ -75,3 +75,29 @@ func TestAnExportNamesTheRelaysThatHaveNotAnsweredIt(t *testing.T) {
 		t.Errorf("it names %v", got)
 	}
 }
+
+func TestAnExportWaitsForAnswersThatASlowTrunkHoldsUp(t *testing.T) {
+	w := newWorld(t, 1, 3, 2)
+	w.hosts[1].exported()
+	w.deafen(0)
+	until := w.now.Add(time.Second)
+	w.apart = func(a, b *host) bool { return w.now < until && betweenRegions(a, b) }
+	if got := w.hosts[1].call((*Node).Export).Unreached; len(got) > 0 {
+		t.Errorf("it names %d relays", len(got))
+	}
+}
+
+func TestARegionNamesEachStreamToAnExportAtMostTwice(t *testing.T) {
+	w := newWorld(t, 1, 3, 18)
+	for i, h := range w.hosts {
+		h.open(strconv.Itoa(i), protocol.Speaker).expect("", chat(strconv.Itoa(i)))
+	}
+	w.run(5 * time.Second)
+	named := 0
+	for _, h := range w.hosts[3:] {
+		named += len(h.node.streams.HeadsFor(allHands.topic(), w.hosts[0].ID))
+	}
+	if named > 2*len(w.hosts) || w.hosts[0].exported() != len(w.hosts) {
+		t.Errorf("it names %d streams", named)
+	}
+}

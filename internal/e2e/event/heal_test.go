@@ -2,10 +2,12 @@ package event
 
 import (
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/signal/token"
 )
 
@@ -51,5 +53,36 @@ func TestAnExportOfTheLastItemsHasTheRulesThatWereSetSince(t *testing.T) {
 		if all := w.exported("west-1", ""); !all.Rules.Approval || len(all.Items) != 1 {
 			t.Errorf("it has %+v", all)
 		}
+	})
+}
+
+// That one may have the only copy that a lost disk has left.
+func TestAReadNamesEvenOneUnreachedRelay(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.cut("west-1")
+		time.Sleep(2 * time.Second)
+		for _, path := range []string{"/attendees/eve/removed", "/backstage"} {
+			if got := w.api("east-1", "GET "+path, "", http.StatusOK); !strings.Contains(got, `"unreached":["west-1"]`) {
+				t.Errorf("%s is %s", path, got)
+			}
+		}
+	})
+}
+
+func TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T) {
+	known.Bug(t, "bug-one-holder-away-and-one-wiped", "has neither", func(t *testing.T) {
+		openBug(t, func(t *testing.T, w *world) {
+			w.cut("west-1", "west-2")
+			time.Sleep(5 * time.Second)
+			w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "why"}}`, http.StatusOK)
+			w.ok(w.Relays["west-2"].Close())
+			w.ok(os.RemoveAll(must(w.Config.Relay("west-2")).DataDir))
+			w.cut("west-1")
+			w.Restart("west-2")
+			time.Sleep(10 * time.Second)
+			if sheet := w.api("east-1", "GET /activity.csv", "", http.StatusOK); !strings.Contains(sheet, "why") && !strings.Contains(sheet, "unreached") {
+				t.Error("it has neither the question nor a warning")
+			}
+		})
 	})
 }

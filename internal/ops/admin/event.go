@@ -28,7 +28,7 @@ func (s *Service) getPhase(r *http.Request) any {
 	if problem != nil {
 		return problem
 	}
-	return versioned{reading.Version, &Phase{reading.Yes, coverage.mayHide()}}
+	return versioned{reading.Version, &Phase{reading.Yes, coverage.Unreached}}
 }
 
 // foldBackstage lists the sources of each backstage with its meeting, where their senders are counted already.

@@ -122,7 +122,7 @@ func register(kind protocol.Type) func(*Service, *http.Request) any {
 		if problem != nil {
 			return problem
 		}
-		body := &Register{Source: reading.Pin.Source, Unreached: coverage.mayHide()}
+		body := &Register{Source: reading.Pin.Source, Unreached: coverage.Unreached}
 		switch {
 		case kind == protocol.Remove:
 			body.Removed = &reading.Yes

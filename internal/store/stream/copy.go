@@ -23,11 +23,12 @@ type localCopy struct {
 	change  *list.Element // in Node.changes
 	version uint64        // of its last change, or zero if peers need not hear of it
 
-	copies []copyAt
-	offers []offer
-	asked  Cursor  // all before it is here, is on its way, or is in lost
-	lost   []span  // to be asked for again, in order, since a peer may have only the first
-	early  []piece // beyond a gap, in order
+	copies  []copyAt
+	offers  []offer
+	onFirst offer   // of the region's first replica, even if that has no more
+	asked   Cursor  // all before it is here, is on its way, or is in lost
+	lost    []span  // to be asked for again, in order, since a peer may have only the first
+	early   []piece // beyond a gap, in order
 }
 
 // offer is how far a peer has a stream.

@@ -221,6 +221,9 @@ func (n *Node) takeHead(from cluster.RelayID, fields *pack.Reader, committed boo
 	if p := n.peers.Get(from); p != nil {
 		n.noteCopy(r, from, first, end)
 		n.takeOffer(r, p, end)
+		if from == n.place.first {
+			r.onFirst = offer{p, end}
+		}
 	}
 	return r, end
 }

@@ -185,8 +185,13 @@ func (n *Node) First(id ID) Cursor {
 }
 
 // HeadsFor has those of them that have records here, which can go to another relay.
+// It leaves to the region's first replica those of other writers that this has too.
 func (n *Node) HeadsFor(name string, to cluster.RelayID) []Head {
-	return slices.DeleteFunc(n.Heads(name), func(h Head) bool { return h.End == h.First || !n.place.passesOn(h.ID, to) })
+	return slices.DeleteFunc(n.Heads(name), func(h Head) bool {
+		o := n.streams[h.ID].onFirst
+		onFirst := o.peer != nil && o.peer.id == n.place.first && o.end >= h.End
+		return h.End == h.First || !n.place.passesOn(h.ID, to) || onFirst && h.Relay != n.config.Self
+	})
 }
 
 func (n *Node) streamsOf(name string) iter.Seq2[ID, *localCopy] {

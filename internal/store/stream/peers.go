@@ -153,6 +153,9 @@ func (p *place) saves(id cluster.RelayID) bool { return p.failing[id] == 0 }
 func (n *Node) forgetOffers(p *peer) {
 	for _, r := range n.streams {
 		r.setOffer(p, 0)
+		if r.onFirst.peer == p {
+			r.onFirst = offer{}
+		}
 		r.copies = slices.DeleteFunc(r.copies, func(c copyAt) bool { return c.relay == p.id })
 	}
 	for _, c := range n.commits.All() {

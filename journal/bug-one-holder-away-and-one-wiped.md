@@ -1,0 +1,13 @@
+# With one relay cut off and its partner's disk lost, reads gave no warning
+
+**Open** for the export as a spreadsheet. `TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk` shows it.
+
+**Found by** a tester of the promises. Two relays acknowledged a post and a removal in a cut. One came back with an empty disk while the other stayed away. `GET .../removed` said false, and named nobody `unreached`.
+
+**Cause.** Two disks have whatever is acknowledged, so one absent relay was taken to hide nothing.
+
+**Fix.** Reads of rulings name even one (`TestAReadNamesEvenOneUnreachedRelay`). The export as JSON always did.
+
+**What stays.** The spreadsheet has its warning only with two or more. With one, every export beside a dead relay would get a row that is nearly always wrong. Nothing is lost, and the post is there once that relay is back.
+
+**Not tried.** Having each relay say whether it has lost its disk since the absent one was last in reach.
