@@ -86,3 +86,29 @@ func TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T)
 		})
 	})
 }
+
+func TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting(t *testing.T) {
+	for name, c := range map[string]struct {
+		beyond  []string
+		status  int
+		headers []string
+	}{
+		"after a failure": {west[:1], http.StatusServiceUnavailable, nil},
+		"on one version":  {west, http.StatusAccepted, []string{"If-Match", `"1"`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.ask(w.attend("east-1", w.Token("former", token.Audience)), "first")
+				w.cut(c.beyond...)
+				w.api(c.beyond[0], "DELETE ", "", c.status, c.headers...)
+				time.Sleep(6 * time.Second)
+				w.api("east-1", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "last"}}`, http.StatusOK)
+				w.api("east-1", "DELETE ", "", http.StatusAccepted, c.headers...)
+				w.heal()
+				if all := w.exported("east-2", ""); listed(all.Items) != "first[0]last[0]" || len(all.Generations) != 1 {
+					t.Errorf("the export has %q, of %v", listed(all.Items), all.Generations)
+				}
+			})
+		})
+	}
+}

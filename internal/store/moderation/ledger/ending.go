@@ -57,20 +57,19 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	clears := strconv.FormatUint(uint64(newest), 10)
 	issue := func(now mono.Time, topic Topic, at Date, next func(now mono.Time, unreached []string)) {
 		n.issue(now, Ruling{Question: Question{Meeting: meeting, Topic: topic}, Yes: true, At: at, Value: clears, Stamp: stamp}, w.Issued, func(unreached []string, err error) {
-			if err == nil {
+			if err != nil {
+				done(unreached, err)
+			} else {
 				n.sequels = append(n.sequels, func(now mono.Time) { next(now, unreached) })
-				return
 			}
-			if topic == Ended {
-				n.sequels = append(n.sequels, func(now mono.Time) { n.noteMissed(now, meeting, at, unreached) })
-			}
-			done(unreached, err)
 		})
 	}
 	at := max(date+Date(ahead.Milliseconds()), over+1)
 	finish := func(now mono.Time, unreached []string) {
-		n.noteMissed(now, meeting, at, unreached)
 		_, err := n.EndingDate(now)
+		if err == nil {
+			n.noteMissed(now, meeting, at, unreached)
+		}
 		if newest <= at {
 			done(unreached, err)
 			return
@@ -90,7 +89,7 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	return nil
 }
 
-// noteMissed keeps an ending's version for the relays that lack it, since a later ending may replace it before they are back.
+// noteMissed keeps an acknowledged ending's version for the relays that lack it, since a later ending may replace it before they are back.
 func (n *Node) noteMissed(now mono.Time, meeting string, ending Date, unreached []string) {
 	if len(unreached) > 0 {
 		name := "\x00" + strconv.FormatUint(uint64(ending), 36) // no participant has a control character
@@ -99,9 +98,12 @@ func (n *Node) noteMissed(now mono.Time, meeting string, ending Date, unreached 
 }
 
 // MissedAfter is the first generation after another whose ending some relay has missed, or zero.
+// One that was repeated does not count, since the meeting has run on until then where it was missed.
 func (n *Node) MissedAfter(meeting string, generation uint64) (next uint64) {
+	continued := n.Lookup(Question{Meeting: meeting, Topic: Continued})
+	repeated, _ := strconv.ParseUint(continued.Value, 10, 48) // only a relay writes it
 	for _, ending := range n.table.meetings[meeting].missed {
-		if uint64(ending) > generation {
+		if uint64(ending) > generation && (uint64(ending) < repeated || ending >= continued.At) {
 			next = min(cmp.Or(next, uint64(ending)), uint64(ending))
 		}
 	}
