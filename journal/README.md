@@ -649,7 +649,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
-- [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md)
+- [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md) **Open**
 - [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
 - [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)
@@ -701,6 +701,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
 - [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
+- [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its backup](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
