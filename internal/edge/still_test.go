@@ -82,7 +82,7 @@ func TestAnEncoderThatReportsNoRestIsRepeatedOnlyWhileItsSoundComes(t *testing.T
 			s.run(20 * ms)
 		}
 		keys := slices.DeleteFunc(s.passed, func(p *media.Packet) bool { return p.Source.ID != 2 || !p.Key })
-		if want := map[bool]int{true: 2, false: 1}[sounds]; len(keys) != want {
+		if want := map[bool]int{true: 2, false: 1}[sounds]; len(keys) != want || keys[0].Repeat || keys[want-1].Repeat != sounds {
 			t.Errorf("with sound %v, the slide was sent %d times", sounds, len(keys))
 		}
 	}

@@ -91,6 +91,7 @@ type relay struct {
 	key          [protocol.LayerCount]bool
 	gated        bool           // its sender is not asked for keyframes
 	paused       media.LayerSet // its sender leaves these out
+	repeats      bool           // all that it sends is a resting picture
 	control      int            // bytes that it has sent and been sent, but for media, parity and probes
 }
 
@@ -345,7 +346,7 @@ func (r *relay) publishAs(source feed.Source) {
 				seqs[layer]++
 				r.send(&media.Packet{Payload: make([]byte, 1000), Header: media.Header{
 					Source: media.KeyOf(meeting, id), Incarnation: incarnation, Layer: protocol.Layer(layer), Seq: media.FirstCycle + seqs[layer],
-					Timestamp: uint32(r.world.now / 1e6), First: i == 0, Last: i == packets-1, Key: i == 0 && r.key[layer],
+					Timestamp: uint32(r.world.now / 1e6), First: i == 0, Last: i == packets-1, Key: i == 0 && r.key[layer], Repeat: r.repeats,
 				}})
 			}
 			r.key[layer] = false

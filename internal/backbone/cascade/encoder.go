@@ -23,7 +23,7 @@ const (
 func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
 	heard := e.born
 	for layer := range e.source.streams {
-		heard = max(heard, e.source.streams[layer].newestAt)
+		heard = max(heard, e.source.streams[layer].madeAt)
 	}
 	if yields := a.Mesh.Draining() || now.Sub(heard) > silentAfter; yields != e.yields {
 		says := e.listing

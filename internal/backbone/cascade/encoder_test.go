@@ -42,9 +42,10 @@ func TestABackupEncoderGetsTheFloor(t *testing.T) {
 		fault  func(home *relay)
 		within time.Duration
 	}{
-		"its relay dies":   {func(home *relay) { home.down = true }, 1800 * time.Millisecond},
-		"its relay drains": {func(home *relay) { home.Mesh.Drain() }, 400 * time.Millisecond},
-		"it falls silent":  {func(home *relay) { home.paused = media.AllLayers }, 1900 * time.Millisecond},
+		"its relay dies":      {func(home *relay) { home.down = true }, 1800 * time.Millisecond},
+		"its relay drains":    {func(home *relay) { home.Mesh.Drain() }, 400 * time.Millisecond},
+		"it falls silent":     {func(home *relay) { home.paused = media.AllLayers }, 1900 * time.Millisecond},
+		"it is only repeated": {func(home *relay) { home.repeats = true }, 1900 * time.Millisecond},
 		"it ends": {func(home *relay) {
 			home.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, mainFeed), Incarnation: 1, Ended: true})
 		}, 300 * time.Millisecond},

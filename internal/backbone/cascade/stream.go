@@ -34,6 +34,7 @@ type stream struct {
 	forgot   media.Seq // the highest that has left the cache; none up to it is taken again
 	newest   media.Seq
 	newestAt mono.Time
+	madeAt   mono.Time // of the newest that is no Repeat
 	keyframe media.Seq // where the newest one starts
 	// keyframeAt is when a packet of that last came. A large one takes seconds on a sender's line.
 	keyframeAt    mono.Time
@@ -83,6 +84,9 @@ func (st *stream) add(arrival cached) *cached {
 	}
 	if seq > st.newest {
 		st.newest, st.newestAt = seq, arrival.at
+		if !arrival.Repeat {
+			st.madeAt = arrival.at
+		}
 	}
 	if arrival.First && arrival.Key {
 		st.keyframe = max(st.keyframe, seq)

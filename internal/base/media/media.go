@@ -89,6 +89,7 @@ type Header struct {
 	First       bool // starts a frame
 	Last        bool // ends a frame
 	Key         bool // with First: the frame needs no earlier one; on audio, the one before it will not come
+	Repeat      bool // its home sends it again, for a sender that rests; links do not carry that
 }
 
 // Packet is one RTP payload. One with no payload and neither First nor Last is the sender's

@@ -123,7 +123,7 @@ func (u *uplink) repeatKept(now mono.Time) {
 	for i := range u.kept {
 		seq++
 		p := &u.kept[i]
-		p.Seq = seq
+		p.Seq, p.Repeat = seq, true
 		t.pub.pool.pass(now, p.Header, p.Payload)
 	}
 	u.losses.forgetBefore(u.lastKey) // their numbers have gone to the copies
