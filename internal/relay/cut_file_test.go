@@ -93,6 +93,9 @@ func TestAStartTakesNoLowerKeepDaysFromAnEarlierEpoch(t *testing.T) {
 		}{{1, 1, 1}, {3, 365, 365}, {1, 1, 365}, {2, 1, 365}, {1, 400, 400}, {3, 30, 30}} {
 			c.Amend(func(f *config.File) { f.Epoch, f.Recordings.KeepDays = step.epoch, &step.days })
 			c.Restart("east-1")
+			if refusal := c.Relays["east-1"].Reload(c.Config); (refusal == nil) != (step.days == step.want) {
+				t.Errorf("a reload of %+v gives %v", step, refusal)
+			}
 			if got := c.Relays["east-1"].KeepsRecordings() / (24 * time.Hour); int(got) != step.want {
 				t.Errorf("after %+v it keeps recordings for %d days", step, got)
 			}

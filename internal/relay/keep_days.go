@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"trunkline/internal/config"
 	"trunkline/internal/sys/durable"
 )
 
@@ -32,12 +33,13 @@ func (r *Relay) savedKeepDays() (time.Duration, error) {
 // guardKeepDays has a start leave out a number that a reload would refuse.
 func (r *Relay) guardKeepDays() {
 	defer r.saveKeepDays()
+	r.pastEpoch = r.savedEpoch()
 	before, unsaved := r.savedKeepDays()
 	c, cause := *r.cluster.Load(), errCutKeepDays
 	switch {
 	case unsaved != nil || c.Source == nil || !c.DeletesSooner(before):
 		return
-	case uint64(c.Layout.Epoch) < r.savedEpoch():
+	case r.checkOldKeepDays(&c, before) != nil:
 		cause = errOldKeepDays
 	case !c.MayCutKeepDays(before):
 		return
@@ -46,6 +48,13 @@ func (r *Relay) guardKeepDays() {
 	c.Source = new(*c.Source)
 	c.KeepRecordings, c.Source.KeepRecordings = before, &before
 	r.cluster.Store(&c)
+}
+
+func (r *Relay) checkOldKeepDays(c *config.Cluster, before time.Duration) error {
+	if uint64(c.Layout.Epoch) < r.pastEpoch && c.DeletesSooner(before) {
+		return errOldKeepDays
+	}
+	return nil
 }
 
 func (r *Relay) saveKeepDays() {

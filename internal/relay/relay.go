@@ -93,7 +93,8 @@ type Relay struct {
 	drained     chan struct{} // an operator has had it drain
 
 	self       config.Relay
-	newDisk    bool // no relay has run on its data directory
+	newDisk    bool   // no relay has run on its data directory
+	pastEpoch  uint64 // the highest that it had run before this start
 	damage     damage
 	spare      spare
 	member     membership.Member

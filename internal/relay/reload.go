@@ -54,7 +54,8 @@ func (u Unstarted) DataDir() string { return u.relay.DataDir() }
 func (u Unstarted) Check(stated *config.Cluster) error { return u.relay.checkReload(stated) }
 
 func (r *Relay) checkReload(stated *config.Cluster) error {
-	return cmp.Or(checkPlace(stated, r.member), checkChange(r.cluster.Load().Listed(), stated), r.checkRegions(stated))
+	return cmp.Or(checkPlace(stated, r.member), checkChange(r.cluster.Load().Listed(), stated), r.checkRegions(stated),
+		r.checkOldKeepDays(stated, r.cluster.Load().KeepRecordings))
 }
 
 func (r *Relay) checkRegions(stated *config.Cluster) error {
