@@ -6,6 +6,8 @@
 
 **Fix.** Once any copy has been restored, each recorder notes for each of its senders that is not stopped that it may go on. The note's version is the date of the restore, so it overrules all that was lost and nothing later.
 
-**Cost.** If one relay is restored during a cut, an earlier mute from beyond that cut is overruled in the recording too. A recording that has already stopped is not mended.
+**What it broke.** One relay that started from a copy of its disk, in a cut, overruled a real mute from beyond it. A tester of the fix showed that. A holder that finds such a mute standing now [annuls](bug-an-undone-mute-erases-a-voice.md) the note.
 
-**Test.** "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.
+**Limits.** That needs the mute to last until the heal. A recording that had stopped before this release is not mended.
+
+**Tests.** `TestOneRestoredDiskUndoesNoMuteBeyondACut`, and "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.

@@ -11,6 +11,8 @@ import (
 type Ledger struct {
 	// Rulings are the last on each matter.
 	Rulings []Ruled
+	// Overruled are stops that have lost to a ruling from beyond a cut, and so never held there.
+	Overruled []Ruled
 	// Lasts is how long a ruling stands at least, unless its meeting ends.
 	Lasts time.Duration
 	// SparesHosts is the topic from which a note can exempt a source.
@@ -23,7 +25,7 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	since := max(uint64(max(0, oldest.UnixMilli())), info.Generation)
 	return m.mutesBy(func(matters []Matter, hearings []hearing) []hearing {
 		hearings = slices.DeleteFunc(hearings, func(h hearing) bool {
-			return h.Version < since || info.Missing != nil && h.Topic == ledger.SparesHosts
+			return h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || info.Missing != nil && h.Topic == ledger.SparesHosts
 		})
 		var last uint64
 		for _, r := range ledger.Rulings {

@@ -29,3 +29,29 @@ func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
 		}
 	})
 }
+
+func TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording(t *testing.T) {
+	for name, stopsInTheCut := range map[string]bool{"it goes on": false, "it stops before the heal": true} {
+		t.Run(name, func(t *testing.T) {
+			inTaping(t, func(_ *testing.T, w *taping) {
+				w.start()
+				time.Sleep(5 * time.Second)
+				w.cut(west...)
+				time.Sleep(5 * time.Second)
+				w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted, "If-Match", `"0"`)
+				time.Sleep(2 * time.Second)
+				w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusServiceUnavailable, "If-Match", `"0"`)
+				time.Sleep(10 * time.Second)
+				if stopsInTheCut {
+					w.stop()
+				}
+				w.locked(func() { w.counts = false })
+				w.cut()
+				time.Sleep(10 * time.Second)
+				w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+				time.Sleep(time.Minute)
+				w.isReady()
+			})
+		})
+	}
+}

@@ -179,7 +179,7 @@ func TestARecordingIsRemovedOnlyOnceEveryRelayWouldExpireIt(t *testing.T) {
 	inTaping(t, outlivesShorterKeeps)
 }
 
-func TestNobodyWaitsForACopyThatHasExpiredAndStays(t *testing.T) {
+func TestACopyThatOnlyOneRelayWouldKeepIsLookedAfter(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		holders := w.finish(3 * time.Second)
 		keeper := w.other(holders...)
@@ -202,9 +202,13 @@ func TestNobodyWaitsForACopyThatHasExpiredAndStays(t *testing.T) {
 				t.Errorf("%s is %+v", name, state)
 			}
 		}
-		if !w.Relays[holders[1]].Recordings().HandOn() || len(w.onDisk()) != 2 {
-			t.Errorf("%s cannot leave, or the copies are on %v", holders[1], w.onDisk())
+		for _, holder := range holders {
+			relaytest.Await(t, holder+" to hand its copy on", w.Relays[holder].Recordings().HandOn)
 		}
+		w.wipe(holders...)
+		w.keepFor(0)
+		time.Sleep(10 * time.Second)
+		w.isReady()
 	})
 }
 

@@ -125,6 +125,25 @@ func losesAMuteByARestore(t *testing.T, s *store) {
 	}
 }
 
+func TestOneRestoredDiskUndoesNoMuteBeyondACut(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.muteBeyondACut()
+		moved := slices.DeleteFunc(w.onDisk(), func(relay string) bool { return relay == "east-2" })[0]
+		w.Crash(moved)
+		dir, copied := must(w.Config.Relay(moved)).DataDir, filepath.Join(t.TempDir(), "disk")
+		w.ok(os.CopyFS(copied, os.DirFS(dir)))
+		w.ok(os.RemoveAll(dir))
+		w.ok(os.Rename(copied, dir))
+		w.Restart(moved)
+		time.Sleep(10 * time.Second)
+		muted := w.listen(10 * time.Second)
+		w.stopAfterAnUnmute()
+		if count := w.countOnDisks(muted); count > 0 || len(muted) == 0 {
+			t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+		}
+	})
+}
+
 func staysAbandonedThroughARestore(t *testing.T, s *store) {
 	w := tape(t, s.kept)
 	w.start()

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,20 @@ func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
 		longest = max(longest, keep)
 	}
 	return longest
+}
+
+// keptElsewhere reports whether a relay in reach would still keep a recording, or has yet to say. A release that never says is not waited for.
+func (j *job) keptElsewhere(reach *reach) bool {
+	if j.Moderation.Deleted(j.info.Meeting, j.info.ID) {
+		return false
+	}
+	age := j.Moderation.SteadyDate().Sub(j.info.Started)
+	j.Service.mu.Lock()
+	defer j.Service.mu.Unlock()
+	return slices.ContainsFunc(reach.relays, func(relay cluster.Relay) bool {
+		theirs, heard := j.outlets[relay.ID]
+		return relay.ID != j.Self && (!heard || theirs.Erases && (theirs.Keep == 0 || theirs.Keep >= age)) // those two fields came together
+	})
 }
 
 // mayRemove reports whether the copy of a recording that is gone may be removed.

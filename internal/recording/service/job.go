@@ -50,7 +50,7 @@ type job struct {
 	recorder  *recorder // the last one, or nil
 	chores    chores
 	watches   bool // for a holder of an older release
-	hidden    bool // it is gone, so nobody waits for its copies, though one may stay a while
+	hidden    bool // it is gone for all relays that say, so nobody waits for its copies, though one may stay a while
 	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
 	droppingAt, droppedAt time.Time
 	dropped               replica.Meta
@@ -123,11 +123,13 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	if j.live.Load() {
 		j.version = ruled.Version
 	}
-	j.hidden = j.gone(reach, j.info)
+	gone := j.gone(reach, j.info)
+	agreed := gone && j.mayRemove()
+	j.hidden = gone && !j.keptElsewhere(reach)
 	if j.hidden {
 		j.stopRecorder()
 		j.watches = false
-		if !j.bequeaths(ctx, ruled) && j.mayRemove() {
+		if !j.bequeaths(ctx, ruled) && agreed {
 			j.drop(true)
 		}
 		return steadily

@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
+	"trunkline/internal/store/moderation"
 )
 
 func TestARelayWithANewDiskWatchesOverWhatAnOlderHolderAsksAfter(t *testing.T) {
@@ -58,4 +59,21 @@ func TestADiskIsNewThroughRestartsUntilItsWatchIsOver(t *testing.T) {
 			j.mu.Unlock()
 		}
 	})
+}
+
+func TestNobodyWaitsForACopyThatStaysOnlyForAnEarlierRelease(t *testing.T) {
+	relays := []cluster.Relay{{ID: 1, Stage: cluster.Active}, {ID: 2, Stage: cluster.Active}}
+	all := &reach{layout: &cluster.Layout{Regions: []cluster.Region{{Relays: relays}}}, relays: relays}
+	store, err := moderation.Open(moderation.Config{Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: relays[:1]}}}, Self: 1, Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	for theirs, want := range map[outlets]bool{{Bucket: noBucket}: false, {Bucket: noBucket, Erases: true}: true} {
+		j := &job{Service: &Service{Config: Config{Self: 1, Moderation: store}, outlets: map[cluster.RelayID]outlets{2: theirs}}, watches: true}
+		j.hidden = !j.keptElsewhere(all)
+		if j.thin(all) != want {
+			t.Errorf("beside %+v it waits: %v", theirs, !want)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"slices"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
@@ -90,6 +91,22 @@ func (n noted) undo(restored uint64) (news []recording.Ruled) {
 		}
 	}
 	return news
+}
+
+// voidNotes lists those that have turned out wrong: of a stop that was overruled, or of an undo that has hit a stop which stands.
+func (j *job) voidNotes(p plan) []recording.Ruled {
+	void, restores := j.Moderation.Overruled(j.info.Meeting), []int64{p.held.Meta().Restored}
+	for _, s := range p.sources {
+		restores = append(restores, s.Meta.Restored)
+	}
+	for _, restored := range slices.DeleteFunc(restores, func(date int64) bool { return date == 0 }) {
+		for _, ruling := range j.Moderation.RulingsOnSenders(j.info.Meeting) {
+			if ruling.Stops && ruling.Version < uint64(restored) {
+				void = append(void, recording.Ruled{Matter: ruling.Matter, Version: uint64(restored)})
+			}
+		}
+	}
+	return void
 }
 
 // news gives those of some rulings that are yet to be noted. If they are all that there are, a stop that has lapsed is undone.

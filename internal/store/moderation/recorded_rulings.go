@@ -27,9 +27,21 @@ func (s *Store) RulingsOnSenders(meeting string) (rulings []recording.Ruled) {
 	return rulings
 }
 
+// Overruled lists the stops above which a merge has had to raise the ruling that stands.
+func (s *Store) Overruled(meeting string) (stops []recording.Ruled) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.ledger.Rulings(meeting) {
+		if mayStopSources(r.Topic) && r.Yes == (r.Topic == ledger.OnStage) && r.Stamp.Origin != 0 {
+			stops = append(stops, recording.Ruled{Matter: recording.Matter{Name: r.Participant, Topic: uint8(r.Topic)}, Version: uint64(r.At - 1), Stops: true})
+		}
+	}
+	return stops
+}
+
 // ProofOfMutes is right for a meeting that the store Knows. It allows an hour for relays' dates to differ.
 func (s *Store) ProofOfMutes(meeting string) recording.Ledger {
-	return recording.Ledger{Rulings: s.RulingsOnSenders(meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage)}
+	return recording.Ledger{Rulings: s.RulingsOnSenders(meeting), Overruled: s.Overruled(meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage)}
 }
 
 // MattersOf lists what can stop a source that is listed under a name, whoever has issued its sender's token.
