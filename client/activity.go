@@ -11,7 +11,7 @@ import (
 )
 
 // These need Config.OnActivity. Each request returns once it would survive a crash, and is repeated on the next relay if its own fails.
-// If its context ends first, it may or may not hold.
+// If its context ends first, or that relay refuses it as no_quorum, it may or may not hold.
 
 // Post adds a chat line, a question, a host's poll or a captioner's caption, and returns its id.
 // Give the item's Kind and Text, and maybe Anonymous, Options, Language or Backstage.

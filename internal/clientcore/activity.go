@@ -14,9 +14,11 @@ const maxUnsaved = 16
 type deed struct {
 	message protocol.Message
 	done    func(*protocol.Message, *Refusal) // nil once it has been refused as applied, and not saved
-	// Of a named post: where it was last sent, whether it is shown there, and whether it has been sent before.
-	sentTo            *home
-	applied, repeated bool
+	// Of a named post: where it was last sent, and whether it is shown there.
+	sentTo  *home
+	applied bool
+	// repeated says that it has been sent before.
+	repeated bool
 }
 
 // deeds is the client's part in that activity.
@@ -69,6 +71,7 @@ func (c *Client) repeatDeeds(h *home, now mono.Time) {
 		if d.message.Type == protocol.React && d.message.ID != 0 {
 			lost = append(lost, d)
 		} else if !d.isNamedPost() {
+			d.repeated = d.message.ID != 0
 			c.sendDeed(h, d, now)
 		}
 	}
@@ -99,6 +102,9 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 	})
 	all.open = slices.Concat(earlier, later)
 	c.sendNextPost(now)
+	if refusal != nil && d.repeated && refusal.Reason == protocol.NoQuorum && !refusal.Applied && d.message.Type != protocol.GetHistory {
+		refusal = &Refusal{Reason: protocol.NoQuorum, Detail: "its relay was lost, and the next cannot act on it yet, so it may or may not hold"}
+	}
 	if done != nil {
 		done(reply, refusal)
 	}

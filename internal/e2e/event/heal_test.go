@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/lab/known"
 	"trunkline/internal/signal/token"
+	"trunkline/protocol"
 )
 
 // Each is changed beyond a cut that lasts until rulings are no longer pushed.
@@ -111,4 +112,23 @@ func TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARequestThatALostRelayMayHaveTakenIsNotCalledUndone(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		host := w.attend("west-1", w.Token("host", token.Host))
+		w.cut(west...)
+		time.Sleep(3 * time.Second)
+		id, err := host.Post(t.Context(), protocol.Item{Kind: protocol.Poll, Text: "Which?", Options: []string{"this", "that"}})
+		w.ok(err)
+		outcome := make(chan error)
+		go func() { outcome <- host.SetState(t.Context(), id, protocol.ItemClosed) }()
+		time.Sleep(300 * time.Millisecond)
+		for _, name := range west {
+			w.Crash(name)
+		}
+		if err := <-outcome; err == nil || !strings.Contains(err.Error(), "may or may not hold") {
+			t.Errorf("it gets %v", err)
+		}
+	})
 }
