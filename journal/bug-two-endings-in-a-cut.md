@@ -10,7 +10,8 @@
 
 **Not chosen.** An empty record in the next generation would list a meeting that never was. Comparing the two endings at the heal does nothing if one side has made both.
 
-**What failed.** A tester had an ending fail on a lone relay, and repeated it elsewhere. What was posted in between became a meeting of its own, or went to the next. An ending now counts only if it was acknowledged, and no later one is known to repeat it (`TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting`). Two acknowledged endings with no `If-Match` are two meetings' endings.
+**What failed.** A tester had an ending fail on a lone relay, and repeated it elsewhere. What was posted in between became a meeting of its own, or went to the next. An ending now counts only if it was acknowledged, and no later one is known to repeat it (`TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting`). That was not enough if the ruling on `Missed` came before its ending, so it is now a whole copy (`TestARepeatedEndingBeginsNoMeetingInWhicheverOrderTheNewsComes`).
+Two acknowledged endings with no `If-Match` are two meetings' endings.
 
 **Test.** `TestMeetingsThatEndInOneCutKeepTheirOwnLists`.
 

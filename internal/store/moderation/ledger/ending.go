@@ -67,8 +67,8 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	at := max(date+Date(ahead.Milliseconds()), over+1)
 	finish := func(now mono.Time, unreached []string) {
 		_, err := n.EndingDate(now)
-		if err == nil {
-			n.noteMissed(now, meeting, at, unreached)
+		if err == nil && len(unreached) > 0 {
+			n.noteMissed(now, Ruling{Question: w.Question, At: at, Value: clears, Stamp: stamp})
 		}
 		if newest <= at {
 			done(unreached, err)
@@ -89,11 +89,17 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	return nil
 }
 
-// noteMissed keeps an acknowledged ending's version for the relays that lack it, since a later ending may replace it before they are back.
-func (n *Node) noteMissed(now mono.Time, meeting string, ending Date, unreached []string) {
-	if len(unreached) > 0 {
-		name := "\x00" + strconv.FormatUint(uint64(ending), 36) // no participant has a control character
-		n.Issue(now, Ruling{Question: Question{meeting, name, Missed}, At: ending}, func([]string, error) {})
+// noteMissed keeps a copy of an acknowledged ending for the relays that lack it, since a later one may replace it before they are back.
+func (n *Node) noteMissed(now mono.Time, ending Ruling) {
+	ending.Topic, ending.Participant = Missed, "\x00"+strconv.FormatUint(uint64(ending.At), 36) // no participant has a control character
+	n.Issue(now, ending, func([]string, error) {})
+}
+
+// learnMissed takes the ending itself from such a copy, which may come first. The relay then knows whether a later one repeats it.
+func (n *Node) learnMissed(missed Ruling) {
+	if n.Lookup(missed.Question).At == 0 {
+		missed.Question, missed.Yes = Question{Meeting: missed.Meeting, Topic: Ended}, true
+		n.learn(missed)
 	}
 }
 

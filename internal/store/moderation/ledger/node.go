@@ -173,6 +173,9 @@ func (n *Node) learn(ruling Ruling) {
 	if ruling.Topic == Ended {
 		n.compareEndings(ruling)
 	}
+	if ruling.Topic == Missed {
+		n.learnMissed(ruling)
+	}
 	before := n.Lookup(ruling.Question)
 	if ruling.namesDocument() {
 		defer n.discardLosers(before, ruling)
