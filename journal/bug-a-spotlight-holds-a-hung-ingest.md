@@ -9,7 +9,7 @@ A programme under about -34 dBFS, or with no sound, waits with no spotlight too:
 
 **Cause.** A pin prefers the named camera unless it yields, and only a WHIP encoder's [does](bug-a-spotlight-turns-the-backup-off.md). An `ingest` gets the floor only by loud sound, which a pin overrules.
 
-**Not chosen.** Yielding at a second with no sound would change the stage at every silent pause of two feeds that are not in step, and take a film off it at its first silence. Yielding with no picture misses a stalled encoder, since `ingest` repeats its last.
+**Not chosen.** Yielding at a second with no sound would change the stage at every silent pause of two feeds that are not in step. Yielding with no picture misses a stalled encoder, since `ingest` repeats its last.
 
 **What is left.** `ingest` must tell its home that its input has stalled.
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
@@ -109,51 +111,59 @@ func TestATestToneOnTheBackupIsHeardBesideADeadInput(t *testing.T) {
 	p.hearsAllOf(talk, 102)
 }
 
-func TestAStudiosBackupTakesTheFloorOnlyWhenTheFirstHasNoSound(t *testing.T) {
-	for name, c := range map[string]struct {
-		pause media.Level
-		lag   time.Duration
-		leads bool
-	}{
-		"behind, with silence":   {media.Silence, 600 * time.Millisecond, false},
-		"far behind, in a room":  {quietRoom, 2 * time.Second, false},
-		"far ahead, in the same": {quietRoom, 2 * time.Second, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := newParty(t, 0, 0)
-			for range 2 {
-				p.add(0, func(s *Session) { s.Participant, s.Studio = "studio", true })
-			}
-			listener := p.add(3)
-			p.talk(3*time.Second, usual, c.pause)
-			p.talk(3*time.Second, c.pause, c.pause)
-			listener.voices()
-			begins, ends := []media.Level{usual, c.pause}, []media.Level{c.pause, usual}
-			if c.leads {
-				begins, ends = ends, begins
-			}
-			for range 3 {
-				p.talk(c.lag, begins...)
-				p.talk(2*time.Second, usual, usual)
-				p.talk(c.lag, ends...)
-				p.talk(2*time.Second, c.pause, c.pause)
-			}
-			if heard := listener.voices(); heard[101] == 0 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
-				t.Fatalf("the floor went to %v, and the packets heard are %v", p.floors, heard)
-			}
+// studiosAndAListener are senders of a programme that state their levels, and somebody with so many audio slots.
+func studiosAndAListener(t *testing.T, voices int, participants ...string) *party {
+	p := newParty(t, 0, 0)
+	for _, participant := range participants {
+		p.add(0, func(s *Session) { s.Participant, s.Studio = participant, true })
+	}
+	p.add(voices)
+	p.talk(time.Second)
+	return p
+}
+
+func TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent(t *testing.T) {
+	const lag = 600 * time.Millisecond
+	for _, pause := range []media.Level{media.Silence, quietRoom} {
+		p := studiosAndAListener(t, 3, "studio", "studio")
+		listener := p.people[2]
+		for range 3 {
+			p.talk(lag, usual, pause)
 			p.talk(2*time.Second, usual, usual)
-			p.talk(2*time.Second, media.Silence, usual)
-			if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
-				t.Errorf("with the first silent, the floor went to %v, and the packets heard are %v", p.floors, heard)
-			}
-		})
+			p.talk(lag, pause, usual)
+			p.talk(2*time.Second, pause, pause)
+		}
+		listener.heard = slices.DeleteFunc(listener.heard, func(packet rtp.Packet) bool { return packet.Payload[8] != byte(usual) })
+		if heard := listener.voices(); heard[101] != 390 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
+			t.Fatalf("with pauses at %d, the floor went to %v, and the packets of speech heard are %v", pause, p.floors, heard)
+		}
+		p.talk(2*time.Second, usual, usual)
+		p.talk(2*time.Second, pause, usual)
+		if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
+			t.Errorf("with the first at %d, the floor went to %v, and the packets heard are %v", pause, p.floors, heard)
+		}
 	}
 }
 
-func TestAStudiosQuietPassageIsHeardAlsoBesideALoudVoice(t *testing.T) {
-	p := newParty(t, 1, 0)
-	p.add(0, func(s *Session) { s.Studio = true })
-	p.add(3)
-	p.hearsAllOf(func() { p.talk(time.Second, quietRoom, 65) }, 102)
-	p.hearsAllOf(func() { p.talk(time.Second, loud, 65) }, 101, 102)
+func TestAStudioIsHeardFromItsFirstWordBesideABackupThatOnlyHisses(t *testing.T) {
+	p := studiosAndAListener(t, 3, "studio", "studio")
+	hissing, listener := p.people[0], p.people[2]
+	hissing.client.TakeFloor(hissing.id, 0)
+	p.talk(100 * time.Millisecond)
+	listener.voices()
+	p.talk(time.Second, quietRoom, usual)
+	if heard := listener.voices(); heard[102] < 49 {
+		t.Errorf("the packets heard are %v", heard)
+	}
+}
+
+func TestAStudiosQuietPassageIsHeardOnce(t *testing.T) {
+	p := studiosAndAListener(t, 3, "studio", "studio")
+	p.hearsAllOf(func() { p.talk(time.Second, 65, 65) }, 101)
+}
+
+func TestAStudiosRoomNoiseOnTheStageGivesItsSlotToAnotherThatSpeaks(t *testing.T) {
+	p := studiosAndAListener(t, 1, "studio", "hall")
+	p.people[2].stages(1)
+	p.hearsAllOf(func() { p.talk(time.Second, 60, usual) }, 102)
 }

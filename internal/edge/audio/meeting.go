@@ -139,7 +139,7 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	if !ok || len(m.places) == 0 {
 		return
 	}
-	src.voice.Note(now, sound.Opus)
+	src.voice.Note(now, sound)
 	if src.standsBy(now) {
 		return
 	}

@@ -16,7 +16,7 @@ type Voice struct {
 	Camera protocol.SourceID
 	// Programme says that it is of an encoder or a studio that has a picture too, even one that is withheld.
 	Programme bool
-	// Measured says that its sender states no level, as encoders do not, or is a studio. It may be music, so masking leaves it out of account.
+	// Measured says that its sender states no level, as encoders do not. It may be music, so masking leaves it out of account.
 	Measured bool
 	// Screen says that it is the sound of a shared screen. That is treated as Measured, and is nobody's speech.
 	Screen bool

@@ -153,7 +153,7 @@ func (m *microphone) tend(now mono.Time) mono.Time {
 		measured, _ := m.meter.rate(now)
 		*rate, next = max(*rate, 2*voiceStep, (measured+voiceHeaders+voiceStep-1)/voiceStep*voiceStep), rests
 	}
-	t.source.Voice.Loudness, t.source.Voice.Measured = m.speech.loudness(now), m.levels != nil || t.source.Voice.Screen || t.pub.Studio
+	t.source.Voice.Loudness, t.source.Voice.Measured = m.speech.loudness(now), m.levels != nil || t.source.Voice.Screen
 	if t.source.Voice.Loudness != 0 {
 		next = min(next, m.speech.endsAt())
 	}

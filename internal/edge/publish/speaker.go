@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 const (
@@ -94,12 +93,13 @@ func (m *microphone) claimFloor(now mono.Time) {
 	if holder != nil && !holder.Listed {
 		holder = nil
 	}
-	if own.Loudness == 0 || own.Camera == 0 || t.pub.Encoder || meeting.Pinned || holder != nil && (t.pub.speaksFor(now, holder) || t.backsUp(holder)) {
+	if own.Loudness == 0 || own.Camera == 0 || t.pub.Encoder || meeting.Pinned || holder != nil && t.pub.speaksFor(now, holder) {
 		s.louderSince = 0
 		return
 	}
 	holders, all := t.contenders(holder)
-	if next(all, holders == 0 && now.Sub(s.began) < together).id != t.source.ID {
+	justBegun := now.Sub(s.began) < together
+	if next(all, holders == 0 && justBegun).id != t.source.ID {
 		return
 	}
 	if own.Loudness < holders+talkOverBy {
@@ -115,21 +115,15 @@ func (m *microphone) claimFloor(now mono.Time) {
 		way = meeting.Farthest
 	}
 	needed := min(max(newsTime, way+usualPacket), longestRivalry)
-	if holders != 0 {
+	// A backup that runs behind the holder still speaks as each of its pauses begins.
+	trails := own.Programme && holder != nil && holder.Participant == t.pub.Participant && !justBegun
+	if holders != 0 || trails {
 		needed = talkOverFor
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
 		t.pub.TakeFloor(0, own.Camera, 0, 0)
 	}
-}
-
-// backsUp reports whether a picture is of the same programme, and still has sound. Two feeds are never quite in step,
-// so each speaks in some of the other's pauses.
-func (t *track) backsUp(picture *directory.Entry) bool {
-	return t.source.Voice.Programme && picture.Participant == t.pub.Participant && slices.ContainsFunc(t.pub.Meeting.Listed, func(e *directory.Entry) bool {
-		return e.Voice.Camera == picture.ID && e.Voice.Programme && !e.Unreachable && e.Rates[protocol.Low] > restingRate
-	})
 }
 
 // speaksFor reports whether a picture goes with the client's voice: it is of the same connection, or else

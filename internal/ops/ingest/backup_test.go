@@ -53,36 +53,44 @@ func TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard(t *testing.T) {
 	}
 }
 
-func TestOfTwoFeedsOfOneSubjectTheLaterTakesTheStage(t *testing.T) {
+func TestASilentFeedLeavesASpeakerTheFloorOnGoingLive(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
-		viewer, err := relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.URL("east-1")}, Token: cluster.Token("ada", token.Audience)})
+		host, err := relaytest.Join(t.Context(), client.Config{
+			Relays: []string{cluster.URL("east-1")}, Token: cluster.Token("ada", token.Host), Tracks: []client.Track{{Layers: 1}},
+		})
 		must(t, err)
-		defer viewer.Close()
-		begin := func() (end func()) {
-			ctx, stop := context.WithCancel(t.Context())
-			publisher, ended := publisherAt(cluster), make(chan error, 1)
-			publisher.Top.Codec = client.VP8
-			go func() { ended <- publisher.Publish(ctx, slide{}) }()
-			time.Sleep(3 * time.Second)
-			return func() { stop(); must(t, <-ended) }
-		}
-		defer begin()()
-		first := viewer.Floor()
-		end := begin()
-		for range 20 {
-			if time.Sleep(time.Second / 10); first == 0 || viewer.Floor() == first {
-				t.Error("the first feed has the floor, or never had it")
-				break
+		defer host.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		var senders sync.WaitGroup
+		defer func() { stop(); senders.Wait() }()
+		senders.Go(func() { // so seldom that its floor comes to each room well after the feed
+			for began := time.Now(); ctx.Err() == nil; time.Sleep(450 * time.Millisecond) {
+				_ = host.WriteFrame(protocol.Camera, protocol.Low, time.Since(began), make([]byte, 100))
+			}
+		})
+		must(t, host.TakeFloor(t.Context()))
+		time.Sleep(time.Second)
+		publisher := publisherAt(cluster)
+		publisher.Top.Codec = client.VP8
+		senders.Go(func() { _ = publisher.Publish(ctx, film{silent: true, hangs: new(atomic.Bool)}) })
+		for round := range 10 {
+			for _, move := range []func(context.Context) error{host.GoBackstage, host.GoLive} {
+				time.Sleep(2*time.Second + time.Duration(round)*37*time.Millisecond)
+				if host.Floor() != host.Source(protocol.Camera) {
+					t.Fatalf("in round %d the speaker has lost the floor", round)
+				}
+				must(t, move(t.Context()))
 			}
 		}
-		end()
-		relaytest.Await(t, "the first feed's return to the stage", func() bool { return viewer.Floor() == first })
 	})
 }
 
-// film has pictures and a loud tone until it is told to hang.
-type film struct{ hangs *atomic.Bool }
+// film has pictures, and maybe a loud tone, until it is told to hang.
+type film struct {
+	silent bool
+	hangs  *atomic.Bool
+}
 
 func (f film) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
 	encoder, err := opus.NewEncoder()
@@ -96,6 +104,9 @@ func (f film) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
 		}
 		for layer := range protocol.LayerCount {
 			give(ctx, due, packet{track: layer, at: at, data: make([]byte, 100), key: true})
+		}
+		if f.silent {
+			continue
 		}
 		sound, size := make([]byte, 1000), 0
 		size, err = encoder.EncodeFloat32(samples, sound)
@@ -118,13 +129,13 @@ func TestAFeedInTheSpotlightThatHangsGivesWayToItsBackup(t *testing.T) {
 			for i := range hangs {
 				publisher := publisherAt(cluster)
 				publisher.Top.Codec = client.VP8
-				feeds.Go(func() { _ = publisher.Publish(ctx, film{&hangs[i]}) })
+				feeds.Go(func() { _ = publisher.Publish(ctx, film{hangs: &hangs[i]}) })
 				time.Sleep(3 * time.Second)
 			}
-			later := host.Floor()
-			must(t, host.PinFloor(t.Context(), later))
-			hangs[1].Store(true)
-			if time.Sleep(3 * time.Second); host.Floor() == later {
+			first := host.Floor()
+			must(t, host.PinFloor(t.Context(), first))
+			hangs[0].Store(true)
+			if time.Sleep(3 * time.Second); host.Floor() == first {
 				t.Error("after 3 s the hung feed still has the floor")
 			}
 		})

@@ -29,6 +29,9 @@ import (
 // requestTimeout bounds a request to the relays.
 const requestTimeout = 5 * time.Second
 
+// floorFreeAfter lets the floor's holder follow the feed into another room, as on going live.
+const floorFreeAfter = 700 * time.Millisecond
+
 // Feed is one programme: a file, or what an encoder sends.
 type Feed interface {
 	// play gives each packet when it is due, until the feed ends.
@@ -166,20 +169,19 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 }
 
 // takeFreeFloor puts a silent feed on the stage while nobody else is. One with sound claims the floor as any speaker does.
-// As it begins, it also takes the place of its subject's earlier feed, since only one of them is heard.
 func takeFreeFloor(ctx context.Context, c *client.Client) {
-	for tick, begins := time.Tick(time.Second/4), true; ctx.Err() == nil; <-tick {
-		listed := map[protocol.SourceID]protocol.Source{}
-		for _, source := range c.Sources() {
-			listed[source.ID] = source
+	var last protocol.SourceID
+	var heldAt time.Time
+	for tick := time.Tick(time.Second / 4); ctx.Err() == nil; <-tick {
+		listed := func(id protocol.SourceID) bool {
+			return slices.ContainsFunc(c.Sources(), func(s protocol.Source) bool { return s.ID == id })
 		}
-		own, onAir := listed[c.Source(protocol.Camera)]
-		holder, held := listed[c.Floor()]
-		if onAir && (!held || begins && holder.Kind == protocol.Camera && holder.Participant == own.Participant) {
+		if floor := c.Floor(); floor != last || listed(floor) { // a new holder may be listed later
+			last, heldAt = floor, time.Now()
+		} else if listed(c.Source(protocol.Camera)) && time.Since(heldAt) >= floorFreeAfter {
 			asking, cancel := context.WithTimeout(ctx, requestTimeout)
-			_ = c.TakeFloor(asking) // a free one is asked for again at the next tick
+			_ = c.TakeFloor(asking) // or at the next tick
 			cancel()
 		}
-		begins = begins && !onAir
 	}
 }
