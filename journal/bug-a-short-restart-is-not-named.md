@@ -8,4 +8,8 @@
 
 **Wrong turns.** At first a restored copy did so too, and said that no relay had recorded what was only lost. And on real relays, which stop a little apart, a copy that fetched the rest of such a window then took it for attended.
 
-**Tests.** `TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome` and `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.
+A tester of the fix restarted one recorder, which was called an interruption until its copy had been merged. Readers and holders now go by all copies.
+
+**Limit.** Two recorders that restart in turn within one piece are named too, though little or nothing is lacking.
+
+**Tests.** `TestOneRecordersRestartIsNeverCalledAnInterruption`, `TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome` and `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.

@@ -65,7 +65,7 @@ func (a *Account) Trim(kept Windows) {
 // Merge makes it the account of both copies together.
 func (a *Account) Merge(other Account) {
 	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
-	a.Cover(other.Covers.Without(other.Unattended))
+	a.Cover(other.Attended())
 	a.Close(other.Covers)
 }
 
@@ -80,6 +80,9 @@ func (a *Account) Extent() Windows {
 
 // Lacking has what the copy of a stopped recording lacks.
 func (a *Account) Lacking() Windows { return a.Extent().Without(a.Covers) }
+
+// Attended has the windows that some recorder ran through.
+func (a *Account) Attended() Windows { return a.Covers.Without(a.Unattended) }
 
 // Interruptions has the windows of the recording in which its recorders were all down.
 func (a *Account) Interruptions() Windows { return a.Unattended.Within(a.Extent()) }

@@ -170,6 +170,26 @@ func TestRecordersThatRestartInTurnInterruptNothing(t *testing.T) {
 	})
 }
 
+func TestOneRecordersRestartIsNeverCalledAnInterruption(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(time.Until(w.contents("east-1").Started.Add(10600 * time.Millisecond)))
+		w.Restart(w.contents("east-1").Holders[0])
+		for i := range 30 {
+			if time.Sleep(200 * time.Millisecond); i == 15 {
+				w.api("west-1", "DELETE /recording", "", http.StatusNoContent)
+			}
+			if got := w.list("west-1").Recordings[0]; got.Interrupted != nil {
+				t.Fatalf("it lists %+v", got)
+			}
+		}
+		w.awaitReady()
+		if got := w.ready[0].Recording; got.Interrupted != nil {
+			t.Errorf("the webhook got %+v", got)
+		}
+	})
+}
+
 func TestADiskThatIsReplacedOnceAPowerCutIsOverLeavesNoGap(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.start()

@@ -250,7 +250,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	joint := jointAccount(j.sources(reach))
 	held.Update(func(m *replica.Meta) {
 		before := m.State
-		m.Generation = max(m.Generation, generation)
+		m.Generation, m.Unattended = max(m.Generation, generation), m.Unattended.Without(joint.Attended())
 		if live {
 			if before != recording.Live { // it may have covered all that follows its stop
 				m.Trim(recording.Before(m.Pieces.End()))

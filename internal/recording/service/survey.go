@@ -100,12 +100,13 @@ func (s *Service) isLive(info recording.Info) bool {
 func (s *Service) describe(from source, holders []source) recording.Info {
 	info := from.Meta.Info
 	info.Missing = s.extentOf(holders).Without(from.Meta.Covers)
-	info.Interrupted = from.Meta.Interruptions()
+	joint := jointAccount(holders)
+	info.Interrupted = from.Meta.Interruptions().Without(joint.Attended()).Within(s.extentOf(holders))
 	switch {
 	case s.isLive(info):
 		info.State = recording.Live
 	case !info.State.Over() || from.outweighedBy(holders) || from.Meta.End.Time() != endOf(holders) ||
-		info.Missing.Within(jointAccount(holders).Covers) != nil:
+		info.Missing.Within(joint.Covers) != nil:
 		info.State = recording.Finishing
 	case info.Missing != nil:
 		info.State = recording.Incomplete
