@@ -4,10 +4,10 @@
 
 **Cause.** The recording had the note of a mute that the ledger had lost, so nothing noted its end. The note came [from the bucket's pieces](bug-a-restored-recording-is-ready-and-short.md), or from a backup that had copied the rulings before the recordings.
 
-**Fix.** Once any copy has been restored, each recorder notes for each of its senders that is not stopped that it may go on. The note's version is the date of the restore, so it overrules all that was lost and nothing later.
+**Fix.** Once any copy has been restored, each recorder notes which of its senders' matters stop nobody. That note has no version. It ends an earlier stop, unless some recorder hears of that stop again.
 
-**What it broke.** One relay that started from a copy of its disk, in a cut, overruled a real mute from beyond it. A tester of the fix showed that. A holder that finds such a mute standing now [annuls](bug-an-undone-mute-erases-a-voice.md) the note.
+**What failed.** Testers broke two fixes that gave the note the restore's date as its version. With the first, one relay that started from a copy of its disk overruled a real mute beyond a cut. The second annulled the note if such a mute stood, so a fast clock turned a mute of 3 s into the erasure of the whole voice.
 
-**Limits.** That needs the mute to last until the heal. A recording that had stopped before this release is not mended.
+**Limits.** After a restore, a mute beyond a cut must last until the heal, or the voice is played from the note on. A recording that had stopped before this release is not mended.
 
-**Tests.** `TestOneRestoredDiskUndoesNoMuteBeyondACut`, and "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.
+**Tests.** `TestARestoreEndsOnlyAStopThatNobodyHearsOfAgain`, `TestOneRestoredDiskUndoesNoMuteBeyondACut`, and "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.

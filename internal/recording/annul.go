@@ -2,7 +2,7 @@ package recording
 
 import "slices"
 
-// Annulments gives, by window, the notes that reverse those of some rulings from their start, if it has yet to have them.
+// Annulments gives, by window, the notes that undo some stops from their start, if it has yet to have them.
 func (m Manifest) Annulments(void []Ruled) map[int][]Sample {
 	notes := map[int][]Sample{}
 	for _, piece := range m {
@@ -10,7 +10,7 @@ func (m Manifest) Annulments(void []Ruled) map[int][]Sample {
 			if r.Track != Ruling || r.Incarnation == retracted || !slices.Contains(void, r.ruled()) {
 				continue
 			}
-			note := Ruled{r.ruled().Matter, r.ruled().Version + 1, !r.Key}.Sample(uint32(r.Source) + 1) // its relay may note that version later
+			note := Ruled{r.ruled().Matter, r.ruled().Version + 1, false}.Sample(uint32(r.Source) + 1) // its relay may note that version later
 			note.At = r.From
 			if !slices.ContainsFunc(piece.Runs, func(other Run) bool { return other.Stream == note.Stream }) {
 				notes[piece.Window] = append(notes[piece.Window], note)

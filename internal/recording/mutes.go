@@ -23,6 +23,7 @@ type Matter struct {
 }
 
 // Ruled is a host's ruling. Of those on one topic that apply to a source, the highest Version stands.
+// Version zero says that a restored ledger has no stop on the matter. It ends one that nobody hears of again.
 type Ruled struct {
 	Matter
 	Version uint64
@@ -139,6 +140,11 @@ func stoppedBy(hearings []hearing) (spans [][2]time.Duration) {
 	var stands Ruled
 	for _, h := range hearings {
 		switch {
+		case h.Version == 0 && stands.Stops && h.Matter == stands.Matter:
+			if !slices.ContainsFunc(hearings, func(again hearing) bool { return again.Ruled == stands && again.at >= h.at }) {
+				spans[len(spans)-1][1], stands.Stops = h.at-rulingSpread, false
+			}
+			continue
 		case h.Version <= stands.Version:
 			continue
 		case h.Stops && !stands.Stops:

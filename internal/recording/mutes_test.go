@@ -102,3 +102,23 @@ func TestNothingIsErasedThatAMissingPieceMayHaveUnmuted(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreEndsOnlyAStopThatNobodyHearsOfAgain(t *testing.T) {
+	free, mute, unmute := Ruled{}, Ruled{Version: 5, Stops: true}, Ruled{Version: 6}
+	for name, test := range map[string]struct {
+		heard []Ruled // one each 10 s
+		want  [2]time.Duration
+	}{
+		"it was lost":         {[]Ruled{mute, free}, [2]time.Duration{time.Second, 9 * time.Second}},
+		"it was beyond a cut": {[]Ruled{mute, free, mute}, [2]time.Duration{time.Second, Forever}},
+		"it came later":       {[]Ruled{free, mute, unmute}, [2]time.Duration{11 * time.Second, 19 * time.Second}},
+	} {
+		var hearings []hearing
+		for i, ruling := range test.heard {
+			hearings = append(hearings, hearing{ruling, time.Duration(i) * 10 * time.Second})
+		}
+		if spans := stoppedBy(hearings); len(spans) != 1 || spans[0] != test.want {
+			t.Errorf("%s: it is stopped in %v", name, spans)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	since := max(uint64(max(0, oldest.UnixMilli())), info.Generation)
 	return m.mutesBy(func(matters []Matter, hearings []hearing) []hearing {
 		hearings = slices.DeleteFunc(hearings, func(h hearing) bool {
-			return h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || info.Missing != nil && h.Topic == ledger.SparesHosts
+			return h.Version != 0 && h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || info.Missing != nil && h.Topic == ledger.SparesHosts
 		})
 		var last uint64
 		for _, r := range ledger.Rulings {

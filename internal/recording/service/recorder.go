@@ -39,10 +39,10 @@ type recorder struct {
 	origin   atomic.Int64 // the mono.Time at which the recording's clock is zero
 	vantage  atomic.Uint32
 	rolling  atomic.Bool
-	restored atomic.Int64 // the latest Meta.Restored of any copy
-	ruled    atomic.Bool  // there may be rulings to note
-	done     atomic.Bool  // all is saved
-	ended    atomic.Bool  // it has heard of the stop
+	restored atomic.Bool // some copy has come from a backup
+	ruled    atomic.Bool // there may be rulings to note
+	done     atomic.Bool // all is saved
+	ended    atomic.Bool // it has heard of the stop
 	// informed says that it would know of a source, since it reaches most relays or the recording's region.
 	informed   atomic.Bool
 	attendedAt atomic.Int64 // the mono.Time at which it last saw anybody, or zero
@@ -117,8 +117,7 @@ func (j *job) steer(reach *reach) {
 		}
 	}
 	for _, s := range j.sources(reach) {
-		if s.Meta.Restored > r.restored.Load() {
-			r.restored.Store(s.Meta.Restored)
+		if s.Meta.Restored != 0 && !r.restored.Swap(true) {
 			r.ruled.Store(true)
 		}
 	}

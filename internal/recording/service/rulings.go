@@ -2,7 +2,6 @@ package service
 
 import (
 	"cmp"
-	"slices"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
@@ -15,7 +14,7 @@ import (
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
 	sources   map[sender]bool
-	matters   map[recording.Matter]bool // that apply to those
+	matters   map[recording.Matter]bool // that apply to those: true once it is noted as free
 	rulings   map[recording.Matter]recording.Ruled
 	backdated map[recording.Ruled]bool
 }
@@ -36,7 +35,7 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 				kinds = append(kinds, media.Screen)
 			}
 			for _, matter := range r.Moderation.MattersOf(e.Meeting, cmp.Or(e.FullName, e.Participant), e.Host, kinds) {
-				r.pending, r.noted.matters[matter] = append(r.pending, dated{now, matter.Sample(e.ID)}), true
+				r.pending, r.noted.matters[matter] = append(r.pending, dated{now, matter.Sample(e.ID)}), false
 			}
 		}
 	}
@@ -66,7 +65,9 @@ func (r *recorder) noteRulings(now mono.Time) {
 	news := r.noted.news(rulings, known)
 	if known {
 		r.backdate(now, rulings)
-		news = append(news, r.noted.undo(uint64(r.restored.Load()))...)
+	}
+	if known && r.restored.Load() {
+		news = append(news, r.noted.free()...)
 	}
 	for _, ruling := range news {
 		r.pending = append(r.pending, dated{now, ruling.Sample(uint32(r.Self))})
@@ -82,31 +83,14 @@ func (n noted) inherit(rulings []recording.Ruled, started uint64) {
 	}
 }
 
-// undo overrules whatever stop the ledger has lost by a restore of some date. A later piece than the backup's ledger may have its note.
-func (n noted) undo(restored uint64) (news []recording.Ruled) {
-	for matter := range n.matters {
-		if stands := n.rulings[matter]; !stands.Stops && stands.Version < restored {
-			n.rulings[matter] = recording.Ruled{Matter: matter, Version: restored}
-			news = append(news, n.rulings[matter])
+// free says of each new sender's matters which stop nobody. After a restore, a piece may have the note of a stop that the ledger has lost.
+func (n noted) free() (news []recording.Ruled) {
+	for matter, said := range n.matters {
+		if !said && !n.rulings[matter].Stops {
+			n.matters[matter], news = true, append(news, recording.Ruled{Matter: matter})
 		}
 	}
 	return news
-}
-
-// voidNotes lists those that have turned out wrong: of a stop that was overruled, or of an undo that has hit a stop which stands.
-func (j *job) voidNotes(p plan) []recording.Ruled {
-	void, restores := j.Moderation.Overruled(j.info.Meeting), []int64{p.held.Meta().Restored}
-	for _, s := range p.sources {
-		restores = append(restores, s.Meta.Restored)
-	}
-	for _, restored := range slices.DeleteFunc(restores, func(date int64) bool { return date == 0 }) {
-		for _, ruling := range j.Moderation.RulingsOnSenders(j.info.Meeting) {
-			if ruling.Stops && ruling.Version < uint64(restored) {
-				void = append(void, recording.Ruled{Matter: ruling.Matter, Version: uint64(restored)})
-			}
-		}
-	}
-	return void
 }
 
 // news gives those of some rulings that are yet to be noted. If they are all that there are, a stop that has lapsed is undone.
