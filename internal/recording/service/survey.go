@@ -108,6 +108,9 @@ func (s *Service) describe(from source, holders []source) recording.Info {
 	case !info.State.Over() || from.outweighedBy(holders) || from.Meta.End.Time() != endOf(holders) ||
 		info.Missing.Within(joint.Covers) != nil:
 		info.State = recording.Finishing
+		if slices.ContainsFunc(holders, func(h source) bool { return h.Meta.State == recording.Live }) { // it has yet to say what it attended
+			info.Interrupted = nil
+		}
 	case info.Missing != nil:
 		info.State = recording.Incomplete
 	}
