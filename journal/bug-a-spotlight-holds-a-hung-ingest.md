@@ -1,16 +1,15 @@
-# In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its backup
+# In a spotlight, or if it is quiet, a stalled `ingest` keeps the floor from its backup
 
-**Open.** Found by a tester of [the backup's fix](bug-two-ingests-are-both-heard.md), on real processes.
+**Open in part.** Found by a tester of [the backup's fix](bug-two-ingests-are-both-heard.md), on real processes.
 
-**How it shows.** With a host's spotlight on the studio, the stage stays on a feed whose encoder has stalled for 10 s, and on one whose machine hangs for 15 s. The sound moves to the backup in a second. Without the spotlight the stage does too.
-A programme under about -34 dBFS, or with no sound, waits with no spotlight too: 20 s after a crash, and 36 s after a hang.
+**How it showed.** With a host's spotlight on the studio, the stage stayed for 15 s on a feed whose machine hung, and for 10 s on one whose encoder stalled. With a programme under about -34 dBFS it stayed for 20 to 36 s, with no spotlight. The sound moved in a second.
 
-**Mended on the page,** which shows the other feed once the floor's has no picture. The recorder, WHEP and the Go client follow the floor.
+**Cause.** An `ingest` got the floor only by loud sound, which a pin overrules. A pin prefers the named camera unless it yields, and only a WHIP encoder's [did](bug-a-spotlight-turns-the-backup-off.md).
 
-**Cause.** A pin prefers the named camera unless it yields, and only a WHIP encoder's [does](bug-a-spotlight-turns-the-backup-off.md). An `ingest` gets the floor only by loud sound, which a pin overrules.
+**Mended for a crash or a hang.** A studio's camera yields after 3 s with no picture. Its subject's other studio takes the floor from one that yields or has lost its connection.
 
-**Not chosen.** Yielding at a second with no sound would change the stage at every silent pause of two feeds that are not in step. Yielding with no picture misses a stalled encoder, since `ingest` repeats its last.
+**Cost.** A feed that only changes relay can lose the stage to its backup.
 
-**What is left.** `ingest` must tell its home that its input has stalled.
+**What is left.** If only its encoder stalls, `ingest` repeats its last picture until it gives up after 10 s. It would have to tell its home of the stall. Yielding at a second with no sound was not chosen: it would change the stage at every silent pause of two feeds that are not in step.
 
-**Test.** `TestAFeedInTheSpotlightThatHangsGivesWayToItsBackup` is expected to fail.
+**Tests.** `TestAQuietBackupTakesTheFloorFromAFeedThatHasHungOrDied`. `TestAFeedInTheSpotlightWhoseEncoderStallsGivesWayToItsBackup` is expected to fail.

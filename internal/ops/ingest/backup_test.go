@@ -115,7 +115,7 @@ func (f film) play(ctx context.Context, _ *Publisher, due chan<- packet) error {
 	return err
 }
 
-func TestAFeedInTheSpotlightThatHangsGivesWayToItsBackup(t *testing.T) {
+func TestAFeedInTheSpotlightWhoseEncoderStallsGivesWayToItsBackup(t *testing.T) {
 	known.Bug(t, "bug-a-spotlight-holds-a-hung-ingest", "the hung feed still has the floor", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
 			cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
@@ -140,4 +140,47 @@ func TestAFeedInTheSpotlightThatHangsGivesWayToItsBackup(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestAQuietBackupTakesTheFloorFromAFeedThatHasHungOrDied(t *testing.T) {
+	for _, fault := range []string{"hung", "hung in the spotlight", "died"} {
+		t.Run(fault, func(t *testing.T) {
+			relaytest.Virtual(t, func(t *testing.T) {
+				cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+				join := func(described client.Config) *client.Client {
+					described.Relays = []string{cluster.URL("east-1")}
+					c, err := relaytest.Join(t.Context(), described)
+					must(t, err)
+					t.Cleanup(c.Close)
+					return c
+				}
+				host := join(client.Config{Token: cluster.Token("ada", token.Host)})
+				first := join(client.Config{Token: cluster.Token("studio", token.Speaker), Studio: true, Tracks: []client.Track{{Layers: 1}}})
+				must(t, first.TakeFloor(t.Context()))
+				ctx, stop := context.WithCancel(t.Context())
+				backup, ended := publisherAt(cluster), make(chan error, 1)
+				backup.Top.Codec = client.VP8
+				defer func() { stop(); must(t, <-ended) }()
+				camera := first.Source(protocol.Camera)
+				for i := range 10 { // as seldom as a still is repeated
+					must(t, first.WriteFrame(protocol.Camera, protocol.Low, time.Duration(i)*stillEvery, make([]byte, 100)))
+					if time.Sleep(stillEvery); i == 0 {
+						go func() { ended <- backup.Publish(ctx, oneSlide()) }()
+					}
+					if host.Floor() != camera {
+						t.Fatal("the first feed has lost the floor while it was well")
+					}
+				}
+				switch fault {
+				case "died":
+					first.Close()
+				case "hung in the spotlight":
+					must(t, host.PinFloor(t.Context(), camera))
+				}
+				if time.Sleep(2 * time.Second); host.Floor() == camera || host.Floor() == 0 {
+					t.Error("the backup does not have the floor")
+				}
+			})
+		})
+	}
 }

@@ -14,6 +14,13 @@ import (
 	"trunkline/protocol"
 )
 
+func oneSlide() (s slide) {
+	for layer := range protocol.LayerCount {
+		s = append(s, packet{track: layer, data: make([]byte, 100), key: true})
+	}
+	return s
+}
+
 func TestALiveFeedThatRestsHasAPictureOnGoingLive(t *testing.T) {
 	known.Bug(t, "bug-a-slow-live-picture-lags", "after going live there is no picture", func(t *testing.T) {
 		relaytest.Virtual(t, func(t *testing.T) {
@@ -33,7 +40,7 @@ func TestALiveFeedThatRestsHasAPictureOnGoingLive(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			publisher, ended := publisherAt(cluster), make(chan error, 1)
 			publisher.Top.Codec = client.VP8
-			go func() { ended <- publisher.Publish(ctx, slide{}) }()
+			go func() { ended <- publisher.Publish(ctx, oneSlide()) }()
 			defer func() { stop(); must(t, <-ended) }()
 			time.Sleep(20 * time.Second)
 			must(t, host.GoLive(t.Context()))
