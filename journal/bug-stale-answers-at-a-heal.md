@@ -15,4 +15,6 @@
 
 **What failed.** The tester saw exports at rest name a whole region `unreached`. The question and its answers wait behind media on each trunk, and had 0.7 s. They now have 3 s while their relay is in reach, and are repeated less often (`TestAnExportWaitsForAnswersThatASlowTrunkHoldsUp`). Every relay also named every stream. Each now leaves to its region's first replica those that this has too (`TestARegionNamesEachStreamToAnExportAtMostTwice`).
 
+Another tester took an issuer out of the file and restarted one relay. That waited for good for a version under a name that it no longer knew. An answer now gives the name too (`TestAReadDoesNotWaitForARulingUnderAForgottenIssuer`).
+
 **Cost.** Those reads take a round trip to the farthest relay, and 1.5 s while one hangs. They get 503 if a later ruling cannot be fetched in as long again. Relays of earlier releases name no version, and only their own stream.

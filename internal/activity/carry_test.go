@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -63,4 +64,28 @@ func TestOnlyTheRulesThatItsOwnHostsSetAreCarriedToAMeeting(t *testing.T) {
 	if rules := *all.Activity.Rules; rules != (protocol.Rules{Approval: true, NamedOnly: true}) {
 		t.Errorf("the next meeting has %+v", rules)
 	}
+}
+
+func TestAMeetingThatEndsOnBothSidesOfACutKeepsItsLastPosts(t *testing.T) {
+	known.Bug(t, "bug-a-meeting-ended-on-both-sides", "the next meeting has 1", func(t *testing.T) {
+		w := newWorld(t, 1, 3)
+		h := w.hosts[0]
+		first := h.node.date()
+		w.run(settle)
+		late := h.open("bo", protocol.Audience)
+		late.Entered = first + 1
+		late.expect("", chat("thanks, bye"))
+		repeat := Meeting{allHands.Name, h.node.date()}
+		h.node.config.Began, h.node.config.FetchGeneration = func(string) uint64 { return first }, func(string) {}
+		for _, generation := range []uint64{first, repeat.Generation} { // it gets the post before the second ending
+			h.node.config.Generation = func(string) uint64 { return generation }
+			w.run(settle)
+		}
+		all := h.call(func(n *Node, now mono.Time, _ Meeting, due mono.Time, done func(*protocol.Message)) {
+			n.Export(now, repeat, due, done)
+		})
+		if items := all.Activity.Items; len(items) > 0 {
+			t.Errorf("the next meeting has %d items", len(items))
+		}
+	})
 }

@@ -2,12 +2,15 @@ package event
 
 import (
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
@@ -130,5 +133,22 @@ func TestARequestThatALostRelayMayHaveTakenIsNotCalledUndone(t *testing.T) {
 		if err := <-outcome; err == nil || !strings.Contains(err.Error(), "may or may not hold") {
 			t.Errorf("it gets %v", err)
 		}
+	})
+}
+
+func TestAReadDoesNotWaitForARulingUnderAForgottenIssuer(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		const issuer = "former"
+		w := describe(t)
+		without := *w.Config
+		w.Config.Issuers = []config.Issuer{{Issuer: issuer, Audience: "meetings", JWKSURL: w.HTTP("east-1") + "/no-keys"}}
+		w.StartAll()
+		w.api("east-1", "DELETE /attendees/"+url.PathEscape(token.FullName(issuer, "eve")), "", http.StatusNoContent)
+		w.answers("/attendees/eve/removed", `"removed":true`)
+		w.Config = &without
+		w.Restart("west-2")
+		time.Sleep(10 * time.Second)
+		w.api("west-2", "GET /attendees/eve/removed", "", http.StatusOK)
 	})
 }

@@ -140,6 +140,7 @@ type answer struct {
 	Changes       *changes             `json:"changes,omitempty"`
 	Generation    uint64               `json:"generation,omitempty"`
 	Version       uint64               `json:"version,omitempty"`
+	Under         string               `json:"under,omitempty"` // the name of the participant's that has that Version
 	Kept          []uint64             `json:"kept,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
 	Ranked        *ranked              `json:"ranked,omitempty"`

@@ -84,7 +84,7 @@ func (s *Service) addVersions(ctx context.Context, q question, a *answer) bool {
 	}
 	if q.Register != nil {
 		reading, _ := s.Moderation.Read(q.Meeting, q.Register) // the asker has checked it
-		a.Version = reading.Version
+		a.Version, a.Under = reading.Version, reading.Name
 	}
 	var err error
 	if q.Kept {
@@ -104,7 +104,7 @@ func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (m
 	answers, coverage := s.askAll(r.Context(), q)
 	for began := time.Now(); ; time.Sleep(catchUpEvery) {
 		reading, problem = s.read(r, kind)
-		ahead := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.Version <= reading.Version })
+		ahead := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.Version <= reading.Version || s.hasRulingOf(q, a) })
 		switch {
 		case problem != nil || len(ahead) == 0:
 			return reading, answers, coverage, problem
@@ -113,6 +113,17 @@ func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (m
 		}
 		s.Moderation.Fetch(q.Meeting, ahead[0].relay.ID)
 	}
+}
+
+// hasRulingOf looks under the name that another relay has given, which may be of an issuer that only it remembers.
+func (s *Service) hasRulingOf(q question, a *answer) bool {
+	theirs := *q.Register
+	if a.Under == "" || a.Under == theirs.Participant {
+		return false
+	}
+	theirs.Participant = a.Under
+	reading, err := s.Moderation.Read(q.Meeting, &theirs)
+	return err == nil && reading.Version >= a.Version
 }
 
 // register makes a handler that reads what requests of a kind change.

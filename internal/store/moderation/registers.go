@@ -13,6 +13,8 @@ import (
 // Reading is what a register holds.
 type Reading struct {
 	Version uint64
+	// Name is the one of the participant's that the ruling is under.
+	Name string
 	// Stands is false if there is no ruling, or it has lapsed or was set aside by an ending. Yes is then false too.
 	Stands, Yes bool
 	Pin         media.Pin
@@ -31,7 +33,7 @@ func (s *Store) Read(meeting string, request *protocol.Message) (Reading, error)
 
 func (s *Store) read(now mono.Time, q ledger.Question) Reading {
 	ruling, version := s.ledger.Register(q, s.aliases(q))
-	reading := Reading{Version: uint64(version), Stands: ruling.At != 0 && (q.Topic == ledger.Ended || s.stands(now, ruling))}
+	reading := Reading{Version: uint64(version), Name: ruling.Participant, Stands: ruling.At != 0 && (q.Topic == ledger.Ended || s.stands(now, ruling))}
 	reading.Yes = reading.Stands && ruling.Yes
 	if q.Topic == ledger.Backstage {
 		reading.Yes = s.stagingOf(now, q.Meeting).Backstage != 0
