@@ -319,10 +319,12 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A long cut of the webhook reporter and both its deputies repeated events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
 - [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
 - [A meeting that began during the reporter's last look got no event](bug-a-slow-look-hides-the-first-notes.md)
+- [A meeting that is ended on both sides of a cut can lose its last posts to the next](bug-a-meeting-ended-on-both-sides.md) **Open**
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md)
+- [A mute that was refused and undone erased a voice that everybody had heard](bug-an-undone-mute-erases-a-voice.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
 - [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
@@ -610,6 +612,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [On a host that stalls, the lab counts late packets and refusals as wrong answers](bug-the-lab-forgets-a-late-packet.md) **Open**
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
 - [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
+- [On going live, a silent `ingest` could take the stage for good](bug-a-silent-ingest-takes-the-stage-at-going-live.md)
 - [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)
 - [One client froze a relay from within its limits](bug-costly-client.md)
 - [One client kept 200 ICE-TCP connections](bug-tcp-limit.md)
@@ -645,6 +648,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
 - [The Go client lost H.264's parameter sets](bug-go-client-loses-parameter-sets.md)
 - [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
+- [The Go client said "nothing was done" of a request that a lost relay had taken](bug-a-repeat-is-called-not-done.md)
 - [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
@@ -701,7 +705,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
 - [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
-- [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its backup](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
+- [In a spotlight, or if it is quiet, a stalled `ingest` keeps the floor from its backup](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
@@ -800,6 +804,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [While a spotlit person's camera was off, viewers had different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
+- [With one relay cut off and its partner's disk lost, reads gave no warning](bug-one-holder-away-and-one-wiped.md) **Open**
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
 - [With two providers, a removal was acknowledged and did not hold](bug-two-names-disagree.md)
 - [With two token issuers, the page did not know its own user](bug-the-page-does-not-know-its-user.md)
