@@ -1,8 +1,8 @@
 # In a spotlight, or if it is quiet, a stalled `ingest` keeps the floor from its backup
 
-**Open in part.** Found by a tester of [the backup's fix](bug-two-ingests-are-both-heard.md), on real processes.
+**Open in part.** Found by a tester of [an attempt at backups](bug-two-ingests-are-both-heard.md), on real processes.
 
-**How it showed.** With a host's spotlight on the studio, the stage stayed for 15 s on a feed whose machine hung, and for 10 s on one whose encoder stalled. With a programme under about -34 dBFS it stayed for 20 to 36 s, with no spotlight. The sound moved in a second.
+**How it showed.** With a host's spotlight on the studio, the stage stayed for 15 s on a feed whose machine hung, and for 10 s on one whose encoder stalled. With a programme under about -34 dBFS it stayed for 20 to 36 s, with no spotlight.
 
 **Cause.** An `ingest` got the floor only by loud sound, which a pin overrules. A pin prefers the named camera unless it yields, and only a WHIP encoder's [did](bug-a-spotlight-turns-the-backup-off.md).
 

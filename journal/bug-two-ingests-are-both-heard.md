@@ -1,18 +1,21 @@
-# Two `ingest` feeds of one subject were both heard
+# Two `ingest` feeds of one subject are both heard
 
-**Found by** a tester of the clients, on real processes, and on e234fa3c too.
+**Open.** Three fixes were tried on real processes, and taken back. Each lost speech, which is worse than an echo.
+
+**Found by.** A tester of the clients, on real processes, and on e234fa3c too.
 
 **How it showed.** A main and a backup `ingest` had one token. The audience heard both in 28 of 40 samples. Of two WHIP encoders it heard one.
 
-**Cause.** The rule for backups goes by `feed.Voice.Programme`, which only a WHIP encoder's home set. `ingest` joins as an ordinary client.
+**Cause.** The rule for backups goes by `feed.Voice.Programme`, which only a WHIP encoder's home sets. That rule follows the floor, and each `ingest` claims the floor by its own sound.
 
-**Fix.** Its join says `studio`, and its home then sets that. `program` would not do, since other programs may send different sound under one subject.
+**What was tried.** The home set `Programme` for a join with `studio`. Feeds that were in step were then heard once.
 
-That was not enough. Each `ingest` claims the floor by its sound, and the rule follows the floor. A feed that ran 0.6 s behind took it at every pause, and the last words came twice. Now a feed that has not just begun to speak waits a second before it takes the floor from its own subject. So the floor settles on the feed that is ahead.
-Since [its faint sound passes too](bug-ingest-loses-quiet-passages.md), a feed that has been loud in the last second is heard before one that has not.
+| Rule | What broke |
+|---|---|
+| A feed that has not just begun to speak waits a second before it takes the floor from its own subject | Feeds 1.5 s apart took turns at each pause. |
+| It never takes the floor from one that has any sound, and the later takes it as it begins | A backup whose input only hissed silenced the programme for good, also in the recording. |
+| The first rule, and a feed that was loud in the last second is heard before a faint one | A backup with bars and tone took the floor at the first pause, and silenced the programme for good. Feeds 2.3 s apart lost 5 of 43 s of speech. |
 
-**What failed.** For a while a feed never claimed the floor from one that had any sound, and the later took it as it began, as with encoders. That ended all taking of turns. But a tester showed that a backup whose input only hissed then silenced the programme for good, also in the recording. An echo is the lesser harm.
+**What is left.** A level cannot tell a programme from a dead input, and every change between two feeds that are not in step skips or repeats words. The operator would have to say which feed is the backup.
 
-**Cost.** A backup whose main stops in mid-sentence has the stage up to a second later. The floor's one move to the feed that is ahead can skip a third of a second. Feeds that are over a second apart take turns at pauses. Two different programmes need two subjects. The join has a new field, which an older relay ignores: its feed is then heard as before.
-
-**Tests.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard`, `TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent`, `TestAStudioIsHeardFromItsFirstWordBesideABackupThatOnlyHisses`.
+**Tests.** `TestOfTwoFeedsOfOneSubjectOnlyOneIsHeard` is expected to fail. `TestAStudioIsHeardBesideALoudToneOfItsSubject` guards the next attempt.

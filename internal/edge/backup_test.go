@@ -2,13 +2,9 @@ package edge
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/pion/rtp"
-
-	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -122,44 +118,15 @@ func studiosAndAListener(t *testing.T, voices int, participants ...string) *part
 	return p
 }
 
-func TestAStudiosBackupThatTrailsTakesTheFloorOnlyWhenTheFirstFallsSilent(t *testing.T) {
-	const lag = 600 * time.Millisecond
-	for _, pause := range []media.Level{media.Silence, quietRoom} {
-		p := studiosAndAListener(t, 3, "studio", "studio")
-		listener := p.people[2]
-		for range 3 {
-			p.talk(lag, usual, pause)
-			p.talk(2*time.Second, usual, usual)
-			p.talk(lag, pause, usual)
-			p.talk(2*time.Second, pause, pause)
-		}
-		listener.heard = slices.DeleteFunc(listener.heard, func(packet rtp.Packet) bool { return packet.Payload[8] != byte(usual) })
-		if heard := listener.voices(); heard[101] != 390 || heard[102] > 0 || !slices.Equal(p.floors, []protocol.SourceID{1}) {
-			t.Fatalf("with pauses at %d, the floor went to %v, and the packets of speech heard are %v", pause, p.floors, heard)
-		}
-		p.talk(2*time.Second, usual, usual)
-		p.talk(2*time.Second, pause, usual)
-		if heard := listener.voices(); heard[102] == 0 || !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
-			t.Errorf("with the first at %d, the floor went to %v, and the packets heard are %v", pause, p.floors, heard)
-		}
-	}
+func TestAStudiosQuietPassageIsHeard(t *testing.T) {
+	p := studiosAndAListener(t, 3, "studio")
+	p.hearsAllOf(func() { p.talk(time.Second, 65) }, 101)
 }
 
-func TestAStudioIsHeardFromItsFirstWordBesideABackupThatOnlyHisses(t *testing.T) {
+func TestAStudioIsHeardBesideALoudToneOfItsSubject(t *testing.T) {
 	p := studiosAndAListener(t, 3, "studio", "studio")
-	hissing, listener := p.people[0], p.people[2]
-	hissing.client.TakeFloor(hissing.id, 0)
-	p.talk(100 * time.Millisecond)
-	listener.voices()
-	p.talk(time.Second, quietRoom, usual)
-	if heard := listener.voices(); heard[102] < 49 {
-		t.Errorf("the packets heard are %v", heard)
-	}
-}
-
-func TestAStudiosQuietPassageIsHeardOnce(t *testing.T) {
-	p := studiosAndAListener(t, 3, "studio", "studio")
-	p.hearsAllOf(func() { p.talk(time.Second, 65, 65) }, 101)
+	p.talk(3*time.Second, 20)
+	p.hearsAllOf(func() { p.talk(time.Second, 20, 22) }, 101, 102)
 }
 
 func TestAStudiosRoomNoiseOnTheStageGivesItsSlotToAnotherThatSpeaks(t *testing.T) {

@@ -139,7 +139,7 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	if !ok || len(m.places) == 0 {
 		return
 	}
-	src.voice.Note(now, sound)
+	src.voice.Note(now, sound.Opus)
 	if src.standsBy(now) {
 		return
 	}

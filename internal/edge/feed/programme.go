@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
@@ -14,9 +13,6 @@ import (
 // backupSoundAfter is how long an encoder must have sent no sound before its backup is heard.
 const backupSoundAfter = time.Second
 
-// faintestLoud is the level beyond which a sound may be a room's, or a dead input's.
-const faintestLoud media.Level = 48
-
 // liveliness is how surely an encoder's packets hold sound.
 type liveliness uint8
 
@@ -24,25 +20,21 @@ const (
 	dead    liveliness = iota // it repeats one packet, or marks its silence
 	cycling                   // it repeats a few, as for a steady tone or for silence at a low complexity
 	varying
-	loud
 )
 
 // Programme tells an encoder's sound from silence that is not marked as such. Listeners and recorders choose a backup by it.
 type Programme struct {
-	sums                     [32]uint32 // of the last packets that were new; libopus has cycles of up to 18
-	next                     int
-	last                     uint32
-	changedAt, newAt, loudAt mono.Time
+	sums             [32]uint32 // of the last packets that were new; libopus has cycles of up to 18
+	next             int
+	last             uint32
+	changedAt, newAt mono.Time
 }
 
 // Note takes the next packet.
-func (v *Programme) Note(now mono.Time, sound media.Sound) {
-	sum := crc32.ChecksumIEEE(sound.Opus)
-	if sum == v.last || codec.IsSilentOpus(sound.Opus) {
+func (v *Programme) Note(now mono.Time, opus []byte) {
+	sum := crc32.ChecksumIEEE(opus)
+	if sum == v.last || codec.IsSilentOpus(opus) {
 		return
-	}
-	if sound.Level <= faintestLoud {
-		v.loudAt = now
 	}
 	v.last, v.changedAt = sum, now
 	if !slices.Contains(v.sums[:], sum) {
@@ -50,14 +42,12 @@ func (v *Programme) Note(now mono.Time, sound media.Sound) {
 	}
 }
 
-func (v *Programme) liveliness(now mono.Time, byLevel bool) liveliness {
+func (v *Programme) liveliness(now mono.Time) liveliness {
 	switch {
 	case v.changedAt == 0 || now.Sub(v.changedAt) >= backupSoundAfter:
 		return dead
 	case now.Sub(v.newAt) >= backupSoundAfter:
 		return cycling
-	case byLevel && v.loudAt != 0 && now.Sub(v.loudAt) < backupSoundAfter:
-		return loud
 	}
 	return varying
 }
@@ -69,8 +59,6 @@ func (v *Programme) Yields(now mono.Time, src *Source, theirs *Programme, other 
 		return false
 	}
 	onStage := func(voice *Source) bool { return floor != 0 && voice.Voice.Camera == floor }
-	// Of two that claim no floor, the one that is ahead would repeat the first words after every pause.
-	byLevel := !src.Voice.Measured || !other.Voice.Measured
-	own, rival := v.liveliness(now, byLevel), theirs.liveliness(now, byLevel)
+	own, rival := v.liveliness(now), theirs.liveliness(now)
 	return rival > own || rival == own && own != dead && !onStage(src) && (onStage(other) || other.ID < src.ID)
 }

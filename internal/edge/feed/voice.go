@@ -14,7 +14,7 @@ type Voice struct {
 	Region uint8
 	// Camera is the one that shares its connection, or zero.
 	Camera protocol.SourceID
-	// Programme says that it is of an encoder or a studio that has a picture too, even one that is withheld.
+	// Programme says that it is of an encoder that has a picture too, even one that is withheld.
 	Programme bool
 	// Measured says that its sender states no level, as encoders do not. It may be music, so masking leaves it out of account.
 	Measured bool

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
 
@@ -31,17 +30,11 @@ func (t *track) contenders(holder *directory.Entry) (holders uint8, all []conten
 			all[0].region, all[0].began = voice.Region, voice.Began
 		case holder != nil && e.Participant == holder.Participant:
 			holders = max(holders, voice.Loudness)
-		case t.mayClaim(voice):
+		case voice.Camera != 0 && !voice.Programme:
 			all = append(all, contender{e.ID, voice.Loudness, voice.Region, voice.Began})
 		}
 	}
 	return holders, all
-}
-
-// mayClaim reports whether a voice's home would take the floor for it. An encoder's would not.
-func (t *track) mayClaim(voice *feed.Voice) bool {
-	camera := t.pub.Meeting.Find(voice.Camera)
-	return voice.Camera != 0 && (!voice.Programme || camera != nil && camera.Listed && !camera.Encoder)
 }
 
 // next returns whose turn it is: the loudest's. But of those who have just begun together, it is the loudest in the region

@@ -80,7 +80,7 @@ type Config struct {
 	Resumed bool
 	// Encoder says that it cannot ask for the floor, and never resumes.
 	Encoder bool
-	// Studio says that its sound is a programme's, as an Encoder's is.
+	// Studio says that its sound is a programme's, which has quiet passages.
 	Studio bool
 	// KeyframeMessages says that it takes requests for keyframes as notices too.
 	KeyframeMessages bool

@@ -98,8 +98,7 @@ func (m *microphone) claimFloor(now mono.Time) {
 		return
 	}
 	holders, all := t.contenders(holder)
-	justBegun := now.Sub(s.began) < together
-	if next(all, holders == 0 && justBegun).id != t.source.ID {
+	if next(all, holders == 0 && now.Sub(s.began) < together).id != t.source.ID {
 		return
 	}
 	if own.Loudness < holders+talkOverBy {
@@ -115,9 +114,7 @@ func (m *microphone) claimFloor(now mono.Time) {
 		way = meeting.Farthest
 	}
 	needed := min(max(newsTime, way+usualPacket), longestRivalry)
-	// A backup that runs behind the holder still speaks as each of its pauses begins.
-	trails := own.Programme && holder != nil && holder.Participant == t.pub.Participant && !justBegun
-	if holders != 0 || trails {
+	if holders != 0 {
 		needed = talkOverFor
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {

@@ -230,7 +230,7 @@ func (t *track) announce(now mono.Time, format media.Codec) {
 	}
 	if t.source.Kind == media.Microphone {
 		t.microphone, t.source.Rates = &microphone{track: t}, [protocol.LayerCount]units.Rate{restingRate}
-		t.source.Voice.Programme = (t.pub.Encoder || t.pub.Studio) && len(t.pub.tracks) > 1
+		t.source.Voice.Programme = t.pub.Encoder && len(t.pub.tracks) > 1
 	}
 	// Not before: a join that its client has given up can have the same incarnation.
 	t.pub.pool.homes[incarnationKey{t.key, t.source.Incarnation}] = t.pub

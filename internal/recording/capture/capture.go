@@ -175,7 +175,7 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 		return
 	}
 	st.first = cmp.Or(st.first, packet.Seq)
-	src.programme.Note(now, sound)
+	src.programme.Note(now, sound.Opus)
 	st.last, st.recent = packet.Seq, append(st.recent, frame)
 	if st.clock.follow(packet.Timestamp, frame.Ready.Add(-src.delay), sound.Opens, frame.Ready < c.stalledUntil) == 0 {
 		return
