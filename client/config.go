@@ -35,7 +35,7 @@ type Config struct {
 	Again bool
 	// Program says that this is a feed or a bot, which reports do not count as a person. In the audience it has no effect.
 	Program bool
-	// Studio says that this sends a programme, whose quiet passages are no silence. It gets the floor from a dead one of its participant's.
+	// Studio says that this sends a programme, whose quiet passages are no silence.
 	Studio bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client

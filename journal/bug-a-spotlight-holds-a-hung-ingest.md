@@ -1,15 +1,14 @@
-# In a spotlight, or if it is quiet, a stalled `ingest` keeps the floor from its backup
+# In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed
 
-**Open in part.** Found by a tester of [an attempt at backups](bug-two-ingests-are-both-heard.md), on real processes.
+**Open.** Found by a tester of [an attempt at backups](bug-two-ingests-are-both-heard.md), on real processes.
 
-**How it showed.** With a host's spotlight on the studio, the stage stayed for 15 s on a feed whose machine hung, and for 10 s on one whose encoder stalled. With a programme under about -34 dBFS it stayed for 20 to 36 s, with no spotlight.
+**How it shows.** With a host's spotlight on the studio, the floor stays for 15 s on a feed whose machine hangs, and for 10 s on one whose encoder stalls. With a programme under about -34 dBFS it stays for 20 to 36 s, with no spotlight.
+The page shows the other feed once the floor's has no picture. The recorder, WHEP and the Go client follow the floor.
 
-**Cause.** An `ingest` got the floor only by loud sound, which a pin overrules. A pin prefers the named camera unless it yields, and only a WHIP encoder's [did](bug-a-spotlight-turns-the-backup-off.md).
+**Cause.** An `ingest` gets a held floor only by loud sound, which a pin overrules. A pin prefers the named camera unless it yields, and only a WHIP encoder's [does](bug-a-spotlight-turns-the-backup-off.md).
 
-**Mended for a crash or a hang.** A studio's camera yields after 3 s with no picture. Its subject's other studio takes the floor from one that yields or has lost its connection.
+**What was tried.** A studio's camera yielded after 3 s with no picture, and its subject's other feed took the floor from one that yielded or had lost its connection. That mended a crash and a hang. But every change of relay loses a connection, so a plain drain gave the stage to a standby slate, for good if the programme was quiet. It was taken back.
 
-**Cost.** A feed that only changes relay can lose the stage to its backup.
+**What is left.** Wait out a failover, and give the floor back afterwards. For a stalled encoder, `ingest` must also tell its home, since it repeats its last picture.
 
-**What is left.** If only its encoder stalls, `ingest` repeats its last picture until it gives up after 10 s. It would have to tell its home of the stall. Yielding at a second with no sound was not chosen: it would change the stage at every silent pause of two feeds that are not in step.
-
-**Tests.** `TestAQuietBackupTakesTheFloorFromAFeedThatHasHungOrDied`. `TestAFeedInTheSpotlightWhoseEncoderStallsGivesWayToItsBackup` is expected to fail.
+**Test.** `TestAFeedInTheSpotlightWhoseEncoderStallsGivesWayToItsBackup` is expected to fail.

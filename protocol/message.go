@@ -119,7 +119,7 @@ type Message struct {
 	Again bool `json:"again,omitempty"`
 	// Program, in a Join, says that the client is no person, so reports do not count it. The audience cannot say so.
 	Program bool `json:"program,omitempty"`
-	// Studio, in a Join, says that it sends a studio's programme, whose quiet passages are no silence. It gets the floor from a dead one of its participant's.
+	// Studio, in a Join, says that it sends a studio's programme, whose quiet passages are no silence.
 	Studio bool `json:"studio,omitempty"`
 	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
 	Prefer string `json:"prefer,omitempty"`

@@ -77,7 +77,7 @@ type listing struct {
 	feed.Source
 	state   state
 	floorAt uint64 // the version of its newest claim to the floor
-	yields  bool   // an encoder or a studio that is silent, or an encoder whose home drains
+	yields  bool   // an encoder that is silent, or whose home drains
 	ahead   bool   // it takes the speaker's tree
 	// standsIn says that its claim, or a count's vacated one, is an encoder's, which no pin has called for.
 	standsIn bool

@@ -17,45 +17,21 @@ const (
 	newsLag = 700 * time.Millisecond
 	// An encoder that has sent no picture for silentAfter gives way to one that does.
 	silentAfter = 1500 * time.Millisecond
-	// A studio gets longer, since it repeats a still picture only that often.
-	studioSilentAfter = 2 * silentAfter
 )
 
 // tendEncoder is called at each tick for a live encoder whose home this is.
 func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
-	a.setYields(now, e, a.Mesh.Draining() || e.silence(now) > silentAfter)
-	if !e.yields && now.Sub(e.born) >= newsLag && a.floorIsFreeFor(now, e) {
-		a.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
-	}
-}
-
-// tendStudio is called likewise for any source. A studio asks for the floor by its sound, but a quiet one must replace a dead one too.
-func (a *arbiter) tendStudio(now mono.Time, e *entry) {
-	if !e.Studio {
-		return
-	}
-	a.setYields(now, e, e.silence(now) > studioSilentAfter)
-	holder := e.meeting.holder()
-	backsUp := holder != nil && holder.Kind == media.Camera && !holder.Encoder && holder.Participant == e.Participant
-	if backsUp && !e.yields && (holder.yields || holder.state == lost) {
-		a.claimFloor(now, now.Add(-newsLag), e.source.key)
-	}
-}
-
-// silence is how long a source whose home this is has sent no picture.
-func (e *entry) silence(now mono.Time) time.Duration {
 	heard := e.born
 	for layer := range e.source.streams {
 		heard = max(heard, e.source.streams[layer].madeAt)
 	}
-	return now.Sub(heard)
-}
-
-func (a *arbiter) setYields(now mono.Time, e *entry, yields bool) {
-	if yields != e.yields {
+	if yields := a.Mesh.Draining() || now.Sub(heard) > silentAfter; yields != e.yields {
 		says := e.listing
 		says.yields = yields
 		a.directory.originate(now, e.meeting, e.key, says)
+	}
+	if !e.yields && now.Sub(e.born) >= newsLag && a.floorIsFreeFor(now, e) {
+		a.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
 	}
 }
 

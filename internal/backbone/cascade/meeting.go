@@ -164,7 +164,6 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		}
 		if e.source != nil && e.state == live && e.home == n.Mesh.Self() {
 			n.tendAhead(now, e)
-			n.tendStudio(now, e)
 		}
 	}
 	asked := n.tendSearch(now, m)

@@ -91,8 +91,6 @@ type Source struct {
 	Host bool
 	// Encoder is set for a camera whose sender cannot ask for the floor. Its home gives it the floor when that is free.
 	Encoder bool
-	// Studio is set for a studio's camera, and only at its home.
-	Studio bool
 	// Rates is each layer's mean payload rate, or zero for a layer that is not live.
 	Rates [protocol.LayerCount]units.Rate
 	// Absent are the layers that its sender does not have at all, so nobody goes without them.

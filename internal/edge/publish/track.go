@@ -93,7 +93,7 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 		t.key, t.stated, t.numbering = media.KeyOf(pub.Meeting.Name, p.Source), p.Layers, pub.numberingOf(p.Source)
 		t.source = feed.Source{
 			Meeting: pub.Meeting.Name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
-			Participant: pub.Participant, Name: pub.Name, Encoder: pub.Encoder && p.Kind == protocol.Camera, Studio: pub.Studio && p.Kind == protocol.Camera,
+			Participant: pub.Participant, Name: pub.Name, Encoder: pub.Encoder && p.Kind == protocol.Camera,
 			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound},
 		}
 		t.expectedAt = 0
