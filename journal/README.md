@@ -705,7 +705,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
 - [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
-- [In a spotlight, or if it is quiet, a stalled `ingest` keeps the floor from its backup](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
+- [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
@@ -771,7 +771,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
-- [Two `ingest` feeds of one subject were both heard](bug-two-ingests-are-both-heard.md)
+- [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md) **Open**
 - [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
