@@ -18,3 +18,4 @@
 Another tester took an issuer out of the file and restarted one relay. That waited for good for a version under a name that it no longer knew. An answer now gives the name too (`TestAReadDoesNotWaitForARulingUnderAForgottenIssuer`).
 
 **Cost.** Those reads take a round trip to the farthest relay, and 1.5 s while one hangs. They get 503 if a later ruling cannot be fetched in as long again. Relays of earlier releases name no version, and only their own stream.
+On trunks of 500 kbps, with four callers that export each second, a tester measured 0.8 to 1.3 s for an export, up from 0.3 to 0.5 s. Closings took 0.8 to 2.5 s, up from 0.5 to 0.9 s. Three exports in seven runs named a healthy relay `unreached`. One run at 1.5 Mbps showed no difference.
