@@ -9,3 +9,5 @@
 **Tried.** Making [the copy of a missed ending](bug-two-endings-in-a-cut.md) whole mends the side that has the second ending, and not the other.
 
 **Not tried.** Carrying only once every relay in reach has named its generation, and this one has the latest.
+
+**With no `If-Match`.** Two acknowledged endings at the API, one on each side, look just like those of [two meetings](bug-two-endings-in-a-cut.md). So what the API or a new token posts between them now always gets a generation of its own, which the export then gives by default. The rest is under `?generation=`, and the next meeting sees neither. The last release kept both in the first, and so merged two real meetings for good.
