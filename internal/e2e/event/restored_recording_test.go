@@ -125,16 +125,44 @@ func losesAMuteByARestore(t *testing.T, s *store) {
 	}
 }
 
+// moveADisk starts a recorder in the east from a copy of its disk.
+func (w *taping) moveADisk() string {
+	moved := slices.DeleteFunc(w.onDisk(), func(relay string) bool { return relay == "east-2" })[0]
+	w.Crash(moved)
+	dir, copied := must(w.Config.Relay(moved)).DataDir, filepath.Join(w.t.TempDir(), "disk")
+	w.ok(os.CopyFS(copied, os.DirFS(dir)))
+	w.ok(os.RemoveAll(dir))
+	w.ok(os.Rename(copied, dir))
+	w.Restart(moved)
+	return moved
+}
+
+func TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(5 * time.Second)
+		moved := w.moveADisk()
+		time.Sleep(130 * time.Second) // or its second note is taken for the first
+		w.cut(west...)
+		time.Sleep(5 * time.Second)
+		w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+		time.Sleep(5 * time.Second)
+		w.Restart(moved)
+		time.Sleep(10 * time.Second)
+		muted := w.listen(10 * time.Second)
+		time.Sleep(2 * time.Second)
+		w.api("west-2", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted)
+		w.stopAfterAnUnmute()
+		if count := w.countOnDisks(muted); count > 0 || len(muted) == 0 {
+			t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+		}
+	})
+}
+
 func TestOneRestoredDiskUndoesNoMuteBeyondACut(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.muteBeyondACut()
-		moved := slices.DeleteFunc(w.onDisk(), func(relay string) bool { return relay == "east-2" })[0]
-		w.Crash(moved)
-		dir, copied := must(w.Config.Relay(moved)).DataDir, filepath.Join(t.TempDir(), "disk")
-		w.ok(os.CopyFS(copied, os.DirFS(dir)))
-		w.ok(os.RemoveAll(dir))
-		w.ok(os.Rename(copied, dir))
-		w.Restart(moved)
+		w.moveADisk()
 		time.Sleep(10 * time.Second)
 		muted := w.listen(10 * time.Second)
 		w.stopAfterAnUnmute()

@@ -39,7 +39,7 @@ type recorder struct {
 	origin   atomic.Int64 // the mono.Time at which the recording's clock is zero
 	vantage  atomic.Uint32
 	rolling  atomic.Bool
-	restored atomic.Bool // some copy has come from a backup
+	restored atomic.Bool // some copy has come from a backup, so it notes what is free
 	ruled    atomic.Bool // there may be rulings to note
 	done     atomic.Bool // all is saved
 	ended    atomic.Bool // it has heard of the stop
@@ -116,10 +116,10 @@ func (j *job) steer(reach *reach) {
 			senior = p
 		}
 	}
-	for _, s := range j.sources(reach) {
-		if s.Meta.Restored != 0 && !r.restored.Swap(true) {
-			r.ruled.Store(true)
-		}
+	restored := slices.ContainsFunc(j.sources(reach), func(s source) bool { return s.Meta.Restored != 0 })
+	restored = restored && (j.Restored || reach.missing() < 2) // or a later cut may hide a stop
+	if !r.restored.Swap(restored) && restored {
+		r.ruled.Store(true)
 	}
 	r.seniorEmpty.Store(int64(senior.Empty))
 	age, doubt := senior.age(time.Now())
