@@ -11,3 +11,4 @@
 **Limits.** A restored relay cannot tell a lost mute from one beyond a cut. Until its next restart, such a mute must last until the heal, or the voice may be played from the note on. Other recorders write no note during a cut. A recording that had stopped before this release is not mended.
 
 **Tests.** `TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut`, `TestARestoreEndsOnlyAStopThatNobodyHearsOfAgain`, `TestOneRestoredDiskUndoesNoMuteBeyondACut`, and "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.
+`TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal` is marked as expected to fail.

@@ -261,3 +261,20 @@ func TestARestoreFromBeforeTwoRotationsPlaysTheLaterRecordings(t *testing.T) {
 		})
 	})
 }
+
+func TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal(t *testing.T) {
+	known.Bug(t, "bug-a-lost-mute-silences-a-recording", "still have", func(t *testing.T) {
+		inTaping(t, func(t *testing.T, w *taping) {
+			w.muteBeyondACut()
+			w.moveADisk()
+			time.Sleep(10 * time.Second)
+			muted := w.listen(10 * time.Second)
+			time.Sleep(2 * time.Second)
+			w.api("west-2", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted)
+			w.stopAfterAnUnmute()
+			if count := w.countOnDisks(muted); count > 0 {
+				t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+			}
+		})
+	})
+}
