@@ -252,7 +252,7 @@ paths:
       summary: Every question, poll, chat line and caption
       parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
-        "200": {description: What the relay that is asked holds. With two or more relays unreached it may lack acknowledged items, content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
+        "200": {description: What the relays in reach hold. With any unreached it may lack acknowledged items, content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: postActivity
