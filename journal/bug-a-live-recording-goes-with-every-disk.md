@@ -8,4 +8,4 @@
 
 **Cost.** One more object for each recording. Nothing tells its silences from its losses, so both are `missing`, as is all after its last piece. No webhook event is sent.
 
-**Test.** "has an orphan" in `TestABucketIsTrustedOnlyOnProof`.
+**Tests.** "has an orphan" in `TestABucketIsTrustedOnlyOnProof`. `TestTheWebhookHearsOfARecordingThatOnlyTheBucketHas` is marked as expected to fail.

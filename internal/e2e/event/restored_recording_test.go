@@ -278,3 +278,24 @@ func TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal(t *testing.T
 		})
 	})
 }
+
+func TestTheWebhookHearsOfARecordingThatOnlyTheBucketHas(t *testing.T) {
+	t.Parallel()
+	address := startSeaweedFS(t) // skips without it
+	known.Bug(t, "bug-a-live-recording-goes-with-every-disk", "has not heard", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w := tape(t, newStore(t, address, "orphan").kept)
+			w.start()
+			time.Sleep(12 * time.Second)
+			w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+			time.Sleep(10 * time.Second)
+			relaytest.Await(t, "it to be finished", func() bool { return w.contents("east-2").State != recording.Finishing })
+			time.Sleep(20 * time.Second)
+			w.locked(func() {
+				if len(w.ready) == 0 {
+					t.Error("the webhook has not heard of it")
+				}
+			})
+		})
+	})
+}
