@@ -323,7 +323,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
-- [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md)
+- [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md) **Open**
 - [A mute that was refused and undone erased a voice that everybody had heard](bug-an-undone-mute-erases-a-voice.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
 - [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
@@ -495,7 +495,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A line for the stage went to everybody](bug-a-stage-only-line-goes-to-everybody.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A live recording went with every disk, though the bucket had its pieces](bug-a-live-recording-goes-with-every-disk.md)
+- [A live recording went with every disk, though the bucket had its pieces](bug-a-live-recording-goes-with-every-disk.md) **Open**
 - [A live source beyond a cut was called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
@@ -540,7 +540,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
-- [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md)
+- [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md) **Open**
 - [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
 - [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
