@@ -10,6 +10,7 @@
 
 A tester of the fix restarted one recorder, which was called an interruption until its copy had been merged. Readers and holders now go by all copies.
 
-**Limit.** Two recorders that restart in turn within one piece are named too, though little or nothing is lacking.
+**Still open.** If both of two recorders restart in turn within one piece, neither has run through it. So it is named too, though one always ran and little or nothing is lacking.
+`TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing` shows that, and is marked as expected to fail.
 
 **Tests.** `TestOneRecordersRestartIsNeverCalledAnInterruption`, `TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome` and `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.

@@ -8,6 +8,7 @@
 
 **Wrong guess.** The first try looked for a standing ruling with a lower version than the stop. There never is one.
 
-**Limit.** If the bucket has the recording and every copy is dropped before the heal, nobody adds the note. The voice then stays stored, and is not played.
+**Still open.** If the bucket has the recording, and the copies that noted the mute are dropped before the heal, nobody adds the note. The voice then stays stored, and is not played.
+`TestAMuteThatIsUndoneAtAHealTakesNothingFromARecordingInTheBucket` shows that, and is marked as expected to fail.
 
 **Test.** `TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording`.

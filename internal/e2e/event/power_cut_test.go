@@ -170,6 +170,27 @@ func TestRecordersThatRestartInTurnInterruptNothing(t *testing.T) {
 	})
 }
 
+func TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing(t *testing.T) {
+	known.Bug(t, "bug-a-short-restart-is-not-named", "is called interrupted", func(t *testing.T) {
+		inPair(t, func(t *testing.T, w *taping) {
+			began := w.contents("east-1").Started
+			time.Sleep(time.Until(began.Add(12200 * time.Millisecond)))
+			w.Restart("east-2")
+			time.Sleep(time.Until(began.Add(13700 * time.Millisecond)))
+			if got := w.contents("east-1").Holders; len(got) != 2 {
+				t.Fatalf("before the second restart, only %v record", got)
+			}
+			w.Restart("east-1")
+			if state := w.stateAfterTheStop("east-1"); state != string(recording.Ready) {
+				t.Fatalf("it is %s", state)
+			}
+			if got := w.contents("east-2").Interrupted; got != nil {
+				t.Errorf("%+v is called interrupted", got)
+			}
+		})
+	})
+}
+
 func TestOneRecordersRestartIsNeverCalledAnInterruption(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.start()

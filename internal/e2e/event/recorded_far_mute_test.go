@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
 )
 
 func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
@@ -54,4 +57,37 @@ func TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMuteThatIsUndoneAtAHealTakesNothingFromARecordingInTheBucket(t *testing.T) {
+	t.Parallel()
+	address := startSeaweedFS(t) // skips without it
+	known.Bug(t, "bug-an-undone-mute-erases-a-voice", "are not played", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w := tape(t, newStore(t, address, "undone").kept)
+			w.join("west-1", "bea", token.Speaker) // or the west's copy is incomplete, and stays
+			w.start()
+			time.Sleep(5 * time.Second)
+			w.cut(west...)
+			time.Sleep(5 * time.Second)
+			w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted, "If-Match", `"0"`)
+			time.Sleep(2 * time.Second)
+			w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusServiceUnavailable, "If-Match", `"0"`)
+			heard := w.listen(10 * time.Second)
+			time.Sleep(2 * time.Second)
+			w.api("west-1", "DELETE /recording", "", http.StatusAccepted)
+			time.Sleep(30 * time.Second)
+			relaytest.Await(t, "the west to drop its copy", func() bool {
+				return !slices.ContainsFunc(w.onDisk(), func(relay string) bool { return slices.Contains(west, relay) })
+			})
+			w.stop()
+			time.Sleep(10 * time.Second)
+			w.cut()
+			time.Sleep(time.Minute)
+			w.awaitDrop()
+			if count := w.notPlayed("east-1", heard); count > 0 {
+				t.Errorf("%d of the %d sounds are not played", count, len(heard))
+			}
+		})
+	})
 }
