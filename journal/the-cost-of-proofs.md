@@ -59,4 +59,21 @@ The same at half the audience, at e234fa3c and 442cbcd2. All six runs are valid,
 | 603 | old | 2 | 7.87 | 982 | 177 | 3.2 | 113 |
 | 603 | new | 14 | 8.44 | 1,076 | 268 | 2.6 | 101 |
 
+## The last build
+
+At full size, at 1aff1469 and 79344da0, which has all of these fixes. The two pairs on a quiet host show no cost: the relays' CPU differs by +3% and -1%.
+
+| Seed | Build | Core-seconds withheld | Verdict | Relays' cores | Asked-layer share | Join p99, ms | Ack p99, ms | Frozen, s | Largest relay, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 801 | old | 295 | 3 of `resume_3s` | 12.6 | 0.883 | 1,236 | 598 | 86 | 174 |
+| 801 | new | 559 | void; 2 of `resume_3s`, 22 of `base_last` | 12.4 | 0.758 | 6,144 | 636 | 141 | 154 |
+| 802 | old | 2 | no promise broke | 12.4 | 0.988 | 1,128 | 385 | 17 | 165 |
+| 802 | new | 1 | no promise broke | 12.7 | 0.988 | 1,148 | 375 | 19 | 178 |
+| 803 | old | 3 | no promise broke | 12.7 | 0.987 | 1,088 | 354 | 19 | 176 |
+| 803 | new | 1 | no promise broke | 12.5 | 0.989 | 1,056 | 350 | 16 | 169 |
+
+[The manual's figures](../docs/figures.md#the-all-hands) are from another such machine, whose host withheld 10 to 20 core-seconds a run. They are better than these, but the pairs above show that the fixes are not why.
+
+There `harborline-outages` at 0.4, seed 913, was valid, with 10 breaches of `resume_3s` and 9 of `explicit_refusal`: the same counts as at 1aff1469. The eight that the report prints are all one attendee's, who [left the silent region late](bug-a-slow-line-leaves-a-silent-region.md).
+
 Each bug's page has its own cost.
