@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func TestASecondLeaveReportsNoSuccessThatNoRelayConfirmed(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func join(t *testing.T, config client.Config) *client.Client {

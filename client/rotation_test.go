@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // This is the rotation of docs/changes.md, with two seconds between its steps. The client has renewed its token,

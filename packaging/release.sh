@@ -55,7 +55,7 @@ for target in ${TARGETS:-linux/amd64 linux/arm64 darwin/arm64}; do
 	os=${target%/*} arch=${target#*/}
 	name=trunkline_${version}_${os}_$arch
 	mkdir "$work/$name"
-	GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-w -X trunkline/internal/ops/version.release=$version" -o "$work/$name/" ./cmd/trunkline
+	GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-w -X trunkline/internal/sys/version.release=$version" -o "$work/$name/" ./cmd/trunkline
 	GOOS=$os GOARCH=$arch notices >"$work/$name/NOTICES"
 	cp -r LICENSE docs journal deploy scenarios "$work/$name"
 	find . -maxdepth 1 -name '*.md' -exec cp {} "$work/$name" \;

@@ -11,10 +11,10 @@ import (
 	"github.com/coder/websocket/wsjson"
 	"github.com/pion/webrtc/v4"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

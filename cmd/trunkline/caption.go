@@ -12,8 +12,8 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/activity"
-	"trunkline/internal/ops/captioning"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/captioning"
 	"trunkline/protocol"
 )
 

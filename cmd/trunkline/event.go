@@ -16,10 +16,10 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/access"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/access"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"trunkline/internal/ops/admin"
+	"trunkline/internal/admin"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
 	"trunkline/internal/sys/durable"

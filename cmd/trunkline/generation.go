@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
 )
 
 // generationPatience is how long issuing tokens waits for a cluster, which need not be running.

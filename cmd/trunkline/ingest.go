@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trunkline/client"
-	"trunkline/internal/ops/ingest"
+	"trunkline/internal/ingest"
 	"trunkline/internal/sys/ffmpeg"
 )
 

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/stafflist"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/visits/stafflist"
 )
 
 type linksCommand struct {

@@ -10,14 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/runner"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/token"
 )
 
 // Bounds that catch a slip of the finger.

@@ -15,12 +15,12 @@ import (
 	"strings"
 	"syscall"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/config/strictyaml"
 	"trunkline/internal/office"
 	"trunkline/internal/office/driver"
-	"trunkline/internal/ops/logs"
+	"trunkline/internal/sys/logs"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/threads"
 )

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/crowd"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
 )

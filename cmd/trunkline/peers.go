@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 )
 
 // A relay gets knocks tries to answer on its link port, each for knockPatience.

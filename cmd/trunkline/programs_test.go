@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func TestCaptionVisitsAsAProgram(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"trunkline/internal/ops/admin"
+	"trunkline/internal/admin"
 	"trunkline/internal/recording"
 )
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/token"
 )
 
 // adminFlags say how a command that changes a cluster reaches it.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
 )
 

@@ -14,9 +14,9 @@ import (
 	"syscall"
 
 	"trunkline/internal/config"
-	"trunkline/internal/ops/logs"
 	"trunkline/internal/relay"
 	"trunkline/internal/sys/hugepages"
+	"trunkline/internal/sys/logs"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/threads"
 )

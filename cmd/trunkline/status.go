@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/token"
 )
 
 // statusPatience is how long one relay gets before the next is asked.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/relay/relaytest"
 )
 

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config"
-	"trunkline/internal/signal/token"
 )
 
 type tokenCommand struct {

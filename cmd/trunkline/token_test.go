@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/signal/token"
 )
 
 const sampleCluster = "../../internal/config/testdata/cluster.yaml"

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/ops/version"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/sys/version"
 )
 
 type versionCommand struct{}

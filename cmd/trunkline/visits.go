@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/ops/visitreport"
+	"trunkline/internal/visits/visitreport"
 )
 
 // reportPatience allows for a relay that must first fetch the records.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/activity/board"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/protocol"
 )
 

@@ -15,9 +15,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

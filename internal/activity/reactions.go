@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/activity/board"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -3,7 +3,7 @@ package backbone
 import (
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

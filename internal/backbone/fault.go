@@ -1,7 +1,7 @@
 package backbone
 
 import (
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

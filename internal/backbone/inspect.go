@@ -2,8 +2,8 @@ package backbone
 
 import (
 	"trunkline/internal/backbone/cascade"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

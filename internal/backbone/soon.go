@@ -1,7 +1,7 @@
 package backbone
 
 import (
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

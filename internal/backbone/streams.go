@@ -3,9 +3,9 @@ package backbone
 import (
 	"slices"
 
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 

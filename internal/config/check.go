@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config/strictyaml"
 )
 

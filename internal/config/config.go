@@ -11,8 +11,8 @@ import (
 
 	"github.com/goccy/go-yaml"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config/strictyaml"
 )
 

@@ -5,8 +5,8 @@ import (
 	"net/url"
 	"slices"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config/strictyaml"
-	"trunkline/internal/signal/token"
 )
 
 // Issuer is an identity provider whose tokens let people in.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config/strictyaml"
 )
 

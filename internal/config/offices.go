@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config/strictyaml"
 )
 

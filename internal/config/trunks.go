@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/config/strictyaml"
 )
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"net/netip"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/directory"
@@ -10,7 +11,6 @@ import (
 	"trunkline/internal/edge/publish"
 	"trunkline/internal/edge/subscribe"
 	"trunkline/internal/edge/transport"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

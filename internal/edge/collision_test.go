@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

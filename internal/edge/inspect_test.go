@@ -7,10 +7,10 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/ops/inspect"
 	"trunkline/protocol"
 )
 

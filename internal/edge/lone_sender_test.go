@@ -12,9 +12,9 @@ import (
 
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

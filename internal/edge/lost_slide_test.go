@@ -7,8 +7,8 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/subscribe"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // addPlainViewer attaches a viewer whose offer has no header extensions. It counts its packets of media,

@@ -10,8 +10,8 @@ import (
 
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"

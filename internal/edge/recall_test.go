@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

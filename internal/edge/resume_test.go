@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

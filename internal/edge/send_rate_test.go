@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/ops/inspect"
 	"trunkline/protocol"
 )
 

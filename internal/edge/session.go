@@ -3,13 +3,13 @@ package edge
 import (
 	"time"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/publish"
 	"trunkline/internal/edge/subscribe"
 	"trunkline/internal/edge/transport"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	sharedline "trunkline/internal/congestion/line"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -8,7 +8,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/cursor"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"

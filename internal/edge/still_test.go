@@ -8,9 +8,9 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

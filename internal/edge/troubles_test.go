@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

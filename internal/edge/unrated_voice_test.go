@@ -7,7 +7,7 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

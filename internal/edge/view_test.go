@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/switching"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )

@@ -11,9 +11,9 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/shedding"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"

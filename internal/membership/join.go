@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"
 )

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // A member may start again at other addresses. The log cannot take those before its voters have links, which may need

@@ -19,7 +19,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"
 )

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // Member is a relay that has joined by itself, or one of the file's that is leaving or has left.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func relays(region int, zones string, name string) (all []cluster.Relay) {

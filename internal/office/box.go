@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/congestion"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
 )

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/cascade"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/congestion"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

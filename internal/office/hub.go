@@ -8,13 +8,13 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion"
 	"trunkline/internal/congestion/line"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

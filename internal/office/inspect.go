@@ -3,7 +3,7 @@ package office
 import (
 	"math/bits"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/cascade"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -20,8 +20,8 @@ import (
 	"net/netip"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 // tick paces the periodic work.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

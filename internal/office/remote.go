@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/sys/mono"

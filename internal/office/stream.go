@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func TestCopiesAreInDifferentZonesAndRegions(t *testing.T) {

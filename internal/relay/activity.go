@@ -6,8 +6,8 @@ import (
 
 	"trunkline/internal/activity"
 	"trunkline/internal/activity/service"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

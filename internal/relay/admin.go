@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/visits"
-	"trunkline/internal/ops/webhook"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/quorum"
+	"trunkline/internal/visits"
+	"trunkline/internal/webhook"
 )
 
 // startAdmin comes last, since it reads all the other parts. Until then other relays' questions are ignored.

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/sys/schedule"

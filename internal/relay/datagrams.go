@@ -1,6 +1,6 @@
 package relay
 
-import "trunkline/internal/config/cluster"
+import "trunkline/internal/base/cluster"
 
 // channel is the first byte of a datagram between relays. It says which part the rest is for.
 type channel byte

@@ -6,9 +6,9 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )

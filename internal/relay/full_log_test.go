@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/logs"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/logs"
 )
 
 func TestARelayWithAFullLogBeginsNoVisit(t *testing.T) {

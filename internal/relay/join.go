@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/sys/schedule"
 )
 

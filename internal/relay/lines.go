@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/sys/mono"
 )

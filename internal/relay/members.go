@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/store/disklog"

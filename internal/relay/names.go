@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/udp"
 )
 

@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

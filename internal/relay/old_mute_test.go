@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"

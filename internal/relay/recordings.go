@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	recordings "trunkline/internal/recording/service"

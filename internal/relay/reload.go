@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 )
 

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

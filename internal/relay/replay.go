@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/signal/signalling"

@@ -3,7 +3,7 @@ package relay
 import (
 	"net/http"
 
-	"trunkline/internal/signal/signin"
+	"trunkline/internal/auth/signin"
 )
 
 func (r *Relay) registerSignIn(mux *http.ServeMux) {

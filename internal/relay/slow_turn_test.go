@@ -4,9 +4,9 @@ import (
 	"sync"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/webrtc/rtc"

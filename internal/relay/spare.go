@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/sys/durable"

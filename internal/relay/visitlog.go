@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"trunkline/internal/config"
-	"trunkline/internal/ops/visitlog"
+	"trunkline/internal/visits/visitlog"
 )
 
 // openVisitLog needs the backbone.

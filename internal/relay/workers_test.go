@@ -15,10 +15,10 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"

@@ -5,8 +5,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // aiming plays a mouse inside the page, so that a busy machine cannot come between a change and the click that follows it.

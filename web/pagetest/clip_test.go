@@ -3,7 +3,7 @@ package pagetest
 import (
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // clip stands in for a shared tab. It has a tone on the left, and none on the right.

@@ -10,9 +10,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // seat keeps an attendee in a meeting until it leaves or the test ends.

@@ -11,9 +11,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

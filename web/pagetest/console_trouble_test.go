@@ -12,10 +12,10 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

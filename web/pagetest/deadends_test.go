@@ -15,8 +15,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // awaitCopy waits until the service worker has a copy of the page as it is.

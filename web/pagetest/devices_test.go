@@ -5,7 +5,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // slowDevices has each device open only at the next call of openDevices, which resolves when the page has them.

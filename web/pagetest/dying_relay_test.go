@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/fleet"
-	"trunkline/internal/signal/token"
 )
 
 // noteTexts gathers in window.noted, from now on, each text that an element has.

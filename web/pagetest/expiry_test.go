@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // A token's life is enough to get in on a busy machine, and its end is sure once a relay's slack has passed too.

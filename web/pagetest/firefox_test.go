@@ -3,8 +3,8 @@ package pagetest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // countDraws counts the pictures that are drawn on the stage. A Firefox that resists fingerprinting lets no page read them.

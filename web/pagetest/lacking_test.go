@@ -5,7 +5,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // withoutExtras takes away all that the page can do without.

@@ -3,8 +3,8 @@ package pagetest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 func TestACaptionThatComesMinutesLateIsNotShown(t *testing.T) {

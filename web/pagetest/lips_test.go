@@ -10,9 +10,9 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 // prepared opens a page that runs a script before its own, also after a reload.

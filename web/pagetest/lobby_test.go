@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 func TestTheLobbyFollowsTheHostsAndStartsNoDevice(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/recording/replay"
-	"trunkline/internal/signal/token"
 )
 
 // changingShow is listed twice, and answers as it was last told to.

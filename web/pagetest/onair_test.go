@@ -6,8 +6,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/signal/token"
 )
 
 const sendsNothing = "Boolean(button('Unmute') && button('Turn camera on') && button('Share your screen'))"

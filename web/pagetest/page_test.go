@@ -11,10 +11,10 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/realtime"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // hostileName would load a picture and run a script if it were taken for markup.

@@ -3,7 +3,7 @@ package pagetest
 import (
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // plugs lets a test unplug Chromium's fake devices by their labels, and refuse them as a browser or a system does.

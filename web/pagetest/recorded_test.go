@@ -10,9 +10,9 @@ import (
 	"slices"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording/recordingtest"
-	"trunkline/internal/signal/token"
 )
 
 var recordedMeeting = flag.Bool("recorded-meeting", false, "record a meeting of real browsers, and play and export it")

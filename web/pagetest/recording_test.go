@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording/recordingtest"
-	"trunkline/internal/signal/token"
 )
 
 func TestAHostRecordsAndEverybodySeesThat(t *testing.T) {

@@ -3,7 +3,7 @@ package pagetest
 import (
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // beyondACut tells the tab's first page of a rehearsal that no relay here has heard of. Joins fail while sessionStorage.down is set.

@@ -11,13 +11,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	layout "trunkline/internal/config/cluster"
+	"trunkline/internal/auth/token"
+	layout "trunkline/internal/base/cluster"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/recording/replay"
-	"trunkline/internal/signal/token"
 	"trunkline/web"
 )
 

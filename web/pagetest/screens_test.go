@@ -3,7 +3,7 @@ package pagetest
 import (
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 // smallScreen shares a camera's small picture in place of a screen, which costs less.

@@ -6,12 +6,12 @@ import (
 	"net/url"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/config/strictyaml"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/mockprovider"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // restartWith changes the cluster file.

@@ -3,7 +3,7 @@ package pagetest
 import (
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 func TestALatecomerHasTheSpotlitPersonWhoseCameraIsOff(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 func TestWhatIsWrittenOutlastsAReloadInAnOutage(t *testing.T) {

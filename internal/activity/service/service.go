@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"

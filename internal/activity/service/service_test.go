@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

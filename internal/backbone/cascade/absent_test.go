@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 func stopsCamera(kind media.Kind, _ bool) bool { return kind == media.Camera }

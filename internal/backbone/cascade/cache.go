@@ -1,9 +1,9 @@
 package cascade
 
 import (
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // crowd is ten clients on each of five relays, all of which must go on counting fifty.

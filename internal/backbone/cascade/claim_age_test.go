@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // forEachWrongClock has Ada's camera, source 2, on a0, and source 3 on b0. She is to move to a1.

@@ -2,7 +2,7 @@ package cascade
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // Two senders can draw one id. No relay writes over an entry that it knows to be another's. If it does not know yet,

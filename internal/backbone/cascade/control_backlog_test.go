@@ -7,7 +7,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )

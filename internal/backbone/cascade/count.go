@@ -7,7 +7,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

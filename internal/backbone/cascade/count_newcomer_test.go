@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // In a small meeting, a dead relay's clients go one by one to relays that are new to it. The other regions must not

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // A crash moves people between relays. None may be counted twice or missed meanwhile, whenever in the round of

@@ -7,10 +7,10 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 func TestAnOldEntryDoesNotOutrunTheNewsAfterALongCut(t *testing.T) {

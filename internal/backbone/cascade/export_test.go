@@ -3,9 +3,9 @@ package cascade
 import (
 	"fmt"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/protocol"
 )
 

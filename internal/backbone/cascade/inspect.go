@@ -2,8 +2,8 @@ package cascade
 
 import (
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 

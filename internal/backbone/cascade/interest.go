@@ -6,8 +6,8 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // In step 2 of a key's rotation both relays accept both keys, but sign with different ones. With `key_env` that step

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

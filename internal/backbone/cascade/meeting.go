@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

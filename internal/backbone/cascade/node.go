@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 func (w *world) crashFor(name string, down time.Duration) {

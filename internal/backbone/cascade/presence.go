@@ -1,8 +1,8 @@
 package cascade
 
 import (
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/ops/inspect"
 )
 
 // notePresence tells OnChange if this relay has become a source's home, or has ceased to be.

@@ -1,7 +1,7 @@
 package cascade
 
 import (
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

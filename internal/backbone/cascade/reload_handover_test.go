@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // The far gateway drains. At each moment of that handover in turn, this side's gateway reloads a file that lacks a

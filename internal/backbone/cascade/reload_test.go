@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // file returns a layout with these relays, its regions in the order that they are first named, and trunks such as "ab".

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // A relay or a region that never starts is replaced again and again, while a picture crosses both kinds of link.

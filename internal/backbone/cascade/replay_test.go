@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/ops/inspect"
 	"trunkline/protocol"
 )
 

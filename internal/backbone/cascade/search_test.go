@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

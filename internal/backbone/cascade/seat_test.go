@@ -8,7 +8,7 @@ import (
 
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/base/window"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

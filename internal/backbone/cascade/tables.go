@@ -4,7 +4,7 @@ import (
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // tables are what all parts of a Node work on.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

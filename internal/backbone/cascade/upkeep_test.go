@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 )
 
 // Source 1 speaks, then source 2, which leaves. A relay gets its first client once the entry of 2 has expired.

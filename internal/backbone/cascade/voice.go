@@ -5,7 +5,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

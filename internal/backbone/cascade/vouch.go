@@ -6,12 +6,12 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/wire"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

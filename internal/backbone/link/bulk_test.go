@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 )
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/units"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

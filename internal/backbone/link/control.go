@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/flynn/noise"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 // A link's keys come from Noise_NNpsk0_25519_AESGCM_SHA256, so a cluster key that is learnt later opens no

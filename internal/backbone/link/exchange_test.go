@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func testHalf(seed byte) *Half { return NewHalf(rand.NewChaCha8([32]byte{seed})) }

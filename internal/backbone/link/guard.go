@@ -3,8 +3,8 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

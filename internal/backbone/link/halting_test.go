@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 )
 

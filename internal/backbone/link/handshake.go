@@ -7,10 +7,10 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // The handshake is three hellos, each signed with a cluster key:

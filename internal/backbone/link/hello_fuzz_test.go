@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // FuzzHello signs what it is given, so that it reaches the fields behind the signature.

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

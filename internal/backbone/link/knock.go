@@ -3,8 +3,8 @@ package link
 import (
 	"encoding/binary"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // A knock is a hello that starts no link. It is answered to wherever it came from, with one packet

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/parity"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )

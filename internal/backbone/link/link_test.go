@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 )
 

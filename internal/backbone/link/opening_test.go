@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 )

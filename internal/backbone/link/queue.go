@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/parity"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -1,8 +1,8 @@
 package link
 
 import (
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 )
 

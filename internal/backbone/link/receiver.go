@@ -3,7 +3,7 @@ package link
 import (
 	"encoding/binary"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // ClaimedReceiver is who a hello says that it is for, or zero.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/parity"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

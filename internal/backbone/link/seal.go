@@ -3,8 +3,8 @@ package link
 import (
 	"encoding/binary"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 )
 
 // replayWindow is how far a packet may be overtaken and still be accepted.

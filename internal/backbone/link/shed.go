@@ -1,6 +1,6 @@
 package link
 
-import "trunkline/internal/backbone/wire"
+import "trunkline/internal/base/wire"
 
 // ForgetShed gives up the packets and repairs of the streams that no longer cross. One that is let back
 // starts from a keyframe, which would otherwise wait behind them.

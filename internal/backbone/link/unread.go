@@ -3,8 +3,8 @@ package link
 import (
 	"iter"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/window"
+	"trunkline/internal/base/wire"
 )
 
 // Refused takes the start of a packet that came back from a closed port, and reports whether this link sent it lately.

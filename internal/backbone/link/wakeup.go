@@ -1,6 +1,6 @@
 package link
 
-import "trunkline/internal/backbone/wire"
+import "trunkline/internal/base/wire"
 
 var wakeUp = wire.WakeUpPacket()
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

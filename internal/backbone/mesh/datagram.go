@@ -1,9 +1,9 @@
 package mesh
 
 import (
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

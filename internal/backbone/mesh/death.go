@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

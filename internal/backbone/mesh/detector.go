@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

@@ -3,7 +3,7 @@ package mesh
 import (
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func TestTheFirstStandbyIsInAnotherZone(t *testing.T) {

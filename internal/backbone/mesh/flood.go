@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )

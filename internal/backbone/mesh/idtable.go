@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 )
 
 // idTable says what a relay's numbers for regions and places stand for. Each end of a link sends its

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )

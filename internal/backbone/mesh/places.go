@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

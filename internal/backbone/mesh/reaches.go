@@ -1,6 +1,6 @@
 package mesh
 
-import "trunkline/internal/config/cluster"
+import "trunkline/internal/base/cluster"
 
 // Reaches is Reachable for an id, which may be of no relay.
 func (rt *router) Reaches(id cluster.RelayID) bool {

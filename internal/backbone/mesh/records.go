@@ -3,9 +3,9 @@ package mesh
 import (
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion"
 )
 

@@ -3,7 +3,7 @@ package mesh
 import (
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

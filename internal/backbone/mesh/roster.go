@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

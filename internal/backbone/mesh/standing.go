@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 

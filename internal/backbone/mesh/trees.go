@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 )
 
 // A Lot is a source's place in the one order in which all trunks take sources: the highest first. It is never zero.

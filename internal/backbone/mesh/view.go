@@ -3,8 +3,8 @@ package mesh
 import (
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

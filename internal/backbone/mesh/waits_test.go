@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/sys/mono"
 )

@@ -9,7 +9,7 @@ package parity
 import (
 	"github.com/klauspost/reedsolomon"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 )
 
 // MaxRun is the most packets that one row combines. It is also the number of distinct rows.

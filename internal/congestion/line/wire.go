@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 )
 
 // A datagram repeats tagLine. Each is a message with the other tags: a relay's usage, and the newest decision that it has.

@@ -3,9 +3,9 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/signal/token"
 )
 
 // rehearse has a host backstage, and a viewer in the audience.

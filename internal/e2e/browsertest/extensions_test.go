@@ -3,8 +3,8 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // The relay must read the two-byte form (RFC 8285) to tell the layers apart, and to pass the colour space on.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 func TestPicturesComeBackWhenARelayFails(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/units"
 	"trunkline/internal/lab/browser"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 // putBehind gives a person's next connection a last mile to the only relay.

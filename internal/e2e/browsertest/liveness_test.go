@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 // stutter lets a relay run for only a moment at a time, until the test ends.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/signal/token"
 )
 
 // holdStandings keeps each "standing" from the library while the list heldStandings exists.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 // paddedSpans sums the growth of each counter over the tenths of a second in which its packets had long headers.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 var errStayed = errors.New("it stayed until the relay hung up on its silent media, which takes 15 s")

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // joinCrowd adds a viewer of the floor to window.crowd, and notes its states, its relays and its longest wait for a frame.

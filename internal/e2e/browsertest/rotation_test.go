@@ -3,8 +3,8 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // turnedCamera publishes a blue picture whose top left quarter is red, to be shown turned by window.rotation.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/known"
-	"trunkline/internal/signal/token"
 )
 
 // rule says whether a firewall passes a datagram.

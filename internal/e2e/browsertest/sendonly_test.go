@@ -3,8 +3,8 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 func TestAClientThatOnlySendsRejoinsInTheAudience(t *testing.T) {

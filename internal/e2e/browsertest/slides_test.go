@@ -3,8 +3,8 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/signal/token"
 )
 
 // slideShow shares a canvas that is drawn on only by slide(n), which marks its corner with a grey of that level.

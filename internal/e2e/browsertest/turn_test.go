@@ -9,10 +9,10 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // onlyTLS starts relays with HTTPS, whose advertised media ports take everything and answer nothing.

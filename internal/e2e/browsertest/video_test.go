@@ -9,9 +9,9 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/signal/token"
 )
 
 func TestVideoDecodesAcrossSpeakerSwitchesInRealTime(t *testing.T) {

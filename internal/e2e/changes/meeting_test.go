@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
-	"trunkline/internal/ops/admin"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"trunkline/client"
+	api "trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	api "trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )

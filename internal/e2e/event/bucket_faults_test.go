@@ -20,9 +20,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // store is a folder of a bucket, behind a proxy that can misbehave.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

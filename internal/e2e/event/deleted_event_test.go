@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/protocol"
 )
 

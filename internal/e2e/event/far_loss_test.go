@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
-	"trunkline/internal/signal/token"
 )
 
 func TestWhatLostRecordersBeyondACutHadIsNamedIfAnotherRelayThereSurvives(t *testing.T) {

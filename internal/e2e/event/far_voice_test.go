@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func TestAVoiceIsWholeThoughItsRegionIsCutOffFromAllRecorders(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // losePower is crashAll, but the recorders save nothing more. It returns the sounds that had been played.

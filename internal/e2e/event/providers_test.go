@@ -13,10 +13,10 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"trunkline/internal/auth/signin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/signin"
-	"trunkline/internal/signal/token"
 )
 
 type object = map[string]any

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 )
 
 func TestASpeakerWhoBecomesAHostIsRecordedThoughSentBack(t *testing.T) {

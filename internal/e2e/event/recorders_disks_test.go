@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // inPair records for 11 s in a cluster of two, where the first relay serves the speaker.

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/ops/admin"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
-	"trunkline/internal/signal/token"
 )
 
 func TestWhatOnlyLostDisksBeyondACutHadIsNamed(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/access"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/access"
+	"trunkline/internal/auth/token"
 )
 
 func staff(count int) string {

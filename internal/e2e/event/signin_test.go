@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/signin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/mockprovider"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/signin"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

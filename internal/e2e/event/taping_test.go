@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/webhook"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/webhook"
 	"trunkline/protocol"
 )
 

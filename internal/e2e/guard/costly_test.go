@@ -14,10 +14,10 @@ import (
 
 	"github.com/pion/rtp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/schedule"
 	"trunkline/protocol"
 )

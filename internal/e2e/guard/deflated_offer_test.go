@@ -12,7 +12,7 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/protocol"
 )
 

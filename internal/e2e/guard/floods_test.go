@@ -11,11 +11,11 @@ import (
 	"github.com/pion/stun/v4"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/edge"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/codec"

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"trunkline/client"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

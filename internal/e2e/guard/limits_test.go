@@ -12,10 +12,10 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // The packets are short, and then of the greatest length that one frame can have (RFC 6716: 510 kbps).

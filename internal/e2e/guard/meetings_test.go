@@ -16,12 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trunkline/client"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/realtime"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/webhook"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/webhook"
 	"trunkline/protocol"
 )
 

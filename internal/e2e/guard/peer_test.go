@@ -9,9 +9,9 @@ import (
 
 	"github.com/pion/rtp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"

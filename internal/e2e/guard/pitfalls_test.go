@@ -14,12 +14,12 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/client"
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

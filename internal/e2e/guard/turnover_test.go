@@ -14,8 +14,8 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"

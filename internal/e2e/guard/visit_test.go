@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
-	"trunkline/internal/ops/visits"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/visits"
 	"trunkline/protocol"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/pion/webrtc/v4/pkg/media"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/admin"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
 )

@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

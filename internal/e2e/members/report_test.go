@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"trunkline/client"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/ops/visitreport"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/visits/visitreport"
 )
 
 const reportPath = admin.Prefix + "/meetings/" + relaytest.Meeting + "/report"

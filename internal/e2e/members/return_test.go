@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/membership"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
 )

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // refuseIPv6 has this process's IPv6 sockets fail, as under ipv6.disable=1.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/office/driver"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 )
 
 // behindANAT makes a private network an office, and returns a host beyond its router. That draws a random port for each flow.

@@ -20,10 +20,10 @@ var drivers = strings.Fields(`
 	edge/shard
 	office/driver
 	membership/service
-	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visitlog ops/visitreport ops/visits ops/webhook
+	admin captioning ingest inquiry sys/logs visits/visitlog visits/visitreport visits webhook
 	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
-	signal/issuers signal/server signal/signin signal/token signal/whip
+	auth/issuers signal/server auth/signin auth/token signal/whip
 	store/disklog store/persist store/moderation store/session
 	sys/durable sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/outbound sys/polledws sys/portshare sys/schedule sys/threads sys/udp
 	webrtc/icetcp webrtc/turnserver`)
@@ -128,7 +128,7 @@ func TestProtocolLogicDoesNoIO(t *testing.T) {
 
 func TestImpuritiesAreFound(t *testing.T) {
 	const source = `package p
-		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/store/persist"; "trunkline/internal/backbone/wire")
+		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/store/persist"; "trunkline/internal/base/wire")
 		func f(mono.Time, chan int) { go g(time.Now, mono.Now, rand.New, rand.Int64N, shard.Start, shard.Attachment{}) }`
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
 	if err != nil {
@@ -142,7 +142,7 @@ func TestImpuritiesAreFound(t *testing.T) {
 
 // A check that ran the relay's own logic would share its mistakes.
 func TestTheAuditSharesNoLogicWithTheRelay(t *testing.T) {
-	shared := strings.Fields("backbone/wire base/media base/units sys/mono sys/prefetch")
+	shared := strings.Fields("base/wire base/media base/units sys/mono sys/prefetch")
 	files, packages := parseTree(t)
 	for _, audit := range []string{"audit", "linkaudit", "synth", "witness"} {
 		if packages["internal/lab/"+audit] == nil {

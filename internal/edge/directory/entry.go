@@ -2,8 +2,8 @@ package directory
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

@@ -2,7 +2,7 @@ package publish
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

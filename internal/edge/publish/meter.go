@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

@@ -38,9 +38,9 @@ import (
 
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"

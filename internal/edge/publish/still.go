@@ -7,8 +7,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"

@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,8 +5,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/notice"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 

@@ -3,7 +3,7 @@ package shard
 import (
 	"context"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

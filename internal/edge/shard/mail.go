@@ -3,7 +3,7 @@ package shard
 import (
 	"sync"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 )

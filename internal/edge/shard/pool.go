@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"trunkline/internal/congestion/line"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"

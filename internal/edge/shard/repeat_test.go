@@ -10,8 +10,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"

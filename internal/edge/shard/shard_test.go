@@ -9,8 +9,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"

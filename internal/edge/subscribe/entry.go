@@ -6,9 +6,9 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/cursor"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/switching"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

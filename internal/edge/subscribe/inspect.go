@@ -3,9 +3,9 @@ package subscribe
 import (
 	"slices"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

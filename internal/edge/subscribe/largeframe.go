@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/congestion"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 )

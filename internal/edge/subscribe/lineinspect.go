@@ -1,8 +1,8 @@
 package subscribe
 
 import (
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/cursor"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"

@@ -10,8 +10,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

@@ -6,11 +6,11 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/edge/cursor"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/switching"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

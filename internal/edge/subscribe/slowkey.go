@@ -3,7 +3,7 @@ package subscribe
 import (
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

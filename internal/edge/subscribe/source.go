@@ -6,10 +6,10 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/edge/switching"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"

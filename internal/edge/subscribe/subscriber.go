@@ -53,6 +53,7 @@ package subscribe
 import (
 	"time"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/audio"
@@ -60,7 +61,6 @@ import (
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/transport"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

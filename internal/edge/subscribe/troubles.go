@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/notice"
-	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

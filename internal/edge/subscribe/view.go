@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/directory"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/notice"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

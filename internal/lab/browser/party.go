@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 	"trunkline/web"
 )

@@ -3,6 +3,7 @@ package crowd
 import (
 	"math/rand/v2"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/clientcore"
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/lab/audit"
@@ -10,7 +11,6 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/fleet"

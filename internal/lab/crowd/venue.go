@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/cast"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -9,13 +9,13 @@ import (
 	"strconv"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/token"
 	"trunkline/web/console"
 )
 

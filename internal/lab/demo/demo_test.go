@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/runner"

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"trunkline/internal/ops/admin"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 )
 
 func TestTheDemoGivesNoTicketToAnotherSitesName(t *testing.T) {

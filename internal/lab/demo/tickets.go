@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/signal/token"
 	"trunkline/web"
 	"trunkline/web/console"
 )

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"

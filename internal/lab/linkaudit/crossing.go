@@ -3,8 +3,8 @@ package linkaudit
 import (
 	"encoding/binary"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/ops/webhook/facts"
+	"trunkline/internal/webhook/facts"
 	"trunkline/protocol"
 )
 

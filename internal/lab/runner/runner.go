@@ -28,8 +28,8 @@ import (
 	"trunkline/internal/lab/shaper"
 	"trunkline/internal/lab/taping"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/ops/version"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/version"
 	"trunkline/protocol"
 )
 

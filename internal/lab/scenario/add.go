@@ -3,7 +3,7 @@ package scenario
 import (
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config/strictyaml"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/units"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/config"
 	"trunkline/internal/config/strictyaml"
 	"trunkline/internal/lab/netem"

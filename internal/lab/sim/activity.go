@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/backbone/wire"
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/signal/signalling"

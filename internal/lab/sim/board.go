@@ -8,7 +8,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/lab/history"
 	"trunkline/internal/lab/shaper"
 	"trunkline/internal/store/moderation"

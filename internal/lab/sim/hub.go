@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"trunkline/internal/backbone/cascade"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/office"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/webrtc/rtc"

@@ -2,8 +2,8 @@ package sim
 
 import (
 	"trunkline/internal/backbone/cascade"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )

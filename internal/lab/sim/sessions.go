@@ -4,7 +4,7 @@ import (
 	"io"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"

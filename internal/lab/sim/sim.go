@@ -8,8 +8,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/agenda"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/crowd"

@@ -109,10 +109,10 @@ var mutants = []struct {
 		{"store/stream/node.go", "n.restore(frame)", "_ = frame"},
 	}},
 	{"a reporter goes on from the newest outbox", "webhooks-in-a-cut", sim.Reported, []edit{
-		{"ops/webhook/reporter/election.go", "n.outbox.beginTerm(e.ballot)", "n.restore(nil); n.outbox.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
+		{"webhook/reporter/election.go", "n.outbox.beginTerm(e.ballot)", "n.restore(nil); n.outbox.Version, n.votes = e.ballot, votes{Promised: e.ballot}"},
 	}},
 	{"a gap parts two meetings of one name", "webhooks-in-a-cut", sim.Reported, []edit{
-		{"ops/webhook/facts/sweep.go", "part.from > chains[len(chains)-1].due", "false"},
+		{"webhook/facts/sweep.go", "part.from > chains[len(chains)-1].due", "false"},
 	}},
 	{"a ruling goes above the version that its host saw", "rulings-in-a-cut", sim.RulingsHold, []edit{
 		{"store/moderation/ledger/write.go", "max(version, n.credible(now, w.Seen))\n", "version\n"},

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/sys/mono"
 )

@@ -12,8 +12,8 @@ import (
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/receiver"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/ops/webhook/facts"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webhook/facts"
 	"trunkline/protocol"
 )
 

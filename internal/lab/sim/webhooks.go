@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/lab/receiver"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/ops/webhook/facts"
-	"trunkline/internal/ops/webhook/reporter"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webhook/facts"
+	"trunkline/internal/webhook/reporter"
 )
 
 // The application takes up to answerSpread to answer. In one of refusingShare of its spells it refuses.

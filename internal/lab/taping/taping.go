@@ -13,14 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/ops/admin"
 	"trunkline/internal/recording"
-	"trunkline/internal/signal/token"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 )
 
 func serveSettings(t *testing.T, wrap func(http.Handler) http.Handler) (Client, *config.Source) {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
 )

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/store/custody"

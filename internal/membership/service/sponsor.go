@@ -11,8 +11,8 @@ import (
 	"io"
 	"net/http"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/store/consensus"
 	"trunkline/internal/sys/mono"

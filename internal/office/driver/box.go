@@ -11,15 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/office"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/ops/version"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
+	"trunkline/internal/sys/version"
 	"trunkline/internal/webrtc/rtc"
 )
 

@@ -3,8 +3,8 @@ package driver_test
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/office/driver"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

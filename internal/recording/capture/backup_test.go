@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -14,8 +14,8 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/feed"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

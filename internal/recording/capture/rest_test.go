@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 )

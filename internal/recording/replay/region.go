@@ -10,8 +10,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/transfer"
 )

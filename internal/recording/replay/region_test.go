@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/custody"
 )

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
 	"trunkline/internal/store/moderation"

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
 )

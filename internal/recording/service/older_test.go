@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation"
 )

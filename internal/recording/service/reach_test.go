@@ -3,7 +3,7 @@ package service
 import (
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func TestRelaysThatHaveLeftAreNotMissed(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/feed"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/capture"
 	"trunkline/internal/recording/replica"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // retire stops the recorder of a relay that is not chosen, and then drops its copy.

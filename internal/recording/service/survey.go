@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 )
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 const (

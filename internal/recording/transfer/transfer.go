@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/recording"
 )
 

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay"
-	"trunkline/internal/signal/token"
 )
 
 // Patience is how long a test waits for something that should take a moment.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // rushThroughOneDoor has 5,000 newcomers a second dial one relay of a region in which each lists eight others.

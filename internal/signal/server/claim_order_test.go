@@ -11,9 +11,9 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"trunkline/client"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

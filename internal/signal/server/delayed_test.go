@@ -14,10 +14,10 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/signalling"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -3,8 +3,8 @@ package server_test
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"

@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )

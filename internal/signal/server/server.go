@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"

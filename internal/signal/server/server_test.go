@@ -9,10 +9,10 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )

@@ -1,7 +1,7 @@
 package server
 
 import (
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/sys/mono"
 )
 

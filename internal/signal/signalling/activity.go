@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"

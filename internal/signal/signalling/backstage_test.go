@@ -3,8 +3,8 @@ package signalling
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/protocol"
 )
 

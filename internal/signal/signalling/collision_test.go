@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

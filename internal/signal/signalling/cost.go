@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/protocol"
 )
 

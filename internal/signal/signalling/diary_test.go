@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )

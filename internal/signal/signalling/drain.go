@@ -1,7 +1,7 @@
 package signalling
 
 import (
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
 

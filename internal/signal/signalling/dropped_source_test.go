@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/feed"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/protocol"

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"

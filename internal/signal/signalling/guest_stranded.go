@@ -3,7 +3,7 @@ package signalling
 import (
 	"time"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"trunkline/internal/ops/inspect"
+	"trunkline/internal/base/inspect"
 	"trunkline/protocol"
 )
 

@@ -2,8 +2,8 @@ package signalling
 
 import (
 	"errors"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/feed"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"

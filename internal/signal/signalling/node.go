@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/placement"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"

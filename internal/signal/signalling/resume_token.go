@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -2,7 +2,7 @@ package signalling
 
 import (
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/edge/feed"
+	"trunkline/internal/feed"
 	"trunkline/protocol"
 )
 

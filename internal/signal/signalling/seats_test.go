@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/edge/feed"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/feed"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/protocol"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"trunkline/internal/activity"
-	"trunkline/internal/ops/inspect"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"

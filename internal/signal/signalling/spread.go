@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/signal/placement"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/placement"
 	"trunkline/protocol"
 )

@@ -1,7 +1,7 @@
 package signalling
 
 import (
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/sys/mono"
 )
 

@@ -3,9 +3,9 @@ package signalling
 import (
 	"testing"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"

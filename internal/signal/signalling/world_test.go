@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"

@@ -19,9 +19,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inquiry/rpc"
+	"trunkline/internal/base/rpc"
 	"trunkline/internal/sys/mono"
 )
 

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/ops/inquiry/rpc"
+	"trunkline/internal/base/rpc"
 	"trunkline/internal/sys/mono"
 )
 

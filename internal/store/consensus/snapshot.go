@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 var errMalformed = errors.New("a malformed copy of the cluster's log")

@@ -13,7 +13,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/lab/agenda"
 	"trunkline/internal/sys/mono"
 )

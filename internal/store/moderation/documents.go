@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"trunkline/internal/signal/access"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/access"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

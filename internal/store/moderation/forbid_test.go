@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
 )

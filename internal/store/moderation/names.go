@@ -3,7 +3,7 @@ package moderation
 import (
 	"slices"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
 )
 

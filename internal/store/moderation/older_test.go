@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
 

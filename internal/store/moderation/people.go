@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"

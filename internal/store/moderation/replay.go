@@ -1,7 +1,7 @@
 package moderation
 
 import (
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
 )

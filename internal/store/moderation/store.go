@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trunkline/internal/auth/access"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/access"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"

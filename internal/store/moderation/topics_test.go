@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/config/cluster"
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 const (

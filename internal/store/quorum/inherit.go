@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

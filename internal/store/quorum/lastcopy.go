@@ -3,8 +3,8 @@ package quorum
 import (
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 )
 
 // lastCopy is the promise that a member which has left would have given. Its ages are those of the relay that has it.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 )
 
 var errMalformed = errors.New("a malformed message about sessions")

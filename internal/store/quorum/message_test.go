@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 )
 
 // These bytes are what running relays send, and must never change.

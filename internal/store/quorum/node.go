@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // Release d72f4f24 wrote the file.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

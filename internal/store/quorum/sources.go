@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // A relay that refills its log hears only the relays of its file. One that was out of the file then may come back with

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/lab/agenda"
 	"trunkline/internal/sys/mono"
 )

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 var churnSeeds = flag.Uint64("churn", 90, "how many seeds the tests of leaves, rejoins and faults try")

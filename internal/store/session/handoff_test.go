@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func (r *virtualRig) staying() []*virtualRelay {

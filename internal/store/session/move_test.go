@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // keep has the running stores reload a layout of only the relays from first up to end.

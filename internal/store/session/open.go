@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/persist"

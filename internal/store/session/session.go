@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/sys/schedule"
 	"trunkline/protocol"

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/quorum"
 )
 

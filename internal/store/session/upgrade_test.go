@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/protocol"
 )
 

@@ -1,8 +1,8 @@
 package stream
 
 import (
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -20,9 +20,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 

@@ -3,7 +3,7 @@ package stream
 import (
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/units"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/netem"
 )
 

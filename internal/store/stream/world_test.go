@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/lab/agenda"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/signal/token"
 )
 
 // MeetingName is that of every token.

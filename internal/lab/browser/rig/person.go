@@ -6,7 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"trunkline/internal/signal/token"
+	"trunkline/internal/auth/token"
 	"trunkline/web"
 )
 

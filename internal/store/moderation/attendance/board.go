@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // farVoices is how many replicas speak for another region. One alone may have just restarted, or have been cut off.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // A relay that is leaving tells no issuer that it has saved a ruling. So it need only prove that its replicas have what it held

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 )
 

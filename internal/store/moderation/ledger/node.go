@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )

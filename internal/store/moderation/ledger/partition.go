@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )

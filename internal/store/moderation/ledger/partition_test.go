@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 func ending(meeting int) Question { return Question{Meeting: fmt.Sprint("m-", meeting), Topic: Ended} }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // takeOutAndRestart has a relay leave and start again. It returns the layout that takes it back.

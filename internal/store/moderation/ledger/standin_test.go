@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config/cluster"
+	"trunkline/internal/base/cluster"
 )
 
 // killReplicas stops the first replicas of the all-hands in the first region, and returns the dead and the living.
