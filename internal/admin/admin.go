@@ -48,6 +48,8 @@ type Config struct {
 	Visits     *visits.Tracker
 	VisitLog   *visitlog.Log
 	Stores     *custody.Stores
+	// InTouch is membership.InTouch for this relay.
+	InTouch func() bool
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
 	// Drain returns when the relay has drained, and has it exit. With forGood, a relay of the file leaves the cluster too.

@@ -95,9 +95,13 @@ type Backbone struct {
 	inputs   []input // trades places with inbox
 	refused  [wire.PrefixSize + wire.TagSize]byte
 
+	away        []cluster.RelayID // scratch
+	countAwayAt mono.Time
+
 	ready, drained, done chan struct{}
 	apart                atomic.Bool
 	company              atomic.Pointer[protocol.Company]
+	absence              atomic.Pointer[absence]
 }
 
 // input is a tap's request, or else a function for the loop to call.
@@ -138,6 +142,7 @@ func Start(config Config) (*Backbone, error) {
 	if config.OnSender != nil {
 		b.node.OnSender = config.OnSender
 	}
+	b.countAway(now)
 	b.remove = config.Loop.Add(schedule.Task{Socket: socket, Receive: b.receive, Run: b.run})
 	return b, nil
 }
@@ -188,7 +193,7 @@ func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses 
 			return err
 		}
 		b.config.Layout, b.config.Keys, b.config.Addresses = layout, keys, addresses
-		b.marks = layout.Marks(b.config.Self)
+		b.marks, b.countAwayAt = layout.Marks(b.config.Self), 0
 		return nil
 	})
 }
@@ -331,6 +336,9 @@ func (b *Backbone) report(now mono.Time) {
 	changed := company != b.Company()
 	if changed {
 		b.company.Store(new(company))
+	}
+	if changed || now >= b.countAwayAt {
+		b.countAway(now)
 	}
 	if stranded := b.node.Mesh.Stranded(now); stranded != b.stranded || stranded && changed {
 		b.stranded = stranded

@@ -1,6 +1,43 @@
 package backbone
 
-import "trunkline/internal/base/cluster"
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// countAwayEvery finds a change of paths that leaves the Company as it was.
+const countAwayEvery = 100 * time.Millisecond
+
+// absence is a layout, and its members to which there is no path.
+type absence struct {
+	layout *cluster.Layout
+	away   []cluster.RelayID
+}
 
 // ReachesOnLoop reports whether a path leads to a relay. Only a task of the backbone's loop may ask.
 func (b *Backbone) ReachesOnLoop(id cluster.RelayID) bool { return b.node.Mesh.Reaches(id) }
+
+// Away lists the members to which there was no path at the last turn, with the layout that has them. Change neither.
+// It does not block, so the backbone's loop may ask too.
+func (b *Backbone) Away() (*cluster.Layout, []cluster.RelayID) {
+	last := b.absence.Load()
+	return last.layout, last.away
+}
+
+func (b *Backbone) countAway(now mono.Time) {
+	layout, away := b.config.Layout, b.away[:0]
+	for _, region := range layout.Regions {
+		for _, relay := range region.Relays {
+			if relay.ID != b.config.Self && relay.Stage < cluster.Left && !b.node.Mesh.Reaches(relay.ID) {
+				away = append(away, relay.ID)
+			}
+		}
+	}
+	b.away, b.countAwayAt = away, now.Add(countAwayEvery)
+	if last := b.absence.Load(); last == nil || last.layout != layout || !slices.Equal(last.away, away) {
+		b.absence.Store(&absence{layout, slices.Clone(away)})
+	}
+}

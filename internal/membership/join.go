@@ -95,7 +95,7 @@ func (n *Node) foundIfFirst(now mono.Time) {
 }
 
 func (n *Node) found(now mono.Time, relays []cluster.Relay, first *Roster) {
-	n.log.Found(now, chooseVoters(relays, func(cluster.Relay) int { return 0 }), encode(first))
+	n.log.Found(now, FirstVoters(relays), encode(first))
 	n.config.Log.Info("founded the log of members", "generation", n.log.Snapshot().Generation)
 }
 

@@ -18,7 +18,7 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	b := r.backbone.Load()
 	service := admin.New(admin.Config{
 		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
-		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members,
+		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members, InTouch: r.inTouch,
 		Visits: r.visits, VisitLog: r.visitLog.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	self, _ := c.Relay(name)

@@ -193,7 +193,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		return fmt.Errorf("open the session store: %w", err)
 	}
 	r.moderation, err = moderation.Open(moderation.Config{
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log, Joined: r.joinedLate(),
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log, Joined: r.joinedLate(), InTouch: r.inTouch,
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
 		Listen: r.hosted, Recorded: r.recorded, Region: regionOf(c, self.Name),
 		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // no client comes before the backbone
@@ -287,9 +287,9 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 func (r *Relay) reach() signalling.Reach {
 	b := r.backbone.Load()
 	if !isClosed(b.Ready()) {
-		return signalling.Reach{Starting: true, Company: b.Company()}
+		return signalling.Reach{Starting: true, OutOfTouch: !r.inTouch(), Company: b.Company()}
 	}
-	return signalling.Reach{Apart: b.Apart(), Company: b.Company()}
+	return signalling.Reach{Apart: b.Apart(), OutOfTouch: !r.inTouch(), Company: b.Company()}
 }
 
 func (r *Relay) reaches(id cluster.RelayID) bool {

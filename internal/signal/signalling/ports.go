@@ -70,7 +70,9 @@ type Config struct {
 // Reach is how much of the cluster a relay reaches, as a hello tells it.
 type Reach struct {
 	Starting, Apart bool
-	Company         protocol.Company
+	// OutOfTouch is the opposite of membership.InTouch.
+	OutOfTouch bool
+	Company    protocol.Company
 }
 
 // Socket is one client's WebSocket. A driver may write all that one turn has sent at once.

@@ -53,6 +53,8 @@ type Config struct {
 	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, of a ruling on a sender, and of a
 	// recorded meeting's first client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
 	Recorded func(meeting string, rolling func())
+	// InTouch, if set, is membership.InTouch for this relay. It does not block.
+	InTouch func() bool
 	// Region is this relay's, and so that of the recordings which it starts.
 	Region string
 	// Issuers, if set, lists the identity providers, whose users have two names.

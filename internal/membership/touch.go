@@ -1,0 +1,29 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/base/cluster"
+)
+
+// NoticeWithin is how long a running relay may take to see a partition, and so to know that it is out of touch.
+const NoticeWithin = 2 * time.Second
+
+// InTouch reports whether a relay may take it that nothing is decided without it. That is so while it has a path to most voters.
+// It is also so while only one member is away, unless that is the only voter: a relay alone can decide and acknowledge nothing.
+// away has the members of the layout to which there is no path.
+func InTouch(layout *cluster.Layout, voters, away []cluster.RelayID) bool {
+	reached := 0
+	for _, id := range voters {
+		if _, listed := layout.Find(id); listed && !slices.Contains(away, id) {
+			reached++
+		}
+	}
+	return 2*reached > len(voters) || len(away) <= 1 && reached > 0 && 2*reached == len(voters)
+}
+
+// FirstVoters are those with which some relays found the log. They count as the voters until then.
+func FirstVoters(relays []cluster.Relay) []cluster.RelayID {
+	return chooseVoters(relays, func(cluster.Relay) int { return 0 })
+}
