@@ -81,7 +81,8 @@ type Config struct {
 	// Encoder says that it cannot ask for the floor, and never resumes.
 	Encoder bool
 	// Studio says that its sound is a programme's, which has quiet passages.
-	Studio bool
+	// Backup says that it comes after its participant's other studio feeds.
+	Studio, Backup bool
 	// KeyframeMessages says that it takes requests for keyframes as notices too.
 	KeyframeMessages bool
 	// SequenceMessages says that it answers a protocol.Sequence.
