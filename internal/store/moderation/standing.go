@@ -26,6 +26,7 @@ type Standing struct {
 	Recording   protocol.Recording
 	staging
 	generation, began uint64
+	holding           *holding
 }
 
 // EntryOf is that of a token's holder.
@@ -108,8 +109,14 @@ func (s Standing) Continuing(before Standing) uint64 {
 }
 
 // Keeping is the standing of a connection that had another before. A ruling that has lapsed still holds for it,
-// but not one that turns out to be an earlier meeting's.
+// but not a hold, nor a ruling that turns out to be an earlier meeting's.
 func (s Standing) Keeping(before Standing) Standing {
+	now, holds := s.withoutHolds()
+	before, _ = before.withoutHolds()
+	return now.keeping(before).Under(holds)
+}
+
+func (s Standing) keeping(before Standing) Standing {
 	if s.began > before.generation {
 		return s.Restating(before.Backstage)
 	}
