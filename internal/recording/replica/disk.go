@@ -166,7 +166,7 @@ func (d *Disk) amend(path string, flag int, data []byte) (err error) {
 		file, err = os.OpenFile(path, os.O_WRONLY|flag, 0)
 		if err == nil {
 			_, err = file.Write(data)
-			err = errors.Join(err, file.Sync(), file.Close())
+			err = errors.Join(err, durable.Sync(file), file.Close())
 		}
 	})
 	return d.note(err)

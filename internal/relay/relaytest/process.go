@@ -54,7 +54,7 @@ func (c *Cluster) Spawn(name string, wrapper ...string) *Process {
 	c.must(err)
 	line := slices.Concat(wrapper, []string{self, c.path, name, c.t.ArtifactDir()})
 	command := exec.Command(line[0], line[1:]...)
-	command.Env, command.Stderr = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1"), testLog{c.t}
+	command.Env, command.Stderr = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1"), c.logWriter()
 	asks, err := command.StdinPipe()
 	c.must(err)
 	answers, err := command.StdoutPipe()

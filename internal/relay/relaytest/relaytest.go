@@ -3,7 +3,7 @@ package relaytest
 
 import (
 	"fmt"
-	"log/slog"
+	"io"
 	"path/filepath"
 	"testing"
 	"time"
@@ -30,8 +30,12 @@ type Region struct {
 type Cluster struct {
 	Config *config.Cluster
 	Relays map[string]*relay.Relay
-	t      testing.TB
-	path   string // of the cluster file
+	// Log takes the relays' logs in place of the test's output, unless it is nil.
+	Log io.Writer
+
+	t        testing.TB
+	path     string // of the cluster file
+	machines map[string]*Machine
 }
 
 // Start returns when every relay is ready. Trunks join the regions in a chain.
@@ -112,7 +116,7 @@ func (c *Cluster) Restart(name string) {
 	if old := c.Relays[name]; old != nil {
 		c.must(old.Close())
 	}
-	running, err := relay.StartOn(Host(c.t), c.Config, name, slog.New(slog.NewTextHandler(testLog{c.t}, nil)))
+	running, err := relay.StartOn(c.hostOf(name), c.Config, name, c.logger())
 	c.must(err)
 	c.t.Cleanup(func() { c.must(running.Close()) })
 	c.Relays[name] = running

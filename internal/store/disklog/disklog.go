@@ -90,7 +90,7 @@ func (l *Log) Replace(data []byte) error {
 		err = os.Rename(draft, l.path)
 	}
 	if err == nil {
-		err = l.dir.Sync()
+		err = durable.Sync(l.dir)
 	}
 	if err != nil {
 		l.abandon()
@@ -119,7 +119,7 @@ func (l *Log) commit(b []byte) error {
 	if err := l.write(b); err != nil {
 		return err
 	}
-	if err := syncData(l.file); err != nil {
+	if err := durable.SyncData(l.file); err != nil {
 		return fmt.Errorf("sync %s: %w", l.path, err)
 	}
 	return l.write(seal(l.size))

@@ -14,5 +14,3 @@ func identity(file *os.File) uint64 {
 	}
 	return stat.Ino<<32 ^ uint64(stat.Btim.Nano())
 }
-
-func syncData(file *os.File) error { return file.Sync() }

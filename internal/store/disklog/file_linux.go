@@ -14,5 +14,3 @@ func identity(file *os.File) uint64 {
 	}
 	return stat.Ino<<32 ^ uint64(stat.Btime.Sec*1e9) ^ uint64(stat.Btime.Nsec)
 }
-
-func syncData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }

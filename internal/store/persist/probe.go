@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/durable"
 )
 
 // A probe is made at most every probeEvery, and its caller waits for probeWait.
@@ -65,5 +66,5 @@ func (p *Probe) write() error {
 		return err
 	}
 	_, err = file.Write(make([]byte, os.Getpagesize()))
-	return cmp.Or(err, file.Sync(), file.Truncate(0), file.Close())
+	return cmp.Or(err, durable.Sync(file), file.Truncate(0), file.Close())
 }

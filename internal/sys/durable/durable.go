@@ -1,4 +1,4 @@
-// Package durable writes whole files, and makes directories, that outlast a loss of power.
+// Package durable makes files and directories outlast a loss of power. Every sync of a relay goes through it.
 package durable
 
 import (
@@ -6,17 +6,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
 )
 
 // Replace writes a file and syncs it. A crash leaves the old one or the new one.
 func Replace(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
+	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
 		return err
 	}
-	return syncPath(dir)
+	_, err = draft.Write(data)
+	err = errors.Join(err, draft.Close())
+	if err == nil {
+		err = Commit(draft.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(draft.Name()) // only to free its space
+	}
+	return err
 }
 
 // Commit syncs a file, and gives it its name for good.
@@ -46,5 +52,5 @@ func syncPath(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(Sync(file), file.Close())
 }

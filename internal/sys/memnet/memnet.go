@@ -2,10 +2,12 @@
 // in the kernel, so they can run on the virtual time of package testing/synctest.
 //
 // It keeps what the drivers rely on: descriptors that are reused, level-triggered readiness, buffers that
-// fill, wake-ups, and refusals from closed ports. Everything takes Latency to arrive, in the order of sending.
+// fill, wake-ups, and refusals from closed ports. Everything takes Latency to arrive, in the order of sending,
+// unless SetPath says otherwise.
 package memnet
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -29,10 +31,12 @@ type Network struct {
 	ports     map[netip.AddrPort]*port
 	listeners map[netip.AddrPort]*listener
 	lastPort  uint16
-	flying    []flight
+	flying    []flight // in the order of arrival
+	paths     map[[2]netip.AddrPort]Path
+	random    *rand.Rand
 	held      *[]func()        // see HoldUDP
 	side      []netip.AddrPort // see Cut
-	sent      sync.Cond
+	sent      chan struct{}    // says that there is a new first flight
 	closed    bool
 }
 
@@ -45,7 +49,7 @@ type flight struct {
 // New returns a Network whose own address is addr. Call Close when done.
 func New(addr netip.Addr) *Network {
 	n := &Network{addr: addr, ports: map[netip.AddrPort]*port{}, listeners: map[netip.AddrPort]*listener{}, lastPort: firstFreePort}
-	n.sent.L = &n.mu
+	n.paths, n.random, n.sent = map[[2]netip.AddrPort]Path{}, rand.New(rand.NewPCG(1, 1)), make(chan struct{}, 1)
 	go n.carry()
 	return n
 }
@@ -58,7 +62,7 @@ func (n *Network) Close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.closed = true
-	n.sent.Signal()
+	n.wakeCarrier()
 	for _, f := range n.files {
 		if f != nil && f.abort != nil {
 			f.abort()
@@ -79,25 +83,50 @@ func (n *Network) Sever(addrs ...netip.AddrPort) {
 }
 
 // send needs the mutex.
-func (n *Network) send(arrive func()) {
-	n.flying = append(n.flying, flight{time.Now().Add(Latency), arrive})
-	n.sent.Signal()
+func (n *Network) send(arrive func()) { n.sendAfter(0, arrive) }
+
+func (n *Network) sendAfter(delay time.Duration, arrive func()) {
+	at, place := time.Now().Add(Latency+delay), len(n.flying)
+	for place > 0 && n.flying[place-1].at.After(at) {
+		place--
+	}
+	n.flying = slices.Insert(n.flying, place, flight{at, arrive})
+	if place == 0 {
+		n.wakeCarrier()
+	}
+}
+
+func (n *Network) wakeCarrier() {
+	select {
+	case n.sent <- struct{}{}:
+	default:
+	}
 }
 
 func (n *Network) carry() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for !n.closed {
-		if len(n.flying) == 0 {
-			n.sent.Wait()
-		} else if next := n.flying[0]; time.Now().Before(next.at) {
-			n.mu.Unlock()
-			time.Sleep(time.Until(next.at))
-			n.mu.Lock()
-		} else {
-			n.flying[0], n.flying = flight{}, n.flying[1:]
-			next.arrive()
+		var due <-chan time.Time
+		if len(n.flying) > 0 {
+			next := n.flying[0]
+			wait := time.Until(next.at)
+			if wait <= 0 {
+				n.flying[0], n.flying = flight{}, n.flying[1:]
+				next.arrive()
+				continue
+			}
+			timer.Reset(wait)
+			due = timer.C
 		}
+		n.mu.Unlock()
+		select {
+		case <-due:
+		case <-n.sent:
+		}
+		n.mu.Lock()
 	}
 }
 
@@ -124,6 +153,7 @@ func (n *Network) choose(addr netip.AddrPort) netip.AddrPort {
 // file is what a descriptor names. The Network's mutex guards it.
 type file struct {
 	network  *Network
+	machine  *Machine // nil unless one has opened it
 	fd       int
 	addr     netip.AddrPort
 	readable func() bool

@@ -22,12 +22,14 @@ type watch struct {
 }
 
 // NewWaiter returns a Waiter for the Network's descriptors.
-func (n *Network) NewWaiter() (*udp.Waiter, error) {
+func (n *Network) NewWaiter() (*udp.Waiter, error) { return n.newWaiter(nil), nil }
+
+func (n *Network) newWaiter(machine *Machine) *udp.Waiter {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	p := new(poller)
+	p := &poller{file: file{machine: machine}}
 	n.open(&p.file, netip.AddrPort{}, func() bool { return slices.ContainsFunc(p.watched, func(w watch) bool { return w.readable() }) })
-	return udp.WaiterOn(p), nil
+	return udp.WaiterOn(p)
 }
 
 // NewParkedWaiter is NewWaiter.
@@ -67,6 +69,7 @@ func (p *poller) Wait(timeout time.Duration, ready []int) []int {
 	for deadline := time.Now().Add(timeout); !p.woken && !p.readable() && p.await(deadline); {
 		continue
 	}
+	p.machine.awaitRunning()
 	p.woken = false
 	for _, w := range p.watched {
 		if w.readable() {

@@ -25,10 +25,12 @@ type listener struct {
 }
 
 // Listen listens on TCP.
-func (n *Network) Listen(addr netip.AddrPort) (net.Listener, error) {
+func (n *Network) Listen(addr netip.AddrPort) (net.Listener, error) { return n.listen(nil, addr) }
+
+func (n *Network) listen(machine *Machine, addr netip.AddrPort) (net.Listener, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	l, addr := new(listener), n.choose(addr)
+	l, addr := &listener{file: file{machine: machine}}, n.choose(addr)
 	if n.listeners[addr] != nil {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: net.TCPAddrFromAddrPort(addr), Err: syscall.EADDRINUSE}
 	}
@@ -42,7 +44,7 @@ func (l *listener) Addr() net.Addr { return net.TCPAddrFromAddrPort(l.addr) }
 func (l *listener) Accept() (net.Conn, error) {
 	l.network.mu.Lock()
 	defer l.network.mu.Unlock()
-	for len(l.backlog) == 0 {
+	for l.machine.awaitRunning(); len(l.backlog) == 0; l.machine.awaitRunning() {
 		if l.closed {
 			return nil, net.ErrClosed
 		}
@@ -91,7 +93,7 @@ func (n *Network) DialContext(ctx context.Context, _, address string) (net.Conn,
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(to), Err: err}
 	}
 	near, far := n.newEnd(n.choose(netip.AddrPortFrom(n.addr, 0))), n.newEnd(to)
-	near.peer, far.peer = far, near
+	near.peer, far.peer, far.machine = far, near, l.machine
 	l.backlog = append(l.backlog, far)
 	l.notify()
 	return &conn{end: near}, nil
@@ -220,6 +222,7 @@ func (c *conn) Write(data []byte) (written int, err error) {
 
 func (c *conn) block(deadline *time.Time, try func([]byte) (int, error), data []byte) (int, error) {
 	for ; !c.detached; c.end.await(*deadline) {
+		c.end.machine.awaitRunning()
 		if !deadline.IsZero() && !time.Now().Before(*deadline) {
 			return 0, os.ErrDeadlineExceeded
 		}

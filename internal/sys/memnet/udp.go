@@ -27,7 +27,11 @@ type port struct {
 
 // ListenUDP is udp.Listen.
 func (n *Network) ListenUDP(addr netip.AddrPort, options udp.Options) (*udp.Socket, error) {
-	p, err := n.bind(addr, options)
+	return n.listenUDP(nil, addr, options)
+}
+
+func (n *Network) listenUDP(machine *Machine, addr netip.AddrPort, options udp.Options) (*udp.Socket, error) {
+	p, err := n.bind(machine, addr, options)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +42,7 @@ func (n *Network) ListenUDP(addr netip.AddrPort, options udp.Options) (*udp.Sock
 	return udp.SocketOn(p, p.addr, wakeUp), nil
 }
 
-func (n *Network) bind(addr netip.AddrPort, options udp.Options) (*port, error) {
+func (n *Network) bind(machine *Machine, addr netip.AddrPort, options udp.Options) (*port, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	addr = n.choose(addr)
@@ -46,7 +50,7 @@ func (n *Network) bind(addr netip.AddrPort, options udp.Options) (*port, error) 
 		return nil, fmt.Errorf("listen on UDP %s: %w", addr, syscall.EADDRINUSE)
 	}
 	open := func() *port {
-		p := &port{options: options}
+		p := &port{file: file{machine: machine}, options: options}
 		n.open(&p.file, addr, func() bool { return len(p.queue)+len(p.refusals) > 0 })
 		return p
 	}
@@ -63,10 +67,20 @@ func (p *port) Send(path udp.Path, packet []byte) {
 	n.cpu.charge(p.addr)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.ports[p.addr] != p || n.parts(p.addr, path.Remote) {
+	if p.machine.isPaused() {
+		p.machine.unsent = append(p.machine.unsent, func() { p.send(path, data) })
+	} else {
+		p.send(path, data)
+	}
+}
+
+func (p *port) send(path udp.Path, data []byte) {
+	n := p.network
+	delay, lost := n.draw(p.addr, path.Remote)
+	if n.ports[p.addr] != p || lost || n.parts(p.addr, path.Remote) {
 		return
 	}
-	n.sendDatagram(func() {
+	n.sendDatagram(delay, func() {
 		to := n.ports[netip.AddrPortFrom(path.Remote.Addr().Unmap(), path.Remote.Port())]
 		switch {
 		case to == nil && p.options.Refusals:
@@ -98,11 +112,11 @@ func (n *Network) HoldUDP() (release func()) {
 }
 
 // sendDatagram needs the mutex.
-func (n *Network) sendDatagram(arrive func()) {
+func (n *Network) sendDatagram(delay time.Duration, arrive func()) {
 	if n.held != nil {
 		*n.held = append(*n.held, arrive)
 	} else {
-		n.send(arrive)
+		n.sendAfter(delay, arrive)
 	}
 }
 
@@ -168,7 +182,7 @@ type PacketConn struct {
 
 // ListenPacket binds a PacketConn to a free port.
 func (n *Network) ListenPacket() (*PacketConn, error) {
-	p, err := n.bind(netip.AddrPortFrom(n.addr, 0), udp.Options{})
+	p, err := n.bind(nil, netip.AddrPortFrom(n.addr, 0), udp.Options{})
 	return &PacketConn{port: p}, err
 }
 
