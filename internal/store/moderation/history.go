@@ -1,0 +1,56 @@
+package moderation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"trunkline/internal/recording"
+	"trunkline/internal/store/moderation/ledger"
+)
+
+// A register has only its last ruling. So a decision that replaces one on a sender, which may have stood during a
+// recording, leaves a note of that. The two are committed together.
+
+// replaced is followed by the version, topic and effect of such a ruling, and a hash of its participant's name.
+const (
+	replaced       noteKind = "\x0f"
+	replacedFormat          = "%d %d %t %x"
+)
+
+func stopsSender(r ledger.Ruling) bool { return r.Yes != (r.Topic == ledger.OnStage) }
+
+// History has the rulings on some matters that stand, or have stood during a recording, oldest first. After Sync none is
+// missing, but those that release 0e3df26c has replaced, and those that have lapsed.
+func (s *Store) History(meeting string, matters []recording.Matter) (history []recording.Ruled) {
+	type hashed struct {
+		name  uint64
+		topic uint8
+	}
+	wanted := map[hashed]recording.Matter{}
+	for _, matter := range matters {
+		wanted[hashed{xxh3.HashString(matter.Name), matter.Topic}] = matter
+	}
+	s.mu.Lock()
+	for _, matter := range wanted { // before the notes, so that one which is replaced meanwhile is among those
+		if r := s.ledger.Lookup(ledger.Question{Meeting: meeting, Participant: matter.Name, Topic: ledger.Topic(matter.Topic)}); r.At != 0 {
+			history = append(history, recording.Ruled{Matter: matter, Version: uint64(r.At), Stops: stopsSender(r)})
+		}
+	}
+	s.mu.Unlock()
+	for text := range s.notes(replaced.of(meeting, "")) {
+		var r recording.Ruled
+		var key hashed
+		_, _ = fmt.Sscanf(text, replacedFormat, &r.Version, &key.topic, &r.Stops, &key.name) // only a relay writes it
+		if matter, found := wanted[key]; found {
+			r.Matter = matter
+			history = append(history, r)
+		}
+	}
+	slices.SortFunc(history, func(a, b recording.Ruled) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Name, b.Name))
+	})
+	return slices.Compact(history)
+}
