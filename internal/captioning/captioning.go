@@ -2,14 +2,12 @@
 package captioning
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +21,7 @@ const (
 	feedEvery = 100 * time.Millisecond
 	// maxBacklog is how far a recogniser may fall behind before sound is dropped.
 	maxBacklog = 30 * time.Second
-	// A line is cut into captions of up to captionBytes. Each is left readingTime for every byte, unless the next line is there.
+	// A line is cut into captions of up to captionBytes. Each is left readingTime for every byte, but for two of a character at most, so none falls behind speech.
 	captionBytes = 120
 	readingTime  = 25 * time.Millisecond
 	// postPatience covers a failover. A later caption would be of no use.
@@ -62,17 +60,9 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go c.feed(ctx, sound, log)
-	lines, scanner := make(chan string, 1), bufio.NewScanner(text)
-	scanner.Buffer(nil, math.MaxInt)
-	go func() {
-		defer close(lines)
-		for scanner.Scan() {
-			select {
-			case lines <- scanner.Text():
-			case <-ctx.Done():
-			}
-		}
-	}()
+	lines, ended := make(chan string), make(chan error, 1)
+	go func() { ended <- readLines(ctx, text, lines) }()
+	var readAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -85,14 +75,15 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 			if err := c.join(ctx); err != nil {
 				return err
 			}
-		case line, more := <-lines:
-			if !more {
-				return cmp.Or(scanner.Err(), ErrRecogniserEnded)
-			}
-			for i, caption := range cut(line) {
-				if i > 0 && len(lines) == 0 && ctx.Err() == nil {
-					time.Sleep(captionBytes * readingTime)
+		case err := <-ended:
+			return cmp.Or(err, ErrRecogniserEnded)
+		case line := <-lines:
+			for _, caption := range cut(line) {
+				select {
+				case <-ctx.Done():
+				case <-time.After(time.Until(readAt)):
 				}
+				readAt = time.Now().Add(readingTime * time.Duration(min(len(caption), 2*utf8.RuneCountInString(caption))))
 				if err := c.post(ctx, language, caption, log); err != nil {
 					return err
 				}

@@ -18,6 +18,7 @@ const (
 	H264   Codec = "V_MPEG4/ISO/AVC" // in Annex B, with the parameter sets in each keyframe
 	Opus   Codec = "A_OPUS"
 	WebVTT Codec = "D_WEBVTT/SUBTITLES"
+	ASS    Codec = "S_TEXT/ASS" // with the one style Default
 )
 
 // Track describes one.
@@ -26,6 +27,7 @@ type Track struct {
 	Codec         Codec
 	Width, Height int
 	Language      string // of ISO 639-2
+	Name          string
 }
 
 // Block is a frame, a packet or a cue.
@@ -41,6 +43,7 @@ type Block struct {
 type trackEntry struct {
 	TrackNumber, TrackUID, TrackType uint64
 	CodecID, Language                string
+	Name                             string `ebml:",omitempty"`
 	CodecPrivate                     []byte `ebml:",omitempty"`
 	SeekPreRoll                      uint64 `ebml:",omitempty"`
 	Audio                            *webm.Audio
@@ -50,13 +53,16 @@ type trackEntry struct {
 func (t Track) entry() trackEntry {
 	const video, audio, subtitle = 1, 2, 17
 	const stereoHead = "OpusHead\x01\x02\x00\x00\x80\xbb\x00\x00\x00\x00\x00" // RFC 7845, section 5.1
-	e := trackEntry{TrackNumber: uint64(t.Number), TrackUID: uint64(t.Number), CodecID: string(t.Codec), Language: "und"}
+	const plainStyle = "[Script Info]\nPlayResY: 288\n[V4+ Styles]\nFormat: Name, Fontname, Fontsize, PrimaryColour\nStyle: Default,Arial,16,&Hffffff\n"
+	e := trackEntry{TrackNumber: uint64(t.Number), TrackUID: uint64(t.Number), CodecID: string(t.Codec), Language: "und", Name: t.Name}
 	switch t.Codec {
 	case Opus:
 		e.TrackType, e.CodecPrivate, e.SeekPreRoll = audio, []byte(stereoHead), uint64(80*time.Millisecond)
 		e.Audio = &webm.Audio{SamplingFrequency: 48000, Channels: 2}
 	case WebVTT:
 		e.TrackType, e.Language = subtitle, t.Language
+	case ASS:
+		e.TrackType, e.Language, e.CodecPrivate = subtitle, t.Language, []byte(plainStyle)
 	default:
 		e.TrackType, e.Video = video, &webm.Video{PixelWidth: uint64(t.Width), PixelHeight: uint64(t.Height)}
 	}

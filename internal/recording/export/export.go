@@ -16,8 +16,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/language"
-
 	"trunkline/internal/base/matroska"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/mix"
@@ -37,8 +35,6 @@ const (
 	soundTrack = matroska.PictureTrack + 1
 	// fetchers is how many pieces are on their way at once.
 	fetchers = 8
-	// captionSpan is how long a caption stays if no other follows.
-	captionSpan = 6 * time.Second
 )
 
 // ErrEmpty is the error for a recording with no piece.
@@ -77,7 +73,8 @@ func (j Job) Write(ctx context.Context, path string) error {
 		return err
 	}
 	options := strings.Fields("-y -map 0 -c:v copy -c:a aac -aac_coder fast -b:a 128k -c:s mov_text -movflags +faststart -f mp4")
-	return program.Gently().Run(ctx, slices.Concat([]string{"-i", "file:" + draft}, options, []string{"file:" + path}), nil, func(io.Reader) error { return nil })
+	tracks, _ := captionTracks(j.Index, MP4, soundTrack+1)
+	return program.Gently().Run(ctx, slices.Concat([]string{"-i", "file:" + draft}, options, labels(tracks), []string{"file:" + path}), nil, func(io.Reader) error { return nil })
 }
 
 func (j Job) writeMatroska(ctx context.Context, path string, convert converter) (err error) {
@@ -90,7 +87,8 @@ func (j Job) writeMatroska(ctx context.Context, path string, convert converter) 
 	for _, note := range j.Index.Chapters {
 		file.Chapters = append(file.Chapters, matroska.Chapter{At: note.At, Name: note.Text})
 	}
-	captions := addCaptions(file, j.Index.Captions)
+	tracks, captions := captionTracks(j.Index, j.Format, soundTrack+1)
+	file.Tracks = append(file.Tracks, tracks...)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var largest matroska.Track
@@ -112,26 +110,6 @@ func (j Job) writeMatroska(ctx context.Context, path string, convert converter) 
 	}
 	return file.Finish(largest)
 }
-
-// addCaptions gives each language a track, and returns the cues in order.
-func addCaptions(file *matroska.File, notes []recording.Note) (cues []matroska.Block) {
-	last := map[string]int{}
-	for _, note := range slices.SortedStableFunc(slices.Values(notes), func(a, b recording.Note) int { return cmp.Compare(a.At, b.At) }) {
-		// A cue opens with a line for its name, and one for its settings.
-		cue := matroska.Block{At: note.At, Duration: max(min(captionSpan, file.Duration-note.At), time.Millisecond), Data: []byte("\n\n" + escape.Replace(note.Text))}
-		if i, known := last[note.Language]; known {
-			cue.Track, cues[i].Duration = cues[i].Track, max(min(cues[i].Duration, note.At-cues[i].At), time.Millisecond)
-		} else {
-			base, _ := language.Make(note.Language).Base()
-			cue.Track = soundTrack + len(file.Tracks)
-			file.Tracks = append(file.Tracks, matroska.Track{Number: cue.Track, Codec: matroska.WebVTT, Language: base.ISO3()})
-		}
-		last[note.Language], cues = len(cues), append(cues, cue)
-	}
-	return cues
-}
-
-var escape = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
 // piece is one of the recording's, on its way through the export.
 type piece struct {
