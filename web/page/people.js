@@ -5,9 +5,9 @@ import { byId, setChildren, setText } from "./dom.js";
 import { Finder } from "./finder.js";
 import { panel } from "./panel.js";
 import { Row } from "./row.js";
-import { actionLabels, hasTurned, stageFirst, stateWords } from "./rows.js";
+import { actionLabels, failedHoldWords, hasTurned, stageFirst, stateWords } from "./rows.js";
 import { hasSpotlight, isUpstaged, seatsOf } from "./seats.js";
-import { failureWords } from "./words.js";
+import { undecidedWords } from "./words.js";
 
 /** @import { Meeting, Person } from "../src/index.js" */
 /** @import { Action } from "./rows.js" */
@@ -76,6 +76,7 @@ export class People {
     byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
     byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached, tellOfUnconfirmed)));
     setText(byId("farewell-problem"), "");
+    meeting.on("holdfailed", (failed) => this.#report(failed.participant, failedHoldWords(failed), () => false));
     this.#tab.onchange = () => {
       if (!this.#tab.shown) return this.#problems.clear();
       this.#rows.clear();
@@ -120,7 +121,7 @@ export class People {
     setText(byId("people-problem"), this.#problemWords().join("\n"));
   }
 
-  /** An action that could not be saved may be in force all the same. Its row then says so, and until when. */
+  /** An action that was not confirmed may be in force all the same. Its row then says so. */
   #problemWords() {
     for (const [name, { passed }] of this.#problems) if (passed()) this.#problems.delete(name);
     return [...this.#problems.values()].map(({ words }) => words);
@@ -180,6 +181,7 @@ export class People {
   #rule(person, action, name) {
     const { host } = this.#meeting;
     const { participant, role, muted = [], removed } = person;
+    this.#problems.delete(participant);
     const done = () => hasTurned(action, person, host.people.listed.find((one) => one.participant === participant));
     const takeOff = (/** @type {Promise<unknown>} */ ruling) => {
       if (this.#isSpotlit(participant)) this.#endSpotlight();
@@ -205,11 +207,14 @@ export class People {
   #attempt(name, action, done = () => false) {
     for (const outdated of ["", name]) this.#problems.delete(outdated);
     this.draw();
-    action.catch((error) => this.#report(name, `${name}. ${failureWords(error)}`, done));
+    action.catch((error) => {
+      if (error.held) this.#tell(`${name}. That is a hold, in force on the servers in reach. It is saved when more are.`);
+      else if (!error.lifted) this.#report(name, `${name}. ${undecidedWords(error)}`, done);
+    });
   }
 
   /**
-   * @param {string} name Of the action, or empty for a click that was refused.
+   * @param {string} name Of the action, or the participant whose hold has failed, or empty for a click that was refused.
    * @param {string} words
    * @param {() => boolean} passed
    */

@@ -1,5 +1,5 @@
 import { dress, element, setText } from "./dom.js";
-import { actions } from "./rows.js";
+import { actions, cautionOf } from "./rows.js";
 
 /** @import { Person } from "../src/index.js" */
 /** @import { Icon } from "./dom.js" */
@@ -13,7 +13,7 @@ export class Row {
   #name = element("bdi");
   #aside = element("span", { className: "faint" });
   #state = element("p", { className: "faint" });
-  #unconfirmed = element("p", { className: "unconfirmed", title: "A server is out of reach." }, "Not yet in force everywhere");
+  #unconfirmed = element("p", { className: "unconfirmed" });
   #words = element("div", {}, element("div", {}, this.#name, " ", this.#aside), this.#state, this.#unconfirmed);
   #buttons = new Map(actions.map((action) => [action, element("button", { type: "button" })]));
   root = element("li", {}, this.#words, ...this.#buttons.values());
@@ -24,13 +24,16 @@ export class Row {
    * @param {Partial<Record<Action, string | false>>} labels
    * @param {(action: Action, name: string) => void} act
    */
-  draw({ role, removed, muted = [], unconfirmed }, { name, aside, state, spotlit }, labels, act) {
+  draw(person, { name, aside, state, spotlit }, labels, act) {
+    const { role, removed, muted = [] } = person;
+    const caution = cautionOf(person);
     const whom = `${name} ${aside}`.trim();
     setText(this.#name, name);
     setText(this.#aside, aside);
     setText(this.#state, state);
     this.#words.title = `${whom}\n${state}`;
-    this.#unconfirmed.hidden = !unconfirmed;
+    setText(this.#unconfirmed, caution?.words ?? "");
+    Object.assign(this.#unconfirmed, { hidden: !caution, title: caution?.why ?? "" });
     for (const [action, button] of this.#buttons) {
       const label = labels[action] || "";
       const ariaLabel = `${label}: ${aside === "(you)" ? name : whom}`;

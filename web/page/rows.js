@@ -1,6 +1,6 @@
 // What the hosts' list says of a person, and offers to do. Nothing here touches the page.
 
-/** @import { Kind, Person } from "../src/index.js" */
+/** @import { FailedHold, Kind, Person } from "../src/index.js" */
 
 /** @type {Record<Kind, [string, string]>} The words for a ban, and for lifting it. */
 const bans = {
@@ -77,6 +77,18 @@ export function hasTurned(action, shown, now) {
   const holds = (/** @type {Partial<Person>} */ { role, raised = false, muted = [], removed = false } = {}) =>
     action === "stage" ? role === "speaker" : action === "remove" ? removed : action === "hand" ? raised : muted.includes(action);
   return holds(shown) !== holds(now);
+}
+
+/** What a row warns of. @param {Person} person */
+export function cautionOf({ holds = [], unconfirmed }) {
+  if (holds.length > 0) return { words: "On hold, until more servers are in reach", why: "It is in force on the servers in reach, and is saved once most of them agree. You can undo it." };
+  return unconfirmed ? { words: "Not yet in force everywhere", why: "A server is out of reach." } : undefined;
+}
+
+/** @param {FailedHold} failed */
+export function failedHoldWords({ participant, name, hold: { type, kind = "microphone" }, reason }) {
+  const state = type === "remove" ? "may join again" : type === "set_role" ? "is on stage again" : `may turn on their ${kind} again`;
+  return `${name || participant} ${state}: ${reason === "superseded" ? "another host has decided otherwise" : "the hold could not be kept"}.`;
 }
 
 /** Those on stage come first, by name, so that a queue of hands neither hides nor moves them. @param {Person[]} people */

@@ -1,6 +1,6 @@
 import { byId, setText } from "./dom.js";
 import { panel } from "./panel.js";
-import { failureWords } from "./words.js";
+import { undecidedWords } from "./words.js";
 
 /** @import { Meeting } from "../src/index.js" */
 
@@ -30,7 +30,7 @@ export class Setup {
     byId("event-form").onsubmit = (submit) => {
       submit.preventDefault();
       setText(outcome, "Saving…");
-      void this.#save().then(() => "Saved.", failureWords).then((words) => setText(outcome, words));
+      void this.#save().then(() => "Saved.", undecidedWords).then((words) => setText(outcome, words));
     };
   }
 

@@ -6,7 +6,7 @@ import { byId, dress, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { Recording } from "./recording.js";
 import { Setup } from "./setup.js";
-import { failureWords } from "./words.js";
+import { undecidedWords } from "./words.js";
 
 /** @import { Meeting } from "../src/index.js" */
 
@@ -95,7 +95,7 @@ export class Show {
   #attempt(action, otherwise) {
     action.then(
       ({ unreached }) => unreached.length > 0 && this.#room.tell(`Some servers are out of reach (${unreached.join(", ")}). Any people on them are ${otherwise}.`),
-      (error) => this.#room.tell(failureWords(error)),
+      (error) => this.#room.tell(undecidedWords(error)),
     );
   }
 }

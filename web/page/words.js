@@ -41,7 +41,7 @@ const failures = {
   unreachable: "The meeting's servers cannot be reached. Check your connection.",
   media_blocked: "Your network lets no sound or video through. Try another network, or ask its administrator.",
   disconnected: "That did not work, because you are reconnecting. Try again.",
-  unconfirmed: "That may not have worked, because the connection was lost. Try again.",
+  unconfirmed: "That may not have worked, because a connection was lost. Try again.",
   full: "The meeting's servers are full. Try again in a moment.",
   overloaded: busy,
   draining: busy,
@@ -75,6 +75,12 @@ export function failureWords(error) {
   if (error instanceof MeetingError && error.applied) return "That is done, though not yet saved: a server is out of reach.";
   if (error instanceof MeetingError) return failures[error.reason] ?? `That did not work (${error.message}).`;
   return `That did not work (${error instanceof Error ? error.message : error}).`;
+}
+
+/** Why a host's action is not done. @param {unknown} error */
+export function undecidedWords(error) {
+  const notDone = error instanceof MeetingError && error.reason === "no_quorum" && !error.applied;
+  return notDone ? "Nothing was done, because too few of the meeting's servers are in reach. Try again in a moment." : failureWords(error);
 }
 
 /** Why a device is not on. @typedef {"insecure" | "unsupported" | "blocked" | "system" | "declined" | "absent" | "busy" | "unplugged" | "paused"} Fault */

@@ -8,6 +8,7 @@ import { sleep } from "./async.js";
  * acknowledged it, and rejects with `forbidden` for anybody else. A ruling resolves with the names of
  * the relays that are `unreached`, where it is not in force yet. An action waits out a failover. If that
  * takes too long, it rejects with `disconnected` if it was not done, and with `unconfirmed` if it may have been.
+ * While too few relays are in reach it rejects with `no_quorum`, and is not done. A mute, a removal or a sending back is then `held`.
  */
 export class HostControls {
   #request;

@@ -14,6 +14,8 @@ export { readToken } from "./tokens.js";
 /** @typedef {import("./protocol.js").EventDetails} EventDetails */
 /** @typedef {import("./protocol.js").Recording} Recording */
 /** @typedef {import("./protocol.js").Hand} Hand */
+/** @typedef {import("./protocol.js").Hold} Hold */
+/** @typedef {import("./protocol.js").FailedHold} FailedHold */
 /** @typedef {import("./protocol.js").Kind} Kind */
 /** @typedef {import("./protocol.js").Layer} Layer */
 /** @typedef {import("./protocol.js").Person} Person */

@@ -14,7 +14,7 @@ import { isSound, kinds } from "./transport.js";
 import { Voices } from "./voices.js";
 
 /** @import { Wish } from "./pictures.js" */
-/** @import { Message, Relay, Seat, SentKind, Source, Status } from "./protocol.js" */
+/** @import { FailedHold, Message, Relay, Seat, SentKind, Source, Status } from "./protocol.js" */
 /** @import { Frame } from "./slot.js" */
 
 /**
@@ -35,6 +35,7 @@ import { Voices } from "./voices.js";
  * @typedef {object} Events
  * @property {void} change Something that the meeting's properties or methods tell has changed.
  * @property {void} lowered A host has lowered this client's hand.
+ * @property {FailedHold} holdfailed To hosts: somebody who was held is stopped no longer.
  * @property {Frame} frame A picture has been drawn.
  * @property {unknown} ended The meeting is over for this client. The value is why, usually a `MeetingError`.
  */
@@ -354,6 +355,7 @@ export class Meeting extends Emitter {
       this.raiseHand(false).catch(() => {}); // the next relay says so again
       this.emit("lowered", undefined);
     }
+    if (message.type === "hold_ended" && message.reason) this.emit("holdfailed", /** @type {FailedHold} */ (message));
     if (message.type !== "standing") return;
     // A relay lowers the hand only if it saw its owner come on stage.
     if (before === "audience" && this.role !== before && this.handRaised) this.raiseHand(false).catch(() => {});

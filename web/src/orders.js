@@ -4,13 +4,22 @@ import { MeetingError, reasonOf } from "./protocol.js";
 /** @import { Home } from "./home.js" */
 /** @import { Message } from "./protocol.js" */
 /** @typedef {{type: string} & Record<string, unknown>} Request */
-/** @typedef {{request: Request, reply: Deferred<Message>, onsend?: () => void, sentTo?: Home, expired?: boolean}} Order */
+/** @typedef {{request: Request, reply: Deferred<Message>, onsend?: () => void, sends: number, sentTo?: Home, expired?: boolean}} Order */
 
 /** For each request that undoes another, that other. @type {Record<string, string>} */
 const opposites = { unmute: "mute", readmit: "remove", unpin_floor: "pin_floor", go_live: "go_backstage", stop_recording: "start_recording" };
 
 /** What a request decides. @param {Request} request */
 const matterOf = ({ type, participant, kind, key }) => JSON.stringify([opposites[type] ?? type, participant, kind, key]);
+
+/** So many sends of a request that relays cannot confirm outlast an election. */
+const maxSends = 3;
+
+/** A refusal of a host's repeated request speaks only of its last try. @param {Order} order @param {unknown} error */
+function inDoubt({ request, sends }, error) {
+  if (!request.sequence || sends < 2 || !(error instanceof MeetingError) || error.applied || !["no_quorum", "rate_limited"].includes(error.reason)) return error;
+  return Object.assign(new MeetingError("unconfirmed", `an earlier try may have been done, and of the last: ${error.detail}`), { lifted: error.lifted });
+}
 
 /** The requests that are safe to repeat. Each is sent to every home until one replies. */
 export class Orders {
@@ -24,6 +33,8 @@ export class Orders {
   #cause;
   /** Set while a home owes the reply to an ending, or to the client's own removal. No other relay would admit the client to give it. @type {Promise<unknown> | undefined} */
   ending;
+  /** Told of a hold that a new home would not take over. @type {(ended: Message) => void} */
+  onholdended = () => {};
 
   /** Whether the client wants its hand up. */
   get raised() {
@@ -40,7 +51,8 @@ export class Orders {
   ask(request, patience, onsend) {
     if (this.#cause) return Promise.reject(this.#cause);
     /** @type {Order} */
-    const order = { request, reply: new Deferred(), onsend };
+    const order = { request, reply: new Deferred(), onsend, sends: 0 };
+    this.forgetHold(request);
     this.#waiting.push(order);
     if (this.#home) void this.#send(order, this.#home);
     if (patience === undefined) return order.reply.promise;
@@ -67,11 +79,13 @@ export class Orders {
   /**
    * @param {Order} order
    * @param {Home} home
+   * @returns {Promise<void>}
    */
   async #send(order, home) {
     const { line } = home.door;
     if (line.cause) return;
     order.sentTo = home;
+    order.sends++;
     order.onsend?.();
     try {
       const replied = line.request(order.request);
@@ -80,8 +94,30 @@ export class Orders {
       for (const { reply } of this.#take(order, home, true)) reply.resolve(ack);
     } catch (error) {
       if (error === line.cause) return this.#dropExpired();
-      for (const { reply } of this.#take(order, home, reasonOf(error) === "no_quorum")) reply.reject(error);
+      const place = home === this.#home ? this.#waiting.indexOf(order) : -1;
+      const stands = place >= 0 && !this.#waiting.slice(place + 1).some(({ request }) => matterOf(request) === matterOf(order.request));
+      if (stands && order.request.sequence && reasonOf(error) === "unconfirmed" && order.sends < maxSends && !order.expired) return this.#send(order, home);
+      const refusal = error instanceof MeetingError ? error : undefined;
+      const tookEffect = order.request.sequence ? Boolean(refusal?.applied && !refusal.held) : refusal?.reason === "no_quorum";
+      for (const { reply } of this.#take(order, home, tookEffect)) reply.reject(inDoubt(order, error));
+      if (stands && refusal?.held) this.#keepHold({ ...order.request, held: true, version: refusal.version });
     }
+  }
+
+  /** A hold lapses with the relay that has it. So each new home is sent its request, until it has ended. @param {Request} request */
+  #keepHold(request) {
+    /** @type {Order} */
+    const order = { request, reply: new Deferred(), sends: 0 };
+    this.#waiting.push(order);
+    order.reply.promise.catch((error) => {
+      const { type, kind, participant, name } = request;
+      if (!this.#cause && !error.held) this.onholdended(/** @type {Message} */ ({ type: "hold_ended", participant, name, hold: { type, kind }, reason: reasonOf(error) }));
+    });
+  }
+
+  /** @param {Request} matter */
+  forgetHold(matter) {
+    this.#waiting = this.#waiting.filter(({ request }) => !request.held || matterOf(request) !== matterOf(matter));
   }
 
   /**

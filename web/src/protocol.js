@@ -42,6 +42,18 @@
  * @property {boolean} [removed]
  * @property {boolean} [spotlit] The pin is on their camera, whether that is on or off.
  * @property {boolean} [unconfirmed] Some relay may not have a ruling on them yet.
+ * @property {Hold[]} [holds] What of the above is only a hold: it is not decided yet, and is in force on the relays in reach.
+ */
+
+/** @typedef {{type: "mute" | "remove" | "set_role", kind?: Kind}} Hold The request that a hold stands in for. */
+
+/**
+ * A hold that has ended with no ruling in its place, and that no host has lifted.
+ * @typedef {object} FailedHold
+ * @property {string} participant
+ * @property {string} [name] Untrusted text.
+ * @property {Hold} hold
+ * @property {string} reason `superseded` if somebody else has decided otherwise.
  */
 
 /**
@@ -104,6 +116,11 @@
  * @property {boolean} [pinned]
  * @property {number} [version]
  * @property {boolean} [applied]
+ * @property {boolean} [later]
+ * @property {boolean} [held]
+ * @property {boolean} [lifted]
+ * @property {Hold} [hold]
+ * @property {string} [name]
  * @property {boolean} [spent]
  * @property {import("./activity.js").Notice} [activity]
  * @property {import("./activity.js").Item} [item]
@@ -134,6 +151,15 @@ export const signalPath = "/v1/signal";
 
 /** Why a request failed or a meeting ended. */
 export class MeetingError extends Error {
+  /** Nothing was done, and the relay will judge the request once it is in touch and has caught up. */
+  later = false;
+  /** A host's action is in force as a hold. Its relay retries it. */
+  held = false;
+  /** It has lifted a hold. */
+  lifted = false;
+  /** That which a hold is retried on. @type {number | undefined} */
+  version;
+
   /**
    * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `disconnected`, `unconfirmed` or `left`.
    * @param {string} [detail]
@@ -151,7 +177,9 @@ export class MeetingError extends Error {
 }
 
 /** @param {Message} message */
-export const refusalOf = (message) => new MeetingError(message.reason ?? "bad_request", message.detail, message.applied, message.item);
+export function refusalOf({ reason = "bad_request", detail, applied, item, later = false, held = false, lifted = false, version }) {
+  return Object.assign(new MeetingError(reason, detail, applied, item), { later, held, lifted, version });
+}
 
 /** @param {unknown} error */
 export const reasonOf = (error) => (error instanceof MeetingError ? error.reason : "");

@@ -108,6 +108,7 @@ export class Session {
     this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }));
     this.#tokens = tokens;
     this.#owner = owner;
+    this.#orders.onholdended = (ended) => owner.onmessage(ended);
     // If no relay hears of it now, the next join carries it.
     tokens.onrenew = (token) => void this.request({ type: "renew", token }).then(({ resume }) => (this.#resume = resume ?? this.#resume), () => {});
   }
@@ -411,6 +412,7 @@ export class Session {
     if (message.type === "answer") this.#search.heldOn = this.home?.door.relay.name;
     if (message.type === "answer" && this.home) this.#beginRequests(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
+    if (message.type === "hold_ended" && message.hold) this.#orders.forgetHold({ ...message.hold, participant: message.participant });
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
     if (message.type === "fallback" || message.type === "relays") this.#keepSpare();

@@ -38,6 +38,8 @@ export class World {
   office = () => undefined;
   /** Gives the reason to refuse a request, if any. */
   refuses = () => undefined;
+  /** Gives further fields of the reply to a request. */
+  adds = () => ({});
   /** Gives how much longer the reply to a request takes. */
   delays = () => 0;
   /** Gives how long the browser holds a new WebSocket back. */
@@ -103,7 +105,7 @@ export class World {
     const reason = this.refuses(request, socket.relay.name) ?? this.#refusal(socket, request);
     if (!reason || reason === "no_quorum") this.#apply(socket, request);
     const publish = reason ? undefined : request.publish?.map(({ kind }) => ({ kind, source: kind.length }));
-    socket.tell({ type: reason ? "refused" : "ack", id, reason, publish }, this.delays(request));
+    socket.tell({ type: reason ? "refused" : "ack", id, reason, publish, ...this.adds(request) }, this.delays(request));
   }
 
   #refusal(socket, { type, token, view }) {
