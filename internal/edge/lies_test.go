@@ -62,7 +62,7 @@ func TestFalseFeedbackDrawsLittleMoreThanTheView(t *testing.T) {
 				var first uint16
 				for end := w.now.Add(length); w.now < end; {
 					w.run(every)
-					if count := *inner[uint16](v.client, "subscriber.history.next") - first; count > 0 {
+					if count := *inner[uint16](v.client, "subscriber.out.history.next") - first; count > 0 {
 						var report feedback.Arrivals
 						for tell(w.random, &report, w.now, first, int(count)); report.Pending(); {
 							v.client.ReceiveRTCP(w.now, report.Append(nil, 1, firstSlotSSRC))

@@ -125,7 +125,7 @@ func TestRandomViews(t *testing.T) {
 	w.addCameras(5)
 	for range 3 {
 		v := w.addViewer(viewerSession(3), netem.Shape{Delay: 5 * ms, Loss: 0.01})
-		*inner[uint16](v.client, "subscriber.history.next") = 65000
+		*inner[uint16](v.client, "subscriber.out.history.next") = 65000
 		for i := range v.slots {
 			slot := fmt.Sprint("subscriber.slots.", i)
 			*inner[uint16](v.client, slot+".seq"), *inner[uint16](v.client, slot+".rtxSeq") = 65400, 65530

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
@@ -32,12 +33,11 @@ type cadence struct {
 	// These are how long after a flush sound, and a frame, call for the next by themselves.
 	sound, hold time.Duration
 	pressed     bool
-	sendWorth   int
 	short       bool // the relay is giving layers up
 }
 
 var (
-	prompt = cadence{hold: frameHold, sendWorth: sendWorth}
+	prompt = cadence{hold: frameHold}
 	// With many clients every second frame calls, and on a relay that is giving layers up every third. That leaves little time before a freeze.
 	paired  = every(2 * frameHold)
 	sparing = every(3 * frameHold)
@@ -45,7 +45,7 @@ var (
 
 func every(span time.Duration) cadence {
 	hold := span + frameHold/4
-	return cadence{stage: span - frameHold/2, sound: hold, hold: hold, pressed: true, sendWorth: pressedSendWorth}
+	return cadence{stage: span - frameHold/2, sound: hold, hold: hold, pressed: true}
 }
 
 // SetPacked says whether the relay has so many clients that a send is worth a frame's delay of the stage.
@@ -140,7 +140,7 @@ func (sub *Subscriber) mayRest(now mono.Time) bool {
 // noteNACK follows a NACK for one packet.
 func (d *downlink) noteNACK(now mono.Time) {
 	if !d.cadence.pressed || !d.mile.losses.Take(now, usualLossGap, restCycle) {
-		d.mile.resting, d.mile.restFrom = false, now.Add(restAfterLoss)
+		d.out.PausesTWCC, d.mile.restFrom = false, now.Add(restAfterLoss)
 	}
 }
 
@@ -150,16 +150,16 @@ func (sub *Subscriber) flush(now mono.Time) mono.Time {
 	sub.fetchFrames()
 	sub.gatherSound(now, b)
 	if sub.mile.thin() { // where video would hold sound up
-		b.send(now, &sub.downlink)
+		sub.sendBatch(now)
 	}
 	next := sub.serve(now)
-	b.send(now, &sub.downlink)
+	sub.sendBatch(now)
 	return next
 }
 
 // gatherSound adds what the client has yet to hear to the batch. Sound passes the pacer.
-func (sub *Subscriber) gatherSound(now mono.Time, b *batch) {
-	l := sub.listener
+func (sub *Subscriber) gatherSound(now mono.Time, b *fanout.Batch) {
+	l := sub.out.Listener
 	if l == nil || sub.handover.given {
 		return
 	}
@@ -170,7 +170,7 @@ func (sub *Subscriber) gatherSound(now mono.Time, b *batch) {
 		l.Skip()
 		return
 	}
-	b.sounds = l.Gather(now, b.sounds, sub.wire.overhead, (!sub.mile.limited || sub.mile.estimator.Shared()) && sub.mile.estimator.Loss() >= codec.REDLoss)
+	b.AddSound(now, &sub.out, (!sub.mile.limited || sub.mile.estimator.Shared()) && sub.mile.estimator.Loss() >= codec.REDLoss)
 }
 
 // dueSlots returns the slots that a flush serves now: all of them, or only the stage.
@@ -185,4 +185,10 @@ func (sub *Subscriber) dueSlots(now mono.Time) []*slot {
 // wide reports whether the last mile has shown room for several times what it carries.
 func (m *lastMile) wide() bool {
 	return !m.limited && (m.estimator.Fast() || m.estimator.BurstRate() >= max(slowRate, openFactor*m.used))
+}
+
+// sendBatch writes what the flush has gathered.
+func (sub *Subscriber) sendBatch(now mono.Time) {
+	load := fanout.Load{Limited: sub.mile.limited, Wide: sub.mile.wide(), Busy: sub.cadence.pressed, Short: sub.cadence.short}
+	sub.scheduler.batch.Send(now, &sub.out, load, func(bytes int) { sub.mile.pacer.Spend(now, bytes) })
 }

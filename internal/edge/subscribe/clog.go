@@ -1,8 +1,6 @@
 package subscribe
 
-import (
-	"trunkline/internal/sys/mono"
-)
+import "trunkline/internal/sys/mono"
 
 // Clog says that the client's link loses nothing but has a backlog, as TCP does. Frames that have been
 // begun are finished, and nothing else is sent. It may be called from the Link.

@@ -89,7 +89,7 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true
 	case key.Packets[0].Layer == protocol.Low && s.Playing == media.NoLayer && now.Sub(max(s.frameAt, s.assignedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
-	case stepsBack && s.sub.listener != nil && s.sub.listener.MatchesLips(now, s.source.Key.ID):
+	case stepsBack && s.sub.out.Listener != nil && s.sub.out.Listener.MatchesLips(now, s.source.Key.ID):
 		return false // the picture would fall behind its voice until the replay is over
 	case s.Playing == protocol.High && !s.stage && s.sub.scheduler.cadence.pressed:
 		return true // the last speaker costs ten times as much while it waits

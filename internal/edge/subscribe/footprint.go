@@ -19,20 +19,13 @@ func (sub *Subscriber) noteFootprint() {
 	prefetch.Add(list, &sub.showing)
 	prefetch.Add(list, &sub.arrivedAt)
 	prefetch.Add(list, &sub.preroll.source)
-	prefetch.Add(list, sub.conn)
 	prefetch.AddSlice(list, sub.showing)
-	prefetch.AddSlice(list, sub.history.pages)
-	if sub.conn.Link != nil {
-		sub.conn.Link.Footprint(list)
-	}
-	if sub.listener != nil {
-		sub.listener.Footprint(list)
-	}
+	sub.out.Footprint(list)
 	for _, s := range sub.showing {
 		prefetch.Add(list, s)
 		if s.target != media.NoLayer {
 			prefetch.Add(list, &s.cursor[s.target])
-			prefetch.Add(list, &s.source.streams[s.target].shared)
+			prefetch.Add(list, &s.source.streams[s.target].prepared)
 			prefetch.Add(list, &s.source.streams[s.target].Newest)
 		}
 	}
@@ -52,12 +45,11 @@ func (s *Scheduler) fetchAhead(places []int32) {
 func (sub *Subscriber) fetchFrames() {
 	for _, s := range sub.showing {
 		if s.Playing != media.NoLayer && s.stream().Newest > s.Last {
-			frames := &s.source.streams[s.Playing].shared
-			prefetch.Slice(frames[len(frames)-1].parcels)
+			s.source.streams[s.Playing].prepared.Prefetch()
 		}
 	}
-	sub.history.fetchNext()
-	if !sub.mile.resting {
+	sub.out.Prefetch()
+	if !sub.out.PausesTWCC {
 		sub.mile.estimator.Prefetch(usualFlush)
 	}
 }

@@ -65,7 +65,7 @@ func (s *Scheduler) Tally(now mono.Time, tally *inspect.Tally) {
 
 // sendRate is the allocated load on a last mile that rests, since its estimator then sees few of the packets, or none.
 func (d *downlink) sendRate(now mono.Time) units.Rate {
-	if d.rested.count > 0 {
+	if d.out.PausedLately() {
 		return d.mile.used
 	}
 	return d.mile.estimator.SendRate(now)

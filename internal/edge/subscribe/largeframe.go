@@ -26,7 +26,7 @@ type firstLarge struct {
 
 // noteLargeFrame is called as a slot's frame begins to leave.
 func (d *downlink) noteLargeFrame(now mono.Time, s *slot) {
-	if d.mile.large.at == 0 && s.Frame.Bytes >= feed.LargeFrame && d.wire.transportCC != 0 {
+	if d.mile.large.at == 0 && s.Frame.Bytes >= feed.LargeFrame && d.out.HasTWCC() {
 		d.mile.large = firstLarge{s, now}
 	}
 }

@@ -50,7 +50,6 @@ type lastMile struct {
 	limited   bool
 	mute      bool // the client has reported nothing yet, and should have
 	unread    bool // the relay is too late to tell whether the client reports
-	resting   bool // packets go with no transport-wide number, so the client reports none
 	restFrom  mono.Time
 	owed      []owedResend
 	opening   opening
@@ -66,7 +65,6 @@ type lastMile struct {
 	repairs ratelimit.Bucket // of bytes resent
 	lookups ratelimit.Bucket // of packets asked for
 	losses  ratelimit.Bucket // of packets lost while it rests
-	clock   remoteClock
 
 	estimator congestion.Estimator
 	line      lineSeat
@@ -127,13 +125,6 @@ func (m *lastMile) setPace() {
 // clear reports whether a packet may leave now.
 func (m *lastMile) clear(now mono.Time) bool {
 	return m.pacer.Ready(now.Add(m.burst)) && !m.awaitsProof(now)
-}
-
-// clearFor reports whether it would still be after so many bytes.
-func (m *lastMile) clearFor(now mono.Time, bytes int) bool {
-	after := m.pacer
-	after.Spend(now, bytes)
-	return after.Ready(now.Add(m.burst)) && !m.awaitsProof(now)
 }
 
 // nextClear is when to go on after clear has said no.

@@ -54,7 +54,7 @@ func (s *Scheduler) ShareLines(exchange line.Exchange) {
 // SetAddress says where the client's media goes.
 func (sub *Subscriber) SetAddress(now mono.Time, address netip.Addr) {
 	ls, key := &sub.scheduler.lines, line.KeyOf(address)
-	if ls.exchange == nil || len(sub.slots) == 0 || sub.wire.transportCC == 0 || sub.mile.line.sharedLine != nil && sub.mile.line.grant.Key == key {
+	if ls.exchange == nil || len(sub.slots) == 0 || !sub.out.HasTWCC() || sub.mile.line.sharedLine != nil && sub.mile.line.grant.Key == key {
 		return
 	}
 	sub.leaveLine()

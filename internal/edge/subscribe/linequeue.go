@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -80,7 +81,7 @@ func (q *lineQueue) admits(now mono.Time, sub *Subscriber, u urgency) bool {
 }
 
 // sendOnLine is sendFrames for a rationed line. It reports whether the viewer's own pacer has stopped it.
-func (sub *Subscriber) sendOnLine(now mono.Time, b *batch) (cutShort bool) {
+func (sub *Subscriber) sendOnLine(now mono.Time, b *fanout.Batch) (cutShort bool) {
 	q := &sub.mile.line.lineQueue
 	sub.resendOwed(now, func(*slot) bool { return q.admits(now, sub, stageFirst) })
 	standIn := sub.standIn(now)
@@ -92,7 +93,7 @@ func (sub *Subscriber) sendOnLine(now mono.Time, b *batch) (cutShort bool) {
 			break
 		}
 		sub.gatherPacket(now, s, b)
-		b.send(now, &sub.downlink)
+		sub.sendBatch(now)
 		if s.Frame == nil {
 			q.turn = nil
 		}

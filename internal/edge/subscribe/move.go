@@ -19,8 +19,8 @@ func (sub *Subscriber) Move(now mono.Time, m *Meeting, member *directory.Member,
 	if sub.cursors.Moved() { // it starts no stream that its home has not dated
 		m.NoteMove(now)
 	}
-	if sub.listener != nil && !sub.handover.given {
-		sub.listener.Enter(sound)
+	if sub.out.Listener != nil && !sub.handover.given {
+		sub.out.Listener.Enter(sound)
 	}
 	sub.assign(now)
 }

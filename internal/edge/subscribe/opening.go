@@ -23,8 +23,8 @@ func (d *downlink) noteOpening(now mono.Time) {
 	if o.over {
 		return
 	}
-	if o.ends == 0 && d.history.held > 0 {
-		o.ends, o.last = now.Add(muteAfter), d.history.next-1
+	if last, sent := d.out.Newest(); o.ends == 0 && sent {
+		o.ends, o.last = now.Add(muteAfter), last
 	}
 	if !d.mile.estimator.InDoubt() && (o.ends != 0 && now >= o.ends || d.mile.limited) {
 		o.over = true

@@ -33,14 +33,14 @@ const (
 // Otherwise a thin link would be found only when the higher layers start, by overflowing base packets.
 type rehearsal struct {
 	ends, at mono.Time
-	owed     int // bytes; below zero after a replay
+	due      int // bytes of video so far
 	proofs   int // how often it has looked whether a burst is needed
 	proofAt  mono.Time
 }
 
 // losesOften reports whether a client has lately asked for repairs, on a last mile that is not known to lose little.
 func (d *downlink) losesOften(now mono.Time) bool {
-	if d.wire.transportCC == 0 {
+	if !d.out.HasTWCC() {
 		return now < d.mile.restFrom && !d.cadence.pressed
 	}
 	return d.lossCredit.credible(now) && d.mile.estimator.Loss() >= oftenLost
@@ -75,7 +75,7 @@ func (d *downlink) followFrame(now mono.Time, s *slot) mono.Time {
 }
 
 func (d *downlink) sendFollower(now mono.Time, s *slot, tail *media.Packet) {
-	d.mile.pacer.Spend(now, d.send(now, s, &record{packet: tail, timestamp: s.Timestamp, padding: 1, flags: empty}, 0))
+	d.mile.pacer.Spend(now, d.out.Pad(now, &s.Stream, tail, 1, false))
 	s.followedAt = now
 }
 
@@ -102,7 +102,7 @@ func (s *slot) midSmallFrame() bool { return s.MidFrame() && s.Frame.Bytes < fee
 
 func (sub *Subscriber) rehearse(now mono.Time) mono.Time {
 	r := &sub.mile.rehearsal
-	if r.ends == 0 && sub.mile.used > 0 && sub.wire.transportCC != 0 {
+	if r.ends == 0 && sub.mile.used > 0 && sub.out.HasTWCC() {
 		r.ends, r.at, r.proofAt = now.Add(rehearsalSpan), now, now.Add(rehearsalSpan/2)
 	}
 	if r.proofs < mostProofs && r.ends != 0 && now >= r.proofAt && sub.mile.estimator.Heard() {
@@ -121,13 +121,13 @@ func (sub *Subscriber) rehearse(now mono.Time) mono.Time {
 			rate = max(leastRehearsal, rate-s.cost(s.target))
 		}
 	}
-	r.owed += rate.Bytes(now.Sub(r.at))
+	r.due += rate.Bytes(now.Sub(r.at))
 	r.at = now
 	// Slots that play send their own share, a frame at a time.
 	for _, waiting := range sub.showing {
 		if waiting.Playing != waiting.target {
 			if s := sub.paddingSlot(); s != nil && s.RTX != 0 {
-				sub.pad(now, s, min(r.owed, sub.mile.used.Bytes(2*rehearsalStep)))
+				sub.pad(now, s, min(r.due-sub.out.VideoBytes, sub.mile.used.Bytes(2*rehearsalStep)))
 			}
 			return now.Add(rehearsalStep)
 		}
@@ -138,7 +138,7 @@ func (sub *Subscriber) rehearse(now mono.Time) mono.Time {
 // paddingSlot returns a slot that has an RTX stream, or else is between two frames; or nil.
 func (sub *Subscriber) paddingSlot() *slot {
 	for _, s := range sub.showing {
-		if s.source.Listed && sub.wire.carries(s.source.Codec) && (sub.hasRTX(s, s.source.Codec) || s.Frame == nil) {
+		if s.source.Listed && sub.out.Carries(s.source.Codec) && (s.HasRTX(s.source.Codec) || s.Frame == nil) {
 			return s
 		}
 	}
@@ -151,12 +151,8 @@ func (d *downlink) pad(now mono.Time, s *slot, bytes int) {
 		return
 	}
 	label := d.labels.Packet(media.Header{Source: s.source.Key, Codec: s.source.Codec}, nil)
-	padding := record{packet: label, timestamp: s.Timestamp, padding: transport.MaxPadding, flags: empty}
-	if d.hasRTX(s, label.Codec) {
-		padding.flags |= onRTX
-	}
 	for bytes > 0 {
-		sent := d.send(now, s, &padding, 0)
+		sent := d.out.Pad(now, &s.Stream, label, transport.MaxPadding, s.HasRTX(label.Codec))
 		d.mile.pacer.Spend(now, sent)
 		bytes -= sent
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -39,52 +39,38 @@ func (v *layout) slotBySSRC(ssrc uint32) *slot {
 	return nil
 }
 
-// findSent looks a slot's packet up in the history. A search that fails reads all of it, and pion asks
-// for a lost packet ten times a second until 512 more have come, so the slot remembers the failure.
-func (d *downlink) findSent(s *slot, seq uint16) (*record, uint16) {
-	back := uint32(s.seq - seq)
-	if back == 0 || back > s.packets-s.forgotten {
-		return nil, 0
-	}
-	r, number := d.history.find(s.number, seq)
-	if r == nil {
-		s.forgotten = s.packets - back + 1
-	}
-	return r, number
-}
-
 // resend answers a NACK for one packet: with the packet, or else with a keyframe.
 func (sub *Subscriber) resend(now mono.Time, s *slot, seq uint16) {
 	if sub.clogged || !sub.mile.lookups.Take(now, lookupCost, lookupBurst) {
 		return
 	}
 	sub.noteNACK(now)
-	r, number := sub.findSent(s, seq)
-	if r != nil && (sub.mile.limited || sub.mile.basesOnly() || sub.scheduler.shed > shedding.Delay) && s.hasShed(r.packet) {
+	r, found := sub.out.Find(&s.Stream, seq)
+	if found && (sub.mile.limited || sub.mile.basesOnly() || sub.scheduler.shed > shedding.Delay) && s.hasShed(r.Packet) {
 		return
 	}
-	if r == nil || r.flags/oneResend >= mostResends {
+	if !found || r.Resends >= mostResends {
 		sub.giveUp(now, s, seq)
 		return
 	}
-	if !sub.mile.mayRepair(now, sub.wire.size(r)) {
-		if now.Sub(r.at) > historySpan { // repairs have fallen behind what the history holds
+	if !sub.mile.mayRepair(now, r.Size) {
+		if now.Sub(r.At) > fanout.HistorySpan { // repairs have fallen behind what the history holds
 			sub.giveUp(now, s, seq)
 		}
 		return
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
-	switch m, higher := &sub.mile, r.packet.Layer != protocol.Low; {
+	switch m, higher := &sub.mile, r.Packet.Layer != protocol.Low; {
 	case m.estimator.Shared():
 		sub.oweResend(s, seq, now)
 	case m.limited && !higher && m.pacer.Ready(now.Add(repairLead)):
-		sub.resendRecord(now, s, r, number)
+		m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
 	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && sub.overdue(now):
 		sub.oweResend(s, seq, now)
 	case higher && sub.onTrial(): // it would take a policer's tokens from the next base frames
 		sub.oweResend(s, seq, max(now, sub.tilesAt.Add(sub.scheduler.cadence.hold)))
 	default:
-		sub.resendRecord(now, s, r, number)
+		m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
 	}
 }
 
@@ -100,7 +86,7 @@ func (m *lastMile) owes(s *slot, seq uint16) bool { return slices.Contains(m.owe
 
 // giveUp replaces a packet that cannot be resent with a keyframe, unless one has been sent since.
 func (sub *Subscriber) giveUp(now mono.Time, s *slot, seq uint16) {
-	if back := int16(s.seq - seq); back > 0 && uint32(back) <= s.packets-s.keys.from {
+	if s.SentSince(seq, s.keys.from) {
 		sub.requestKeyframe(now, s)
 		s.keys.idle = false
 	}
@@ -115,8 +101,8 @@ func (sub *Subscriber) resendOwed(now mono.Time, due func(*slot) bool) {
 			i++
 			continue
 		}
-		if r, number := sub.history.find(s.number, m.owed[i].seq); r != nil && !s.hasShed(r.packet) {
-			sub.resendRecord(now, s, r, number)
+		if r, found := sub.out.Find(&s.Stream, m.owed[i].seq); found && !s.hasShed(r.Packet) {
+			m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
 		}
 		m.owed = slices.Delete(m.owed, i, i+1)
 	}
@@ -127,29 +113,9 @@ func (s *slot) midLargeBase() bool {
 	return s.MidFrame() && s.Frame.Bytes >= feed.LargeFrame && s.Playing == protocol.Low
 }
 
-func (d *downlink) resendRecord(now mono.Time, s *slot, r *record, number uint16) {
-	// Pion plays a packet that came by RTX, but asks on until it has it on the slot's own stream.
-	useRTX := d.hasRTX(s, r.packet.Codec) && !d.history.repaired(number)
-	r.flags += oneResend
-	var bytes int
-	if useRTX && r.flags&empty == 0 && d.wire.size(r)+transport.RTXPrefix <= transport.MaxDatagram {
-		again := *r
-		again.flags, again.padding = onRTX, 0
-		bytes = d.send(now, s, &again, r.seq)
-	} else {
-		r.flags |= repeated
-		bytes = d.write(s, r, new(parcelOf(r.packet)), number, 0)
-	}
-	d.mile.pacer.Spend(now, bytes)
-}
-
 // hasShed reports whether a packet is of a layer above any that the slot still plays or waits for.
 func (s *slot) hasShed(packet *media.Packet) bool {
 	return s.source == nil || s.target == media.NoLayer || packet.Layer > s.target && packet.Layer != s.Playing
-}
-
-func (d *downlink) hasRTX(s *slot, format media.Codec) bool {
-	return s.RTX != 0 && s.format(format).RTX != 0
 }
 
 // requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.
@@ -164,16 +130,15 @@ func (sub *Subscriber) requestKeyframe(now mono.Time, s *slot) {
 
 // noteLoss takes a packet that transport-wide feedback names as lost. The client cannot ask for the end of a frame until
 // the next has come, and asks for a lost resend only after a long wait. So the packet is resent, unless a later copy has been.
-func (sub *Subscriber) noteLoss(now mono.Time, r *record, number uint16) {
-	if r.flags&onRTX == 0 && r.flags >= oneResend {
+func (sub *Subscriber) noteLoss(now mono.Time, s *slot, lost fanout.Sent) {
+	if lost.Resends > 0 {
 		sub.lossCredit.confirm(now)
 	}
-	if r.flags&empty != 0 || !sub.lossCredit.credible(now) || !sub.mile.lookups.Take(now, lookupCost, lookupBurst) {
+	if lost.Padding || !sub.lossCredit.credible(now) || !sub.mile.lookups.Take(now, lookupCost, lookupBurst) {
 		return
 	}
-	s := &sub.slots[r.slot]
-	if original := sub.history.originalOfLast(number); original != nil && !s.hasShed(r.packet) && !sub.mile.owes(s, original.seq) {
-		sub.resend(now, s, original.seq)
+	if seq, last := sub.out.Original(lost); last && !s.hasShed(lost.Packet) && !sub.mile.owes(s, seq) {
+		sub.resend(now, s, seq)
 	}
 }
 

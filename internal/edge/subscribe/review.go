@@ -46,7 +46,7 @@ func (s *slot) nearest() protocol.Layer {
 // offered returns the layers, up to the nearest, that reach this relay and that the client can decode.
 func (s *slot) offered() media.LayerSet {
 	src, nearest := s.source, s.nearest()
-	if !src.Listed || nearest == media.NoLayer || !s.sub.wire.carries(src.Codec) {
+	if !src.Listed || nearest == media.NoLayer || !s.sub.out.Carries(src.Codec) {
 		return 0
 	}
 	return src.Live & media.UpTo(nearest) &^ src.Withheld
@@ -113,7 +113,7 @@ func (sub *Subscriber) review(now mono.Time) {
 	sub.tellStood(now)
 	sub.noteTroubles(now)
 	sub.wantOfFloor(floorLayers)
-	sub.history.expire(now)
+	sub.out.Expire(now)
 	sub.noteFootprint()
 }
 
@@ -144,7 +144,7 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 	if offered := s.offered(); s.target == media.NoLayer {
 		layers |= offered & -offered // the base layer is still wanted, and starts when the last mile has room
 	}
-	if nearest := s.nearest(); !lowered && nearest != media.NoLayer && s.sub.wire.carries(s.source.Codec) {
+	if nearest := s.nearest(); !lowered && nearest != media.NoLayer && s.sub.out.Carries(s.source.Codec) {
 		// A layer that a trunk withholds comes back only while it is wanted.
 		layers |= media.Only(nearest) | s.source.Withheld&media.UpTo(nearest)
 	}
@@ -169,9 +169,9 @@ func (sub *Subscriber) allocate(now mono.Time) {
 		}
 		wants = append(wants, want)
 	}
-	if sub.listener != nil {
+	if sub.out.Listener != nil {
 		sound := congestion.Want{Audio: true, Wanted: media.Only(protocol.Low), Flowing: media.Only(protocol.Low)}
-		sound.Rates[protocol.Low] = sub.listener.Rate()
+		sound.Rates[protocol.Low] = sub.out.Listener.Rate()
 		wants = append(wants, sound)
 	}
 	sub.scheduler.wants = wants

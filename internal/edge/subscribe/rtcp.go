@@ -2,19 +2,14 @@ package subscribe
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 )
 
 const (
-	itemCNAME = 1
-	// mostReports fit one datagram, each with its CNAME.
-	mostReports = 24
-
 	senderReportInterval = time.Second
 	// rareReportInterval saves sends on a relay that is short of CPU. It is the least that RFC 3550 recommends.
 	rareReportInterval = 5 * time.Second
@@ -41,22 +36,34 @@ func (sub *Subscriber) RequestKeyframe(now mono.Time, ssrc uint32) {
 
 // ReceiveReference takes the middle 32 bits of a reference time, which the next sender reports echo.
 func (sub *Subscriber) ReceiveReference(now mono.Time, ssrc, time uint32) {
-	sub.reference = reference{ssrc, time, now}
+	sub.out.ReceiveReference(now, ssrc, time)
 }
 
-// reference is a time that a client has stated. Its echo tells a browser the round trip, after which it repeats its NACKs.
-type reference struct {
-	ssrc, time uint32
-	at         mono.Time
-}
+// MostHistory is how many packets one report of transport-wide feedback can name.
+const MostHistory = fanout.MostHistory
 
-func (r reference) appendEcho(dst []byte, now mono.Time, from uint32) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, transport.RTPVersion, transport.TypeExtended, 0, 5), from)
-	dst = append(dst, transport.BlockDelay, 0, 0, 3)
-	for _, word := range [...]uint32{r.ssrc, r.time, uint32(now.Sub(r.at).Seconds() * (1 << 16))} {
-		dst = binary.BigEndian.AppendUint32(dst, word)
+// ReceiveArrivals takes the body of a report of transport-wide feedback.
+func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
+	last, whole := sub.out.ReadFeedback(report, func(packet fanout.Sent, arrived bool) {
+		if s := &sub.slots[packet.Stream]; arrived {
+			s.endChase(packet)
+		} else {
+			sub.noteLoss(now, s, packet)
+		}
+	})
+	if !whole {
+		return
 	}
-	return dst
+	sub.noteReported(now, last)
+	sub.mile.estimator.SetSkew(sub.scheduler.skews[sub.place].most())
+	if sub.mile.estimator.Update(now) || sub.mile.mute {
+		sub.ReviewSoon(now)
+	}
+	if sub.mile.estimator.Strained(now) || sub.mile.estimator.MeetsTransientQueues() {
+		sub.vote()
+	}
+	sub.mile.setPace()
+	sub.wake(sub.mile.estimator.NextProbe())
 }
 
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
@@ -70,38 +77,15 @@ func (sub *Subscriber) sendReports(now mono.Time) {
 	default:
 		sub.reportAt = now.Add(senderReportInterval)
 	}
-	ntp := sub.scheduler.epoch.NTP(now)
-	reports := sub.conn.Link.Buffer()
-	for _, s := range sub.showing {
-		if !s.Begun {
-			continue
-		}
-		if len(reports) == mostReports*transport.SenderReportLen {
-			sub.sendNamed(now, reports)
-			reports = sub.conn.Link.Buffer()
-		}
-		reports = transport.AppendSenderReport(reports, s.SSRC, ntp, s.Clock(now), s.packets, s.octets)
-	}
-	sub.sendNamed(now, reports)
-	if sub.listener != nil && !givenUp {
-		sub.sendNamed(now, sub.listener.AppendReports(now, sub.conn.Link.Buffer(), ntp))
-	}
-}
-
-// sendNamed sends sender reports, if there are any, with the CNAME by which a player knows that their clocks are one.
-func (d *downlink) sendNamed(now mono.Time, reports []byte) {
-	if len(reports) == 0 {
-		return
-	}
-	compound := append(reports, transport.RTPVersion|byte(len(reports)/transport.SenderReportLen), transport.TypeDescription, 0, 0) //nolint:gocritic // reports is still read
-	for report := range slices.Chunk(reports, transport.SenderReportLen) {
-		compound = append(append(append(compound, report[4:8]...), itemCNAME, byte(len(d.cname))), d.cname...)
-		compound = append(compound, transport.Zeros[:4-len(compound)%4]...)
-	}
-	binary.BigEndian.PutUint16(compound[len(reports)+2:], uint16((len(compound)-len(reports))/4-1))
 	// Behind a queue that others fill, a round trip is too long to wait before asking for a lost resend again.
-	if d.reference.at != 0 && !d.mile.estimator.Climbing() {
-		compound, d.reference = d.reference.appendEcho(compound, now, binary.BigEndian.Uint32(reports[4:])), reference{}
+	ntp, echo, reports := sub.scheduler.epoch.NTP(now), !sub.mile.estimator.Climbing(), sub.scheduler.reports[:0]
+	for _, s := range sub.showing {
+		if s.Begun {
+			reports = s.AppendReport(reports, now, ntp)
+		}
 	}
-	d.conn.Link.SendRTCP(compound)
+	sub.out.SendReports(now, reports, echo)
+	if sub.out.Listener != nil && !givenUp {
+		sub.out.SendReports(now, sub.out.Listener.AppendReports(now, reports[:0], ntp), echo)
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/congestion"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/shedding"
+	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
@@ -54,11 +56,12 @@ type Scheduler struct {
 	surveys ratelimit.Bucket // of time spent on surveys of new last miles
 
 	// Scratch, for one flush.
-	arena  media.Arena
-	batch  batch
-	wants  []congestion.Want
-	others []*slot
-	picks  []pick
+	arena   media.Arena
+	batch   fanout.Batch
+	reports [MaxSlots * transport.SenderReportLen]byte
+	wants   []congestion.Want
+	others  []*slot
+	picks   []pick
 }
 
 // NewScheduler takes the shard's way to the cascade, and the date at mono.Time zero for sender reports.
@@ -86,7 +89,7 @@ func (s *Scheduler) remove(place int32) {
 }
 
 // DropFlush forgets what a flush that has panicked had gathered, or the next client would be sent it.
-func (s *Scheduler) DropFlush() { s.batch = batch{} }
+func (s *Scheduler) DropFlush() { s.batch = fanout.Batch{} }
 
 // Poll flushes a batch of those that are due, and returns when to call it again.
 // It goes on from where the last batch ended, so that nobody is served twice before another.

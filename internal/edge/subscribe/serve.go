@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
@@ -44,7 +45,7 @@ func (sub *Subscriber) serve(now mono.Time) mono.Time {
 		sub.askKeyframes(now, sub.showing)
 		return sub.reviewAt
 	}
-	sub.mile.resting = sub.mayRest(now)
+	sub.out.PausesTWCC = sub.mayRest(now)
 	sub.noteOpening(now)
 	due := sub.dueSlots(now)
 	sub.beginBrief(now)
@@ -89,7 +90,7 @@ func (sub *Subscriber) serve(now mono.Time) mono.Time {
 // sends all the base layers before any other.
 func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b, overdue := &sub.scheduler.batch, sub.overdue(now)
-	defer b.send(now, &sub.downlink)
+	defer sub.sendBatch(now)
 	if sub.mile.estimator.Shared() {
 		return sub.sendOnLine(now, b)
 	}
@@ -99,14 +100,14 @@ func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) 
 		if sub.takeTurns(now, slots, protocol.Low, b) {
 			return true
 		}
-		b.send(now, &sub.downlink)
+		sub.sendBatch(now)
 	}
 	sub.resendOwed(now, func(*slot) bool { return true })
 	if overdue || sub.mile.limited {
 		return sub.takeTurns(now, slots, protocol.High, b)
 	}
 	for _, s := range slots {
-		for sub.gatherShared(now, s, b); sub.hasFrame(now, s); sub.gatherShared(now, s, b) {
+		for sub.hasFrame(now, s) {
 			if sub.gatherFrame(now, s, b) {
 				return true
 			}
@@ -116,7 +117,7 @@ func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) 
 }
 
 // startBases adds a packet of each base layer, whatever the pacer says, if the last mile has stood empty since a stall.
-func (sub *Subscriber) startBases(now mono.Time, slots []*slot, b *batch) {
+func (sub *Subscriber) startBases(now mono.Time, slots []*slot, b *fanout.Batch) {
 	if !sub.mile.limited || now.Sub(sub.scheduler.flushedAt[sub.place]) <= notice.ReviewInterval+reviewSlack {
 		return
 	}
@@ -137,7 +138,7 @@ func (sub *Subscriber) hasFrame(now mono.Time, s *slot) bool {
 }
 
 // gatherFrame adds the rest of a slot's frame to the batch, and reports whether the pacer stopped it.
-func (sub *Subscriber) gatherFrame(now mono.Time, s *slot, b *batch) bool {
+func (sub *Subscriber) gatherFrame(now mono.Time, s *slot, b *fanout.Batch) bool {
 	for s.Frame != nil {
 		if !sub.mile.clear(now) {
 			return true
@@ -148,36 +149,26 @@ func (sub *Subscriber) gatherFrame(now mono.Time, s *slot, b *batch) bool {
 }
 
 // gatherPacket adds the next packet of a slot's frame to the batch.
-func (sub *Subscriber) gatherPacket(now mono.Time, s *slot, b *batch) {
+func (sub *Subscriber) gatherPacket(now mono.Time, s *slot, b *fanout.Batch) {
 	if s.Sent == 0 {
 		s.Flat = s.source.MayRest()
 		s.commit(now)
 	}
-	packet := s.Frame.Packets[s.Sent]
-	q := b.add(s)
-	q.packet, q.descriptor = packet, s.Describe(packet)
-	q.size = sub.wire.size(&q.record)
-	sub.noteGathered(now, s, q)
-	s.Sent++
+	bytes := b.Add(&sub.out, &s.Stream, s.Frame, s.Sent, &s.source.streams[s.Playing].prepared)
+	sub.mile.pacer.Spend(now, bytes)
+	s.tail, s.sentAt, s.Sent = s.Frame.Packets[s.Sent], now, s.Sent+1
+	sub.mile.trial.left -= bytes - transport.NetworkHeaders
 	if s.Sent == len(s.Frame.Packets) {
-		s.finish(now, s.Frame.Bytes, packet.Layer)
+		s.finish(now)
 	}
-}
-
-// noteGathered gives a packet that has joined the batch its frame's counters, and counts it as sent.
-func (d *downlink) noteGathered(now mono.Time, s *slot, q *queued) {
-	q.timestamp, q.pictureID, q.tl0 = s.Timestamp, s.PictureID, s.TL0
-	d.mile.pacer.Spend(now, q.size+transport.NetworkHeaders)
-	s.tail, s.sentAt, d.mile.trial.left = q.packet, now, d.mile.trial.left-q.size
 }
 
 // finish follows the last packet of a frame.
-func (s *slot) finish(now mono.Time, octets int, layer protocol.Layer) {
-	s.octets += uint32(octets)
-	if s.Frame == nil || now.Sub(s.Frame.Ready) < staleAfter || s.stream().Newest <= s.Last {
+func (s *slot) finish(now mono.Time) {
+	if now.Sub(s.Frame.Ready) < staleAfter || s.stream().Newest <= s.Last {
 		s.timelyAt = now
 	}
-	s.Frame, s.finishedAt, s.sentHigher = nil, now, layer != protocol.Low
+	s.Frame, s.finishedAt, s.sentHigher = nil, now, s.Playing != protocol.Low
 	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
 		s.sub.scheduler.higherAt = now
 	}

@@ -47,8 +47,8 @@ func (s *Scheduler) Explain(now mono.Time) {
 
 // explain returns when the client needs a flush for what it has changed.
 func (sub *Subscriber) explain(now mono.Time) mono.Time {
-	if sub.listener != nil && !sub.handover.given {
-		sub.listener.TellGivenUp(sub.scheduler.givenUp(sub.place))
+	if sub.out.Listener != nil && !sub.handover.given {
+		sub.out.Listener.TellGivenUp(sub.scheduler.givenUp(sub.place))
 	}
 	if sub.reviewAt == 0 || now.Sub(sub.reviewAt) <= reviewSlack {
 		return mono.Never

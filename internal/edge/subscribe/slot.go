@@ -6,10 +6,9 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/edge/cursor"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
-	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/switching"
-	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -20,8 +19,7 @@ import (
 type slot struct {
 	source *Source
 	switching.Reader
-	rewrite.Video
-	rtpStream
+	fanout.Stream
 
 	cursor     *cursor.Cursor
 	frameAt    mono.Time // when it last began a frame
@@ -30,26 +28,16 @@ type slot struct {
 	timelyAt   mono.Time // the same, of one that was new enough to pass for live
 	sentHigher bool      // that frame was not of the base layer
 
+	// tail is the last packet of media, until all its padding has followed it.
+	tail       *media.Packet
+	followedAt mono.Time     // when the last packet of padding did
+	chased     *media.Packet // a resting source's tail after that, until the client knows of it
+
 	choice
 	sub       *Subscriber
 	index     int // in source.subscriptions
 	shortfall notice.Shortfall
 	keys      keyRequests
-}
-
-// rtpStream is a slot's own numbers, whatever it carries.
-type rtpStream struct {
-	Track
-	formats         [codecCount]transport.Format
-	number          uint8  // among the client's slots
-	seq, rtxSeq     uint16 // of the next packets
-	packets, octets uint32 // for sender reports
-	forgotten       uint32 // how many of its packets are known to have left the history
-
-	// tail is the last packet of media, until all its padding has followed it.
-	tail       *media.Packet
-	followedAt mono.Time     // when the last packet of padding did
-	chased     *media.Packet // a resting source's tail after that, until the client knows of it
 }
 
 // choice is what the view asks of a slot, and what the last review has granted.
@@ -89,12 +77,8 @@ func (k *keyRequests) futile(now mono.Time) bool {
 	return !k.idle && now.Sub(k.askedAt) < repeatSpan && k.askedAt.Sub(k.askedBefore) < repeatSpan
 }
 
-// newSlot starts sequence numbers well before their wrap, where SRTP could misjudge a first loss.
-func newSlot(sub *Subscriber, number uint8, track Track) slot {
-	random := sub.scheduler.random
-	s := slot{sub: sub, Video: rewrite.NewVideo(random), choice: choice{target: media.NoLayer}}
-	s.Origin = sub.scheduler.epoch.VideoOrigin()
-	s.rtpStream = rtpStream{Track: track, formats: sub.wire.formatsOf(track), number: number, seq: uint16(random.IntN(1 << 15)), rtxSeq: uint16(random.IntN(1 << 15))}
+func newSlot(sub *Subscriber, index uint8, track Track) slot {
+	s := slot{sub: sub, Stream: sub.out.NewStream(index, track, sub.scheduler.random, sub.scheduler.epoch), choice: choice{target: media.NoLayer}}
 	s.Stop()
 	return s
 }
@@ -253,12 +237,12 @@ func (s *slot) commit(now mono.Time) {
 	s.cursor[s.Playing] = cursor.Position{Origin: cursor.OriginOf(packets[len(packets)-1]), At: now}
 	s.NextFrame(now, packets[0], s.Switched)
 	s.Switched, s.parting = false, false
-	if s.packets == 0 { // a browser asks only for what is missing after the first packet that it got
-		s.sub.send(now, s, &record{packet: packets[0], timestamp: s.Timestamp, padding: 1, flags: empty}, 0)
+	if s.Packets() == 0 { // a browser asks only for what is missing after the first packet that it got
+		s.sub.out.Pad(now, &s.Stream, packets[0], 1, false)
 	}
 	s.sub.noteLargeFrame(now, s)
 	if packets[0].Key {
-		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.packets
+		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.Packets()
 		s.shortfall.NoteKeyframe(now)
 	}
 }

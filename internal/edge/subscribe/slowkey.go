@@ -16,12 +16,12 @@ const staleAfter = 1300 * time.Millisecond
 
 // tendSlowKey is called while a keyframe is leaving.
 func (s *slot) tendSlowKey(now mono.Time) {
-	pace := s.sub.mile.pace
-	if pace.Time(s.Frame.Bytes) < feed.CacheSpan/2 {
+	rate := s.sub.mile.pace
+	if rate.Time(s.Frame.Bytes) < feed.CacheSpan/2 {
 		return
 	}
 	s.KeepFollowing(s.stream())
-	if pace.Time(s.Unsent()) < staleAfter || s.sub.handover.given {
+	if rate.Time(s.Unsent()) < staleAfter || s.sub.handover.given {
 		return
 	}
 	if newer := s.Overtake(s.stream()); newer != nil {

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/edge/switching"
@@ -64,7 +65,7 @@ type Source struct {
 
 // stream is the relay's cache of one layer.
 type stream struct {
-	shared sharedFrames
+	prepared fanout.Prepared
 	switching.Stream
 	askedAt  mono.Time // for a keyframe that has not come
 	called   uint32    // the timestamp of the last frame that called for a flush
@@ -136,10 +137,10 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 			scheduler.flushBy(now, place, tileDue)
 		}
 	}
-	if viewers > 1 {
-		src.share(st, frame)
-	} else {
-		st.shared = sharedFrames{} // or they would pin their packets
+	if viewers <= 1 {
+		st.prepared = fanout.Prepared{} // or they would pin their packets
+	} else if !frame.Key() && frame.Bytes < feed.LargeFrame && !src.MayRest() {
+		st.prepared.Add(frame)
 	}
 }
 
@@ -242,7 +243,7 @@ func (src *Source) DropStale(now mono.Time) {
 		st := &src.streams[layer]
 		behind := func(s subscription) bool { return s.slot.Playing == layer && s.slot.Frame != nil }
 		if len(st.Recent) > 0 && now.Sub(st.Recent[len(st.Recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.subscriptions, behind) {
-			st.Recent, st.shared = nil, sharedFrames{}
+			st.Recent, st.prepared = nil, fanout.Prepared{}
 		}
 	}
 }

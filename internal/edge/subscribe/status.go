@@ -56,7 +56,7 @@ func (s *slot) status(now mono.Time) notice.Status {
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnreachable}
 	case !src.Listed:
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnknown}
-	case !s.sub.wire.carries(src.Codec):
+	case !s.sub.out.Carries(src.Codec):
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.CodecUnsupported}
 	case s.mayBeMoving(now):
 		return s.shortfall.Told()

@@ -59,6 +59,7 @@ import (
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/directory"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
@@ -69,12 +70,7 @@ import (
 const MaxSlots = 128
 
 // Track is a video section on which the client receives.
-type Track struct {
-	SSRC uint32
-	RTX  uint32 // the SSRC of resends, or zero
-	// Formats are those of the client's that its section has. Nil means all.
-	Formats []transport.Format
-}
+type Track = fanout.Track
 
 // Config describes a Subscriber.
 type Config struct {
@@ -117,18 +113,12 @@ type Subscriber struct {
 
 // downlink numbers a client's packets, writes them to its link, and remembers them for resends. It knows nothing of the view.
 type downlink struct {
-	conn      *transport.Conn
-	listener  *audio.Listener // nil without audio slots
-	cadence   *cadence
-	history   history
-	rested    rest
-	mile      lastMile
-	wire      wireFormat
-	padCredit int
+	conn    *transport.Conn
+	cadence *cadence
+	out     fanout.Writer
+	mile    lastMile
 
 	lossCredit lossCredit
-	reference  reference
-	cname      string
 	labels     *media.Arena // for padding
 }
 
@@ -136,7 +126,7 @@ type downlink struct {
 func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member, sound *audio.Meeting, config Config) {
 	scheduler := m.scheduler
 	sub.timer = timer{scheduler: scheduler, place: scheduler.add(now, sub)}
-	sub.downlink = downlink{conn: config.Conn, cadence: &scheduler.cadence, wire: newWireFormat(config.Formats), cname: config.CNAME, labels: &scheduler.arena}
+	sub.downlink = downlink{conn: config.Conn, cadence: &scheduler.cadence, out: fanout.NewWriter(config.Conn, &sub.mile.estimator, config.Formats, config.CNAME), labels: &scheduler.arena}
 	sub.layout = layout{
 		slots: make([]slot, min(len(config.Slots), MaxSlots)),
 		timer: &sub.timer, meeting: m, member: member, cursors: new(cursor.Set), outbox: config.Outbox,
@@ -146,7 +136,7 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	}
 	sub.preroll = newSlot(sub, 0, Track{})
 	sub.troubles.tell, sub.handover.held = config.Troubled, config.Overlap
-	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Overlap || sub.wire.transportCC == 0
+	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Overlap || !sub.out.HasTWCC()
 	m.subscribers = append(m.subscribers, sub)
 	if config.Moved {
 		sub.arrivedAt = now
@@ -158,15 +148,16 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 
 	voices := config.Sound
 	voices.Place, voices.Video, voices.Cursors, voices.Outbox, voices.Epoch = sub.place, &sub.layout, sub.cursors, sub.outbox, scheduler.epoch
-	if voices.Formats.TransportCC != sub.wire.transportCC {
+	if voices.Formats.TransportCC != config.Formats.TransportCC {
 		voices.Formats.TransportCC = 0
 	}
-	sub.listener = sound.Listen(voices, scheduler.random)
+	sub.out.Listener = sound.Listen(voices, scheduler.random)
 }
 
 // Connect starts the client's media, once its Conn has a Link.
 func (sub *Subscriber) Connect(now mono.Time) {
-	sub.wire.overhead, sub.connectedAt = sub.conn.Link.Overhead(), now
+	sub.out.Connect()
+	sub.connectedAt = now
 	for _, s := range sub.showing {
 		s.assignedAt, s.changedAt = min(now, s.assignedAt.Add(usualHandshake)), now
 	}
@@ -181,8 +172,8 @@ func (sub *Subscriber) Close() {
 }
 
 func (sub *Subscriber) stopListening() {
-	if sub.listener != nil {
-		sub.listener.Stop()
+	if sub.out.Listener != nil {
+		sub.out.Listener.Stop()
 	}
 }
 

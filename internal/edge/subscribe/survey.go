@@ -46,9 +46,8 @@ func (sub *Subscriber) survey(now mono.Time) mono.Time {
 		return v.at
 	}
 	label := sub.scheduler.arena.Packet(media.Header{Source: s.source.Key, Codec: s.source.Codec}, nil)
-	padding := record{packet: label, timestamp: s.Timestamp, padding: surveyPadding, flags: empty | onRTX}
 	for v.left > 0 && m.clear(now) {
-		sent := sub.send(now, s, &padding, 0)
+		sent := sub.out.Pad(now, &s.Stream, label, surveyPadding, true)
 		m.pacer.Spend(now, sent)
 		v.left -= sent
 	}

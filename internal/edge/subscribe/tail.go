@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
@@ -29,9 +30,9 @@ func (d *downlink) chaseTail(now mono.Time, s *slot) mono.Time {
 	return s.followedAt.Add(feed.QuietAfter)
 }
 
-// endChase takes a record of padding that the client has reported.
-func (sub *Subscriber) endChase(r *record) {
-	if s := &sub.slots[r.slot]; r.flags&onRTX == 0 && r.at >= s.sentAt && s.tail == nil && r.packet == s.chased {
+// endChase takes padding that the client has reported.
+func (s *slot) endChase(padding fanout.Sent) {
+	if padding.At >= s.sentAt && s.tail == nil && padding.Packet == s.chased {
 		s.chased = nil
 	}
 }

@@ -64,10 +64,10 @@ func (sub *Subscriber) sendOnTrial(now mono.Time, due []*slot) (others []*slot, 
 	}
 	sub.scheduler.others, rate = others, max(rate.Times(trialRoom), leastTrialRate)
 	b := &sub.scheduler.batch
-	defer b.send(now, &sub.downlink)
+	defer sub.sendBatch(now)
 	for s := sub.nextBase(now); s != nil; s = sub.nextBase(now) {
-		if b.hasPassed(s) {
-			b.send(now, &sub.downlink)
+		if !b.Takes(&s.Stream) {
+			sub.sendBatch(now)
 		}
 		for s.Frame != nil {
 			if !sub.mile.clear(now) || !sub.affordsBase(now, s, rate) {

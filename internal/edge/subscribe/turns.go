@@ -3,6 +3,7 @@ package subscribe
 import (
 	"time"
 
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -19,7 +20,7 @@ const (
 // takeTurns sends the frames of a limited last mile, where a keyframe holds the line for a
 // good part of a freeze. The allocation has made room for them all, so the next frame is that of
 // the slot whose picture has stood still the longest.
-func (sub *Subscriber) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *batch) (cutShort bool) {
+func (sub *Subscriber) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *fanout.Batch) (cutShort bool) {
 	for {
 		var next *slot
 		first := mono.Never
@@ -34,8 +35,8 @@ func (sub *Subscriber) takeTurns(now mono.Time, slots []*slot, top protocol.Laye
 		if next == nil {
 			return false
 		}
-		if b.hasPassed(next) {
-			b.send(now, &sub.downlink)
+		if !b.Takes(&next.Stream) {
+			sub.sendBatch(now)
 		}
 		if sub.gatherFrame(now, next, b) {
 			return true

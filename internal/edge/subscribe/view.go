@@ -240,7 +240,7 @@ func (v *layout) assign(now mono.Time) {
 
 // fits is false of a source whose codec only the client's other slots have. Nil is one that is not listed.
 func (s *slot) fits(src *directory.Entry) bool {
-	return src == nil || !src.Listed || !s.sub.wire.carries(src.Codec) || s.format(src.Codec).PayloadType != 0
+	return src == nil || !src.Listed || !s.sub.out.Carries(src.Codec) || s.Carries(src.Codec)
 }
 
 // freeSlot returns the vacant slot with the fewest formats that fits a source, or else takes that of the least important of lesser, or is nil.

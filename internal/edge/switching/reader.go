@@ -54,11 +54,6 @@ func (r *Reader) Next(st *Stream) (frame *media.Frame) {
 	return st.after(r.Last)
 }
 
-// Steady reports whether the reader is between two frames of a chain, and would send the next as it is. It may then be moved on by setting Last.
-func (r *Reader) Steady() bool {
-	return r.Frame == nil && r.Playing != media.NoLayer && !r.Switched && r.takesAll() && len(r.following) == 0 && !r.overtaken
-}
-
 func (r *Reader) takesAll() bool { return !r.Thins && r.lacks == 0 && r.Last >= r.rejoinAt }
 
 // MidFrame reports whether a part of a frame has been sent.

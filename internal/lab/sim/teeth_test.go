@@ -89,12 +89,13 @@ var mutants = []struct {
 		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
 	}},
 	{"packets leave in the order of their numbers", "rejoin", audit.OrderedOnce, []edit{
-		{"edge/subscribe/subscriber.go", "type downlink struct {", "type downlink struct { held []byte; heldHeader int"},
-		{"edge/subscribe/packet.go", "d.conn.Link.SendRTP(packet, payload)", `if number%500 == 499 && d.held == nil { d.held, d.heldHeader = slices.Concat(packet, payload), len(packet); return 0 }
-			d.conn.Link.SendRTP(packet, payload); if d.held != nil { d.conn.Link.SendRTP(append(d.conn.Link.Buffer(), d.held[:d.heldHeader]...), d.held[d.heldHeader:]); d.held = nil }`},
+		{"edge/fanout/writer.go", "type Writer struct {", "type Writer struct { held []byte; heldHeader int"},
+		{"edge/fanout/packet.go", "w.conn.Link.SendRTP(packet, payload)", `if number%500 == 499 && w.held == nil { w.held, w.heldHeader = slices.Concat(packet, payload), len(packet); return 0 }
+			w.conn.Link.SendRTP(packet, payload); if w.held != nil { w.conn.Link.SendRTP(append(w.conn.Link.Buffer(), w.held[:w.heldHeader]...), w.held[w.heldHeader:]); w.held = nil }`},
 	}},
 	{"a resend needs a report of loss", "rejoin", audit.OrderedOnce, []edit{
-		{"edge/subscribe/arrivals.go", "r := sub.history.get(number)", "r := sub.history.get(number); if r != nil && r.flags == 0 && number%500 == 499 { sub.resend(now, &sub.slots[r.slot], r.seq) }"},
+		{"edge/fanout/feedback.go", "return arrived && ", "return r != nil && flags == 0 && number%500 == 499 || arrived && "},
+		{"edge/subscribe/rtcp.go", "s.endChase(packet)", "if seq, _ := sub.out.Original(packet); !packet.Padding { sub.resend(now, s, seq) }"},
 	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/publish/gate.go", " || now < g.opensAt", ""},

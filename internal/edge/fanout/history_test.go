@@ -1,4 +1,4 @@
-package subscribe
+package fanout
 
 import (
 	"math/rand/v2"
@@ -10,7 +10,8 @@ import (
 
 func TestAHistoryHoldsItsSpanAndShrinksAfterABurst(t *testing.T) {
 	const first = 65_000
-	random, h, at := rand.New(rand.NewPCG(7, 8)), history{next: first}, now
+	random, w, at := rand.New(rand.NewPCG(7, 8)), Writer{history: history{next: first}}, now
+	h := &w.history
 	var all []record
 	for range 300 {
 		gap := time.Duration(1<<random.IntN(10)) * ms / 4
@@ -20,14 +21,14 @@ func TestAHistoryHoldsItsSpanAndShrinksAfterABurst(t *testing.T) {
 			h.add(&all[len(all)-1])
 		}
 		at = at.Add(time.Duration(random.IntN(4)/3) * 3 * time.Second)
-		h.expire(at)
+		w.Expire(at)
 		recent := 0
 		for i := max(0, len(all)-2*MostHistory); i < len(all); i++ {
 			got, age := h.get(uint16(first+i)), at.Sub(all[i].at)
-			if got == nil && age <= historySpan || got != nil && *got != all[i] {
+			if got == nil && age <= HistorySpan || got != nil && *got != all[i] {
 				t.Fatalf("record %d of %d, which is %v old, is %v", i, len(all), age, got)
 			}
-			if age <= 3*historySpan {
+			if age <= 3*HistorySpan {
 				recent++
 			}
 		}

@@ -1,4 +1,4 @@
-package subscribe
+package fanout
 
 import (
 	"math"
@@ -7,9 +7,9 @@ import (
 	"testing"
 )
 
-func TestTheChosenRunsCostNoMoreThanAnyOthers(t *testing.T) {
+func TestTheChosenGSOBatchesCostNoMoreThanAnyOthers(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	var r runs
+	var r planner
 	for range 500 {
 		r.reset()
 		sizes, worth := make([]int, 1+random.IntN(10)), random.IntN(3000)
@@ -30,12 +30,12 @@ func TestTheChosenRunsCostNoMoreThanAnyOthers(t *testing.T) {
 			least = min(least, cost)
 		}
 		chosen, cost, left := r.choose(worth, 0, 0), 0, sizes
-		for _, run := range chosen {
-			taken := left[len(left)-run.packets:]
-			if taken[0] != run.least || taken[len(taken)-1] != run.size {
+		for _, gso := range chosen {
+			taken := left[len(left)-gso.packets:]
+			if taken[0] != gso.least || taken[len(taken)-1] != gso.size {
 				t.Fatalf("%v are put into %+v", sizes, chosen)
 			}
-			cost, left = cost+worth+run.size*run.packets, left[:len(left)-run.packets]
+			cost, left = cost+worth+gso.size*gso.packets, left[:len(left)-gso.packets]
 		}
 		if cost != least || len(left) > 0 {
 			t.Fatalf("with a send worth %d, %v are put into %+v, which cost %d and not %d", worth, sizes, chosen, cost, least)

@@ -1,4 +1,4 @@
-package subscribe
+package fanout
 
 import (
 	"encoding/binary"
@@ -15,11 +15,10 @@ const (
 	usualHeader   = transport.FixedHeader + 12 // with a transport-wide number and an origin
 	colourElement = 8                          // the colour-space extension, padded to whole words
 	byteElement   = 4                          // an extension of one byte, likewise
-	mostHeaders   = 96                         // more than all of a packet's, with SRTP's and the network's
 	codecCount    = int(media.Opus) + 1
 )
 
-// wireFormat is how one client's packets are written.
+// wireFormat is how one viewer's packets are written.
 type wireFormat struct {
 	formats             [codecCount]transport.Format
 	carried             [codecCount]bool
@@ -44,13 +43,6 @@ func newWireFormat(down transport.Formats) wireFormat {
 	}
 	return w
 }
-
-func (w *wireFormat) carries(format media.Codec) bool {
-	return int(format) < codecCount && w.carried[format]
-}
-
-// format is the one in which the slot is sent a codec, or zero if its section has none.
-func (s *slot) format(of media.Codec) transport.Format { return s.formats[of] }
 
 // formatsOf returns a track's format for each codec.
 func (w *wireFormat) formatsOf(track Track) (formats [codecCount]transport.Format) {
@@ -86,13 +78,8 @@ func (w *wireFormat) size(r *record) int {
 }
 
 // send numbers a new packet, remembers it and sends it. original is the number that a resend repeats.
-func (d *downlink) send(now mono.Time, s *slot, r *record, original uint16) int {
-	return d.sendParcel(now, s, r, new(parcelOf(r.packet)), original)
-}
-
-// sendParcel is send for a packet that has been read already.
-func (d *downlink) sendParcel(now mono.Time, s *slot, r *record, from *parcel, original uint16) int {
-	r.at, r.slot = now, s.number
+func (w *Writer) send(now mono.Time, s *Stream, r *record, from *prepared, original uint16) int {
+	r.at, r.stream = now, s.index
 	if r.flags&onRTX != 0 {
 		r.seq = s.rtxSeq
 		s.rtxSeq++
@@ -102,28 +89,28 @@ func (d *downlink) sendParcel(now mono.Time, s *slot, r *record, from *parcel, o
 		s.packets++
 	}
 	r.flags &^= unnumbered
-	if d.mile.resting {
+	if w.PausesTWCC {
 		r.flags |= unnumbered
 	}
-	number := d.history.add(r)
-	d.rested.note(number, d.mile.resting)
-	bytes := d.write(s, r, from, number, original)
-	d.mile.rehearsal.owed -= bytes
-	if d.wire.transportCC != 0 && !d.mile.resting {
-		d.mile.estimator.Sent(now, number, bytes)
+	number := w.history.add(r)
+	w.pause.note(number, w.PausesTWCC)
+	bytes := w.write(s, r, from, number, original)
+	w.VideoBytes += bytes
+	if w.HasTWCC() && !w.PausesTWCC {
+		w.meter.Sent(now, number, bytes)
 	}
 	return bytes
 }
 
-// write builds a record's packet, hands it to the link, and returns its size on the network.
-func (d *downlink) write(s *slot, r *record, from *parcel, number, original uint16) int {
-	w, format := &d.wire, s.format(from.codec)
+// write builds a record's packet, hands it to the link, and returns its size.
+func (w *Writer) write(s *Stream, r *record, from *prepared, number, original uint16) int {
+	wire, format := &w.wire, s.formats[from.codec]
 	hasMedia, payload, size, padding := r.flags&empty == 0, from.payload, len(from.payload), int(r.padding)
 	if hasMedia && from.payload == nil {
 		payload, _ = codec.Detach(r.packet)
 		size = len(payload) + r.descriptor.Growth()
 	}
-	packet := d.conn.Link.Buffer()[:usualHeader]
+	packet := w.conn.Link.Buffer()[:usualHeader]
 	second, ssrc := format.PayloadType, s.SSRC
 	if r.flags&onRTX != 0 {
 		second, ssrc = format.RTX, s.RTX
@@ -134,20 +121,20 @@ func (d *downlink) write(s *slot, r *record, from *parcel, number, original uint
 	binary.BigEndian.PutUint64(packet, (transport.RTPVersion|1)<<56|uint64(second)<<48|uint64(r.seq)<<32|uint64(r.timestamp))
 	binary.BigEndian.PutUint64(packet[8:], uint64(ssrc)<<32|uint64(from.source))
 
-	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC|w.colour|w.orientation != 0 {
+	if withOrigin := hasMedia && wire.origin != 0; withOrigin || wire.transportCC|wire.colour|wire.orientation != 0 {
 		packet[0] |= transport.ExtensionBit
 		elements, length := uint64(0), usualHeader-4
 		if withOrigin {
-			elements, length = uint64(w.origin<<4|3)<<56|uint64(from.origin)<<24, usualHeader
+			elements, length = uint64(wire.origin<<4|3)<<56|uint64(from.origin)<<24, usualHeader
 		}
-		if w.transportCC != 0 && r.flags&unnumbered == 0 {
-			elements = uint64(w.transportCC<<4|1)<<56 | uint64(number)<<40 | elements>>24
+		if wire.transportCC != 0 && r.flags&unnumbered == 0 {
+			elements = uint64(wire.transportCC<<4|1)<<56 | uint64(number)<<40 | elements>>24
 		}
 		binary.BigEndian.PutUint16(packet[transport.FixedHeader:], transport.OneByteExtension)
 		binary.BigEndian.PutUint64(packet[transport.FixedHeader+4:], elements)
 		packet = packet[:length]
 		if hasMedia && from.noted {
-			packet = w.appendNotes(packet, r.packet)
+			packet = wire.appendNotes(packet, r.packet)
 		}
 		packet, padding = transport.EndExtension(packet, size, padding)
 	} else {
@@ -165,8 +152,8 @@ func (d *downlink) write(s *slot, r *record, from *parcel, number, original uint
 		payload = r.descriptor.Rewrite(own, payload, r.pictureID, r.tl0)
 	}
 	payload = transport.AppendPadding(packet, payload, padding)
-	d.conn.Link.SendRTP(packet, payload)
-	return len(packet) + len(payload) + w.overhead + transport.NetworkHeaders
+	w.conn.Link.SendRTP(packet, payload)
+	return len(packet) + len(payload) + wire.overhead + transport.NetworkHeaders
 }
 
 // appendNotes appends the header extensions for a packet's notes.

@@ -1,4 +1,4 @@
-package subscribe
+package fanout
 
 import (
 	"slices"
@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// historySpan is how long a packet can be asked for again.
-	historySpan = 900 * time.Millisecond
-	// A history is kept in pages of pageLen records. Up to slowPages are kept for twice historySpan.
+	// HistorySpan is how long a packet can be asked for again.
+	HistorySpan = 900 * time.Millisecond
+	// A history is kept in pages of pageLen records. Up to slowPages are kept for twice HistorySpan.
 	pageLen   = 32
 	slowPages = 8
 	// MostHistory is how many packets it holds at most.
@@ -30,24 +30,24 @@ type record struct {
 	padding    uint16
 	descriptor codec.VP8
 	tl0        uint8
-	slot       uint8
+	stream     uint8
 	flags      recordFlags
 }
 
 type recordFlags uint8
 
 const (
-	onRTX      recordFlags = 1 << iota // sent on the slot's RTX stream
+	onRTX      recordFlags = 1 << iota // sent on the RTX stream
 	empty                              // padding alone; packet only names its source and codec
 	repeated                           // sent again under the same transport-wide number
 	unnumbered                         // its transport-wide number is left out
 	// The bits above count resends.
 	oneResend
-	// A record on RTX is never resent itself, so there the bit says that the client has reported it.
+	// A record on RTX is never resent itself, so there the bit says that the viewer has reported it.
 	confirmed = oneResend
 )
 
-// history is what a client was last sent, by transport-wide sequence number.
+// history is what a viewer was last sent, by transport-wide sequence number.
 type history struct {
 	pages []*page // the oldest first
 	held  int     // records, up to next
@@ -82,7 +82,7 @@ func (h *history) dropPage(now mono.Time) *page {
 	if h.held == 0 {
 		return nil
 	}
-	oldest, span := h.pages[0], historySpan
+	oldest, span := h.pages[0], HistorySpan
 	if len(h.pages) <= slowPages {
 		span *= 2
 	}
@@ -92,13 +92,6 @@ func (h *history) dropPage(now mono.Time) *page {
 	}
 	h.pages, h.held = slices.Delete(h.pages, 0, 1), later
 	return oldest
-}
-
-// expire lets go of the pages that a slower stream has no use for, since each packet pins a block of memory.
-// It leaves what the next keyframe will need.
-func (h *history) expire(now mono.Time) {
-	for h.dropPage(now.Add(-historySpan/2)) != nil { //nolint:revive // the call does the work
-	}
 }
 
 // pageOf and at take a number that is held.
@@ -116,14 +109,6 @@ func (h *history) get(number uint16) *record {
 	return h.at(number)
 }
 
-// fetchNext starts to load the records that a flush will take.
-func (h *history) fetchNext() {
-	if h.held > 0 {
-		prefetch.Now(h.pages[len(h.pages)-1])
-		prefetch.Now(h.pages[0])
-	}
-}
-
 // fetch starts to load so many records from a number on.
 func (h *history) fetch(number uint16, count int) {
 	for count += int(number % pageLen); count > 0 && int(h.next-1-number) < h.held; number, count = (number|(pageLen-1))+1, count-pageLen {
@@ -131,53 +116,32 @@ func (h *history) fetch(number uint16, count int) {
 	}
 }
 
-// find returns the record and transport-wide number of a packet of a slot's own stream.
-func (h *history) find(slot uint8, seq uint16) (*record, uint16) {
-	for back := 1; back <= h.held; back++ {
-		number := h.next - uint16(back)
-		if r := h.at(number); r.packet != nil && r.slot == slot && r.flags&onRTX == 0 {
-			if r.seq == seq {
-				return r, number
-			}
-			if int16(r.seq-seq) < 0 {
-				break
-			}
-		}
+// Expire lets go of the history that a slower stream has no use for, since each packet pins a block of memory.
+// It leaves what the next keyframe will need. Call it now and then.
+func (w *Writer) Expire(now mono.Time) {
+	for w.history.dropPage(now.Add(-HistorySpan/2)) != nil { //nolint:revive // the call does the work
 	}
-	return nil, 0
 }
 
-// originalOfLast returns the first transmission of the packet that has a number, or nil if a later copy of it has been sent.
-func (h *history) originalOfLast(number uint16) *record {
-	r := h.at(number)
-	if r.flags&onRTX == 0 {
-		if r.flags >= oneResend {
-			return nil
-		}
-		return r
+// Footprint adds the memory beyond the Writer that every flush reads.
+func (w *Writer) Footprint(list *prefetch.List) {
+	prefetch.Add(list, w.conn)
+	prefetch.AddSlice(list, w.history.pages)
+	if w.conn.Link != nil {
+		w.conn.Link.Footprint(list)
 	}
-	for back := 1; back <= h.held; back++ {
-		switch other := h.at(h.next - uint16(back)); {
-		case other == r || other.packet != r.packet || other.flags&empty != 0:
-		case other.flags&onRTX == 0:
-			return other
-		case back < int(h.next-number):
-			return nil
-		}
+	if w.Listener != nil {
+		w.Listener.Footprint(list)
 	}
-	return nil
 }
 
-// repaired reports whether the client has confirmed an RTX copy of the record with this number.
-func (h *history) repaired(number uint16) bool {
-	original := h.at(number)
-	if original.flags < oneResend {
-		return false
+// Prefetch starts to load the records that a flush will take.
+func (w *Writer) Prefetch() {
+	if h := &w.history; h.held > 0 {
+		prefetch.Now(h.pages[len(h.pages)-1])
+		prefetch.Now(h.pages[0])
 	}
-	for number++; number != h.next; number++ {
-		if r := h.at(number); r.packet == original.packet && r.flags == onRTX|confirmed {
-			return true
-		}
-	}
-	return false
 }
+
+// Newest returns the last packet's transport-wide number, and whether there is one.
+func (w *Writer) Newest() (uint16, bool) { return w.history.next - 1, w.history.held > 0 }
