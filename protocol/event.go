@@ -36,6 +36,8 @@ type Event struct {
 	Open bool `json:"open,omitempty"`
 	// Record starts a recording whenever a host goes live.
 	Record bool `json:"record,omitempty"`
+	// Publish has each recording begin as published. Otherwise it is for hosts alone once its meeting has ended.
+	Publish bool `json:"publish,omitempty"`
 }
 
 // The longest texts of an Event, in characters.

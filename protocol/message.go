@@ -121,6 +121,8 @@ type Message struct {
 	Program bool `json:"program,omitempty"`
 	// Studio, in a Join, says that it sends a studio's programme, whose quiet passages are no silence.
 	Studio bool `json:"studio,omitempty"`
+	// Backup, in a Join with Studio, says that it goes on air only while its subject has no other feed.
+	Backup bool `json:"backup,omitempty"`
 	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
 	Prefer string `json:"prefer,omitempty"`
 	// Shut, in an Overloaded Hello, says that the relay's neighbours have no CPU for a new attendee either.
@@ -175,6 +177,10 @@ type Message struct {
 	// HasBackstage, in a Hello, says that the relay heeds that. A client that is backstage joins no other.
 	HasBackstage bool   `json:"has_backstage,omitempty"`
 	Event        *Event `json:"event,omitempty"`
+	// Over, beside an Event, says that it has been held, and that no next time is set.
+	Over bool `json:"over,omitempty"`
+	// KeepsLinks tells a host that the Event has not gone live, so an ending would void no token.
+	KeepsLinks bool `json:"keeps_links,omitempty"`
 
 	// Seated, in a Join, asks for Seats messages, and for a seat while the client is on stage.
 	Seated  bool     `json:"seated,omitempty"`

@@ -7,11 +7,15 @@ type Role string
 const (
 	Host     Role = "host"
 	Speaker  Role = "speaker"
+	Guest    Role = "guest" // has a camera and a microphone while the meeting is live, and is otherwise of the audience
 	Audience Role = "audience"
 )
 
 // MaySend reports whether the role may publish media.
-func (r Role) MaySend() bool { return r == Host || r == Speaker }
+func (r Role) MaySend() bool { return r.IsCrew() || r == Guest }
+
+// IsCrew reports whether the role may share a screen, rehearse, and read what is written backstage.
+func (r Role) IsCrew() bool { return r == Host || r == Speaker }
 
 // What any client may send.
 const (
@@ -22,7 +26,7 @@ const (
 
 // What only a host may send. The Ack says that it holds on every relay, and across a crash.
 const (
-	SetRole    Type = "set_role" // Participant, Role: Speaker or Audience
+	SetRole    Type = "set_role" // Participant, Role: Speaker, Guest or Audience
 	Mute       Type = "mute"     // Participant, maybe Kind (a Microphone by default)
 	Unmute     Type = "unmute"   // the same; it lets the participant send again
 	Remove     Type = "remove"   // Participant

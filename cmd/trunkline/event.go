@@ -54,6 +54,7 @@ type setEventCommand struct {
 	Slide      *string  `placeholder:"URL" help:"A picture for those who wait, in place of the title and the message."`
 	Open       *bool    `negatable:"" help:"Begin live, and not backstage."`
 	Record     *bool    `negatable:"" help:"Start a recording whenever a host goes live."`
+	Publish    *bool    `negatable:"" help:"Publish each later recording. Otherwise it is for hosts alone once the meeting has ended."`
 	Hosts      []string `placeholder:"RULE" help:"Who may sign in as a host: ada@example.com, *@example.com, group:NAME, id:ID or *."`
 	Speakers   []string `placeholder:"RULE" help:"Who may sign in as a speaker."`
 	Captioners []string `placeholder:"RULE" help:"Who may sign in to type captions."`
@@ -118,7 +119,7 @@ func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err 
 		}
 		*field = access.ReadRules(strings.Join(given, "\n"))
 	}
-	event.Open, event.Record = *cmp.Or(c.Open, &event.Open), *cmp.Or(c.Record, &event.Record)
+	event.Open, event.Record, event.Publish = *cmp.Or(c.Open, &event.Open), *cmp.Or(c.Record, &event.Record), *cmp.Or(c.Publish, &event.Publish)
 	if c.Starts != nil {
 		event.Starts, err = parseStart(*c.Starts)
 	}
@@ -178,6 +179,9 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 	}
 	if event.Record {
 		now += "; going live starts a recording"
+	}
+	if event.Publish {
+		now += "; recordings begin as published"
 	}
 	if !event.Starts.IsZero() {
 		starts = event.Starts.Format("Monday 2 January 2006, 15:04 -07:00")

@@ -16,20 +16,25 @@ import (
 )
 
 type recordingCommand struct {
-	Start  startRecordingCommand  `cmd:"" help:"Record a meeting, and tell everybody in it. It prints the recording's id."`
-	Stop   stopRecordingCommand   `cmd:"" help:"Stop recording, and keep what has been recorded."`
-	List   listRecordingsCommand  `cmd:"" help:"Print a meeting's recordings."`
-	Export exportCommand          `cmd:"" help:"Write a recording as one WebM or MP4 file."`
-	Delete deleteRecordingCommand `cmd:"" help:"Delete a recording for good."`
+	Start   startRecordingCommand   `cmd:"" help:"Record a meeting, and tell everybody in it. It prints the recording's id."`
+	Stop    stopRecordingCommand    `cmd:"" help:"Stop recording, and keep what has been recorded."`
+	List    listRecordingsCommand   `cmd:"" help:"Print a meeting's recordings."`
+	Export  exportCommand           `cmd:"" help:"Write a recording as one WebM or MP4 file."`
+	Publish publishRecordingCommand `cmd:"" help:"Open a recording to everybody who has the meeting's link."`
+	Hide    hideRecordingCommand    `cmd:"" help:"Keep a recording for hosts alone."`
+	Delete  deleteRecordingCommand  `cmd:"" help:"Delete a recording for good."`
 }
 
 type (
-	startRecordingCommand struct{ meetingFlags }
-	stopRecordingCommand  struct{ meetingFlags }
-	listRecordingsCommand struct{ meetingFlags }
+	startRecordingCommand   struct{ meetingFlags }
+	stopRecordingCommand    struct{ meetingFlags }
+	listRecordingsCommand   struct{ meetingFlags }
+	publishRecordingCommand struct{ recordingFlags }
+	hideRecordingCommand    struct{ recordingFlags }
+	deleteRecordingCommand  struct{ recordingFlags }
 )
 
-type deleteRecordingCommand struct {
+type recordingFlags struct {
 	meetingFlags
 	ID string `arg:"" help:"As 'recording list' prints it."`
 }
@@ -49,11 +54,23 @@ func (c *stopRecordingCommand) Run(ctx context.Context, stdout io.Writer) error 
 	return c.ask(stdout, func(api *meetingAPI, _ io.Writer) { api.call(ctx, http.MethodDelete, "recording", "", nil) })
 }
 
+func (c *publishRecordingCommand) Run(ctx context.Context, stdout io.Writer) error {
+	return c.change(ctx, stdout, http.MethodPut, "/published")
+}
+
+func (c *hideRecordingCommand) Run(ctx context.Context, stdout io.Writer) error {
+	return c.change(ctx, stdout, http.MethodDelete, "/published")
+}
+
 func (c *deleteRecordingCommand) Run(ctx context.Context, stdout io.Writer) error {
+	return c.change(ctx, stdout, http.MethodDelete, "")
+}
+
+func (c *recordingFlags) change(ctx context.Context, stdout io.Writer, method, part string) error {
 	if _, valid := recording.ParseID(c.ID); !valid {
 		return exitError{exitBadInput, fmt.Errorf("%q is not a recording's id, such as 20270201-160000-1a2b3c4d", c.ID)}
 	}
-	return c.ask(stdout, func(api *meetingAPI, _ io.Writer) { api.call(ctx, http.MethodDelete, "recordings/"+c.ID, "", nil) })
+	return c.ask(stdout, func(api *meetingAPI, _ io.Writer) { api.call(ctx, method, "recordings/"+c.ID+part, "", nil) })
 }
 
 func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error {

@@ -18,7 +18,7 @@ type tokenCommand struct {
 	Meeting string      `xor:"meeting" help:"The meeting that the token opens."`
 	Subject string      `xor:"subject" help:"Who holds it, such as a user id."`
 	Name    string      `xor:"name" help:"The name that others see."`
-	Role    *token.Role `xor:"role" enum:"host,speaker,captioner,audience" help:"One of ${enum} (default audience). A host or a speaker may send."`
+	Role    *token.Role `xor:"role" enum:"host,speaker,guest,captioner,audience" help:"One of ${enum} (default audience). The first three may send, but a guest has no screen and no backstage."`
 	Admin   bool        `xor:"meeting,subject,name,role" help:"Make a token for the API, the console, metrics and profiles instead."`
 	// ReadOnly makes a token that can change nothing if it leaks; there is nothing to measure. It is off because an operator's
 	// token must make rulings. Turn it on for Prometheus and for a console on a wall. See journal/switches.md.

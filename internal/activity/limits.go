@@ -90,7 +90,7 @@ func (r *room) admit(q *request, kind protocol.ItemKind) *refusal {
 	if limit.most > 0 && r.board.Count(kind) >= limit.most {
 		return refuse(protocol.Full, "the meeting has %d %s: a host must delete some", limit.most, limit.what)
 	}
-	if why := r.spend(q, u); why != nil || q.who.Role.MaySend() {
+	if why := r.spend(q, u); why != nil || q.who.Role.IsCrew() {
 		return why
 	}
 	if r.limits.earnedAt[u].Sub(now) > meetingBurst || !r.limits.here[u].Take(now, limit.together, relayBurst) {

@@ -94,8 +94,8 @@ func mayPost(who *Who, item *protocol.Item) *refusal {
 		return refuse(protocol.Forbidden, "only a host may open a poll")
 	case item.Kind == protocol.Caption && role != protocol.Host && !who.Captioner:
 		return refuse(protocol.Forbidden, "only a captioner or a host may post captions")
-	case item.Backstage && !role.MaySend() && item.Kind != protocol.Caption:
-		return refuse(protocol.Forbidden, "the audience may not post backstage")
+	case item.Backstage && !role.IsCrew() && item.Kind != protocol.Caption:
+		return refuse(protocol.Forbidden, "only hosts and speakers may post backstage")
 	}
 	return nil
 }
@@ -107,10 +107,10 @@ func (r *room) byRules(who *Who, item *protocol.Item) *refusal {
 	switch {
 	case item.Anonymous && rules.NamedOnly:
 		return refuse(protocol.Forbidden, "a host has turned anonymous questions off")
-	case who.Role.MaySend():
+	case who.Role.IsCrew():
 	case item.Kind == protocol.Question && rules.Approval:
 		item.State = protocol.ItemPending
-	case item.Kind == protocol.Chat && rules.StageChat:
+	case item.Kind == protocol.Chat && rules.StageChat && !who.Role.MaySend():
 		return refuse(protocol.Forbidden, "a host has limited the chat to the stage")
 	case item.Kind == protocol.Chat && wait > 0:
 		return refuse(protocol.RateLimited, "a host has slowed the chat: wait %d s", (wait+999)/1000)

@@ -71,7 +71,7 @@ func (w *Who) sight() board.Sight {
 	switch {
 	case w.Role == protocol.Host:
 		return board.Hosts
-	case w.Role.MaySend():
+	case w.Role.IsCrew():
 		return board.Stage
 	}
 	return board.Public

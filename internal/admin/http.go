@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
+	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
 
@@ -101,6 +102,8 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/recordings/{recording}/pieces/{piece}", (*Service).getPiece},
 	{"GET", "/meetings/{meeting}/recordings/{recording}/export", (*Service).getExport},
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}", fresh((*Service).deleteRecording)},
+	{"PUT", "/meetings/{meeting}/recordings/{recording}/published", publication("publish a recording", moderation.PublishRecording)},
+	{"DELETE", "/meetings/{meeting}/recordings/{recording}/published", publication("hide a recording", moderation.HideRecording)},
 	{"GET", "/meetings/{meeting}/activity", (*Service).getActivity},
 	{"GET", "/meetings/{meeting}/activity.csv", (*Service).getActivityCSV},
 	{"POST", "/meetings/{meeting}/activity", (*Service).postActivity},

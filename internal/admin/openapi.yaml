@@ -181,7 +181,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/meeting"}
       - {$ref: "#/components/parameters/participant"}
-      - {name: role, in: path, required: true, schema: {type: string, enum: [speaker, audience]}}
+      - {name: role, in: path, required: true, schema: {type: string, enum: [speaker, guest, audience]}}
     put:
       operationId: setRole
       summary: Bring a participant on stage, or send them back
@@ -338,6 +338,24 @@ paths:
     delete:
       operationId: deleteRecording
       summary: Delete a recording for good, and stop it if it is live
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}/published:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}]
+    put:
+      operationId: publishRecording
+      summary: Open a recording to everybody who has a token of the meeting, or can sign in to it
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: hideRecording
+      summary: Keep a recording for hosts alone, even during its meeting
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
       responses:
         "204": {$ref: "#/components/responses/InForce"}
@@ -556,6 +574,7 @@ components:
         slide: {type: string, maxLength: 1000, description: The URL of a picture that is shown while the audience waits}
         open: {type: boolean, description: The meeting begins live. Otherwise it begins backstage}
         record: {type: boolean, description: Going live starts a recording}
+        publish: {type: boolean, description: Each recording begins as published}
     Recorded: {type: object, required: [recording], properties: {recording: {type: boolean}, id: {type: string}}}
     Recordings:
       type: object
@@ -576,6 +595,7 @@ components:
         region: {type: string, description: Where it was started}
         holders: {type: array, items: {type: string}, description: The relays in reach whose copies lack nothing that another has}
         in_bucket: {type: boolean}
+        audience: {type: string, enum: [hosts, attendees, everybody], description: "Who may watch. Attendees may only while its meeting goes on"}
         missing:
           type: array
           description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end
@@ -841,7 +861,7 @@ components:
       required: [name, clients, sources, relays]
       properties: {name: {type: string}, clients: {type: integer}, sources: {type: integer}, relays: {type: integer}}
     Layer: {type: string, enum: [low, medium, high]}
-    Role: {type: string, enum: [host, speaker, captioner, audience]}
+    Role: {type: string, enum: [host, speaker, guest, captioner, audience]}
     ItemState: {type: string, enum: [open, pending, answered, closed, deleted], description: An item that is open has none}
     Item:
       type: object

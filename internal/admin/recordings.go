@@ -35,9 +35,10 @@ type Recordings struct {
 // Contents is a recording's index. Times are in seconds.
 type Contents struct {
 	recording.Listing
-	Pieces   []Piece `json:"pieces"`
-	Captions []Note  `json:"captions"`
-	Chapters []Note  `json:"chapters"`
+	Audience recording.Audience `json:"audience,omitempty"`
+	Pieces   []Piece            `json:"pieces"`
+	Captions []Note             `json:"captions"`
+	Chapters []Note             `json:"chapters"`
 }
 
 // Piece is a recording.Piece.
@@ -93,7 +94,7 @@ func (s *Service) getContents(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	contents := &Contents{index.Listing(), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
+	contents := &Contents{index.Listing(), s.Moderation.AudienceOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
 	for _, p := range index.Pieces {
 		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece})
 	}
@@ -134,4 +135,16 @@ func (s *Service) deleteRecording(r *http.Request, change moderation.Request) an
 		return &Problem{code: http.StatusServiceUnavailable, Applied: true, Message: "it is deleted, but is still in the bucket, which is tried again each hour: " + err.Error()}
 	}
 	return reply
+}
+
+// publication makes a handler that publishes a recording, or hides it.
+func publication(what string, kind protocol.Type) func(*Service, *http.Request) any {
+	return fresh(func(s *Service, r *http.Request, change moderation.Request) any {
+		change.Message = &protocol.Message{Type: kind, Participant: r.PathValue("recording")}
+		if s.Recordings.NeverHad(r.Context(), change.Meeting, change.Participant) || s.Moderation.Deleted(change.Meeting, change.Participant) {
+			return problemOf(recording.ErrNotFound)
+		}
+		reply, _ := s.rule(what, change)
+		return reply
+	})
 }

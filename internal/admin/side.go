@@ -36,7 +36,7 @@ func (s *Service) mayBeStale(change moderation.Request, share activity.Share) bo
 		reading, err := s.Moderation.Read(change.Meeting, change.Message)
 		return err == nil && !reading.Stands
 	}
-	return share == activity.UnderHalf && (lifts || change.Type == protocol.GoLive || change.Type == protocol.SetRole && change.Role == protocol.Speaker)
+	return share == activity.UnderHalf && (lifts || change.Type == protocol.GoLive || change.Type == protocol.SetRole && change.Role.MaySend())
 }
 
 // doOnThisSide is moderation.Store's Do.

@@ -58,7 +58,7 @@ func takeIfMatch(r *http.Request, change *moderation.Request) *Problem {
 
 func registerOf(r *http.Request, kind protocol.Type) *protocol.Message {
 	subject := subjectOf(r, kind)
-	subject.Role = protocol.Speaker // either names the same register
+	subject.Role = protocol.Speaker // any names the same register
 	return subject
 }
 
@@ -133,16 +133,12 @@ func register(kind protocol.Type) func(*Service, *http.Request) any {
 		if problem != nil {
 			return problem
 		}
-		body := &Register{Source: reading.Pin.Source, Unreached: coverage.Unreached}
-		switch {
-		case kind == protocol.Remove:
+		body := &Register{Source: reading.Pin.Source, Role: reading.Role, Unreached: coverage.Unreached}
+		switch kind {
+		case protocol.Remove:
 			body.Removed = &reading.Yes
-		case kind == protocol.Mute:
+		case protocol.Mute:
 			body.Muted = &reading.Yes
-		case kind == protocol.SetRole && reading.Yes:
-			body.Role = protocol.Speaker
-		case kind == protocol.SetRole && reading.Stands:
-			body.Role = protocol.Audience
 		}
 		return versioned{reading.Version, body}
 	}

@@ -10,11 +10,13 @@ import (
 	"slices"
 
 	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/signal/signalling"
+	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
 
@@ -53,12 +55,35 @@ func (r *Relay) admitViewer(ctx context.Context, signed string) (replay.Viewer, 
 		return replay.Viewer{}, err
 	}
 	viewer := replay.Viewer{Meeting: claims.Meeting, Title: claims.Meeting, May: func(info recording.Info) bool {
-		return r.moderation.MayWatch(claims, info.Generation) && !r.moderation.Deleted(claims.Meeting, info.ID)
+		return r.moderation.MayWatch(claims, info) && !r.moderation.Deleted(claims.Meeting, info.ID)
 	}}
 	if event := r.moderation.Standing(claims).Event; event != nil && event.Title != "" {
 		viewer.Title = event.Title
 	}
+	if claims.Role == protocol.Host {
+		viewer.Host = recordingsHost{r, claims}
+	}
 	return viewer, nil
+}
+
+// recordingsHost is a replay.Host.
+type recordingsHost struct {
+	relay  *Relay
+	claims token.Claims
+}
+
+func (h recordingsHost) AudienceOf(info recording.Info) recording.Audience {
+	return h.relay.moderation.AudienceOf(info)
+}
+
+func (h recordingsHost) Publish(ctx context.Context, id string, published bool) ([]string, error) {
+	request := &protocol.Message{Type: moderation.HideRecording, Participant: id}
+	if published {
+		request.Type = moderation.PublishRecording
+	}
+	unreached, err := h.relay.moderation.Rule(ctx, h.claims.Meeting, request)
+	h.relay.log.Info("a host's request", "to", request.Type, "meeting", h.claims.Meeting, "host", h.claims.Subject, "recording", id, "saved", err == nil)
+	return unreached, err
 }
 
 // oneOfEachRegion draws them anew each time, which spreads the viewers of one link over a region.

@@ -59,7 +59,7 @@ func (c Claims) role() token.Role {
 	if json.Unmarshal(c["role"], &lone) == nil && lone != "" {
 		return lone
 	}
-	for _, role := range []token.Role{token.Host, token.Speaker, token.Captioner} {
+	for _, role := range []token.Role{token.Host, token.Speaker, token.Guest, token.Captioner} {
 		if slices.Contains(texts(c["role"]), string(role)) {
 			return role
 		}

@@ -55,6 +55,7 @@ type Role = protocol.Role
 const (
 	Host      = protocol.Host
 	Speaker   = protocol.Speaker
+	Guest     = protocol.Guest
 	Audience  = protocol.Audience
 	Captioner = protocol.Captioner
 )
@@ -94,7 +95,7 @@ func (c Claims) check() error {
 		}
 	}
 	if c.Role != Audience && c.Role != Captioner && !c.Role.MaySend() {
-		return errors.New("the role must be host, speaker, captioner or audience")
+		return errors.New("the role must be host, speaker, guest, captioner or audience")
 	}
 	if c.Expires.IsZero() {
 		return errors.New("the expiry is missing")

@@ -37,11 +37,13 @@ func TestATokenOpensWhatWasRecordedBeforeItWasVoid(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		early, removed := w.Token("eve", token.Audience), w.Token("rex", token.Audience)
 		first := w.record()
+		w.api("east-1", "PUT /recordings/"+w.id+"/published", "", http.StatusNoContent)
 		w.ok(w.host.Remove(t.Context(), "rex"))
 		w.ok(w.host.EndMeeting(t.Context()))
 		time.Sleep(10 * time.Second)
 		w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
 		second := w.record()
+		w.api("east-1", "PUT /recordings/"+w.id+"/published", "", http.StatusNoContent)
 		check := func(who, bearer, want string) {
 			t.Helper()
 			_, list := w.ask("west-2", bearer, "")

@@ -108,6 +108,7 @@ func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
 		hana = signIn("Hana Sato")
 		w.ok(present.Renew(t.Context(), hana))
 		w.api("east-1", "PUT /access", `{"hosts": ["ada@firm.example"], "audience": ["group:all staff"]}`, http.StatusNoContent)
+		w.awaitEnd(present, protocol.BadToken)
 		expect(hana, protocol.BadToken)
 		expect(gil, "")
 		demoted := w.Attend("east-2", protocol.Message{Type: protocol.Join, Token: signIn("Hana Sato")})
@@ -124,8 +125,34 @@ func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
 		w.api("east-1", "DELETE /access", "", http.StatusAccepted)
 		w.heal()
 		expect(gil, protocol.BadToken)
-		w.Crash(present.Relay().Name)
+	})
+}
+
+func TestASessionEndsWithItsPlaceOnTheList(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, provider := describe(t), mockprovider.Start(t)
+		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
+		w.StartAll()
+		signIn := func(name string) string {
+			provider.Next(name)
+			return w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token
+		}
+		w.api("east-1", "PUT /access", `{"speakers": ["ada@firm.example", "bo@firm.example"], "audience": ["gil@firm.example"]}`, http.StatusNoContent)
+		bos := signIn("Bo")
+		promoted, covered, dropped := w.attend("west-1", signIn("Ada")), w.attend("west-1", signIn("Gil")), w.attend("east-2", bos)
+		resume := w.Attend("east-3", protocol.Message{Type: protocol.Join, Token: bos}).Expect(protocol.Answer).Resume
+		w.api("east-1", "PUT /access", `{"hosts": ["ada@firm.example"], "audience": ["*@firm.example"]}`, http.StatusNoContent)
+		w.awaitEnd(dropped, protocol.BadToken)
+		if got := w.Dial("west-3").Ask(protocol.Message{Type: protocol.GetICEServers, Token: bos, Resume: resume}); got.Reason != protocol.BadToken {
+			t.Errorf("a resume gets %+v", got)
+		}
+		w.Crash(promoted.Relay().Name)
 		time.Sleep(5 * time.Second)
-		w.ok(present.Err())
+		w.ok(promoted.Err())
+		w.ok(covered.Err())
+		w.api("east-1", "DELETE /access", "", http.StatusAccepted)
+		w.awaitEnd(promoted, protocol.BadToken)
+		w.awaitEnd(covered, protocol.BadToken)
 	})
 }

@@ -6,6 +6,7 @@
 //	GET /v1/recordings                 those that the token opens, how many more are unreached, whether one is starting, and a relay of each region
 //	GET /v1/recordings/ID              its pieces, captions and chapters
 //	GET /v1/recordings/ID/PLACE?tag=T  a piece as a segment, or 409 if the piece at that place now has another tag
+//	PUT, DELETE /v1/recordings/ID/published   a host publishes it, or hides it
 //
 // A segment is the length of its header in four bytes, the header in JSON, a WebM head, a WebM cluster with the mixed
 // voices, and the frames. The page plays the sound through Media Source, and decodes the frames with WebCodecs.
@@ -44,6 +45,15 @@ type Viewer struct {
 	Title   string
 	// May reports whether the token opens a recording of the meeting.
 	May func(recording.Info) bool
+	// Host is nil unless the token is a host's.
+	Host Host
+}
+
+// Host decides who may watch the recordings that their token opens.
+type Host interface {
+	AudienceOf(recording.Info) recording.Audience
+	// Publish names the relays that have yet to hear.
+	Publish(ctx context.Context, id string, published bool) (unreached []string, err error)
 }
 
 // BarredError says that no relay would take a token.
@@ -74,13 +84,17 @@ func Register(mux *http.ServeMux, config Config) {
 		config: config, mixing: semaphore.NewWeighted(1), contents: memo[[]byte]{life: listLife / 2},
 		sounds: memo[[]byte]{life: soundLife, budget: soundBudget, size: func(sound []byte) int { return len(sound) }},
 	}
-	for path, handle := range map[string]func(http.ResponseWriter, *http.Request, Viewer) error{
-		Path: s.list, Path + "/{id}": s.describe, Path + "/{id}/{place}": s.segment,
+	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request, Viewer) error{
+		"GET " + Path: s.list, "GET " + Path + "/{id}": s.describe, "GET " + Path + "/{id}/{place}": s.segment,
+		"PUT " + Path + "/{id}/published": s.publish, "DELETE " + Path + "/{id}/published": s.publish,
 	} {
-		mux.HandleFunc("GET "+path, s.guard(handle))
+		mux.HandleFunc(pattern, s.guard(handle))
+	}
+	for _, path := range []string{Path, Path + "/"} {
 		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+			w.Header().Set("Access-Control-Allow-Methods", "PUT, DELETE")
 			w.WriteHeader(http.StatusNoContent)
 		})
 	}
@@ -120,13 +134,15 @@ type summary struct {
 	Live        bool            `json:"live"`
 	Missing     []recording.Gap `json:"missing,omitempty"`
 	Interrupted []recording.Gap `json:"interrupted,omitempty"`
+	// Audience is in a host's list.
+	Audience recording.Audience `json:"audience,omitempty"`
 }
 
 func summarize(info recording.Info) summary {
 	if info.State == recording.Finishing { // the player takes it for one that still grows
 		info.Missing = nil
 	}
-	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps(), info.Interrupted.Gaps()}
+	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps(), info.Interrupted.Gaps(), ""}
 }
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
@@ -141,7 +157,11 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 		case info.State == recording.Unreached:
 			unreached++
 		case info.Duration > 0:
-			open = append(open, summarize(info))
+			told := summarize(info)
+			if viewer.Host != nil {
+				told.Audience = viewer.Host.AudienceOf(info)
+			}
+			open = append(open, told)
 		case !info.State.Over():
 			starting = true
 		}
@@ -160,6 +180,25 @@ func (s *Server) index(r *http.Request, viewer Viewer) (*recording.Index, error)
 		return nil, recording.ErrNotFound
 	}
 	return index, err
+}
+
+// publish goes by the list, so that a recording which is out of reach can be hidden.
+func (s *Server) publish(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
+	if viewer.Host == nil {
+		return BarredError{errors.New("only a host may publish or hide a recording")}
+	}
+	all, err := s.config.Region.List(r.Context(), viewer.Meeting)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(all.Recordings, func(info recording.Info) bool { return info.ID == r.PathValue("id") && viewer.May(info) }) {
+		return recording.ErrNotFound
+	}
+	unreached, err := viewer.Host.Publish(r.Context(), r.PathValue("id"), r.Method == http.MethodPut)
+	if err == nil {
+		_ = json.NewEncoder(w).Encode(map[string]any{"unreached": append([]string{}, unreached...)}) // fails only when the reader has gone
+	}
+	return err
 }
 
 // contents is what a player is told of an Index.

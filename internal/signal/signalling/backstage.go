@@ -45,11 +45,15 @@ func (s *clientSession) tellOffAir() {
 
 // describeStanding is all that a client is told of a standing.
 func describeStanding(kind protocol.Type, standing moderation.Standing) *protocol.Message {
-	return &protocol.Message{Type: kind, Role: standing.Role, Muted: standing.Muted, Backstage: standing.Backstage, Event: standing.Event, Recording: standing.Recording}
+	return &protocol.Message{
+		Type: kind, Role: standing.Role, Muted: standing.Withheld(), Backstage: standing.Backstage, Event: standing.Event, Recording: standing.Recording,
+		Over: standing.Over, KeepsLinks: standing.KeepsLinks,
+	}
 }
 
 func toldAlike(a, b moderation.Standing) bool {
-	return a.Role == b.Role && slices.Equal(a.Muted, b.Muted) && a.Backstage == b.Backstage && a.Event == b.Event && a.Recording == b.Recording
+	return a.Role == b.Role && slices.Equal(a.Withheld(), b.Withheld()) && a.Backstage == b.Backstage && a.Event == b.Event && a.Recording == b.Recording &&
+		a.Over == b.Over && a.KeepsLinks == b.KeepsLinks
 }
 
 // find looks for people on every relay, for a host.

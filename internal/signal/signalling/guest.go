@@ -107,7 +107,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	if err != nil {
 		return nil, tokenRefusal(err)
 	}
-	standing, why := n.standingOf(g.claims)
+	standing, why := n.standingOf(&g.claims)
 	answerer := n.answerer()
 	answerer.PreferTCP = request.PreferTCP
 	switch answerer.Use = rtc.WHEP; {
@@ -115,7 +115,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 		return nil, &refusal{protocol.Forbidden, "the token is for another meeting"}
 	case why != nil:
 		return nil, why
-	case request.Stage == nil && !standing.Role.MaySend():
+	case request.Stage == nil && !standing.Role.MaySend() && !standing.Waits:
 		return nil, &refusal{protocol.Forbidden, "this token's role may not send media"}
 	case request.Stage == nil:
 		answerer.Use = rtc.WHIP
@@ -148,8 +148,8 @@ func (g *Guest) HeldBy(now mono.Time, signed string) bool {
 
 func (g *Guest) review() {
 	g.standing = g.node.standingSince(&g.claims, g.standing)
-	if standing := g.standing; standing.Barred != "" {
-		g.close(barred(standing))
+	if standing := g.standing; dismissal(standing) != nil {
+		g.close(dismissal(standing))
 	} else {
 		g.media.SetPhase(g.phase(), allowed(standing, g.publications))
 		if len(g.publications) > 0 {

@@ -15,7 +15,7 @@ func (n *Node) CheckToken(now mono.Time, signed string) (protocol.Message, error
 	if err != nil {
 		return protocol.Message{}, tokenRefusal(err)
 	}
-	standing, why := n.standingOf(claims)
+	standing, why := n.standingOf(&claims)
 	if why != nil {
 		return protocol.Message{}, why
 	}

@@ -190,7 +190,7 @@ func sameView(a, b *protocol.View) bool {
 
 func (s *clientSession) checkPublications(publications []protocol.Publication) *refusal {
 	// Whoever was sent back may still state them, so that a failover does not shut them out.
-	if len(publications) > 0 && !s.standing.Role.MaySend() && !s.standing.SentBack && !s.standby {
+	if len(publications) > 0 && !s.standing.MayHaveSent() && !s.standby {
 		return &refusal{protocol.Forbidden, "this token's role may not send media"}
 	}
 	for i, p := range publications {

@@ -96,7 +96,7 @@ func (n *Node) closeBarredReserves(meeting, participant string) {
 		if !signalled || conn.reservedBy == nil || conn.reservedBy.Meeting != meeting || participant != "" && conn.reservedBy.Subject != participant {
 			continue
 		}
-		if why := barred(n.config.Rulings.Standing(*conn.reservedBy)); why != nil {
+		if why := dismissal(n.config.Rulings.Standing(*conn.reservedBy)); why != nil {
 			conn.close(why)
 		}
 	}

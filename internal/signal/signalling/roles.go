@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/store/moderation"
@@ -31,13 +32,31 @@ func barred(standing moderation.Standing) *refusal {
 	return &refusal{standing.Barred, barredDetails[standing.Barred]}
 }
 
+// dismissal is why a session cannot go on, or nil.
+func dismissal(standing moderation.Standing) *refusal {
+	if standing.Barred == "" && standing.Listing == access.Withdrawn {
+		return refusedUnlisted
+	}
+	return barred(standing)
+}
+
+// standingOfToken is that of a token as it was shown. One that the end of a rehearsal has spared comes to name the present meeting.
+func (n *Node) standingOfToken(claims *token.Claims) moderation.Standing {
+	standing := n.config.Rulings.Standing(*claims)
+	if standing.InvitedTo != 0 {
+		claims.Generation = standing.InvitedTo
+		return n.config.Rulings.Standing(*claims)
+	}
+	return standing
+}
+
 // standingOf judges a genuine token at the door.
-func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
+func (n *Node) standingOf(claims *token.Claims) (moderation.Standing, *refusal) {
 	if !n.config.Rulings.Knows(claims.Meeting) {
 		return moderation.Standing{}, refusedUnfetched
 	}
-	standing := n.config.Rulings.Standing(claims)
-	if standing.Unlisted && standing.Barred == "" {
+	standing := n.standingOfToken(claims)
+	if standing.Listing != access.Upheld && standing.Barred == "" {
 		return standing, refusedUnlisted
 	}
 	return standing, barred(standing)
@@ -46,7 +65,7 @@ func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
 // allowed leaves out the publications that a standing withholds, and marks a host's.
 func allowed(standing moderation.Standing, publications []protocol.Publication) []protocol.Publication {
 	left := slices.DeleteFunc(slices.Clone(publications), func(p protocol.Publication) bool {
-		return !standing.Role.MaySend() || p.Kind.StoppedBy(standing.Muted)
+		return !standing.Role.MaySend() || p.Kind.StoppedBy(standing.Withheld())
 	})
 	for i := range left {
 		left[i].Host = standing.Role == protocol.Host
@@ -108,7 +127,7 @@ func (c *Conn) review() {
 	}
 	before, now := s.standing, s.node.standingSince(&s.claims, s.standing)
 	s.standing = now
-	if why := barred(now); why != nil {
+	if why := dismissal(now); why != nil {
 		s.conn.close(why)
 		return
 	}
@@ -190,8 +209,8 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 		return tokenRefusal(err)
 	}
 	claims.Subject, claims.Issuer, claims.Sub = s.claims.Subject, s.claims.Issuer, s.claims.Sub
-	standing := n.config.Rulings.Standing(claims)
-	if standing.Unlisted {
+	standing := n.standingOfToken(&claims)
+	if standing.Listing != access.Upheld {
 		return refusedUnlisted
 	}
 	if standing.Barred == "" { // else the review closes it

@@ -94,7 +94,7 @@ func (s *clientSession) begin(join request) {
 	s.joined, s.joinPublished = s.state, s.published
 	s.whole = join.Resume == ""
 	s.resuming = join.Resume != ""
-	s.mayHaveSent = s.resuming && (s.standing.Role.MaySend() || s.standing.SentBack)
+	s.mayHaveSent = s.resuming && s.standing.MayHaveSent()
 	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
 	s.save(s.joinAck, join.due, nil)
 }

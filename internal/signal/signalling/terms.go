@@ -13,19 +13,20 @@ import (
 
 // standingUnder is standingOf for a client that may continue a session. It gives the claims that session's entry.
 func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal) {
-	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
-	standing, why := n.standingOf(shown.claims)
-	if why != nil && !n.heldLately(shown) {
+	standing, why := n.standingOf(&shown.claims)
+	if why == refusedUnfetched || why != nil && !n.heldLately(shown) {
 		return standing, why
 	}
+	terms, entry := shown.terms, moderation.EntryOf(shown.claims)
 	if terms.Issued != 0 && (why != nil || terms.Issued != uint64(entry.Issued) || terms.Generation != entry.Generation) {
-		shown.claims.Issued, shown.claims.Generation, shown.claims.Grounds = time.UnixMilli(int64(terms.Issued)), terms.Generation, ""
-		standing, why = n.standingOf(shown.claims)
+		shown.claims.Issued, shown.claims.Generation = time.UnixMilli(int64(terms.Issued)), terms.Generation
+		standing = n.config.Rulings.Standing(shown.claims)
+		why = dismissal(standing)
 	}
 	return standing.Restating(terms.Backstage), why
 }
 
-// heldLately reports whether a session has just had its token's role. It then outlasts a change of the access list, and a repeated ending.
+// heldLately reports whether a session has just had its token's role. It then outlasts the move of its rule in the access list, and a repeated ending.
 func (n *Node) heldLately(shown *credentials) bool {
 	alive, sealed := n.statementOf(shown.resume, shown.claims)
 	return sealed && n.date().Sub(alive).Abs() <= statementLife

@@ -19,7 +19,7 @@ type withheld struct {
 
 func (w *withheld) note(standing moderation.Standing) {
 	w.all = w.all || !standing.Role.MaySend()
-	for _, kind := range standing.Muted {
+	for _, kind := range standing.Withheld() {
 		if !slices.Contains(w.kinds, kind) {
 			w.kinds = append(w.kinds, kind)
 		}

@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A meeting is backstage or live as a host last ruled. With no such ruling since its last ending, it is backstage if
@@ -75,8 +76,16 @@ func (s *Store) Backstage(meeting string) bool {
 func (s Standing) Restating(mark uint64) Standing {
 	version := ledger.Date(mark / 2)
 	opened := s.open && mark != 0 && s.versions[0] <= version && version < s.versions[1]
-	if s.Role.MaySend() && (s.versions[mark%2] < version || opened) {
+	if s.Role.MaySend() && s.versions[mark%2] < version || s.Role.IsCrew() && opened {
 		s.Backstage = mark
+	}
+	return s.holdingGuest()
+}
+
+// holdingGuest has a guest wait with the audience while the meeting is backstage.
+func (s Standing) holdingGuest() Standing {
+	if s.Role == protocol.Guest && s.Backstage != 0 {
+		s.Role, s.Waits = protocol.Audience, true
 	}
 	return s
 }
@@ -92,7 +101,7 @@ func (s Standing) Phase() media.Phase {
 	switch {
 	case s.Backstage == 0:
 		return media.Live
-	case s.Role.MaySend():
+	case s.Role.IsCrew():
 		return media.Rehearsing
 	}
 	return media.Held
@@ -101,13 +110,23 @@ func (s Standing) Phase() media.Phase {
 // MayHaveMoved is false in a meeting that can only have been live.
 func (s Standing) MayHaveMoved() bool { return s.staging != staging{} }
 
-// checkEnforced refuses to go backstage beside a relay that would show its own speakers to its own audience.
-func (s *Store) checkEnforced(w ledger.Write) error {
-	if !w.Yes || w.Topic != ledger.Backstage && w.Topic != ledger.Event {
-		return nil
+// older names the relays of release 0e3df26c. They take a guest for a speaker, play a hidden recording, and void tokens at any ending.
+func (s *Store) older() []string { return s.ledger.Older(ledger.Missed) }
+
+// checkEnforced refuses a request that keeps something from somebody, beside a relay that would show it to them.
+func (s *Store) checkEnforced(r Request, w ledger.Write) error {
+	var lack string
+	older := s.older()
+	switch {
+	case r.Type == protocol.SetRole && r.Role == protocol.Guest:
+		lack = "nobody can be a guest, only a full speaker,"
+	case r.Type == HideRecording:
+		lack = "no recording can be hidden"
+	case w.Yes && (w.Topic == ledger.Backstage || w.Topic == ledger.Event):
+		lack, older = "there is no backstage", s.ledger.Older(ledger.Backstage)
 	}
-	if older := s.ledger.Older(ledger.Backstage); len(older) > 0 {
-		return fmt.Errorf("%w: there is no backstage until these relays are upgraded or taken out: %s", ErrInvalid, strings.Join(older, ", "))
+	if lack != "" && len(older) > 0 {
+		return fmt.Errorf("%w: %s until these relays are upgraded or taken out: %s", ErrInvalid, lack, strings.Join(older, ", "))
 	}
 	return nil
 }

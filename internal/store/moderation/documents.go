@@ -55,23 +55,28 @@ func (s *Store) eventOf(meeting string) *protocol.Event {
 	return s.events.of(s.ledger, s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event}))
 }
 
-// unlisted reports whether the access list no longer gives what a sign-in's token says. The caller holds the lock.
-func (s *Store) unlisted(claims token.Claims) bool {
+// listingOf says whether the access list still gives what a sign-in's token says. The caller holds the lock.
+func (s *Store) listingOf(claims token.Claims) access.Verdict {
 	if claims.Grounds == "" {
-		return false
+		return access.Upheld
 	}
 	ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Access})
 	list := s.lists.of(s.ledger, ruling)
 	if ruling.Value == "" {
 		list = new(access.List)
 	}
-	return list != nil && !list.Upholds(claims.Grounds, uint64(ruling.At))
+	if list == nil { // its parts are on their way
+		return access.Upheld
+	}
+	return list.Judge(claims.Grounds, uint64(ruling.At))
 }
 
-// partChanged tells of an event whose parts have come after it. The caller holds the lock.
+// partChanged tells of a document whose parts have come after it. The caller holds the lock.
 func (s *Store) partChanged(part ledger.Ruling) {
-	if event := s.ledger.Lookup(ledger.Question{Meeting: part.Meeting, Topic: ledger.Event}); event.HasPart(part.Question) {
-		s.tell(func(w Watcher) { w.Ruled(part.Meeting, "") })
+	for _, topic := range documentTopics {
+		if document := s.ledger.Lookup(ledger.Question{Meeting: part.Meeting, Topic: topic}); document.HasPart(part.Question) {
+			s.tell(func(w Watcher) { w.Ruled(part.Meeting, "") })
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration
 	if !r.IfSeen { // a host has seen the version of any ruling, which must not date the ending
 		w.Seen = ledger.Date(r.Entry.Generation)
 	}
+	w.Spares = s.keepsLinks(w.Meeting)
 	ahead := lead
 	if r.Waits { // its client waits for the rest
 		ahead = token.ClockSkew

@@ -44,5 +44,16 @@ func (s Standing) stops(topic ledger.Topic, kind media.Kind) bool {
 			return mute.media == kind && slices.Contains(s.Muted, mute.kind)
 		}
 	}
-	return topic == ledger.Removed && s.Barred != "" || topic == ledger.OnStage && s.SentBack
+	return topic == ledger.Removed && s.Barred != "" || topic == ledger.OnStage && (s.SentBack || s.Role == protocol.Guest && kind == media.Screen)
 }
+
+// Withheld has the kinds that are not forwarded: those that are muted, and a guest's screen.
+func (s Standing) Withheld() []protocol.Kind {
+	if (s.Role == protocol.Guest || s.Waits) && !slices.Contains(s.Muted, protocol.Screen) {
+		return append(slices.Clip(s.Muted), protocol.Screen)
+	}
+	return s.Muted
+}
+
+// MayHaveSent reports whether the holder may send, or could until lately.
+func (s Standing) MayHaveSent() bool { return s.Role.MaySend() || s.SentBack || s.Waits }

@@ -36,8 +36,8 @@ func TestFormat1IsStillRead(t *testing.T) {
 	}{
 		{"all-hands", "removed", ruled, Standing{Barred: protocol.Removed}},
 		{"all-hands", "readmitted", ruled, Standing{}},
-		{"all-hands", "staged", ruled, Standing{Role: protocol.Speaker, Staged: true}},
-		{"all-hands", "sent back", ruled, Standing{Role: protocol.Audience, SentBack: true}},
+		{"all-hands", "staged", ruled, Standing{Role: protocol.Speaker, given: protocol.Speaker}},
+		{"all-hands", "sent back", ruled, Standing{Role: protocol.Audience, SentBack: true, given: protocol.Audience}},
 		{"all-hands", "Zoë", ruled, Standing{Muted: []protocol.Kind{protocol.Microphone}}},
 		{"all-hands", "dark", ruled, Standing{Muted: []protocol.Kind{protocol.Camera}}},
 		{"all-hands", "private", ruled, Standing{Muted: []protocol.Kind{protocol.Screen}}},

@@ -62,7 +62,7 @@ func (s Standing) Under(holds []protocol.Hold) Standing {
 		s.Barred = protocol.Removed
 	}
 	if slices.Contains(holds, protocol.Hold{Type: protocol.SetRole}) {
-		s.stage(false)
+		s.stage(protocol.Audience)
 	}
 	s.Muted = nil
 	for _, mute := range muteTopics {

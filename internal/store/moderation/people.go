@@ -28,7 +28,7 @@ type HostList struct {
 
 // Attendee is how hosts see a connection with this standing. It is zero for the plain audience, whom they are not told of.
 func (s Standing) Attendee(claims token.Claims, raisedAt uint64) attendance.Attendee {
-	if raisedAt == 0 && !s.Role.MaySend() && !s.SentBack && len(s.Muted) == 0 {
+	if raisedAt == 0 && !s.MayHaveSent() && len(s.Muted) == 0 {
 		return attendance.Attendee{}
 	}
 	who := attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raisedAt != 0, RaisedAt: raisedAt}
@@ -108,7 +108,7 @@ func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 	}
 	names := map[string]string{}
 	for _, ruling := range rulings {
-		names[ruling.Participant] = cmp.Or(ruling.Value, names[ruling.Participant])
+		names[ruling.Participant] = cmp.Or(ruling.Name(), names[ruling.Participant])
 	}
 	var absent []protocol.Person
 	for _, ruling := range slices.Backward(rulings) {

@@ -149,7 +149,9 @@ func (s *Store) startRecording(now mono.Time, w ledger.Write, done func(Outcome)
 	if fresh {
 		_, date := s.ledger.Medians(now)
 		started := time.UnixMilli(int64(date))
-		w.Value = valueOf(recording.NewID(started, s.driver.Random.Uint32()), started, s.config.Region)
+		id := recording.NewID(started, s.driver.Random.Uint32())
+		w.Value = valueOf(id, started, s.config.Region)
+		s.noteAudience(now, w.Meeting, id)
 	}
 	version, err := s.ledger.Write(now, w, func(unreached []string, err error) {
 		outcome.Unreached, outcome.Err = unreached, err

@@ -33,6 +33,11 @@ const (
 	traced noteKind = "\x04"
 	// aged is followed by an id, a space, and a digest of a ruling that stops a sender. Its value is that one's least age, in milliseconds.
 	aged noteKind = "\x05"
+	// begun is followed by an id, and is written ahead of the start. Yes says that the event was set up to publish. Its value is
+	// the last ledger.Voiding, if endings have spared tokens since. A recording from before these notes has none.
+	begun noteKind = "\x10"
+	// published is followed by an id. It is no note, but a host's ruling: no hides the recording.
+	published noteKind = "\x11"
 )
 
 func (k noteKind) of(meeting, key string) ledger.Question {

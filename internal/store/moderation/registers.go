@@ -18,6 +18,8 @@ type Reading struct {
 	// Stands is false if there is no ruling, or it has lapsed or was set aside by an ending. Yes is then false too.
 	Stands, Yes bool
 	Pin         media.Pin
+	// Role is the one that a ruling gives.
+	Role protocol.Role
 }
 
 // Read gives the register that a request would change, in a meeting that the store Knows.
@@ -35,6 +37,9 @@ func (s *Store) read(now mono.Time, q ledger.Question) Reading {
 	ruling, version := s.ledger.Register(q, s.aliases(q))
 	reading := Reading{Version: uint64(version), Name: ruling.Participant, Stands: ruling.At != 0 && (q.Topic == ledger.Ended || s.stands(now, ruling))}
 	reading.Yes = reading.Stands && ruling.Yes
+	if q.Topic == ledger.OnStage && reading.Stands {
+		reading.Role = roleIn(ruling)
+	}
 	if q.Topic == ledger.Backstage {
 		reading.Yes = s.stagingOf(now, q.Meeting).Backstage != 0
 	}
@@ -80,4 +85,15 @@ func (s *Store) Version(meeting string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return uint64(s.ledger.Version(meeting))
+}
+
+// roleIn takes a ruling on ledger.OnStage.
+func roleIn(r ledger.Ruling) protocol.Role {
+	switch {
+	case r.Guest():
+		return protocol.Guest
+	case r.Yes:
+		return protocol.Speaker
+	}
+	return protocol.Audience
 }

@@ -1,25 +1,81 @@
 package moderation
 
 import (
+	"errors"
+
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
-// MayWatch reports whether a genuine token opens a recording that began in some generation of a meeting that the store Knows.
-// An ending changes nothing for what was recorded before it: a token that it voids still opens that, and somebody whose
-// removal it sets aside still does not.
-func (s *Store) MayWatch(claims token.Claims, generation uint64) bool {
+// The types of a Request whose Participant is a recording's id.
+const (
+	PublishRecording protocol.Type = "publish_recording"
+	HideRecording    protocol.Type = "hide_recording"
+)
+
+func checkRecordingID(id string) error {
+	if _, ok := recording.ParseID(id); !ok {
+		return errors.New("that is no recording's id")
+	}
+	return nil
+}
+
+// noteAudience precedes the start of a recording. The caller holds the lock.
+func (s *Store) noteAudience(now mono.Time, meeting, id string) {
+	event := s.eventOf(meeting)
+	note := ledger.Write{Question: begun.of(meeting, id), Yes: event != nil && event.Publish}
+	if voiding, spared := s.ledger.LastVoiding(meeting); spared {
+		note.Value = voiding.String()
+	}
+	_, _ = s.ledger.Write(now, note, func([]string, error) {}) // it has no condition
+}
+
+// AudienceOf is right for a meeting that the store Knows.
+func (s *Store) AudienceOf(info recording.Info) recording.Audience {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var removal ledger.Ruling
-	for _, name := range claims.Names() {
-		if ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: ledger.Removed}); ruling.At > removal.At {
-			removal = ruling
-		}
+	return s.audienceOf(info)
+}
+
+func (s *Store) audienceOf(info recording.Info) recording.Audience {
+	ruling, start := s.ledger.Lookup(published.of(info.Meeting, info.ID)), s.ledger.Lookup(begun.of(info.Meeting, info.ID))
+	switch {
+	case ruling.Yes, ruling.At == 0 && (start.Yes || start.At == 0):
+		return recording.Everybody
+	case ruling.At == 0 && s.goesOn(info):
+		return recording.Attendees
 	}
-	present := s.ledger.Began(claims.Meeting)
-	if s.unlisted(claims) || removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
+	return recording.Hosts
+}
+
+// goesOn reports whether a recording's meeting does. An event that has gone backstage since the stop may have been rehearsing.
+func (s *Store) goesOn(info recording.Info) bool {
+	now := s.driver.Now()
+	if s.recordingOf(now, info.Meeting).ID == info.ID {
+		return true
+	}
+	wentLive := s.ledger.Lookup(ledger.Question{Meeting: info.Meeting, Topic: ledger.WentLive}).At
+	return info.Generation >= s.ledger.Began(info.Meeting) && s.stagingOf(now, info.Meeting).Backstage == 0 && wentLive <= ledger.DateOf(info.Started.Add(info.Duration))
+}
+
+// MayWatch reports whether a genuine token opens a recording, in a meeting that the store Knows.
+// A token that an ending voids still counts for what was recorded before it, and so does a removal that it sets aside.
+func (s *Store) MayWatch(claims token.Claims, info recording.Info) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if claims.Role != protocol.Host && s.audienceOf(info) == recording.Hosts {
 		return false
+	}
+	removal, generation, present := s.removalOf(claims), info.Generation, s.ledger.Began(claims.Meeting)
+	if s.listingOf(claims) != access.Upheld || removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
+		return false
+	}
+	if voiding, spared := ledger.ParseVoiding(s.ledger.Lookup(begun.of(info.Meeting, info.ID)).Value); spared && s.outlasts(claims, voiding) {
+		return true
 	}
 	// A generation is the date of the ending before it.
 	voidUpTo := generation

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
@@ -144,7 +145,7 @@ func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Durati
 	case r.Type == protocol.StartRecording:
 		return s.startRecording(now, w, done)
 	}
-	if err := s.checkEnforced(w); err != nil {
+	if err := s.checkEnforced(r, w); err != nil {
 		return err
 	}
 	if r.setsUp() {
@@ -181,12 +182,15 @@ func (r Request) write() (ledger.Write, error) {
 	if err := cmp.Or(err, badSequence); err != nil {
 		return w, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if !r.setsUp() { // those outlast the meeting
+	if !r.setsUp() && w.Topic != ledger.RecordingDeleted { // those outlast the meeting
 		w.Stamp.Entry = r.Entry
 	}
-	if w.Participant != "" {
-		w.Value = r.Name
-	} else if r.Type == protocol.PinFloor {
+	switch {
+	case r.Type == protocol.SetRole && r.Role == protocol.Guest:
+		w.Value = ledger.GuestNamed(r.Name)
+	case w.Participant != "":
+		w.Value = strings.TrimLeftFunc(r.Name, unicode.IsControl)
+	case r.Type == protocol.PinFloor:
 		w.Value = r.Pin.Encode()
 	}
 	return w, nil
@@ -225,6 +229,8 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 		return ledger.Question{Meeting: meeting, Topic: ledger.Recording}, request.Type == protocol.StartRecording, nil
 	case DeleteRecording:
 		return deletionOf(meeting, request.Participant), true, nil
+	case PublishRecording, HideRecording:
+		return published.of(meeting, request.Participant), request.Type == PublishRecording, checkRecordingID(request.Participant)
 	case protocol.SetEvent, SetAccess:
 		return ledger.Question{Meeting: meeting, Topic: documentTopics[request.Type]}, request.Event != nil && !request.Event.Open, nil
 	default:
@@ -245,10 +251,10 @@ func interpretOnPerson(q ledger.Question, request *protocol.Message) (_ ledger.Q
 		return q, request.Type == protocol.Remove, nil
 	case protocol.SetRole:
 		q.Topic = ledger.OnStage
-		if request.Role != protocol.Speaker && request.Role != protocol.Audience {
-			err = errors.New("the role must be speaker or audience; only a token makes a host")
+		if request.Role != protocol.Speaker && request.Role != protocol.Guest && request.Role != protocol.Audience {
+			err = errors.New("the role must be speaker, guest or audience; only a token makes a host")
 		}
-		return q, request.Role == protocol.Speaker, err
+		return q, request.Role.MaySend(), err
 	case protocol.Mute, protocol.Unmute:
 		for _, mute := range muteTopics {
 			if request.Kind == mute.kind || request.Kind == "" {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
@@ -13,17 +14,22 @@ import (
 type Standing struct {
 	// Barred is protocol.Removed, protocol.MeetingEnded or empty.
 	Barred protocol.Reason
-	// Unlisted says that the token is of a sign-in which the access list no longer allows. It begins no session.
-	Unlisted bool
-	Role     protocol.Role
-	// Staged and SentBack say that a host has brought the holder on stage, or taken them off it.
-	Staged, SentBack bool
+	// InvitedTo is the present generation, if the endings that bar the token's sessions have spared the token itself.
+	InvitedTo uint64
+	// Listing is what the access list says of a sign-in's token.
+	Listing access.Verdict
+	Role    protocol.Role
+	// SentBack says that a host has taken the holder off the stage, and Waits that they are a guest once the meeting is live.
+	SentBack, Waits bool
+	given           protocol.Role // by a ruling
 	// A kind is in neither of these if no ruling on it stands.
 	Muted, Unmuted []protocol.Kind
 	// LoweredUpTo is the HandDate up to which a host has lowered the holder's hand.
 	LoweredUpTo uint64
 	Event       *protocol.Event // shared
 	Recording   protocol.Recording
+	// Over and KeepsLinks are protocol.Message's.
+	Over, KeepsLinks bool
 	staging
 	generation, began uint64
 	holding           *holding
@@ -41,7 +47,8 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	defer s.mu.Unlock()
 	standing := s.ruledOn(claims)
 	standing.staging, standing.Event = s.stagingOf(s.driver.Now(), claims.Meeting), s.eventOf(claims.Meeting)
-	standing.Recording, standing.Unlisted = s.toldRecording(claims.Meeting, claims.Role), s.unlisted(claims)
+	standing.Recording, standing.Listing = s.toldRecording(claims.Meeting, claims.Role), s.listingOf(claims)
+	standing.Over, standing.KeepsLinks = s.isOver(claims.Meeting, standing.Event), claims.Role == protocol.Host && s.keepsLinks(claims.Meeting)
 	for _, whose := range [...]string{"", claims.Subject} {
 		lowered := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered})
 		if !s.ledger.Over(claims.Meeting, lowered.Stamp.Entry) {
@@ -51,10 +58,13 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	standing.generation, standing.began = s.ledger.Generation(claims.Meeting), s.ledger.Began(claims.Meeting)
 	if s.ledger.Over(claims.Meeting, EntryOf(claims)) {
 		standing.Barred = protocol.MeetingEnded
+		if s.invited(claims) {
+			standing.InvitedTo = standing.generation
+		}
 	}
 	date, _ := s.ledger.EndingDate(s.driver.Now())
 	s.shown.note(time.UnixMilli(int64(date)), claims, ledger.Date(standing.generation))
-	return standing
+	return standing.holdingGuest()
 }
 
 // ruledOn is Standing for a token that no ending bars. The caller holds the lock.
@@ -64,39 +74,34 @@ func (s *Store) ruledOn(claims token.Claims) Standing {
 		standing.Role = protocol.Audience
 	}
 	now := s.driver.Now()
-	find := func(topic ledger.Topic) (yes, found bool) {
-		var since ledger.Date
+	find := func(topic ledger.Topic) (newest ledger.Ruling) {
 		for _, name := range names {
 			ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: topic})
-			if ruling.At > since && s.stands(now, ruling) {
-				since, yes, found = ruling.At, ruling.Yes, true
+			if ruling.At > newest.At && s.stands(now, ruling) {
+				newest = ruling
 			}
 		}
-		return yes, found
+		return newest
 	}
-	if removed, _ := find(ledger.Removed); removed {
+	if find(ledger.Removed).Yes {
 		standing.Barred = protocol.Removed
 	}
-	if onStage, found := find(ledger.OnStage); found {
-		standing.stage(onStage)
+	if onStage := find(ledger.OnStage); onStage.At != 0 {
+		standing.stage(roleIn(onStage))
 	}
 	for _, mute := range muteTopics {
-		if muted, found := find(mute.topic); muted {
+		if muted := find(mute.topic); muted.Yes {
 			standing.Muted = append(standing.Muted, mute.kind)
-		} else if found {
+		} else if muted.At != 0 {
 			standing.Unmuted = append(standing.Unmuted, mute.kind)
 		}
 	}
 	return standing
 }
 
-func (s *Standing) stage(on bool) {
-	if s.Role == protocol.Host {
-		return
-	}
-	s.Role, s.Staged, s.SentBack = protocol.Audience, on, !on
-	if on {
-		s.Role = protocol.Speaker
+func (s *Standing) stage(role protocol.Role) {
+	if s.Role != protocol.Host {
+		s.Role, s.given, s.SentBack, s.Waits = role, role, role == protocol.Audience, false
 	}
 }
 
@@ -120,8 +125,8 @@ func (s Standing) keeping(before Standing) Standing {
 	if s.began > before.generation {
 		return s.Restating(before.Backstage)
 	}
-	if !s.Staged && !s.SentBack && (before.Staged || before.SentBack) {
-		s.stage(before.Staged)
+	if s.given == "" && before.given != "" {
+		s.stage(before.given)
 	}
 	var muted []protocol.Kind
 	for _, mute := range muteTopics {

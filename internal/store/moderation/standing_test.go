@@ -13,7 +13,7 @@ import (
 
 func TestALapsedRulingHoldsUntilItsOpposite(t *testing.T) {
 	camera := []protocol.Kind{protocol.Camera}
-	staged, sentBack := Standing{Role: protocol.Speaker, Staged: true}, Standing{Role: protocol.Audience, SentBack: true}
+	staged, sentBack := Standing{Role: protocol.Speaker, given: protocol.Speaker}, Standing{Role: protocol.Audience, SentBack: true, given: protocol.Audience}
 	for _, c := range []struct{ before, now, want Standing }{
 		{staged, Standing{Role: protocol.Audience}, staged},
 		{sentBack, Standing{Role: protocol.Speaker}, sentBack},

@@ -55,6 +55,10 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	}
 	// The ending itself says what it sets aside, or a ruling of the next meeting could be made below that. The last release reads only Cleared.
 	clears := strconv.FormatUint(uint64(newest), 10)
+	if w.Spares {
+		voiding, _ := n.LastVoiding(meeting)
+		clears += " " + voiding.String()
+	}
 	issue := func(now mono.Time, topic Topic, at Date, next func(now mono.Time, unreached []string)) {
 		n.issue(now, Ruling{Question: Question{Meeting: meeting, Topic: topic}, Yes: true, At: at, Value: clears, Stamp: stamp}, w.Issued, func(unreached []string, err error) {
 			if err != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"strconv"
+	"strings"
 )
 
 // FirstGeneration is a meeting's until it is ended. From then on its generation is the version of its last ending.
@@ -49,7 +50,8 @@ func (b *table) over(meeting string, e Entry) bool {
 
 func (b *table) reopened(meeting string) Date {
 	ending := b.lookup(Question{Meeting: meeting, Topic: Ended})
-	clears, _ := strconv.ParseUint(cmp.Or(ending.Value, "0"), 10, 48) // only a relay writes it
+	text, _, _ := strings.Cut(ending.Value, " ")
+	clears, _ := strconv.ParseUint(cmp.Or(text, "0"), 10, 48) // only a relay writes it
 	return max(ending.At, Date(clears), b.lookup(Question{Meeting: meeting, Topic: Cleared}).At)
 }
 

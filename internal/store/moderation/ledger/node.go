@@ -258,7 +258,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 	if m.kind == kindDate && n.disk.proving.proven != 0 && n.table.proven.date != 0 {
 		m.proven = n.SteadyDate(n.table.now)
 	}
-	m.topics = RecordingDeleted
+	m.topics = Missed
 	n.config.Send(to, m.encode())
 }
 

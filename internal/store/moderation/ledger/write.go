@@ -32,6 +32,8 @@ type Write struct {
 	Yes bool
 	// Value, if empty, is kept from the participant's ruling that this one replaces.
 	Value string
+	// Spares, in an ending, leaves tokens good for the next meeting.
+	Spares bool
 	// Aliases are the participant's other names. The same question about them is overruled too.
 	Aliases []string
 	// Seen is the latest version that the caller knows of. The write goes above it.
@@ -73,7 +75,7 @@ func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err e
 	if !repeat {
 		over := max(version, n.credible(now, w.Seen))
 		if w.Participant != "" {
-			w.Value = cmp.Or(w.Value, n.Lookup(w.Question).Value)
+			w.Value = w.valueAfter(n.Lookup(w.Question))
 		}
 		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
 		if w.Tie == FirstWins {
@@ -146,7 +148,7 @@ func (n *Node) MayHaveForgotten(w Write, since mono.Time) bool {
 
 // differs reports whether a write decides otherwise than a ruling. A participant's name decides nothing, and an ending's value is the relay's.
 func differs(w Write, r Ruling) bool {
-	return w.Yes != r.Yes || w.Participant == "" && w.Topic != Ended && w.Value != r.Value
+	return w.Yes != r.Yes || w.guest() != r.Guest() || w.Participant == "" && w.Topic != Ended && w.Value != r.Value
 }
 
 func (n *Node) stamp(w Write, over Date) Stamp {
