@@ -16,6 +16,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -51,9 +52,7 @@ const (
 
 func helm(t *testing.T, args ...string) ([]byte, error) {
 	program, err := exec.LookPath("helm")
-	if err != nil {
-		t.Skip("skipped:", err)
-	}
+	needs.Program(t, err)
 	return exec.CommandContext(t.Context(), program, append(args, "./trunkline", "--kube-version=1.35.0")...).CombinedOutput()
 }
 

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay/relaytest"
 )
 
 func program(t *testing.T, name string, args ...string) *exec.Cmd {
-	if _, err := exec.LookPath(name); err != nil {
-		t.Skip(err)
-	}
+	_, err := exec.LookPath(name)
+	needs.Program(t, err)
 	return exec.CommandContext(t.Context(), name, args...)
 }
 

@@ -13,12 +13,13 @@ import (
 	"github.com/pion/sdp/v3"
 
 	"trunkline/internal/base/units"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/sys/mono"
 )
 
-// -reference gives figures to compare ours with. It is off because it tests nothing of ours. Turn it on after a change
+// -reference gives figures to compare ours with. It is off but in CI, since it is slow. Turn it on after a change
 // to the estimator. See journal/three-controllers.md, which has the figures.
-var withReference = flag.Bool("reference", false, "run pion's GCC on the drawn lines")
+var withReference = flag.Bool("reference", needs.Wide(), "run pion's GCC on the drawn lines")
 
 // reference drives pion's Google Congestion Control, on the clock of a synctest bubble. That sends no
 // probes and rises only with what is sent, so while a layer is lowered it is given padding up to its target.

@@ -23,6 +23,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
@@ -38,9 +39,8 @@ func s3Client(address string) *minio.Client {
 
 // startSeaweedFS gives the address of an S3 store on loopback, which has the bucket "shows".
 func startSeaweedFS(t *testing.T) (address string) {
-	if _, err := exec.LookPath("weed"); err != nil {
-		t.Skip("SeaweedFS is not installed")
-	}
+	_, err := exec.LookPath("weed")
+	needs.Program(t, err)
 	dir := t.TempDir()
 	identities := `{"identities": [{"name": "tester", "credentials": [{"accessKey": "tester", "secretKey": "the secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`
 	if err := os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	labbrowser "trunkline/internal/lab/browser"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/realtime"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
@@ -77,9 +78,7 @@ func call[T any](browser context.Context, t *testing.T, format string, args ...a
 // openChromium shows testdata/peer.html in a browser that has a fake camera and resolves no names.
 func openChromium(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
 	path, err := labbrowser.FindChromium()
-	if err != nil {
-		t.Skip("skipped:", err)
-	}
+	needs.Program(t, err)
 	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(path), chromedp.WSURLReadTimeout(2 * relaytest.Patience)}
 	for name, value := range labbrowser.ChromiumFlags() {
 		options = append(options, chromedp.Flag(name, value))

@@ -3,6 +3,7 @@ package interop
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/realtime"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
@@ -87,7 +89,7 @@ func TestFFmpegToAWHEPPageInAnotherRegionInRealTime(t *testing.T) {
 
 func needFFmpeg(t *testing.T) {
 	if help, _ := exec.Command("ffmpeg", "-hide_banner", "-h", "muxer=whip").Output(); !bytes.Contains(help, []byte("-authorization")) {
-		t.Skip("skipped: no ffmpeg with WHIP (version 8 or later) on the PATH")
+		needs.Program(t, errors.New("no ffmpeg with WHIP (version 8 or later) is on the PATH"))
 	}
 }
 

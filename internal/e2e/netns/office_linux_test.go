@@ -14,15 +14,15 @@ import (
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/office/driver"
 	"trunkline/internal/relay/relaytest"
 )
 
 // behindANAT makes a private network an office, and returns a host beyond its router. That draws a random port for each flow.
 func (n *network) behindANAT() host {
-	if _, err := exec.LookPath("nft"); err != nil {
-		n.t.Skip("skipped:", err)
-	}
+	_, err := exec.LookPath("nft")
+	needs.Program(n.t, err)
 	office, router, outside := n.hosts[0], n.addHost(), n.addHost()
 	n.ip(outside, "link delete eth0")
 	n.ip(router, "link add wan up type veth peer name wan netns "+outside.pid)

@@ -13,13 +13,14 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
 
 var (
 	seeds  = flag.String("seeds", "", "the seeds to run, as N or FIRST-LAST, in place of each mode's own")
-	wide   = flag.Bool("wide", os.Getenv("TRUNKLINE_WIDE") != "", "run each mode's wider range of seeds; CI sets TRUNKLINE_WIDE for that")
+	wide   = flag.Bool("wide", needs.Wide(), "run each mode's wider range of seeds; CI sets TRUNKLINE_WIDE for that")
 	relays = flag.Int("relays", 0, "how many relays each seed has; the default draws a small cluster")
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")

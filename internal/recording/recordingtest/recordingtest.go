@@ -15,6 +15,7 @@ import (
 
 	"trunkline/internal/base/matroska"
 	"trunkline/internal/base/media"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/ffmpeg"
 	"trunkline/protocol"
@@ -114,9 +115,7 @@ func (s *Show) Named(ctx context.Context, name string) ([]byte, error) {
 func run(t testing.TB, options string, read func(io.Reader) error) {
 	t.Helper()
 	program, err := ffmpeg.Find()
-	if err != nil {
-		t.Skip(err)
-	}
+	needs.Program(t, err)
 	if err := program.Run(t.Context(), strings.Fields(options), nil, read); err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"trunkline/internal/lab/needs"
 )
 
 func TestTheParentsOfANewDirectoryAreSynced(t *testing.T) {
@@ -14,9 +16,7 @@ func TestTheParentsOfANewDirectoryAreSynced(t *testing.T) {
 		reopen(t, filepath.Join(root, "new", "data"))
 		return
 	}
-	if err := exec.CommandContext(t.Context(), "strace", "true").Run(); err != nil {
-		t.Skip("needs strace:", err)
-	}
+	needs.Program(t, exec.CommandContext(t.Context(), "strace", "true").Run())
 	root := t.TempDir()
 	traced := exec.CommandContext(t.Context(), "strace", "-f", "-y", "-e", "trace=fsync", os.Args[0], "-test.run", t.Name())
 	traced.Env = append(os.Environ(), rootVariable+"="+root)

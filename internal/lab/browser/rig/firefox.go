@@ -19,6 +19,8 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"trunkline/internal/lab/needs"
 )
 
 // Firefox is the program to test in, if not Chromium.
@@ -75,9 +77,7 @@ func (b *bidi) call(ctx context.Context, method string, params fields) (result b
 // StartFirefox starts the one that -firefox names, or else Debian's, with some more preferences turned on.
 func StartFirefox(t *testing.T, turnedOn ...string) Opener {
 	program, err := exec.LookPath(cmp.Or(*Firefox, "firefox-esr"))
-	if err != nil {
-		t.Skip("skipped:", err)
-	}
+	needs.Program(t, err)
 	profile, preferences := t.TempDir(), []byte(firefoxPreferences)
 	for _, name := range turnedOn {
 		preferences = fmt.Appendf(preferences, "user_pref(%q, true);\n", name)

@@ -18,6 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/internal/lab/browser"
+	"trunkline/internal/lab/needs"
 )
 
 // Patience bounds every wait. It is far beyond what any step needs, so a busy machine passes too.
@@ -51,9 +52,7 @@ func StartChromium(t *testing.T, options ...chromedp.ExecAllocatorOption) Opener
 		t.Skip("skipped: this test needs Chromium's own switches")
 	}
 	path, err := browser.FindChromium()
-	if err != nil {
-		t.Skip("skipped:", err)
-	}
+	needs.Program(t, err)
 	usual := []chromedp.ExecAllocatorOption{chromedp.ExecPath(path), chromedp.WSURLReadTimeout(Patience), chromedp.WindowSize(1280, 800)}
 	flags := browser.ChromiumFlags()
 	flags["use-fake-device-for-media-stream"] = "fps=10,device-count=3" // which leaves two cores room for several cameras
