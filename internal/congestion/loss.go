@@ -36,6 +36,7 @@ const (
 
 // loss follows the lost packets. Its runs are a CUSUM test.
 type loss struct {
+	all          float64 // smoothed, whatever the cause
 	share        float64 // smoothed
 	usual        float64 // the same, without the times of doubt
 	latest, from int64   // the newest packet reported lost, and the first of its run
@@ -51,6 +52,9 @@ type loss struct {
 // Loss is the smoothed share of packets lost for other reasons than congestion.
 func (e *Estimator) Loss() float64 { return e.loss.share }
 
+// AllLoss is the smoothed share of packets lost for any reason. It is for operators.
+func (e *Estimator) AllLoss() float64 { return e.loss.all }
+
 // counts takes a packet that is reported lost, and says whether the smoothed loss counts it.
 func (l *loss) counts(index int64) bool {
 	if index != l.latest+1 {
@@ -62,11 +66,12 @@ func (l *loss) counts(index int64) bool {
 
 func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 	l, lost := &e.loss, float64(max(0, report.lost))
+	packets := lost + float64(report.arrived)
+	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
+	l.all += weight * (lost/packets - l.all)
 	if queued {
 		return
 	}
-	packets := lost + float64(report.arrived)
-	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
 	l.share += weight * (lost/packets - l.share)
 	e.trunk.random.follow(l.share, weight)
 	if lost/packets < heavyLoss && e.search.cause == noDoubt && l.runs < lossRuns/2 {

@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/edge/publish"
 	"trunkline/internal/edge/subscribe"
 	"trunkline/internal/edge/transport"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -43,6 +44,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		}
 	}
 	member := directory.Client{Outbox: &c.outbox, View: &c.subscriber, Sender: len(session.Tracks) > 0, GoneIn: session.GoneIn}
+	member.Head = feed.Head{Participant: session.Participant, Program: session.Program}
 	moved := session.Resumed || len(session.Marks)+len(session.Gone) > 0
 	if moved {
 		member.ArrivedAt = now

@@ -21,6 +21,8 @@ type Session struct {
 	FullName    string // as in feed.Source
 	Name        string
 	Phase       media.Phase
+	// Program is as in feed.Head.
+	Program bool
 	// Resumed says that the client may have had media from another relay. Unless Marks are complete,
 	// each stream without one then starts at a keyframe from after the move.
 	Resumed bool

@@ -38,8 +38,9 @@ type Event any
 // floor and count as far as they are known; changes follow.
 type Watch struct {
 	Meeting string
-	// Clients is how many the shard has in the meeting.
-	Clients int
+	// Clients is how many the shard has in the meeting. Programs of them are no people, and Roll names the rest.
+	Clients, Programs int
+	Roll              Roll
 	// Relayed says that it watches for clients that are counted elsewhere.
 	Relayed bool
 	// Records keeps the watch with no Clients, for a recorder, which is not counted.

@@ -35,6 +35,7 @@ type viewer struct {
 // audience is this relay's viewers of one meeting, in all offices. They are counted here, and not by a box's word.
 type audience struct {
 	watch   feed.Watch
+	heads   feed.Heads
 	viewers ordered.Map[*viewer, struct{}]
 }
 
@@ -53,13 +54,15 @@ func (r *remote) Attach(a shard.Attachment) signalling.Media {
 		h.audiences.Set(a.Meeting, all)
 	}
 	all.viewers.Set(v, struct{}{})
-	all.watch.Clients++
+	all.heads.Count(v.head(), +1)
 	if a.Resumed {
 		all.watch.Resumed++
 	}
-	h.config.Count(all.watch)
+	h.config.Count(all.heads.In(all.watch))
 	return v
 }
+
+func (v *viewer) head() feed.Head { return feed.Head{Participant: v.Participant, Program: v.Program} }
 
 func (v *viewer) Detach(ended bool) {
 	if v.detached {
@@ -73,12 +76,12 @@ func (v *viewer) Detach(ended bool) {
 	h := v.box.hub
 	all := h.audiences.Get(v.Meeting)
 	all.viewers.Delete(v)
-	all.watch.Clients--
+	all.heads.Count(v.head(), -1)
 	if !ended {
 		all.watch.Dropped++
 	}
-	h.config.Count(all.watch)
-	if all.watch.Clients == 0 {
+	h.config.Count(all.heads.In(all.watch))
+	if all.viewers.Len() == 0 {
 		h.audiences.Delete(v.Meeting)
 	}
 }

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"cmp"
+
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
@@ -15,18 +17,33 @@ const (
 
 // census is a number of clients, and how far moves may have made it wrong.
 type census struct {
-	clients int
-	unsure  int // of those, how many another relay's report may have too
-	away    int // how many more have gone without leaving, and may be in no report
-	told    int // in a tally: the whole meeting's count, as its writer tells it
+	clients  int
+	programs int // of those, how many are no people
+	roll     feed.Roll
+	unsure   int // of those, how many another relay's report may have too
+	away     int // how many more have gone without leaving, and may be in no report
+	told     int // in a tally: the whole meeting's count, as its writer tells it
 }
 
+// people counts each client but the programs, unless the roll tells better.
+func (c census) people() int { return cmp.Or(c.roll.Len(), c.clients-c.programs) }
+
+func (c census) lacksRoll() bool { return c.roll == "" && c.people() > 0 }
+
 func (c *census) add(other census) {
+	if c.lacksRoll() || other.lacksRoll() {
+		c.roll = ""
+	} else {
+		c.roll = c.roll.Union(other.roll)
+	}
+	c.programs += other.programs
 	c.clients, c.unsure, c.away = c.clients+other.clients, c.unsure+other.unsure, min(c.away+other.away, anyNumber)
 }
 
 // nearest is the number closest to a count that the census allows.
-func (c census) nearest(count int) int { return min(max(count, c.clients-c.unsure), c.clients+c.away) }
+func (c census) nearest(count int) int {
+	return min(max(count, c.people()-c.unsure), c.people()+c.away)
+}
 
 // isUrgent reports whether others must not wait for the next round: the first clients have arrived since a report, so the
 // rest may follow, or the wait for a lost relay's clients is over.
@@ -68,7 +85,7 @@ func (m *meeting) census(now mono.Time) (own census) {
 		own.add(round)
 	}
 	for _, w := range m.watches {
-		own.clients += w.Clients
+		own.add(census{clients: w.Clients, programs: w.Programs, roll: w.Roll})
 		if m.moves.apartAt != 0 && now.Sub(m.moves.apartAt) < movingSpan {
 			own.unsure += w.Silent
 		}

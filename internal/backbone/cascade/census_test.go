@@ -131,3 +131,34 @@ func TestTheHeadCountFallsByThoseWhoNeverResume(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHeadCountIsOfPeople(t *testing.T) {
+	for _, others := range []int{0, 90, 400} {
+		w := newWorld(t, []int{3, 2}, "ab")
+		relays := w.layout.Relays()
+		for i, member := range relays {
+			var heads feed.Heads
+			heads.Count(feed.Head{Participant: fmt.Sprint("captions-", i), Program: true}, +1)
+			if i > 0 { // the first has only a program
+				heads.Count(feed.Head{Participant: "ada"}, +1)
+				heads.Count(feed.Head{Participant: "ada"}, +1)
+			}
+			if i == len(relays)-1 {
+				for other := range others {
+					heads.Count(feed.Head{Participant: fmt.Sprint(other)}, +1)
+				}
+			}
+			w.relays[member.Name].send(heads.In(feed.Watch{Meeting: meeting}))
+		}
+		w.run(12 * time.Second)
+		want := others + 1
+		if others > 100 { // each connection counts
+			want = others + 8
+		}
+		for name, r := range w.relays {
+			if r.count != want {
+				t.Errorf("%s counts %d people, not %d", name, r.count, want)
+			}
+		}
+	}
+}

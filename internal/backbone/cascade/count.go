@@ -49,7 +49,7 @@ type headCount struct {
 	tendedAt  mono.Time
 	lookedAt  mono.Time
 	toldAt    mono.Time
-	region    int   // its clients at the start of this round
+	region    int   // its people at the start of this round
 	snapshots []int // oldest first
 }
 
@@ -77,10 +77,10 @@ func (hc *headCounter) tendCount(now mono.Time, m *meeting) {
 		hc.writeTally(now, m, region)
 	}
 	if reached(tallyStep) {
-		h.region = region.clients
+		h.region = region.people()
 	}
 	if reached(snapshotStep) {
-		h.snapshots = append(h.snapshots[max(0, len(h.snapshots)+1-keptSnapshots):], all.clients-region.clients+h.region)
+		h.snapshots = append(h.snapshots[max(0, len(h.snapshots)+1-keptSnapshots):], all.people()-region.people()+h.region)
 	}
 	_, all = hc.sumCounts(now, m, m.census(now))
 	if total := h.estimate(now, all); total != h.total && now.Sub(h.toldAt) >= countEvery {
@@ -100,13 +100,13 @@ func (hc *headCounter) stepsSince(now, since mono.Time, meeting string) func(ste
 // estimate is the count to tell. A relay that is new to the meeting goes on from what others tell.
 func (h *headCount) estimate(now mono.Time, all census) int {
 	if h.isNew(now) {
-		return all.nearest(cmp.Or(all.told, all.clients))
+		return all.nearest(cmp.Or(all.told, all.people()))
 	}
 	total := h.total
 	if len(h.snapshots) == keptSnapshots {
-		total = max(total, min(all.clients, slices.Min(h.snapshots)))
-		if rising := all.clients > h.snapshots[0]; all.away < anyNumber || !rising { // or a lost relay's clients are still coming
-			total = min(total, max(all.clients, slices.Max(h.snapshots)))
+		total = max(total, min(all.people(), slices.Min(h.snapshots)))
+		if rising := all.people() > h.snapshots[0]; all.away < anyNumber || !rising { // or a lost relay's clients are still coming
+			total = min(total, max(all.people(), slices.Max(h.snapshots)))
 		}
 	}
 	return all.nearest(total)

@@ -60,6 +60,8 @@ const (
 	entryMislaidAt
 	entryMislaidSource
 	entryVacatedStandsIn
+	entryPrograms
+	entryRoll
 )
 
 const (

@@ -59,10 +59,14 @@ type Trouble struct {
 const (
 	// LastMileLoss says that the client cannot decode what it has, and has asked for a keyframe.
 	LastMileLoss protocol.Reason = "last_mile_loss"
+	// LastMileSilent says that pictures are sent, and that the client has not been heard for longer than a lost report explains.
+	LastMileSilent protocol.Reason = "last_mile_silent"
 	// Unheard is no spell. It says that the client has sent nothing for a while, so its stay ends then unless it is heard again.
 	Unheard protocol.Reason = "unheard"
 	// MediaBlocked is a first connection whose media never came up.
 	MediaBlocked protocol.Reason = "media_blocked"
+	// Connecting is a MediaBlocked of somebody whose media then came up another way.
+	Connecting protocol.Reason = "connecting"
 	// Reconnecting is the time between one connection and the next.
 	Reconnecting protocol.Reason = "reconnecting"
 )

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -99,7 +100,7 @@ func TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory(t *testing
 		watcher.Expect(protocol.Sources)
 		began := time.Now()
 		for i := range arrivals {
-			_, err := s.join([]string{east, west}[i%2], s.Token("newcomer", token.Audience), client.Config{})
+			_, err := s.join([]string{east, west}[i%2], s.Token(fmt.Sprint("newcomer-", i), token.Audience), client.Config{})
 			must(t, err)
 		}
 		counts := 0

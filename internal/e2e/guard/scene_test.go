@@ -39,7 +39,7 @@ func sceneOn(t *testing.T, c *relaytest.Cluster) *scene {
 	must(t, err)
 	t.Cleanup(s.speaker.Close)
 	for _, relay := range c.Config.Relays {
-		v, err := relaytest.Watch(t.Context(), client.Config{Relays: []string{c.HTTP(relay.Name)}, Token: c.Token("viewer", token.Audience), View: s.view()})
+		v, err := relaytest.Watch(t.Context(), client.Config{Relays: []string{c.HTTP(relay.Name)}, Token: c.Token("viewer-"+relay.Name, token.Audience), View: s.view()})
 		must(t, err)
 		t.Cleanup(v.Close)
 		s.viewers = append(s.viewers, v)

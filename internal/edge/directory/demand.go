@@ -63,7 +63,7 @@ func (m *Meeting) markChanged() {
 
 func (m *Meeting) tellWatch() {
 	m.changed = false
-	watch := feed.Watch{Meeting: m.Name, Clients: len(m.members), Resumed: m.resumed, Dropped: m.dropped, Silent: m.silent, FloorLayers: m.floorWants.union()}
+	watch := m.heads.In(feed.Watch{Meeting: m.Name, Resumed: m.resumed, Dropped: m.dropped, Silent: m.silent, FloorLayers: m.floorWants.union()})
 	if watch != m.watch {
 		m.watch = watch
 		m.demand.request(watch)

@@ -39,6 +39,7 @@ type Meeting struct {
 	demand  *Demand
 	forget  func(protocol.SourceID)
 	members []*Member
+	heads   feed.Heads
 	// sources holds those in the directory, and those that somebody asks for though they are not.
 	sources  map[protocol.SourceID]*Entry
 	openedAt mono.Time // when its first client came

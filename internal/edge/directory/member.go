@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/edge/notice"
+	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -23,6 +24,7 @@ type View interface {
 type Client struct {
 	Outbox *notice.Outbox
 	View   View
+	Head   feed.Head
 	Sender bool
 	// ArrivedAt is when it came from another relay or room, or zero.
 	ArrivedAt mono.Time
@@ -76,6 +78,7 @@ func (m *Meeting) add(now mono.Time, mb *Member) {
 	}
 	mb.meeting, mb.omitted = m, omitted{}
 	m.members = append(m.members, mb)
+	m.heads.Count(mb.Head, +1)
 	m.tellWatch() // at once, since a Publish must follow its Watch
 	if m.floorNotice != nil && mb.MayKnowSpeaker(m.Floor) {
 		mb.Outbox.Send(m.floorNotice)
@@ -92,6 +95,7 @@ func (mb *Member) Leave(forGood bool) {
 		m.dropped++
 	}
 	m.members = slices.DeleteFunc(m.members, func(other *Member) bool { return other == mb })
+	m.heads.Count(mb.Head, -1)
 	if len(m.members) > 0 {
 		m.markChanged()
 	} else {

@@ -23,11 +23,10 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 	if n.config.Visit == nil {
 		return noDiary{}
 	}
-	if claims.Role == protocol.Captioner && role == protocol.Audience { // a standing has no captioners
-		role = protocol.Captioner
-	}
-	if s != nil && s.program && role != protocol.Audience {
+	if s != nil && s.isProgram() {
 		role = inspect.Program
+	} else if claims.Role == protocol.Captioner && role == protocol.Audience { // a standing has no captioners
+		role = protocol.Captioner
 	}
 	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
 	if s == nil {
@@ -43,6 +42,11 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 		}
 	}
 	return n.config.Visit(arrival)
+}
+
+// isProgram reports whether it counts as no person. The audience cannot hide so.
+func (s *clientSession) isProgram() bool {
+	return s.program && (s.standing.Role != protocol.Audience || s.claims.Role == protocol.Captioner)
 }
 
 // rebegin gives the client a token with the date, so that no crash loses it.
