@@ -60,7 +60,7 @@ type Config struct {
 	// Voices is how many can be heard at once, up to protocol.MaxVoices. Zero means DefaultVoices.
 	Voices int
 	// OnNotice gets the relay's messages of type Sources, Floor, Count, Status, Standing and Hands.
-	// A host also gets the Ack of each ruling that has relays in Unreached.
+	// A host also gets the Ack of each ruling that has relays in Unreached, and each HoldEnded.
 	// The client adds a Status of its own, with a Detail, when no relay says why a source has no media.
 	OnNotice func(protocol.Message)
 	// OnActivity tells of the meeting's questions, polls, chat, captions and reactions.

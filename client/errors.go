@@ -14,9 +14,13 @@ var ErrClosed = errors.New("the client is closed")
 // with errors.As.
 type RefusedError struct {
 	Reason protocol.Reason
-	// Applied says that a host's request is in force all the same, though it is not saved yet.
+	// Applied says that the request is in force on the relays in reach all the same, though it is not saved yet.
 	Applied bool
-	text    string
+	// Held says that it is so as a hold. Its relay retries it, and OnNotice gets a protocol.HoldEnded with the outcome.
+	Held bool
+	// Lifted says that the request has lifted a hold.
+	Lifted bool
+	text   string
 }
 
 func (e *RefusedError) Error() string { return e.text }
@@ -35,7 +39,7 @@ func (e *InterruptedError) Unwrap() error { return e.cause }
 // publicError puts a RefusedError in the place of the core's.
 func publicError(err error) error {
 	if refusal, ok := errors.AsType[*clientcore.Refusal](err); ok {
-		return &RefusedError{Reason: refusal.Reason, Applied: refusal.Applied, text: err.Error()}
+		return &RefusedError{Reason: refusal.Reason, Applied: refusal.Applied, Held: refusal.Held, Lifted: refusal.Lifted, text: err.Error()}
 	}
 	return err
 }

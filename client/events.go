@@ -102,7 +102,7 @@ func (c *Client) onMessage(message *protocol.Message) {
 		if len(message.Unreached) == 0 {
 			return
 		}
-	case protocol.Count, protocol.HandLowered, protocol.Status:
+	case protocol.Count, protocol.HandLowered, protocol.HoldEnded, protocol.Status:
 	default:
 		return
 	}

@@ -35,7 +35,8 @@ func (c *Client) Renew(ctx context.Context, token string) error {
 }
 
 // The rest are for hosts. Each returns once it holds on every relay in reach and across a crash.
-// If its context ends first, it may or may not hold, and is sent to no further relay.
+// If its context ends first, or the reason is protocol.Unconfirmed, it may or may not hold, and is sent to no further relay.
+// After any other refusal it is not done, and never will be, unless RefusedError.Held says that it has become a hold.
 
 // Unreached names the relays that did not have the client's last ruling when it was acknowledged. One that is cut
 // off still admits a person whom that removes. Repeat the ruling to see which are left.

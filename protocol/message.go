@@ -190,7 +190,7 @@ type Message struct {
 	Version uint64 `json:"version,omitempty"`
 	// Sequence, in a host's request, is a name that the client has drawn, a colon, and a number that rises. A repeat has the same.
 	Sequence string `json:"sequence,omitempty"`
-	// Applied, in a NoQuorum refusal of a host's request, says that it is in force on every relay in reach, and is saved as soon as it can be.
+	// Applied, in a NoQuorum refusal says that the request is in force on the relays in reach all the same.
 	Applied bool `json:"applied,omitempty"`
 	// Waits, in an EndMeeting, has it void tokens that are dated as far ahead as any clock may be. Its Ack then has
 	// WaitMs, for which new tokens are still void.
@@ -212,6 +212,7 @@ type Message struct {
 	Packets Packets `json:"packets,omitzero"`
 
 	Interaction
+	Holding
 
 	Reason Reason `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"` // the reason in words

@@ -79,6 +79,8 @@ type Person struct {
 	Spotlit bool `json:"spotlit,omitempty"`
 	// Unconfirmed says that some relay may not have a ruling on them yet. Only the relay at which it was made knows.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Holds says which of the above is only a hold.
+	Holds []Hold `json:"holds,omitempty"`
 }
 
 // ICEServer is one of the operator's STUN or TURN servers, in the form that RTCPeerConnection takes.

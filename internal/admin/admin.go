@@ -19,11 +19,11 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/edge/shard"
+	holds "trunkline/internal/hold/service"
 	"trunkline/internal/inquiry"
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/store/custody"
-	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/sys/version"
 	"trunkline/internal/visits"
@@ -41,7 +41,7 @@ type Config struct {
 	Backbone   *backbone.Backbone
 	Shards     *shard.Pool
 	Signalling *server.Server
-	Moderation *moderation.Store
+	Moderation *holds.Rulings
 	Activity   *service.Service
 	Offices    func(context.Context) []inspect.Office
 	Recordings Archive

@@ -66,6 +66,8 @@ type Status struct {
 	// Placeless are members whose region the file lacks, and DroppedVoters counts the voters that are not among the Relays.
 	Placeless     []string `json:"placeless,omitempty"`
 	DroppedVoters int      `json:"dropped_voters,omitempty"`
+	// Indispensable are the regions whose loss would stop decisions, if there are several.
+	Indispensable []string `json:"indispensable,omitempty"`
 	// Lines are those that viewers are known to share.
 	Lines   inspect.Lines    `json:"lines,omitempty"`
 	Offices []inspect.Office `json:"offices,omitempty"`
@@ -99,6 +101,7 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 		status.Relays = append(status.Relays, relay)
 	}
 	s.addUnlisted(status, file)
+	status.Indispensable = indispensable(layout, s.Members.View().Voters)
 	for _, stated := range layout.Trunks {
 		trunk := Trunk{Between: [2]string{layout.Regions[stated.Between[0]].Name, layout.Regions[stated.Between[1]].Name}, Ways: []inspect.Way{}}
 		for end, from := range trunk.Between {

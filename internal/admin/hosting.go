@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"trunkline/internal/hold"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/sys/mono"
@@ -94,13 +95,17 @@ func (s *Service) rule(what string, change moderation.Request) (reply any, appli
 }
 
 func replyTo(o moderation.Outcome) any {
-	switch {
+	switch lifted := errors.Is(o.Err, hold.ErrLifted); {
 	case errors.Is(o.Err, moderation.ErrChanged) || errors.Is(o.Err, moderation.ErrUndone) || errors.Is(o.Err, moderation.ErrSuperseded):
 		return versioned{o.Version, &Problem{code: http.StatusPreconditionFailed, Message: o.Err.Error()}}
+	case errors.Is(o.Err, hold.ErrHeld):
+		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true, Held: true}
 	case isApplied(o):
 		return versioned{o.Version, &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true}}
+	case o.Unknown():
+		return &Problem{code: http.StatusGatewayTimeout, Message: o.Err.Error(), Lifted: lifted}
 	case o.Err != nil:
-		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), overtaken: errors.Is(o.Err, moderation.ErrOvertaken)}
+		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Lifted: lifted, overtaken: errors.Is(o.Err, moderation.ErrOvertaken)}
 	case len(o.Unreached) > 0:
 		return versioned{o.Version, &Spreading{o.Unreached}}
 	}

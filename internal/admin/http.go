@@ -38,6 +38,9 @@ type Problem struct {
 	Unreached []string `json:"unreached,omitempty"`
 	// Applied says that a change is in force on every relay in reach, though it is not saved yet.
 	Applied bool `json:"applied,omitempty"`
+	// Held says that it is so as a hold, and Lifted that the change has lifted one and done nothing else.
+	Held   bool `json:"held,omitempty"`
+	Lifted bool `json:"lifted,omitempty"`
 
 	code      int
 	overtaken bool // by a ruling that may be later

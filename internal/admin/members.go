@@ -62,6 +62,17 @@ func (s *Service) addUnlisted(status *Status, file *config.Cluster) {
 	}
 }
 
+// indispensable names the regions without which the others have no majority of the voters.
+func indispensable(layout *cluster.Layout, voters []cluster.RelayID) (regions []string) {
+	for _, region := range layout.Regions {
+		own := slices.DeleteFunc(slices.Clone(region.Relays), func(relay cluster.Relay) bool { return !slices.Contains(voters, relay.ID) })
+		if len(layout.Regions) > 1 && len(own) > 0 && 2*len(own) >= len(voters) {
+			regions = append(regions, region.Name)
+		}
+	}
+	return regions
+}
+
 func (s *Status) memberTroubles() (troubles []string) {
 	if len(s.Placeless) > 0 {
 		troubles = append(troubles, "the cluster file lacks the region of "+strings.Join(s.Placeless, ", ")+
@@ -80,9 +91,9 @@ func (s *Status) memberTroubles() (troubles []string) {
 		voters++
 	}
 	if voters > 0 && (2*unreached >= voters || unreached > 0 && unreached+leaderless == voters) {
-		troubles = append(troubles, fmt.Sprintf("no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters))
+		troubles = append(troubles, fmt.Sprintf("nothing can be decided and no relay can join or leave while %d of %d voters are out of reach: start them, or if they are gone for good run `trunkline recover`", unreached, voters))
 	} else if voters > 0 && leaderless == voters {
-		troubles = append(troubles, "no relay can join or leave while the voters have no leader: if that lasts, run `trunkline recover`")
+		troubles = append(troubles, "nothing can be decided and no relay can join or leave while the voters have no leader: if that lasts, run `trunkline recover`")
 	}
 	return troubles
 }

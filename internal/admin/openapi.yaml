@@ -559,8 +559,8 @@ components:
       description: >-
         400 for bad input, 401 without a valid token, 403 for a change with a read-only one, 404 for
         what was not found, 412 if If-Match or Trunkline-Sequence is out of date,
-        503 for a change that no majority saved in time, or that may have waited while the relay was stopped,
-        and for a read that lacks a later ruling which another relay has.
+        503 for a change that is not done and never will be, unless it is applied, and for a read that most voters cannot confirm.
+        504 for a change that may or may not be done: repeat it with the same Trunkline-Sequence.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Phase: {type: object, required: [backstage], properties: {backstage: {type: boolean}, unreached: {$ref: "#/components/schemas/Unreached"}}}
@@ -630,7 +630,9 @@ components:
       required: [error]
       properties:
         error: {type: string}
-        applied: {type: boolean, description: The change is in force on every relay in reach. It is saved as soon as it can be}
+        applied: {type: boolean, description: The change is in force on the relays in reach all the same}
+        held: {type: boolean, description: "It is so as a hold, and the relay retries it on the version that it had"}
+        lifted: {type: boolean, description: The change has lifted a hold}
         unreached: {$ref: "#/components/schemas/Unreached"}
     Unreached: {type: array, items: {type: string}, description: Relays that have no path or did not answer in time}
     Status:
@@ -638,6 +640,7 @@ components:
       required: [answered_by, unreached, relays, trunks, meetings]
       properties:
         placeless: {type: array, items: {type: string}, description: Members whose region the cluster file lacks}
+        indispensable: {type: array, items: {type: string}, description: "The regions whose loss would stop decisions, if there are several"}
         dropped_voters: {type: integer, description: Voters that are not among the relays}
         stopped: {type: array, items: {type: string}, description: "Relays of the file that have left only because they stopped together"}
         answered_by: {type: string}
@@ -772,6 +775,10 @@ components:
         removed: {type: boolean}
         spotlit: {type: boolean, description: The pin is on their camera even while that is off}
         unconfirmed: {type: boolean, description: Some relay lacks a ruling on them that was made at this one}
+        holds:
+          type: array
+          description: Which of the above is only a hold
+          items: {type: object, required: [type], properties: {type: {type: string, enum: [mute, remove, set_role]}, kind: {$ref: "#/components/schemas/Kind"}}}
     Participant:
       type: object
       required: [answered_by, unreached, connections]

@@ -201,6 +201,9 @@ func (s *Status) Table() string {
 	if len(troubles)+len(warnings) == 0 {
 		line("All is well, says %s.", s.AnsweredBy)
 	}
+	for _, region := range s.Indispensable {
+		line("NOTE: the loss of %s would stop hosts' decisions until `trunkline recover`: a third region, or a tiebreaker, prevents that", region)
+	}
 	for _, warning := range warnings {
 		line("WARNING: %s", warning)
 	}

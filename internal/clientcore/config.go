@@ -140,8 +140,8 @@ type Reply struct {
 type Refusal struct {
 	Reason protocol.Reason
 	Detail string
-	// Applied and Fetching are protocol.Message's.
-	Applied, Fetching bool
+	// These are protocol.Message's.
+	Applied, Held, Lifted, Fetching bool
 }
 
 func (r *Refusal) Error() string {

@@ -208,6 +208,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	switch message.Type {
 	case protocol.NewVersion:
 		return
+	case protocol.HoldEnded:
+		c.wishes.forgetHold(message.Participant, message.Hold)
+		return
 	case protocol.NewActivity:
 		c.deeds.note(message.Activity, now)
 		return
@@ -283,7 +286,7 @@ func (c *Client) handleFarewell(h *home, closed *protocol.Message, now mono.Time
 }
 
 func refusalOf(message *protocol.Message) *Refusal {
-	return &Refusal{Reason: message.Reason, Detail: message.Detail, Applied: message.Applied, Fetching: message.Fetching}
+	return &Refusal{Reason: message.Reason, Detail: message.Detail, Applied: message.Applied, Held: message.Held, Lifted: message.Lifted, Fetching: message.Fetching}
 }
 
 // refusedByHome ends the client if every relay would say the same, and else tries another.

@@ -46,7 +46,7 @@ type wishes struct {
 	recall       bool
 	leaveBy      mono.Time
 
-	orders     []*order      // that have no reply
+	orders     []*order      // that have no reply, or are held
 	ruledUpTo  uint64        // the highest version of a ruling or a pin that it has been told of
 	sequence   uint64        // of its last request as a host
 	handRaised bool          // as last acknowledged
@@ -297,7 +297,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 		w.noteTaken(reply.Version)
 	}
 	if sent.order != nil {
-		c.finishOrder(sent.order, message, reply.Refusal)
+		c.finishOrder(sent.order, message, reply.Refusal, now)
 		return
 	}
 	if sent.deed != nil {

@@ -13,7 +13,11 @@ import (
 type order struct {
 	message protocol.Message
 	done    func(*protocol.Message, *Refusal)
+	sends   int
 }
+
+// maxSends bounds the repeats of an order that relays cannot confirm. They outlast an election.
+const maxSends = 3
 
 // opposites has, for each request that undoes another, that other.
 var opposites = map[protocol.Type]protocol.Type{
@@ -35,7 +39,9 @@ func (c *Client) Order(message protocol.Message, now mono.Time, done func(*proto
 		w.sequence++
 		message.Version, message.Sequence = w.ruledUpTo, fmt.Sprintf("%x:%d", c.config.Seed, w.sequence)
 	}
-	o := &order{message, done}
+	what, _ := protocol.HoldOf(&message)
+	c.wishes.forgetHold(message.Participant, what)
+	o := &order{message: message, done: done}
 	c.wishes.orders = append(c.wishes.orders, o)
 	if c.home.answered() {
 		c.home.sendOrder(o, now)
@@ -46,6 +52,7 @@ func (c *Client) Order(message protocol.Message, now mono.Time, done func(*proto
 }
 
 func (h *home) sendOrder(o *order, now mono.Time) {
+	o.sends++
 	h.request(new(o.message), now)
 	h.requests[len(h.requests)-1].order = o
 }
@@ -59,18 +66,29 @@ func (h *home) isEnding() bool {
 
 // finishOrder takes a reply. Replies come in any order, so one that took effect also settles the orders that it replaces:
 // sent to the next home, they would undo it.
-func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal) {
+func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal, now mono.Time) {
 	w := &c.wishes
 	var settled, waiting []*order
 	last := slices.Index(w.orders, o)
+	overruled := slices.ContainsFunc(w.orders[last+1:], o.replaces)
+	if reply.Reason == protocol.Unconfirmed && last >= 0 && o.sends < maxSends && !overruled {
+		c.home.sendOrder(o, now)
+		return
+	}
+	if o.mayBeDone(refusal) {
+		refusal = &Refusal{Reason: protocol.Unconfirmed, Detail: "an earlier try may have been done, and of the last: " + refusal.Detail, Lifted: refusal.Lifted}
+	}
 	for i, other := range w.orders {
-		if i == last || i < last && o.replaces(other) && (refusal == nil || refusal.Reason == protocol.NoQuorum) {
+		if i == last || i < last && o.replaces(other) && (refusal == nil || refusal.Applied && !refusal.Held) {
 			settled = append(settled, other)
 		} else {
 			waiting = append(waiting, other)
 		}
 	}
 	w.orders = waiting
+	if reply.Held && last >= 0 && !overruled {
+		c.keepHold(o.message, reply)
+	}
 	if o.message.Type == protocol.Renew && refusal == nil {
 		c.config.Token, c.resume = o.message.Token, reply.Resume
 	}
@@ -80,6 +98,12 @@ func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal
 	for _, o := range settled {
 		o.done(reply, refusal)
 	}
+}
+
+// mayBeDone reports that a refusal of a host's order speaks only of its last try.
+func (o *order) mayBeDone(refusal *Refusal) bool {
+	passing := refusal != nil && !refusal.Applied && (refusal.Reason == protocol.NoQuorum || refusal.Reason == protocol.RateLimited)
+	return passing && o.message.Sequence != "" && o.sends > 1
 }
 
 // latest is the last order of a type that has no reply, or nil.

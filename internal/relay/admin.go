@@ -17,7 +17,7 @@ import (
 func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	b := r.backbone.Load()
 	service := admin.New(admin.Config{
-		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
+		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.holds,
 		Activity: r.activity.Load(), Offices: r.offices.Inspect, Recordings: r.recordings.Load(), Members: r.members, InTouch: r.inTouch,
 		Visits: r.visits, VisitLog: r.visitLog.Load(), Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})

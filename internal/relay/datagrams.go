@@ -24,7 +24,10 @@ const (
 	pieceChannel
 )
 
-const memberChannel channel = 14
+const (
+	memberChannel channel = 14
+	holdChannel   channel = 16
+)
 
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
 func (r *Relay) sender(on channel) func(to cluster.RelayID, payload []byte) {
@@ -65,6 +68,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.members.HandleDatagram(from, payload)
 	case rulingChannel:
 		r.moderation.HandleRulings(from, payload)
+	case holdChannel:
+		r.holds.HandleDatagram(from, payload)
 	case attendanceChannel:
 		r.moderation.HandleAttendance(from, payload)
 	case placementChannel:

@@ -24,6 +24,7 @@ import (
 	"trunkline/internal/config/certs"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/feed"
+	holds "trunkline/internal/hold/service"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/office/driver"
@@ -63,6 +64,7 @@ type Relay struct {
 	stores      *custody.Stores
 	sessions    *session.Store
 	moderation  *moderation.Store
+	holds       *holds.Rulings
 	activity    atomic.Pointer[service.Service]
 	recordings  atomic.Pointer[recordings.Service]
 	replay      atomic.Pointer[replay.Region]
@@ -217,6 +219,9 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	if err != nil {
 		return fmt.Errorf("open the hosts' rulings: %w", err)
 	}
+	r.holds = holds.New(r.moderation, holds.Config{
+		Self: cluster.IDOf(self.Name), Relays: func() []cluster.Relay { return r.cluster.Load().Layout.Relays() }, Send: r.sender(holdChannel), Log: r.log,
+	})
 
 	r.startVisits(c)
 	r.peers.listen = self.Link.Listen.Addr()
@@ -269,7 +274,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		Activity: signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation}, Offices: r.offices.Logic,
 		GrantTURN: r.turn.Grant,
 		Answerer:  func() rtc.Answerer { return r.whereabouts.Load().answerer },
-	}, r.loop, r.sessions, r.shards, r.moderation)
+	}, r.loop, r.sessions, r.shards, r.holds)
 	if err != nil {
 		return fmt.Errorf("start signalling: %w", err)
 	}
@@ -428,6 +433,7 @@ func (r *Relay) stopParts() (err error) {
 		r.shards.Close()
 	}
 	if r.moderation != nil {
+		r.holds.Stop()
 		err = errors.Join(err, r.moderation.Close())
 	}
 	if r.sessions != nil {

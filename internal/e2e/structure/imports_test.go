@@ -19,7 +19,7 @@ var drivers = strings.Fields(`
 	config config/certs config/strictyaml
 	edge/shard
 	office/driver
-	membership/service
+	hold/service membership/service
 	admin captioning ingest inquiry sys/logs visits/visitlog visits/visitreport visits webhook
 	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
@@ -37,7 +37,7 @@ var lent = map[string][]string{
 	"udp":  {"Path"},
 
 	"config":     {"Cluster"},
-	"moderation": {"Standing", "HostList", "Request", "Outcome", "EntryOf", "VoidsFor"},
+	"moderation": strings.Fields("Standing HostList Request Caller Outcome EntryOf VoidsFor ErrInvalid ErrEnded ErrChanged ErrSuperseded"),
 	"session":    strings.Fields("ID State Terms Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
 	"token":      strings.Fields("Claims ClockSkew Verify UnderAny OtherName FullName HashLength OwnIssuer ErrExpired ErrTooEarly ErrSignature ErrAwaitingKeys"),

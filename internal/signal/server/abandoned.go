@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	holds "trunkline/internal/hold/service"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
@@ -62,13 +63,13 @@ func (s *Server) JustWoke() bool {
 
 // freshRulings has the store refuse a ruling if the relay stops between reading and dating it.
 type freshRulings struct {
-	*moderation.Store
+	*holds.Rulings
 	stops *stops
 }
 
 func (r freshRulings) Submit(request moderation.Request, done func(moderation.Outcome)) error {
 	request.By = max(1, r.stops.freshUntil())
-	err := r.Store.Submit(request, done)
+	err := r.Rulings.Submit(request, done)
 	if errors.Is(err, moderation.ErrStale) {
 		return signalling.ErrStale
 	}

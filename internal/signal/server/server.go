@@ -15,6 +15,8 @@ import (
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/hold"
+	holds "trunkline/internal/hold/service"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
@@ -49,7 +51,7 @@ type Server struct {
 }
 
 // Start serves on a loop until Close. It fills in config's stores, shards, clock, randomness and Post.
-func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Store, shards *shard.Pool, rulings *moderation.Store) (*Server, error) {
+func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Store, shards *shard.Pool, rulings *holds.Rulings) (*Server, error) {
 	limits := config.Cluster().Limits
 	if err := polledws.ReserveDescriptors(2*limits.MaxAttendees + limits.MaxHandshakes); err != nil {
 		return nil, err
@@ -92,6 +94,9 @@ func (s *Server) Retry() { s.post(s.node.Retry) }
 func (s *Server) ListChanged(meeting string, list moderation.HostList) {
 	s.post(func(mono.Time) { s.node.ListChanged(meeting, list) })
 }
+
+// HoldEnded implements holds.Watcher.
+func (s *Server) HoldEnded(end hold.End) { s.post(func(mono.Time) { s.node.HoldEnded(end) }) }
 
 // SetSeat is the Node's. It does not block.
 func (s *Server) SetSeat(meeting string, seat protocol.Seat, taken bool) {

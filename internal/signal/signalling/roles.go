@@ -170,18 +170,11 @@ func (s *clientSession) rule(m *protocol.Message, pin media.Pin, readAt mono.Tim
 	}
 	c := s.conn
 	request := moderation.Request{
-		Meeting: s.claims.Meeting, Message: m, Pin: pin, Seen: m.Version, Sequence: m.Sequence,
+		Meeting: s.claims.Meeting, Message: m, Pin: pin, Seen: m.Version, IfSeen: m.Held, Sequence: m.Sequence,
 		Subject: s.claims.Subject, Entry: moderation.EntryOf(s.claims), Arrived: readAt,
 	}
 	err := c.node.config.Rulings.Submit(request, later(s.node, func(o moderation.Outcome) {
-		reply := &protocol.Message{Type: protocol.Ack, ID: m.ID, Participant: m.Participant, Version: o.Version, Unreached: o.Unreached}
-		if o.Err != nil {
-			c.node.refusals[protocol.NoQuorum]++
-			reply.Type, reply.Reason, reply.Detail, reply.Applied = protocol.Refused, protocol.NoQuorum, o.Err.Error(), o.Applied()
-		} else if m.Type == protocol.EndMeeting && m.Waits {
-			reply.WaitMs = uint32(max(0, moderation.VoidsFor(o.Version).Milliseconds()-c.node.now.Sub(o.Began).Milliseconds()))
-		}
-		c.send(reply)
+		c.send(c.node.replyTo(m, o))
 		s.rulings--
 		if c.closed && s.rulings == 0 {
 			c.hangUp(s.farewell)

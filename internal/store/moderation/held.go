@@ -32,7 +32,7 @@ func (r Request) Check() error {
 
 // MayPass reports that a request has failed for want of relays, so that a repeat may succeed.
 func (o Outcome) MayPass() bool {
-	return o.Err != nil && !slices.ContainsFunc([]error{ErrInvalid, ErrChanged, ErrUndone, ErrSuperseded, ErrOvertaken, ErrStale}, func(final error) bool { return errors.Is(o.Err, final) })
+	return o.Unknown() || errors.Is(o.Err, ErrUnavailable) || errors.Is(o.Err, errUnfetched)
 }
 
 // OtherNames are those under which a ruling can mean the same participant.
