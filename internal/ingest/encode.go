@@ -13,16 +13,19 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/base/matroska"
+	"trunkline/internal/base/media"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
-// encoders has each codec's id, colour matrix and options. libvpx gets one thread, since its threads spin while they wait.
+// encoders has each codec's ids, colour matrix and options. libvpx gets one thread, since its threads spin while they wait.
 var encoders = map[client.Codec]struct {
 	id              matroska.Codec
+	format          media.Codec
 	matrix, options string
 }{
-	client.H264: {matroska.H264, "bt709", "-c:v libx264 -profile:v baseline -tune zerolatency -preset:v veryfast -preset:v:2 superfast -sc_threshold 0 -forced-idr 1 -colorspace bt709 -threads:v 1 -threads:v:2 4"},
-	client.VP8:  {matroska.VP8, "bt601", "-c:v libvpx -deadline realtime -cpu-used -16 -lag-in-frames 0 -qmax:v 63 -static-thresh 100 -max-intra-rate 500 -threads:v 1"},
+	client.H264: {matroska.H264, media.H264, "bt709", "-c:v libx264 -profile:v baseline -tune zerolatency -preset:v veryfast -preset:v:2 superfast -sc_threshold 0 -forced-idr 1 -colorspace bt709 -threads:v 1 -threads:v:2 4"},
+	client.VP8:  {matroska.VP8, media.VP8, "bt601", "-c:v libvpx -deadline realtime -cpu-used -16 -lag-in-frames 0 -qmax:v 63 -static-thresh 100 -max-intra-rate 500 -threads:v 1"},
 }
 
 // Quality bounds the highest layer. The lower two are a browser's: 180p at 150 kbps, and 360p at 500.
@@ -73,6 +76,11 @@ func (q Quality) steady() string {
 	return fmt.Sprintf("fps='if(between(source_fps,23,240),source_fps,%d)',", q.FPS)
 }
 
+// within is a filter that puts a picture of any shape into the middle of a size.
+func within(size codec.Picture) string {
+	return fmt.Sprintf("scale=w='min(%[1]d,2*ceil(%[2]d*dar/2))':h='min(%[2]d,2*ceil(%[1]d/dar/2))':flags=bilinear,setsar=1,pad=%[1]d:%[2]d:-1:-1,", size.Width, size.Height)
+}
+
 // options make the three layers, after any further filters.
 func (q Quality) options(filters string) []string {
 	const jitter = 0.85 // of a frame's time, which timestamps may be early by
@@ -88,13 +96,11 @@ func (q Quality) options(filters string) []string {
 		-max_interleave_delta 0`, q.Kbps, encoders[q.Codec].options))...)
 }
 
-// encode runs ffmpeg on one track of an input, until that ends. A file has no stream.
-func (p *Publisher) encode(ctx context.Context, k kind, input []string, stream io.ReadCloser, to chan<- packet) error {
-	options, first := p.Top.options(""), 0
+// encode runs ffmpeg on one track of an input, until that ends. A file has no stream. The filters are for a picture.
+func (p *Publisher) encode(ctx context.Context, k kind, input []string, filters string, stream io.ReadCloser, to chan<- packet) error {
+	options, first := p.Top.options(filters), 0
 	if k == sound {
 		options, first = strings.Fields(soundOptions), soundTrack
-	} else if stream == nil {
-		options = p.Top.options(p.Top.steady())
 	}
 	err := p.transcode(ctx, slices.Concat(input, options), stream, func(next packet) {
 		next.track += first

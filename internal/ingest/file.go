@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
@@ -43,12 +44,13 @@ func (f file) play(ctx context.Context, p *Publisher, due chan<- packet) error {
 
 // encode gives the packets of every round in the order of their timestamps. A round lasts as long as its longer track.
 func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error {
+	filters := p.Top.steady() + f.frame(ctx, p)
 	for start := time.Duration(0); ; {
 		// A track's last packet is taken to last as long as its shortest.
 		var last, shortest [soundTrack + 1]time.Duration
 		var seen [soundTrack + 1]bool
 		var opening []packet
-		err := f.round(ctx, p, start > 0, func(next packet) {
+		err := f.round(ctx, p, filters, start > 0, func(next packet) {
 			if len(opening) <= protocol.LayerCount {
 				opening = append(opening, next)
 			}
@@ -71,6 +73,20 @@ func (f file) encode(ctx context.Context, p *Publisher, to chan<- packet) error 
 	}
 }
 
+func (f file) input() []string {
+	return []string{"-protocol_whitelist", "file", "-i", "file:" + f.path}
+}
+
+// frame is a filter that fits all its pictures into the size of the first. ffmpeg would squeeze them.
+func (f file) frame(ctx context.Context, p *Publisher) (filter string) {
+	_ = p.transcode(ctx, slices.Concat(f.input(), p.Top.options("trim=end_frame=1,")), nil, func(first packet) { // a fault shows in the first round
+		if size, ok := codec.Describe(encoders[p.Top.Codec].format, first.data); ok && first.track == int(protocol.High) {
+			filter = within(size)
+		}
+	})
+	return filter
+}
+
 // repeat gives one picture each second.
 func repeat(ctx context.Context, layers []packet, to chan<- packet) error {
 	for ctx.Err() == nil {
@@ -83,15 +99,15 @@ func repeat(ctx context.Context, layers []packet, to chan<- packet) error {
 }
 
 // round plays the file once. A later round of a file with no sound goes on for ever, since that may be too short to start ffmpeg for.
-func (f file) round(ctx context.Context, p *Publisher, later bool, take func(packet)) error {
+func (f file) round(ctx context.Context, p *Publisher, filters string, later bool, take func(packet)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	input := []string{"-protocol_whitelist", "file", "-i", "file:" + f.path}
+	input := f.input()
 	// ffmpeg shifts and mends timestamps by the tracks that it reads, so each reads the other's too.
 	beside := func(other string) []string {
 		return slices.Concat(input, []string{"-map", other, "-c", "copy", "-f", "null", "-"})
 	}
 	sounds := produce(group, 1, func(to chan<- packet) error {
-		if err := p.encode(ctx, sound, beside("0:V:0"), nil, to); !errors.Is(err, errNoTrack[sound]) {
+		if err := p.encode(ctx, sound, beside("0:V:0"), "", nil, to); !errors.Is(err, errNoTrack[sound]) {
 			return err
 		}
 		return nil
@@ -103,7 +119,7 @@ func (f file) round(ctx context.Context, p *Publisher, later bool, take func(pac
 	} else if later {
 		options = slices.Concat([]string{"-stream_loop", "-1"}, input)
 	}
-	for frame := range produce(group, 1, func(to chan<- packet) error { return p.encode(ctx, picture, options, nil, to) }) {
+	for frame := range produce(group, 1, func(to chan<- packet) error { return p.encode(ctx, picture, options, filters, nil, to) }) {
 		for ; sounding && next.at <= frame.at; next, sounding = <-sounds {
 			take(next)
 		}

@@ -59,6 +59,10 @@ func (g *Gate) opens(key string) bool {
 	return subtle.ConstantTimeCompare([]byte(key), []byte(g.key)) == 1
 }
 
+func (g *Gate) refuse(from net.Addr, why error) {
+	g.refusals.Do(func() { g.log.Warn("refused an encoder", "from", from, "error", why) })
+}
+
 // admit gives a newcomer the air if that is free. The context ends when it must hang up.
 func (g *Gate) admit(ctx context.Context, from net.Addr, hasKey bool) (context.Context, *encoder, error) {
 	g.mu.Lock()
@@ -74,7 +78,7 @@ func (g *Gate) admit(ctx context.Context, from net.Addr, hasKey bool) (context.C
 		old.hangUp()
 	}
 	if err != nil {
-		g.refusals.Do(func() { g.log.Warn("refused an encoder", "from", from, "error", err) })
+		g.refuse(from, err)
 		return nil, nil, err
 	}
 	g.log.Info("an encoder has connected", "from", from)

@@ -21,6 +21,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/ffmpeg"
 	"trunkline/protocol"
@@ -37,9 +38,7 @@ var usual = Quality{Height: 1080, Kbps: 2500, FPS: 30, Codec: client.H264}
 func findFFmpeg(t *testing.T) ffmpeg.Program {
 	t.Helper()
 	program, err := ffmpeg.Find()
-	if err != nil {
-		t.Skip(err)
-	}
+	needs.Program(t, err)
 	return program
 }
 

@@ -35,14 +35,14 @@ func (l *live) play(ctx context.Context, p *Publisher, due chan<- packet) error 
 				if !more {
 					return nil
 				}
-				err = p.encode(ctx, picture, next.options, next.stream, to)
+				err = p.encode(ctx, picture, next.options, "", next.stream, to)
 			}
 		}
 		return err
 	})
 	sounds := produce(group, 0, func(to chan<- packet) error {
 		for next := range l.parts[sound] {
-			if err := p.encode(ctx, sound, next.options, next.stream, to); err != nil && ctx.Err() == nil {
+			if err := p.encode(ctx, sound, next.options, "", next.stream, to); err != nil && ctx.Err() == nil {
 				p.Log.Error("the feed's sound cannot be played", "error", err)
 			}
 		}

@@ -34,6 +34,9 @@ type programme struct {
 	pat, pmt []byte // the packets of the last two tables
 	pmtPID   uint16
 	pids     [kinds]uint16
+	codec    string // the picture's, as shapeOf names it
+	// opening is a picture's first packets, which wait until it is clear whether they change its shape. units is their payload.
+	opening, units []byte
 }
 
 // writeTS splits a stream, until that fails.
@@ -70,8 +73,40 @@ func (p *programme) take(ctx context.Context, packet []byte) {
 			p.restamp(k, packet)
 		}
 		binary.BigEndian.PutUint16(packet[1:], uint16(packet[1]&0xe0)<<8|partPID)
-		p.to.write(k, packet)
+		if k == picture && p.codec != "" && (starts || p.opening != nil) {
+			p.open(packet, starts)
+		} else {
+			p.to.write(k, packet)
+		}
 	}
+}
+
+func (p *programme) open(packet []byte, starts bool) {
+	const mostOpening = 32 * tsPacket
+	if starts {
+		p.release()
+	}
+	p.opening, p.units = append(p.opening, packet...), append(p.units, payloadOf(packet)...)
+	if found, done := shapeIn(p.codec, p.units); done || len(p.opening) >= mostOpening {
+		p.to.noteShape(found)
+		p.release()
+	}
+}
+
+func (p *programme) release() {
+	if p.opening != nil {
+		p.to.write(picture, p.opening)
+	}
+	p.opening, p.units = nil, nil
+}
+
+func payloadOf(packet []byte) []byte {
+	const hasAdaptation = 0x20
+	payload := packet[4:]
+	if packet[3]&hasAdaptation != 0 {
+		return payload[min(len(payload), 1+int(payload[0])):]
+	}
+	return payload
 }
 
 func (p *programme) readTables(ctx context.Context) {
@@ -105,6 +140,10 @@ func (p *programme) choose(ctx context.Context, k kind, listed []*astits.PMTElem
 	_, _ = tables.WriteTables()           // without them ffmpeg guesses, or says why it cannot
 	p.pids[k] = listed[i].ElementaryPID
 	if t := &p.to.tracks[k]; t.options == nil || !bytes.Equal(t.header, header.Bytes()) {
+		if k == picture {
+			p.release()
+			p.codec = map[astits.StreamType]string{0x01: mpeg2, 0x02: mpeg2, 0x1b: avc, 0x24: hevc}[alone.StreamType]
+		}
 		p.to.end(k)
 		t.header, t.options = header.Bytes(), strings.Fields(tsOptions[k])
 	}
@@ -134,11 +173,8 @@ func carries(s *astits.PMTElementaryStream, k kind) bool {
 
 // restamp puts the timestamps of a PES header on the timeline. See ISO/IEC 13818-1, 2.4.3.6.
 func (p *programme) restamp(k kind, packet []byte) {
-	const hasAdaptation, fixed, size, perMillisecond = 0x20, 9, 5, 90
-	pes := packet[4:]
-	if packet[3]&hasAdaptation != 0 {
-		pes = pes[min(len(pes), 1+int(pes[0])):]
-	}
+	const fixed, size, perMillisecond = 9, 5, 90
+	pes := payloadOf(packet)
 	if len(pes) < fixed || !bytes.HasPrefix(pes, []byte{0, 0, 1}) {
 		return
 	}

@@ -29,6 +29,8 @@ type track struct {
 	part    io.WriteCloser
 	begunAt time.Time // of the part
 
+	shape shape // of its pictures, as far as they have said
+
 	offset, last time.Duration // what is added to its timestamps, and the last sum
 	lastAt       time.Time
 }
@@ -69,6 +71,18 @@ func (s *splitter) write(k kind, data []byte) {
 	if _, err := t.part.Write(data); err != nil && time.Since(t.begunAt) > restartEvery {
 		s.end(k)
 	}
+}
+
+// noteShape precedes a picture. ffmpeg would squeeze another shape into its first, so that gets an ffmpeg of its own.
+func (s *splitter) noteShape(next shape) {
+	t := &s.tracks[picture]
+	if next == (shape{}) {
+		return
+	}
+	if t.shape != (shape{}) && t.shape != next {
+		s.end(picture)
+	}
+	t.shape = next
 }
 
 // end has the track's next write begin a new part.

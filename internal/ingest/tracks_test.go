@@ -56,7 +56,7 @@ func byRTMP(options string, edit func(*rawmessage.Message) bool) sender {
 			}
 			flv = flv[end+4:]
 		}
-		return readMessages(&chunks, nil, to)
+		return newRTMPConn(&chunks, io.Discard).readMedia(to)
 	}
 }
 

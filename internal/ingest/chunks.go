@@ -1,0 +1,125 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/bluenviron/gortmplib/pkg/message"
+)
+
+// rtmpMessage is a whole message. Its timestamp is in milliseconds.
+type rtmpMessage struct {
+	kind      message.Type
+	timestamp uint32
+	body      []byte
+}
+
+// chunkReader joins RTMP's chunks into messages, as in section 5.3 of its specification. The library's takes only some of their forms.
+type chunkReader struct {
+	from    *bufio.Reader
+	size    uint32
+	streams map[uint32]*chunkStream
+	held    int // bytes of unfinished messages
+}
+
+// chunkStream is the last header under one id, and the message so far.
+type chunkStream struct {
+	kind                     message.Type
+	timestamp, delta, length uint32
+	extended                 bool
+	body                     bytes.Buffer
+}
+
+func newChunkReader(from io.Reader) *chunkReader {
+	return &chunkReader{from: bufio.NewReader(from), size: 128, streams: map[uint32]*chunkStream{}}
+}
+
+func (r *chunkReader) next() (rtmpMessage, error) {
+	const mostHeld = 64 << 20 // four of the largest
+	for r.held <= mostHeld {
+		s, err := r.header()
+		if err != nil {
+			return rtmpMessage{}, err
+		}
+		n, err := io.CopyN(&s.body, r.from, int64(min(r.size, s.length-uint32(s.body.Len()))))
+		if r.held += int(n); err != nil || s.body.Len() == int(s.length) {
+			return rtmpMessage{s.kind, s.timestamp, r.take(s)}, err
+		}
+	}
+	return rtmpMessage{}, errors.New("too many RTMP messages are unfinished")
+}
+
+// take ends a stream's message.
+func (r *chunkReader) take(s *chunkStream) []byte {
+	body := s.body.Bytes()
+	r.held, s.body = r.held-len(body), bytes.Buffer{}
+	return body
+}
+
+func (r *chunkReader) header() (*chunkStream, error) {
+	const isExtended = 0xffffff
+	first, err := r.from.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	format, id := first>>6, uint32(first&63)
+	var more [2]byte
+	if id < 2 {
+		_, err = io.ReadFull(r.from, more[:id+1])
+		id = 64 + uint32(binary.LittleEndian.Uint16(more[:]))
+	}
+	var fields [11]byte
+	if err == nil {
+		_, err = io.ReadFull(r.from, fields[:[...]int{11, 7, 3, 0}[format]])
+	}
+	s := r.streams[id]
+	switch {
+	case err != nil:
+		return nil, err
+	case s == nil && format > 1, s != nil && s.body.Len() > 0 && format < 3:
+		return nil, errors.New("an RTMP chunk does not follow from the last")
+	case s == nil:
+		s = new(chunkStream)
+		r.streams[id] = s
+	}
+	if format < 2 {
+		s.length, s.kind = binary.BigEndian.Uint32(fields[3:])>>8, message.Type(fields[6])
+	}
+	if format < 3 {
+		s.delta = binary.BigEndian.Uint32(fields[:]) >> 8
+		if s.extended = s.delta == isExtended; s.extended {
+			err = binary.Read(r.from, binary.BigEndian, &s.delta)
+		}
+	} else if s.extended { // which the text of 2012 repeats here, and that of 2009 does not
+		if again, _ := r.from.Peek(4); len(again) == 4 && binary.BigEndian.Uint32(again) == s.delta {
+			_, err = r.from.Discard(4)
+		}
+	}
+	if format == 0 {
+		s.timestamp = s.delta
+	} else if s.body.Len() == 0 {
+		s.timestamp += s.delta
+	}
+	return s, err
+}
+
+// parts are the messages of an aggregate, which has them as FLV's tags (section 7.1.6).
+func (m rtmpMessage) parts() (parts []rtmpMessage, err error) {
+	const head, tail = 11, 4
+	var offset uint32
+	for rest := m.body; len(rest) >= head; {
+		end, stamp := head+int(binary.BigEndian.Uint32(rest)&0xffffff), binary.BigEndian.Uint32(rest[4:])
+		if end > len(rest) {
+			return nil, errors.New("an RTMP aggregate is cut short")
+		}
+		if stamp = stamp>>8 | stamp<<24; parts == nil {
+			offset = m.timestamp - stamp
+		}
+		parts = append(parts, rtmpMessage{message.Type(rest[0]), stamp + offset, rest[head:end]})
+		rest = rest[min(end+tail, len(rest)):]
+	}
+	return parts, nil
+}
