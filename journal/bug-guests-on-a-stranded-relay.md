@@ -10,6 +10,9 @@ At first any later call counted. A tester of the fix restarted an encoder that h
 
 Two simpler rules were rejected. Taking every guest after 5 s would put an encoder on the lesser side of a real cut. Ending every guest of an unfit relay would end a working meeting on the only survivor.
 
-**Cost.** The first guest on a survivor waits 5 s. An encoder on a cut-off relay is not ended, since nothing there shows that its viewers are alive.
+**Cost.** The first guest on a survivor waits 5 s.
 
-**Tests.** `TestAStrandedRelayTakesAGuestThatHasFoundNoBetterOne` and `TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe`.
+**An encoder** was at first never ended, since nothing there shows that its viewers are alive. It then stayed unseen for a whole partition. It is now ended after the evacuation's 5 s if the relay's clients have left for another, or if the relay is alone and nobody there is in its meeting.
+An encoder that does not post again, as ffmpeg, thus no longer outlasts a partition of over 5 s. A lone survivor that only records loses the encoder until its third try.
+
+**Tests.** `TestAStrandedRelayTakesAGuestThatHasFoundNoBetterOne`, `TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe` and `TestAStrandedRelayEndsAnEncoderThatNobodyThereSees`.

@@ -58,9 +58,12 @@ func (g *Guest) noteReach(notice *protocol.Message) {
 	}
 }
 
-// sweep ends a player that a stranded relay cannot serve, so that it posts to another.
+// sweep ends a guest that a stranded relay cannot serve, so that it posts to another.
 func (g *Guest) sweep() mono.Time {
-	if g.picture.lostAt == 0 || !g.node.stranded {
+	switch {
+	case g.node.stranded && len(g.publications) > 0:
+		return g.sweepEncoder()
+	case g.picture.lostAt == 0 || !g.node.stranded:
 		return mono.Never
 	}
 	if due := g.picture.lostAt.Add(lackSpan); g.node.now < due {
@@ -68,4 +71,30 @@ func (g *Guest) sweep() mono.Time {
 	}
 	g.close(refusedStranded)
 	return mono.Never
+}
+
+// sweepEncoder ends one whose audience has left for other relays, or that has none on a relay that is alone.
+// One that has come since has found no better relay, and one on a relay that only stalls is still seen.
+func (g *Guest) sweepEncoder() mono.Time {
+	n := g.node
+	if g.admittedAt > n.evacuation.began {
+		return mono.Never
+	}
+	if due := n.evacuation.began.Add(evacuationSpan); n.now < due {
+		return due
+	}
+	if relays := n.config.Reach().Company.Relays; relays > 0 && n.evacuated() || relays == 1 && !n.hasAudience(g.meeting) {
+		g.close(refusedStranded)
+	}
+	return n.now.Add(time.Second)
+}
+
+// hasAudience reports whether a meeting has any client here that is no encoder.
+func (n *Node) hasAudience(meeting string) bool {
+	for c := range n.all() {
+		if g, isGuest := c.(*Guest); c.counted().meeting == meeting && (!isGuest || len(g.publications) == 0) {
+			return true
+		}
+	}
+	return false
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/webrtc/rtc"
@@ -70,6 +72,54 @@ func TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe(t *testing.T) {
 		w.node.SetStranded(w.now, test.stranded)
 		if w.run(2 * time.Second); *ended != test.want {
 			t.Errorf("when %s, the player ends with %q", name, *ended)
+		}
+	}
+}
+
+// encode is play for WHIP.
+func (w *world) encode() (ended *protocol.Reason, err error) {
+	ended = new(protocol.Reason)
+	claims := token.Claims{Meeting: "m", Subject: "studio", Role: token.Speaker, Expires: epoch.Add(time.Duration(w.now) + time.Minute)}
+	_, err = w.node.Admit(w.now, GuestRequest{
+		Meeting: "m", Token: must(token.Issue(cluster.Key{}, claims)), Offer: must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}})).SDP,
+		Closed: func(why protocol.Reason) { *ended = why },
+	})
+	return ended, err
+}
+
+func TestAStrandedRelayEndsAnEncoderThatNobodyThereSees(t *testing.T) {
+	for name, test := range map[string]struct {
+		relays  int
+		watched bool
+		want    protocol.Reason
+	}{
+		"is alone":                   {1, false, protocol.Stranded},
+		"is alone, with a player":    {1, true, ""},
+		"has company that may watch": {3, false, ""},
+		"only stalls":                {0, false, ""},
+	} {
+		w := readyWorld(t)
+		ended := must(w.encode())
+		if test.watched {
+			must(w.play("hall"))
+		}
+		w.run(time.Second)
+		w.company.Relays = test.relays
+		w.node.SetStranded(w.now, true)
+		if w.run(evacuationSpan - time.Second); *ended != "" {
+			t.Errorf("a relay that %s does not wait out a short partition", name)
+		}
+		if w.run(2 * time.Second); *ended != test.want {
+			t.Errorf("on a relay that %s, the encoder ends with %q", name, *ended)
+		}
+		if test.want == "" {
+			continue
+		}
+		for err := error(refusedStranded); err != nil; w.run(3 * time.Second) {
+			ended, err = w.encode()
+		}
+		if w.run(2 * evacuationSpan); *ended != "" {
+			t.Error("it is ended again, though it has found no better relay")
 		}
 	}
 }

@@ -14,8 +14,8 @@ const evacuationSpan = 5 * time.Second
 // evacuation is a stranded relay's test of whether the missing relays are alive. It cannot tell a cut from a silent death,
 // but its clients can: they leave for the other side, or find none and stay.
 type evacuation struct {
-	asked  int // clients
-	endsAt mono.Time
+	asked         int // clients
+	began, endsAt mono.Time
 	// refuge says that a client has come for want of a better relay.
 	refuge bool
 	// retries has those of each guest.
@@ -29,7 +29,7 @@ func (n *Node) SetStranded(now mono.Time, stranded bool) {
 	switch {
 	case n.draining:
 	case stranded:
-		n.evacuation = evacuation{asked: n.signalled(), endsAt: now.Add(evacuationSpan)}
+		n.evacuation = evacuation{asked: n.signalled(), began: now, endsAt: now.Add(evacuationSpan)}
 		n.closeReserved(refusedStranded)
 		n.sweepBy(now)
 		n.tellAll(n.move(refusedStranded))
@@ -63,11 +63,14 @@ func (n *Node) Unfit() protocol.Reason {
 	switch {
 	case n.draining:
 		return protocol.Draining
-	case n.stranded && (n.config.Reach().Company.Relays <= 1 || 2*n.signalled() < n.evacuation.asked):
+	case n.stranded && (n.config.Reach().Company.Relays <= 1 || n.evacuated()):
 		return protocol.Stranded
 	}
 	return ""
 }
+
+// evacuated reports whether most clients have found a better relay.
+func (n *Node) evacuated() bool { return 2*n.signalled() < n.evacuation.asked }
 
 // signalled counts the clients that can be asked to move, which WHIP and WHEP clients cannot.
 func (n *Node) signalled() (count int) {
