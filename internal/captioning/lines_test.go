@@ -1,6 +1,7 @@
 package captioning
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -30,7 +31,9 @@ func captionsOf(t *testing.T, texts ...string) []protocol.Item {
 	}
 	captions := captioner.Items(protocol.Caption)
 	must(0, said.Close())
-	<-stopped
+	if err := <-stopped; !errors.Is(err, ErrRecogniserEnded) {
+		t.Error(err)
+	}
 	return captions
 }
 
