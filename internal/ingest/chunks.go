@@ -45,7 +45,8 @@ func (r *chunkReader) next() (rtmpMessage, error) {
 			return rtmpMessage{}, err
 		}
 		n, err := io.CopyN(&s.body, r.from, int64(min(r.size, s.length-uint32(s.body.Len()))))
-		if r.held += int(n); err != nil || s.body.Len() == int(s.length) {
+		r.held += int(n)
+		if err != nil || s.body.Len() == int(s.length) {
 			return rtmpMessage{s.kind, s.timestamp, r.take(s)}, err
 		}
 	}
@@ -90,7 +91,8 @@ func (r *chunkReader) header() (*chunkStream, error) {
 	}
 	if format < 3 {
 		s.delta = binary.BigEndian.Uint32(fields[:]) >> 8
-		if s.extended = s.delta == isExtended; s.extended {
+		s.extended = s.delta == isExtended
+		if s.extended {
 			err = binary.Read(r.from, binary.BigEndian, &s.delta)
 		}
 	} else if s.extended { // which the text of 2012 repeats here, and that of 2009 does not
@@ -115,7 +117,8 @@ func (m rtmpMessage) parts() (parts []rtmpMessage, err error) {
 		if end > len(rest) {
 			return nil, errors.New("an RTMP aggregate is cut short")
 		}
-		if stamp = stamp>>8 | stamp<<24; parts == nil {
+		stamp = stamp>>8 | stamp<<24
+		if parts == nil {
 			offset = m.timestamp - stamp
 		}
 		parts = append(parts, rtmpMessage{message.Type(rest[0]), stamp + offset, rest[head:end]})

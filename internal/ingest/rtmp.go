@@ -97,7 +97,8 @@ func (c *rtmpConn) open() (key string, err error) {
 		var name string
 		var id float64
 		var arguments amf0.Data
-		if name, id, arguments, err = c.nextCommand(); err != nil {
+		name, id, arguments, err = c.nextCommand()
+		if err != nil {
 			break
 		}
 		result := &message.CommandAMF0{ChunkStreamID: commandChunks, Name: "_result", CommandID: int(id), Arguments: []any{nil, nil}}

@@ -24,13 +24,15 @@ func shapeOf(codec string, unit []byte) (s shape) {
 	case len(unit) < 5:
 	case codec == avc && h264.NALUType(unit[0]&31) == h264.NALUTypeSPS:
 		if sps := new(h264.SPS); sps.Unmarshal(unit) == nil {
-			if s = (shape{width: sps.Width(), height: sps.Height()}); sps.VUI != nil {
+			s = shape{width: sps.Width(), height: sps.Height()}
+			if sps.VUI != nil {
 				s.pixels = [3]uint16{uint16(sps.VUI.AspectRatioIdc), sps.VUI.SarWidth, sps.VUI.SarHeight}
 			}
 		}
 	case codec == hevc && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT:
 		if sps := new(h265.SPS); sps.Unmarshal(unit) == nil {
-			if s = (shape{width: sps.Width(), height: sps.Height()}); sps.VUI != nil {
+			s = shape{width: sps.Width(), height: sps.Height()}
+			if sps.VUI != nil {
 				s.pixels = [3]uint16{uint16(sps.VUI.AspectRatioIdc), sps.VUI.SarWidth, sps.VUI.SarHeight}
 			}
 		}

@@ -52,12 +52,14 @@ func ListenSRT(address string) (*SRTListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.waiter, err = udp.NewParkedWaiter(); err != nil {
+	l.waiter, err = udp.NewParkedWaiter()
+	if err != nil {
 		return nil, errors.Join(err, l.socket.Close())
 	}
 	config := srt.DefaultConfig()
 	config.PeerIdleTimeout, config.Logger = idleTimeout, l.complaints
-	if err = l.waiter.Add(l.socket, 0); err == nil {
+	err = l.waiter.Add(l.socket, 0)
+	if err == nil {
 		l.inner, err = srt.Listen("srt", loopback.String(), config)
 	}
 	if err != nil {
