@@ -33,6 +33,8 @@ type Info struct {
 	Meeting string `json:"meeting"`
 	// Generation was the meeting's when it began. A token that was void then does not open it.
 	Generation uint64 `json:"generation"`
+	// Private says that it is for everybody only once it is published. An earlier release's was from the start.
+	Private bool `json:"private,omitempty"`
 	// Region is the one whose audience's stage is kept, where regions saw different ones.
 	Region  string    `json:"region"`
 	Started time.Time `json:"started"`
@@ -167,6 +169,12 @@ func (e *Edit) name() string {
 		w = w.Uint(uint64(s.run)).Uint(uint64(s.until.Microseconds()))
 	}
 	return strconv.Itoa(e.Window) + "." + base64.RawURLEncoding.EncodeToString(w)
+}
+
+func windowOfName(name string) int {
+	number, _, _ := strings.Cut(name, ".")
+	window, _ := strconv.Atoi(number) // a relay has made it
+	return window
 }
 
 // ParseName fails with ErrNotFound.

@@ -22,6 +22,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -63,6 +64,14 @@ func (s *store) pieces() (keys []string) {
 	return keys
 }
 
+// put tries again, since SeaweedFS answers 500 to puts that come together in its first seconds.
+func (s *store) put(key, text string) {
+	relaytest.Await(s.t, "the store to take "+key, func() bool {
+		_, err := s3Client(s.address).PutObject(s.t.Context(), s.bucket, key, strings.NewReader(text), int64(len(text)), minio.PutObjectOptions{})
+		return err == nil
+	})
+}
+
 func (s *store) lose(keys []string) {
 	for _, key := range keys {
 		must(key, s3Client(s.address).RemoveObject(s.t.Context(), s.bucket, key, minio.RemoveObjectOptions{}))
@@ -94,6 +103,8 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"forgets a muted voice": forgetsAMutedVoice, "spares the unmarked": keepsWhatMayBeAnothers, "goes by regions": hidesWhatIsFromAnothersRegion,
 		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft, "mends a backup": hasWhatFollowedABackup,
 		"loses a mute": losesAMuteByARestore, "has an orphan": hasAnOrphan, "has a later key": namesWhatALaterKeyMade,
+		"plays none of the unmarked": playsNothingThatMayBeAnothers, "expires the unmarked": expiresWhatAllHaveKeptLongEnough,
+		"lists wrongly": listsWrongly, "refuses a condition": refusesACondition,
 		"stays abandoned":           staysAbandonedThroughARestore,
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
@@ -162,6 +173,47 @@ func showsAPage(t *testing.T, s *store) {
 	w.isReady()
 	s.showPage(http.StatusNotFound)
 	w.api("west-2", "GET /recordings/"+w.id, "", http.StatusServiceUnavailable)
+}
+
+func listsWrongly(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.finish(3 * time.Second)
+	w.awaitDrop()
+	for reply, listed := range map[string]recording.State{
+		"<Error><Code>InternalError</Code></Error>": recording.Unreached, "<status>busy</status>": recording.Unreached, "<ListBucketResult/>": recording.Ready,
+	} {
+		s.answer(func(out http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("list-type") {
+				_, _ = io.WriteString(out, reply)
+			} else {
+				s.proxy.ServeHTTP(out, r)
+			}
+		})
+		if list := w.list("east-1").Recordings; len(list) != 1 || list[0].State != listed {
+			t.Errorf("with %s it lists %+v", reply, list)
+		}
+		w.api("west-3", "GET /recordings/"+w.id, "", http.StatusServiceUnavailable)
+	}
+}
+
+func refusesACondition(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	s.answer(func(out http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("If-None-Match") != "" {
+			out.WriteHeader(http.StatusNotImplemented)
+		} else {
+			s.proxy.ServeHTTP(out, r)
+		}
+	})
+	w.finish(3 * time.Second)
+	warns := func() bool {
+		return slices.ContainsFunc(w.onDisk(), func(relay string) bool {
+			return strings.Contains(w.Relays[relay].Recordings().Custody().Thin, "does not reach the bucket")
+		})
+	}
+	relaytest.Await(t, "the status to fail", warns)
+	s.answer(s.proxy.ServeHTTP)
+	relaytest.Await(t, "the status to pass", func() bool { return !warns() })
 }
 
 func isDown(t *testing.T, s *store) {
@@ -241,7 +293,7 @@ func isShared(t *testing.T, s *store) {
 
 func refusesADeletion(t *testing.T, s *store) {
 	for _, meeting := range []string{"a", "b", "c"} {
-		must(s3Client(s.address).PutObject(t.Context(), s.bucket, s.prefix+"/"+meeting+"/19990101-120000-0000abcd/0.piece", strings.NewReader("x"), 1, minio.PutObjectOptions{}))
+		s.put(s.prefix+"/"+meeting+"/19990101-120000-0000abcd/0.piece", "x")
 	}
 	s.answer(func(w http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Query().Get("prefix"), "/b/1999") {

@@ -14,7 +14,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -75,20 +74,9 @@ func New(target config.BucketTarget) (*Bucket, error) {
 	transport := outbound.Transport(replyPatience)
 	transport.DisableCompression = true
 	client, err := minio.New(target.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(target.AccessKey, target.Secret, ""), Secure: target.Secure, Region: target.Region, Transport: noPages{transport}, MaxRetries: 2,
+		Creds: credentials.NewStaticV4(target.AccessKey, target.Secret, ""), Secure: target.Secure, Region: target.Region, Transport: strictReplies{transport}, MaxRetries: 2,
 	})
 	return &Bucket{client, transport, target}, err
-}
-
-// noPages refuses a proxy's page, which minio-go would take for a success or an empty listing.
-type noPages struct{ http.RoundTripper }
-
-func (t noPages) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.RoundTripper.RoundTrip(request)
-	if err == nil && response.StatusCode == http.StatusOK && response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
-		return nil, errors.Join(errNotS3, response.Body.Close())
-	}
-	return response, err
 }
 
 // Name is alike on all relays that use the same folder of the same store.
@@ -98,14 +86,6 @@ func (b *Bucket) Name() string {
 
 // Close ends its idle connections.
 func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
-
-func (b *Bucket) folderOf(meeting string) string {
-	return b.target.Prefix + strings.ReplaceAll(url.QueryEscape(meeting), ".", "%2E") + "/"
-}
-
-func (b *Bucket) keyOf(info recording.Info, name string) string {
-	return b.folderOf(info.Meeting) + info.ID + "/" + name
-}
 
 func pieceName(window int, hash uint64) string { return fmt.Sprintf(pieceFormat, window, hash) }
 
@@ -138,7 +118,7 @@ func (b *Bucket) put(ctx context.Context, key string, data []byte, options minio
 
 // Record needs only the Meeting and the ID.
 func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record, err error) {
-	text, tag, err := b.get(ctx, b.keyOf(info, recordName))
+	text, tag, err := b.read(ctx, info, recordName)
 	switch {
 	case err != nil:
 		return Record{}, err
@@ -162,7 +142,7 @@ func (r *Record) judge() {
 
 // Manifest reads the one that a Record names.
 func (b *Bucket) Manifest(ctx context.Context, record Record) (recording.Manifest, error) {
-	data, _, err := b.get(ctx, b.keyOf(record.Info, record.Manifest))
+	data, _, err := b.read(ctx, record.Info, record.Manifest)
 	if err != nil && !errors.Is(err, recording.ErrNotFound) {
 		return nil, err
 	}
@@ -182,7 +162,7 @@ func manifestName(m recording.Manifest) string {
 // Verify lists a recording's folder. It takes the pieces that are not there out of the manifest and the Record's account.
 // It reads the suspect ones too.
 func (b *Bucket) Verify(ctx context.Context, record *Record, manifest *recording.Manifest, suspect func(hash uint64) bool) error {
-	stock, err := b.stockOf(ctx, record.Info)
+	stock, err := b.stockBeside(ctx, *record)
 	if err != nil {
 		return err
 	}
@@ -232,8 +212,21 @@ func (s stock) verify(record *Record, manifest *recording.Manifest) {
 	record.judge()
 }
 
+// stockBeside lists the folder of a Record that has just been read. A listing that lacks it proves no loss.
+func (b *Bucket) stockBeside(ctx context.Context, record Record) (stock, error) {
+	listed, err := b.stockOf(ctx, record.Info)
+	if _, has := listed[recordName]; err == nil && !has && record.tag != "" {
+		return nil, errors.New("the bucket does not list all that it has")
+	}
+	return listed, err
+}
+
 func (b *Bucket) stockOf(ctx context.Context, info recording.Info) (stock, error) {
-	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: b.keyOf(info, ""), Recursive: true})
+	folder, err := b.folderOf(ctx, info)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: folder, Recursive: true})
 	sizes := stock{}
 	for _, object := range objects {
 		sizes[path.Base(object.Key)] = int(object.Size)
@@ -243,7 +236,7 @@ func (b *Bucket) stockOf(ctx context.Context, info recording.Info) (stock, error
 
 // Piece reads a stored piece.
 func (b *Bucket) Piece(ctx context.Context, info recording.Info, window int, hash uint64) ([]byte, error) {
-	data, _, err := b.get(ctx, b.keyOf(info, pieceName(window, hash)))
+	data, _, err := b.read(ctx, info, pieceName(window, hash))
 	if errors.Is(err, recording.ErrNotFound) {
 		return nil, recording.ErrChanged
 	}
@@ -264,34 +257,6 @@ func (b *Bucket) SetLineage(ctx context.Context, mark string, marks []string) er
 	return b.put(ctx, b.target.Prefix+mark+lineageSuffix, []byte(strings.Join(marks, "\n")), minio.PutObjectOptions{})
 }
 
-// Folders gives the Meeting and ID of each recording, whole or not, of one meeting or with "" of all.
-func (b *Bucket) Folders(ctx context.Context, meeting string) (found []recording.Info, err error) {
-	meetings := []string{meeting}
-	if meeting == "" {
-		meetings, err = b.children(ctx, b.target.Prefix)
-	}
-	for _, meeting := range meetings {
-		ids, failure := b.children(ctx, b.folderOf(meeting))
-		for _, id := range ids {
-			if started, ok := recording.ParseID(id); ok {
-				found = append(found, recording.Info{Meeting: meeting, ID: id, Started: started})
-			}
-		}
-		err = cmp.Or(err, failure)
-	}
-	return found, err
-}
-
-func (b *Bucket) children(ctx context.Context, folder string) (names []string, err error) {
-	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: folder})
-	for _, object := range objects {
-		if name, err := url.QueryUnescape(path.Base(object.Key)); err == nil && strings.HasSuffix(object.Key, "/") {
-			names = append(names, name)
-		}
-	}
-	return names, err
-}
-
 func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -302,11 +267,6 @@ func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (ob
 		objects = append(objects, object)
 	}
 	return objects, ctx.Err()
-}
-
-// Delete removes all objects of a recording, in all their versions.
-func (b *Bucket) Delete(ctx context.Context, info recording.Info) error {
-	return b.deleteAll(ctx, b.keyOf(info, ""))
 }
 
 func (b *Bucket) deleteAll(ctx context.Context, prefix string) error {

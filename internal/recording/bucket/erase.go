@@ -47,7 +47,7 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 		}
 		piece, err := u.erased(ctx, muted, s.Window, s.Hash)
 		if piece != nil || errors.Is(err, recording.ErrDamaged) {
-			err = u.bucket.deleteAll(ctx, u.bucket.keyOf(u.info, pieceName(s.Window, s.Hash)))
+			err = u.bucket.remove(ctx, u.info, pieceName(s.Window, s.Hash))
 		}
 		if err != nil && !errors.Is(err, recording.ErrChanged) { // or another holder has deleted it
 			return err

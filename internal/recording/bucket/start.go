@@ -14,14 +14,14 @@ import (
 const startName = "start.json"
 
 // Describe writes that, unless it has already.
-func (u *Upload) Describe(ctx context.Context, generation uint64, cluster string) error {
+func (u *Upload) Describe(ctx context.Context, info recording.Info, cluster string) error {
 	start := Record{Format: format, Info: u.info, Cluster: cluster}
-	start.Generation, start.State = generation, recording.Live
+	start.Generation, start.Private, start.State = info.Generation, info.Private, recording.Live
 	text, _ := json.MarshalIndent(start, "", "  ") // of plain data
 	if bytes.Equal(text, u.described) {
 		return nil
 	}
-	err := u.bucket.put(ctx, u.bucket.keyOf(u.info, startName), text, minio.PutObjectOptions{ContentType: "application/json"})
+	err := u.bucket.write(ctx, u.info, startName, text, minio.PutObjectOptions{ContentType: "application/json"})
 	if err == nil {
 		u.described = text
 	}
@@ -30,7 +30,7 @@ func (u *Upload) Describe(ctx context.Context, generation uint64, cluster string
 
 // Start reads it, as a Record with no manifest whose State is Live.
 func (b *Bucket) Start(ctx context.Context, info recording.Info) (start Record, err error) {
-	text, _, err := b.get(ctx, b.keyOf(info, startName))
+	text, _, err := b.read(ctx, info, startName)
 	if err != nil {
 		return Record{}, err
 	} else if json.Unmarshal(text, &start) != nil || start.ID != info.ID || start.Meeting != info.Meeting || start.State != recording.Live {

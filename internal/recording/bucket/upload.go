@@ -49,7 +49,7 @@ func (u *Upload) Ahead(ctx context.Context, pieces recording.Manifest) error {
 func (u *Upload) send(ctx context.Context, s recording.Summary, piece []byte) (err error) {
 	name := pieceName(s.Window, s.Hash)
 	if !u.stock.has(s) {
-		err = u.bucket.put(ctx, u.bucket.keyOf(u.info, name), piece, minio.PutObjectOptions{})
+		err = u.bucket.write(ctx, u.info, name, piece, minio.PutObjectOptions{})
 	}
 	if err == nil {
 		u.stock[name] = s.Bytes
@@ -68,7 +68,7 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 	} else if err != nil {
 		return Record{}, nil, err
 	}
-	listed, err := u.bucket.stockOf(ctx, u.info)
+	listed, err := u.bucket.stockBeside(ctx, record)
 	if err != nil {
 		return Record{}, nil, err
 	}
@@ -123,7 +123,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 	}
 	record.take(account)
 	record.Erased = ""
-	record.Generation, record.Cluster = max(record.Generation, described.Generation), described.Cluster
+	record.Generation, record.Private, record.Cluster = max(record.Generation, described.Generation), record.Private || described.Private, described.Cluster
 	for _, s := range before(own, record.End) {
 		if record.Manifest == "" && u.stock.has(s) {
 			has.Put(s)
@@ -171,7 +171,7 @@ func (u *Upload) adopt(ctx context.Context, record *Record, has *recording.Manif
 func (u *Upload) write(ctx context.Context, record Record, has recording.Manifest) error {
 	_, record.Duration, record.Bytes = has.Totals(record.End)
 	record.Manifest = manifestName(has)
-	if err := u.bucket.put(ctx, u.bucket.keyOf(u.info, record.Manifest), has.Append(nil), minio.PutObjectOptions{}); err != nil {
+	if err := u.bucket.write(ctx, u.info, record.Manifest, has.Append(nil), minio.PutObjectOptions{}); err != nil {
 		return err
 	}
 	options := minio.PutObjectOptions{ContentType: "application/json"}
@@ -181,7 +181,7 @@ func (u *Upload) write(ctx context.Context, record Record, has recording.Manifes
 		options.SetMatchETag(record.tag)
 	}
 	text, _ := json.MarshalIndent(record, "", "  ") // of plain data
-	return u.bucket.put(ctx, u.bucket.keyOf(u.info, recordName), text, options)
+	return u.bucket.write(ctx, u.info, recordName, text, options)
 }
 
 func (u *Upload) merge(ctx context.Context, has *recording.Manifest, s recording.Summary) error {

@@ -27,7 +27,7 @@ func (s *Service) List(ctx context.Context, meeting string) (recording.Catalogue
 	s.look()
 	reach, infos, noted := s.reach.Load(), map[string]recording.Info{}, s.noted(meeting)
 	copies, unheard := s.survey(ctx, reach, reach.relays, recording.Info{Meeting: meeting}) // first, since copies go once the bucket has them
-	records, err := s.listBucket(ctx, meeting)
+	records, err := s.listBucket(ctx, meeting, noted)
 	if err != nil {
 		unheard = slices.Compact(append(unheard, recording.TheBucket))
 	}
@@ -96,14 +96,19 @@ func (s *Service) withNoCopy(info recording.Info, unheard []string) recording.In
 	return info
 }
 
-// listBucket gives what it could read. A folder with no record has a zero one.
-func (s *Service) listBucket(ctx context.Context, meeting string) ([]bucket.Record, error) {
+// listBucket gives what it could read. A folder with no record has a zero one. It reads those that are noted, whatever the store lists.
+func (s *Service) listBucket(ctx context.Context, meeting string, noted []recording.Info) ([]bucket.Record, error) {
 	if s.Bucket == nil {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	folders, err := s.Bucket.Folders(ctx, meeting)
+	for _, info := range noted {
+		if err == nil && !s.Moderation.Deleted(meeting, info.ID) && !slices.ContainsFunc(folders, func(f recording.Info) bool { return f.ID == info.ID }) {
+			folders = append(folders, info)
+		}
+	}
 	slices.Reverse(folders) // the newest matter most
 	records := make([]bucket.Record, len(folders))
 	var reads errgroup.Group
@@ -111,7 +116,7 @@ func (s *Service) listBucket(ctx context.Context, meeting string) ([]bucket.Reco
 	for i, folder := range folders {
 		reads.Go(func() (err error) {
 			records[i], err = s.record(ctx, folder)
-			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errLaterKey) {
+			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errUnclaimed) {
 				return nil
 			}
 			return err

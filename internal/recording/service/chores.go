@@ -37,9 +37,12 @@ type chores struct {
 
 // lane runs one round at a time.
 type lane struct {
-	busy, failed      bool
+	busy              bool
 	cancel            context.CancelFunc
 	beganAt, warnedAt time.Time
+	// failure is the last round's. All have failed since failingSince.
+	failure      error
+	failingSince time.Time
 }
 
 // plan is what a round goes by.
@@ -87,7 +90,15 @@ func (l *lane) stop() {
 	}
 }
 
-func (l *lane) behind() bool { return l.failed || l.busy && time.Since(l.beganAt) > settle }
+func (l *lane) behind() bool { return l.failure != nil || l.busy && time.Since(l.beganAt) > settle }
+
+// stuck gives the failure, if it has lasted.
+func (l *lane) stuck() error {
+	if time.Since(l.failingSince) < lingerFor {
+		return nil
+	}
+	return l.failure
+}
 
 // sources gives the other holders, and then this one if it has a copy.
 func (j *job) sources(reach *reach) (all []source) {
@@ -145,7 +156,10 @@ func (j *job) startRound(ctx context.Context, l *lane, work func(context.Context
 			j.Log.Warn("a recording was not copied, which is tried again", "meeting", j.info.Meeting, "recording", j.info.ID, "error", err)
 		}
 		l.cancel()
-		l.busy, l.failed = false, err != nil
+		if l.failure == nil {
+			l.failingSince = l.beganAt
+		}
+		l.busy, l.failure = false, err
 	})
 }
 

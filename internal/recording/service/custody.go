@@ -152,7 +152,7 @@ func (s *Service) Custody() custody.State {
 	s.look()
 	reach, state := s.reach.Load(), custody.State{Behind: s.behind(), Failure: s.disk.Failure()}
 	var thin []recording.Info
-	starved := ""
+	starved, unsent := "", ""
 	for _, j := range s.allJobs() {
 		j.mu.Lock()
 		if j.thin(reach) || !j.hidden && j.uncompared(reach, dueAfter) || j.closesGap(reach) {
@@ -162,6 +162,9 @@ func (s *Service) Custody() custody.State {
 					starved = s.Name
 				}
 			}
+		}
+		if err := j.chores.deliveries.stuck(); err != nil && !j.hidden && j.rank(j.Self) == 0 {
+			unsent = fmt.Sprintf("the recording %s of %q does not reach the bucket: %v", j.info.ID, j.info.Meeting, err)
 		}
 		j.mu.Unlock()
 	}
@@ -178,6 +181,7 @@ func (s *Service) Custody() custody.State {
 	if starved != "" {
 		state.Thin += fmt.Sprintf(". %s is fetching what it missed, behind live media: wait for that, or widen its trunk", starved)
 	}
+	state.Thin = cmp.Or(state.Thin, unsent)
 	return state
 }
 

@@ -63,7 +63,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	case meta.State == recording.Live:
 		j.heedStoredStop(ctx, meta.End.Of)
 		if due := slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }); len(due) > 0 {
-			err = cmp.Or(c.upload.Describe(ctx, meta.Generation, j.marks()[0]), c.upload.Ahead(ctx, due))
+			err = cmp.Or(c.upload.Describe(ctx, meta.Info, j.marks()[0]), c.upload.Ahead(ctx, due))
 		}
 	case own.Digest != meta.Digest: // so the account may be of other pieces
 	case meta.State.Over() && p.rank == 0:

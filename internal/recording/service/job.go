@@ -63,7 +63,7 @@ func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
 	if j := s.jobs[info.ID]; j != nil {
 		return j
 	}
-	info = recording.Info{ID: info.ID, Meeting: info.Meeting, Generation: info.Generation, Region: info.Region, Started: info.Started}
+	info = recording.Info{ID: info.ID, Meeting: info.Meeting, Generation: info.Generation, Private: info.Private, Region: info.Region, Started: info.Started}
 	j := &job{Service: s, info: info, woken: make(chan struct{}, 1), peers: map[cluster.RelayID]*peer{}, changedAt: time.Now()}
 	if held != nil {
 		j.held.Store(held)
@@ -240,17 +240,18 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 		j.recorder.ended.Store(true)
 		j.stopRecorder()
 	}
+	private := live && ruled.Private
 	var generation uint64 // a start beyond a cut may not have known of an ending
 	if live {
 		generation = ruled.Generation
 	}
 	for _, p := range j.peers {
-		generation = max(generation, p.Meta.Generation)
+		generation, private = max(generation, p.Meta.Generation), private || p.Meta.Private
 	}
 	joint := jointAccount(j.sources(reach))
 	held.Update(func(m *replica.Meta) {
 		before := m.State
-		m.Generation, m.Unattended = max(m.Generation, generation), m.Unattended.Without(joint.Attended())
+		m.Generation, m.Private, m.Unattended = max(m.Generation, generation), m.Private || private, m.Unattended.Without(joint.Attended())
 		if live {
 			if before != recording.Live { // it may have covered all that follows its stop
 				m.Trim(recording.Before(m.Pieces.End()))

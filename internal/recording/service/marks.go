@@ -23,9 +23,12 @@ import (
 
 var errForeign = fmt.Errorf("%w: the bucket has it for a cluster with another key", recording.ErrNotFound)
 
+// errUnclaimed says that only the operator can tell.
+var errUnclaimed = errors.New("the bucket has this recording, which may be another cluster's")
+
 // A cluster that was restored with an earlier key looks just like a second one that was made from the same backup.
-var errLaterKey = errors.New(`the bucket has this recording from a cluster that has since replaced this one's key: ` +
-	`if it is yours, add the later key to the key file, or take "cluster" out of its recording.json`)
+var errLaterKey = fmt.Errorf(`%w: its cluster has since replaced this one's key: `+
+	`if it is yours, add the later key to the key file, or take "cluster" out of its recording.json`, errUnclaimed)
 
 // marks gives the bucket.Record.Cluster of each key.
 func (s *Service) marks() (marks []string) {
@@ -79,7 +82,7 @@ func (s *Service) followKeys() {
 	}
 }
 
-// record is the bucket's, or else its Start, or errForeign. With errLaterKey it has only what a list needs.
+// record is the bucket's, or else its Start, or errForeign. With errUnclaimed it has only what a list needs.
 func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Record, error) {
 	record, err := s.Bucket.Record(ctx, info)
 	if errors.Is(err, recording.ErrNotFound) {
@@ -88,20 +91,28 @@ func (s *Service) record(ctx context.Context, info recording.Info) (bucket.Recor
 	if err != nil || s.Moderation.Noted(info.Meeting, info.ID) || slices.Contains(s.marks(), record.Cluster) {
 		return record, err
 	}
+	switch err := s.checkOwner(ctx, record); {
+	case errors.Is(err, errUnclaimed):
+		info.Generation, info.State, info.InBucket = record.Generation, recording.Unreached, true
+		return bucket.Record{Info: info}, err
+	case err != nil:
+		return bucket.Record{}, err
+	}
+	return record, nil
+}
+
+// checkOwner is for a record that has no note, and no mark of a present key.
+func (s *Service) checkOwner(ctx context.Context, record bucket.Record) error {
 	if record.Cluster == "" {
-		if err := s.checkRegion(ctx, record.Region); err != nil {
-			return bucket.Record{}, err
-		}
-		return record, nil
+		return s.checkUnmarked(ctx, record.Region)
 	}
 	own, unread := s.withPast(ctx, s.marks())
 	if slices.Contains(own, record.Cluster) {
-		return record, nil
+		return nil
 	}
 	theirs, err := s.Bucket.Lineage(ctx, record.Cluster)
 	if unread == nil && slices.ContainsFunc(s.marks(), func(mark string) bool { return slices.Contains(theirs, mark) }) {
-		info.Generation, info.State, info.InBucket = record.Generation, recording.Unreached, true
-		return bucket.Record{Info: info}, errLaterKey
+		return errLaterKey
 	}
-	return bucket.Record{}, cmp.Or(unread, err, errForeign)
+	return cmp.Or(unread, err, errForeign)
 }

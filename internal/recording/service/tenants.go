@@ -3,6 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -11,6 +13,8 @@ import (
 )
 
 // A recording in the bucket that has neither a mark nor a note may be any cluster's that uses the prefix. So each that finds one says that it does.
+
+var errUnmarked = fmt.Errorf("%w: it names no cluster", errUnclaimed)
 
 func (s *Service) tenant() bucket.Tenant {
 	own := bucket.Tenant{Keep: s.Keep()}
@@ -35,17 +39,18 @@ func (s *Service) otherTenant(ctx context.Context, holds func(bucket.Tenant) boo
 	return "", nil
 }
 
-// checkRegion gives errForeign for a recording from a region that only another cluster has.
-func (s *Service) checkRegion(ctx context.Context, region string) error {
+// checkUnmarked gives nil for a recording from a region that no other cluster has.
+func (s *Service) checkUnmarked(ctx context.Context, region string) error {
 	has := func(t bucket.Tenant) bool { return slices.Contains(t.Regions, region) }
-	if has(s.tenant()) {
-		return nil
-	}
 	other, err := s.otherTenant(ctx, has)
-	if other != "" {
+	switch {
+	case other == "":
+		return err
+	case !has(s.tenant()):
 		return errForeign
 	}
-	return err
+	return fmt.Errorf(`%w, and the cluster %s uses the bucket too: if it is yours, add "cluster": %q to its recording.json, `+
+		`or delete %[2]s.cluster if that cluster is gone`, errUnmarked, other, s.marks()[0])
 }
 
 // expire is Purge, unless another relay would still keep the recording, or another cluster whose it may be.
@@ -66,5 +71,9 @@ func (s *Service) expire(ctx context.Context, info recording.Info) error {
 		}
 	}
 	s.Moderation.NoteExpiry(info.Meeting, info.ID)
-	return s.Purge(ctx, info.Meeting, info.ID)
+	err := s.Purge(ctx, info.Meeting, info.ID)
+	if errors.Is(err, errUnmarked) && !s.Moderation.Deleted(info.Meeting, info.ID) { // it has had its time, whoever's it is
+		return s.Bucket.Delete(ctx, info)
+	}
+	return err
 }

@@ -75,7 +75,7 @@ func (s *Service) sweep() {
 		if reach.relays[0].ID != s.Self {
 			continue
 		}
-		folders, err := s.Bucket.Folders(s.stopping, "")
+		folders, err := s.Bucket.AllFolders(s.stopping)
 		unnoted := false
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
