@@ -137,6 +137,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [One rule for every store](one-rule-for-every-store.md) | Each store says once whether it is caught up, saves and has handed over. Readiness, `status` and leaves read that. |
 | [The newest list of members wins](the-newest-list-of-members-wins.md) | Why a restore does not outrank a later volume's list. |
 | [What a copy seeks](what-a-copy-seeks.md) | A poorer copy knows what a better one has, and is not whole without it. |
+| [A speaker with no camera](a-speaker-with-no-camera.md) | The stage gets a black picture that carries the name. A recording begins with a new keyframe. |
+| [What a bucket's replies prove](what-a-bucket-proves.md) | A reply must be the document that was asked for. A long name's folder is in base32. |
 | [The account of a recording](the-account-of-a-recording.md) | A copy accounts for every window, so a missing piece can be told from a silence. |
 | [The head count as a range](head-count-as-a-range.md) | How clients are counted while they move between relays. |
 
@@ -704,7 +706,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Going live now and then gave the stage to the backup](bug-going-live-gives-the-backup-the-stage.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
-- [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md) **Open**
+- [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md)
 - [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**

@@ -10,7 +10,8 @@
 
 A tester of the fix restarted one recorder, which was called an interruption until its copy had been merged. Readers and holders now go by all copies.
 
-**Still open.** If both of two recorders restart in turn within one piece, neither has run through it. So it is named too, though one always ran and little or nothing is lacking.
-`TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing` shows that, and is marked as expected to fail.
+**Restarts in turn.** If both of two recorders restarted within one piece, neither had run through it, so it was named though one always ran. The account now keeps when each had its sources in such a window, and a window that those spans fill is attended.
+After a crash the span comes from the tail's samples. A first try missed the recorder that came back beside another, since such a one does not cover its first window.
+`TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing` shows both.
 
 **Tests.** `TestOneRecordersRestartIsNeverCalledAnInterruption`, `TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome` and `TestARestartWithinOnePieceIsNamed`. `TestRecordersThatRestartInTurnInterruptNothing` is its control.

@@ -88,15 +88,23 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	listing := job.Index.Listing()
 	if listing.Interrupted != nil {
-		_, _ = fmt.Fprintln(os.Stderr, "The file skips some time, since", listing.Interruption())
+		_, _ = fmt.Fprintln(os.Stderr, "The file skips some time at", placesOf(listing.Interrupted)+", since", listing.Interruption())
 	}
 	if listing.Missing != nil {
-		_, _ = fmt.Fprintln(os.Stderr, "The file is not whole:", listing.Lack())
+		_, _ = fmt.Fprintln(os.Stderr, "The file is not whole at", placesOf(listing.Missing)+":", listing.Lack())
 	} else if listing.State != recording.Ready {
 		_, _ = fmt.Fprintln(os.Stderr, "The recording is not ready, so the file has only what there is so far.")
 	}
 	_, err = fmt.Fprintf(stdout, "%s has the recording %s, of %v\n", c.File, id, job.Index.Duration.Round(time.Second))
 	return err
+}
+
+func placesOf(gaps []recording.Gap) string {
+	var places []string
+	for _, gap := range gaps {
+		places = append(places, (time.Duration(gap.At) * time.Second).String())
+	}
+	return strings.Join(places, " and ")
 }
 
 // getterOf reads under a path, from any goroutine. It tries the relay that answered last, and then all the others.

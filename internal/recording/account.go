@@ -38,6 +38,8 @@ type Account struct {
 	Lost Windows `json:"lost,omitempty"`
 	// Unattended has those of Covers that are there only because no recorder ran to their end.
 	Unattended Windows `json:"unattended,omitempty"`
+	// Ran is in milliseconds. It has the times at which recorders ran in windows that they did not run through.
+	Ran Windows `json:"ran_ms,omitempty"`
 }
 
 // Cover notes that nothing is missing from some windows.
@@ -65,6 +67,7 @@ func (a *Account) Trim(kept Windows) {
 // Merge makes it the account of both copies together.
 func (a *Account) Merge(other Account) {
 	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
+	a.Ran = a.Ran.With(other.Ran)
 	a.Cover(other.Attended())
 	a.Close(other.Covers)
 }
@@ -81,11 +84,27 @@ func (a *Account) Extent() Windows {
 // Lacking has what the copy of a stopped recording lacks.
 func (a *Account) Lacking() Windows { return a.Extent().Without(a.Covers) }
 
-// Attended has the windows that some recorder ran through.
-func (a *Account) Attended() Windows { return a.Covers.Without(a.Unattended) }
+// Run notes that a recorder ran for a part of a window.
+func (a *Account) Run(from, to time.Duration) {
+	if from < to {
+		a.Ran = a.Ran.With(Windows{{int(from.Milliseconds()), int(to.Milliseconds())}})
+	}
+}
+
+// Attended has the windows that some recorder ran through, or that several did between them.
+func (a *Account) Attended() Windows {
+	attended := a.Covers.Without(a.Unattended)
+	for _, r := range a.Ran {
+		from, to := time.Duration(r[0])*time.Millisecond, time.Duration(r[1])*time.Millisecond
+		attended = attended.With(Before(StartOf(WindowOf(to))).Without(Before(from)).Within(a.Covers))
+	}
+	return attended
+}
 
 // Interruptions has the windows of the recording in which its recorders were all down.
-func (a *Account) Interruptions() Windows { return a.Unattended.Within(a.Extent()) }
+func (a *Account) Interruptions() Windows {
+	return a.Unattended.Without(a.Attended()).Within(a.Extent())
+}
 
 // Verdict is the State of a stopped recording of which no more can be had.
 func (a *Account) Verdict() State {
@@ -103,7 +122,7 @@ func (a *Account) From(first int) Account {
 		}
 		return later
 	}
-	part := Account{End{At: Forever, Of: a.End.Of, Idle: 1}, shifted(a.Covers), shifted(a.Lost), shifted(a.Unattended)}
+	part := Account{End: End{At: Forever, Of: a.End.Of, Idle: 1}, Covers: shifted(a.Covers), Lost: shifted(a.Lost), Unattended: shifted(a.Unattended)}
 	if a.End.Time() < Forever {
 		part.End.At = max(1, a.End.At-StartOf(first))
 	}

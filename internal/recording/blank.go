@@ -1,6 +1,11 @@
 package recording
 
-import "time"
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
 
 // A player keeps a picture until the next, since a screen may rest. So the end of a source's time on stage is a picture too.
 
@@ -17,6 +22,21 @@ func BlankAfter(last Sample) Sample {
 	return Sample{Stream: stream, Seq: last.Seq, Key: true, Data: []byte(black)}
 }
 
+// NameCard is the blank that stands for a voice whose speaker has no camera. It takes the Seq of the voice's last sample.
+func NameCard(voice protocol.SourceID, incarnation uint32, name string, seq media.Seq) Sample {
+	card := BlankAfter(Sample{Stream: Stream{Source: voice, Incarnation: incarnation}, Seq: seq})
+	card.Language = name
+	return card
+}
+
+// Name is what to write on a NameCard's picture. It is empty for any other stream.
+func (s Stream) Name() string {
+	if !s.Blank() {
+		return ""
+	}
+	return s.Language
+}
+
 // Blank reports whether a recorder made its pictures, when their source had gone.
 func (s Stream) Blank() bool { return s.Track.OnStage() && s.Text == blankText }
 
@@ -24,7 +44,8 @@ func (s Stream) Blank() bool { return s.Track.OnStage() && s.Text == blankText }
 func (g *gop) clears(current *gop) bool {
 	alone := g.parts[0].vantage == CutOff && current.vantageAt(g.from) != CutOff
 	follows := current.to < g.from || g.Layer == current.Layer && g.last == current.last // copies date one picture a little apart
-	return g.Source == current.Source && follows && (!alone || current.Track == Camera)
+	ends := g.Source == current.Source && follows || g.Name() != "" && current.to < g.from+changeSpread
+	return ends && (!alone || current.Track == Camera)
 }
 
 // takenDown finds where the first of a stage's gops would still stand after a host has stopped its source. Beyond a cut that

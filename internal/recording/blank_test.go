@@ -34,6 +34,24 @@ func TestABlankEndsOnlyAPictureThatTheAudienceLost(t *testing.T) {
 	}
 }
 
+func TestANameTakesTheStageFromACameraAndNotFromASlide(t *testing.T) {
+	card := NameCard(7, 0, "Bea", 50)
+	card.At = time.Second
+	for name, test := range map[string]struct {
+		shots [][]Sample
+		want  string
+	}{
+		"another recorder had more of the camera": {[][]Sample{shot(Stream{Source: 1}, 0, 1200*ms, 0, Abroad)}, "Bea"},
+		"it is the first":                         {nil, "Bea"},
+		"its recorder had yet to see a slide":     {[][]Sample{{Share(2, 1, true)}, shot(Stream{Track: Screen, Source: 2}, 0, 20*ms, 900*ms, AtHome)}, ""},
+	} {
+		played := new(memoryCopy).add(append(test.shots, []Sample{card})...).play(t, time.Hour)
+		if got := played[len(played)-1].Name(); got != test.want {
+			t.Errorf("%s: the stage ends with the name %q", name, got)
+		}
+	}
+}
+
 func TestASlideThatWasTakenDownBeyondACutEndsWithTheRuling(t *testing.T) {
 	const s = time.Second
 	matter := Matter{Name: "sam"}

@@ -84,6 +84,9 @@ func (m Manifest) cut(muted Mutes) (shown []*gop) {
 	for i, g := range gops {
 		last, known := seen[g.Source]
 		seen[g.Source] = max(last, g.to)
+		if g.Name() != "" && first != nil { // it has no earlier picture to go by
+			last, known = g.from, true
+		}
 		late := known && shares.outlasts(first, g.from, last) && g.givesWayTo(first, gops[i+1:])
 		if late || first != nil && !g.replaces(shown[len(shown)-1], gops[i+1:]) {
 			continue

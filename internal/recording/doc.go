@@ -21,9 +21,10 @@
 // NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
 // take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
 // A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet. It is empty once it is erased (mutes.go).
+// A picture whose text is "blank" is black, and its language is the name of a speaker who has no camera, if any (blank.go).
 // tail-0 to tail-3 have a recorder's last windows, as series of pieces that each follow their window and their length.
 // Pieces from the admin API have one picture for each instant and only the tracks that are played. They decode from their key_piece on.
 //
-// A bucket has PREFIX/MEETING/ID/NNNNNN-HASH.piece, by the table's hash. Its recording.json names a manifest, which lists
+// A bucket has PREFIX/MEETING/ID/NNNNNN-HASH.piece, by the table's hash. bucket/folders.go says how MEETING is written. Its recording.json names a manifest, which lists
 // the pieces that count (summary.go). start.json has the same form, with no manifest, and comes with the first piece.
 package recording

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -50,12 +51,16 @@ type Listing struct {
 	InBucket    bool      `json:"in_bucket"`
 	Missing     []Gap     `json:"missing,omitempty"`
 	Interrupted []Gap     `json:"interrupted,omitempty"`
+	// Audience is left out for the webhook.
+	Audience Audience `json:"audience,omitempty"`
 }
 
 // Gap is a stretch that is missing, in seconds since the recording began. With no To, it goes on to the end.
 type Gap struct {
 	From float64 `json:"from_s"`
 	To   float64 `json:"to_s,omitempty"`
+	// At is its place in what is played, which skips such stretches, and those with no source. Only an Index can tell.
+	At float64 `json:"at_s,omitempty"`
 }
 
 func (g Gap) String() string {
@@ -69,9 +74,29 @@ func (g Gap) String() string {
 // Gaps puts the set in those terms.
 func (w Windows) Gaps() (gaps []Gap) {
 	for _, r := range w {
-		gaps = append(gaps, Gap{StartOf(r[0]).Seconds(), StartOf(r[1] % endless).Seconds()})
+		gaps = append(gaps, Gap{From: StartOf(r[0]).Seconds(), To: StartOf(r[1] % endless).Seconds()})
 	}
 	return gaps
+}
+
+// Placed gives some gaps their At.
+func (x *Index) Placed(gaps []Gap) (placed []Gap) {
+	for i, windows := range WindowsOf(gaps) {
+		gap := gaps[i]
+		gap.At = x.Duration.Round(time.Millisecond).Seconds()
+		if next := slices.IndexFunc(x.Pieces, func(p Piece) bool { return windowOfName(p.Name) >= windows[0] }); next >= 0 {
+			gap.At = x.Pieces[next].Start.Seconds()
+		}
+		placed = append(placed, gap)
+	}
+	return placed
+}
+
+// Listing is the Info's, with its gaps Placed.
+func (x *Index) Listing() Listing {
+	l := x.Info.Listing()
+	l.Missing, l.Interrupted = x.Placed(l.Missing), x.Placed(l.Interrupted)
+	return l
 }
 
 // WindowsOf undoes Gaps.
@@ -102,5 +127,8 @@ func inWords(gaps []Gap) string {
 
 // Listing puts the Info in those terms.
 func (i *Info) Listing() Listing {
-	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket, i.Missing.Gaps(), i.Interrupted.Gaps()}
+	return Listing{
+		ID: i.ID, State: i.State, Started: i.Started, Seconds: i.Duration.Round(time.Millisecond).Seconds(), Bytes: i.Bytes, Region: i.Region,
+		Holders: i.Holders, InBucket: i.InBucket, Missing: i.Missing.Gaps(), Interrupted: i.Interrupted.Gaps(),
+	}
 }

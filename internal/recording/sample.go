@@ -46,7 +46,8 @@ type Stream struct {
 	Source      protocol.SourceID
 	Incarnation uint32
 	// Text is a caption, or the name of a chapter's speaker.
-	Text     string
+	Text string
+	// Language is a caption's. Other kinds keep a second text there.
 	Language string
 }
 

@@ -4,11 +4,11 @@ import { relaysByHTTP } from "./entry.js";
 
 /**
  * Times are in seconds.
- * @typedef {{from_s: number, to_s?: number}} Gap It counts from when the recording began.
+ * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
  * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[]}} Summary
  * @typedef {{at: number, text: string, language?: string}} Note
  * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
- * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec.
+ * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
  * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[]}} Segment
  */
 

@@ -9,6 +9,9 @@ const mostReady = 3;
 /** VP8 cannot state them, and WebCodecs would assume BT.709. @type {VideoColorSpaceInit} */
 const vp8Colours = { matrix: "smpte170m", primaries: "bt709", transfer: "bt709", fullRange: false };
 
+/** The canvas for a speaker's name. */
+const cardSize = /** @type {const} */ ([1280, 720]);
+
 export class Projector {
   #canvas;
   #source;
@@ -20,7 +23,7 @@ export class Projector {
   #draining = false;
   /** The next frame to decode. */
   #cursor = { place: 0, frame: 0 };
-  /** @type {{picture: VideoFrame, turns: number}[]} */
+  /** @type {{picture: VideoFrame, turns: number, name: string}[]} */
   #ready = [];
   /** Frames before this time only lead up to a seek's. */
   #showFrom = 0;
@@ -72,7 +75,7 @@ export class Projector {
     const now = this.#source.now() * 1e6;
     const due = this.#ready.splice(0, this.#ready.filter(({ picture }) => picture.timestamp <= now).length);
     const newest = due.at(-1);
-    if (newest && newest.picture.timestamp >= this.#showFrom) this.#draw(newest.picture, newest.turns);
+    if (newest && newest.picture.timestamp >= this.#showFrom) this.#draw(newest);
     for (const { picture } of due) picture.close();
     while (this.cued && !this.#draining && this.#ready.length < mostReady && (this.#decoder?.decodeQueueSize ?? 0) < mostQueued && this.#feed(now));
   };
@@ -92,7 +95,7 @@ export class Projector {
       this.#cursor = { place: cursor.place + 1, frame: 0 };
       return true;
     }
-    const format = [frame.codec, frame.width, frame.height, frame.turns].join();
+    const format = [frame.codec, frame.width, frame.height, frame.turns, frame.name].join();
     if (frame.codec && this.#decoder && format !== this.#format) {
       this.drain();
       return false;
@@ -123,18 +126,18 @@ export class Projector {
    * @param {Frame} keyframe
    * @param {string} format
    */
-  #open({ at, codec = "", width, height, turns = 0 }, format) {
+  #open({ at, codec = "", width, height, turns = 0, name = "" }, format) {
     const decoder = new VideoDecoder({
       output: (picture) => {
         this.lacks = "";
         // The frames that lead up to a seek's can take most of a second, so their keyframe stands in.
-        if (picture.timestamp === at && at < this.#showFrom) this.#draw(picture, turns);
-        this.#ready.push({ picture, turns });
+        if (picture.timestamp === at && at < this.#showFrom) this.#draw({ picture, turns, name });
+        this.#ready.push({ picture, turns, name });
         this.advance();
       },
-      error: ({ name }) => {
+      error: (error) => {
         if (decoder !== this.#decoder) return;
-        if (name === "NotSupportedError") this.lacks = codec;
+        if (error.name === "NotSupportedError") this.lacks = codec;
         this.#close();
       },
     });
@@ -149,18 +152,19 @@ export class Projector {
     [this.#decoder, this.#draining] = [undefined, false];
   }
 
-  /**
-   * @param {VideoFrame} picture
-   * @param {number} turns
-   */
-  #draw(picture, turns) {
+  /** @param {{picture: VideoFrame, turns: number, name: string}} ready */
+  #draw({ picture, turns, name }) {
     const canvas = this.#canvas;
     const { displayWidth, displayHeight, timestamp } = picture;
-    const [width, height] = turns % 2 ? [displayHeight, displayWidth] : [displayWidth, displayHeight];
+    const [width, height] = name ? cardSize : turns % 2 ? [displayHeight, displayWidth] : [displayWidth, displayHeight];
     if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+    Object.assign(canvas.dataset, { at: timestamp / 1e6, name });
     const pen = canvas.getContext("2d");
-    pen?.setTransform(new DOMMatrix().translate(width / 2, height / 2).rotate(90 * turns));
-    pen?.drawImage(picture, -displayWidth / 2, -displayHeight / 2);
-    canvas.dataset.at = String(timestamp / 1e6);
+    if (!pen) return;
+    pen.reset();
+    pen.setTransform(new DOMMatrix().translate(width / 2, height / 2).rotate(90 * turns));
+    if (!name) return pen.drawImage(picture, -displayWidth / 2, -displayHeight / 2);
+    Object.assign(pen, { font: `${height / 10}px system-ui, sans-serif`, fillStyle: "white", textAlign: "center", textBaseline: "middle" });
+    pen.fillText(name, 0, 0, 0.9 * width);
   }
 }

@@ -33,8 +33,8 @@ function clockWords(seconds) {
 
 /** @type {(what: string, gaps?: Gap[]) => string} */
 function gapWords(what, gaps = []) {
-  const spans = gaps.slice(0, mostGaps).map(({ from_s: from, to_s: to }) => `${clockWords(from)} to ${to ? clockWords(to) : "the end"}`);
-  return gaps.length ? `${what}: ${spans.join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "";
+  const spans = gaps.slice(0, mostGaps).map(({ from_s: from, to_s: to, at_s: at = 0 }) => (to ? `at ${clockWords(at)} for ${clockWords(to - from)}` : `after ${clockWords(at)}`));
+  return gaps.length ? `${what} ${spans.join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "";
 }
 
 /** @param {Summary} recording */

@@ -60,7 +60,7 @@ func TestTheOffersAndThePlayerSayWhatIsSo(t *testing.T) {
 		x.State, x.Missing, x.Interrupted = recording.Incomplete, recording.Window(2), recording.Windows{{5, 35}}
 		return nil
 	})
-	p.Await("sound.currentTime > 0 && says('is missing: 0:04 to 0:06.') && says('was interrupted: 0:10 to 1:10.')")
+	p.Await("sound.currentTime > 0 && says('is missing at 0:04 for 0:02.') && says('was interrupted at 0:10 for 1:00.')")
 	p.press("Close")
 	p.Await("says(', part 1') && says(', part 2')")
 

@@ -54,6 +54,9 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	hana.press("Unmute")
 	hana.press("Record")
 	stages("Ada")
+	ada.press("Turn camera off")
+	gil.Await("window.from = (await recorded()).duration")
+	gil.Await("(await recorded())?.duration >= from + 6")
 	studio := command("ingest", "--url", c.URL("east-3"), "--token", c.Token("Studio", token.Speaker), "--file", feed, "--loop")
 	if err := studio.Start(); err != nil {
 		t.Fatal(err)
@@ -107,6 +110,10 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 		p.Do(noteParts)
 		p.press("Watch the recording")
 		p.Await("shown.dataset.at > 0 && (sound.playbackRate = 4)")
+		p.Await("['Ada', 'Hana'].includes(shown.dataset.name)")
+		if chromium {
+			p.Screenshot("replay-name")
+		}
 		p.Await("sound.ended")
 		p.Expect([]string{"vp8", "avc"}, "[...codecs]")
 		blueAt := rig.Eval[float64](p.Tab, "blueAt") + 0.5

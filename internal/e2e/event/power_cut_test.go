@@ -124,8 +124,12 @@ func TestAnIntervalBeforeAPowerCutIsNoGap(t *testing.T) {
 		w.StartAll()
 		time.Sleep(15 * time.Second)
 		w.stop()
-		if got := w.contents("west-1").Listing; got.Missing != nil || recording.WindowsOf(got.Interrupted).Within(recording.Before(36*time.Second)) != nil {
+		got := w.contents("west-1").Listing
+		if got.Missing != nil || recording.WindowsOf(got.Interrupted).Within(recording.Before(36*time.Second)) != nil {
 			t.Errorf("it is listed as %+v", got)
+		}
+		if len(got.Interrupted) != 1 || got.Interrupted[0].At < 18 || got.Interrupted[0].At > 26 {
+			t.Errorf("after 21 s of play, it is interrupted at %+v", got.Interrupted)
 		}
 	})
 }
@@ -171,24 +175,42 @@ func TestRecordersThatRestartInTurnInterruptNothing(t *testing.T) {
 }
 
 func TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing(t *testing.T) {
-	known.Bug(t, "bug-a-short-restart-is-not-named", "is called interrupted", func(t *testing.T) {
-		inPair(t, func(t *testing.T, w *taping) {
-			began := w.contents("east-1").Started
-			time.Sleep(time.Until(began.Add(12200 * time.Millisecond)))
-			w.Restart("east-2")
-			time.Sleep(time.Until(began.Add(13700 * time.Millisecond)))
-			if got := w.contents("east-1").Holders; len(got) != 2 {
-				t.Fatalf("before the second restart, only %v record", got)
-			}
-			w.Restart("east-1")
-			if state := w.stateAfterTheStop("east-1"); state != string(recording.Ready) {
-				t.Fatalf("it is %s", state)
-			}
-			if got := w.contents("east-2").Interrupted; got != nil {
-				t.Errorf("%+v is called interrupted", got)
-			}
+	for name, torn := range map[string]bool{"in order": false, "by a power cut": true} {
+		t.Run(name, func(t *testing.T) {
+			inPair(t, func(t *testing.T, w *taping) {
+				restart := func(relay string) {
+					if torn {
+						w.tear(relay)
+					}
+					w.Restart(relay)
+				}
+				began := w.contents("east-1").Started
+				time.Sleep(time.Until(began.Add(12200 * time.Millisecond)))
+				restart("east-2")
+				time.Sleep(time.Until(began.Add(13700 * time.Millisecond)))
+				if got := w.contents("east-1").Holders; len(got) != 2 {
+					t.Fatalf("before the second restart, only %v record", got)
+				}
+				restart("east-1")
+				if state := w.stateAfterTheStop("east-1"); state != string(recording.Ready) {
+					t.Fatalf("it is %s", state)
+				}
+				if got := w.contents("east-2").Interrupted; got != nil {
+					t.Errorf("%+v is called interrupted", got)
+				}
+			})
 		})
-	})
+	}
+}
+
+// tear is losePower for one relay.
+func (w *taping) tear(relay string) {
+	synctest.Wait()
+	disk := w.t.TempDir()
+	w.ok(os.CopyFS(disk, os.DirFS(w.folder(relay))))
+	w.Crash(relay)
+	w.ok(os.RemoveAll(w.folder(relay)))
+	w.ok(os.CopyFS(w.folder(relay), os.DirFS(disk)))
 }
 
 func TestOneRecordersRestartIsNeverCalledAnInterruption(t *testing.T) {

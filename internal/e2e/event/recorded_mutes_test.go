@@ -24,7 +24,7 @@ func TestWhatAHostStoppedBeyondACutIsNotRecorded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inTaping(t, func(t *testing.T, w *taping) {
 				w.start()
-				began := time.Now()
+				began := w.contents("east-1").Started
 				time.Sleep(5 * time.Second)
 				w.cut(west...)
 				time.Sleep(5 * time.Second)

@@ -2,6 +2,7 @@ package event
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ func TestAHostRecordsAndEverybodyIsTold(t *testing.T) {
 		w.start()
 		time.Sleep(5 * time.Second)
 		caption("Bonjour à tous")
+		said := time.Now()
 		w.api("west-2", "PUT /recording", "", http.StatusNoContent)
 		late := w.join("west-3", "late", token.Audience)
 		time.Sleep(5 * time.Second)
@@ -48,7 +50,7 @@ func TestAHostRecordsAndEverybodyIsTold(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		w.whole("west-3")
 		got := w.contents("east-2")
-		if len(got.Captions) != 1 || got.Captions[0].Text != "Bonjour à tous" || int(got.Captions[0].At) != 5 || len(got.Chapters) != 1 || got.Chapters[0].Text != "ada" {
+		if len(got.Captions) != 1 || got.Captions[0].Text != "Bonjour à tous" || math.Abs(got.Captions[0].At-said.Sub(got.Started).Seconds()) > 0.5 || len(got.Chapters) != 1 || got.Chapters[0].Text != "ada" {
 			t.Errorf("it has the captions %+v and the chapters %+v", got.Captions, got.Chapters)
 		}
 		if _, still := late.Recording(); still || got.State != "ready" || len(w.ready) != 1 || w.ready[0].Recording.Seconds != got.Seconds {

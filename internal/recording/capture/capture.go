@@ -5,6 +5,7 @@
 //   - A sample's date is when it reached its home, so all recorders give it about the same.
 //   - What this relay may have held up is dated by what came before or after, or else left to the other recorders.
 //   - When the stage's source has gone and no other picture follows, the stage is blank.
+//   - While the speaker has no camera, the stage has their name.
 //   - A camera's picture that is older than the stage's last is taken only to decode a newer one.
 package capture
 
@@ -32,6 +33,9 @@ const (
 
 // Capture is one relay's recorder of one meeting.
 type Capture struct {
+	// Start is when the recording began. It takes no picture that was gone by then.
+	Start mono.Time
+
 	meeting string
 	request func(...feed.Request)
 	emit    func(at mono.Time, sample recording.Sample)
@@ -39,6 +43,7 @@ type Capture struct {
 	sources  ordered.Map[protocol.SourceID, *source]
 	floor    feed.FloorChanged
 	chapters chapters
+	speaker  turn
 	clients  int
 	stage    stage
 
@@ -59,6 +64,8 @@ type stream struct {
 	last   media.Seq      // that has been emitted
 	first  media.Seq      // of the sound that came in order
 	lastAt mono.Time
+
+	firstFedAt mono.Time
 }
 
 // date keeps the stream in order when its clock steps back.
@@ -87,7 +94,7 @@ func (c *Capture) Attended() bool { return c.OnAir() || c.clients > 0 }
 
 // Rolling reports whether it has had a picture, or there is none to wait for.
 func (c *Capture) Rolling() bool {
-	return c.stage.source != nil || c.stage.target == nil && c.calledAt.Sub(c.began) >= findWithin
+	return c.stage.shown.Source != 0 || c.stage.target == nil && c.calledAt.Sub(c.began) >= findWithin
 }
 
 // Advance takes the tap's events since the last call. It skips those of other meetings. delays are from the sources' homes.

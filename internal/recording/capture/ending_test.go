@@ -78,7 +78,9 @@ func TestAScreenThatIsListedAgainIsAskedForANewKeyframe(t *testing.T) {
 func TestASpeakerWithNoCameraHasAChapter(t *testing.T) {
 	got := ""
 	tap := newTap(func(at mono.Time, s recording.Sample) {
-		got += fmt.Sprintf(" %s@%.0f", s.Text, at.Sub(mono.Time(time.Hour)).Seconds())
+		if s.Track == recording.Chapter {
+			got += fmt.Sprintf(" %s@%.0f", s.Text, at.Sub(mono.Time(time.Hour)).Seconds())
+		}
 	})
 	speak := func(seconds int, speakers ...string) {
 		for i, name := range []string{"Sam", "Nora", "a clip"} {

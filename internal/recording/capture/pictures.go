@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,8 +35,9 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 		}
 		st.clock.followPicture(timestamp, arrived, stalled)
 	}
-	st.recent, st.fedAt = recent, now
+	st.recent, st.fedAt, st.firstFedAt = recent, now, cmp.Or(st.firstFedAt, now)
 	if src != s.source || layer != s.layer {
+		c.skipToStart(src, layer)
 		return
 	}
 	fresh := st.fromKeyframe(recent)
@@ -97,6 +99,10 @@ func (c *Capture) open(now mono.Time, wait time.Duration) {
 	}
 	frames := c.current(s.layer, s.opening)
 	if frames == nil {
+		return
+	}
+	if frames = c.sinceStart(s.source, s.layer, frames); frames == nil {
+		s.source, s.opening = nil, nil
 		return
 	}
 	if from := c.dateOf(s.layer, frames[0]); from.Sub(s.lastAt) > Tick && from.Sub(c.began) > Tick {

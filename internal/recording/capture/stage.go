@@ -61,7 +61,12 @@ func (c *Capture) onStage() *source {
 // direct moves the stage to the best layer of what should be on it.
 func (c *Capture) direct(now mono.Time) {
 	c.markChapter(now)
+	c.followSpeaker(now)
 	s, target := &c.stage, c.onStage()
+	voice := c.named(target)
+	if voice != nil {
+		target = nil
+	}
 	if target != s.target {
 		if s.target != nil && s.source != nil {
 			c.switchLayer(now, 0) // however short its turn was
@@ -70,6 +75,9 @@ func (c *Capture) direct(now mono.Time) {
 			c.request(feed.Want{Meeting: c.meeting, Source: s.target.ID})
 		}
 		s.target, s.wanted, s.readyAt, s.askedAt, s.claimedAt = target, 0, 0, 0, 0
+	}
+	if voice != nil {
+		c.showName(now, voice)
 	}
 	if target == nil {
 		return
@@ -99,7 +107,7 @@ func (c *Capture) clear(now mono.Time) {
 		c.open(now, 0)
 		s.opening = nil
 	}
-	if s.shown.Source == 0 || s.shown.Blank() || c.sources.Get(s.shown.Source) != nil || s.target != nil && now.Sub(s.goneAt) <= feed.KeyframeInterval+patience {
+	if s.shown.Source == 0 || s.shown.Blank() && s.shown.Name() == "" || c.sources.Get(s.shown.Source) != nil || s.target != nil && now.Sub(s.goneAt) <= feed.KeyframeInterval+patience {
 		return
 	}
 	s.shown, s.lastAt = recording.BlankAfter(s.shown), max(s.goneAt, s.lastAt.Add(leastStep))

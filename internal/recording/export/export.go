@@ -143,9 +143,11 @@ func (j Job) pieces(ctx context.Context, fail context.CancelCauseFunc) iter.Seq[
 			}
 		}
 	}
-	return inParallel(ctx, fail, j.Cores, chained, func(p piece) (piece, error) {
+	var names cards
+	return inParallel(ctx, fail, j.Cores, chained, func(p piece) (_ piece, err error) {
 		p.sound = mix.Track(p.before, p.samples)
-		return p, nil
+		p.samples, err = names.draw(ctx, p.samples)
+		return p, err
 	})
 }
 

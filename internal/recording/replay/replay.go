@@ -222,6 +222,7 @@ func tagOf(piece recording.Piece) uint32 { return uint32(xxh3.HashString(piece.N
 
 func contentsOf(index *recording.Index) contents {
 	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}}
+	c.Missing, c.Interrupted = index.Placed(c.Missing), index.Placed(c.Interrupted)
 	pieces := index.Pieces
 	if c.Live {
 		pieces = pieces[:max(0, len(pieces)-unsettled)]

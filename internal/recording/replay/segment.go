@@ -31,6 +31,8 @@ type frame struct {
 	Width  int    `json:"width,omitempty"`
 	Height int    `json:"height,omitempty"`
 	Turns  uint8  `json:"turns,omitempty"`
+	// Name is to be written on it.
+	Name string `json:"name,omitempty"`
 }
 
 func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
@@ -59,7 +61,7 @@ func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 		f := frame{At: (index.Pieces[place].Start + sample.At).Microseconds(), Size: len(sample.Data)}
 		if sample.Key {
 			picture, _ := codec.Describe(sample.Codec, sample.Data) // or the player finds it damaged
-			f.Codec, f.Width, f.Height, f.Turns = picture.Codec, picture.Width, picture.Height, sample.Turns
+			f.Codec, f.Width, f.Height, f.Turns, f.Name = picture.Codec, picture.Width, picture.Height, sample.Turns, sample.Name()
 		}
 		header.Frames, parts, size = append(header.Frames, f), append(parts, sample.Data), size+f.Size
 	}

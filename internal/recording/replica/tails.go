@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"trunkline/internal/base/pack"
 	"trunkline/internal/recording"
@@ -15,6 +16,9 @@ import (
 
 // The windows take turns at tailCount files, so that none vanishes under a backup.
 const tailCount = 4
+
+// tailSpan is how often a recorder appends.
+const tailSpan = 100 * time.Millisecond
 
 func (r *Replica) tailOf(window int) string {
 	return filepath.Join(r.dir, fmt.Sprint("tail-", window%tailCount))
@@ -77,7 +81,7 @@ func (r *Replica) salvage() error {
 		}
 		for tail := pack.NewReader(data); tail.OK() && tail.More(); {
 			window := int(tail.Uint())
-			if samples, torn := recording.Parse(tail.Bytes()); torn == nil && window%tailCount == i {
+			if samples, torn := recording.Parse(tail.Bytes()); torn == nil && len(samples) > 0 && window%tailCount == i {
 				found[window] = append(found[window], samples...)
 			}
 		}
@@ -86,6 +90,15 @@ func (r *Replica) salvage() error {
 		if err := r.add(window, samples); err != nil {
 			return err
 		}
+		first, last := recording.StartOf(window)+samples[0].At, recording.StartOf(window)+samples[len(samples)-1].At // add has sorted them
+		r.Update(func(m *Meta) {
+			if m.Attended().Has(window-1) && first-recording.StartOf(window) < tailSpan {
+				first = recording.StartOf(window)
+			}
+			if !m.Attended().Has(window) {
+				m.Run(first, last)
+			}
+		})
 		r.saved = Meta{} // load takes a piece for whole unless the saved Meta lists it
 	}
 	r.crashed = false

@@ -49,7 +49,7 @@ type recorder struct {
 	// empty is for how long the meeting has been. Until it sees somebody, it also goes by the senior recorder's word.
 	empty, seniorEmpty atomic.Int64
 	held               *replica.Replica
-	// first is the window in which it began. junior says that another ran then.
+	// first is the window of its first tick. junior says that another ran then.
 	first  int
 	junior atomic.Bool
 	// seams has the windows in which its relay came back or went, of which it has missed a part.
@@ -65,6 +65,7 @@ type recorder struct {
 	pending  []dated
 	ticks    []tick
 	tickedAt mono.Time
+	readyAt  mono.Time // when it was first rolling, or Never
 	pieces   chan *piece
 	tails    chan batch
 	awaited  atomic.Int64      // the window that the writer is to account for next
@@ -89,7 +90,8 @@ type piece struct {
 	samples []recording.Sample
 	// kept says that it is to be saved, and covered that the window is then accounted for.
 	kept, covered bool
-	seam          bool
+	// ran is set for a window that the recorder has not run through.
+	ran *[2]time.Duration
 }
 
 func (r *recorder) runs() bool           { return r != nil && !r.halted }
@@ -145,7 +147,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
-	r := &recorder{job: j, held: held, began: time.Now(), pieces: make(chan *piece, backlog), tails: make(chan batch, backlog)}
+	r := &recorder{job: j, held: held, began: time.Now(), readyAt: mono.Never, pieces: make(chan *piece, backlog), tails: make(chan batch, backlog)}
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]bool{}, map[recording.Matter]recording.Ruled{}, map[recording.Ruled]bool{}}
 	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)
@@ -153,7 +155,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	if !j.begins() {
 		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
 	}
-	r.first = recording.WindowOf(r.clock())
+	r.first = recording.WindowOf(r.clock() + capture.Tick)
 	r.awaited.Store(int64(r.first))
 	if j.reopened && j.recorder == nil && !j.Restored { // after a restore, the rest may have been recorded
 		r.seams = recording.Window(r.first)
@@ -190,6 +192,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		s.Vantage = recording.Vantage(r.vantage.Load())
 		r.pending = append(r.pending, dated{at, s})
 	})
+	c.Start = started
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)
 	var empty time.Duration
@@ -200,7 +203,9 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.events = make([]feed.Event, 0, len(events))
 		r.Service.mu.Unlock()
 		c.Advance(now, events, r.Backbone.Delays(meeting))
-		r.rolling.Store(c.Rolling())
+		if r.rolling.Store(c.Rolling()); c.Rolling() {
+			r.readyAt = min(r.readyAt, now)
+		}
 		r.takeCaptions(mono.Never)
 		r.noteSenders(now, events)
 		r.noteShares(now, events)

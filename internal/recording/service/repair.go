@@ -78,7 +78,7 @@ func (c *chores) readerOf(id cluster.RelayID, losses int) *reader {
 func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) error {
 	if p.held.Meta().Taken[from.ID] == from.Meta.Digest {
 		r.note(p.held, func(m *replica.Meta) {
-			m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended})
+			m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended, Ran: from.Meta.Ran})
 		})
 		return nil
 	}
@@ -97,7 +97,7 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) erro
 		}
 		covers := from.Meta.Covers.Without(from.Meta.Pieces.Without(r.seen)).Without(r.unseen.Windows())
 		r.note(p.held, func(m *replica.Meta) {
-			m.Merge(recording.Account{Covers: covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended})
+			m.Merge(recording.Account{Covers: covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended, Ran: from.Meta.Ran})
 			if len(r.unseen) == 0 {
 				m.SetTaken(from.ID, r.digest)
 			}

@@ -56,11 +56,15 @@ func (r *recorder) flush(before time.Duration) {
 		}
 		return at < before
 	})
+	for window, p := range pieces {
+		if p.covered && r.seams.Has(window) {
+			p.ran = r.ranIn(window)
+		}
+	}
 	if p := pieces[r.first]; p != nil && r.junior.Load() { // another has how it began
 		p.covered = false
 	}
 	for _, window := range slices.Sorted(maps.Keys(pieces)) {
-		pieces[window].seam = r.seams.Has(window)
 		r.unsaved.add(pieces[window])
 		select {
 		case r.pieces <- pieces[window]:
@@ -68,6 +72,11 @@ func (r *recorder) flush(before time.Duration) {
 			r.account(pieces[window], false)
 		}
 	}
+}
+
+// ranIn gives the part of a window in which it has had its sources.
+func (r *recorder) ranIn(window int) *[2]time.Duration {
+	return &[2]time.Duration{max(recording.StartOf(window), r.timeOf(r.readyAt)), min(recording.StartOf(window+1), r.timeOf(r.tickedAt))}
 }
 
 // noteStuck tells the ledger of a piece that the disk has long failed to take. A restart would leave no other trace of it.
@@ -142,11 +151,16 @@ func (r *recorder) save(ctx context.Context, p *piece) bool {
 func (r *recorder) account(p *piece, saved bool) {
 	defer r.unsaved.remove(p)
 	r.held.Update(func(m *replica.Meta) {
-		if window := recording.Window(p.window); p.kept && !saved {
+		window := recording.Window(p.window)
+		switch {
+		case p.kept && !saved:
 			m.Merge(recording.Account{Lost: window})
-		} else if p.covered && p.seam {
-			m.Close(window)
-		} else if p.covered {
+		case p.ran != nil:
+			m.Run(p.ran[0], p.ran[1])
+			if p.covered {
+				m.Close(window)
+			}
+		case p.covered:
 			m.Cover(window)
 		}
 	})
