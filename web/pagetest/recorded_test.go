@@ -12,10 +12,11 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/recording/recordingtest"
 )
 
-var recordedMeeting = flag.Bool("recorded-meeting", false, "record a meeting of real browsers, and play and export it")
+var recordedMeeting = flag.Bool("recorded-meeting", needs.Wide(), "record a meeting of real browsers, and play and export it")
 
 // noteParts keeps when the player first showed the studio, and the codecs that it has decoded.
 const noteParts = `(() => {
@@ -40,6 +41,7 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	command := func(args ...string) *exec.Cmd {
 		return exec.CommandContext(t.Context(), rig.Must(rig.Build())(t), args...)
 	}
+	c.setUp("--open", "--publish")
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-2")
 	gil := c.attend(open, "Gil", token.Audience, "west-1")
 	gil.Do("void (window.recorded = () => fetch('v1/recordings', { headers: { Authorization: %s } }).then((reply) => reply.json()).then((list) => list.recordings[0], () => {}))",

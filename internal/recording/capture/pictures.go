@@ -101,7 +101,8 @@ func (c *Capture) open(now mono.Time, wait time.Duration) {
 	if frames == nil {
 		return
 	}
-	if frames = c.sinceStart(s.source, s.layer, frames); frames == nil {
+	frames = c.sinceStart(s.source, s.layer, frames)
+	if frames == nil {
 		s.source, s.opening = nil, nil
 		return
 	}

@@ -42,7 +42,8 @@ func (c *cards) draw(ctx context.Context, samples []recording.Sample) (drawn []r
 		if s.Name() == "" {
 			continue
 		}
-		if drawn[i].Data, err = c.keyframe(ctx, s.Name()); errors.Is(err, ffmpeg.ErrMissing) {
+		drawn[i].Data, err = c.keyframe(ctx, s.Name())
+		if errors.Is(err, ffmpeg.ErrMissing) {
 			return samples, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("the picture of a speaker's name: %w", err)

@@ -203,7 +203,8 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.events = make([]feed.Event, 0, len(events))
 		r.Service.mu.Unlock()
 		c.Advance(now, events, r.Backbone.Delays(meeting))
-		if r.rolling.Store(c.Rolling()); c.Rolling() {
+		r.rolling.Store(c.Rolling())
+		if c.Rolling() {
 			r.readyAt = min(r.readyAt, now)
 		}
 		r.takeCaptions(mono.Never)
