@@ -144,7 +144,7 @@ func TestImpuritiesAreFound(t *testing.T) {
 func TestTheAuditSharesNoLogicWithTheRelay(t *testing.T) {
 	shared := strings.Fields("base/wire base/media base/units sys/mono sys/prefetch")
 	files, packages := parseTree(t)
-	for _, audit := range []string{"audit", "linkaudit", "synth", "witness"} {
+	for _, audit := range []string{"audit", "linkaudit", "oracle", "synth", "witness"} {
 		if packages["internal/lab/"+audit] == nil {
 			t.Errorf("there is no package lab/%s", audit)
 		}

@@ -1,0 +1,66 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+)
+
+// drawStorm gives most clusters one partition that is long enough for things to happen on both sides.
+func (d *draft) drawStorm() {
+	if len(d.names) > 1 && d.chance(0.6) {
+		d.storm = step{At: d.between(opening, closing/3), Do: one(d, "partition", "partition", "partition", "unheard", "deaf"), Side: d.side(d.relay())}
+		d.storm.For = d.between(5*time.Second, closing-d.storm.At)
+		d.Steps = append(d.Steps, d.storm)
+	}
+}
+
+// drawFaults keeps to the fault model: any number of crashes, pauses and partitions, but only one disk lost or rolled back,
+// and never a cluster's only one. With the storm, half of the faults come during a request.
+func (d *draft) drawFaults() {
+	diskSpared := len(d.names) > 1
+	d.times(1-min(1, len(d.storm.Side)), 4, func() {
+		s := step{At: d.between(opening, closing), Side: d.side(d.relay())}
+		if d.chance(0.6) {
+			request := one(d, d.requests...)
+			s.At, s.Side = max(opening, request.At+d.between(-300*time.Millisecond, 500*time.Millisecond)), d.side(one(d, request.Relay, request.Relay, d.relay()))
+		}
+		s.For = d.between(100*time.Millisecond, one(d, time.Second, 5*time.Second, 15*time.Second, 20*time.Second))
+		s.Do = one(d, "partition", "partition", "partition", "partition", "partition", "unheard", "deaf", "one link", "lossy",
+			"kill", "kill", "power", "power", "pause", "pause", "drain", "wipe", "roll back", "bucket")
+		switch s.Do {
+		case "wipe", "roll back":
+			s.Side = s.Side[:1]
+			if !diskSpared {
+				s.Do = "power"
+			}
+			diskSpared, s.Pick = false, d.IntN(1000)
+		case "one link":
+			s.Side = []string{s.Side[0], d.across(s.Side[0])}
+		case "kill", "power":
+			s.Side = one(d, s.Side, s.Side, d.names)
+		case "bucket":
+			s.Side = nil
+			if !d.Bucket {
+				s.Do, s.Side = "power", d.names
+			}
+		default:
+			if len(d.names) == 1 {
+				s.Do = one(d, "kill", "power", "pause")
+			}
+		}
+		d.Steps = append(d.Steps, s)
+	})
+}
+
+// side begins with a relay, and has that alone, its region, or any others too. It is never the whole of a cluster of several.
+func (d *draft) side(first string) []string {
+	side, kind := []string{first}, d.IntN(3)
+	for _, region := range d.relays() {
+		for _, name := range region {
+			if name != first && len(side) < len(d.names)-1 && (kind == 1 && slices.Contains(region, first) || kind == 2 && d.chance(0.4)) {
+				side = append(side, name)
+			}
+		}
+	}
+	return side
+}
