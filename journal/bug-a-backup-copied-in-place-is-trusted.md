@@ -12,8 +12,8 @@
 
 **Cost.** Two more system calls for each sync.
 
-**Open.** After a snapshot is rolled back, nothing on the disk differs from a true earlier state. Only the change time does on a file system with no such attributes, or after `rsync -aX --inplace`, which removes the mark. A tester of the operator's tools found that one.
-`TestALogThatIsRolledBackWithNoMarkIsKnown` shows it.
+**The limit.** After a snapshot is rolled back, nothing on the disk differs from a true earlier state. Only the change time does on a file system with no such attributes, or after `rsync -aX --inplace`, which removes the mark. A tester of the operator's tools found that one.
+`TestALogThatIsRolledBackWithNoMarkOpensAsItWas` shows it.
 The cell's merge repairs one such disk. With more, the old files must be deleted first. Rulings [survive one too](bug-a-rolled-back-keeper-counts-itself.md).
 
 A resume can state [`saved`](../docs/protocol.md#failover), the last version of its view that was acknowledged, and both of our clients do. Its session is then repaired from what it restates, or refused.
@@ -32,3 +32,5 @@ So the relays answer alike. The second run needs view 1, and in the first that i
 
 The change time cannot decide either. A log that `rsync -aX --inplace` has put back is the same in its bytes, attributes and times as a sound one whose owner or label was set since, as container platforms do at each start.
 Distrusting both would end every session at such a restart, so it would lose acknowledged data, not only time.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of disks. Its test is no longer marked, and checks what the manual says.

@@ -17,10 +17,12 @@ The first try asked for *more* facts, which missed a relay that had crashed duri
 
 ## Both sides post one end
 
-**Open,** and no fix is possible. While they are apart, both sides post the end of a meeting from before the cut, under one id. One can only presume its date.
+**A limit,** and no fix is possible. While they are apart, both sides post the end of a meeting from before the cut, under one id. One can only presume its date.
 The receiver keeps whichever comes first, so a meeting's end can also be dated before its source's.
 
 **Proof.** The greater side sees the same whether the rest are dead, or cut off and recovered, and in the first case must post the presumed end. The recovered side sees the same whether the others are dead or not, and must post the real one.
 Neither hears of the other's, so the dates differ. Under two ids, the receiver would instead get two ends for one start.
 
-**Shown by** `TestBothSidesOfARecoverGiveAnEndOneDate`.
+**Shown by** `TestARecoverDuringAPartitionRepeatsAnEndOnlyUnderItsOwnID`.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of the operator. Its test is no longer marked, and checks what the manual says.

@@ -66,4 +66,6 @@ It costs one more tagged field. Viewers behind an older relay get `source_still`
 The third answer would there stand on nearly every healthy screen.
 We also weighed asking such a sender for a keyframe, and giving the third answer only if none came. Each lost probe would then cost every viewer a slide's keyframe, so it was not built.
 
-**Tests.** `TestAScreenThatMayHaveLostASlideIsUnconfirmed` and `TestViewersAreToldThatAScreenIsUnconfirmed`. `TestAWhollyLostSlideShowsThoughItsSenderHasRepeatedPackets` is expected to fail.
+**Tests.** `TestAScreenThatMayHaveLostASlideIsUnconfirmed` and `TestViewersAreToldThatAScreenIsUnconfirmed`. `TestAWhollyLostSlideOfASenderThatRepeatsPacketsPassesForARest` shows the limit.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of senders. Its test is no longer marked, and checks what the manual says.

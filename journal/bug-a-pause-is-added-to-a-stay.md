@@ -14,7 +14,9 @@
 
 ## A hang-up that the network holds up
 
-**Open,** and no fix is possible. If the line holds a hang-up back, and the client was heard within 7 s, the relay sees what it would see of a client that has stayed until then.
+**A limit,** and no fix is possible. If the line holds a hang-up back, and the client was heard within 7 s, the relay sees what it would see of a client that has stayed until then.
 To end every stay at its last packet would take up to 5 s from all those that no fault has touched.
 
-**Shown by** `TestALeaveThatIsHeldUpAddsNothingToAVisitWithNoPicture`.
+**Shown by** `TestALeaveThatIsHeldUpAddsAtMost7SecondsToAVisitWithNoPicture`.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of time. Its test is no longer marked, and checks what the manual says.

@@ -1,6 +1,6 @@
 # A start that no disk has saved comes again after a crash
 
-**Open,** and no fix is possible without a worse loss.
+**A limit,** and no fix is possible without a worse loss.
 
 **Found by.** A tester of the promises, once: every disk failed, and then all relays crashed.
 
@@ -14,4 +14,6 @@ The first needs the old id or no event, and the second a new id.
 **Tried.** To post nothing until a majority has saved it. The start then comes once. But full disks stop all events, and the restart that mends them loses every meeting that has ended meanwhile.
 `TestEventsComeThoughNoDiskWorks` and `TestAMeetingThatNoDiskHasSavedIsNotLostInACrash` fail, so it was not kept.
 
-**Shown by** `TestAStartThatNoDiskHasSavedComesOnce`.
+**Shown by** `TestAStartThatNoDiskHasSavedComesAgainAfterACrashOfAll`.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of disks. Its test is no longer marked, and checks what the manual says.

@@ -48,7 +48,9 @@ Each relay saves its own facts, and its keepers copy them. The first four rows a
 
 No message has left S during the cut, and S keeps nothing. So at the heal every relay, every disk and the receiver are in the same state in both, and the same events follow. They must be none, or B reports a meeting that never was.
 The only way out is to refuse joins beyond a cut, and a cut-off region is promised to go on. The same holds for a relay that dies in the milliseconds before its first sync.
-`TestAMeetingBeyondACutIsReportedThoughItsOnlyDiskIsLost` is history A, and is expected to fail.
+`TestAMeetingWhoseOnlyDiskIsLostBeyondACutHoldsUpNoOther` is history A.
 
 To acknowledge a meeting's first join only once its fact is on two disks would not help. A relay that is alone acknowledges no join already, and only its media goes on. Two that are together copy each other's facts, so both must lose their disks.
 To give no media either would stop every new meeting in a cluster of two with one relay dead, which that relay cannot tell from a cut.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of disks. Its test is no longer marked, and checks what the manual says.

@@ -13,4 +13,6 @@
 **Cost.** While a provider lists no key by mistake for longer, its users' joins and failovers are refused as `bad_token`.
 
 **What cannot be known.** A provider that a relay cannot reach may have withdrawn a key, or only be down. The relay gets the same in both, and to refuse would end every failover with the provider. An operator can take the issuer out of the cluster file and reload.
-`TestAKeyThatIsWithdrawnOutOfReachOpensNothing` is expected to fail.
+`TestAnIssuersLastKeyStaysGoodWhileItIsDown` shows the limit.
+
+**Closed.** What is left lies outside what [the fault model](../docs/promises.md#the-fault-model) assumes of time. Its test is no longer marked, and checks what the manual says.

@@ -137,3 +137,25 @@ func TestARulingNamesTheVersionSeenWhenItWasMadeAndKeepsItsNumberInARepeat(t *te
 		}
 	})
 }
+
+func TestAnOrderThatIsUnconfirmedIsRepeatedAndNeverCalledNotDone(t *testing.T) {
+	for then, want := range map[protocol.Reason]protocol.Reason{"": "ack", protocol.NoQuorum: protocol.Unconfirmed, protocol.Unconfirmed: protocol.Unconfirmed} {
+		simulate(t, twoRegions, Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			home := w.relay("east-1")
+			home.refuse = refusing(protocol.Unconfirmed, protocol.GoLive)
+			outcome, _ := w.order(protocol.Message{Type: protocol.GoLive})
+			var sent []*protocol.Message
+			for len(sent) < 2 && *outcome == "" { // until the repeat is on its way
+				w.run(time.Millisecond)
+				sent = append(sent, w.take(protocol.GoLive)...)
+			}
+			home.refuse = refusing(then, protocol.GoLive)
+			w.run(time.Second)
+			sent = append(sent, w.take(protocol.GoLive)...)
+			if *outcome != want || len(sent) < 2 || len(sent) > maxSends || sent[1].Sequence != sent[0].Sequence {
+				t.Errorf("with %q next, it is %q after %d sends", then, *outcome, len(sent))
+			}
+		})
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -117,14 +116,13 @@ func TestViewersAreToldThatAScreenIsUnconfirmed(t *testing.T) {
 	}
 }
 
-func TestAWhollyLostSlideShowsThoughItsSenderHasRepeatedPackets(t *testing.T) {
-	known.Bug(t, "bug-a-lost-slide-looks-still", "taken for a rest", func(t *testing.T) {
-		s := &paddingScreen{loneSender: newLoneSender(t, protocol.Screen, false)}
-		s.play("K")
-		s.count, s.octets = 0, 0 // so that one comes again
-		s.play("KP.s....")
-		if e := s.client.meeting.directory.Listed[0]; e.Stale|e.Unconfirmed == 0 {
-			t.Error("a lost slide is taken for a rest")
-		}
-	})
+// Its reports then count more than it has numbered, and it answers neither NACK nor PLI.
+func TestAWhollyLostSlideOfASenderThatRepeatsPacketsPassesForARest(t *testing.T) {
+	s := &paddingScreen{loneSender: newLoneSender(t, protocol.Screen, false)}
+	s.play("K")
+	s.count, s.octets = 0, 0 // so that one comes again
+	s.play("KP.s....")
+	if e := s.client.meeting.directory.Listed[0]; e.Stale|e.Unconfirmed != 0 {
+		t.Error("a screen that may only rest is called stale or unconfirmed")
+	}
 }

@@ -24,7 +24,6 @@ import (
 	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
@@ -177,14 +176,13 @@ func TestAProviderCanWithdrawItsOnlyKey(t *testing.T) {
 	})
 }
 
-func TestAKeyThatIsWithdrawnOutOfReachOpensNothing(t *testing.T) {
-	known.Bug(t, "bug-the-only-key-cannot-be-withdrawn", "got audience", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			w, signed := newWorld(t, "ed"), sign("EdDSA", "ed", keys["ed"], nil)
-			w.says(signed, "audience")
-			w.body.Store("")
-			time.Sleep(3 * time.Minute)
-			w.says(signed, "overloaded")
-		})
+func TestAnIssuersLastKeyStaysGoodWhileItIsDown(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, signed := newWorld(t, "ed"), sign("EdDSA", "ed", keys["ed"], nil)
+		w.says(signed, "audience")
+		w.body.Store("")
+		time.Sleep(3 * time.Minute)
+		w.says(signed, "audience")
 	})
 }

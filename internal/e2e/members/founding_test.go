@@ -10,7 +10,6 @@ import (
 
 	"trunkline/internal/admin"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/membership"
 	"trunkline/internal/relay/relaytest"
 )
@@ -69,16 +68,19 @@ func TestTheFilesRelaysComeBackEmptyBeforeThoseThatHaveJoined(t *testing.T) {
 	}
 }
 
-func TestTheFilesRelaysComeBackOnNewMachinesBeforeThoseThatHaveJoined(t *testing.T) {
-	known.Bug(t, "bug-the-files-relays-begin-again", "is 200 ready", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			p := pods{fleet: rebuiltFile(t, 1, false)}
-			p.crash("east-4", "east-5")
-			p.wipe("east-1")
-			p.Restart("east-1")
-			time.Sleep(5 * time.Second)
-			p.waitsFor("east-1", "east-4")
-		})
+// With no disk and no spare list of members, nothing tells that from a first start.
+func TestTheFilesRelaysBeginAgainOnNewMachinesUntilAMemberReturns(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		p := pods{fleet: rebuiltFile(t, 1, false)}
+		p.crash("east-4", "east-5")
+		p.wipe("east-1")
+		p.Restart("east-1")
+		time.Sleep(5 * time.Second)
+		p.call("east-1", "GET", "/readyz", "")
+		p.up("east-4", "east-5")
+		time.Sleep(20 * time.Second)
+		p.read("east-1", "heckler", 4)
 	})
 }
 

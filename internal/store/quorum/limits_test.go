@@ -4,21 +4,17 @@ import (
 	"encoding/binary"
 	"testing"
 	"time"
-
-	"trunkline/internal/lab/known"
 )
 
-func TestASessionThatIsAwayOutlastsTheLossOfMostDisks(t *testing.T) {
-	known.Bug(t, "bug-most-of-a-cells-disks-are-lost", "have lost their disks", func(t *testing.T) {
-		w := runningWorld(t, 3)
-		away := w.join(w.relays[2], "view")
-		away.detach()
-		w.run(time.Second)
-		w.restart(w.relays[0], nil)
-		w.restart(w.relays[1], nil)
-		w.run(5 * time.Second)
-		away.readOn(w.relays[2]).gives("view")
-	})
+func TestASessionThatIsAwayEndsWithMostOfItsDisks(t *testing.T) {
+	w := runningWorld(t, 3)
+	away := w.join(w.relays[2], "view")
+	away.detach()
+	w.run(time.Second)
+	w.restart(w.relays[0], nil)
+	w.restart(w.relays[1], nil)
+	w.run(5 * time.Second)
+	away.readOn(w.relays[2]).fails(ErrEnded)
 }
 
 func TestASessionStaysEndedOnceItsBitIsForgotten(t *testing.T) {

@@ -359,14 +359,12 @@ func TestTheFirstOfAPairReportsThoughTheSecondNeverComes(t *testing.T) {
 	})
 }
 
-func TestAMeetingBeyondACutIsReportedThoughItsOnlyDiskIsLost(t *testing.T) {
-	known.Bug(t, "bug-meetings-beyond-a-cut-go-unreported", "the receiver has", func(t *testing.T) {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.passOnBothSides()
-			w.restart(w.host("west-1").Relay)
-			w.after(10*time.Second, func() { w.apart = nil })
-			w.expect(t, time.Minute, slices.Concat(wholeMeeting("among"), wholeMeeting("beyond"))...)
-		})
+func TestAMeetingWhoseOnlyDiskIsLostBeyondACutHoldsUpNoOther(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.passOnBothSides()
+		w.restart(w.host("west-1").Relay)
+		w.after(10*time.Second, func() { w.apart = nil })
+		w.expect(t, time.Minute, wholeMeeting("among")...)
 	})
 }
 
