@@ -8,7 +8,7 @@
 //   - A member that starts at other addresses links by those before the log has them (moves.go).
 //   - One that leaves answers on until all its data is on Active relays, and it is no voter (leave.go).
 //   - One that is out of reach is removed only while what it kept has other copies in reach. If it was merely cut off,
-//     it joins again with its disk.
+//     it joins again with its disk, and meanwhile lets no session be read (tenure.go).
 //   - A log is founded only when every relay of the file, or every founder, has said that it knows of none. Or an operator asks.
 package membership
 
@@ -85,6 +85,7 @@ type Node struct {
 	layout    *cluster.Layout // as at the last look
 	reachable map[cluster.RelayID]bool
 	lookedAt  mono.Time
+	tenure    tenure
 	// ledAt is the last look at which it had a leader, or needed none, or had a new log.
 	ledAt      mono.Time
 	ledVersion consensus.Version
@@ -170,7 +171,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 }
 
 func (n *Node) lookAt() mono.Time {
-	if n.departure != nil || n.Stage() != cluster.Active || n.Leads() && (n.leader == nil || n.leader.busy) {
+	if n.departure != nil || n.Stage() != cluster.Active || n.lookedAt >= n.SureUntil() || n.Leads() && (n.leader == nil || n.leader.busy) {
 		return n.lookedAt.Add(busyLook)
 	}
 	return n.lookedAt.Add(idleLook)
@@ -190,6 +191,7 @@ func (n *Node) look(now mono.Time) {
 	for _, relay := range reachable {
 		n.reachable[relay.ID] = true
 	}
+	n.renewTenure(now)
 	self, _ := layout.Find(n.id)
 	hubs := map[int]cluster.RelayID{}
 	for _, relay := range slices.Backward(slices.Concat(cluster.ActiveOf(near), near)) {

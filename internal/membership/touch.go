@@ -2,13 +2,9 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"trunkline/internal/base/cluster"
 )
-
-// NoticeWithin is how long a running relay may take to see a partition, and so to know that it is out of touch.
-const NoticeWithin = 2 * time.Second
 
 // InTouch reports whether a relay may take it that nothing is decided without it. That is so while it has a path to most voters.
 // It is also so while only one member is away, unless that is the only voter: a relay alone can decide and acknowledge nothing.

@@ -53,6 +53,9 @@ type Trunk struct {
 	DSCP uint8
 }
 
+// NoticeWithin is how long a running relay may take to see a partition, and so to know that it is out of touch.
+const NoticeWithin = 2 * time.Second
+
 // Layout is a whole cluster. It is not changed once built.
 type Layout struct {
 	// Epoch rises whenever the operator changes the membership.

@@ -39,6 +39,7 @@ type View struct {
 	Stage                     cluster.Stage
 	IsMember, Admitted, Leads bool
 	Leaderless                bool
+	SureUntil                 mono.Time
 	moves                     []membership.Member
 }
 
@@ -146,7 +147,7 @@ func (s *Service) turn() mono.Time {
 }
 
 func (s *Service) publish() {
-	view := &View{s.node.Snapshot(), s.node.Placed(), s.node.Stage(), s.node.IsMember(), s.node.Admitted(), s.node.Leads(), s.node.Leaderless(), s.node.Moves()}
+	view := &View{s.node.Snapshot(), s.node.Placed(), s.node.Stage(), s.node.IsMember(), s.node.Admitted(), s.node.Leads(), s.node.Leaderless(), s.node.SureUntil(), s.node.Moves()}
 	if old := s.view.Swap(view); old != nil && old.Roster != view.Roster {
 		select {
 		case s.changed <- struct{}{}:

@@ -105,6 +105,9 @@ func (a *acceptor) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	if !m.cell.has(a.config.Self) || !a.answers() {
 		return
 	}
+	if removed := a.config.MayBeRemoved; m.kind == kindPrepare && removed != nil && removed(now) {
+		return
+	}
 	clock, asked := a.age(now), m.promised
 	if m.kind == kindAccept {
 		asked = m.entry.epoch

@@ -36,6 +36,8 @@ type Config struct {
 	Save func(Commit)
 	// Reaches reports whether a path leads to a relay. If it is nil, all are in reach.
 	Reaches func(cluster.RelayID) bool
+	// MayBeRemoved, if set, reports whether the cluster may have gone on without this relay. It then lets nobody read or claim a record.
+	MayBeRemoved func(now mono.Time) bool
 }
 
 // Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.

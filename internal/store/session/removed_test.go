@@ -9,22 +9,20 @@ import (
 )
 
 func TestRelaysThatWereRemovedBeyondACutServeNoOlderView(t *testing.T) {
-	known.Bug(t, "bug-a-session-that-goes-on-alone-forks", "an earlier token gives view", func(t *testing.T) {
-		r := startVirtual(t, 3, 3)
-		c, before := r.connect(r.relays[2]), r.layout
-		earlier := c.session.Token()
-		for _, relay := range r.relays[:2] {
-			relay.cut, relay.removed = true, true
-		}
-		r.reload()
-		for _, relay := range r.relays[:2] {
-			relay.store.Reload(before, []cluster.Key{{1}})
-		}
-		c.savedWithin(5 * time.Second)
-		if _, version, err := r.resume(r.relays[0], earlier, Events{}); err == nil && version == 1 {
-			t.Errorf("an earlier token gives view %d", version)
-		}
-	})
+	r := startVirtual(t, 3, 3)
+	c, before := r.connect(r.relays[2]), r.layout
+	earlier := c.session.Token()
+	for _, relay := range r.relays[:2] {
+		relay.cut, relay.unsure, relay.removed = true, true, true
+	}
+	r.reload()
+	for _, relay := range r.relays[:2] {
+		relay.store.Reload(before, []cluster.Key{{1}})
+	}
+	c.savedWithin(5 * time.Second)
+	if _, version, err := r.resume(r.relays[0], earlier, Events{}); err == nil && version == 1 {
+		t.Errorf("an earlier token gives view %d", version)
+	}
 }
 
 func TestASessionOutlastsTwoLostDisksWhileAThirdRelayIsOutOfTheFile(t *testing.T) {

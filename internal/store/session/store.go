@@ -27,7 +27,9 @@ type Config struct {
 	Send func(to cluster.RelayID, payload []byte)
 	// Reaches reports whether a path leads to a relay. It is called during a Turn. If it is nil, all are in reach.
 	Reaches func(cluster.RelayID) bool
-	Logger  *slog.Logger // nil for the default
+	// MayBeRemoved is quorum.Config's.
+	MayBeRemoved func(now mono.Time) bool
+	Logger       *slog.Logger // nil for the default
 }
 
 // Driver runs a Store. Open gives it the real one, and the simulator one on virtual time.
@@ -100,12 +102,13 @@ func New(config Config, driver Driver, saved [][]byte) (*Store, error) {
 	seed := s.newKey()
 	var err error
 	s.node, err = quorum.New(driver.Now(), quorum.Config{
-		Layout:  config.Layout,
-		Self:    config.Self,
-		Random:  rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
-		Send:    config.Send,
-		Save:    driver.Save,
-		Reaches: config.Reaches,
+		Layout:       config.Layout,
+		Self:         config.Self,
+		Random:       rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
+		Send:         config.Send,
+		Save:         driver.Save,
+		Reaches:      config.Reaches,
+		MayBeRemoved: config.MayBeRemoved,
 	}, saved)
 	return s, err
 }

@@ -34,6 +34,7 @@ type virtualRelay struct {
 	paused  bool
 	misled  bool          // it takes the last relay to be out of reach
 	removed bool          // from the cluster file
+	unsure  bool          // whether it has been
 	clock   time.Duration // how far its monotonic clock is from the rig's
 	turnAt  mono.Time
 }
@@ -113,7 +114,7 @@ func (r *virtualRig) start(relays ...*virtualRelay) {
 			})
 		}
 		var err error
-		relay.store, err = New(Config{Layout: r.layout, Self: relay.ID, Keys: []cluster.Key{{1}}, Send: send, Reaches: func(id cluster.RelayID) bool { return r.reaches(relay, r.relays[id-1]) }}, Driver{
+		relay.store, err = New(Config{Layout: r.layout, Self: relay.ID, Keys: []cluster.Key{{1}}, Send: send, MayBeRemoved: func(mono.Time) bool { return relay.unsure }, Reaches: func(id cluster.RelayID) bool { return r.reaches(relay, r.relays[id-1]) }}, Driver{
 			Now: func() mono.Time { return r.now.Add(relay.clock) }, Random: r.random, Wake: func() { relay.turnAt = 0 }, Save: save,
 		}, relay.disk)
 		must(r.t, err)
