@@ -11,6 +11,7 @@ import (
 )
 
 // These need Config.OnActivity. Each request returns once it would survive a crash, and is repeated on the next relay if its own fails.
+// While the relay is out of touch, a post or a vote waits. If the meeting ends meanwhile, it returns that error, and is not sent.
 // If its context ends first, or that relay refuses it as no_quorum, it may or may not hold.
 
 // Post adds a chat line, a question, a host's poll or a captioner's caption, and returns its id.
@@ -88,6 +89,28 @@ func (c *Client) Choice(item protocol.ItemID) int {
 	return c.board.mine[item]
 }
 
+// Waiting lists the posts and votes whose calls have yet to return, oldest first. Each has an Item, or a Target and a Choice.
+func (c *Client) Waiting() (all []protocol.Interaction) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, fields := range c.board.waiting {
+		all = append(all, *fields)
+	}
+	return all
+}
+
+// keepInSight has Waiting list a request until forget.
+func (c *Client) keepInSight(fields *protocol.Interaction) (forget func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.board.waiting = append(c.board.waiting, fields)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.board.waiting = slices.DeleteFunc(c.board.waiting, func(other *protocol.Interaction) bool { return other == fields })
+	}
+}
+
 // Rules are what a host has set.
 func (c *Client) Rules() protocol.Rules {
 	c.mu.Lock()
@@ -96,6 +119,9 @@ func (c *Client) Rules() protocol.Rules {
 }
 
 func (c *Client) takePart(ctx context.Context, kind protocol.Type, fields protocol.Interaction) (*protocol.Message, error) {
+	if kind == protocol.Post || kind == protocol.Vote {
+		defer c.keepInSight(&fields)()
+	}
 	result, acks := make(chan error, 1), make(chan *protocol.Message, 1)
 	var withdraw func()
 	c.driver.post(func(now mono.Time) {

@@ -31,6 +31,7 @@ type board struct {
 	joinedAt uint64            // the date of the first page
 	read     map[string]uint64 // the date of each author's latest item
 	lastPost protocol.Place
+	waiting  []*protocol.Interaction
 }
 
 // isHistory reports whether an item is from before the join, and before one of its author's that has come. A relay that lags sends it as news.

@@ -48,6 +48,8 @@ type Interaction struct {
 	Rules    *Rules    `json:"rules,omitempty"`
 	Reaction Reaction  `json:"reaction,omitempty"`
 	Activity *Activity `json:"activity,omitempty"`
+	// Later, in a refusal, says that nothing was done, and that the relay will judge the request once it is in touch and has caught up.
+	Later bool `json:"later,omitempty"`
 	// Was has the Rules as their sender knew them. Only those that differ are then replaced.
 	Was *Rules `json:"was,omitempty"`
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 
 	"trunkline/internal/sys/mono"
@@ -17,8 +18,11 @@ type deed struct {
 	// Of a named post: where it was last sent, and whether it is shown there.
 	sentTo  *home
 	applied bool
-	// repeated says that it has been sent before.
+	// repeated says that it has been sent before, to a relay that may have taken it.
 	repeated bool
+	// waits says that it is to be sent again, and waited that it has ever had to.
+	waits, waited bool
+	withdrawn     bool
 }
 
 // deeds is the client's part in that activity.
@@ -34,7 +38,7 @@ type deeds struct {
 
 // TakePart sends a Post, Vote, React, GetHistory, SetState or SetRules, and fills in After and Version. Config.Follows must be set.
 // done and withdraw are as for Order. A reaction is not repeated, since it would count twice.
-// A named post that has been sent cannot be withdrawn.
+// A post or a vote waits until a relay can judge it. A named post that a relay may have cannot be withdrawn.
 func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*protocol.Message, *Refusal)) (withdraw func()) {
 	all := &c.deeds
 	if kind := message.Type; all.version != 0 && (kind == protocol.Vote || kind == protocol.SetState || kind == protocol.SetRules) {
@@ -53,6 +57,7 @@ func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*pr
 		c.sendDeed(c.home, d, now)
 	}
 	return func() {
+		d.withdrawn = true
 		if !d.isNamedPost() || d.message.ID == 0 {
 			all.open = slices.DeleteFunc(all.open, func(other *deed) bool { return other == d && d.done != nil })
 		}
@@ -62,7 +67,7 @@ func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*pr
 func (c *Client) sendDeed(h *home, d *deed, now mono.Time) {
 	h.request(new(d.message), now)
 	h.requests[len(h.requests)-1].deed = d
-	d.message.ID = h.lastID
+	d.message.ID, d.waits = h.lastID, false
 }
 
 func (c *Client) repeatDeeds(h *home, now mono.Time) {
@@ -86,8 +91,15 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 	all, done := &c.deeds, d.done
 	saved := refusal == nil && d.isNamedPost() && reply.Item != nil
 	i := slices.Index(all.open, d)
-	if i < 0 || d.isNamedPost() && !c.settlePost(d, reply, now) {
+	if i < 0 {
 		return
+	}
+	if d.mustWait(reply) {
+		c.sendLater(d, now)
+		return
+	}
+	if d.isNamedPost() {
+		c.settlePost(d, reply)
 	}
 	d.done = nil
 	later := all.open[i+1:]
@@ -98,7 +110,7 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 		}
 	}
 	earlier := slices.DeleteFunc(all.open[:i:i], func(other *deed) bool {
-		return saved && other.done == nil && (other.isNamedPost() || other.message.Type != protocol.Post)
+		return saved && other.done == nil && !other.waits && (other.isNamedPost() || other.message.Type != protocol.Post)
 	})
 	all.open = slices.Concat(earlier, later)
 	c.sendNextPost(now)
@@ -107,6 +119,37 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 	}
 	if done != nil {
 		done(reply, refusal)
+	}
+}
+
+// mustWait reports whether a reply leaves a post or a vote unjudged. All that have waited come at once, so a limit on their rate does.
+func (d *deed) mustWait(reply *protocol.Message) bool {
+	isPost := d.message.Type == protocol.Post
+	if reply.Type == protocol.Ack || reply.Applied || !isPost && d.message.Type != protocol.Vote {
+		return false
+	}
+	return reply.Later || reply.Reason == protocol.RateLimited && (d.waited || d.repeated) || reply.Reason == protocol.NoQuorum && d.repeated && isPost
+}
+
+func (c *Client) sendLater(d *deed, now mono.Time) {
+	d.sentTo, d.waits, d.waited = nil, true, true
+	if !d.repeated {
+		d.message.ID = 0
+	}
+	if !d.repeated && d.withdrawn {
+		c.deeds.open = slices.DeleteFunc(c.deeds.open, func(other *deed) bool { return other == d })
+	}
+	c.wishes.repostAt = cmp.Or(c.wishes.repostAt, now.Add(saveRetry))
+	c.sendNextPost(now)
+}
+
+// sendWaiting sends again the votes and anonymous questions that wait, once that is due.
+func (c *Client) sendWaiting(now mono.Time) {
+	for _, d := range c.deeds.open {
+		if d.waits && !d.isNamedPost() && c.wishes.repostAt == 0 {
+			d.repeated = d.message.ID != 0
+			c.sendDeed(c.home, d, now)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 // Relays keep an author's order by each post's After, and only a reply gives the id to put there.
 // So named posts go one at a time, and none passes a post that some relay may have taken.
+// Only captions pass the others, which may wait out a partition.
 
 func (d *deed) isNamedPost() bool {
 	return d.message.Type == protocol.Post && d.message.Item != nil && !d.message.Item.Anonymous
@@ -28,37 +29,40 @@ func (c *Client) predecessors() (after, acked *protocol.Place) {
 	return nil, nil
 }
 
-// sendNextPost sends the oldest named post that the home has not applied, unless that awaits its reply.
+// sendNextPost sends the oldest named post that is due and that the home has not applied, unless one awaits its reply.
 func (c *Client) sendNextPost(now mono.Time) {
-	if !c.home.answered() || c.wishes.repostAt != 0 {
+	if !c.home.answered() {
 		return
 	}
+	c.sendWaiting(now)
+	var next *deed
+	pauses := c.wishes.repostAt != 0
 	for _, d := range c.deeds.open {
-		if !d.isNamedPost() || d.sentTo == c.home && d.applied {
-			continue
+		switch {
+		case !d.isNamedPost() || d.sentTo == c.home && d.applied:
+		case d.sentTo == c.home:
+			return
+		case next == nil && (!pauses || d.message.Item.Kind == protocol.Caption):
+			next = d
 		}
-		if d.sentTo != c.home {
-			d.sentTo, d.applied, d.repeated = c.home, false, d.message.ID != 0
-			if !d.repeated {
-				d.message.After, d.message.Acked = c.predecessors()
-			} else if d.message.Acked != nil { // the repeat of an earlier one may have been acknowledged since
-				d.message.Acked = new(c.LastPost())
-			}
-			c.sendDeed(c.home, d, now)
-		}
+	}
+	if next == nil || pauses && next.waits {
 		return
 	}
+	next.sentTo, next.applied, next.repeated = c.home, false, next.message.ID != 0
+	if !next.repeated {
+		next.message.After, next.message.Acked = c.predecessors()
+	} else if next.message.Acked != nil { // the repeat of an earlier one may have been acknowledged since
+		next.message.Acked = new(c.LastPost())
+	}
+	c.sendDeed(c.home, next, now)
 }
 
-// settlePost takes a named post's reply. It reports false if the post is to be sent again.
-func (c *Client) settlePost(d *deed, reply *protocol.Message, now mono.Time) bool {
+// settlePost takes the reply that has judged a named post.
+func (c *Client) settlePost(d *deed, reply *protocol.Message) {
 	d.applied = reply.Type == protocol.Ack || reply.Applied
-	if !d.applied && d.repeated && (reply.Reason == protocol.NoQuorum || reply.Reason == protocol.RateLimited) {
-		d.sentTo, c.wishes.repostAt = nil, now.Add(saveRetry)
-		return false
-	}
-	if reply.Item == nil || !d.applied && !d.repeated {
-		return true
+	if reply.Item == nil || !d.applied && !d.repeated || d.waited && reply.Item.At < c.deeds.lastAcked.At { // a caption has passed it
+		return
 	}
 	if reply.Type == protocol.Ack {
 		c.deeds.lastAcked = reply.Item.Place
@@ -66,5 +70,4 @@ func (c *Client) settlePost(d *deed, reply *protocol.Message, now mono.Time) boo
 	if last := c.deeds.lastTaken; d.done != nil || last.ID == 0 || last.ID == reply.Item.ID { // the repeat of an earlier one is not the last
 		c.deeds.lastTaken = reply.Item.Place
 	}
-	return true
 }

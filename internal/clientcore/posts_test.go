@@ -136,3 +136,65 @@ func TestTheRepeatOfAnAppliedPostStatesItsDate(t *testing.T) {
 		}
 	})
 }
+
+// putOff answers the last as a relay that is out of touch does.
+func (a *author) putOff() {
+	a.tellHome(protocol.Message{Type: protocol.Refused, ID: a.last.ID, Reason: protocol.NoQuorum, Interaction: protocol.Interaction{Later: true}})
+	a.run(2 * oneWay)
+}
+
+func TestOnlyCaptionsPassAPostThatWaits(t *testing.T) {
+	simulateAuthor(t, func(a *author) {
+		a.post(1)
+		a.post(2)
+		a.wantSent("1")
+		a.putOff()
+		a.wantSent()
+		caption := protocol.Interaction{Item: &protocol.Item{Kind: protocol.Caption, Text: "3"}}
+		a.client.TakePart(protocol.Message{Type: protocol.Post, Interaction: caption}, a.now, func(*protocol.Message, *Refusal) {})
+		a.wantSent("3")
+		a.reply("", false, 3)
+		for _, reason := range []protocol.Reason{protocol.RateLimited, ""} {
+			a.run(saveRetry)
+			a.wantSent("1 after 3")
+			a.reply(reason, false, 1)
+		}
+		a.wantSent("2 after 1")
+	})
+}
+
+func TestAPostThatWaitsCanBeWithdrawn(t *testing.T) {
+	for _, beforeTheReply := range []bool{false, true} {
+		simulateAuthor(t, func(a *author) {
+			withdraw := a.post(1)
+			a.post(2)
+			a.wantSent("1")
+			if beforeTheReply {
+				withdraw()
+			}
+			a.putOff()
+			withdraw()
+			a.run(saveRetry)
+			a.wantSent("2")
+		})
+	}
+}
+
+func TestAVoteWaitsUntilARelayJudgesIt(t *testing.T) {
+	simulateAuthor(t, func(a *author) {
+		var outcomes []*Refusal
+		a.client.TakePart(protocol.Message{Type: protocol.Vote, Version: 7}, a.now, func(_ *protocol.Message, why *Refusal) { outcomes = append(outcomes, why) })
+		for _, answer := range []func(){a.putOff, a.putOff, func() { a.reply("", false, 0) }} {
+			sent := a.take(protocol.Vote)
+			if len(sent) != 1 || sent[0].Version != 7 || len(outcomes) > 0 {
+				a.t.Fatalf("it has sent %v, and been told %v", sent, outcomes)
+			}
+			a.last = sent[0]
+			answer()
+			a.run(saveRetry)
+		}
+		if sent := a.take(protocol.Vote); len(sent) > 0 || len(outcomes) != 1 || outcomes[0] != nil {
+			a.t.Errorf("it has then sent %v, and been told %v", sent, outcomes)
+		}
+	})
+}

@@ -35,34 +35,40 @@ export class Problem {
   }
 }
 
-/** A box to write in. It is free for the next text at once, and gives back one that is refused. */
+/** A box to write in. It is free for the next text at once, and gives back one that is refused, never joined to another. */
 export class Composer {
   /**
    * @param {Meeting} meeting
    * @param {{kind: Draft["kind"], label: string, button: string}} what
    * @param {Problem} problem
-   * @param {{details: () => Partial<Draft>, sent?: (item: {id: string, pending: boolean, text: string}) => void}} owner `details` is called as each text is sent.
+   * @param {{details: () => Partial<Draft>, restore?: (draft: Draft) => void, sent?: (item: {id: string, pending: boolean, text: string}) => void}} owner
+   *   `details` are what the form says besides the text, and `restore` sets them as a draft had them.
    */
-  constructor(meeting, { kind, label, button }, problem, { details, sent }) {
+  constructor(meeting, { kind, label, button }, problem, { details, restore, sent }) {
     const outbox = (this.outbox = new Outbox(meeting, kind));
     const box = element("textarea", { value: outbox.kept.text, ariaLabel: label, placeholder: label, rows: 1, dir: "auto", enterKeyHint: "send" });
     const submit = element("button", { className: "round on" });
     dress(submit, "send", button, "on");
     this.form = element("form", { className: "composer" }, outbox.node, box, submit);
     box.oninput = () => outbox.write(box.value);
-    let returned = ""; // in the order of writing
-    const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
-      const { text } = letter.draft;
-      if (await problem.attempt(outbox.send(letter).then((item) => sent?.({ ...item, text })))) return;
-      if (!box.value.startsWith(returned)) returned = "";
-      const rest = box.value.slice(returned.length).trimStart();
-      returned = `${returned} ${text}`.trim();
-      box.value = `${returned} ${rest}`.trim();
-      outbox.write(box.value, letter.draft.backstage || outbox.kept.backstage);
+    const putInBox = (/** @type {Draft} */ { text, backstage }) => outbox.write((box.value = text), backstage);
+    const edit = (/** @type {Draft} */ draft) => {
+      if (box.value.trim()) outbox.setAside(outbox.seal({ ...details(), text: box.value }), edit);
+      restore?.(draft);
+      putInBox(draft);
+      box.focus();
     };
+    const send = async (/** @type {import("./outbox.js").Letter} */ letter) => {
+      const { text, anonymous } = letter.draft;
+      if (await problem.attempt(outbox.send(letter).then((item) => sent?.({ ...item, text })))) return;
+      const fitsForm = box.value.trim() === "" && Boolean(anonymous) === Boolean(details().anonymous);
+      if (fitsForm) putInBox(letter.draft);
+      else outbox.setAside(letter, edit);
+    };
+    for (const letter of outbox.kept.refused ?? []) outbox.setAside(letter, edit);
     outbox.kept.sending.forEach(send);
     box.onkeydown = (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing || event.keyCode === 229) return; // Safari confirms a word so
       event.preventDefault();
       this.form.requestSubmit();
     };
@@ -70,7 +76,7 @@ export class Composer {
       event.preventDefault();
       const text = box.value.trim();
       if (!fits(text)) return setText(problem.node, "That is too long. Shorten it, or send it in parts.");
-      box.value = returned = "";
+      box.value = "";
       if (text) void send(outbox.seal({ ...details(), text }));
     };
   }
@@ -105,7 +111,7 @@ const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 /** Who has posted an item, and when. @param {Item} item */
 export function byline({ anonymous, name, participant, at, backstage }) {
   const who = element("bdi", { title: participant ?? "" }, anonymous ? "Anonymous" : name || participant || "Organiser");
-  return element("p", { className: "byline" }, who, " ", element("time", {}, clock.format(at)), " ", backstage ? element("span", { className: "tag" }, "Stage only") : "");
+  return element("p", { className: "byline" }, who, " ", element("time", {}, clock.format(at)), " ", backstage ? element("span", { className: "tag" }, "Crew only") : "");
 }
 
 /** @param {Item} item */

@@ -11,6 +11,7 @@ import { awaitReadmission, fetchSite, knownRelays, learnRelays, takeInvitation }
 import { noteFormer, succeedFormer } from "./former.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
+import { giveBack } from "./outbox.js";
 import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
 import { followLink, framed, linkedMeeting } from "./signin.js";
@@ -69,6 +70,7 @@ async function join(entry) {
     devices.stop();
     tell = tellOutside;
     if (unloading) return;
+    giveBack(byId("farewell-note"));
     forget();
     explainEnd(cause);
     void offerRecordings(byId("farewell-recordings"), entry.token);
@@ -122,7 +124,10 @@ async function begin(lobby) {
     forget();
     lobby.open();
   } catch (error) {
-    if (bars(error)) forget();
+    if (bars(error)) {
+      giveBack(byId("lobby-problem"));
+      forget();
+    }
     lobby.open(failureWords(error));
   }
 }

@@ -1,22 +1,31 @@
-// What somebody has written is in its box, or shown as on its way, until a relay has it. Both outlast a reload.
+// What somebody has written is in its box, or shown apart from the rest, until a relay has it. All of it outlasts a reload.
 
 import { randomKey } from "../src/activity.js";
-import { MeetingError } from "../src/index.js";
 import { checkbox, element } from "./dom.js";
 import { memory, remember } from "./memory.js";
 
 /** @import { Draft } from "../src/activity.js" */
 /** @import { Meeting } from "../src/index.js" */
 /** @typedef {{key: string, draft: Draft}} Letter Relays take a key and a text only once. */
-/** @typedef {{text: string, key?: string, backstage?: boolean, sending: Letter[]}} Writing `key` is that of a text which has come back, though a relay may have it. `backstage` says that some of it was written for the stage. */
+/** @typedef {{text: string, backstage?: boolean, sending: Letter[], refused?: Letter[]}} Writing `backstage` says that some of the text was written for the stage. */
 
-/** These failures say nothing of an earlier page's try. */
-const undecided = ["disconnected", "unconfirmed", "no_quorum", "rate_limited"];
+/** @param {string} state @param {Draft} draft */
+function lineOf(state, { text, options = [], anonymous, backstage }) {
+  const tags = [anonymous && "Anonymous", backstage && "Crew only"].flatMap((tag) => (tag ? [" ", element("span", { className: "tag" }, tag)] : []));
+  return element("p", {}, state, element("span", { className: "said", dir: "auto" }, [text, ...options].join("\n")), ...tags);
+}
+
+/** Shows what no relay has confirmed, once the person is out of the meeting. @param {Element} after */
+export function giveBack(after) {
+  const drafts = Object.values(memory.writing).flatMap(({ sending, refused = [] }) => [...refused, ...sending].map(({ draft }) => draft));
+  document.getElementById("unsent")?.remove();
+  if (drafts.length > 0) after.after(element("div", { id: "unsent" }, element("h2", {}, "Not sent in time"), ...drafts.map((draft) => lineOf("", draft))));
+}
 
 export class Outbox {
-  node = element("div", { className: "outbox faint" });
-  /** What was begun for the stage stays so, until its writer chooses otherwise. The chat always offers that choice to the stage. */
-  aside = checkbox("Send to the stage only");
+  node = element("div", { className: "outbox faint", role: "status" });
+  /** What was begun for the stage stays so, until its writer chooses otherwise. The chat always offers that choice to the crew. */
+  aside = checkbox("Send to the crew only");
   #meeting;
   #kind;
 
@@ -33,6 +42,7 @@ export class Outbox {
     };
     meeting.on("change", () => this.#drawAside());
     this.#drawAside();
+    document.getElementById("unsent")?.remove();
   }
 
   /** @returns {Writing} */
@@ -51,7 +61,7 @@ export class Outbox {
     const chat = this.#kind === "chat";
     const { box, label } = this.aside;
     box.checked = (chat && memory.aside) || Boolean(this.kept.backstage);
-    label.hidden = this.#rehearses || !(box.checked || (chat && this.#meeting.role !== "audience"));
+    label.hidden = this.#rehearses || !(box.checked || (chat && (this.#meeting.role === "host" || this.#meeting.role === "speaker")));
   }
 
   get #rehearses() {
@@ -66,22 +76,40 @@ export class Outbox {
   /** Takes a text out of the box. @param {Omit<Draft, "kind">} written @returns {Letter} */
   seal(written) {
     const backstage = this.aside.box.checked || (this.#kind === "caption" ? this.#meeting.backstage : this.#rehearses);
-    const letter = { key: this.kept.key ?? randomKey(), draft: { ...written, kind: this.#kind, backstage } };
-    this.keep({ text: "", key: undefined, backstage: false, sending: [...this.kept.sending, letter] });
-    return letter;
+    this.keep({ text: "", backstage: false });
+    return { key: randomKey(), draft: { ...written, kind: this.#kind, backstage } };
   }
 
-  /** @param {Letter} letter */
+  /** Shows a letter as waiting, until a relay has judged it. @param {Letter} letter */
   async send(letter) {
-    const line = this.node.appendChild(element("p", {}, "Sending: ", element("span", { dir: "auto" }, letter.draft.text)));
+    const line = this.node.appendChild(lineOf("Waiting to be sent: ", letter.draft));
+    line.className = "waiting";
+    if (!this.kept.sending.includes(letter)) this.keep({ sending: [...this.kept.sending, letter] });
     try {
       return await this.#meeting.activity.post(letter.draft, letter.key);
-    } catch (error) {
-      if (error instanceof MeetingError && !error.applied && undecided.includes(error.reason)) this.keep({ key: letter.key });
-      throw error;
     } finally {
       line.remove();
       this.keep({ sending: this.kept.sending.filter((other) => other !== letter) });
     }
+  }
+
+  /**
+   * Shows a letter that is not on its way, until its writer takes it up again or discards it.
+   * @param {Letter} letter
+   * @param {(draft: Draft) => void} edit
+   */
+  setAside(letter, edit) {
+    const line = this.node.appendChild(lineOf("Not sent: ", letter.draft));
+    const button = (/** @type {string} */ words, then = () => {}) => {
+      const onclick = () => {
+        line.remove();
+        this.keep({ refused: this.kept.refused?.filter((other) => other !== letter) });
+        then();
+      };
+      return element("button", { type: "button", onclick }, words);
+    };
+    line.append(" ", button("Edit", () => edit(letter.draft)), " ", button("Discard"));
+    const { refused = [] } = this.kept;
+    if (!refused.includes(letter)) this.keep({ refused: [...refused, letter] });
   }
 }

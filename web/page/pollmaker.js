@@ -35,7 +35,7 @@ export class PollMaker {
     const question = element("input", { name: "question", value: keptQuestion, required: true, dir: "auto", autocomplete: "off" });
     const options = element("textarea", { name: "options", value: keptOptions.join("\n"), required: true, dir: "auto", rows: 4 });
     const open = element("button", { className: "primary" }, "Open the poll");
-    const form = element("form", {}, element("label", {}, "Question", question), element("label", {}, "Options, one on each line", options), this.#note, outbox.aside.label, open);
+    const form = element("form", {}, element("label", {}, "Question", question), element("label", {}, "Options, one on each line", options), this.#note, outbox.aside.label, open, outbox.node);
     this.node = element("details", { open: outbox.kept.text !== "" }, element("summary", {}, "New poll"), form);
     const keepText = (backstage = outbox.kept.backstage) => outbox.write(`${question.value}\n${options.value}`.trimEnd(), backstage);
     form.oninput = () => keepText();

@@ -3,7 +3,7 @@ import { deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, setChildren, setText } from "./dom.js";
 import { panel } from "./panel.js";
 import { PollMaker } from "./pollmaker.js";
-import { Votes } from "./votes.js";
+import { Votes, waitingNote } from "./votes.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 
@@ -34,7 +34,7 @@ export class Polls {
     const { activity, role } = this.#meeting;
     const polls = activity.items("poll").reverse();
     this.#tab.setAvailable(role === "host" || polls.length > 0);
-    this.#tab.setBadge(role === "host" ? 0 : polls.filter(({ id, state }) => !state && !activity.choice(id)).length);
+    this.#tab.setBadge(role === "host" ? 0 : polls.filter(({ id, state }) => !state && !this.#votes.choice(id)).length);
     this.#maker.draw();
     if (this.#tab.shown) this.#aim.redraw(() => setChildren(this.#list, this.#rows.nodesOf(polls)));
   }
@@ -50,7 +50,7 @@ export class Polls {
       button.onclick = () => button.ariaDisabled !== "true" && this.#votes.cast(id, index + 1);
       return { button, share };
     });
-    const [summary, step] = [element("p", { className: "byline" }), element("button", { type: "button" })];
+    const [waiting, summary, step] = [waitingNote(), element("p", { className: "byline" }), element("button", { type: "button" })];
     const publish = element("button", { type: "button" }, "Open for everybody");
     publish.onclick = async () => {
       publish.disabled = true;
@@ -65,16 +65,17 @@ export class Polls {
         const percent = `${Math.round((100 * (votes[index] ?? 0)) / (total || 1))}%`;
         setText(share, percent);
         button.style.setProperty("--share", percent);
-        button.ariaPressed = String(activity.choice(id) === index + 1);
+        button.ariaPressed = String(this.#votes.choice(id) === index + 1);
         button.ariaDisabled = String(state === "closed");
       });
       setText(summary, [`${total.toLocaleString("en")} ${total === 1 ? "vote" : "votes"}`, state === "closed" && "closed", backstage && "stage only"].filter(Boolean).join(", "));
+      waiting.hidden = activity.waitingChoice(id) === undefined;
       setText(step, state === "closed" ? "Open again" : "Close the poll");
       step.onclick = () => this.#problem.attempt(activity.setState(id, state === "closed" ? "open" : "closed"));
       publish.hidden = !backstage || this.#meeting.backstage || activity.items("poll").some(isCopy);
       hosting.hidden = this.#meeting.role !== "host";
     };
-    const group = element("div", { role: "group", ariaLabel: text }, textOf(poll), ...choices.map(({ button }) => button), summary, hosting);
+    const group = element("div", { role: "group", ariaLabel: text }, textOf(poll), ...choices.map(({ button }) => button), waiting, summary, hosting);
     return { node: element("li", {}, group), update };
   }
 }

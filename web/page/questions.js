@@ -3,7 +3,7 @@ import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./compose
 import { checkbox, element, icon, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
-import { Votes } from "./votes.js";
+import { Votes, waitingNote } from "./votes.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 /** @import { RuleEditor } from "./composer.js" */
@@ -57,6 +57,10 @@ export class Questions {
     this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => this.draw() }, signal);
     const composer = new Composer(meeting, { kind: "question", label: "Ask a question", button: "Ask" }, this.#problem, {
       details: () => ({ anonymous: this.#anonymous.box.checked }),
+      restore: ({ anonymous = false }) => {
+        remember({ anonymous: (this.#anonymous.box.checked = anonymous) });
+        this.draw();
+      },
       sent: ({ id, pending }) => {
         this.#awaited = pending ? id : "";
         this.draw();
@@ -109,11 +113,11 @@ export class Questions {
     const [count, tag, text] = [element("span"), element("span", { className: "tag" }), Object.assign(textOf(first), { id: `question-${id}` })];
     const upvote = element("button", { type: "button", className: "upvote" }, icon("up"), count);
     upvote.dataset.means = "upvote";
-    upvote.onclick = () => this.#votes.cast(id, activity.choice(id) ? 0 : 1);
+    upvote.onclick = () => this.#votes.cast(id, this.#votes.choice(id) ? 0 : 1);
     const step = element("button", { type: "button" });
     for (const button of [upvote, step]) button.setAttribute("aria-describedby", text.id);
     const hosting = element("div", { className: "hosting" }, step, deleteButton(this.#meeting, first, this.#problem));
-    const head = byline(first);
+    const [head, waiting] = [byline(first), waitingNote()];
     head.append(tag);
     const update = (/** @type {Item} */ item) => {
       const [, words, action, next] = stateOf(item);
@@ -122,9 +126,10 @@ export class Questions {
       setText(step, action);
       step.onclick = () => this.#problem.attempt(activity.setState(id, next));
       upvote.ariaLabel = `Upvote, ${upvotes(item)} so far`;
-      upvote.ariaPressed = String(upvote.classList.toggle("on", activity.choice(id) > 0));
+      upvote.ariaPressed = String(upvote.classList.toggle("on", this.#votes.choice(id) > 0));
+      waiting.hidden = activity.waitingChoice(id) === undefined;
       hosting.hidden = this.#meeting.role !== "host";
     };
-    return { node: element("li", {}, element("div", {}, head, text, hosting), upvote), update };
+    return { node: element("li", {}, element("div", {}, head, text, waiting, hosting), upvote), update };
   }
 }

@@ -50,7 +50,7 @@ func TestTheAudienceTakesPartThroughACrash(t *testing.T) {
 	gil.press("Chat")
 	gil.say(markup)
 	ada.reads("#chat", markup)
-	ada.tick("Send to the stage only")
+	ada.tick("Send to the crew only")
 	ada.say("Two minutes left")
 	ada.reads("#chat", markup, "Two minutes left")
 	gil.Await("window.home = document.getElementById('relay').textContent.match(/^via (.*)/)?.[1]")

@@ -2,8 +2,10 @@ package pagetest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
@@ -25,7 +27,7 @@ func TestWhatIsWrittenOutlastsAReloadInAnOutage(t *testing.T) {
 	c.Process("east-1").Kill()
 	gil.openTab("Chat")
 	gil.say("Is anybody there?")
-	gil.Await("says('Sending: Is anybody there?')")
+	gil.Await("says('Waiting to be sent: Is anybody there?')")
 	gil.Screenshot("sending")
 	gil.Act(chromedp.KeyEvent("Half a th"))
 	gil.reload()
@@ -134,13 +136,13 @@ func TestALineForTheStageIsNotMadePublicUnasked(t *testing.T) {
 	sam.press("Chat")
 	sam.Await("visible('#chat :checked').length === 1")
 	sam.say("Skip the figures")
-	sam.Await("says('Stage only') && visible('#chat :checked').length === 0")
-	sam.tick("Send to the stage only")
+	sam.Await("says('Crew only') && visible('#chat :checked').length === 0")
+	sam.tick("Send to the crew only")
 	hana.press("Move to audience: Sam")
 	sam.Await("says('moved you to the audience')")
 	sam.say("Skip the layoffs")
-	sam.Await("says('may not post backstage') && visible('textarea')[0].value === 'Skip the layoffs'")
-	sam.tick("Send to the stage only")
+	sam.Await("says('may post backstage') && visible('textarea')[0].value === 'Skip the layoffs'")
+	sam.tick("Send to the crew only")
 	sam.say("Thank you")
 	sam.reads("#chat", "Thank you")
 }
@@ -179,8 +181,8 @@ func TestWhatIsBegunBackstageIsNotMadePublicUnasked(t *testing.T) {
 	hana.Await("button('Go live')")
 	hana.typeIn("#questions textarea", "Any news?")
 	hana.press("Go live")
-	hana.Await("says('Send to the stage only')")
-	hana.tick("Send to the stage only")
+	hana.Await("says('Send to the crew only')")
+	hana.tick("Send to the crew only")
 	hana.press("Ask")
 	gil.Await(items + ".length")
 	gil.Expect("Any news?", items+".map((item) => item.text).join()")
@@ -199,6 +201,9 @@ func TestVotesOutlastAReloadInAnOutage(t *testing.T) {
 	gil.Do("visible('.upvote')[0].click()")
 	gil.openTab("Polls")
 	gil.Do("visible('.option').forEach((option) => option.click())")
+	gil.Expect("false,true", "visible('.option').map((option) => option.ariaPressed).join()")
+	gil.Await("says('Your vote is waiting')")
+	gil.Screenshot("vote-waits")
 	for range 2 {
 		gil.reload()
 		gil.Await("says('keeps trying')")
@@ -232,4 +237,47 @@ func TestACaptionThatIsSentBackstageStaysThereThoughItArrivesLive(t *testing.T) 
 	cat.say("Welcome")
 	hana.Await("activity.items('caption').length === 3")
 	hana.Expect("Welcome", "activity.items('caption').filter((item) => !item.backstage).map((item) => item.text).join()")
+}
+
+func TestQuestionsOfAnOutageStayApartAndAsAnonymousAsTheyWere(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, gil := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Gil", token.Audience, "east-1")
+	const questions = "(" + pageMeeting + ").activity.items('question').map(({ name = 'nobody', text }) => `${name}: ${text}`).sort().join()"
+	gil.press("Questions")
+	c.Process("east-1").Kill()
+	for _, text := range []string{"Layoffs?", "Lunch?"} {
+		gil.tick("Ask anonymously")
+		gil.say(text)
+	}
+	time.Sleep(22 * time.Second) // as long as two requests wait for a relay
+	gil.Screenshot("questions-wait")
+	gil.Act(chromedp.KeyEvent(kb.Enter))
+	rig.Must(0, c.Process("east-1").Start())(t)
+	gil.Await("!document.querySelector('.outbox p') && says('Layoffs?') && says('Lunch?')")
+	hana.Await(questions + ".includes('Layoffs?') && " + questions + ".includes('Lunch?')")
+	hana.Expect("Gil: Lunch?,nobody: Layoffs?", questions)
+
+	t.Log("one that is refused does not come back into a box that would name its asker")
+	hana.Do(pageMeeting + ".activity.setRules({ named_only: true })")
+	gil.Do("((box) => { box.checked = true; visible('textarea')[0].value = 'Pay?'; visible('.composer')[0].requestSubmit(); box.checked = false; })([...document.querySelectorAll('#questions > .check input')].at(-1))")
+	gil.Await("says('Not sent: Pay?') && visible('textarea')[0].value === ''")
+	gil.typeIn("#questions textarea", "Parking?")
+	gil.press("Edit")
+	gil.Await("says('Not sent: Parking?') && visible('textarea')[0].value === 'Pay?' && visible('#questions > .check :checked').length === 1")
+	gil.Screenshot("question-refused")
+}
+
+func TestWhatWaitsForAMeetingThatHasEndedIsGivenBack(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, gil := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Gil", token.Audience, "east-1")
+	gil.Do(`void ((send) => (WebSocket.prototype.send = function (data) { if (!String(data).includes('"post"')) send.call(this, data); }))(WebSocket.prototype.send)`)
+	gil.press("Questions")
+	gil.tick("Ask anonymously")
+	gil.say("Layoffs?")
+	gil.Await("says('Waiting to be sent: Layoffs?')")
+	hana.Do("void " + pageMeeting + ".host.endMeeting()")
+	gil.Await("says('The meeting is over') && says('Layoffs?')")
+	gil.Screenshot("given-back")
 }

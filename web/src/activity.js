@@ -1,5 +1,5 @@
 import { Emitter } from "./async.js";
-import { Posts, untilDecided } from "./posts.js";
+import { Posts, Tries } from "./posts.js";
 
 /** @import { Cursor } from "./posts.js" */
 /** @import { Message } from "./protocol.js" */
@@ -47,7 +47,7 @@ import { Posts, untilDecided } from "./posts.js";
 
 /**
  * @typedef {object} Events
- * @property {void} change The items, rules or choices may have changed.
+ * @property {void} change The items, rules, choices or what waits may have changed.
  * @property {Item} item One has been posted since the first join. Each comes once, in its author's order, whatever relays fail.
  * @property {Partial<Record<Reaction, number>>} reactions Those since the last.
  */
@@ -55,8 +55,8 @@ import { Posts, untilDecided } from "./posts.js";
 /** @typedef {{type: string} & Record<string, unknown>} Request */
 
 /**
- * A meeting's questions, polls, chat, captions and reactions. A request resolves once it would survive a crash. It waits out a
- * failover, and if that takes too long rejects as a host's action does.
+ * A meeting's questions, polls, chat, captions and reactions. A request resolves once it would survive a crash. A post or a vote
+ * waits until a relay can judge it, or the meeting ends. The rest wait out a failover, and then reject as a host's action does.
  * @extends {Emitter<Events>}
  */
 export class Activity extends Emitter {
@@ -81,6 +81,10 @@ export class Activity extends Emitter {
   #answeredAt;
   /** The date of each author's latest item. @type {Map<string | undefined, number>} */
   #read = new Map();
+  /** @type {Set<Draft>} */
+  #waiting = new Set();
+  /** The last vote on each item that has no answer, and whether news of the item's choice has come since. @type {Map<string, {choice: number, told: boolean}>} */
+  #voting = new Map();
   #request;
   #posts;
   #rehearses;
@@ -105,6 +109,16 @@ export class Activity extends Emitter {
   /** This person's vote on an item, or zero. @param {string} id */
   choice(id) {
     return this.#mine[id] ?? 0;
+  }
+
+  /** This client's posts that no relay has confirmed yet, oldest first. @returns {Draft[]} */
+  get waiting() {
+    return [...this.#waiting];
+  }
+
+  /** Likewise its last vote on an item, if there is one. @param {string} id */
+  waitingChoice(id) {
+    return this.#voting.get(id)?.choice;
   }
 
   /** Whether a host has deleted an item, also one that this person never saw. @param {string} id */
@@ -132,10 +146,17 @@ export class Activity extends Emitter {
    * @param {string} [key] Random. A draft that is posted again with it, as after a reload, makes no second item.
    */
   async post(draft, key = randomKey()) {
-    /** @type {Request} */
-    const request = { type: "post", key, item: { ...draft, backstage: draft.backstage || this.#rehearses(draft.kind) } };
-    const { item } = await (draft.anonymous ? untilDecided((onsend) => this.#request(request, onsend)) : this.#posts.send(request));
-    return { id: item?.id ?? "", pending: item?.state === "pending" };
+    const written = { ...draft, backstage: draft.backstage || this.#rehearses(draft.kind) };
+    const request = { type: "post", key, item: written };
+    this.#waiting.add(written);
+    this.emit("change", undefined);
+    try {
+      const { item } = await (draft.anonymous ? this.#insist(request) : this.#posts.send(request, draft.kind === "caption"));
+      return { id: item?.id ?? "", pending: item?.state === "pending" };
+    } finally {
+      this.#waiting.delete(written);
+      this.emit("change", undefined);
+    }
   }
 
   /**
@@ -143,8 +164,19 @@ export class Activity extends Emitter {
    * @param {number} choice A poll's option, counted from 1, or 1 for an upvote. Zero takes a vote back.
    * @param {number} [version] From `nextVersion`. A vote that is repeated with it, as after a reload, undoes no later one.
    */
-  async vote(id, choice, version) {
-    await this.#decide({ type: "vote", target: id, choice }, version);
+  async vote(id, choice, version = this.nextVersion()) {
+    const request = { type: "vote", target: id, choice, version, key: randomKey() };
+    this.#version = Math.max(this.#version, version);
+    const ballot = { choice, told: false };
+    this.#voting.set(id, ballot);
+    this.emit("change", undefined);
+    try {
+      await this.#insist(request);
+      if (this.#voting.get(id) === ballot && !ballot.told) this.#mine[id] = choice; // the news may follow the ack
+    } finally {
+      if (this.#voting.get(id) === ballot) this.#voting.delete(id);
+      this.emit("change", undefined);
+    }
   }
 
   /** A version above all that this client has seen and done, whichever relay gets it and whenever. */
@@ -208,6 +240,7 @@ export class Activity extends Emitter {
     for (const id of gone) this.#deleted.set(id, version || Infinity); // after an erasure its id can be posted anew
     for (const id of complete ? [...gone, ...this.#doubted] : gone) this.#items.delete(id);
     Object.assign(this.#mine, mine);
+    for (const [id, ballot] of this.#voting) ballot.told ||= id in (mine ?? {});
     this.rules = rules ?? this.rules;
     this.#version = Math.max(this.#version, version);
     if (version) this.#epoch = Math.max(version - performance.now(), begins ? -Infinity : this.#epoch); // a notice may have waited
@@ -222,9 +255,14 @@ export class Activity extends Emitter {
   }
 
   /** @param {Request} request */
-  #decide(request, version = this.nextVersion()) {
-    this.#version = Math.max(this.#version, version);
-    return this.#ask({ ...request, version });
+  #insist(request) {
+    const tries = new Tries(request);
+    return tries.untilJudged(() => this.#request(request, tries.onsend));
+  }
+
+  /** @param {Request} request */
+  #decide(request) {
+    return this.#ask({ ...request, version: this.nextVersion() });
   }
 
   /**

@@ -13,20 +13,19 @@ import { MeetingError } from "./protocol.js";
 
 /** Bounds the posts that are repeated after their refusal. */
 const maxUnsaved = 16;
-/** The wait, in milliseconds, before a post whose fate is unknown is sent again. */
+/** The wait, in milliseconds, before a post or vote that no relay has judged is sent again. */
 const repostWait = 1000;
 
 /**
  * An author's named posts. Relays keep their order by `after`, and only a reply gives the id to put there.
- * So they go one at a time, and none passes a post that some relay may have taken.
+ * So they go one at a time, and none passes a post that some relay may have taken. Only captions pass the others, which may wait out a partition.
  */
 export class Posts {
   /** @type {Last} */
   #last = {};
   /** Shown, and not yet safe. They go again before the next, which would wait for them if they were lost. @type {Request[]} */
   #unsaved = [];
-  /** @type {Promise<unknown>} */
-  #queue = Promise.resolve();
+  #queues = { captions: new Queue(), others: new Queue(), tries: new Queue() };
   #request;
   #cursor;
 
@@ -39,11 +38,14 @@ export class Posts {
     this.#request = request;
   }
 
-  /** Resolves with the acknowledgement. @param {Request} post */
-  send(post) {
-    const reply = this.#queue.then(() => this.#settle({ ...post, ...this.#latest() }));
-    this.#queue = reply.catch(() => {});
-    return reply;
+  /**
+   * Resolves with the acknowledgement.
+   * @param {Request} post
+   * @param {boolean} isCaption
+   */
+  send(post, isCaption) {
+    const tries = new Tries(post);
+    return this.#queues[isCaption ? "captions" : "others"].add(() => tries.untilJudged(() => this.#queues.tries.add(() => this.#try(post, tries))));
   }
 
   #latest() {
@@ -51,21 +53,23 @@ export class Posts {
     return shared?.after && shared.after.at >= (this.#last.after?.at ?? 0) ? shared : this.#last;
   }
 
-  /** @param {Request} post */
-  async #settle(post) {
-    let sends = 0;
+  /**
+   * @param {Request} post
+   * @param {Tries} tries
+   */
+  async #try(post, tries) {
+    if (tries.sends === 0) Object.assign(post, { after: undefined, acked: undefined }, this.#latest());
+    for (const earlier of this.#unsaved) void this.#repeat(earlier, post);
     try {
-      const ack = await untilDecided((onsend) => {
-        for (const earlier of this.#unsaved) void this.#repeat(earlier, post);
-        return this.#request(post, () => (sends = onsend()));
-      });
-      if (ack.item) this.#follow({ after: placeOf(ack.item) });
+      const ack = await this.#request(post, tries.onsend);
+      const passed = tries.waited && (ack.item?.at ?? 0) < (this.#last.after?.at ?? 0); // by a caption
+      if (ack.item && !passed) this.#follow({ after: placeOf(ack.item) });
       this.#unsaved = [];
       return ack;
     } catch (error) {
-      if (!(error instanceof MeetingError)) throw error;
+      if (!(error instanceof MeetingError) || tries.goOnAfter(error)) throw error;
       const { after = {}, acked = after } = this.#latest();
-      if (error.item && (error.applied || sends > 1)) this.#follow({ after: placeOf(error.item), acked });
+      if (error.item && (error.applied || tries.sends > 1)) this.#follow({ after: placeOf(error.item), acked });
       if (error.applied) this.#unsaved = [...this.#unsaved, { ...post, version: error.item?.at }].slice(0, maxUnsaved); // by that date an erasure covers its repeats
       throw error;
     }
@@ -85,7 +89,7 @@ export class Posts {
         for (const later of [...this.#unsaved, next]) later.acked = placeOf(item); // they may yet go to another relay
       }
     } catch (error) {
-      if (error instanceof MeetingError && (error.applied || isLost(error))) return;
+      if (error instanceof MeetingError && (error.applied || error.later || isLost(error))) return;
     }
     this.#unsaved = this.#unsaved.filter((other) => other !== post);
   }
@@ -97,17 +101,50 @@ export class Posts {
   }
 }
 
-/**
- * Sends a post until its fate is known.
- * @param {(onsend: () => number) => Promise<Message>} send `onsend` counts the times that it has gone to a relay.
- */
-export async function untilDecided(send) {
-  for (let sends = 0; ; await sleep(repostWait)) {
-    try {
-      return await send(() => ++sends);
-    } catch (error) {
-      if (!(error instanceof MeetingError && isUndecided(error, sends))) throw error;
+/** Runs tasks one at a time. */
+class Queue {
+  /** @type {Promise<unknown>} */
+  #last = Promise.resolve();
+
+  /** @template T @param {() => Promise<T>} task */
+  add(task) {
+    const outcome = this.#last.then(task);
+    this.#last = outcome.catch(() => {});
+    return outcome;
+  }
+}
+
+/** Sends one post or vote until a relay has judged it. */
+export class Tries {
+  /** How many relays may have taken it. */
+  sends = 0;
+  onsend = () => void this.sends++;
+  waited = false;
+  #isPost;
+
+  /** @param {Request} request */
+  constructor({ type }) {
+    this.#isPost = type === "post";
+  }
+
+  /** @param {() => Promise<Message>} send */
+  async untilJudged(send) {
+    for (; ; await sleep(repostWait)) {
+      try {
+        return await send();
+      } catch (error) {
+        if (!(error instanceof MeetingError && this.goOnAfter(error))) throw error;
+        if (!isLost(error)) this.sends--;
+        this.waited = true;
+      }
     }
+  }
+
+  /** All that have waited come at once, so a limit on their rate is no verdict. @param {MeetingError} error */
+  goOnAfter(error) {
+    const repeated = this.sends > 1;
+    if (error.applied) return false;
+    return error.later || isLost(error) || (error.reason === "rate_limited" && (this.waited || repeated)) || (error.reason === "no_quorum" && repeated && this.#isPost);
   }
 }
 
@@ -142,10 +179,3 @@ export function storedCursor(author) {
 
 /** @param {MeetingError} error */
 const isLost = ({ reason }) => reason === "unconfirmed" || reason === "disconnected";
-
-/**
- * Whether a lost relay may have the post, and no other has judged it yet.
- * @param {MeetingError} error
- * @param {number} sends
- */
-const isUndecided = (error, sends) => (isLost(error) ? sends > 0 : sends > 1 && !error.applied && ["no_quorum", "rate_limited"].includes(error.reason));

@@ -71,7 +71,7 @@ const posts = ({ sent }) => sent.map(({ item, after }) => (after ? `${item.text}
 /** Replies to a relay's last post, whose text becomes its id. */
 function reply({ sent }, reason, applied) {
   const { resolve, reject, item } = sent.at(-1);
-  const message = { reason, applied, item: { id: item.text, at: 1 } };
+  const message = reason === "later" ? { reason: "no_quorum", later: true } : { reason, applied, item: { id: item?.text, at: 1 } };
   if (reason) reject(refusalOf(message));
   else resolve(message);
   return settle();
@@ -191,4 +191,63 @@ test("what is posted between the join and the first notice is announced", ({ moc
   clock.mock.mockImplementation(() => 61_050);
   activity.apply({ version: 9100, items: [line("waited", 9000)] });
   assert.deepEqual(fresh, [["new", 500], ["waited", 60_000]]);
+});
+
+/** A client with no relay yet, on a clock that the test moves. */
+function waiter(t) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const orders = new Orders();
+  const activity = new Activity((request, onsend) => orders.ask(request, 10_000, onsend), () => false);
+  const pass = async (seconds) => {
+    for (let left = seconds; left > 0; left--) await settle().then(() => settle(t.mock.timers.tick(1000)));
+  };
+  return { orders, activity, pass };
+}
+
+test("posts wait out a long outage apart, and each goes once, as anonymous as it was", async (t) => {
+  const { orders, activity, pass } = waiter(t);
+  const both = Promise.all([activity.post({ kind: "question", text: "who?", anonymous: true }), activity.post({ kind: "question", text: "why?" })]);
+  await pass(25);
+  assert.deepEqual(activity.waiting.map(({ text }) => text), ["who?", "why?"]);
+  const relay = home();
+  orders.turnTo(relay);
+  await pass(2);
+  assert.deepEqual(relay.sent.map(({ item }) => [item.text, Boolean(item.anonymous)]), [["who?", true], ["why?", false]]);
+  for (const { resolve } of relay.sent) resolve({});
+  await both;
+  assert.deepEqual(activity.waiting, []);
+});
+
+test("a post that a relay puts off is repeated with its key, and only captions pass it", async (t) => {
+  const [{ orders, activity, pass }, relay] = [waiter(t), home()];
+  orders.turnTo(relay);
+  for (const text of ["a", "b"]) void activity.post({ kind: "chat", text });
+  await settle();
+  await reply(relay, "later");
+  void activity.post({ kind: "caption", text: "said" });
+  await settle();
+  for (const reason of [undefined, "rate_limited", undefined]) {
+    await reply(relay, reason);
+    await pass(1);
+  }
+  assert.deepEqual(posts(relay), ["a", "said", "a after said", "a after said", "b after a"]);
+  assert.equal(relay.sent[3].key, relay.sent[0].key);
+});
+
+test("a vote waits in sight with its version, and what waits is given back at an ending", async (t) => {
+  const [{ orders, activity, pass }, relay] = [waiter(t), home()];
+  orders.turnTo(relay);
+  const voted = activity.vote("poll", 2, 77);
+  assert.deepEqual([activity.waitingChoice("poll"), activity.choice("poll")], [2, 0]);
+  await reply(relay, "later");
+  await pass(1);
+  await reply(relay);
+  await voted;
+  assert.deepEqual([relay.sent.map(({ version }) => version), activity.waitingChoice("poll"), activity.choice("poll")], [[77, 77], undefined, 2]);
+  const outcome = activity.post({ kind: "chat", text: "late" }).catch(({ reason }) => reason);
+  await settle();
+  await reply(relay, "later");
+  orders.end(refusalOf({ reason: "meeting_ended" }));
+  await pass(2);
+  assert.deepEqual([await outcome, relay.sent.length, activity.waiting], ["meeting_ended", 3, []]);
 });
