@@ -1,6 +1,6 @@
 # A meeting that is ended on both sides of a cut can lose its last posts to the next
 
-**Open.** `TestAMeetingThatEndsOnBothSidesOfACutKeepsItsLastPosts` shows it.
+**Fixed** by [the gate](the-gate.md), which leaves nothing to carry (`TestAMeetingThatEndsInAPartitionKeepsItsLastPosts`), and by committing each ending, which gives them one order.
 
 **Found by** a tester of events. A host on each side of a cut ended the meeting. In between, somebody joined with a new token and posted. After 3 of 21 heals that post was in the next meeting's lists, as after 7 of 16 on the last release.
 

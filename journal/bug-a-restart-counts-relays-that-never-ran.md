@@ -1,6 +1,6 @@
 # A relay that restarted counted relays that had never run
 
-**Open** if all relays restart together.
+**Fixed** by [the gate](the-gate.md), which counts voters. The census below is gone. `TestRelaysThatHaveYetToStartOutnumberNoClusterThatRestarts` and `TestOnlyTheSideWithMostVotersTakesPostsAfterARestartOfAll` show both of its faults mended.
 
 **Found by.** The developer who [stopped votes on the smaller side of a cut](bug-a-closed-poll-takes-votes-beyond-a-cut.md), which brought it in.
 

@@ -1,6 +1,6 @@
 # Beyond a cut, two meetings of one name can share their lists
 
-**Open.** It is what [the fix for misplaced posts](bug-posts-go-to-an-ended-meeting.md) leaves, for tokens that name no generation.
+**Fixed** by [the gate](the-gate.md). Any relay that is out of touch hides its lists from later tokens, and takes no post. This was what [the fix for misplaced posts](bug-posts-go-to-an-ended-meeting.md) had left, for tokens that name no generation.
 
 | Shows | Cause | Test |
 |---|---|---|

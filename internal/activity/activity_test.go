@@ -20,16 +20,15 @@ func TestAPersonHasOneVoteOverTabsRelaysAndCuts(t *testing.T) {
 	host, east, west := w.hosts[0].open("ada", protocol.Host), w.hosts[1].open("bo", protocol.Audience), w.hosts[4].open("bo", protocol.Audience)
 	id := host.expect("", poll("a", "b", "c")).ID
 	w.run(settle)
-	w.apart = betweenRegions
+	reloaded, cy := w.hosts[3].open("bo", protocol.Audience), w.hosts[5].open("cy", protocol.Audience)
+	w.partUnseen(betweenRegions)
 	east.expect("", vote(id, 1, east.version+1))
+	reloaded.expect("", vote(id, 2, east.version+2))
+	cy.expect("", vote(id, 3, 0))
 	w.run(settle)
-	host.expect(protocol.NoQuorum, setState(id, protocol.ItemClosed))
-	w.run(settle)
+	host.expect("", setState(id, protocol.ItemClosed))
 	east.expect(protocol.Forbidden, vote(id, 3, east.version+1))
-	reloaded := w.hosts[3].open("bo", protocol.Audience)
-	w.run(settle)
-	reloaded.expect("", vote(id, 2, reloaded.version+1))
-	w.hosts[5].open("cy", protocol.Audience).expect("", vote(id, 3, 0))
+	west.expectPutOff(vote(id, 1, 0))
 	w.apart = never
 	w.run(settle)
 	want := []int{0, 1, 1}
@@ -48,13 +47,13 @@ func TestARequestThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 	seen := old.version
 	closing, opening := setState(id, protocol.ItemClosed), setState(id, protocol.ItemOpen)
 	closing.Version, opening.Version = seen+3, seen+4
-	w.apart = betweenRegions
+	w.partUnseen(betweenRegions)
 	moved.expect("", vote(id, 2, seen+2))
 	moved.expect("", opening)
 	moved.expect(protocol.Superseded, vote(id, 1, seen+1))
-	w.run(settle)
 	old.expect("", vote(id, 1, seen+1))
 	old.expect(protocol.NoQuorum, closing)
+	old.expectPutOff(setState(id, protocol.ItemOpen))
 	if w.run(settle); old.items[id].State != protocol.ItemClosed {
 		t.Fatal("the closing was not applied")
 	}
@@ -68,7 +67,7 @@ func TestALineWaitsForItsAuthorsLastOne(t *testing.T) {
 	w := newWorld(t, 1, 2, 2)
 	reader := w.hosts[1].open("cy", protocol.Audience)
 	w.run(settle)
-	w.apart = betweenRegions
+	w.partUnseen(betweenRegions)
 	second := chat("second")
 	second.After = new(w.hosts[3].open("bo", protocol.Audience).expect("", chat("first")))
 	place := w.hosts[0].open("bo", protocol.Audience).expect("", second)
@@ -298,9 +297,11 @@ func TestAnErasureReachesEveryDiskAndKeepsTheRules(t *testing.T) {
 	later := chat("later")
 	later.After = new(bo.expect("", chat("regret")))
 	w.run(settle)
-	w.hosts[1].node, w.apart = nil, betweenRegions
+	w.partUnseen(betweenRegions)
+	w.hosts[1].node = nil
 	bo.expect("", chat("regret beyond a cut"))
 	w.run(settle)
+	bo.expectPutOff(chat("regret again"))
 	if reply := w.hosts[2].call((*Node).Erase); reply.Type != protocol.Ack {
 		t.Fatal(reply.Detail)
 	}

@@ -23,11 +23,16 @@ func TestChangesOfTwoRulesOnBothSidesOfACutBothStand(t *testing.T) {
 		w := newWorld(t, 1, 3, 3)
 		ann, bo := w.hosts[0].open("ann", protocol.Host), w.hosts[4].open("bo", protocol.Host)
 		w.run(settle)
-		w.apart = betweenRegions
+		w.partUnseen(betweenRegions)
 		approve, limit := setRules(protocol.Rules{Approval: true}), setRules(protocol.Rules{StageChat: true})
 		approve.Was, limit.Was = new(protocol.Rules), new(protocol.Rules)
+		bo.send(limit, func(reply *protocol.Message) {
+			if reply.Type == protocol.Ack || !reply.Applied {
+				t.Errorf("the side that is losing touch answers %+v", reply)
+			}
+		})
 		ann.expect("", approve)
-		bo.expect("", limit)
+		bo.expectPutOff(setRules(protocol.Rules{}))
 		for _, i := range erasers {
 			w.hosts[i].call((*Node).Erase)
 		}

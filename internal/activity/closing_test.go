@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trunkline/internal/base/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -50,24 +49,27 @@ func TestARelayThatHadNoBoardTakesNoVoteAfterAClosing(t *testing.T) {
 	newcomer.expect(protocol.Forbidden, vote(id, 1, 0))
 }
 
-func TestARelayThatIsCutOffFromAClosingStillTakesChat(t *testing.T) {
+func TestARelayThatIsCutOffFromAClosingStillTakesCaptions(t *testing.T) {
 	w, _, _ := closeBesideALaggingRegion(t)
 	w.apart = betweenRegions
 	w.run(time.Second)
-	w.hosts[4].open("bo", protocol.Audience).expect("", chat("hello"))
+	w.hosts[4].open("bo", protocol.Audience).expectPutOff(chat("hello"))
+	w.hosts[4].open("cy", protocol.Captioner).expect("", caption("hello"))
+	w.hosts[1].open("bo", protocol.Audience).expect("", chat("hello"))
 }
 
 func TestAPollThatIsRepeatedAcrossACutTakesNoVoteAfterItsClosing(t *testing.T) {
-	known.Bug(t, "bug-a-poll-repeated-across-a-cut", `vote gets ""`, func(t *testing.T) {
-		w := newWorld(t, 1, 3, 2)
-		w.apart = betweenRegions
-		w.run(5 * time.Second)
-		chair, far := w.hosts[0].open("ann", protocol.Host), w.hosts[3].open("ann", protocol.Host)
-		far.expect("", poll("yes", "no"))
-		id := chair.expect("", poll("yes", "no")).ID
-		chair.expect("", setState(id, protocol.ItemClosed))
-		far.expect(protocol.NoQuorum, vote(id, 1, 0))
-	})
+	w := newWorld(t, 1, 3, 2)
+	w.apart = betweenRegions
+	w.run(5 * time.Second)
+	chair, far := w.hosts[0].open("ann", protocol.Host), w.hosts[3].open("ann", protocol.Host)
+	far.expectPutOff(poll("yes", "no"))
+	id := chair.expect("", poll("yes", "no")).ID
+	chair.expect("", setState(id, protocol.ItemClosed))
+	far.expectPutOff(vote(id, 1, 0))
+	w.apart = never
+	far.expect("", poll("yes", "no"))
+	far.expect(protocol.Forbidden, vote(id, 1, 0))
 }
 
 func TestAClosingWaitsUntilThoseBeyondACutHaveSeenIt(t *testing.T) {

@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -99,18 +98,7 @@ func (r *room) completeErasure() {
 // expire has a replica trim the meetings whose time is over, and drops the boards that are idle or whose records have gone.
 func (n *Node) expire() {
 	n.expireTopics()
-	topics := n.streams.Topics()
-	n.scrub(topics)
-	maps.DeleteFunc(n.endings, func(topic string, _ *ending) bool {
-		_, kept := slices.BinarySearch(topics, topic)
-		return !kept && n.rooms.Get(topic) == nil
-	})
-	for i, topic := range topics {
-		if i+1 < len(topics) && meetingOf(topics[i+1]).Name == meetingOf(topic).Name {
-			n.endingOf(topic).nextKept = meetingOf(topics[i+1]).Generation
-		}
-		n.watchEnding(topic)
-	}
+	n.scrub(n.streams.Topics())
 	for topic, r := range n.rooms.All() {
 		if r.members.Len()+len(r.waiting)+len(r.saving) == 0 && n.now.Sub(r.usedAt) >= idleFor {
 			n.rooms.Delete(topic)
@@ -125,16 +113,6 @@ func (n *Node) expire() {
 func (n *Node) isOver(latest uint64) bool {
 	end := latest + uint64(Retention.Milliseconds())
 	return end < n.date() && (n.config.SteadyDate == nil || int64(end) < n.config.SteadyDate().UnixMilli())
-}
-
-// lastDate is that of the newest record in some streams.
-func (n *Node) lastDate(heads []stream.Head) (date uint64) {
-	for _, head := range heads {
-		for _, record := range n.streams.Read(head.ID, 0) {
-			date = max(date, board.DateOf(record))
-		}
-	}
-	return date
 }
 
 // spreadErasures applies each erasure to all generations of its name. An old disk or a cut can bring records from before it.

@@ -14,7 +14,7 @@ func TestAnAnonymousQuestionJustAfterAnErasureIsKept(t *testing.T) {
 	w := newWorld(t, 1, 2, 2)
 	asker := w.hosts[2].open("ann", protocol.Audience)
 	w.run(1500 * time.Millisecond)
-	w.apart = betweenRegions
+	w.partUnseen(betweenRegions)
 	w.hosts[1].call((*Node).Erase)
 	asker.expect("", post(protocol.Item{Kind: protocol.Question, Text: "why", Anonymous: true}))
 	w.apart = never
@@ -28,10 +28,11 @@ func TestRulesFromBeyondACutKeepNoErasedTextOnDisks(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	far := w.hosts[3].open("ann", protocol.Host)
 	w.run(time.Second)
-	w.apart = betweenRegions
-	far.expect("", setRules(protocol.Rules{SlowSeconds: 5}))
+	w.partUnseen(betweenRegions)
+	far.send(setRules(protocol.Rules{SlowSeconds: 5}), func(*protocol.Message) {})
 	far.expect("", chat("secret"))
 	w.run(2 * time.Second)
+	far.expectPutOff(setRules(protocol.Rules{SlowSeconds: 9}))
 	w.hosts[0].call((*Node).Erase)
 	w.apart = never
 	w.run(10 * time.Second)
@@ -45,9 +46,11 @@ func TestRulesFromBeyondACutKeepNoErasedTextOnDisks(t *testing.T) {
 
 func TestAnErasureHoldsForAGenerationThatWasBeyondACut(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
-	w.apart = betweenRegions
-	w.run(time.Second)
-	w.hosts[3].open("ann", protocol.Host).expect("", chat("secret"))
+	far := w.hosts[3].open("ann", protocol.Host)
+	w.partUnseen(betweenRegions)
+	far.expect("", chat("secret"))
+	w.run(2 * time.Second)
+	far.expect("", caption("secret too"))
 	w.run(2 * time.Second)
 	w.hosts[0].call(func(n *Node, now mono.Time, first Meeting, due mono.Time, done func(*protocol.Message)) {
 		n.Erase(now, Meeting{first.Name, n.date()}, due, done)
@@ -98,7 +101,7 @@ func TestAnErasureDoesNotHaveAnUnsavedChangeAcknowledged(t *testing.T) {
 	chair := lone.open("ann", protocol.Host)
 	chair.expect("", question("why"))
 	for _, heals := range []bool{false, true} {
-		w.apart = func(a, b *host) bool { return (a == lone) != (b == lone) }
+		w.partUnseen(func(a, b *host) bool { return (a == lone) != (b == lone) })
 		var replies [3]*protocol.Message
 		chair.send(setRules(protocol.Rules{Approval: true}), func(m *protocol.Message) { replies[0] = m })
 		for i := range 2 {
@@ -114,6 +117,9 @@ func TestAnErasureDoesNotHaveAnUnsavedChangeAcknowledged(t *testing.T) {
 			if acked := reply.Type == protocol.Ack; acked != heals {
 				t.Errorf("if the cut heals is %v, and request %d gets %s", heals, i, reply.Type)
 			}
+		}
+		if !heals {
+			chair.expectPutOff(setRules(protocol.Rules{NamedOnly: true}))
 		}
 		w.apart = never
 		w.run(5 * time.Second)

@@ -59,7 +59,7 @@ func (n *Node) mayTrim(date uint64) bool {
 	if n.now.Sub(n.splitAt) >= holdOverTrunks {
 		return n.isOver(date)
 	}
-	return n.side.prevails() && n.isOver(date+uint64(longestCut.Milliseconds()))
+	return n.touch.in && n.isOver(date+uint64(longestCut.Milliseconds()))
 }
 
 func isBehind(head stream.Head) bool { return head.Behind }

@@ -36,7 +36,7 @@ func (r *room) seekLost(away int) {
 			if !r.hasAll(q) {
 				return refusedBehind
 			}
-			if c := q.round; len(c.unheard) > 0 || len(c.away) > away || c.listing.open || n.mayCarryTo(q.who.Meeting) || r.hasRoom(useVote) != nil {
+			if c := q.round; len(c.unheard) > 0 || len(c.away) > away || r.hasRoom(useVote) != nil {
 				return nil
 			}
 			asked := map[protocol.ItemID]bool{}

@@ -43,13 +43,12 @@ func TestNoPostIsTakenForLostWhileARelayIsSilent(t *testing.T) {
 	reader.expectOrder("first", "second")
 }
 
-func TestNoPostIsTakenForLostThatMayYetBeCarriedHere(t *testing.T) {
+func TestNoPostWaitsForOneOfTheMeetingBefore(t *testing.T) {
 	w := newWorld(t, 1, 2, 2)
 	next := Meeting{allHands.Name, w.hosts[0].node.date() - 1000}
 	first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
-	bo := &tab{Who: Who{Meeting: next, Participant: "bo", Role: protocol.Audience}, host: w.hosts[0]}
-	bo.host.after(0, func() { bo.host.node.Enter(w.now, &Member{Who: bo.Who, Send: bo.take}) })
+	bo := w.hosts[0].openIn(next, "bo", protocol.Audience)
 	bo.expect("", chatAfter("second", first))
 	w.run(30 * time.Second)
-	bo.expectOrder()
+	bo.expectOrder("second")
 }

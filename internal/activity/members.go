@@ -213,6 +213,9 @@ func (r *room) tellNewcomers() {
 			return true
 		}
 		k := pageKey{sight: m.sight(), owed: m.owed, hidden: r.hiddenUpTo(&m.Who), partial: m.partial}
+		if k.hidden != 0 && !m.begun && r.node.touch.in && now.Sub(m.pagedAt) < firstPageWait { // it will soon know
+			return false
+		}
 		if !m.begun {
 			k.owed, k.partial = 0, r.node.streams.Partial(r.topic)
 		}

@@ -2,9 +2,10 @@
 // machine. docs/activity.md says what holds when. Package service drives it, and so does the simulator.
 //
 // Each generation of a meeting is a topic of package stream. A relay writes what its clients ask for to its own stream,
-// and folds all streams of the topic into a board. So it needs no leader, and a region that is cut off carries on.
+// and folds all streams of the topic into a board. So it needs no leader.
 //
 //   - A request takes effect at once, and is acknowledged when its record is committed.
+//   - A relay that is out of touch takes nothing but captions, reactions and erasures (gate.go).
 //   - Nothing is answered from a board, or judged by its rules, until it has caught up. A stop of the relay undoes that.
 //   - Clients are told in batches. Each is encoded once for all who see the same.
 //   - No record names the author of an anonymous question, and a relay that is drawn by lot writes it.
@@ -45,9 +46,7 @@ const (
 	kindReactions   // counts
 	kindRound       // a topic, a number, and the sender's boot and cursor
 	kindRoundAnswer // the same
-	kindAskUnmet    // relays
-	kindUnmet       // those of them that have not been seen to run
-	kindMet         // and those that have
+	// 6 to 8 are not to be used again.
 )
 
 // Config is what a Node needs. Its functions must not call back.
@@ -56,16 +55,14 @@ type Config struct {
 	// Reach gives the cluster file, the relays that have a path from here, and the neighbours as in stream.Node.SetNeighbours.
 	// It gives no layout until the relay has found its cluster.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
+	// InTouch is membership.InTouch, for a relay without those members.
+	InTouch func(layout *cluster.Layout, away []cluster.RelayID) bool
 	// Date is the cluster's wall clock.
 	Date func(now mono.Time) time.Time
 	// SteadyDate, if set, is the date by which things expire.
 	SteadyDate func() time.Time
-	// Generation, if set, gives a meeting's, as far as the relay knows. Those from Began up to that are one meeting.
-	Generation, Began func(meeting string) uint64
-	// MissedAfter, if set, gives the next generation whose start some relay has missed, or zero. It need have no records yet.
-	MissedAfter func(meeting string, generation uint64) uint64
-	// FetchGeneration has Generation know it soon.
-	FetchGeneration func(meeting string)
+	// Generation, if set, gives a meeting's, as far as the relay knows.
+	Generation func(meeting string) uint64
 	// CaptionDeleted, if set, is told of each that a host deletes here.
 	CaptionDeleted func(meeting string, id protocol.ItemID)
 	Random         *rand.Rand
@@ -96,13 +93,7 @@ type Node struct {
 	apartAt, splitAt         mono.Time // when one relay was last out of reach, and when two were
 	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
-	side                     side
-	census                   census
-	prevailedAt              uint64 // the date when its side last did, or else of its start
-	hasPrevailed             bool
-	partedAt                 uint64    // the same, or the date when a relay that is away has left its side since
-	outnumberedAt            mono.Time // when it last was
-	cut                      cut       // that made it so
+	touch                    touch
 
 	errands   ordered.Map[errand, stream.Cursor]
 	reactions reactions
@@ -110,13 +101,12 @@ type Node struct {
 	scrubAt   mono.Time
 	scrubbed  uint64                 // the streams' version
 	spells    map[string]spell       // the first of each topic that began long ago
-	endings   map[string]*ending     // by topic
 	unfetched map[string][]unfetched // by topic
 }
 
 // New returns a node that holds the saved frames.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config, boot: config.Random.Uint64() >> 15, endings: map[string]*ending{}, unfetched: map[string][]unfetched{}}
+	n := &Node{config: config, boot: config.Random.Uint64() >> 15, unfetched: map[string][]unfetched{}}
 	n.streams = stream.New(stream.Config{
 		Self: config.Self, Boot: n.boot, Save: config.Save, Discard: config.Discard,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
@@ -142,12 +132,6 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveRound(from, &r)
 	case kindRoundAnswer:
 		n.receiveRoundAnswer(from, &r)
-	case kindAskUnmet:
-		n.receiveAskUnmet(from, &r)
-	case kindUnmet:
-		n.census.settle(&r, false)
-	case kindMet:
-		n.census.settle(&r, true)
 	case kindReactions:
 		n.receiveReactions(from, &r)
 	}
@@ -181,7 +165,9 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 		if r := n.rooms.Get(id.Topic); r != nil && r.current {
 			r.fold(id, false)
 		}
-		n.watchEnding(id.Topic)
+		if n.hasEnded(id.Topic) { // a later generation's erasure may hold for what has come, or the other way round
+			n.expireAt = min(n.expireAt, now.Add(holdOnLAN))
+		}
 	}
 	n.dueAt = n.lookAt()
 	next := min(n.dueAt, n.passReactions())
@@ -232,15 +218,17 @@ func (n *Node) look() {
 	if layout == nil {
 		return
 	}
-	n.takeSide(layout, reachable)
-	unreached := cluster.CountMembers(layout.Relays()) - n.side.here
+	n.lookAtTouch(layout, reachable)
+	unreached := len(n.touch.away)
 	n.streams.SetUnreached(unreached)
 	n.streams.SetNeighbours(n.now, layout, neighbours)
 	n.advanceOverdue(len(layout.Regions), unreached)
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
-	for topic, r := range n.rooms.All() {
-		n.watchEnding(topic)
+	for _, r := range n.rooms.All() {
+		if r.members.Len() > 0 {
+			r.doubts() // so that it has caught up before they ask
+		}
 		r.completeLists()
 		r.seekLost(unreached)
 	}

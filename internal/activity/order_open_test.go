@@ -12,7 +12,7 @@ func TestAnAuthorsTwoDevicesKeepTheirOrderAcrossACut(t *testing.T) {
 		w := newWorld(t, 1, 2, 2)
 		reader := w.hosts[1].open("cy", protocol.Audience)
 		w.run(settle)
-		w.apart = betweenRegions
+		w.partUnseen(betweenRegions)
 		w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
 		w.hosts[0].open("bo", protocol.Audience).expect("", chat("second"))
 		w.run(settle)

@@ -13,9 +13,11 @@ func TestARefusalNamesThePostThatAnotherRelayHasTaken(t *testing.T) {
 	w := newWorld(t, 1, 2, 2)
 	host, near, far := w.hosts[1].open("ada", protocol.Host), w.hosts[0].open("bo", protocol.Audience), w.hosts[3].open("bo", protocol.Audience)
 	w.run(settle)
-	w.apart = betweenRegions
+	w.partUnseen(betweenRegions)
+	taken := far.expect("", chat("first"))
 	host.expect("", setRules(protocol.Rules{StageChat: true}))
-	if taken, refused := far.expect("", chat("first")), near.expect(protocol.Forbidden, chat("first")); refused.ID != taken.ID {
+	far.expectPutOff(chat("second"))
+	if refused := near.expect(protocol.Forbidden, chat("first")); refused.ID != taken.ID {
 		t.Errorf("the refusal names %v, and not %v", refused.ID, taken.ID)
 	}
 }
@@ -38,10 +40,11 @@ func TestAnAuthorsLinesKeepTheirOrderThroughALongCut(t *testing.T) {
 		w := newWorld(t, 1, 2, 2)
 		reader := w.hosts[1].open("cy", protocol.Audience)
 		w.run(settle)
-		w.apart = betweenRegions
+		w.partUnseen(betweenRegions)
 		first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
 		w.hosts[0].open("bo", protocol.Audience).expect("", chatAfter("second", first))
 		w.run(lasts)
+		w.hosts[3].open("bo", protocol.Audience).expectPutOff(chat("third"))
 		w.apart = never
 		reader.expectOrder("first", "second")
 	}
@@ -96,7 +99,7 @@ func TestALineThatOvertakesALostOneWaitsForTheAcknowledgedOneBefore(t *testing.T
 	w := newWorld(t, 1, 2, 2)
 	reader := w.hosts[1].open("cy", protocol.Audience)
 	w.run(settle)
-	w.apart = betweenRegions
+	w.partUnseen(betweenRegions)
 	first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
 	w.hosts[0].open("bo", protocol.Audience).expect("", chatAfterUnacked("third", protocol.Place{ID: 2, At: first.At + 1}, first))
 	w.run(time.Hour)
@@ -111,7 +114,7 @@ func TestAnOvertakenLineThatComesAfterAllIsHistory(t *testing.T) {
 	reader, lone := w.hosts[1].open("cy", protocol.Audience), w.hosts[3]
 	beyond := lone.open("bo", protocol.Audience)
 	w.run(settle)
-	w.apart = func(a, b *host) bool { return (a == lone) != (b == lone) }
+	w.partUnseen(func(a, b *host) bool { return (a == lone) != (b == lone) })
 	first := beyond.expect(protocol.NoQuorum, chat("first"))
 	w.hosts[0].open("bo", protocol.Audience).expect("", chatAfterUnacked("second", first, protocol.Place{}))
 	reader.expectOrder("second")
@@ -157,4 +160,16 @@ func TestALineDoesNotWaitForOneThatABrowserKeptFromAnotherMeeting(t *testing.T) 
 	bo.host.after(0, func() { bo.host.node.Enter(w.now, &Member{Who: again.Who, Send: again.take}) })
 	again.expect("", chatAfter("after an ending", old))
 	again.expectOrder("after an ending")
+}
+
+func TestAnAuthorsTwoDevicesKeepTheirOrderOnceAPartitionIsSeen(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	reader, far := w.hosts[1].open("cy", protocol.Audience), w.hosts[3].open("bo", protocol.Audience)
+	w.part(betweenRegions)
+	far.expectPutOff(chat("second"))
+	w.hosts[0].open("bo", protocol.Audience).expect("", chat("first"))
+	w.apart = never
+	far.expect("", chat("second"))
+	reader.expectOrder("first", "second")
+	far.expectOrder("first", "second")
 }

@@ -133,6 +133,11 @@ func (r *room) post(q *request) *refusal {
 		q.ack.Item = &protocol.Item{Place: protocol.Place{ID: item.ID, At: first}}
 		return nil
 	}
+	if !repeat && item.Kind != protocol.Caption {
+		if why := r.gateRunning(); why != nil {
+			return why
+		}
+	}
 	if repeat {
 		why = cmp.Or(r.hasRoom(useRepeat), r.spend(q, useRepeat))
 	} else {
@@ -149,9 +154,6 @@ func (r *room) post(q *request) *refusal {
 	record := &board.Record{At: p.At, Posts: []board.Post{p}}
 	if p.Anonymous {
 		q.proxy = r.newProxy(record)
-		if e, a := r.node.endingOf(r.topic), (asker{p.ID, r.entered(q)}); a.entered != 0 && !slices.Contains(e.askers, a) {
-			e.askers = append(e.askers, a)
-		}
 	} else {
 		r.write(q, record)
 	}
@@ -160,7 +162,7 @@ func (r *room) post(q *request) *refusal {
 
 // dated gives an anonymous question nothing that would tie it to its author's other posts, or to this relay.
 func (r *room) dated(q *request, item protocol.Item) board.Post {
-	p := board.Post{Item: item, Key: uint32(hash(item.Participant, item.Text, q.Key))}
+	p := board.Post{Item: item}
 	if item.Anonymous {
 		p.At = max(r.node.date()/1000*1000, r.board.Erased()+1)
 		return p
@@ -171,7 +173,7 @@ func (r *room) dated(q *request, item protocol.Item) board.Post {
 	if p.Overtakes {
 		p.At, named = named.At, *q.Acked
 	}
-	p.After, p.Entered = r.predecessor(q, named), r.entered(q)
+	p.After = r.predecessor(q, named)
 	p.At = r.dateAbove(max(p.At, p.After.At, q.who.Meeting.began())) + 1
 	return p
 }
@@ -210,7 +212,7 @@ func (r *room) target(q *request) (board.Post, board.Mark, *refusal) {
 func (r *room) vote(q *request) *refusal {
 	p, _, why := r.target(q)
 	if why != nil {
-		return why
+		return cmp.Or(r.gateRunning(), why)
 	}
 	var standing board.Vote
 	voter := q.voter
@@ -233,8 +235,10 @@ func (r *room) vote(q *request) *refusal {
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)
 	case why != nil:
 		return why
-	case p.Kind == protocol.Poll && p.At <= r.node.cut.shared && r.doubts():
-		return refusedOutnumbered
+	default:
+		if why := r.gateRunning(); why != nil {
+			return why
+		}
 	}
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {
 		return why
@@ -254,7 +258,7 @@ func (r *room) setState(q *request) *refusal {
 		return refuse(protocol.Forbidden, "only a host may do that")
 	}
 	p, mark, why := r.target(q)
-	if why != nil {
+	if why := cmp.Or(r.gate(), why); why != nil {
 		return why
 	}
 	stamp, why := r.stamp(q, mark.Stamp)
@@ -275,7 +279,7 @@ func (r *room) setState(q *request) *refusal {
 		tell(q.who.Meeting.Name, q.Target)
 	}
 	if q.State == protocol.ItemClosed {
-		r.spreadClosing(q, &p)
+		r.node.spread(q)
 	}
 	return nil
 }

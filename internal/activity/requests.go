@@ -117,7 +117,7 @@ func (r *room) try(q *request) bool {
 		why = q.serve(r, q)
 	}
 	switch {
-	case (why == refusedBehind || (why == refusedUnknown || why == refusedOutnumbered) && len(r.waiting) <= maxWaiting) && r.node.now < q.due:
+	case (why == refusedBehind || why == refusedUnknown && len(r.waiting) <= maxWaiting) && r.node.now < q.due:
 		return false
 	case why == nil && (q.written || q.proxy != nil):
 		r.saving = append(r.saving, q)
@@ -131,7 +131,10 @@ func (r *room) try(q *request) bool {
 func (r *room) abandoned(q *request) bool { return q.ofMember && r.people[q.voter] == nil }
 
 func (r *room) serveWaiting() mono.Time {
-	r.waiting = slices.DeleteFunc(r.waiting, r.try)
+	for before := 0; before != len(r.waiting); { // an earlier one may have waited for a later
+		before = len(r.waiting)
+		r.waiting = slices.DeleteFunc(r.waiting, r.try)
+	}
 	next := mono.Never
 	for _, q := range r.waiting {
 		next = min(next, cmp.Or(r.askRound(q), q.due))
@@ -150,6 +153,7 @@ func (r *room) reply(q *request, why *refusal) {
 	if why != nil {
 		reply.Type, reply.Reason, reply.Detail = protocol.Refused, why.reason, why.detail
 		reply.Applied = why == refusedUnsaved || why == refusedUnspread || why == refusedOpenBeyond || why == refusedCutShort
+		reply.Later = why == refusedOutOfTouch || why == refusedBehind || why == refusedEnded
 	}
 	if q.who.isOperator() {
 		q.done(reply)
@@ -234,7 +238,7 @@ func (r *room) save() mono.Time {
 	r.resaveTrimmed()
 	next := cmp.Or(r.batchBy, mono.Never)
 	r.saving = slices.DeleteFunc(r.saving, func(q *request) bool {
-		switch heldUntil := max(q.notBefore, r.askRound(q), r.node.noticedAt(q)); {
+		switch heldUntil := max(q.notBefore, r.askRound(q), min(q.due, q.round.noticedAt())); {
 		case now < heldUntil:
 			next = min(next, heldUntil)
 			return false
@@ -242,9 +246,6 @@ func (r *room) save() mono.Time {
 			var why *refusal
 			if q.then != nil {
 				why = q.then()
-			}
-			if why == nil && r.node.awaits(q.round) {
-				why = refusedUnspread
 			}
 			r.reply(q, why)
 		case now >= q.due:
@@ -260,7 +261,7 @@ func (r *room) save() mono.Time {
 
 func (r *room) history(q *request) *refusal {
 	hidden := r.hiddenUpTo(&q.who)
-	if hidden != 0 && !r.node.side.outnumbered() { // it will soon know
+	if hidden != 0 && r.node.touch.in { // it will soon know
 		return refusedBehind
 	}
 	if why := r.spend(q, usePage); why != nil {
@@ -277,7 +278,7 @@ func (r *room) export(q *request) *refusal {
 	r.board.Show(r.node.overdue, math.MaxInt)
 	q.unreached = r.node.unreached(q.round)
 	all := r.board.All(len(q.unreached) < 2) // no acknowledged post can then be missing before those that wait
-	items, known := r.withoutLater(all.Items)
+	items, known := r.withoutCarried(all.Items)
 	if !known {
 		return refusedBehind
 	}

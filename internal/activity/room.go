@@ -108,9 +108,9 @@ type room struct {
 	erases           uint64    // the date of an erasure that it is to write, or zero
 	expired          uint64    // the board leaves out the records up to this date
 	rejudges         bool      // it is to find that again
-	carries          bool      // it is to look for what belongs to the next meeting
-	levels           bool      // it is to catch up after a cut
+	levels           bool      // it is to catch up after a doubt
 	levelAt, levelBy mono.Time // when the last try that succeeded began, and when the last one ends
+	sureUpTo         uint64    // as touch's, if it had caught up by the next doubt
 	verifies         bool      // it is to look for what the relay has confirmed and not fetched
 	verifyBy         mono.Time // when the last try at that ends
 	seekAt           mono.Time // when it may next ask all relays for posts that have not come
@@ -199,7 +199,6 @@ func (r *room) advance() mono.Time {
 	if !r.current && r.node.streams.Current(r.topic) {
 		r.current = true
 		r.rebuild(new(board.Record))
-		r.inheritRules()
 	}
 	if r.rejudges {
 		r.rebuild(new(board.Record))
@@ -217,10 +216,6 @@ func (r *room) advance() mono.Time {
 	}
 	if r.verifies {
 		r.verify()
-		next = r.node.now
-	}
-	if r.carries {
-		r.carry()
 		next = r.node.now
 	}
 	return min(next, r.tell())

@@ -14,7 +14,7 @@ import (
 // Records take time to spread, and each relay goes by its own board. So some requests ask every relay in reach.
 // New rules, or a poll's closing, are acknowledged once all have them. An export waits for all that any of them holds.
 
-// roundWait is how long a request waits for a relay that hangs, or is of an older release.
+// roundWait is how long a request waits for a relay that hangs.
 const roundWait = 700 * time.Millisecond
 
 // listWait is how long a listing waits for a relay that stays in reach. Its datagrams go behind media on each trunk.
@@ -26,33 +26,33 @@ const headsPerAnswer = 40
 // round is such a question. A relay answers once it holds the request's record, if there is one, and says how far it has written.
 type round struct {
 	number              uint64
+	layout              *cluster.Layout
 	unheard             []cluster.RelayID
 	away                []cluster.RelayID
 	listing             *listing // nil unless it asks what they hold
 	generation          uint64   // the meeting's latest that any has named
 	began, askAt, until mono.Time
-	insists             bool // after until, it still waits for those in reach
+	insists             bool      // after until, it still waits for those in reach
+	partedAt            mono.Time // when the last of those away went, if it insists
 }
 
-// listing is what relays hold of a topic. An older release names only the stream that it writes.
+// listing is what relays hold of a topic.
 type listing struct {
 	ends  map[stream.ID]stream.Cursor // of those that are still to be fetched
 	parts map[cluster.RelayID]map[uint64]bool
-	// open says that some relay is of an older release, or has records that may yet be carried here.
-	open bool
 }
 
 func (n *Node) newRound() *round {
-	layout, reachable, _ := n.config.Reach() // a cut may have healed since the last look
-	c := &round{number: n.config.Random.Uint64(), began: n.now, until: n.now.Add(roundWait)}
+	layout, reachable, _ := n.config.Reach() // a partition may have healed since the last look
+	c := &round{number: n.config.Random.Uint64(), layout: layout, began: n.now, until: n.now.Add(roundWait)}
+	if layout == nil {
+		return c
+	}
+	n.lookAtTouch(layout, reachable)
+	c.away = slices.Clone(n.touch.away)
 	for _, relay := range reachable {
 		if relay.ID != n.config.Self {
 			c.unheard = append(c.unheard, relay.ID)
-		}
-	}
-	for _, relay := range cmp.Or(layout, new(cluster.Layout)).Relays() {
-		if relay.ID != n.config.Self && relay.Stage < cluster.Left && !slices.Contains(c.unheard, relay.ID) {
-			c.away = append(c.away, relay.ID)
 		}
 	}
 	return c
@@ -69,12 +69,6 @@ func (n *Node) unreached(c *round) (names []string) {
 	return names
 }
 
-// spread holds a request's ack until every relay in reach has its record.
-func (n *Node) spread(q *request) {
-	q.round = n.newRound()
-	q.round.insists = true
-}
-
 func (n *Node) awaits(c *round) bool {
 	return c != nil && (c.insists || c.listing != nil && n.now.Sub(c.began) < listWait) &&
 		slices.ContainsFunc(n.reachable, func(relay cluster.Relay) bool { return slices.Contains(c.unheard, relay.ID) })
@@ -83,6 +77,15 @@ func (n *Node) awaits(c *round) bool {
 // askRound returns when it is next due, or zero once the request's round is over.
 func (r *room) askRound(q *request) mono.Time {
 	n, c := r.node, q.round
+	if c != nil && c.insists { // one that is back so soon may never have known that it was away
+		c.away = slices.DeleteFunc(c.away, func(id cluster.RelayID) bool {
+			back := !slices.Contains(n.touch.away, id)
+			if back {
+				c.unheard = append(c.unheard, id)
+			}
+			return back
+		})
+	}
 	if c == nil || len(c.unheard) == 0 || n.now >= q.due || n.now >= c.until && !n.awaits(c) {
 		return 0
 	}
@@ -141,7 +144,7 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		return
 	case r == nil && !n.holds(head):
 		n.unfetched[head.Topic] = append(n.unfetched[head.Topic], unfetched{head, n.now})
-		if n.side.away > 1 { // the cut may move, and leave this relay with those who have missed it
+		if len(n.touch.away) > 1 { // the cut may move, and leave this relay with those who have missed it
 			n.room(n.now, head.Topic)
 		}
 	case r != nil && r.current:
@@ -151,18 +154,14 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		}
 	}
 	own := n.endOf(stream.ID{Topic: head.Topic, Relay: n.config.Self, Boot: n.boot})
-	var generation uint64
-	if n.config.Generation != nil {
-		generation = n.config.Generation(meetingOf(head.Topic).Name)
-	}
-	answer := pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(generation)
+	answer := pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(n.generationOf(head.Topic))
 	if lists := fields.Bool(); !lists {
 		n.config.Send(from, answer)
 		return
 	}
 	heads := n.streams.HeadsFor(head.Topic, from)
 	parts := len(heads)/headsPerAnswer + 1
-	answer = answer.Bool(n.mayCarryTo(meetingOf(head.Topic))).Uint(uint64(parts))
+	answer = answer.Byte(0).Uint(uint64(parts)) // the byte is unused
 	for part := range parts {
 		w := slices.Clip(answer).Uint(uint64(part))
 		for _, h := range heads[part*headsPerAnswer : min(len(heads), (part+1)*headsPerAnswer)] {
@@ -196,8 +195,7 @@ func (l *listing) take(own stream.Head, fields *pack.Reader) bool {
 		}
 	}
 	note(own.ID, own.End)
-	carries, parts, part := fields.Bool(), fields.Uint(), fields.Uint()
-	l.open = l.open || carries || parts == 0
+	_, parts, part := fields.Byte(), fields.Uint(), fields.Uint()
 	for fields.More() {
 		note(stream.ID{Topic: own.Topic, Relay: cluster.RelayID(fields.Uint32()), Boot: fields.Uint()}, stream.Cursor(fields.Uint()))
 	}

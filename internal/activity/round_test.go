@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -22,24 +21,26 @@ func TestAClosingAndRulesHoldInEveryRegionOnceAcknowledged(t *testing.T) {
 }
 
 func TestNewRulesHoldBeyondACut(t *testing.T) {
-	known.Bug(t, "bug-a-cut-off-relay-misses-a-hosts-decision", `post gets ""`, func(t *testing.T) {
-		w := newWorld(t, 1, 3, 3, 3)
-		chair, far := w.hosts[1].open("ann", protocol.Host), w.hosts[7].open("bo", protocol.Audience)
-		w.run(2 * time.Second)
-		w.apart = lastRegionApart
-		chair.expect("", setRules(protocol.Rules{StageChat: true}))
-		far.expect(protocol.Forbidden, chat("hello"))
-	})
+	w := newWorld(t, 1, 3, 3, 3)
+	chair, far := w.hosts[1].open("ann", protocol.Host), w.hosts[7].open("bo", protocol.Audience)
+	w.run(2 * time.Second)
+	w.partUnseen(lastRegionApart)
+	chair.expect("", setRules(protocol.Rules{StageChat: true}))
+	far.expectPutOff(chat("hello"))
+	w.hosts[4].open("cy", protocol.Audience).expect(protocol.Forbidden, chat("hello"))
 }
 
 func TestAnExportHasWhatAnyRelayInReachHasAcknowledged(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 3, 3)
-	far := w.hosts[7].open("bo", protocol.Audience)
+	far := w.hosts[7].open("bo", protocol.Captioner)
 	w.hosts[1].exported()
 	for i, apart := range []func(a, b *host) bool{never, betweenRegions} {
 		w.apart = apart
 		w.run(5 * time.Second)
-		far.expect("", chat(strconv.Itoa(i)))
+		if i > 0 {
+			far.expectPutOff(chat("refused"))
+		}
+		far.expect("", caption(strconv.Itoa(i)))
 		w.apart = never
 		if got := w.hosts[1].exported(); got != i+1 {
 			t.Errorf("it has %d lines of %d", got, i+1)
@@ -54,7 +55,9 @@ func TestAnExportHasWhatOnlyRelaysThatHaveJustRestartedHold(t *testing.T) {
 		w.apart = betweenRegions
 		for i := range streams {
 			w.run(settle)
-			w.hosts[3].open("bo", protocol.Audience).expect("", chat(strconv.Itoa(i)))
+			far := w.hosts[3].open("bo", protocol.Captioner)
+			far.expectPutOff(chat("refused"))
+			far.expect("", caption(strconv.Itoa(i)))
 			w.hosts[1].exported()
 			w.hosts[3].start()
 		}

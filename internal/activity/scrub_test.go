@@ -1,9 +1,7 @@
 package activity
 
 import (
-	"math"
 	"testing"
-	"time"
 
 	"trunkline/protocol"
 )
@@ -53,14 +51,9 @@ func TestADeletedItemLeavesTheDiskOfARelayThatOnceServedIt(t *testing.T) {
 func TestAnItemThatWasCarriedLeavesBothGenerations(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	next := Meeting{allHands.Name, w.hosts[0].node.date()}
-	w.run(time.Second)
-	operator := &tab{Who: Who{Meeting: allHands, Role: protocol.Host, Entered: math.MaxUint64}, host: w.hosts[0]}
+	operator := &tab{Who: Who{Meeting: allHands, Role: protocol.Host}, host: w.hosts[0]}
 	id := operator.expect("", chat("a password")).ID
-	for _, h := range w.hosts {
-		h.node.config.Generation = func(string) uint64 { return next.Generation }
-		h.node.config.Began, h.node.config.FetchGeneration = h.node.config.Generation, func(string) {}
-	}
-	w.run(settle)
+	operator.host.carry(id, next)
 	operator.Meeting = next
 	operator.expect("", setState(id, protocol.ItemDeleted))
 	w.expectOnNoDisk("a password")

@@ -11,6 +11,8 @@ import (
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/lab/agenda"
+	"trunkline/internal/membership"
+	"trunkline/internal/store/stream"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -23,6 +25,7 @@ const patience = 2350 * time.Millisecond
 type world struct {
 	*testing.T
 	layout     *cluster.Layout
+	voters     []cluster.RelayID
 	random     *rand.Rand
 	now        mono.Time
 	date       time.Time // when now is zero
@@ -56,6 +59,7 @@ func newWorld(t *testing.T, seed uint64, regions ...int) *world {
 			w.hosts, w.layout.Regions[region].Relays = append(w.hosts, h), append(w.layout.Regions[region].Relays, h.Relay)
 		}
 	}
+	w.voters = membership.FirstVoters(w.layout.Relays())
 	for _, h := range w.hosts {
 		h.start()
 	}
@@ -93,6 +97,9 @@ func (h *host) start() {
 		Self: h.ID, Reach: h.reach, Send: h.send, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 		Date: func(now mono.Time) time.Time {
 			return w.date.Add(time.Duration(now) + time.Duration(h.ID)*300*time.Millisecond)
+		},
+		InTouch: func(layout *cluster.Layout, away []cluster.RelayID) bool {
+			return membership.InTouch(layout, w.voters, away)
 		},
 		Deliver: func(task func()) { h.after(0, task) },
 		Save: func(frame []byte, snapshot bool) {
@@ -143,6 +150,31 @@ func (h *host) send(id cluster.RelayID, datagram []byte) {
 
 func betweenRegions(a, b *host) bool { return a.Region != b.Region }
 func never(_, _ *host) bool          { return false }
+
+// partUnseen begins a partition that the relays see only after most of the time that they may take. Both sides take requests until then.
+func (w *world) partUnseen(apart func(a, b *host) bool) {
+	if w.hosts[0].node.doubts() { // of its start
+		w.run(holdOverTrunks)
+	}
+	seenAt := w.now.Add(cluster.NoticeWithin - 2*lookEvery)
+	for _, h := range w.hosts {
+		if layout, reachable, neighbours := h.reach(); h.node != nil {
+			h.node.config.Reach = func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
+				if w.now < seenAt {
+					return layout, reachable, neighbours
+				}
+				return h.reach()
+			}
+		}
+	}
+	w.apart = apart
+}
+
+// part begins a partition, and waits until all have seen it.
+func (w *world) part(apart func(a, b *host) bool) {
+	w.apart = apart
+	w.run(settle)
+}
 
 // tab is one connection, with all that it has been told.
 type tab struct {
@@ -229,6 +261,19 @@ func (t *tab) expect(reason protocol.Reason, m protocol.Message) (place protocol
 	return place
 }
 
+// expectPutOff accepts only the gate's refusal, which leaves the relay's records as they were.
+func (t *tab) expectPutOff(m protocol.Message) {
+	h := t.host
+	h.w.Helper()
+	written := func() stream.Cursor {
+		return h.node.endOf(stream.ID{Topic: t.Meeting.topic(), Relay: h.ID, Boot: h.node.boot})
+	}
+	before, reply := written(), t.ask(m)
+	if h.w.run(time.Second); reply.Reason != protocol.NoQuorum || !reply.Later || reply.Applied || written() != before {
+		h.w.Fatalf("%s's %s gets %q (%s), and %d bytes are written", t.Participant, m.Type, reply.Reason, reply.Detail, written()-before)
+	}
+}
+
 func (h *host) call(do func(*Node, mono.Time, Meeting, mono.Time, func(*protocol.Message))) (reply *protocol.Message) {
 	h.w.Helper()
 	h.after(0, func() { do(h.node, h.w.now, allHands, h.w.now.Add(patience), func(m *protocol.Message) { reply = m }) })
@@ -249,6 +294,10 @@ func post(item protocol.Item) protocol.Message {
 }
 
 func chat(text string) protocol.Message { return post(protocol.Item{Kind: protocol.Chat, Text: text}) }
+
+func caption(text string) protocol.Message {
+	return post(protocol.Item{Kind: protocol.Caption, Language: "en", Text: text})
+}
 
 func question(text string) protocol.Message {
 	return post(protocol.Item{Kind: protocol.Question, Text: text})

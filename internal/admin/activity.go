@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"encoding/csv"
 	"encoding/json"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -214,7 +213,7 @@ func (s *Service) askActivity(r *http.Request, m *protocol.Message) any {
 	if err := s.Moderation.Await(r.Context(), meeting); err != nil {
 		return unavailable(err)
 	}
-	who := activity.Who{Role: protocol.Host, Entered: math.MaxUint64} // the operator means whichever meeting runs now
+	who := activity.Who{Role: protocol.Host}
 	if m.Item != nil {
 		who.Name, who.Backstage = token.FitName(m.Item.Name), s.Moderation.Backstage(meeting)
 	}
@@ -302,7 +301,7 @@ func (s *Service) getActivityCSV(r *http.Request) any {
 	for _, generation := range others {
 		note("generation", "Another meeting of this name is under ?generation="+strconv.FormatUint(generation, 10))
 	}
-	if all.mayHide() != nil {
+	if len(all.Unreached) > 0 { // even one may have the only copy that a lost disk has left
 		note("unreached", "Items may be missing, since no answer came from "+strings.Join(all.Unreached, ", "))
 	}
 	sheet := bytes.NewBufferString("\ufeff") // or Excel would not read it as UTF-8

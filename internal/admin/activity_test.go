@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -61,7 +62,7 @@ func (who *talker) handed() []string {
 func (w *world) activity(method, suffix, body string, want int) string {
 	w.t.Helper()
 	path := meetingPath + "/activity" + suffix
-	request := must(http.NewRequestWithContext(w.t.Context(), method, w.HTTP("west-3")+admin.Prefix+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(w.t.Context(), method, w.HTTP(w.Config.Relays[len(w.Config.Relays)-1].Name)+admin.Prefix+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -181,14 +182,15 @@ func TestTheAPIPostsExportsAndErases(t *testing.T) {
 func TestANewClientsPostWaitsForTheLastOfItsFormer(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newTalkingWorld(t)
-		former, reader := w.talk("east-1", "bo", token.Audience), w.talk("west-2", "cy", token.Audience)
+		former, reader := w.talk("west-1", "bo", token.Audience), w.talk("east-2", "cy", token.Audience)
 		var west []netip.AddrPort
 		for _, name := range []string{"west-1", "west-2", "west-3"} {
 			west = append(west, must(w.Config.Relay(name)).Link.Listen.AddrPort)
 		}
-		relaytest.Network(t).Cut(west...)
+		time.Sleep(2 * time.Second)
+		relaytest.Network(t).Cut(west...) // which nobody has seen yet
 		first := must(former.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "first"}))
-		config := w.client("west-1", "bo", token.Audience)
+		config := w.client("east-1", "bo", token.Audience)
 		if config.LastPost, config.OnActivity = former.LastPost(), func(client.News) {}; config.LastPost.ID != first {
 			t.Fatalf("the last post is %v, not %v", config.LastPost.ID, first)
 		}
@@ -197,6 +199,11 @@ func TestANewClientsPostWaitsForTheLastOfItsFormer(t *testing.T) {
 		must(next.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "second"}))
 		if time.Sleep(5 * time.Second); len(reader.handed()) > 0 {
 			t.Errorf("in the cut the lines came as %q", reader.handed())
+		}
+		briefly, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := former.Post(briefly, protocol.Item{Kind: protocol.Chat, Text: "withdrawn"}); err == nil {
+			t.Error("a relay that is out of touch takes a post")
 		}
 		relaytest.Network(t).Cut()
 		if time.Sleep(10 * time.Second); !slices.Equal(reader.handed(), []string{"first", "second"}) {

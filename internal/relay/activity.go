@@ -19,8 +19,7 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
 		Reach:   r.reachOnceCurrent, SteadyDate: r.moderation.SteadyDate, Generation: r.moderation.Generation,
-		FetchGeneration: func(meeting string) { r.moderation.Knows(meeting) },
-		CaptionDeleted:  r.moderation.RetractCaption, Began: r.moderation.Began, MissedAfter: r.moderation.MissedAfter,
+		CaptionDeleted: r.moderation.RetractCaption, InTouch: r.inTouchWithout,
 	}, self.DataDir, r.log)
 	if err != nil {
 		return nil, fmt.Errorf("open the meetings' activity: %w", err)

@@ -3,17 +3,20 @@ package relay
 import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
+	"trunkline/internal/sys/mono"
 )
 
 // inTouch is membership.InTouch for this relay, and false until it has links. Any goroutine may ask, and it does not block.
 func (r *Relay) inTouch() bool {
 	b := r.backbone.Load()
-	if b == nil {
-		return false
-	}
-	layout, away := b.Away()
+	return b != nil && r.inTouchWithout(b.Away())
+}
+
+func (r *Relay) inTouchWithout(layout *cluster.Layout, away []cluster.RelayID) bool {
 	return membership.InTouch(layout, r.voters(), away)
 }
+
+func (r *Relay) mayBeRemoved(now mono.Time) bool { return now >= r.members.View().SureUntil }
 
 // voters are those of the log of members, or those with which the file's relays will found it.
 func (r *Relay) voters() []cluster.RelayID {

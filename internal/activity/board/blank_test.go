@@ -32,15 +32,12 @@ func TestAPostThatIsFetchedWhileItIsBlankedShowsWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
-func TestARepeatThatIsBlankedStillKeepsItsOriginalFromBeingCarried(t *testing.T) {
-	original := Post{Item: protocol.Item{Place: protocol.Place{ID: 1, At: 5}, Kind: protocol.Chat, Text: "rude"}, Key: 9}
-	repeat := original
-	repeat.ID, repeat.Text = 2, "\x00\x00\x00\x00"
+func TestARepeatThatIsBlankedKeepsACarriedCopyFromBeingShown(t *testing.T) {
+	carried := Post{Item: protocol.Item{Place: protocol.Place{ID: 1, At: 5}, Kind: protocol.Chat, Text: "rude"}, Born: 1}
+	repeat := carried
+	repeat.Text = "\x00\x00\x00\x00"
 	b := New()
-	b.Apply(&Record{At: 5, Posts: []Post{repeat}})
-	for _, change := range b.Lacking(&Record{Posts: []Post{original}}) {
-		b.Apply(&change)
-	}
+	b.Apply(&Record{At: 5, Posts: []Post{repeat, carried}})
 	if b.Show(0, math.MaxInt); len(b.All(false).Items) > 0 {
 		t.Errorf("it shows %+v", b.All(false).Items)
 	}

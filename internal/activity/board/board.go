@@ -27,7 +27,6 @@ type Board struct {
 	entries  map[protocol.ItemID]*entry
 	ballots  map[Voter][]Vote
 	rules    Ruling
-	rulings  []Ruling // all whose hosts may belong to a later meeting
 	erased   uint64
 	restated Ruling // by that erasure
 	latest   uint64
@@ -81,9 +80,6 @@ func (b *Board) Apply(r *Record) {
 	b.latest = max(b.latest, r.At, b.erased+1)
 	for _, ruling := range r.Rulings {
 		b.rules = b.rules.merge(ruling)
-		if ruling.Entered != 0 {
-			b.rulings = append(b.rulings, ruling)
-		}
 	}
 	for _, p := range r.Posts {
 		if p.At > b.erased && b.lists[p.Kind] != nil {
@@ -134,7 +130,6 @@ func (b *Board) post(p Post) {
 		}
 		return
 	}
-	e.Entered = max(e.Entered, p.Entered)
 	if p.blank() {
 		return
 	}
@@ -283,6 +278,9 @@ func (b *Board) Find(id protocol.ItemID) (p Post, m Mark, found bool) {
 	}
 	return p, m, false
 }
+
+// Births are the generations from which posts have been carried here.
+func (b *Board) Births() []uint64 { return b.births }
 
 // Votes are those of one person that stand. The caller must not change them.
 func (b *Board) Votes(voter Voter) []Vote { return b.ballots[voter] }

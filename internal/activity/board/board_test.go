@@ -25,7 +25,7 @@ func randomRecord(random *rand.Rand) *Record {
 	case 3:
 		r.Marks = []Mark{{stamp, id, []protocol.ItemState{"open", "open", "answered", "answered", "deleted"}[random.IntN(5)]}}
 	case 4:
-		r.Rulings = []Ruling{Ruling{}.Amended(Amendment{protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, &protocol.Rules{Approval: flip()}}, stamp, 0)}
+		r.Rulings = []Ruling{Ruling{}.Amended(Amendment{protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, &protocol.Rules{Approval: flip()}}, stamp)}
 	default:
 		r.Votes = []Vote{{stamp, id, Voter(random.IntN(3)), uint8(random.IntN(2))}}
 	}
@@ -58,10 +58,10 @@ func TestTheFirstFormatOpens(t *testing.T) {
 		Posts: []Post{{protocol.Item{
 			Place: protocol.Place{ID: 5, At: 8}, Kind: protocol.Poll, Participant: "p", Name: "n", Anonymous: true, Text: "t",
 			Options: []string{"a", "b"}, Language: "en", Backstage: true, State: protocol.ItemPending,
-		}, protocol.Place{ID: 4, At: 3}, false, 0, 0, 0}},
+		}, protocol.Place{ID: 4, At: 3}, false, 0}},
 		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2}, {Stamp{9, 9}, 5, 3, 0}},
 		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed}},
-		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, 0, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},
+		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},
 	}
 	saved, _ := hex.DecodeString("080910021a1e020000000000000005000000000000000102028000000000000000030000" +
 		"223509050000000000000010081a04706f6c6c2201702a016e30013a01744202656e4801500159040000000000000060036a01616a0162" +
@@ -82,7 +82,7 @@ func TestAPostThatOvertakesOpens(t *testing.T) {
 // Otherwise a relay would fold them in turn for ever.
 func TestOfTwoErasuresThatRestateDifferentRulesNeitherReplacesTheOther(t *testing.T) {
 	erasure := func(rules protocol.Rules, at uint64) *Record {
-		return &Record{At: 10, Erased: 9, Rulings: []Ruling{Ruling{}.Amended(Amendment{rules, new(protocol.Rules)}, Stamp{at, at}, 0)}}
+		return &Record{At: 10, Erased: 9, Rulings: []Ruling{Ruling{}.Amended(Amendment{rules, new(protocol.Rules)}, Stamp{at, at})}}
 	}
 	both := []*Record{erasure(protocol.Rules{Approval: true}, 1), erasure(protocol.Rules{StageChat: true}, 2)}
 	for i, first := range both {

@@ -24,12 +24,8 @@ type Post struct {
 	After protocol.Place
 	// Overtakes says that its author has unacknowledged posts since After, which it does not wait for.
 	Overtakes bool
-	// Entered is the date after which an ending is that of its author's meeting. Zero stands for any ending.
-	Entered uint64
 	// Born is the generation in which it was first written, if it has been carried to a later one.
 	Born uint64
-	// Key is a hash of its request's. Unlike the id, it is the same in every generation.
-	Key uint32
 }
 
 // Vote is one person's choice on one item.
@@ -85,7 +81,7 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(15, p.Entered).Uint(16, p.Born).Uint(17, uint64(p.Key))
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(16, p.Born) // stored ones may have 15 and 17
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -152,7 +148,7 @@ func decodePost(f *tagged.Fields) Post {
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
 		},
 		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
-		Entered: f.Uint(15), Born: f.Uint(16), Key: uint32(f.Uint(17)),
+		Born: f.Uint(16),
 	}
 	if f.Bool(10) {
 		p.State = protocol.ItemPending

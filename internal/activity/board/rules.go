@@ -2,7 +2,6 @@ package board
 
 import (
 	"cmp"
-	"slices"
 
 	"trunkline/internal/base/tagged"
 	"trunkline/protocol"
@@ -13,8 +12,7 @@ type Ruling struct {
 	// Stamp is above that of every Ruling that its writer knew. Earlier releases keep the whole of the highest.
 	Stamp
 	protocol.Rules
-	Entered uint64           // as a Post's
-	set     [ruleCount]Stamp // of each rule's last change
+	set [ruleCount]Stamp // of each rule's last change
 }
 
 const ruleCount = 4
@@ -49,14 +47,14 @@ func (r Ruling) Replaced(a Amendment) (highest Stamp) {
 }
 
 // Amended is the Ruling that follows this one.
-func (r Ruling) Amended(a Amendment, stamp Stamp, entered uint64) Ruling {
+func (r Ruling) Amended(a Amendment, stamp Stamp) Ruling {
 	values := valuesOf(r.Rules)
 	for rule, value := range valuesOf(a.Rules) {
 		if a.sets(rule) {
 			values[rule], r.set[rule] = value, stamp
 		}
 	}
-	return Ruling{Stamp{max(stamp.Version, r.Version), max(stamp.At, r.At+1)}, rulesOf(values), entered, r.set}
+	return Ruling{Stamp{max(stamp.Version, r.Version), max(stamp.At, r.At+1)}, rulesOf(values), r.set}
 }
 
 func (r Ruling) merge(other Ruling) Ruling {
@@ -66,20 +64,8 @@ func (r Ruling) merge(other Ruling) Ruling {
 			values[rule], r.set[rule] = value, other.set[rule]
 		}
 	}
-	if cmp.Or(other.compare(r.Stamp), cmp.Compare(other.Entered, r.Entered)) > 0 {
-		r.Stamp, r.Entered = other.Stamp, other.Entered
-	}
-	r.Rules = rulesOf(values)
-	return r
-}
-
-// change has only the rules that its writer set, which are those with the last date.
-func (r Ruling) change() Ruling {
-	values, last := valuesOf(r.Rules), slices.MaxFunc(r.set[:], func(s, t Stamp) int { return cmp.Compare(s.At, t.At) })
-	for rule, stamp := range r.set {
-		if stamp.At != last.At {
-			values[rule], r.set[rule] = 0, Stamp{}
-		}
+	if other.compare(r.Stamp) > 0 {
+		r.Stamp = other.Stamp
 	}
 	r.Rules = rulesOf(values)
 	return r
@@ -89,7 +75,7 @@ func (r Ruling) change() Ruling {
 func (r Ruling) covers(other Ruling) bool { return r.merge(other) == r }
 
 func (r Ruling) encode() tagged.Writer {
-	w := r.Stamp.encode().Bool(3, r.StageChat).Uint(4, uint64(r.SlowSeconds)).Bool(5, r.Approval).Bool(6, r.NamedOnly).Uint(7, r.Entered)
+	w := r.Stamp.encode().Bool(3, r.StageChat).Uint(4, uint64(r.SlowSeconds)).Bool(5, r.Approval).Bool(6, r.NamedOnly) // stored ones may have 7
 	for _, stamp := range r.set {
 		w = w.Item(8, stamp.encode())
 	}
@@ -99,7 +85,7 @@ func (r Ruling) encode() tagged.Writer {
 // decodeRuling takes an earlier release's to set every rule.
 func decodeRuling(f *tagged.Fields) Ruling {
 	s, rules := stampOf(f), protocol.Rules{StageChat: f.Bool(3), SlowSeconds: int(f.Uint(4)), Approval: f.Bool(5), NamedOnly: f.Bool(6)}
-	r := Ruling{s, rules, f.Uint(7), [...]Stamp{s, s, s, s}}
+	r := Ruling{s, rules, [...]Stamp{s, s, s, s}}
 	var set []Stamp
 	for stamp := range f.Messages(8) {
 		set = append(set, stampOf(&stamp))

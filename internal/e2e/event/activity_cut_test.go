@@ -1,10 +1,13 @@
 package event
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,56 +33,159 @@ func (w *world) exported(relay, query string) (all admin.Activity) {
 	return all
 }
 
+func question(text string) protocol.Item {
+	return protocol.Item{Kind: protocol.Question, Text: text, Anonymous: text == "anonymous"}
+}
+
+// within bounds a post or a vote, which would wait out any partition.
+func (w *world) within(span time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(w.t.Context(), span)
+	w.t.Cleanup(cancel)
+	return ctx
+}
+
+// ask wants the question taken at once.
 func (w *world) ask(c *client.Client, text string) protocol.ItemID {
 	w.t.Helper()
-	id, err := c.Post(w.t.Context(), protocol.Item{Kind: protocol.Question, Text: text, Anonymous: text == "anonymous"})
+	id, err := c.Post(w.within(5*time.Second), question(text))
 	w.ok(err)
 	time.Sleep(2 * time.Second)
 	return id
 }
 
+// askLater wants the question to wait in sight, and in no list. outcome is for after the heal.
+func (w *world) askLater(c *client.Client, text string) (outcome func() error) {
+	w.t.Helper()
+	before, result := listed(c.Items(protocol.Question)), make(chan error, 1)
+	go func() {
+		_, err := c.Post(w.t.Context(), question(text))
+		result <- err
+	}()
+	time.Sleep(4 * time.Second)
+	waits := slices.ContainsFunc(c.Waiting(), func(m protocol.Interaction) bool { return m.Item.Text == text })
+	if after := listed(c.Items(protocol.Question)); !waits || len(result) > 0 || after != before {
+		w.t.Fatalf("%q does not wait, and the list has %s", text, after)
+	}
+	return func() error {
+		if len(result) == 0 {
+			return fmt.Errorf("%q still waits", text)
+		}
+		return <-result
+	}
+}
+
+// refusedActivity wants the API to say that nothing was done.
+func (w *world) refusedActivity(relay, body string) {
+	w.t.Helper()
+	if reply := w.api(relay, "POST /activity", body, http.StatusServiceUnavailable); !strings.Contains(reply, "nothing was done") || strings.Contains(reply, `"applied":true`) {
+		w.t.Errorf("%s answers %s", relay, reply)
+	}
+}
+
+func refusedAs(err error, reason protocol.Reason) bool {
+	return err != nil && strings.Contains(err.Error(), string(reason))
+}
+
 func TestWhatTheNextMeetingPostsBeyondACutEndsUpInItsLists(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		former := w.attend("west-1", w.Token("former", token.Audience))
+		w.ask(former, "in time")
 		w.endBeyondACut()
-		w.ask(former, "of the first")
-		w.ask(former, "anonymous")
+		givenBack := []func() error{w.askLater(former, "of the first"), w.askLater(former, "anonymous")}
 		near, far := w.attend("east-1", w.Token("near", token.Host)), w.attend("west-1", w.Token("far", token.Host))
-		named := w.ask(far, "named")
-		w.ok(far.Vote(t.Context(), named, 1))
-		w.ok(far.SetState(t.Context(), w.ask(far, "anonymous"), protocol.ItemAnswered))
-		w.ok(far.SetState(t.Context(), w.ask(far, "rude"), protocol.ItemDeleted))
-		w.ok(far.SetRules(t.Context(), protocol.Rules{StageChat: true}))
-		w.api("west-2", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "by the API"}}`, http.StatusOK)
+		named := w.ask(near, "named")
+		sent := w.askLater(far, "anonymous")
+		if err := far.SetRules(t.Context(), protocol.Rules{Approval: true}); !refusedAs(err, protocol.NoQuorum) {
+			t.Errorf("a change of rules gets %v", err)
+		}
+		w.ok(near.SetState(t.Context(), w.ask(near, "rude"), protocol.ItemDeleted))
+		w.ok(near.SetRules(t.Context(), protocol.Rules{StageChat: true}))
+		w.refusedActivity("west-2", `{"type": "post", "item": {"kind": "question", "text": "by the API, far"}}`)
+		w.api("east-2", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "by the API"}}`, http.StatusOK)
+		time.Sleep(time.Second)
 		w.heal()
+		w.ok(sent())
+		for _, outcome := range givenBack {
+			if err := outcome(); !refusedAs(err, protocol.MeetingEnded) {
+				t.Errorf("a question for the first meeting gets %v", err)
+			}
+		}
 		w.ok(far.Vote(t.Context(), named, 1))
 		time.Sleep(2 * time.Second)
-		const want = "named[1]anonymousanswered[0]by the API[0]"
+		const want = "named[1]by the API[0]anonymous[0]"
 		for _, items := range [][]protocol.Item{near.Items(protocol.Question), far.Items(protocol.Question), w.exported("east-2", "").Items} {
 			if listed(items) != want {
 				t.Errorf("a list has %s", listed(items))
 			}
 		}
-		if !near.Rules().StageChat || far.Choice(named) != 1 {
+		if far.Rules() != (protocol.Rules{StageChat: true}) || far.Choice(named) != 1 {
 			t.Errorf("the rules are %+v, and the voter's choice is %d", near.Rules(), far.Choice(named))
 		}
-		if first := listed(w.exported("east-2", "?generation=1").Items); first != "of the first[0]anonymous[0]" {
+		if first := listed(w.exported("east-2", "?generation=1").Items); first != "in time[0]" {
 			t.Errorf("the first meeting has %s", first)
 		}
 	})
 }
 
-func TestAPostBeyondACutFindsItsMeetingThoughItsAuthorAndRelayHaveGone(t *testing.T) {
+func TestAPostBeyondACutLeavesNothingOnceItsAuthorAndRelayHaveGone(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.endBeyondACut()
+		w.ask(w.attend("east-1", w.Token("near", token.Audience)), "near")
 		far := w.attend("west-1", w.Token("far", token.Audience))
-		w.ask(far, "named")
+		outcome := w.askLater(far, "named")
 		w.ok(far.Leave(t.Context()))
 		w.Crash(far.Relay().Name)
 		time.Sleep(3 * time.Minute)
 		w.heal()
-		if all := w.exported("east-2", ""); all.Generation == 1 || listed(all.Items) != "named[0]" {
+		if all := w.exported("east-2", ""); outcome() == nil || len(all.Generations) != 1 || all.Generation == 1 || listed(all.Items) != "near[0]" {
 			t.Errorf("the export is %+v", all)
+		}
+	})
+}
+
+func TestCaptionsGoOnBeyondAPartitionAndStayWithTheirMeeting(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		host, reader := w.attend("west-1", w.Token("host", token.Host)), w.attend("west-2", w.Token("gil", token.Audience))
+		time.Sleep(5 * time.Second)
+		w.endBeyondACut()
+		w.askLater(host, "waits")
+		_, err := host.Post(w.within(time.Second), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "typed"})
+		w.ok(err)
+		w.api("west-3", "POST /activity", `{"type": "post", "item": {"kind": "caption", "language": "en", "text": "recognised"}}`, http.StatusOK)
+		time.Sleep(2 * time.Second)
+		const want = "typed[]recognised[]"
+		if got := listed(reader.Items(protocol.Caption)); got != want {
+			t.Errorf("a reader has %s", got)
+		}
+		w.heal()
+		if all := w.exported("east-2", ""); listed(all.Items) != want || !slices.Equal(all.Generations, []uint64{1}) {
+			t.Errorf("the export is %+v", all)
+		}
+	})
+}
+
+func TestAVoteBeyondAPartitionWaitsAndCountsOnceUnlessItsPollHasClosed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		host, voter := w.attend("east-1", w.Token("host", token.Host)), w.attend("west-1", w.Token("gil", token.Audience))
+		var polls [2]protocol.ItemID
+		var outcomes [2]error
+		for i, text := range []string{"open", "late"} {
+			polls[i] = must(host.Post(t.Context(), protocol.Item{Kind: protocol.Poll, Text: text, Options: []string{"yes", "no"}}))
+		}
+		time.Sleep(2 * time.Second)
+		w.cut(west...)
+		w.ok(host.SetState(t.Context(), polls[1], protocol.ItemClosed))
+		var voting sync.WaitGroup
+		for i, id := range polls {
+			voting.Go(func() { outcomes[i] = voter.Vote(w.within(relaytest.Patience), id, 2) })
+		}
+		if time.Sleep(3 * time.Second); len(voter.Waiting()) != 2 {
+			t.Errorf("what waits is %+v", voter.Waiting())
+		}
+		w.heal()
+		voting.Wait()
+		if got := listed(w.exported("west-2", "").Items); got != "open[0 1]lateclosed[0 0]" || outcomes[0] != nil || !refusedAs(outcomes[1], protocol.Forbidden) {
+			t.Errorf("the export has %s, and the votes got %v", got, outcomes)
 		}
 	})
 }
@@ -184,47 +290,47 @@ func TestAVisitThatEndedJustBeforeADeletionBeyondACutIsDeleted(t *testing.T) {
 	})
 }
 
-func TestAPostFindsItsMeetingThoughTheCutSpansThatOnesEndingToo(t *testing.T) {
+func TestAPostIsGivenBackIfTheCutSpansItsMeetingsEndingToo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.endBeyondACut()
 		w.ask(w.attend("east-1", w.Token("near", token.Audience)), "near")
-		w.ask(w.attend("west-1", w.Token("far", token.Audience)), "far")
-		w.api("west-1", "DELETE ", "", http.StatusAccepted)
+		outcome := w.askLater(w.attend("west-1", w.Token("far", token.Audience)), "far")
+		w.api("east-1", "DELETE ", "", http.StatusAccepted)
 		w.heal()
-		if first, second := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "" || second != "near[0]far[0]" {
+		if err := outcome(); !refusedAs(err, protocol.MeetingEnded) {
+			t.Errorf("the far question gets %v", err)
+		}
+		if first, second := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "" || second != "near[0]" {
 			t.Errorf("the first meeting has %q, and the second %q", first, second)
 		}
 	})
 }
 
 func TestMeetingsThatEndInOneCutKeepTheirOwnLists(t *testing.T) {
-	for _, second := range []string{"west-1", "east-1"} {
-		t.Run("the second ends at "+second, func(t *testing.T) {
-			inWorld(t, func(t *testing.T, w *world) {
-				w.ask(w.attend("east-1", w.Token("former", token.Audience)), "first")
-				w.endBeyondACut()
-				w.ask(w.attend("west-1", w.Token("far", token.Audience)), "second")
-				w.api(second, "DELETE ", "", http.StatusAccepted)
-				w.heal()
-				if first, last := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "first[0]" || last != "second[0]" {
-					t.Errorf("the first meeting has %q, and the second %q", first, last)
-				}
-			})
-		})
-	}
+	inWorld(t, func(t *testing.T, w *world) {
+		w.ask(w.attend("east-1", w.Token("former", token.Audience)), "first")
+		w.endBeyondACut()
+		w.askLater(w.attend("west-1", w.Token("far", token.Audience)), "far")
+		w.ask(w.attend("east-2", w.Token("near", token.Audience)), "second")
+		w.api("east-1", "DELETE ", "", http.StatusAccepted)
+		w.heal()
+		if first, last := listed(w.exported("east-2", "?generation=1").Items), listed(w.exported("west-2", "").Items); first != "first[0]" || last != "second[0]" {
+			t.Errorf("the first meeting has %q, and the second %q", first, last)
+		}
+	})
 }
 
 func TestAPostThatIsRepeatedAcrossACutAndAnEndingShowsOnce(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const post = `{"type": "post", "key": "7b3e55c09d1f42a8b6e4", "item": {"kind": "question", "text": "why"}}`
 		w.endBeyondACut()
-		w.api("west-1", "POST /activity", post, http.StatusOK)
+		w.refusedActivity("west-1", post)
 		w.api("east-1", "POST /activity", post, http.StatusOK)
 		voter := w.attend("west-1", w.Token("voter", token.Audience))
-		time.Sleep(2 * time.Second)
+		w.heal()
 		for range 2 {
+			w.api("west-1", "POST /activity", post, http.StatusOK)
 			w.ok(voter.Vote(t.Context(), voter.Items(protocol.Question)[0].ID, 1))
-			w.heal()
 			if got := listed(w.exported("east-1", "?generation=1").Items) + listed(w.exported("east-1", "").Items); got != "why[1]" {
 				t.Errorf("the exports have %q", got)
 			}
@@ -256,7 +362,10 @@ func TestTheSmallerSideNeverShowsAnEndedMeetingsItemsToTheNext(t *testing.T) {
 		next := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("west-2")}, Token: w.Token("next", token.Audience), OnActivity: func(client.News) {}}))
 		defer next.Close()
 		time.Sleep(70 * time.Second) // until the ending is no longer pushed
-		w.ok(former.SetState(t.Context(), secret, protocol.ItemAnswered))
+		if err := former.SetState(t.Context(), secret, protocol.ItemAnswered); !refusedAs(err, protocol.NoQuorum) {
+			t.Errorf("a change of its state gets %v", err)
+		}
+		w.api("east-1", "POST /activity", `{"type": "set_state", "state": "answered", "target": "`+secret.String()+`"}`, http.StatusNoContent)
 		for i := range 500 {
 			if i == 100 {
 				w.cut()
@@ -264,6 +373,35 @@ func TestTheSmallerSideNeverShowsAnEndedMeetingsItemsToTheNext(t *testing.T) {
 			if time.Sleep(20 * time.Millisecond); len(next.Items(protocol.Question)) > 0 {
 				t.Fatal("it is shown at step", i)
 			}
+		}
+	})
+}
+
+func TestATokenWithNoGenerationOpensNoEarlierListBeyondACut(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.ask(w.attend("west-1", w.Token("former", token.Host)), "secret")
+		w.endBeyondACut()
+		next := w.attend("west-1", w.Token("next", token.Audience))
+		time.Sleep(2 * time.Second)
+		if got := listed(next.Items(protocol.Question)); got != "" {
+			t.Errorf("the next meeting reads %s", got)
+		}
+	})
+}
+
+func TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.endBeyondACut()
+		far := w.attend("west-1", w.Token("far", token.Audience))
+		outcome := w.askLater(far, "anonymous")
+		w.Crash(far.Relay().Name)
+		w.heal()
+		w.ok(outcome())
+		if len(w.exported("east-1", "?generation=1").Items) > 0 {
+			t.Error("it is in the ended meeting")
+		}
+		if items := w.exported("east-1", "").Items; len(items) != 1 || !items[0].Anonymous || items[0].Participant != "" {
+			t.Errorf("the next meeting has %+v", items)
 		}
 	})
 }

@@ -145,7 +145,13 @@ func TestASpeakerWhoFailsOverBeyondACutStaysBackstage(t *testing.T) {
 		if gil.Backstage() || !ada.Backstage() {
 			t.Fatalf("backstage is %v for the viewer, and %v for the speaker", gil.Backstage(), ada.Backstage())
 		}
-		w.api("west-2", "DELETE /backstage", "", http.StatusAccepted)
+		w.api("west-2", "DELETE /backstage", "", http.StatusServiceUnavailable)
+		for _, relay := range east {
+			w.Restart(relay)
+		}
+		w.heal()
+		w.gotNothing(gil)
+		w.api("west-2", "DELETE /backstage", "", http.StatusNoContent)
 		w.plays(gil)
 		w.gotNoRehearsal(gil)
 	})

@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/protocol"
 )
 
 func openBug(t *testing.T, test func(*testing.T, *world)) {
@@ -28,35 +27,6 @@ func TestARemovalHoldsBeyondACut(t *testing.T) {
 			time.Sleep(time.Minute)
 			if ann.Err() == nil {
 				t.Error("she is still in")
-			}
-		})
-	})
-}
-
-func TestATokenWithNoGenerationOpensNoEarlierListBeyondACut(t *testing.T) {
-	known.Bug(t, "bug-two-meetings-share-lists-beyond-a-cut", "the next meeting reads", func(t *testing.T) {
-		openBug(t, func(t *testing.T, w *world) {
-			w.ask(w.attend("west-1", w.Token("former", token.Host)), "secret")
-			w.endBeyondACut()
-			next := w.attend("west-1", w.Token("next", token.Audience))
-			time.Sleep(2 * time.Second)
-			if got := listed(next.Items(protocol.Question)); got != "" {
-				t.Errorf("the next meeting reads %s", got)
-			}
-		})
-	})
-}
-
-func TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone(t *testing.T) {
-	known.Bug(t, "bug-two-meetings-share-lists-beyond-a-cut", "in the ended meeting", func(t *testing.T) {
-		openBug(t, func(t *testing.T, w *world) {
-			w.endBeyondACut()
-			far := w.attend("west-1", w.Token("far", token.Audience))
-			w.ask(far, "anonymous")
-			w.Crash(far.Relay().Name)
-			w.heal()
-			if len(w.exported("east-1", "?generation=1").Items) > 0 {
-				t.Error("it is in the ended meeting")
 			}
 		})
 	})

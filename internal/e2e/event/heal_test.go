@@ -10,7 +10,6 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
@@ -26,7 +25,8 @@ func TestNoAnswerAtAHealLacksWhatTheOtherSideAcknowledged(t *testing.T) {
 				w.api("west-1", "DELETE ", "", http.StatusAccepted)
 				w.api("west-1", "DELETE /attendees/eve", "", http.StatusAccepted)
 				w.api("west-1", "PUT /event", `{"title": "Results"}`, http.StatusAccepted)
-				w.ask(w.attend("west-1", w.Token("far", token.Audience)), "why")
+				w.refusedActivity("west-1", `{"type": "post", "item": {"kind": "question", "text": "how"}}`)
+				w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "caption", "language": "en", "text": "why"}}`, http.StatusOK)
 				time.Sleep(70 * time.Second)
 				w.cut()
 				healed := 0
@@ -74,20 +74,19 @@ func TestAReadNamesEvenOneUnreachedRelay(t *testing.T) {
 }
 
 func TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T) {
-	known.Bug(t, "bug-one-holder-away-and-one-wiped", "has neither", func(t *testing.T) {
-		openBug(t, func(t *testing.T, w *world) {
-			w.cut("west-1", "west-2")
-			time.Sleep(5 * time.Second)
-			w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "why"}}`, http.StatusOK)
-			w.ok(w.Relays["west-2"].Close())
-			w.ok(os.RemoveAll(must(w.Config.Relay("west-2")).DataDir))
-			w.cut("west-1")
-			w.Restart("west-2")
-			time.Sleep(10 * time.Second)
-			if sheet := w.api("east-1", "GET /activity.csv", "", http.StatusOK); !strings.Contains(sheet, "why") && !strings.Contains(sheet, "unreached") {
-				t.Error("it has neither the question nor a warning")
-			}
-		})
+	inWorld(t, func(t *testing.T, w *world) {
+		w.cut("west-1", "west-2")
+		time.Sleep(5 * time.Second)
+		w.refusedActivity("west-1", `{"type": "post", "item": {"kind": "question", "text": "how"}}`)
+		w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "caption", "language": "en", "text": "why"}}`, http.StatusOK)
+		w.ok(w.Relays["west-2"].Close())
+		w.ok(os.RemoveAll(must(w.Config.Relay("west-2")).DataDir))
+		w.cut("west-1")
+		w.Restart("west-2")
+		time.Sleep(10 * time.Second)
+		if sheet := w.api("east-1", "GET /activity.csv", "", http.StatusOK); !strings.Contains(sheet, "why") && !strings.Contains(sheet, "unreached") {
+			t.Error("it has neither the caption nor a warning")
+		}
 	})
 }
 
@@ -120,9 +119,9 @@ func TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting(t *testing.T) {
 func TestARequestThatALostRelayMayHaveTakenIsNotCalledUndone(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		host := w.attend("west-1", w.Token("host", token.Host))
-		w.cut(west...)
 		time.Sleep(3 * time.Second)
-		id, err := host.Post(t.Context(), protocol.Item{Kind: protocol.Poll, Text: "Which?", Options: []string{"this", "that"}})
+		w.cut(west...) // which nobody has seen yet
+		id, err := host.Post(w.within(time.Second), protocol.Item{Kind: protocol.Poll, Text: "Which?", Options: []string{"this", "that"}})
 		w.ok(err)
 		outcome := make(chan error)
 		go func() { outcome <- host.SetState(t.Context(), id, protocol.ItemClosed) }()

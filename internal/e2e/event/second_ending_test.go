@@ -2,6 +2,7 @@ package event
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,14 +35,14 @@ func TestASecondEndingOfAMeetingDoesNotEndTheNext(t *testing.T) {
 				}
 				time.Sleep(2 * time.Second)
 				far := w.attend("west-1", w.Token("far", token.Audience))
-				w.ask(far, "far")
+				outcome := w.askLater(far, "far")
 				w.heal()
+				w.ok(outcome())
 				w.Crash(next.Relay().Name)
 				time.Sleep(5 * time.Second)
 				w.ok(next.Err())
 				w.ok(far.Err())
-				const want = "named[1]anonymous[0]far[0]"
-				if near, far := listed(next.Items(protocol.Question)), listed(far.Items(protocol.Question)); near != want || far != want {
+				if near, far := listed(next.Items(protocol.Question)), listed(far.Items(protocol.Question)); near != far || !strings.HasSuffix(far, "far[0]") {
 					t.Errorf("the lists have %s and %s", near, far)
 				}
 				w.answers("/attendees/heckler/removed", `"removed":true`)

@@ -46,7 +46,7 @@ func TestRelaysThatAreOnlyCutOffLoseNothing(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			f.cut(apart...)
 			time.Sleep(10 * time.Second)
-			f.write(apart[0], "beyond", 2)
+			f.writeOutOfTouch(apart[0], "beyond", 2)
 			time.Sleep(membership.DeadAfter + 10*time.Second)
 			f.write("east-1", "here", 2)
 			// HTTP still passes, so those that were taken out are joining again.

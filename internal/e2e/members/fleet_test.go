@@ -214,13 +214,26 @@ func (f *fleet) write(on, who string, meetings int) {
 	}
 }
 
+// writeOutOfTouch is write on a relay that takes no post but a caption.
+func (f *fleet) writeOutOfTouch(on, who string, meetings int) {
+	f.t.Helper()
+	for i := range meetings {
+		f.call(on, "DELETE", meetingPath(i)+"/attendees/"+who, "")
+		code, text := f.request(f.HTTP(on), "POST", meetingPath(i)+"/activity", `{"type": "post", "item": {"kind": "chat", "text": "refused"}}`)
+		if code != http.StatusServiceUnavailable || !strings.Contains(string(text), "nothing was done") {
+			f.t.Errorf("a chat line on %s gets %d %s", on, code, text)
+		}
+		f.call(on, "POST", meetingPath(i)+"/activity", fmt.Sprintf(`{"type": "post", "item": {"kind": "caption", "language": "en", "text": %q}}`, who))
+	}
+}
+
 // read checks what write has saved.
 func (f *fleet) read(on, who string, meetings int) {
 	f.t.Helper()
 	f.refuses(on, who, meetings)
 	for i := range meetings {
-		if posts := f.call(on, "GET", meetingPath(i)+"/activity", ""); !strings.Contains(string(posts), `"`+who+`"`) {
-			f.t.Errorf("%s lacks the post %q in meeting %d: %s", on, who, i, posts)
+		if posts := f.call(on, "GET", meetingPath(i)+"/activity", ""); !strings.Contains(string(posts), `"`+who+`"`) || strings.Contains(string(posts), `"refused"`) {
+			f.t.Errorf("%s lacks the post %q in meeting %d, or has a refused one: %s", on, who, i, posts)
 		}
 	}
 }

@@ -285,7 +285,7 @@ func TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt(t *testing.T) {
 			p, west := pods{fleet: start(t, 3, 3)}, names("west", 1, 3)
 			p.cut(west...)
 			time.Sleep(10 * time.Second)
-			p.write("west-1", "heckler", 1)
+			p.writeOutOfTouch("west-1", "heckler", 1)
 			p.crash(west...)
 			p.call("east-1", "POST", admin.Prefix+"/recover", "")
 			p.awaitWhole("east-1", 3)

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/membership"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
 )
@@ -38,6 +39,12 @@ func (p *process) startActivity(wall time.Time) {
 		Self: h.ID, Random: rand.New(rand.NewPCG(h.random.Uint64(), 0)), Send: p.sendActivity,
 		Date:    func(at mono.Time) time.Time { return wall.Add(time.Duration(at)) },
 		Deliver: func(task func()) { p.post(func(mono.Time) { task() }) },
+		InTouch: func(layout *cluster.Layout, away []cluster.RelayID) bool {
+			if p.members != nil && p.members.Founded() {
+				return membership.InTouch(layout, p.members.Snapshot().Voters, away)
+			}
+			return membership.InTouch(layout, membership.FirstVoters(layout.Relays()), away)
+		},
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			if !p.joined {
 				return nil, nil, nil

@@ -24,11 +24,12 @@ func TestAClosedPollTakesNoVoteBeyondACut(t *testing.T) {
 		w.run(2*time.Second + wait)
 		w.apart = lastRegionApart
 		chair.expect("", setState(id, protocol.ItemClosed))
-		far.expect(protocol.NoQuorum, vote(id, 1, 0))
-		far.expect("", vote(asked, 1, 0))
+		far.expectPutOff(vote(id, 1, 0))
+		far.expectPutOff(vote(asked, 1, 0))
+		chair.expect("", vote(asked, 1, 0))
 		w.apart = never
 		w.run(settle)
-		if votes := chair.items[id].Votes; votes[0] != 0 {
+		if votes := chair.items[id].Votes; votes[0] != 0 || chair.items[asked].Votes[0] != 1 {
 			t.Errorf("the totals are %v", votes)
 		}
 	}
@@ -56,65 +57,70 @@ func TestAnEarlierChoiceThatIsMadeAgainChangesNoClosedPoll(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLargerSideAcknowledgesAClosing(t *testing.T) {
+func TestOnlyTheSideInTouchAcknowledgesAClosing(t *testing.T) {
 	for _, regions := range [][]int{{3, 3}, {3, 3, 3}} {
 		w := newWorld(t, 1, regions...)
 		last := w.hosts[len(w.hosts)-1]
 		chair, bo := last.open("ann", protocol.Host), last.open("bo", protocol.Audience)
 		id := chair.expect("", poll("yes", "no")).ID
 		w.run(2 * time.Second)
-		w.apart = lastRegionApart
+		w.partUnseen(lastRegionApart)
 		if reply := chair.ask(setState(id, protocol.ItemClosed)); reply.Reason != protocol.NoQuorum || !reply.Applied {
 			t.Errorf("the closing gets %+v", reply)
 		}
 		bo.expect(protocol.Forbidden, vote(id, 1, 0))
 		w.run(time.Second)
-		own := chair.expect("", poll("tea", "coffee")).ID
-		bo.expect("", vote(own, 1, 0))
-		chair.expect("", setState(own, protocol.ItemClosed))
+		chair.expectPutOff(poll("tea", "coffee"))
+		chair.expectPutOff(setState(id, protocol.ItemOpen))
+		near := w.hosts[0].open("cy", protocol.Host)
+		own := near.expect("", poll("tea", "coffee")).ID
+		near.expect("", vote(own, 1, 0))
+		near.expect("", setState(own, protocol.ItemClosed))
 	}
 }
 
-func TestHalfOfTheRelaysGoOnVoting(t *testing.T) {
+func TestTheHalfWithMostVotersGoesOnVoting(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	chair := w.hosts[4].open("ann", protocol.Host)
 	id := chair.expect("", poll("yes", "no")).ID
-	w.apart = lastRegionApart
 	w.run(settle)
-	chair.expect("", vote(id, 1, 0))
+	w.part(lastRegionApart)
+	chair.expectPutOff(vote(id, 1, 0))
+	w.hosts[1].open("bo", protocol.Audience).expect("", vote(id, 1, 0))
 }
 
 func TestTheSmallerSideHidesItsListsFromWhoMayBeOfTheNextMeeting(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 3)
 	far := w.hosts[7]
 	far.open("ann", protocol.Host).expect("", chat("secret"))
-	enter := func(h *host, entered uint64) *tab {
-		t := h.open("bo", protocol.Audience)
-		t.Entered = entered
-		return t
-	}
 	before := far.node.date()
 	w.run(settle)
 	w.apart = lastRegionApart
 	w.run(settle)
-	far.open("cy", protocol.Audience).expect("", chat("since"))
-	next, former, near := enter(far, far.node.date()), enter(far, before), enter(w.hosts[1], far.node.date())
+	far.open("cy", protocol.Audience).expectPutOff(chat("refused"))
+	captioner := far.open("di", protocol.Captioner)
+	captioner.expect("", caption("secret too"))
 	w.run(settle)
-	if !slices.Equal(next.order, []string{"since"}) || next.complete || len(former.items) != 2 || len(near.items) != 1 {
+	next, former, near := far.openAt(far.node.date(), "bo"), far.openAt(before, "bo"), w.hosts[1].openAt(far.node.date(), "bo")
+	w.run(time.Second)
+	captioner.expect("", caption("since"))
+	w.run(settle)
+	if !slices.Equal(next.order, []string{"since"}) || next.complete || len(former.items) != 3 || len(near.items) != 1 {
 		t.Errorf("they have %v, %v and %v", next.order, former.order, near.order)
 	}
-	if lines := next.ask(protocol.Message{Type: protocol.GetHistory}).Activity.Items; len(lines) != 1 {
+	if lines := next.ask(protocol.Message{Type: protocol.GetHistory}).Activity.Items; len(lines) > 0 {
 		t.Errorf("the history has %v", lines)
 	}
 	w.apart = never
 	w.run(settle)
-	if len(next.items) != 2 || !next.complete {
+	if len(next.items) != 3 || !next.complete {
 		t.Errorf("a latecomer has %v after the heal", next.order)
 	}
 }
 
 func TestNoListIsCompleteWhileAllWhoHoldItAreDown(t *testing.T) {
 	w := newWorld(t, 1, 5, 5)
+	w.voters = []cluster.RelayID{4, 5, 9} // so that the rest are in touch
 	w.hosts[0].open("ann", protocol.Host).expect("", question("why?"))
 	w.run(settle)
 	holders := []*host{w.hosts[0], w.hosts[1], w.hosts[2], w.hosts[5], w.hosts[6], w.hosts[7]}
@@ -172,24 +178,14 @@ func TestAClosedPollTakesNoVoteAsACutHeals(t *testing.T) {
 	}
 }
 
-func TestRelaysThatAreAddedAndHaveYetToStartOutnumberNobody(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	chair := w.hosts[0].open("ann", protocol.Host)
-	id := chair.expect("", poll("yes", "no")).ID
-	w.listUnstarted()
-	w.run(settle)
-	chair.expect("", vote(id, 1, 0))
-	chair.expect("", setState(id, protocol.ItemClosed))
-}
-
 func TestAListThatIsNotCompleteNamesWhatIsDeleted(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 3)
 	chair := w.hosts[7].open("ann", protocol.Host)
 	chair.expect("", chat("early"))
-	w.apart = lastRegionApart
-	w.run(settle)
 	rude := chair.expect("", chat("rude")).ID
 	chair.expect("", setState(rude, protocol.ItemDeleted))
+	w.part(lastRegionApart)
+	chair.expectPutOff(chat("ruder"))
 	moved := w.hosts[8].open("bo", protocol.Audience)
 	moved.Entered = w.hosts[8].node.date()
 	if w.run(settle); moved.complete || !strings.Contains(string(moved.wire), `"gone":["`+rude.String()) {
@@ -232,24 +228,6 @@ func TestHistoryWaitsWhileARoomCatchesUpAfterACut(t *testing.T) {
 	}
 }
 
-func (w *world) listUnstarted() {
-	w.layout.Regions = append(w.layout.Regions, cluster.Region{Relays: []cluster.Relay{{ID: 4, Region: 1}, {ID: 5, Region: 1}, {ID: 6, Region: 1}, {ID: 7, Region: 1}}})
-}
-
-func TestRelaysThatHaveYetToStartOutnumberNoneThatRestarts(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	id := w.hosts[0].open("ann", protocol.Host).expect("", poll("yes", "no")).ID
-	w.listUnstarted()
-	w.hosts[1].disk = nil
-	for i, h := range w.hosts {
-		w.run(settle)
-		h.start()
-		w.run(settle)
-		h.open(strconv.Itoa(i), protocol.Audience).expect("", vote(id, 1, 0))
-	}
-	w.hosts[0].open("ann", protocol.Host).expect("", setState(id, protocol.ItemClosed))
-}
-
 func TestRelaysThatRestartOnTheSmallerSideTakeNoVotes(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 3)
 	id := w.hosts[0].open("ann", protocol.Host).expect("", poll("yes", "no")).ID
@@ -258,36 +236,72 @@ func TestRelaysThatRestartOnTheSmallerSideTakeNoVotes(t *testing.T) {
 	for _, h := range w.hosts[6:] {
 		h.start()
 		w.run(settle)
-		h.open("bo", protocol.Audience).expect(protocol.NoQuorum, vote(id, 1, 0))
+		h.open("bo", protocol.Audience).expectPutOff(vote(id, 1, 0))
 	}
 }
 
-func TestAPollOfTheSmallerSideTakesNoVoteOnceARelayHasTakenItAcross(t *testing.T) {
+func TestAPollTakesNoVoteBeyondAPartitionThatMoves(t *testing.T) {
 	w := newWorld(t, 1, 7)
+	w.voters = []cluster.RelayID{1, 2, 3, 5, 7}
 	splitAbove := func(last cluster.RelayID) {
 		w.apart = func(a, b *host) bool { return a.ID > last != (b.ID > last) }
 		w.run(2 * settle)
 	}
 	splitAbove(4)
 	chair, far := w.hosts[4].open("ann", protocol.Host), w.hosts[6].open("bo", protocol.Host)
+	chair.expectPutOff(poll("yes", "no"))
+	splitAbove(5)
 	id := chair.expect("", poll("yes", "no")).ID
+	splitAbove(7)
 	far.expect("", vote(id, 1, 0))
 	splitAbove(5)
 	chair.expect("", setState(id, protocol.ItemClosed))
-	far.expect(protocol.NoQuorum, vote(id, 2, 0))
-	far.expect(protocol.NoQuorum, setState(id, protocol.ItemClosed))
+	far.expectPutOff(vote(id, 2, 0))
+	far.expectPutOff(setState(id, protocol.ItemClosed))
 }
 
-func TestAPollOfTheSmallerSideGoesOnAfterARestartThere(t *testing.T) {
+func TestAPollGoesOnAfterARestartOnlyOnTheSideInTouch(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 3)
-	w.apart = lastRegionApart
-	w.run(settle)
-	chair := w.hosts[6].open("ann", protocol.Host)
+	w.part(lastRegionApart)
+	chair, far := w.hosts[0].open("ann", protocol.Host), w.hosts[6].open("bo", protocol.Host)
 	id := chair.expect("", poll("yes", "no")).ID
-	w.hosts[8].node = nil
+	w.hosts[2].node, w.hosts[8].node = nil, nil
 	w.run(settle)
+	w.hosts[2].start()
 	w.hosts[8].start()
 	w.run(settle)
+	far.expectPutOff(poll("tea", "coffee"))
+	far.expectPutOff(vote(id, 1, 0))
 	chair.expect("", vote(id, 1, 0))
 	chair.expect("", setState(id, protocol.ItemClosed))
+}
+
+// Its paths are stale for a while, and say that it is in touch.
+func TestRelaysThatWakeBeyondAPartitionTakeNoVoteAndShowNoEarlierList(t *testing.T) {
+	w := newWorld(t, 1, 3, 2)
+	chair, voter := w.hosts[0].open("ann", protocol.Host), w.hosts[3].open("bo", protocol.Audience)
+	id := chair.expect("", poll("yes", "no")).ID
+	w.run(2 * holdOverTrunks)
+	paused := []*Node{w.hosts[3].node, w.hosts[4].node}
+	w.hosts[3].node, w.hosts[4].node = nil, nil
+	chair.expect("", setState(id, protocol.ItemClosed))
+	w.run(10 * time.Second)
+	issued := chair.host.node.date()
+	w.run(10 * time.Second)
+	w.hosts[3].node, w.hosts[4].node = paused[0], paused[1]
+	w.partUnseen(betweenRegions)
+	w.hosts[4].after(0, func() {})
+	next := w.hosts[3].openAt(issued, "cy")
+	voter.expectPutOff(vote(id, 1, 0))
+	later := w.hosts[3].openAt(issued, "di")
+	if w.run(settle); len(next.order)+len(later.order) > 0 {
+		t.Errorf("later tokens are shown %q and %q", next.order, later.order)
+	}
+}
+
+// openAt is for somebody whose token has a date.
+func (h *host) openAt(issued uint64, participant string) *tab {
+	t := h.open(participant, protocol.Audience)
+	t.Entered = issued
+	return t
 }

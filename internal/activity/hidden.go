@@ -1,0 +1,46 @@
+package activity
+
+import (
+	"slices"
+
+	"trunkline/protocol"
+)
+
+// A relay that may have missed an ending cannot tell a latecomer from somebody of the next meeting.
+// So it shows them nothing from before their token, until it knows.
+
+// hiddenUpTo is the date of the last item that somebody may not be shown, or zero.
+func (r *room) hiddenUpTo(who *Who) uint64 {
+	t := &r.node.touch
+	upTo := max(who.Entered, t.postedUpTo)
+	if who.Entered > max(t.sureUpTo, r.sureUpTo) && r.board.HasUpTo(upTo) && (r.doubts() || r.node.hasEnded(r.topic)) {
+		return upTo
+	}
+	return 0
+}
+
+// sendNews leaves out for each member the items that are hidden from it.
+func (r *room) sendNews(a protocol.Activity, to []*Member) {
+	if len(a.Items) > 0 && slices.ContainsFunc(to, func(m *Member) bool { return m.partial }) {
+		to = slices.DeleteFunc(slices.Clone(to), func(m *Member) bool {
+			if !m.partial {
+				return false
+			}
+			hidden := r.hiddenUpTo(&m.Who)
+			if a.Items[0].At > hidden {
+				return false
+			}
+			r.send(r.encode(withoutUpTo(hidden, a)), []*Member{m})
+			return true
+		})
+	}
+	r.send(r.encode(a), to)
+}
+
+func withoutUpTo(date uint64, page protocol.Activity) protocol.Activity {
+	page.Items = slices.DeleteFunc(slices.Clone(page.Items), func(item protocol.Item) bool { return item.At <= date })
+	if page.Earlier != nil && page.Earlier.At <= date {
+		page.Earlier = nil
+	}
+	return page
+}
