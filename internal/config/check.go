@@ -47,7 +47,7 @@ func (f *File) check(root strictyaml.Place, dir string, source *Source, keys []c
 			return nil, err
 		}
 	}
-	if err := c.checkPaths(root.At("regions")); err != nil {
+	if err := cmp.Or(c.checkPaths(root.At("regions")), c.checkTiebreakers(root.At("regions"))); err != nil {
 		return nil, err
 	}
 	c.noteUnjoined(root.At("regions"))
@@ -115,9 +115,12 @@ func (c *checker) addRegion(at strictyaml.Place, region Region) error {
 	if _, ok := c.regions[region.Name]; ok {
 		return at.At("name").Errorf("there is already a region %q", region.Name)
 	}
+	if region.Tiebreaker && region.Transit != nil {
+		return at.At("transit").Errorf("leave it out: a tiebreaker carries transit only when there is no other way, and must then, or both sides would count its vote")
+	}
 	index := len(c.Layout.Regions)
 	c.regions[region.Name] = index
-	built := cluster.Region{Name: region.Name, Terminal: region.Transit != nil && !*region.Transit}
+	built := cluster.Region{Name: region.Name, Terminal: region.Transit != nil && !*region.Transit, Tiebreaker: region.Tiebreaker}
 	for i, relay := range region.Relays {
 		if err := c.addRelay(at.At("relays", i), relay); err != nil {
 			return err

@@ -46,6 +46,8 @@ type Region struct {
 	Relays []Relay `yaml:"relays,required"`
 	// Transit, if false, keeps it from carrying anything from one trunk to another.
 	Transit *bool `yaml:"transit,omitempty"`
+	// Tiebreaker makes it a third site for two regions' voters.
+	Tiebreaker bool `yaml:"tiebreaker,omitempty"`
 }
 
 // Relay is one process.
@@ -196,11 +198,21 @@ func (c *Cluster) SetSpareDir(dir string) { c.spareDir = dir }
 // SignalURL is the WebSocket of the relay with this http or https URL.
 func SignalURL(relay string) string { return "ws" + strings.TrimPrefix(relay, "http") + protocol.Path }
 
-// URLs are where clients reach the relays, in the order of Relays.
+// URLs are where the relays are reached, in the order of Relays.
 func (c *Cluster) URLs() []string {
 	urls := make([]string, len(c.Relays))
 	for i, relay := range c.Relays {
 		urls[i] = relay.HTTP.URL
+	}
+	return urls
+}
+
+// ClientURLs are the URLs of the relays that take clients.
+func (c *Cluster) ClientURLs() (urls []string) {
+	for _, relay := range c.Relays {
+		if !c.Layout.BreaksTies(cluster.IDOf(relay.Name)) {
+			urls = append(urls, relay.HTTP.URL)
+		}
 	}
 	return urls
 }

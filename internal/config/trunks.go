@@ -14,6 +14,8 @@ const (
 	leastCap = units.Mbps
 	mostCost = time.Minute
 	mostDSCP = 63
+	// tiebreakerCap leaves room for sound too, when a tiebreaker is the only way between two regions.
+	tiebreakerCap = 5 * units.Mbps
 )
 
 func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
@@ -42,6 +44,12 @@ func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
 	case trunk.Cap != nil && *trunk.Cap < units.Unlimited:
 		built.Cap = *trunk.Cap
 	}
+	if c.Layout.Regions[a].Tiebreaker || c.Layout.Regions[b].Tiebreaker {
+		built.Cost = mostCost // more than any trouble on another path
+		if trunk.Cap == nil {
+			built.Cap = tiebreakerCap
+		}
+	}
 	c.Layout.Trunks = append(c.Layout.Trunks, built)
 	return nil
 }
@@ -58,6 +66,23 @@ func (c *checker) checkPaths(at strictyaml.Place) error {
 			if !slices.Contains(allowed.Nearest(from), to) {
 				return at.At(from, "name").Errorf("every path from %s to %s crosses a region with transit: false: add a trunk, or allow transit", region.Name, regions[to].Name)
 			}
+		}
+	}
+	return nil
+}
+
+// checkTiebreakers refuses one that would be lost with a single region, or that others would need for their media.
+func (c *checker) checkTiebreakers(at strictyaml.Place) error {
+	layout := c.Layout
+	serving := layout.Only(func(relay cluster.Relay) bool { return !layout.BreaksTies(relay.ID) })
+	for i, region := range layout.Regions {
+		ends := slices.DeleteFunc(slices.Clone(layout.Trunks), func(t cluster.Trunk) bool { return !slices.Contains(t.Between[:], i) })
+		switch {
+		case !region.Tiebreaker:
+		case len(ends) < 2 || len(serving.Regions) == 0:
+			return at.At(i, "tiebreaker").Errorf("a tiebreaker needs a trunk to each of two regions")
+		case len(serving.Nearest(0)) < len(serving.Regions):
+			return at.At(i, "tiebreaker").Errorf("the other regions need trunks that join them without the tiebreaker")
 		}
 	}
 	return nil

@@ -28,7 +28,7 @@ const (
 func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
 	web.Site{
-		Relays:         func() []string { return r.cluster.Load().URLs() },
+		Relays:         func() []string { return r.cluster.Load().ClientURLs() },
 		Grows:          func() bool { return r.cluster.Load().Layout.Roster != 0 },
 		FrameAncestors: func() []string { return r.cluster.Load().FrameAncestors },
 	}.Register(mux)

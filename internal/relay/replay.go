@@ -91,7 +91,7 @@ func (r *Relay) oneOfEachRegion() []string {
 	layout, reachable, _ := r.backbone.Load().InReach()
 	urls := map[int]string{}
 	for _, i := range rand.Perm(len(reachable)) {
-		if relay, err := r.cluster.Load().Relay(reachable[i].Name); err == nil && !layout.Regions[reachable[i].Region].Terminal {
+		if relay, err := r.cluster.Load().Relay(reachable[i].Name); err == nil && !layout.Regions[reachable[i].Region].Terminal && !layout.BreaksTies(reachable[i].ID) {
 			urls[reachable[i].Region] = relay.HTTP.URL
 		}
 	}

@@ -37,6 +37,8 @@ type Region struct {
 	Relays []Relay
 	// Terminal says that it carries nothing from one trunk to another.
 	Terminal bool
+	// Tiebreaker says that it is there to vote. It takes no clients, and its trunks are the last resort.
+	Tiebreaker bool
 }
 
 // Trunk joins two regions, given by their index in Layout.Regions.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -68,6 +69,8 @@ func (n *Node) obstacle(count *int, lastResort bool) *refusal {
 	switch {
 	case n.draining:
 		return refusedDraining
+	case n.config.Cluster().Layout.BreaksTies(cluster.IDOf(n.config.Name)):
+		return refusedTiebreaker
 	case n.stranded && !lastResort:
 		return refusedStranded
 	case *count >= n.config.Cluster().Limits.MaxAttendees:

@@ -46,7 +46,9 @@ func ring(region cluster.Region, first int) []cluster.Relay {
 
 // serving is the layout of one relay, and of those to which it may send clients.
 func serving(layout *cluster.Layout, name string) *cluster.Layout {
-	return layout.Only(func(relay cluster.Relay) bool { return relay.Stage == cluster.Active || relay.Name == name })
+	return layout.Only(func(relay cluster.Relay) bool {
+		return relay.Stage == cluster.Active && !layout.BreaksTies(relay.ID) || relay.Name == name
+	})
 }
 
 // find returns a relay, and its place in its region's ring.

@@ -23,6 +23,7 @@ var (
 	refusedDraining   = &refusal{protocol.Draining, "this relay is shutting down"}
 	refusedStranded   = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, has bad links or keeps stalling"}
 	refusedFull       = &refusal{protocol.Full, "this relay has as many clients as it may"}
+	refusedTiebreaker = &refusal{protocol.Full, "this relay is a tiebreaker, and takes no clients"}
 	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
 	refusedLogFull    = &refusal{protocol.Overloaded, "the relay cannot write its log"}
 	refusedUnruled    = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
