@@ -41,7 +41,7 @@ func TestLinksForAListAsPeopleSaveIt(t *testing.T) {
 		{"a@x,Ada\nb@x,Bo\n", "", "no column is called subject, id or email"},
 		{"id\n1\n", "--name=Wer", `no column is called "Wer"`},
 		{"id\n", "", "it lists nobody"},
-		{"id,role\n1,CEO\n", "", ":2: the role must be host, speaker, captioner or audience"},
+		{"id,role\n1,CEO\n", "", ":2: the role must be host, speaker, guest, captioner or audience"},
 		{"id,name\n,Ada\n", "", ":2: the subject is empty"},
 		{"Staff\n\nname,id\nSales,\nAda,1\n", "", `:4: the subject is empty: fill in "id", or delete the row if it is a title`},
 		{"Staff\nNr,Name\n1,Ada\n", "", "delete any title above the headings"},
