@@ -14,7 +14,6 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
-	"trunkline/internal/auth/issuers"
 	"trunkline/internal/config"
 )
 
@@ -29,6 +28,8 @@ type provider struct {
 	flow     oauth2.Config
 	client   *http.Client
 	keys     *keys
+	// styles are the ways to show the client's secret that may work. A provider can list both, and take only one from this client.
+	styles atomic.Pointer[[]oauth2.AuthStyle]
 }
 
 // discovery keeps the provider until the cluster file is reloaded.
@@ -53,10 +54,12 @@ func (d *discovery) of(ctx context.Context, client *http.Client, settings *confi
 		ClientID: settings.ClientID, ClientSecret: settings.Secret, Endpoint: found.Endpoint(),
 		Scopes: append([]string{oidc.ScopeOpenID, "profile", "email"}, settings.Scopes...),
 	}}
-	// Otherwise the library first tries the header, and a provider may spend the code on that.
+	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+	// A provider may spend the code on a try with the header.
 	if settings.Secret == "" || len(listed.AuthMethods) > 0 && !slices.Contains(listed.AuthMethods, "client_secret_basic") {
-		p.flow.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+		styles = styles[1:]
 	}
+	p.styles.Store(&styles)
 	d.last.Store(p)
 	return p, nil
 }
@@ -81,25 +84,50 @@ func (p *provider) redeem(ctx context.Context, page, code, verifier string) (sta
 	if err := p.keys.prepare(ctx); err != nil { // first, so that the code is still good for another relay
 		return nil, nil, fmt.Errorf("fetch the provider's keys: %w", err)
 	}
-	granted, err = p.flow.Exchange(ctx, code, oauth2.SetAuthURLParam("redirect_uri", page), oauth2.VerifierOption(verifier))
-	if refused, is := errors.AsType[*oauth2.RetrieveError](err); is && refused.Response.StatusCode < http.StatusTooManyRequests {
+	granted, err = p.exchange(ctx, code, oauth2.SetAuthURLParam("redirect_uri", page), oauth2.VerifierOption(verifier))
+	if isRefusal(err) {
 		return nil, nil, fmt.Errorf("%w %w", errNotAccepted, err)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	signed, _ := granted.Extra("id_token").(string)
-	id, err := oidc.NewVerifier(p.settings.Issuer, p.keys, &oidc.Config{ClientID: p.settings.ClientID, SupportedSigningAlgs: issuers.Methods}).Verify(ctx, signed)
-	if err == nil && id.Nonce != nonceOf(verifier) {
-		err = errors.New("the ID token has another sign-in's nonce")
+	text, err := p.keys.VerifySignature(ctx, signed)
+	if err == nil {
+		err = json.Unmarshal(text, &stated)
 	}
 	if err == nil {
-		err = id.Claims(&stated)
+		err = stated.checkIDToken(p.settings, nonceOf(verifier))
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w %w", errNotAccepted, err)
 	}
 	return stated, granted, nil
+}
+
+// exchange tries the second way to show the secret only after a refusal. The library would after any failure, and then hide the first.
+func (p *provider) exchange(ctx context.Context, code string, options ...oauth2.AuthCodeOption) (granted *oauth2.Token, err error) {
+	flow := p.flow
+	for _, style := range *p.styles.Load() {
+		flow.Endpoint.AuthStyle = style
+		granted, err = flow.Exchange(ctx, code, options...)
+		if err == nil {
+			p.styles.Store(&[]oauth2.AuthStyle{style})
+		}
+		if !isRefusal(err) {
+			break
+		}
+	}
+	return granted, err
+}
+
+// isRefusal reports whether the token endpoint would answer a repeat alike.
+func isRefusal(err error) bool {
+	answer, is := errors.AsType[*oauth2.RetrieveError](err)
+	if !is || answer.ErrorCode == "temporarily_unavailable" || answer.ErrorCode == "server_error" {
+		return false
+	}
+	return answer.Response.StatusCode < http.StatusBadRequest || lasting(answer.Response.StatusCode)
 }
 
 // userInfo fails with errNoUserInfo if asking again would not help.

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,8 +28,10 @@ type oddProvider struct {
 	claims, key, info object // beyond the usual
 	infoStatus        int
 	readsNoHeader     bool        // the client must name itself in the form
+	readsOnlyHeader   bool        // and the client has a secret
 	hangs             atomic.Bool // the next request for keys has no answer
 	spent             sync.Map
+	busy              atomic.Int32 // the status of the next request for a token
 }
 
 func (p *oddProvider) serve(t *testing.T) (issuer string) {
@@ -56,6 +60,14 @@ func (p *oddProvider) serve(t *testing.T) (issuer string) {
 		return object{"keys": []object{with(object{"kty": "OKP", "crv": "Ed25519", "x": base64.RawURLEncoding.EncodeToString(key[ed25519.SeedSize:])}, p.key)}}
 	})
 	handle("/token", func(w http.ResponseWriter, r *http.Request) object {
+		if status := p.busy.Swap(0); status != 0 {
+			w.WriteHeader(int(status))
+			return object{"error": "temporarily_unavailable"}
+		}
+		if _, _, named := r.BasicAuth(); p.readsOnlyHeader && !named {
+			w.WriteHeader(http.StatusUnauthorized)
+			return object{"error": "invalid_client"}
+		}
 		if _, spent := p.spent.LoadOrStore(r.FormValue("code"), true); spent || r.FormValue("client_id") == "" && p.readsNoHeader {
 			w.WriteHeader(http.StatusBadRequest)
 			return object{"error": "invalid_grant"}
@@ -73,6 +85,10 @@ func (p *oddProvider) serve(t *testing.T) (issuer string) {
 func (p *oddProvider) invite(t *testing.T, idClaim, list string) *world {
 	w := describe(t)
 	settings := &config.SignIn{Issuer: p.serve(t), ClientID: "meet", IDClaim: idClaim}
+	if p.readsOnlyHeader {
+		settings.SecretFile = filepath.Join(t.TempDir(), "secret")
+		w.ok(os.WriteFile(settings.SecretFile, []byte("secret"), 0o600))
+	}
 	w.Amend(func(f *config.File) { f.SignIn = settings })
 	w.StartAll()
 	w.api("east-1", "PUT /access", list, http.StatusNoContent)
@@ -94,6 +110,14 @@ func TestSignInAtOddProviders(t *testing.T) {
 		"an empty list of groups":            {&oddProvider{claims: object{"groups": []any{}}, info: object{"groups": "av"}}, "", byGroup, 200, "u1 host"},
 		"a certificate that Go refuses":      {&oddProvider{key: object{"x5c": []string{"AAAA"}}}, "", byAddress, 200, "u1 host"},
 		"an id that is a number":             {&oddProvider{claims: object{"staff": 1<<53 + 1}}, "staff", byAddress, 200, "9007199254740993 host"},
+		"a sub that is a number":             {&oddProvider{claims: object{"sub": 1<<53 + 1}, info: object{"sub": 1<<53 + 1, "groups": "av"}}, "", byGroup, 200, "9007199254740993 host"},
+		"several audiences":                  {&oddProvider{claims: object{"aud": []any{7, "meet"}}}, "", byAddress, 200, "u1 host"},
+		"another client's token":             {&oddProvider{claims: object{"aud": "mail"}}, "", byAddress, 401, " "},
+		"another issuer's token":             {&oddProvider{claims: object{"iss": "accounts.google.com"}}, "", byAddress, 401, " "},
+		"another sign-in's token":            {&oddProvider{claims: object{"nonce": "other"}}, "", byAddress, 401, " "},
+		"an expired token":                   {&oddProvider{claims: object{"exp": 1}}, "", byAddress, 401, " "},
+		"a token with no expiry":             {&oddProvider{claims: object{"exp": nil}}, "", byAddress, 401, " "},
+		"a token for later":                  {&oddProvider{claims: object{"nbf": 1 << 36}}, "", byAddress, 401, " "},
 		"no id":                              {&oddProvider{}, "staff", byAddress, 403, " "},
 		"a refused try spends the code":      {&oddProvider{readsNoHeader: true}, "", byAddress, 200, "u1 host"},
 	} {
@@ -115,6 +139,20 @@ func TestAnUnansweredRequestForKeysCostsNoSignIn(t *testing.T) {
 		w := provider.invite(t, "", `{"hosts": ["*"]}`)
 		form := w.visitProvider("east-1")
 		w.signInStep("east-1", signin.FinishPath, form, http.StatusServiceUnavailable)
+		w.signInStep("east-1", signin.FinishPath, form, http.StatusOK)
+	})
+}
+
+func TestABusyProviderCostsNoSignIn(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		provider := &oddProvider{readsOnlyHeader: true}
+		w := provider.invite(t, "", `{"hosts": ["*"]}`)
+		form := w.visitProvider("east-1")
+		for _, status := range []int32{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusRequestTimeout, http.StatusBadRequest} {
+			provider.busy.Store(status)
+			w.signInStep("east-1", signin.FinishPath, form, http.StatusServiceUnavailable)
+		}
 		w.signInStep("east-1", signin.FinishPath, form, http.StatusOK)
 	})
 }
