@@ -99,6 +99,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [Who may see what](who-may-see-what.md) | Guests, published recordings, and an ending that spares invitations. |
 | [One client core](client-as-state-machine.md) | Applications, the lab and the simulator run the same state machine. |
 | [Failover](client-failover.md) | Dial relays in a stagger, and join only the first that answers. **Overturned in part** by the next page. |
 | [Silence and stutter](silence-and-stutter.md) | Silence starts a search and ends nothing. A relay that stutters notices that itself. |

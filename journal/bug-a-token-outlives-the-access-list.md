@@ -19,3 +19,5 @@
 **Cost.** Somebody whose rule is replaced by another that matches them signs in once more. Relays and tokens of earlier releases go without the check.
 
 **Test.** `TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession`.
+
+**Overturned in part:** [a session now ends too](who-may-see-what.md#the-access-list).

@@ -35,10 +35,9 @@ type Recordings struct {
 // Contents is a recording's index. Times are in seconds.
 type Contents struct {
 	recording.Listing
-	Audience recording.Audience `json:"audience,omitempty"`
-	Pieces   []Piece            `json:"pieces"`
-	Captions []Note             `json:"captions"`
-	Chapters []Note             `json:"chapters"`
+	Pieces   []Piece `json:"pieces"`
+	Captions []Note  `json:"captions"`
+	Chapters []Note  `json:"chapters"`
 }
 
 // Piece is a recording.Piece.
@@ -77,6 +76,12 @@ func (s *Service) getRecorded(r *http.Request) any {
 	return versioned{ruled.Version, &Recorded{ruled.ID != "", ruled.ID}}
 }
 
+func (s *Service) listingOf(info recording.Info) recording.Listing {
+	listing := info.Listing()
+	listing.Audience = s.Moderation.AudienceOf(info)
+	return listing
+}
+
 func (s *Service) getRecordings(r *http.Request) any {
 	all, err := s.Recordings.List(r.Context(), r.PathValue("meeting"))
 	if err != nil {
@@ -84,7 +89,7 @@ func (s *Service) getRecordings(r *http.Request) any {
 	}
 	list := &Recordings{Recordings: []recording.Listing{}, Unreached: all.Unheard}
 	for _, info := range all.Recordings {
-		list.Recordings = append(list.Recordings, info.Listing())
+		list.Recordings = append(list.Recordings, s.listingOf(info))
 	}
 	return list
 }
@@ -94,7 +99,7 @@ func (s *Service) getContents(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	contents := &Contents{index.Listing(), s.Moderation.AudienceOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
+	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
 	for _, p := range index.Pieces {
 		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece})
 	}

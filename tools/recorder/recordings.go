@@ -257,6 +257,7 @@ func whoMayWatch(r *run) {
 		defer s.leave()
 		take := r.tape(r.anyRelay(), room, number, func(Take) { time.Sleep(5 * second) })
 		r.playBack(*take, true)
+		r.insist(r.anyRelay(), http.MethodPut, take.path()+"/published", change{rank: 1})
 		r.insist(r.anyRelay(), http.MethodDelete, "/meetings/"+room+"/attendees/"+removed, change{rank: 1})
 		return take
 	}

@@ -5,7 +5,7 @@ import { relaysByHTTP } from "./entry.js";
 /**
  * Times are in seconds.
  * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
- * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[]}} Summary
+ * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody"}} Summary Only a host is told `audience`.
  * @typedef {{at: number, text: string, language?: string}} Note
  * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
  * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
@@ -52,9 +52,19 @@ export class Archive {
 
   /** @returns {Promise<{title: string, recordings: Summary[], unreached?: number, starting?: boolean}>} So many more recordings are out of reach, and one may have nothing yet. */
   async list() {
-    const reply = await new Response(await this.#get("")).json();
+    const reply = await new Response(await this.#ask("")).json();
     this.#regions = reply.relays ?? [];
     return reply;
+  }
+
+  /**
+   * For a host.
+   * @param {string} id
+   * @param {boolean} published
+   * @returns {Promise<{unreached: string[]}>}
+   */
+  async publish(id, published) {
+    return new Response(await this.#ask(`/${encodeURIComponent(id)}/published`, { method: published ? "PUT" : "DELETE" })).json();
   }
 
   /** Goes over to the nearest region, whose cache spares the trunks. */
@@ -75,7 +85,7 @@ export class Archive {
    * @returns {Promise<Contents>}
    */
   async contents(id) {
-    return new Response(await this.#get(`/${encodeURIComponent(id)}`)).json();
+    return new Response(await this.#ask(`/${encodeURIComponent(id)}`)).json();
   }
 
   /**
@@ -85,7 +95,7 @@ export class Archive {
    * @returns {Promise<Segment>}
    */
   async segment({ id, tags }, place, signal) {
-    const bytes = await this.#get(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}`, signal);
+    const bytes = await this.#ask(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}`, { signal });
     let offset = 4;
     const take = (/** @type {number} */ size) => new Uint8Array(bytes, (offset += size) - size, size);
     const { head, sound, frames } = JSON.parse(new TextDecoder().decode(take(new DataView(bytes).getUint32(0))));
@@ -95,16 +105,16 @@ export class Archive {
   /**
    * Tries some relays in turn. A later call goes on with the next.
    * @param {string} path
-   * @param {AbortSignal} [signal]
+   * @param {{method?: string, signal?: AbortSignal}} how
    */
-  async #get(path, signal) {
+  async #ask(path, how = {}) {
     let unreached;
     for (let left = Math.min(this.#relays.length, mostRelaysAsked); ; ) {
       const [relay = ""] = this.#relays;
       try {
-        return await this.#getFrom(relay, path, signal);
+        return await this.#askOne(relay, path, how);
       } catch (error) {
-        if (error instanceof ArchiveError || signal?.aborted) throw error;
+        if (error instanceof ArchiveError || how.signal?.aborted) throw error;
         this.#relays = [...this.#relays.filter((other) => other !== relay), relay];
         if (error instanceof UnreachedError) unreached = error;
         if (--left === 0) throw unreached ?? error;
@@ -116,15 +126,15 @@ export class Archive {
    * A piece may wait long behind live media, so only a relay that answers nothing at all is given up.
    * @param {string} relay
    * @param {string} path
-   * @param {AbortSignal} [signal]
+   * @param {{method?: string, signal?: AbortSignal}} how
    */
-  async #getFrom(relay, path, signal) {
+  async #askOne(relay, path, { method, signal }) {
     const asking = new AbortController();
     signal?.addEventListener("abort", () => asking.abort());
     const silent = () => performance.now() - this.#heardAt >= patience;
     const watch = setInterval(() => silent() && knock(relay).catch(() => silent() && asking.abort()), patience);
     try {
-      const response = await fetch(`${relay}/v1/recordings${path}`, { headers: { Authorization: `Bearer ${this.#token}` }, signal: asking.signal });
+      const response = await fetch(`${relay}/v1/recordings${path}`, { method, headers: { Authorization: `Bearer ${this.#token}` }, signal: asking.signal });
       if ([403, 409, 410].includes(response.status)) throw new ArchiveError(response.status, await response.text());
       if (!response.ok) throw new (response.status === 503 ? UnreachedError : Error)(await response.text());
       const noted = new TransformStream({

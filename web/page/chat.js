@@ -85,7 +85,8 @@ export class Chat {
   #drawRules(lines) {
     const { role, backstage } = this.#meeting;
     const { stage_chat: stageOnly = false, slow_seconds: slow = 0 } = this.#editor.rules;
-    const watches = role === "audience";
+    const watches = role !== "host" && role !== "speaker";
+    const barred = role === "audience" && stageOnly;
     this.#settings.hidden = role !== "host";
     this.#stageOnly.box.checked = stageOnly;
     for (const seconds of [...slowChoices, slow]) {
@@ -93,11 +94,11 @@ export class Chat {
     }
     if (watches && this.#slow.value !== String(slow)) setText(this.#problem.node, ""); // it may be of the last rule
     if (this.#slow.value !== String(slow)) this.#slow.value = String(slow);
-    this.#composer.form.hidden = watches && stageOnly;
+    this.#composer.form.hidden = barred;
     const notes = [
-      watches && stageOnly && "A host has limited the chat to the stage.",
+      barred && "A host has limited the chat to the stage.",
       watches && slow > 0 && `You can write every ${slow} seconds.`,
-      !watches && backstage && "The audience never sees what you write backstage.",
+      !watches && backstage && "The audience never sees what you write backstage, even on stage as guests.",
       lines === 0 && "Nobody has written yet.",
     ];
     setText(this.#note, notes.find(Boolean) || "");

@@ -3,6 +3,7 @@
 import { MeetingError } from "../src/index.js";
 import { confirmThen } from "./clicks.js";
 import { dress, element, setText } from "./dom.js";
+import { composes } from "./layouts.js";
 import { Outbox } from "./outbox.js";
 import { failureWords } from "./words.js";
 
@@ -68,7 +69,7 @@ export class Composer {
     for (const letter of outbox.kept.refused ?? []) outbox.setAside(letter, edit);
     outbox.kept.sending.forEach(send);
     box.onkeydown = (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing || event.keyCode === 229) return; // Safari confirms a word so
+      if (event.key !== "Enter" || event.shiftKey || composes(event)) return;
       event.preventDefault();
       this.form.requestSubmit();
     };

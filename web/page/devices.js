@@ -125,7 +125,7 @@ export class Devices extends Emitter {
       else dress(button, `${kind}-off`, turnOn, "off");
       button.toggleAttribute("data-repeats", this.wanted(kind)); // any click may turn it off
     };
-    button.onclick = (click) => void ((this.wanted(kind) || !click.isTrusted || !isSecond(click)) && this.toggle(kind)); // a shortcut may be pressed twice
+    button.onclick = (click) => void ((this.wanted(kind) || !click.isTrusted || !isSecond(click)) && this.toggle(kind)); // a script's clicks are meant
     button.onmousedown = (event) => event.preventDefault(); // with the focus, a later Space would press it
     this.on("wish", draw);
     draw();

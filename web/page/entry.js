@@ -47,8 +47,8 @@ const ownPatience = 1000;
  */
 export async function checkInvitation(token) {
   const asked = fetch("v1/standing", { method: "POST", body: token, signal: AbortSignal.timeout(ownPatience) });
-  const { role, muted = [], event, recording, reason, detail } = await asked.then((response) => response.json()).catch(() => ({}));
-  if (role) return { role, muted, event, recording, relays: [] };
+  const { role, muted = [], backstage, event, recording, over, reason, detail } = await asked.then((response) => response.json()).catch(() => ({}));
+  if (role) return { role, muted, backstage, event, recording, over, relays: [] };
   const refusal = new MeetingError(reason, detail);
   if (bars(refusal)) throw refusal;
   return checkToken(knownRelays, token);

@@ -1,13 +1,15 @@
-// Keyboard shortcuts. Each presses a button, and exists only while the person has that button.
+// The keyboard, outside a text field. Only a chord turns a device on. A letter is a shortcut only if it stands alone, and any other text goes into a box.
 
 import { byId, element } from "./dom.js";
+import { keyOf } from "./layouts.js";
 import { memory } from "./memory.js";
 import { panel } from "./panel.js";
 
+/** @import { Kind } from "../src/index.js" */
+/** @import { Devices } from "./devices.js" */
+
+/** Each presses a button, and exists only while the person has that button. */
 const shortcuts = [
-  { key: "m", button: "microphone", words: "Microphone" },
-  { key: "v", button: "camera", words: "Camera" },
-  { key: "s", button: "screen", words: "Share your screen" },
   { key: "h", button: "hand", words: "Raise your hand" },
   { key: "p", button: "open-people", words: "Host controls" },
   { key: "c", button: "captions", words: "Captions" },
@@ -17,28 +19,143 @@ const shortcuts = [
   { key: "arrowright", cap: "→", button: "next", words: "Next page" },
 ];
 
-const usable = () => shortcuts.filter(({ button }) => document.getElementById(button)?.hidden === false);
+/** `chord` switches one either way, and `key` only off. @type {{button: Kind, chord: string, key?: string, words: string}[]} */
+const switches = [
+  { button: "microphone", chord: "m", key: "m", words: "Microphone" },
+  { button: "camera", chord: "o", key: "v", words: "Camera" },
+  { button: "screen", chord: "e", words: "Screen sharing" },
+];
 
-/** A letter that follows another within so many milliseconds is part of a text. */
-const typingSpan = 1000;
-let typedAt = -Infinity;
+const isOffered = (/** @type {{button: string}} */ { button }) => document.getElementById(button)?.hidden === false;
+const onApple = /Mac|iPhone|iPad/.test(navigator.userAgent);
+const chordWords = (/** @type {string} */ chord) => `${onApple ? "⌘" : "Ctrl"}+Shift+${chord.toUpperCase()}`;
 
-/** Text is never taken for shortcuts, wherever the focus is. @param {KeyboardEvent} event */
-export function pressKey(event) {
-  const slides = event.target instanceof HTMLInputElement && event.key.startsWith("Arrow");
-  const types = event.target instanceof Element && event.target.matches(":read-write, select");
-  const busy = slides || types || event.ctrlKey || event.metaKey || event.altKey || event.repeat || document.querySelector("dialog[open]");
-  if (busy) return;
-  const shortcut = usable().find(({ key }) => key === event.key.toLowerCase());
-  const letter = /^\S$/u.test(event.key);
-  if (letter && panel.hasKeyboard) panel.box?.focus();
-  else if (letter && (!shortcut || event.timeStamp - typedAt < typingSpan)) typedAt = event.timeStamp;
-  else if (shortcut && memory.shortcuts) byId(shortcut.button).click();
+/** In milliseconds: how long a letter must stand alone, and the longest pause within a line. */
+const aloneFor = 400;
+const linePause = 2000;
+
+export class Keys {
+  #devices;
+  #tell;
+  /** What has been typed lately, and is in no box. */
+  #letters = "";
+  #typedAt = -Infinity;
+  /** The timer of a letter that may yet begin a text, or zero. */
+  #waiting = 0;
+  /** The line is text, and no box has the focus. */
+  #isText = false;
+  /** The line was begun with no box in sight, so it may be meant for another window. */
+  #blind = false;
+
+  /**
+   * @param {Devices} devices
+   * @param {(words: string) => void} tell
+   * @param {AbortSignal} signal
+   */
+  constructor(devices, tell, signal) {
+    this.#devices = devices;
+    this.#tell = tell;
+    addEventListener("keydown", (event) => this.#holdBlindLine(event), { signal, capture: true });
+    addEventListener("keydown", (event) => this.#press(event), { signal });
+    signal.addEventListener("abort", () => clearTimeout(this.#waiting));
+  }
+
+  /** @param {KeyboardEvent} event */
+  #holdBlindLine(event) {
+    if (event.timeStamp - this.#typedAt > linePause) [this.#letters, this.#isText, this.#blind] = ["", false, false];
+    if (!this.#blind) return;
+    this.#typedAt = event.timeStamp;
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    event.stopPropagation();
+    this.#blind = false;
+    this.#tell("What you typed is in the chat’s box. Press Enter again to send it.");
+  }
+
+  /** @param {KeyboardEvent} event */
+  #press(event) {
+    const { target, ctrlKey, metaKey, altKey, shiftKey } = event;
+    if (!event.key || document.querySelector("dialog[open]")) return; // a browser's autofill sends no key
+    const key = keyOf(event);
+    if ((ctrlKey || metaKey || altKey) && !event.getModifierState("AltGraph")) {
+      if (shiftKey && !altKey) this.#switch(event, key);
+    } else if (target instanceof Element && target.matches(":read-write, select")) {
+      this.#letters = "";
+    } else if (/^\S$/u.test(event.key) || (event.key === " " && (this.#waiting || this.#isText))) {
+      this.#type(event, key);
+    } else if (key === "dead" || key === "process") {
+      this.#write(event, ""); // the box composes it
+    } else if (memory.shortcuts && !event.repeat && !(target instanceof HTMLInputElement)) {
+      this.#buttonFor(key)?.click();
+    }
+  }
+
+  /** @param {KeyboardEvent} event @param {string} key */
+  #switch(event, key) {
+    const device = switches.filter(isOffered).find(({ chord }) => chord === key);
+    if (!device || !memory.shortcuts) return;
+    event.preventDefault();
+    if (!event.repeat) void this.#devices.toggle(device.button);
+  }
+
+  /** @param {KeyboardEvent} event @param {string} key */
+  #type(event, key) {
+    const act = memory.shortcuts && !this.#isText ? this.#actionOf(key) : undefined;
+    if (act && event.repeat) return;
+    const follows = this.#waiting !== 0;
+    clearTimeout(this.#waiting);
+    this.#waiting = 0;
+    if (!act || follows) return this.#write(event, event.key);
+    [this.#letters, this.#typedAt] = [this.#letters + event.key, event.timeStamp];
+    this.#waiting = setTimeout(() => {
+      this.#waiting = 0;
+      act();
+    }, aloneFor);
+  }
+
+  /** What a letter does if it stands alone. Beside an open box, that is only to turn a device off. @param {string} key */
+  #actionOf(key) {
+    const device = switches.filter(isOffered).find((one) => one.key === key);
+    if (device && this.#devices.wanted(device.button)) return () => void this.#devices.set(device.button, false);
+    if (panel.box) return undefined;
+    if (device) return () => this.#tell(`To turn on your ${device.button}, press ${chordWords(device.chord)}.`);
+    const button = this.#buttonFor(key);
+    return button && (() => button.click());
+  }
+
+  /** @param {string} key */
+  #buttonFor(key) {
+    const shortcut = shortcuts.filter(isOffered).find((one) => one.key === key);
+    return shortcut && byId(shortcut.button);
+  }
+
+  /**
+   * Moves the letters to the open tab's box, or else the chat's. The browser adds the last, unless the box is out of sight.
+   * @param {KeyboardEvent} event
+   * @param {string} last
+   */
+  #write(event, last) {
+    const unseen = !panel.box?.offsetParent;
+    if (!panel.box && memory.shortcuts) panel.open("chat");
+    const { box } = panel;
+    box?.focus();
+    this.#isText = document.activeElement !== box;
+    this.#typedAt = event.timeStamp;
+    if (this.#isText) event.preventDefault();
+    if (!box) return;
+    this.#blind ||= unseen;
+    box.setRangeText(this.#letters + (this.#isText ? last : ""), box.value.length, box.value.length, "end");
+    box.dispatchEvent(new Event("input", { bubbles: true }));
+    this.#letters = "";
+  }
 }
 
 /** Brings the list in Settings up to date. */
 export function listKeys() {
   const list = byId("keys");
-  const rows = usable().flatMap(({ key, cap = key.toUpperCase(), words }) => [element("dt", {}, element("kbd", {}, cap)), element("dd", {}, words)]);
+  const rows = [
+    ...switches.filter(isOffered).flatMap(({ chord, key, words }) => [[chordWords(chord), `${words} on or off`], ...(key ? [[key.toUpperCase(), `${words} off`]] : [])]),
+    ...shortcuts.filter(isOffered).map(({ key, cap = key.toUpperCase(), words }) => [cap, words]),
+  ].flatMap(([cap = "", words = ""]) => [element("dt", {}, element("kbd", {}, cap)), element("dd", {}, words)]);
   if (list.textContent !== rows.map((row) => row.textContent).join("")) list.replaceChildren(...rows);
 }

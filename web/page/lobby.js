@@ -10,7 +10,7 @@ import { tokenIn } from "./links.js";
 import { memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
 import { linkedMeeting, signIn } from "./signin.js";
-import { banWords } from "./standing.js";
+import { bannedOf, banWords } from "./standing.js";
 import { bars, failureWords, forbiddenWords, isRemoval } from "./words.js";
 
 /** @import { Claims, EventDetails, Kind } from "../src/index.js" */
@@ -29,6 +29,8 @@ export class Lobby {
   /** Counts reviews, so that the answer to an earlier one is dropped. */
   #reviews = 0;
   #refused = false;
+  /** The event has been held. A join would begin its next meeting. */
+  #over = false;
   #stopLevel = () => {};
 
   /**
@@ -87,6 +89,7 @@ export class Lobby {
   /** Finds out what the person may do, and shows it. */
   #review() {
     this.#reviews++;
+    this.#showOver(false);
     for (const id of ["lobby-bar", "lobby-problem", "device-problem"]) setText(byId(id), "");
     this.#bill();
     if (this.#demo) {
@@ -112,7 +115,7 @@ export class Lobby {
     if (!claims) return this.#refuse(token && flawIn(token));
     this.#refused = false;
     this.#offer("Checking your invitation…");
-    showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
+    this.#showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
     const waits = () => review === this.#reviews && !byId("lobby").hidden;
     const ask = (later = true) => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error, later)));
     const first = await ask(false);
@@ -133,14 +136,35 @@ export class Lobby {
    * @param {Claims} claims
    * @param {Awaited<ReturnType<typeof checkInvitation>>} standing
    */
-  #describe({ name, participant }, { role, muted, relays, event, recording }) {
+  #describe({ name, participant }, { role, muted, relays, event, recording, over = false }) {
     learnRelays(relays);
     this.#bill(event);
     byId("lobby-recorded").hidden = !recording;
-    const sends = role !== "audience";
-    const note = `You join as ${name || participant}${sends ? `. ${banWords(muted)}` : ", to watch and listen."}`.trim();
+    this.#showOver(over, role === "host" || role === "speaker" || Boolean(event?.open));
+    const sends = role !== "audience" && !over;
+    const note = over ? "This event has ended." : `You join as ${name || participant}${sends ? `. ${banWords(bannedOf(role, muted))}` : ", to watch and listen."}`.trim();
     if (note !== byId("lobby-note").textContent && byId("device-problem").textContent === forbiddenWords) setText(byId("device-problem"), "");
     this.#allow(note, (kind) => sends && !muted.includes(kind));
+  }
+
+  /**
+   * @param {boolean} over
+   * @param {boolean} mayBegin Whether the person could hold it again.
+   */
+  #showOver(over, mayBegin = false) {
+    const changed = over !== this.#over;
+    this.#over = over;
+    byId("entry").classList.toggle("over", over);
+    byId("join").hidden = over && !mayBegin;
+    byId("join").classList.toggle("primary", !over);
+    if (changed && !byId("join").ariaDisabled) this.#showBusy("");
+    if (changed && over) byId("join").blur();
+  }
+
+  /** Has the button say what it waits for, or with nothing offer to join. @param {string} words */
+  #showBusy(words) {
+    byId("join").ariaDisabled = words ? "true" : null; // a disabled button would lose the focus
+    setText(byId("join"), words || (this.#over ? "Open it again" : "Join"));
   }
 
   /**
@@ -163,6 +187,7 @@ export class Lobby {
    */
   #refuse(words, byHost = false) {
     this.#refused = true;
+    this.#showOver(false);
     this.#offer(linkedMeeting ? "Sign in with your work account to join." : byHost ? "" : "Open the link in your invitation, or paste it here.");
     byId("token-field").hidden = byHost || Boolean(linkedMeeting);
     if (linkedMeeting) setText(byId("join"), "Sign in");
@@ -190,7 +215,7 @@ export class Lobby {
   }
 
   #start() {
-    showBusy("");
+    this.#showBusy("");
     this.#devices.restore();
   }
 
@@ -217,11 +242,11 @@ export class Lobby {
 
   /** @param {(entry: Entry) => Promise<void>} join */
   async #submit(join) {
-    if (byId("join").ariaDisabled === "true") return;
+    if (byId("join").ariaDisabled === "true" || byId("join").hidden) return;
     if (linkedMeeting && this.#refused) return signIn().then(() => this.open(), (error) => this.#refuse(failureWords(error)));
     if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), flawIn(tokenIn(this.#token.value), "That is not an invitation link or a token."));
     if (this.#refused) return this.#review(); // a host may have let the person back in, who has yet to see their preview
-    showBusy("Joining…");
+    this.#showBusy("Joining…");
     this.#token.readOnly = true;
     setText(byId("lobby-problem"), "");
     try {
@@ -234,7 +259,7 @@ export class Lobby {
       if (bars(error) && !this.#demo) this.#bar(error);
       else setText(byId("lobby-problem"), failureWords(error));
     } finally {
-      showBusy("");
+      this.#showBusy("");
       this.#token.readOnly = false;
     }
   }
@@ -243,12 +268,6 @@ export class Lobby {
 /** @param {string} token */
 function showRecordings(token) {
   void offerRecordings(byId("lobby-recordings"), token, (title) => setText(byId("lobby-title"), title));
-}
-
-/** Has the button say what it waits for, or with nothing offer to join. @param {string} words */
-function showBusy(words) {
-  byId("join").ariaDisabled = words ? "true" : null; // a disabled button would lose the focus
-  setText(byId("join"), words || "Join");
 }
 
 /**

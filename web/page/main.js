@@ -2,12 +2,13 @@
 
 import { sleep } from "../src/async.js";
 import { Meeting, MeetingError, missingFeature } from "../src/index.js";
+import { reasonOf } from "../src/protocol.js";
 import { bindChoices, bindOutputOffer } from "./choices.js";
 import { ignoreSecondClicks } from "./clicks.js";
 import { keepCopy } from "./copy.js";
 import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { awaitReadmission, fetchSite, knownRelays, learnRelays, takeInvitation } from "./entry.js";
+import { awaitReadmission, checkInvitation, fetchSite, knownRelays, learnRelays, takeInvitation } from "./entry.js";
 import { noteFormer, succeedFormer } from "./former.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
@@ -74,6 +75,7 @@ async function join(entry) {
     forget();
     explainEnd(cause);
     void offerRecordings(byId("farewell-recordings"), entry.token);
+    if (reasonOf(cause) === "meeting_ended" && joining.backstage) void tellOfRehearsal(entry.token, joining.backstageMark);
     if (isRemoval(cause)) void awaitReadmission(entry.token, () => !byId("farewell").hidden, explainEnd);
   });
   const publishAll = () => Promise.all([...devices.tracks.keys()].map((kind) => joining.mayPublish(kind) && publish(kind)));
@@ -143,6 +145,17 @@ function explainEnd(cause) {
   if (!cause) farewell("You may join again", readmittedWords, true);
   else if (reason === "left") farewell("You have left the meeting", "", true);
   else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause) || (Boolean(linkedMeeting) && (reason === "bad_token" || (reason === "meeting_ended" && meeting?.me?.role === "host"))));
+}
+
+/**
+ * A link that opens the next meeting's backstage has outlasted the ending. A relay that has yet to hear of that gives the old mark.
+ * @param {string} token
+ * @param {number | undefined} mark
+ */
+async function tellOfRehearsal(token, mark) {
+  const standing = await checkInvitation(token).catch(() => undefined);
+  if (!standing?.backstage || standing.backstage === mark || standing.over || byId("farewell").hidden) return;
+  farewell("The rehearsal is over", "The event has not begun. Your link still works.", true);
 }
 
 /**

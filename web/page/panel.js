@@ -1,6 +1,7 @@
 // The side panel. It has a tab, and the footer a button, for each part of the page that adds one.
 
 import { byId, dress, element, setChildren } from "./dom.js";
+import { composes } from "./layouts.js";
 
 /** @import { Icon } from "./dom.js" */
 
@@ -70,12 +71,7 @@ class Panel {
   /** @type {Tab[]} */
   #tabs = [];
 
-  /** Whether what is typed is meant for it. The focus falls to the body when its holder goes. */
-  get hasKeyboard() {
-    return !byId("panel").hidden && Boolean(document.activeElement?.matches("body, #panel *, #tab-buttons *"));
-  }
-
-  /** Where that goes, in the tab that is shown. @returns {HTMLElement | null | undefined} */
+  /** Where typing goes, in the tab that is shown. @returns {HTMLTextAreaElement | HTMLInputElement | null | undefined} */
   get box() {
     return this.#tabs.find((tab) => tab.shown)?.body.querySelector(".composer:not([hidden]) textarea, #find");
   }
@@ -87,7 +83,7 @@ class Panel {
     this.#arrange();
     dress(byId("close-panel"), "close", "Close the panel");
     byId("close-panel").onclick = () => this.close();
-    byId("panel").onkeydown = ({ key }) => void (key === "Escape" && this.close());
+    byId("panel").onkeydown = (event) => void (event.key === "Escape" && !composes(event) && this.close());
     byId("tabs").onkeydown = (event) => this.#step(event);
     return tab;
   }
@@ -100,6 +96,11 @@ class Panel {
     this.#arrange();
     for (const tab of changed) tab.onchange();
     this.onresize();
+  }
+
+  /** @param {string} id */
+  open(id) {
+    this.#tabs.find(({ body }) => body.id === id)?.open();
   }
 
   close() {

@@ -5,18 +5,19 @@ import { byId, setChildren, setText } from "./dom.js";
 import { Finder } from "./finder.js";
 import { panel } from "./panel.js";
 import { Row } from "./row.js";
-import { actionLabels, failedHoldWords, hasTurned, stageFirst, stateWords } from "./rows.js";
+import { actionLabels, failedHoldWords, hasTurned, isStaged, stageFirst, stateWords } from "./rows.js";
 import { hasSpotlight, isUpstaged, seatsOf } from "./seats.js";
-import { undecidedWords } from "./words.js";
+import { endingWords, undecidedWords } from "./words.js";
 
 /** @import { Meeting, Person } from "../src/index.js" */
 /** @import { Action } from "./rows.js" */
 
-const ending = {
-  question: "End the meeting for everyone?",
-  consequence: "Everybody is put out, and this cannot be undone. Their links still open any recording.",
-  yes: "End it for everyone",
-};
+/** @param {string} name */
+const promotion = (name) => ({
+  question: `Make ${name} a speaker?`,
+  consequence: "A speaker comes backstage, reads all that was written there or for the crew, and can share a screen. To let somebody ask a question, bring them on stage instead.",
+  yes: "Make them a speaker",
+});
 
 const lowering = { question: "Lower every hand?", consequence: "The queue is lost. People can raise their hands again.", yes: "Lower them" };
 
@@ -74,7 +75,7 @@ export class People {
     byId("lower-hands").onclick = () => confirmThen(lowering, () => this.#attempt("Lower all hands", meeting.host.lowerHand()));
     byId("end-spotlight").onclick = () => this.#endSpotlight();
     byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
-    byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached, tellOfUnconfirmed)));
+    byId("end").onclick = () => this.#askToEnd();
     setText(byId("farewell-problem"), "");
     meeting.on("holdfailed", (failed) => this.#report(failed.participant, failedHoldWords(failed), () => false));
     this.#tab.onchange = () => {
@@ -153,6 +154,7 @@ export class People {
     const spotlit = this.#isSpotlit(participant);
     const context = {
       full,
+      backstage: this.#meeting.backstage,
       self: participant === me?.participant,
       hasMicrophone: sent.some(({ kind, screen }) => kind === "microphone" && !screen),
       hasCamera: video?.kind === "camera",
@@ -187,12 +189,23 @@ export class People {
       if (this.#isSpotlit(participant)) this.#endSpotlight();
       this.#attempt(name, ruling, done);
     };
-    if (action === "stage" && role === "speaker") takeOff(host.setRole(participant, "audience"));
-    else if (action === "stage") this.#attempt(name, host.setRole(participant, "speaker"), done);
+    if (action === "stage" && isStaged(role)) takeOff(host.setRole(participant, "audience"));
+    else if (action === "stage") this.#attempt(name, host.setRole(participant, "guest"), done);
+    else if (action === "crew") confirmThen(promotion(nameOf(person)), () => this.#attempt(name, host.setRole(participant, "speaker"), done));
     else if (action === "hand") this.#attempt(name, host.lowerHand(participant), done);
     else if (action !== "remove") this.#attempt(name, host.setMuted(participant, !muted.includes(action), action), done);
     else if (removed) this.#attempt(name, host.readmit(participant), done);
     else confirmThen(removal(nameOf(person)), () => takeOff(host.remove(participant)));
+  }
+
+  /** Asks again if another host has gone live meanwhile, since links are then lost. */
+  #askToEnd() {
+    const meeting = this.#meeting;
+    const { keepsLinks } = meeting;
+    confirmThen(endingWords(meeting), () => {
+      if (keepsLinks && !meeting.keepsLinks) byId("confirm").addEventListener("close", () => this.#askToEnd(), { once: true });
+      else this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached, tellOfUnconfirmed));
+    });
   }
 
   #endSpotlight() {

@@ -5,8 +5,10 @@ import { Archive, ArchiveError, UnreachedError } from "./archive.js";
 import { favourite, nameOf } from "./captions.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { askEvery } from "./entry.js";
+import { keyOf } from "./layouts.js";
 import { memory, remember } from "./memory.js";
 import { canPlay, Player } from "./player.js";
+import { Publishing } from "./publishing.js";
 
 /** @import { Contents, Gap, Summary } from "./archive.js" */
 
@@ -53,6 +55,8 @@ export async function offerRecordings(place, token, entitle) {
   const archive = new Archive(token);
   /** @type {Map<string, HTMLElement>} */
   const buttons = new Map();
+  /** @type {Map<string, Publishing>} */
+  const lines = new Map();
   /** Resolves with whether that is final. */
   const offer = async () => {
     const { title, recordings, unreached, starting } = await archive.list().catch((error) => (error instanceof ArchiveError ? { title: "", recordings: [], unreached: 0, starting: false } : Promise.reject(error))); // the lobby says what is wrong with a token
@@ -60,11 +64,14 @@ export async function offerRecordings(place, token, entitle) {
       const [words, button] = [offerWords(recording, recordings), buttons.get(recording.id) ?? element("button", { type: "button" })];
       buttons.set(recording.id, Object.assign(button, { ariaLabel: words, onclick: () => watch(archive, title, recording).then(offer).catch(() => {}) }));
       button.replaceChildren(words, element("span", { className: "faint" }, clockWords(recording.duration)));
-      return button;
+      const line = lines.get(recording.id) ?? new Publishing(archive, recording.id, offer);
+      lines.set(recording.id, line);
+      line.draw(recording);
+      return [button, line.node];
     };
     mark.hidden = !unreached;
     if (mark.isConnected && title) entitle?.(title);
-    if (mark.isConnected) setChildren(place, [...recordings.map(buttonFor).reverse(), mark]); // unless a later call has replaced it
+    if (mark.isConnected) setChildren(place, [...recordings.map(buttonFor).reverse().flat(), mark]); // unless a later call has replaced it
     return !unreached && !starting && !recordings.some(({ live }) => live);
   };
   const fail = (/** @type {unknown} */ error) => void (mark.hidden &&= !(error instanceof UnreachedError));
@@ -187,7 +194,7 @@ class Controls {
     const press = (/** @type {KeyboardEvent} */ event) => {
       const { key, target, ctrlKey, metaKey, altKey } = event;
       const native = target instanceof HTMLSelectElement || (target === volume && key.length > 1) || (target instanceof HTMLButtonElement && key === " ");
-      const act = keys[key.toLowerCase()];
+      const act = keys[keyOf(event)];
       if (!act || native || ctrlKey || metaKey || altKey) return;
       event.preventDefault();
       act();

@@ -1,7 +1,7 @@
 import { ArchiveError } from "./archive.js";
 import { byId, dress, element, icon, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
-import { listKeys, pressKey } from "./keys.js";
+import { Keys, listKeys } from "./keys.js";
 import { memory, remember } from "./memory.js";
 import { stageNews } from "./news.js";
 import { panel } from "./panel.js";
@@ -57,7 +57,7 @@ export class Room {
     signal.addEventListener("abort", devices.on("problem", (words) => this.#tellProblem(words)));
     panel.onresize = this.#draw;
     addEventListener("resize", this.#draw, { signal });
-    addEventListener("keydown", pressKey, { signal });
+    new Keys(devices, (words) => this.tell(words), signal);
     addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && this.#setTheatre(false), { signal });
     document.addEventListener("fullscreenchange", () => document.fullscreenElement || this.#setTheatre(false), { signal });
 
@@ -160,7 +160,7 @@ export class Room {
     byId("play-sound").hidden = !soundBlocked; // any click starts it
     setText(byId("notice"), `${state === "reconnecting" ? "Connection lost. Reconnecting…" : ""} ${this.#notice}`.trim());
     byId("microphone").hidden = byId("camera").hidden = watches;
-    byId("screen").hidden = watches || !navigator.mediaDevices?.getDisplayMedia;
+    byId("screen").hidden = watches || role === "guest" || !navigator.mediaDevices?.getDisplayMedia;
     dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");
     dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? "Show the speaker" : "Show the gallery");
     byId("from-start").hidden = !watches || !this.#meeting.recording;

@@ -6,7 +6,7 @@ import { actions, cautionOf } from "./rows.js";
 /** @import { Action } from "./rows.js" */
 
 /** @type {Record<Action, Icon>} */
-const icons = { hand: "hand", floor: "star", screen: "screen", camera: "camera", microphone: "microphone", stage: "people", remove: "remove" };
+const icons = { hand: "hand", floor: "star", screen: "screen", camera: "camera", microphone: "microphone", crew: "key", stage: "people", remove: "remove" };
 
 /** One person in the hosts' list. It has one height whatever it shows. Its buttons stay the same elements, so that they keep the focus. */
 export class Row {

@@ -20,22 +20,26 @@ const bans = {
  * @property {boolean} spotlit
  * @property {boolean} shown Whether viewers know of that. It takes a picture, or a seat.
  * @property {boolean} upstaged By somebody else's screen.
+ * @property {boolean} [backstage]
  * @property {boolean} full Whether the list has everybody who is present.
  */
 
-/** @typedef {"stage" | "hand" | Kind | "floor" | "remove"} Action */
+/** @typedef {"stage" | "crew" | "hand" | Kind | "floor" | "remove"} Action */
+
+/** Whether a host can move somebody to the audience. @param {Person["role"]} role */
+export const isStaged = (role) => role === "speaker" || role === "guest";
 
 /** In the order of their buttons. @type {Action[]} */
-export const actions = ["hand", "floor", "screen", "camera", "microphone", "stage", "remove"];
+export const actions = ["hand", "floor", "screen", "camera", "microphone", "crew", "stage", "remove"];
 
 /**
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full, backstage }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
-  const place = role === "host" ? "Host" : onStage ? "On stage" : "In the audience";
+  const place = role === "host" ? "Host" : role === "guest" ? (backstage ? "Guest, once live" : "Guest") : onStage ? "On stage" : "In the audience";
   const words = [
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",
@@ -56,7 +60,8 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
 export function actionLabels({ present, role, raised = false, muted = [], removed }, { self, hasVideo, hasCamera, hasScreen, spotlit }) {
   if (removed) return { remove: "Let back in", ...(spotlit && { floor: "End spotlight" }) };
   return {
-    stage: role === "speaker" ? "Move to audience" : role === "audience" && "Bring on stage",
+    stage: isStaged(role) ? "Move to audience" : role === "audience" && "Bring on stage",
+    crew: (role === "guest" || role === "audience") && "Make a speaker",
     microphone: Boolean(present) && role !== "audience" && !self && "Mute",
     camera: hasCamera && !self && "Turn off camera",
     screen: hasScreen && !self && "Stop screen sharing",
@@ -75,7 +80,7 @@ export function actionLabels({ present, role, raised = false, muted = [], remove
  */
 export function hasTurned(action, shown, now) {
   const holds = (/** @type {Partial<Person>} */ { role, raised = false, muted = [], removed = false } = {}) =>
-    action === "stage" ? role === "speaker" : action === "remove" ? removed : action === "hand" ? raised : muted.includes(action);
+    action === "stage" ? isStaged(role) : action === "crew" ? role === "speaker" : action === "remove" ? removed : action === "hand" ? raised : muted.includes(action);
   return holds(shown) !== holds(now);
 }
 
@@ -93,7 +98,7 @@ export function failedHoldWords({ participant, name, hold: { type, kind = "micro
 
 /** Those on stage come first, by name, so that a queue of hands neither hides nor moves them. @param {Person[]} people */
 export function stageFirst(people) {
-  const onStage = people.filter(({ present, role }) => present && (role === "host" || role === "speaker"));
+  const onStage = people.filter(({ present, role }) => present && (role === "host" || isStaged(role)));
   onStage.sort((a, b) => (a.name || a.participant).localeCompare(b.name || b.participant) || a.participant.localeCompare(b.participant));
   return [...new Set([...onStage, ...people])];
 }

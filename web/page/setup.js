@@ -42,12 +42,13 @@ export class Setup {
     if (document.activeElement !== field("starts")) fill("starts", { value: event.starts ? localText(new Date(event.starts)) : "" }); // half a date is no input yet
     fill("backstage", { checked: !event.open });
     fill("record", { checked: Boolean(event.record) });
+    fill("publish", { checked: Boolean(event.publish) });
   }
 
   async #save() {
     const { host, backstage, event: before = { open: true } } = this.#meeting;
     const { value } = field("starts");
-    const event = { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked, record: field("record").checked };
+    const event = { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked, record: field("record").checked, publish: field("publish").checked };
     if (event.open !== Boolean(before.open)) await (backstage ? host.goBackstage() : host.goLive()); // so that it is only the next meeting that begins otherwise
     await host.setEvent(event);
     this.#edited.clear();

@@ -82,9 +82,9 @@ export class Show {
   }
 
   #drawSlide() {
-    const { backstage, me, event = {} } = this.#meeting;
+    const { backstage, over, event = {} } = this.#meeting;
     const starts = Date.parse(event.starts ?? "");
-    const [paused, over] = [memory.sawLive && !(starts > Date.now()), (me?.lastEnded ?? 0) > starts];
+    const paused = memory.sawLive && !(starts > Date.now());
     if (backstage) drawHoldingSlide(this.#title, event, paused ? "We will be right back" : over ? "This event has ended" : "");
   }
 

@@ -11,7 +11,7 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
+/** @typedef {{onStage: boolean, held?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
 
 /**
  * @param {Meeting} meeting
@@ -23,9 +23,10 @@ export function standingIn(meeting, wasStaged) {
   const others = [...meeting.sources.values()].filter((source) => source.participant === meeting.me?.participant && !source.screen && !meeting.owns(source));
   return {
     onStage,
+    held: meeting.held,
     wasStaged,
-    invitedToSpeak: meeting.me?.role !== "audience",
-    forbidden: bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind)),
+    invitedToSpeak: meeting.me?.role === "host" || meeting.me?.role === "speaker",
+    forbidden: bannedOf(meeting.role, bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind))),
     spotlit: hasSpotlight(meeting, meeting.me?.participant),
     upstaged: isUpstaged(meeting.sources.values(), meeting.me?.participant),
     sends: bans.some(([kind]) => meeting.published(kind)),
@@ -36,14 +37,17 @@ export function standingIn(meeting, wasStaged) {
 /** @param {Kind[]} kinds */
 const elsewhereWords = (kinds) => `Your ${new Intl.ListFormat("en-GB").format(kinds)} ${kinds.length > 1 ? "are" : "is"} on in another tab, or on another device.`;
 
+/** A guest's lack of a screen is no ban. @type {(role: string | undefined, withheld: Kind[]) => Kind[]} */
+export const bannedOf = (role, withheld) => withheld.filter((kind) => role !== "guest" || kind !== "screen");
+
 /** @param {Kind[]} forbidden */
 export const banWords = (forbidden) => bans.flatMap(([kind, words]) => (forbidden.includes(kind) ? words : [])).join(" ");
 
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
+export function lastingWords({ onStage, held, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
     elsewhere.length > 0 && elsewhereWords(elsewhere),
-    !onStage && (invitedToSpeak || wasStaged) && "A host has moved you to the audience.",
+    !onStage && (invitedToSpeak || (wasStaged && !held)) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
     spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),

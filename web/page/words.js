@@ -2,7 +2,7 @@
 
 import { MeetingError } from "../src/index.js";
 
-/** @import { Kind, Source, Status } from "../src/index.js" */
+/** @import { Kind, Meeting, Source, Status } from "../src/index.js" */
 
 /** For each reason: the words when a lower layer is sent, and when none is. @type {Record<string, [string, string]>} */
 const statuses = {
@@ -71,6 +71,7 @@ export function failureWords(error) {
   if (error instanceof MeetingError && error.reason === "media_blocked" && local && navigator.userAgent.includes("Firefox")) {
     return "Firefox sends no media to its own machine. Turn on media.peerconnection.ice.loopback in about:config, and have it remember the camera permission.";
   }
+  if (error instanceof MeetingError && error.reason === "bad_token" && error.detail.includes("access list")) return "The list of who is invited has changed. If you are still on it, sign in again.";
   if (error instanceof SignInError) return error.message;
   if (error instanceof MeetingError && error.applied) return "That is done, though not yet saved: a server is out of reach.";
   if (error instanceof MeetingError) return failures[error.reason] ?? `That did not work (${error.message}).`;
@@ -81,6 +82,18 @@ export function failureWords(error) {
 export function undecidedWords(error) {
   const notDone = error instanceof MeetingError && error.reason === "no_quorum" && !error.applied;
   return notDone ? "Nothing was done, because too few of the meeting's servers are in reach. Try again in a moment." : failureWords(error);
+}
+
+/** What a host is asked before an ending. @param {Pick<Meeting, "keepsLinks" | "event">} meeting */
+export function endingWords({ keepsLinks, event }) {
+  const yes = "End it for everyone";
+  if (keepsLinks) return { question: "End the rehearsal for everyone?", consequence: "Everybody is put out, and its chat, questions and polls are cleared. It has not gone live, so invitations still work.", yes };
+  const sentences = [
+    "Everybody is put out, and every personal link that has been sent stops letting people in. This cannot be undone.",
+    event && "If this was a rehearsal, go backstage and leave instead.",
+    "A recording that has not been published is then for hosts alone.",
+  ];
+  return { question: "End the meeting for everyone?", consequence: sentences.filter(Boolean).join(" "), yes };
 }
 
 /** Why a device is not on. @typedef {"insecure" | "unsupported" | "blocked" | "system" | "declined" | "absent" | "busy" | "unplugged" | "paused"} Fault */

@@ -42,13 +42,18 @@ func TestADeviceThatIsCancelledWhileItOpensStaysOff(t *testing.T) {
 	p.enter()
 	p.Do("visible('#camera, #microphone, #screen').forEach((node) => { node.click(); node.click(); })")
 	staysOff("by button")
-	p.Act(chromedp.KeyEvent("mmvvss"))
+	chords := func(letters string) {
+		for _, letter := range letters {
+			p.strike(string(letter), "Key"+string(letter), true)
+		}
+	}
+	chords("MMOOEE")
 	staysOff("by key")
 	at := p.centreOf("Turn camera on")
 	p.Act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
 	staysOff("by a double click")
 
-	p.Act(chromedp.KeyEvent("vvv"))
+	chords("OOO")
 	p.Do("openDevices()")
 	p.Expect(1, "liveDevices()")
 	p.Await(pageMeeting + ".published('camera')?.readyState === 'live' && button('Turn camera off')")

@@ -123,11 +123,11 @@ func TestADoubleClickDoesNothingDestructive(t *testing.T) {
 	hana.lists(host, "Ada: In the audience, hand raised", "Bo: In the audience, hand raised")
 
 	hana.clickTwice("Bring on stage: Ada", true)
-	hana.lists("Ada: On stage, microphone off", host, "Bo: In the audience, hand raised")
+	hana.lists("Ada: Guest, microphone off", host, "Bo: In the audience, hand raised")
 	hana.press("Remove: Bo")
 	hana.Do("button('Remove', '#confirm').click()") // too soon to be meant
 	hana.clickTwice("Remove", true)
-	hana.lists("Ada: On stage, microphone off", host, "Bo: Removed")
+	hana.lists("Ada: Guest, microphone off", host, "Bo: Removed")
 
 	hana.press("Close the panel")
 	hana.press("Turn camera on")

@@ -49,6 +49,7 @@ func TestAPageThatMovesSaysHowLongItHasHadNoPicture(t *testing.T) {
 func TestALobbyThatWasHiddenThroughTheMeetingOffersItsRecording(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
+	c.setUp("--open", "--publish")
 	gil := open.page(c.invitation("Gil", token.Audience, "east-1"))
 	gil.Await("says('You join as Gil')")
 	gil.Do("void Object.defineProperty(document, 'hidden', { value: true, configurable: true })")

@@ -37,5 +37,7 @@ func TestTheLobbyFollowsTheHostsAndStartsNoDevice(t *testing.T) {
 	sam.Await("says('A host has ended')")
 	c.setUp("--starts", time.Now().Add(-10*time.Minute).Format("2006-01-02 15:04"))
 	claims := token.Claims{Meeting: rig.MeetingName, Subject: "gil", Role: token.Audience, Expires: time.Now().Add(time.Hour), Generation: uint64(time.Now().UnixMilli())}
-	open.page(c.URL("east-1") + "/#token=" + rig.Must(token.Issue(c.Key, claims))(t)).enter().Await("says('This event has ended')")
+	gil := open(c.URL("east-1") + "/#token=" + rig.Must(token.Issue(c.Key, claims))(t))
+	gil.Do(helpers)
+	gil.Await("says('This event has ended') && !button('Join')")
 }

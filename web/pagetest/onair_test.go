@@ -37,10 +37,8 @@ func TestNobodyGoesOnAirUnawares(t *testing.T) {
 	uma.Do("document.activeElement.blur()") // as when the row that had the focus is deleted
 	typing("#questions textarea", "very much")
 	uma.Act(chromedp.KeyEvent(kb.Escape))
-	uma.Do(atOnce)
-	uma.Act(chromedp.KeyEvent("i move"))
-	uma.Expect(true, sendsNothing)
-	uma.Do("inTime()")
+	typing("#chat textarea", "i move")
+	uma.Act(chromedp.KeyEvent(kb.Escape))
 
 	t.Log("Space after a click, and Enter twice")
 	uma.press("Unmute")

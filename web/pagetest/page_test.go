@@ -143,14 +143,14 @@ func TestAHostRunsTheMeeting(t *testing.T) {
 
 	host.press("Mute: Gil")
 	guest.Await("says('A host has muted you') && button('Unmute')")
-	host.Await("says('On stage, muted')")
+	host.Await("says('Guest, muted')")
 	host.Screenshot("host")
 	guest.press("Unmute")
 	guest.Await("says('A host has not allowed that') && button('Unmute')")
 	host.press("Allow to unmute: Gil")
 	guest.Await("says('You may unmute again')")
 	guest.press("Unmute")
-	host.Await("button('Mute: Gil') && !says('On stage, ')")
+	host.Await("button('Mute: Gil') && !says('Guest, ')")
 
 	host.press("Remove: Gil")
 	host.press("Remove")

@@ -42,6 +42,7 @@ const blueScreen = `void (navigator.mediaDevices.getDisplayMedia = async () => {
 func TestARecordingHasNothingThatWasKeptFromTheAudience(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
+	c.setUp("--open", "--publish")
 	hana, sam := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Sam", token.Speaker, "east-1")
 	cy := c.attend(open, "Cy", token.Captioner, "east-1")
 	cy.Do("void (window.recorded = () => fetch('v1/recordings', { headers: { Authorization: %s } }).then((reply) => reply.json()).then((list) => list.recordings[0], () => {}))",

@@ -40,7 +40,7 @@ export class HostControls {
   /**
    * Brings someone on stage, or sends them back.
    * @param {string} participant
-   * @param {"speaker" | "audience"} role
+   * @param {"speaker" | "guest" | "audience"} role A guest has no screen, and gets nothing from backstage.
    */
   setRole(participant, role) {
     return this.#rule(participant, { type: "set_role", role });

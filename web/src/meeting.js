@@ -135,6 +135,7 @@ export class Meeting extends Emitter {
    * @param {SentKind} kind
    */
   mayPublish(kind) {
+    if (this.role === "guest" && kind.startsWith("screen")) return false;
     return this.role !== "audience" && !this.#directory.standing.muted.some((one) => one === kind || (kind === "screen_sound" && one !== "camera"));
   }
 
@@ -161,6 +162,16 @@ export class Meeting extends Emitter {
   /** The title and the like, if the meeting has been set up. */
   get event() {
     return this.#directory.standing.event;
+  }
+
+  /** Whether the event has been held, and no next time is set. */
+  get over() {
+    return Boolean(this.#directory.standing.over);
+  }
+
+  /** Tells a host that the event has not gone live, so an ending would void no token. */
+  get keepsLinks() {
+    return Boolean(this.#directory.standing.keepsLinks);
   }
 
   /** Whether the browser holds the meeting's sound back until the person clicks or presses a key. */

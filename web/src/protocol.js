@@ -3,7 +3,7 @@
 /** @typedef {"low" | "medium" | "high"} Layer */
 /** @typedef {"camera" | "screen" | "microphone"} Kind */
 /** @typedef {Kind | "screen_sound"} SentKind A screen's sound is listed as a microphone. */
-/** @typedef {"host" | "speaker" | "audience"} Role */
+/** @typedef {"host" | "speaker" | "guest" | "audience"} Role */
 /** @typedef {{name: string, region: string, url: string}} Relay */
 /** @typedef {{source?: number, layer: Layer}} Tile */
 /** @typedef {{stage?: Tile, tiles: Tile[]}} View */
@@ -22,6 +22,7 @@
  * @property {string} [slide] Another, for while the audience waits.
  * @property {boolean} [open] The meeting begins live, and not backstage.
  * @property {boolean} [record] Going live starts a recording.
+ * @property {boolean} [publish] Each recording begins as published. Otherwise it is for hosts alone once its meeting has ended.
  */
 
 /**
@@ -132,6 +133,8 @@
  * @property {Kind[]} [muted]
  * @property {number} [backstage]
  * @property {boolean} [has_backstage]
+ * @property {boolean} [over]
+ * @property {boolean} [keeps_links]
  * @property {Recording} [recording]
  * @property {EventDetails} [event]
  * @property {Seat[]} [seats]

@@ -1,7 +1,7 @@
 import { MeetingError } from "./protocol.js";
 
 /** @import { Role } from "./protocol.js" */
-/** @typedef {{meeting: string, participant: string, name: string, role: Role, captioner?: true, expires: number, lastEnded?: number}} Claims */
+/** @typedef {{meeting: string, participant: string, name: string, role: Role, captioner?: true, expires: number}} Claims */
 
 /** A token is renewed when this share of its remaining life has passed. */
 const renewAt = 0.75;
@@ -12,7 +12,7 @@ const mostWait = 3_600_000;
 /**
  * Reads what a token says. Only a relay can tell whether it is genuine.
  * @param {string} token
- * @returns {Claims} Times are in milliseconds since 1970. `lastEnded` is when a host had last ended the meeting.
+ * @returns {Claims} Times are in milliseconds since 1970.
  */
 export function readToken(token) {
   const claims = claimsOf(token);
@@ -24,11 +24,10 @@ export function readToken(token) {
   };
   const [meeting, participant, expires] = [only("meeting"), only("sub"), 1000 * Number(only("exp"))];
   if (Number.isNaN(expires)) throw new MeetingError("bad_token", "the token's exp claim is not a number");
-  const listed = ["host", "speaker"].find((role) => texts(claims.role).includes(role));
+  const listed = ["host", "speaker", "guest"].find((role) => texts(claims.role).includes(role));
   const captioner = claims.meeting_captions === true || texts(claims.role).includes("captioner");
-  const lastEnded = Number(claims.meeting_generation);
   const role = /** @type {Role} */ ((typeof claims.role === "string" && claims.role !== "captioner" && claims.role) || listed || "audience");
-  return { meeting, participant, name: texts(claims.name)[0] ?? "", role, ...(captioner && { captioner }), expires, ...(lastEnded > 1 && { lastEnded }) };
+  return { meeting, participant, name: texts(claims.name)[0] ?? "", role, ...(captioner && { captioner }), expires };
 }
 
 /** The detail of the error for a text that is no whole token. */

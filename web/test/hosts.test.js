@@ -6,7 +6,8 @@ import { lastingWords, passingWords } from "../page/standing.js";
 
 test("a row offers only what would change something", () => {
   const offers = (person, context = {}) => Object.values(actionLabels(person, context)).filter(Boolean);
-  assert.deepEqual(offers({ present: true, role: "audience", raised: true }), ["Bring on stage", "Lower hand", "Remove"]);
+  assert.deepEqual(offers({ present: true, role: "audience", raised: true }), ["Bring on stage", "Make a speaker", "Lower hand", "Remove"]);
+  assert.deepEqual(offers({ present: true, role: "guest" }), ["Move to audience", "Make a speaker", "Mute", "Remove"]);
   assert.deepEqual(offers({ present: true, role: "host" }, { hasVideo: true }), ["Mute", "Spotlight", "Remove"]);
   assert.deepEqual(offers({ present: true, role: "host", muted: ["microphone"] }, { self: true }), ["Allow to unmute"]);
   assert.deepEqual(offers({ muted: ["camera"] }), ["Allow camera", "Remove"]);

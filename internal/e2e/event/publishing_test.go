@@ -41,7 +41,7 @@ func TestAnEndedMeetingsRecordingIsForHostsUntilOnePublishesIt(t *testing.T) {
 		host, speaker, viewer := w.Token("hana", token.Host), w.Token("ada", token.Speaker), w.Token("eve", token.Audience)
 		segment := w.record()
 		w.opens("during the meeting", segment, true, host, speaker, viewer)
-		w.answers("/recordings/"+w.id, `"audience":"attendees"`)
+		w.answers("/recordings", `"audience":"attendees"`)
 		w.ok(w.host.EndMeeting(t.Context()))
 		time.Sleep(10 * time.Second)
 		later, laterHost := w.Token("lee", token.Audience), w.Token("hugo", token.Host)
