@@ -129,6 +129,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
 | [Waiting for every relay](waiting-for-every-relay.md) | A short cut delays webhook events, and changes none. |
 | [Who had a bad time](reports.md) | The ranking reads open records. The report folds streams of each relay's sums and connections. |
+| [The visits of a dead relay](visits-of-a-dead-relay.md) | Each process lists the records that it owes, and one relay writes those of the dead. |
+| [What the console told wrongly](what-the-console-told-wrongly.md) | Aim, search, silence, loss, age, and who never got media. |
 | [A record for each visit](a-record-for-each-visit.md) | It lives in the relay's memory, and the client's next relay claims it. |
 | [Missed switches in a restart](missed-switches-in-a-restart.md) | They were two false notices of the relays. Both now wait half a second. |
 | [One socket for everybody](one-socket-for-everybody.md) | A fresh socket takes over from one that dead peers have filled. |

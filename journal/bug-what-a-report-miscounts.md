@@ -1,6 +1,6 @@
 # A report can lack the last seconds of some visits
 
-**Open.** A crash takes up to 5 s from somebody who never resumes. It can halve their trouble, and their line in the log is lost. The report says when records break off, and marks those people.
+**Open.** A crash takes up to 5 s from somebody who never resumes. It can halve their trouble. [Another relay writes their line in the log](visits-of-a-dead-relay.md). The report says when records break off, and marks those people.
 No relay can write the instant of its own death, so a shorter interval would only narrow this. `TestACrashTakesNothingFromAStay` shows it.
 
 A review of the manual's caveats found that and these, which are fixed:

@@ -39,4 +39,18 @@ A relay that is new to a meeting has no earlier count, and tells the plain sum f
 
 **A wrong guess.** The first test of a wake expected a client that stays on a stopped relay to be counted throughout. After 5 s nobody can know that it is there, and it is rightly left out.
 
+## People, and not connections
+
+The page said "9 people" beside two caption programs and seven people, and "2" for two tabs. Programs are now a number in each report, and are subtracted.
+Two devices may be on two relays, so a report also carries a **roll**: the 32-bit hashes of its people, and the count is the size of the union.
+
+| Option | Verdict |
+|---|---|
+| Count subjects on each relay | Misses the usual case, since placement spreads newcomers. |
+| Tabs tell each other by a browser lock | Misses a second device, and lets the audience hide. |
+| A sample of the 64 lowest hashes | Works at any size, but with 5% second devices its error is near 3%, about the bias that it removes (calculated). |
+| **The whole roll, up to 100 people** | Chosen. It is exact where people can count for themselves, costs at most 400 bytes a report, and nothing in a large meeting. |
+
+A report with people and no roll voids the union, so the result does not depend on the order of adding, and a relay of the earlier release gives the old count.
+
 **Tests.** `cascade/census_test.go`. The older tests of the count keep their limits, and now say which clients have resumed.

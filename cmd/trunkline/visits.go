@@ -78,6 +78,9 @@ func (c *reportCommand) Run(ctx context.Context, stdout io.Writer) error {
 		fmt.Sprintf("%s, from %s to %s UTC", r.Meeting, r.From.Format(time.DateTime), r.To.Format(time.DateTime)),
 		fmt.Sprintf("People: %d. Most at once: %d. Still there: %d. Had a bad time: %d.", r.All.People, r.Peak, r.Present, r.All.Troubled),
 	}
+	if r.NoMedia > 0 {
+		lines = append(lines, fmt.Sprintf("Of those, %d never got sound or picture.", r.NoMedia))
+	}
 	var others []string
 	for _, other := range r.Occurrences {
 		if !other.From.Equal(r.From) {

@@ -27,35 +27,65 @@ func (s *Service) Find(ctx context.Context, meeting, text string) *protocol.Mess
 			people = append(people, protocol.Person{Participant: who.Participant, Name: who.Name, Role: who.Role, Present: true})
 		}
 	}
-	slices.SortFunc(people, func(a, b protocol.Person) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Participant, b.Participant))
-	})
-	people = slices.CompactFunc(people, func(a, b protocol.Person) bool { return a.Participant == b.Participant })
+	people = bestFound(people, text, func(p protocol.Person) (string, string) { return p.Name, p.Participant })
 	return &protocol.Message{People: people[:min(len(people), mostFound)], Full: len(people) <= mostFound, Unreached: coverage.Unreached}
 }
 
-// findHere gives one more than a search does, which shows that there are more.
-func (s *Service) findHere(meeting, text string) (found []inspect.Attendee) {
-	words := strings.Fields(plainLetters(text))
+func (s *Service) findHere(meeting, text string) (here []inspect.Attendee) {
 	for _, who := range s.Signalling.Attendees(meeting, func(string) bool { return true }, math.MaxInt) {
-		again := len(found) > 0 && found[len(found)-1].Participant == who.Participant
-		if !again && hasWords(words, who.Name, who.Participant) {
-			found = append(found, who.Attendee)
+		here = append(here, who.Attendee)
+	}
+	return bestFound(here, text, func(a inspect.Attendee) (string, string) { return a.Name, a.Participant })
+}
+
+// bestFound has those who match a text once each, whole matches first. It gives one more than a search does, which shows that there are more.
+func bestFound[P any](people []P, text string, names func(P) (name, id string)) (best []P) {
+	type found struct {
+		match
+		name, id string
+		person   P
+	}
+	var all []found
+	words := strings.Fields(plainLetters(text))
+	for _, p := range people {
+		name, id := names(p)
+		if m := matchWords(words, name, id); m != noMatch {
+			all = append(all, found{m, name, id, p})
 		}
-		if len(found) > mostFound {
-			break
+	}
+	slices.SortFunc(all, func(a, b found) int {
+		return cmp.Or(cmp.Compare(b.match, a.match), cmp.Compare(a.name, b.name), cmp.Compare(a.id, b.id))
+	})
+	all = slices.CompactFunc(all, func(a, b found) bool { return a.id == b.id })
+	for _, f := range all[:min(len(all), mostFound+1)] {
+		best = append(best, f.person)
+	}
+	return best
+}
+
+type match uint8
+
+const (
+	noMatch match = iota
+	partialMatch
+	wholeMatch
+)
+
+// matchWords says whether each word, in plainLetters, is in one of some texts, and whether each is a whole word there.
+func matchWords(words []string, texts ...string) match {
+	if len(words) == 0 {
+		return wholeMatch
+	}
+	known, found := " "+strings.Join(strings.Fields(plainLetters(strings.Join(texts, " "))), " ")+" ", wholeMatch
+	for _, word := range words {
+		if !strings.Contains(known, word) {
+			return noMatch
+		}
+		if !strings.Contains(known, " "+word+" ") {
+			found = partialMatch
 		}
 	}
 	return found
-}
-
-// hasWords reports whether each word, in plainLetters, is in one of some texts.
-func hasWords(words []string, texts ...string) bool {
-	if len(words) == 0 {
-		return true
-	}
-	known := plainLetters(strings.Join(texts, " "))
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(known, word) })
 }
 
 // spellings has what people type for the letters that Unicode does not take apart, and for punctuation in a name.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -15,12 +16,22 @@ func TestASearchFindsANameAsPeopleTypeIt(t *testing.T) {
 	} {
 		for _, search := range searches {
 			words := strings.Fields(plainLetters(search))
-			if !matches(words, &trouble.Person{Name: name, Region: "east"}) || matches(words, &trouble.Person{Name: "Ada", Region: "east"}) {
+			if matchPerson(words, &trouble.Person{Name: name, Region: "east"}) != wholeMatch || matchPerson(words, &trouble.Person{Name: "Ada", Region: "east"}) != noMatch {
 				t.Errorf("%q does not find just %s", search, name)
 			}
 		}
 	}
-	if matches([]string{"region:east"}, &trouble.Person{Name: "Eastwood", Region: "southeast", Office: "east"}) {
+	if matchPerson([]string{"region:east"}, &trouble.Person{Name: "Eastwood", Region: "southeast", Office: "east"}) != noMatch {
 		t.Error("a region has somebody of another")
+	}
+}
+
+func TestPartialMatchesHideNoWholeOne(t *testing.T) {
+	names := []string{"Berg, Anna", "Berg, Anna"}
+	for i := range 2 * mostFound {
+		names = append(names, fmt.Sprint("Anna Almberg ", i))
+	}
+	if best := bestFound(names, "anna berg", func(name string) (string, string) { return name, name }); len(best) != mostFound+1 || best[0] != names[0] || best[1] == names[0] {
+		t.Errorf("got %q", best)
 	}
 }

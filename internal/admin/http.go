@@ -65,6 +65,7 @@ var routes = []route{
 	{"GET", "/trunks", (*Service).getTrunks},
 	{"GET", "/lines", (*Service).getLines},
 	{"GET", "/offices", (*Service).getOffices},
+	{"GET", "/people", shared((*Service).getEverybody)},
 	{"GET", "/meetings", (*Service).getMeetings},
 	{"GET", "/meetings/{meeting}", shared((*Service).getMeeting)},
 	{"GET", "/meetings/{meeting}/attendees", shared((*Service).getAttendees)},

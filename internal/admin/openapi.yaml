@@ -46,6 +46,17 @@ paths:
       responses:
         "200": {description: The offices, content: {application/json: {schema: {$ref: "#/components/schemas/Offices"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /people:
+    get:
+      operationId: rankEverybody
+      summary: As a meeting's trouble, for all meetings together
+      parameters:
+        - {name: find, in: query, schema: {type: string, maxLength: 128}}
+        - {name: except, in: query, description: A meeting to leave out, schema: {type: string, maxLength: 128}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings:
     get:
       operationId: listMeetings
@@ -957,6 +968,7 @@ components:
         visits: {type: integer}
         peak: {type: integer, description: The most people at one time}
         present: {type: integer, description: The people who are still there}
+        no_media: {type: integer, description: The people who never got sound or picture}
         all: {$ref: "#/components/schemas/Group"}
         regions: {type: array, items: {$ref: "#/components/schemas/Group"}}
         offices: {type: array, items: {$ref: "#/components/schemas/Group"}}
@@ -1006,6 +1018,10 @@ components:
         relay: {type: string}
         office: {type: string}
         now: {$ref: "#/components/schemas/TroubleCause"}
+        meeting: {type: string, description: In a ranking of all meetings}
+        partial: {type: boolean, description: A word of the search is only a part of one of theirs}
+        lost_at: {type: string, format: date-time, description: When somebody whose connection is lost was last heard. Only a search lists them.}
+        no_media: {type: boolean, description: "In a report: they never got sound or picture"}
         seconds: {type: number, description: In the meeting}
         frozen_s: {type: number}
         downgraded_s: {type: number}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -11,9 +12,9 @@ import (
 )
 
 // flushVisits has every relay write what it knows of a meeting, so that a report has all up to its request.
-func (s *Service) flushVisits(r *http.Request) (visitreport.Input, map[cluster.RelayID]visitlog.Mark) {
-	answers, coverage := s.askAll(r.Context(), question{Meeting: r.PathValue("meeting"), Flush: true})
-	in, marks := visitreport.Input{Meeting: r.PathValue("meeting"), Unreached: coverage.Unreached}, map[cluster.RelayID]visitlog.Mark{}
+func (s *Service) flushVisits(ctx context.Context, meeting string) (visitreport.Input, map[cluster.RelayID]visitlog.Mark) {
+	answers, coverage := s.askAll(ctx, question{Meeting: meeting, Flush: true})
+	in, marks := visitreport.Input{Meeting: meeting, Unreached: coverage.Unreached}, map[cluster.RelayID]visitlog.Mark{}
 	for _, a := range answers {
 		if a.Mark == nil {
 			in.Older = append(in.Older, a.relay.Name)
@@ -24,11 +25,19 @@ func (s *Service) flushVisits(r *http.Request) (visitreport.Input, map[cluster.R
 	return in, marks
 }
 
-// readVisits gives relays a moment to hear of an erasure, and write their open connections anew.
-func (s *Service) readVisits(r *http.Request) (visitreport.Input, error) {
+// BootOf is that of a relay's visitlog.Mark, or zero with no answer.
+func (s *Service) BootOf(ctx context.Context, relay cluster.Relay) uint64 {
+	if a := s.ask(ctx, relay, question{Flush: true}); a != nil && a.Mark != nil {
+		return a.Mark.Boot
+	}
+	return 0
+}
+
+// ReadVisits gives relays a moment to hear of an erasure, and write their open connections anew.
+func (s *Service) ReadVisits(ctx context.Context, meeting string) (visitreport.Input, error) {
 	for began := time.Now(); ; time.Sleep(patience / 5) {
-		in, marks := s.flushVisits(r)
-		contents, err := s.VisitLog.Read(r.Context(), in.Meeting, marks)
+		in, marks := s.flushVisits(ctx, meeting)
+		contents, err := s.VisitLog.Read(ctx, in.Meeting, marks)
 		if err != nil || !contents.Rewriting || time.Since(began) > answerWithin {
 			in.Contents = contents
 			in.Short = in.Short || in.Rewriting
@@ -44,7 +53,7 @@ func reportAs(form func(*visitreport.Report) any) func(*Service, *http.Request) 
 		if err != nil && r.URL.Query().Has("at") {
 			return &Problem{code: http.StatusBadRequest, Message: "at is a time such as 2027-02-01T16:00:00Z"}
 		}
-		in, err := s.readVisits(r)
+		in, err := s.ReadVisits(r.Context(), r.PathValue("meeting"))
 		in.At = at
 		if err != nil {
 			return unavailable(err)
@@ -71,7 +80,7 @@ func reportPage(report *visitreport.Report) any {
 }
 
 func (s *Service) eraseReport(r *http.Request) any {
-	in, marks := s.flushVisits(r)
+	in, marks := s.flushVisits(r.Context(), r.PathValue("meeting"))
 	if err := s.VisitLog.Erase(r.Context(), in.Meeting, marks); err != nil {
 		problem := unavailable(err)
 		problem.Applied = errors.Is(err, visitlog.ErrUnsaved)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -37,25 +38,34 @@ type ranked struct {
 type rankQuestion struct {
 	Words string `json:"words,omitempty"`
 	Limit int    `json:"limit"`
+	// Elsewhere asks about every meeting but the question's.
+	Elsewhere bool `json:"elsewhere,omitempty"`
 }
 
-func (s *Service) getTrouble(r *http.Request) any {
+func (s *Service) getTrouble(r *http.Request) any { return s.ranking(r, r.PathValue("meeting"), false) }
+
+func (s *Service) getEverybody(r *http.Request) any {
+	return s.ranking(r, r.URL.Query().Get("except"), true)
+}
+
+func (s *Service) ranking(r *http.Request, meeting string, elsewhere bool) any {
 	query := r.URL.Query()
 	limit, problem := limitOf(query, usualRanking)
 	if problem != nil {
 		return problem
 	}
 	words := strings.Join(strings.Fields(query.Get("find")), " ")
-	if err := token.CheckText("find", words); err != nil {
+	if err := errors.Join(token.CheckText("find", words), token.CheckText("meeting", meeting)); err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
 	}
-	return s.rank(r.Context(), r.PathValue("meeting"), words, limit)
+	return s.rank(r.Context(), meeting, rankQuestion{words, limit, elsewhere})
 }
 
 // rank asks each relay for a few, and then asks again only those that may have more of the worst.
-func (s *Service) rank(ctx context.Context, meeting, words string, limit int) *Ranking {
+func (s *Service) rank(ctx context.Context, meeting string, q rankQuestion) *Ranking {
+	limit := q.Limit
 	ask := func(relay cluster.Relay, limit int) *answer {
-		if a := s.ask(ctx, relay, question{Meeting: meeting, Rank: &rankQuestion{words, limit}}); a != nil && a.Ranked != nil {
+		if a := s.ask(ctx, relay, question{Meeting: meeting, Rank: &rankQuestion{q.Words, limit, q.Elsewhere}}); a != nil && a.Ranked != nil {
 			return a
 		}
 		return nil // an older release counts as unreached
@@ -99,15 +109,16 @@ func mergeRanked(answers []*answer, coverage Coverage, limit int) *Ranking {
 // worstOf keeps each participant's worst connection.
 func worstOf(people []trouble.Person, limit int) (worst []trouble.Person, more bool) {
 	slices.SortFunc(people, func(a, b trouble.Person) int { return trouble.Worse(&a, &b) })
-	worst, seen := []trouble.Person{}, map[string]bool{}
+	worst, seen := []trouble.Person{}, map[[2]string]bool{}
 	for _, p := range people {
-		if seen[p.Participant] {
+		who := [2]string{p.Meeting, p.Participant}
+		if seen[who] {
 			continue
 		}
 		if len(worst) >= limit {
 			return worst, true
 		}
-		worst, seen[p.Participant] = append(worst, p), true
+		worst, seen[who] = append(worst, p), true
 	}
 	return worst, false
 }
@@ -118,11 +129,31 @@ func (s *Service) rankHere(meeting string, q rankQuestion) *ranked {
 	self, _ := layout.Find(cluster.IDOf(s.Name))
 	region, words := layout.Regions[self.Region].Name, strings.Fields(plainLetters(q.Words))
 	own, offices := new(ranked), trouble.Groups{}
-	for _, v := range visitsOf(s.Visits.Present(meeting, "")) {
+	asked := func(r *visits.Record) bool { return (r.Meeting == meeting) != q.Elsewhere }
+	offer := func(v *visits.Sample) trouble.Person {
 		p := trouble.Person{
 			Participant: v.Participant, Name: v.Name, Role: v.Role, Region: region, Relay: s.Name, Office: v.Stays[len(v.Stays)-1].Office,
 			Seconds: v.Seconds, Now: v.Now, Sum: v.Trouble(),
 		}
+		if q.Elsewhere {
+			p.Meeting = v.Meeting
+		}
+		if v.Closed {
+			p.LostAt = v.Left
+		}
+		if found := matchPerson(words, &p); found != noMatch {
+			p.Partial = found == partialMatch
+			own.People = append(own.People, p)
+		}
+		return p
+	}
+	if len(words) > 0 { // only a search also finds a new session of theirs, which then takes this one's place
+		for _, v := range visitsOf(s.Visits.Lost(asked)) {
+			offer(&v)
+		}
+	}
+	for _, v := range visitsOf(s.Visits.Present(asked)) {
+		p := offer(&v)
 		one := trouble.One(p.Office, p.Seconds, p.Sum)
 		switch p.Now.Kind {
 		case trouble.Freeze:
@@ -133,22 +164,19 @@ func (s *Service) rankHere(meeting string, q rankQuestion) *ranked {
 		own.All.Name = region
 		own.All.Add(one)
 		offices.Add(one)
-		if matches(words, &p) {
-			own.People = append(own.People, p)
-		}
 	}
 	own.Offices = offices.Ranked()
 	own.People, own.More = worstOf(own.People, q.Limit)
 	return own
 }
 
-// matches reports whether somebody has each word of a search. region:NAME and office:NAME give the whole name of their place.
-func matches(words []string, p *trouble.Person) bool {
+// matchPerson is matchWords for a search of the console. region:NAME and office:NAME give the whole name of their place.
+func matchPerson(words []string, p *trouble.Person) match {
 	rest := slices.DeleteFunc(slices.Clone(words), func(word string) bool {
 		kind, name, _ := strings.Cut(word, ":")
 		return name != "" && (kind == "region" && name == plainLetters(p.Region) || kind == "office" && name == plainLetters(p.Office))
 	})
-	return hasWords(rest, p.Name, p.Participant, p.Region, p.Relay, p.Office)
+	return matchWords(rest, p.Name, p.Participant, p.Region, p.Relay, p.Office)
 }
 
 // visitsOf leaves out the connections that are still being set up.
@@ -158,7 +186,7 @@ func visitsOf(samples []visits.Sample) []visits.Sample {
 
 // addParticipant reports whether the shards responded. Only a relay that has the participant asks its loops.
 func (s *Service) addParticipant(ctx context.Context, q question, a *answer) bool {
-	samples := s.Visits.Present(q.Meeting, q.Participant)
+	samples := s.Visits.Present(func(r *visits.Record) bool { return r.Meeting == q.Meeting && r.Participant == q.Participant })
 	if len(samples) == 0 {
 		return true
 	}

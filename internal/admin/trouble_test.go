@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/client"
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/visits/trouble"
 	"trunkline/internal/visits/visitreport"
 	"trunkline/protocol"
@@ -94,6 +96,37 @@ func TestAnOfficeIsRankedAndReported(t *testing.T) {
 		}
 		if len(live.People) != 1 || report.Visits != 2 || len(report.Lacks) > 0 {
 			t.Errorf("found %+v, in %d visits that lack %q", live.People, report.Visits, report.Lacks)
+		}
+	})
+}
+
+func TestSomebodyWhoseLineIsCutIsFrozenAndThenLost(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := newWorld(t)
+		laptop, as := relaytest.Network(t).NewMachine(), w.client("west-1", "cy", token.Audience)
+		as.View = &protocol.View{Stage: &protocol.Tile{Source: w.speaker.ID}}
+		defer must(client.Join(schedule.WithHost(t.Context(), laptop), as)).Close()
+		found := func(after time.Duration) trouble.Person {
+			time.Sleep(after)
+			r := get[admin.Ranking](w, "hub-1", meetingPath+"/trouble?find=cy")
+			if len(r.People) != 1 {
+				t.Fatalf("got %+v", r)
+			}
+			return r.People[0]
+		}
+		if cy := found(10 * time.Second); cy.Score() > 0 {
+			t.Errorf("on a good line: %+v", cy)
+		}
+		laptop.Pause()
+		defer laptop.Resume()
+		found(5 * time.Second)
+		if cy := found(time.Minute); time.Since(cy.LostAt).Round(5*time.Second) != 65*time.Second {
+			t.Errorf("after 65 s: %+v", cy)
+		}
+		w.talk("hub-1", "cy", token.Audience)
+		if cy := found(5 * time.Second); !cy.LostAt.IsZero() {
+			t.Errorf("on another device: %+v", cy)
 		}
 	})
 }

@@ -166,6 +166,7 @@ func (r *Relay) start(host schedule.Host, self config.Relay) (*Relay, error) {
 	r.startMembers(running)
 	r.warnOfNames(c)
 	r.chores.Go(func() { r.reportReady(running) })
+	r.chores.Go(func() { r.adoptVisits(running) })
 	r.chores.Go(func() { r.followNames(running) })
 	r.chores.Go(func() { r.followOwnAddresses(running, r.surveyor) })
 	r.server = r.newServer()

@@ -112,7 +112,7 @@ func TestARelayThatIsTakenOutOfTheFileKeepsItsNameInARecord(t *testing.T) {
 		w.layout.Store(&cluster.Layout{})
 		diary.Closed("", false)
 	})
-	if got := records[0].Stays[0]; got.Relay != "a" || got.End != unreported {
+	if got := records[0].Stays[0]; got.Relay != "a" || got.End != Unreported {
 		t.Errorf("the first stay is %+v", got)
 	}
 }

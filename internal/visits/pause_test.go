@@ -34,7 +34,7 @@ func TestAPauseShortensNoStayThatIsStillOpen(t *testing.T) {
 	play(t, func(w *world) {
 		a := w.stay("a", "")
 		w.pause("a", 6100*time.Millisecond)
-		if got := w.trackers[cluster.IDOf("a")].Present(a.(*visit).Meeting, "")[0].Seconds; got != 16.1 {
+		if got := w.trackers[cluster.IDOf("a")].Present(func(*Record) bool { return true })[0].Seconds; got != 16.1 {
 			t.Errorf("just after the pause it has lasted %v s", got)
 		}
 		a.Closed("", false)

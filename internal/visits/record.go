@@ -32,6 +32,8 @@ type Record struct {
 	Stays        []Stay  `json:"relays"`
 	StaysLeftOut int     `json:"relays_left_out,omitempty"`
 	Spells       []Spell `json:"troubles"`
+	// Incomplete says that its last relay failed, and that another has made it from the records for reports. It has no Spells.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // Stay is one connection to one relay.
@@ -51,8 +53,8 @@ const (
 	disconnected protocol.Reason = "disconnected"
 	// present is a stay that goes on, in a Sample.
 	present protocol.Reason = "present"
-	// unreported is a stay whose relay has not handed its part of the record over.
-	unreported protocol.Reason = "unreported"
+	// Unreported is a stay whose relay has not handed its part of the record over.
+	Unreported protocol.Reason = "unreported"
 )
 
 // Spell is a span in which some pictures were frozen or downgraded for one reason.
@@ -157,6 +159,12 @@ func (r *Record) cutSpells(kind string, end time.Time) (seconds float64) {
 	}
 	r.Spells = slices.DeleteFunc(r.Spells, func(s Spell) bool { return s.Kind == kind && s.To.Equal(end) && !s.From.Before(end) })
 	return seconds
+}
+
+// AddStay adds the latest.
+func (r *Record) AddStay(stay Stay) {
+	r.Stays = append(r.Stays, stay)
+	r.trimStays()
 }
 
 func (r *Record) trimStays() {

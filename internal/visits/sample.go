@@ -34,14 +34,23 @@ type Sample struct {
 	inherited Record
 }
 
-// Present samples a meeting's open connections: all, or one participant's.
-func (b *Tracker) Present(meeting, participant string) []Sample {
+// Present samples the open connections of the records that match.
+func (b *Tracker) Present(matches func(*Record) bool) []Sample {
+	return b.choose(func(v *visit) bool { return !v.closed && matches(&v.Record) })
+}
+
+// Lost samples those that went silent and have closed, while they can still resume.
+func (b *Tracker) Lost(matches func(*Record) bool) []Sample {
+	return b.choose(func(v *visit) bool { return v.lineLost && !v.given && matches(&v.Record) })
+}
+
+func (b *Tracker) choose(wanted func(*visit) bool) []Sample {
 	var chosen []*visit
 	seen := 0
 	b.mu.Lock()
 	for _, visits := range b.bySession {
 		for _, v := range visits {
-			if !v.closed && v.Meeting == meeting && (participant == "" || v.Participant == participant) {
+			if wanted(v) {
 				chosen = append(chosen, v)
 			}
 		}
@@ -130,7 +139,7 @@ func (v *visit) endNow() Sample {
 func (s *Sample) Trouble() trouble.Sum {
 	sum := s.sumSince(new(Record))
 	for _, stay := range s.Stays {
-		if stay.End == unreported {
+		if stay.End == Unreported {
 			sum.RelaysLost++
 		}
 	}

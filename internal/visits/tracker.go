@@ -2,7 +2,7 @@
 //
 // A record is in the memory of the client's relay. When the client moves, its next relay claims the record, and the
 // last one writes it. A relay keeps what it has given until that is confirmed, so a fault can split a record, or repeat a part
-// of it, but only a crash loses one. docs/visits.md describes them.
+// of it. After a crash, package orphans writes it. docs/visits.md describes them.
 package visits
 
 import (
@@ -187,12 +187,24 @@ func (b *Tracker) tend(ctx context.Context, last bool) (due []Record) {
 	}
 	slices.SortFunc(due, func(a, b Record) int { return a.Left.Compare(b.Left) })
 	for _, record := range due {
-		b.config.Log.Info(logs.Visit, "visit", logged{record})
-		if b.config.Written != nil {
-			b.config.Written(record)
-		}
+		b.Write(record)
 	}
 	return due
+}
+
+// Write gives a record to the log and to Config.Written.
+func (b *Tracker) Write(record Record) {
+	b.config.Log.Info(logs.Visit, "visit", logged{record})
+	if b.config.Written != nil {
+		b.config.Written(record)
+	}
+}
+
+// Holds reports whether a connection's part has been neither written nor handed on.
+func (b *Tracker) Holds(session [16]byte, serial uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.bySession[session], func(v *visit) bool { return v.serial == serial })
 }
 
 // logged is JSON in a log of either format.

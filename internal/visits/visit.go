@@ -31,6 +31,7 @@ type visit struct {
 	notedAt     time.Time
 	unheardFrom time.Time // zero while the client is heard
 	closed      bool
+	lineLost    bool // it closed while the client was not heard
 	closedAt    time.Time
 	// dueAt is when it is written, if no other relay has claimed it by then.
 	dueAt time.Time
@@ -179,6 +180,7 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 	case !resumable:
 		why = cmp.Or(why, left)
 	}
+	v.lineLost = resumable && why != moved && !v.unheardFrom.IsZero()
 	v.close(cmp.Or(why, disconnected))
 	if resumable {
 		v.dueAt = v.dueAt.Add(v.tracker.config.ResumeSpan)
@@ -198,8 +200,7 @@ func (v *visit) close(why protocol.Reason) {
 	}
 	v.closed, v.closedAt, v.dueAt, v.Left, v.stay.To, v.stay.End = true, at, at, at, at, why
 	if !v.idle() {
-		v.Stays = append(v.Stays, v.stay)
-		v.trimStays()
+		v.AddStay(v.stay)
 		if !unheardFrom.IsZero() { // even a leave may have waited out a pause or a cut
 			v.endAt(unheardFrom)
 		}
@@ -220,6 +221,11 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 		return
 	}
 	earlier.shift(-skew)
+	for i := range earlier.Spells {
+		if earlier.Spells[i].Reason == inspect.MediaBlocked { // it has come up here
+			earlier.Spells[i].Reason = inspect.Connecting
+		}
+	}
 	if len(earlier.Stays) > 0 {
 		earlier.endAt(v.connectedAt) // a relay that was paused notices late
 		v.Joined = earlier.Joined
@@ -255,7 +261,7 @@ func (v *visit) give() part {
 // finish returns the record, with a stay for the relay whose part has not come.
 func (v *visit) finish() Record {
 	if v.Previous != 0 {
-		v.prepend(&Record{Joined: v.Joined, Stays: []Stay{{Relay: v.previousName, To: v.Stays[0].From, End: unreported}}})
+		v.prepend(&Record{Joined: v.Joined, Stays: []Stay{{Relay: v.previousName, To: v.Stays[0].From, End: Unreported}}})
 	}
 	v.Seconds = v.Left.Sub(v.Joined).Seconds()
 	return v.Record

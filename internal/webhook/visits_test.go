@@ -142,3 +142,56 @@ func TestAVisitThatIsWrittenAtAStopOutlastsItsDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestWhoNeverResumesAfterACrashHasOneRecord(t *testing.T) {
+	t.Parallel()
+	for _, home := range []string{"east-1", "east-2", "west-1", "west-2"} {
+		for name, comesBack := range map[string]bool{"restarts": true, "stays down": false} {
+			relaytest.Run(t, home+" "+name, func(t *testing.T) {
+				app := &receiver{t: t}
+				c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 2})
+				c.Config.Webhook = &config.WebhookTarget{URL: relaytest.Serve(t, app) + "/hook", Secrets: secrets, Visits: true}
+				machines := c.UseMachines(0)
+				c.StartAll()
+				people := map[string]*client.Client{}
+				for _, who := range []string{"left", "dropped", "lost", "resumed"} {
+					joined, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL(home)}, Token: c.Token(who, token.Audience)})
+					if err != nil {
+						t.Fatal(err)
+					}
+					defer joined.Close()
+					people[who] = joined
+				}
+				time.Sleep(10 * time.Second)
+				people["dropped"].Close()
+				if err := people["left"].Leave(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(10 * time.Second)
+				app.await("an outage", func() bool { app.refusing = true; return true }) // or the halted relay would still post
+				remains := machines[home].Halt()
+				people["lost"].Close()
+				if remains.Leave(remains.Synced, remains.Synced); comesBack {
+					c.Restart(home)
+				}
+				app.await("its end", func() bool { app.refusing = false; return true })
+				time.Sleep(5 * time.Minute)
+				if err := people["resumed"].Leave(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Minute)
+
+				app.mu.Lock()
+				defer app.mu.Unlock()
+				var got []string
+				for _, v := range app.visits {
+					got = append(got, fmt.Sprint(v.Participant, " ", v.Incomplete, " ", len(v.ID), " ", v.Seconds >= 9))
+				}
+				slices.Sort(got)
+				if want := []string{"dropped true 32 true", "left false 32 true", "lost true 32 true", "resumed false 32 true"}; !slices.Equal(got, want) {
+					t.Errorf("got %q", got)
+				}
+			})
+		}
+	}
+}

@@ -20,7 +20,7 @@
  * @typedef {{kind: "freeze" | "downgrade", reason: string, seconds: number}} Trouble
  * @typedef {{frozen_s: number, downgraded_s: number, relays_lost?: number, causes?: Trouble[]}} Sum
  * @typedef {Sum & {name: string, people: number, troubled: number, frozen_now?: number, downgraded_now?: number}} Group
- * @typedef {Sum & Attendee & {region: string, office?: string, now?: Trouble}} Person
+ * @typedef {Sum & Attendee & {region: string, office?: string, now?: Trouble, meeting?: string, lost_at?: string}} Person
  * @typedef {{unreached: string[], regions: Group[], offices: Group[], people: Person[], more: boolean}} Ranking
  * @typedef {{relays: {relay: string, office?: string, to: string, end: string}[], troubles: (Trouble & {picture: string, from: string, count: number})[]}} Visit
  * @typedef {{source: number, stage: boolean, asked: Layer, playing?: Layer, frozen?: boolean, reason?: string, path: Hop[]}} Slot
@@ -78,6 +78,9 @@ export const getMeeting = (meeting) => get(`meetings/-?${query({ meeting })}`);
 
 /** @type {(meeting: string, find: string, limit: number) => Promise<Ranking | undefined>} */
 export const getRanking = (meeting, find, limit) => get(`meetings/-/trouble?${query({ meeting, find, limit: String(limit) })}`);
+
+/** @type {(except: string, find: string, limit: number) => Promise<Ranking | undefined>} */
+export const searchElsewhere = (except, find, limit) => get(`people?${query({ except, find, limit: String(limit) })}`);
 
 /** @type {(meeting: string, participant: string) => Promise<{connections: Connection[], visits?: Visit[]} | undefined>} */
 export const getParticipant = (meeting, participant) => get(`meetings/-/attendees/-?${query({ meeting, participant })}`);

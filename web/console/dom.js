@@ -1,5 +1,7 @@
 // Text only ever enters the page as text nodes and attribute values.
 
+import { isAimedAt } from "./aim.js";
+
 /** @typedef {(tag: string, attributes?: Record<string, string | number | boolean>, ...children: (Node | string)[]) => Element} Builder */
 
 /** @type {(namespace: string) => Builder} */
@@ -32,15 +34,6 @@ export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
 export function show(id, ...children) {
   patch(byId(id), html("div", {}, ...children));
 }
-
-/** After so long, a pointer that rests on a list no longer aims at it. */
-const aimMs = 10_000;
-let pointedAt = -Infinity;
-addEventListener("pointermove", () => (pointedAt = performance.now()));
-addEventListener("input", () => (pointedAt = -Infinity));
-
-/** `:is` lets a browser not know `:open`. @param {Element} list */
-const isAimedAt = (list) => list.matches(":is(select:open)") || (list.matches(":has(> [data-key]):hover") && performance.now() - pointedAt < aimMs);
 
 /** @type {(parent: Element) => Map<string | number, ChildNode>} By key, or else by place. */
 const childrenOf = (parent) => new Map([...parent.childNodes].map((node, index) => [(node instanceof Element && node.getAttribute("data-key")) || index, node]));

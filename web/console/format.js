@@ -51,6 +51,7 @@ const reasons = {
   trunk_congested: "A trunk on the way has no room",
   last_mile_congested: "Their own connection has no room",
   last_mile_loss: "Their own connection loses too much, so they cannot decode it",
+  last_mile_silent: "Their own connection is down",
   overloaded: "Their relay is short of CPU",
   layer_not_sent: "The sender does not send that layer",
   source_unknown: "The source has ended, or never was",
@@ -61,6 +62,7 @@ const reasons = {
   no_slot: "The client has no free slot",
   codec_unsupported: "The client cannot decode the sender's codec",
   media_blocked: "Their firewall lets no media through",
+  connecting: "Their media was slow to connect",
   reconnecting: "They were reconnecting",
 };
 

@@ -1,11 +1,13 @@
 // Asks the API every second or few while the tab is visible, and draws what it says.
 
 /** @import { Connection, Meeting, Status } from "./api.js" */
+import { noteFigures } from "./age.js";
+import { holdAim } from "./aim.js";
 import { getMeeting, getParticipant, getRanking, getStatus, hasToken, keepToken, refreshSeconds, Unauthorized } from "./api.js";
 import { drawCluster, offerOthers, showVerdict } from "./cluster.js";
 import { drawDemo, startDemo } from "./demo.js";
 import { byId, field, show, showOptions } from "./dom.js";
-import { seekElsewhere } from "./elsewhere.js";
+import { drawElsewhere, seekElsewhere } from "./elsewhere.js";
 import { count, sourceName } from "./format.js";
 import { drawMap } from "./map.js";
 import { drawAttendee, drawSources } from "./meeting.js";
@@ -58,14 +60,16 @@ async function update(current) {
   if (!holds) chosen.meeting = status.meetings.toSorted((a, b) => b.clients - a.clients)[0]?.name ?? "";
   const meetings = !chosen.meeting || status.meetings.some(isChosen) ? status.meetings : [...status.meetings, { name: chosen.meeting, clients: 0 }];
   const find = searchText();
-  const [meeting = { sources: [], hops: [] }, ranking, person] = await Promise.all([
+  const [meeting = { sources: [], hops: [] }, ranking, person, elsewhere] = await Promise.all([
     chosen.meeting ? getMeeting(chosen.meeting) : undefined,
     chosen.meeting ? getRanking(chosen.meeting, find, listed) : undefined,
     chosen.participant ? getParticipant(chosen.meeting, chosen.participant) : undefined,
+    seekElsewhere(find, chosen.meeting),
   ]);
   if (!current()) return;
   const connections = person?.connections ?? [];
   lastStatus = status;
+  holdAim();
   showSignedIn(true);
   drawCluster(status);
   drawTree(status, meeting, connections);
@@ -75,7 +79,7 @@ async function update(current) {
   drawSources(meeting.sources, chosen.source);
   show("places-title", chosen.meeting ? `Trouble in ${chosen.meeting}` : "Trouble");
   drawRanking(ranking, chosen.participant, listed < mostListed);
-  void seekElsewhere(ranking?.people.length ? "" : find, chosen.meeting, status.meetings.map(({ name }) => name));
+  drawElsewhere(elsewhere, ranking);
   drawAttendee(chosen.participant, connections, person?.visits ?? [], meeting.sources);
   if (demo) await drawDemo(status);
 }
@@ -83,6 +87,7 @@ async function update(current) {
 /** @param {boolean} signedIn */
 function showSignedIn(signedIn) {
   drawnRound = round;
+  noteFigures(signedIn);
   byId("sign-in").hidden = signedIn;
   byId("sign-out").hidden = !signedIn || demo;
   byId("cluster").hidden = !signedIn;
@@ -97,7 +102,6 @@ function signOut(why) {
   keepToken("");
   showSignedIn(false);
   for (const { id } of byId("cluster").querySelectorAll("[id]:is(h2, p, dl, ul, svg, tbody, select, div)")) show(id);
-  void seekElsewhere("", "", []);
   field("search").value = "";
   showVerdict("Signed out", "faint");
   show("refusal", why);
@@ -159,6 +163,8 @@ byId("cluster").onclick = ({ target }) => {
   byOperator = true;
   refresh();
 };
+
+document.addEventListener("visibilitychange", () => (demo || hasToken()) && refresh());
 
 if (demo) startDemo();
 if (demo || hasToken()) refresh();

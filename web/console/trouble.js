@@ -22,11 +22,11 @@ const present = ({ kind, reason }) => html("p", { class: kind === "freeze" ? "ba
 
 /** @type {(person: Person, chosen: string) => Element} */
 function personRow(person, chosen) {
-  const { participant, name, region, office, now, frozen_s: frozen, downgraded_s: lowered } = person;
+  const { participant, name, region, office, now, lost_at: lostAt, frozen_s: frozen, downgraded_s: lowered } = person;
   return html("li", { "data-key": participant },
     html("button", { "data-participant": participant, "aria-pressed": participant === chosen, title: participant }, name || participant),
     html("span", { class: "faint" }, [office ?? region, frozen && `frozen ${seconds(frozen)}`, lowered && `lowered ${seconds(lowered)}`].filter(Boolean).join(", ")),
-    now ? present(now) : html("p", { class: "faint" }, mainReason(person)));
+    lostAt ? html("p", { class: "bad" }, `Their own connection has been lost since ${new Date(lostAt).toLocaleTimeString()}`) : now ? present(now) : html("p", { class: "faint" }, mainReason(person)));
 }
 
 /** @type {(ranking: Ranking | undefined, chosen: string, canGrow: boolean) => void} */
@@ -37,5 +37,5 @@ export function drawRanking(ranking, chosen, canGrow) {
   show("attendees", ...people.map((person) => personRow(person, chosen)));
   byId("more").hidden = !more || !canGrow;
   const end = more && !canGrow ? "Search to find the rest." : "";
-  show("attendees-end", people.length ? end : "Nobody found in this meeting.");
+  show("attendees-end", people.length ? end : "Nobody found in this meeting now.");
 }

@@ -1,6 +1,7 @@
 package pagetest
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -130,4 +131,69 @@ func TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale(t *testing.T) {
 	p.Screenshot("console-stale")
 	p.press("Sign out")
 	p.Expect(false, "document.body.textContent.includes('Priya')")
+}
+
+func TestTheConsoleKeepsAPersonUnderThePointerWhileThePageGrows(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	for _, name := range []string{"Ada", "Bo", "Cy"} {
+		c.seat(rig.MeetingName, name, "east-1")
+	}
+	p := c.console(open, "east-1")
+	p.Await("button('Cy')")
+	p.Do("void (performance.now = () => 0)") // so the pointer never rests
+	p.Do(aiming)
+	at := rig.Eval[[2]float64](p.Tab, "centreOf('Cy')")
+	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
+	p.Do(`(() => {
+		const { json } = Response.prototype;
+		Response.prototype.json = async function () {
+			const body = await json.call(this);
+			for (const person of body.people ?? []) person.now = { kind: "freeze", reason: "at length ".repeat(30) };
+			for (let id = 1; body.sources && id < 20; id++) body.sources.push({ id, kind: "camera", participant: "Speaker " + id });
+			return body;
+		};
+	})()`)
+	p.Await("button('Speaker 19') && says('Frozen now')")
+	p.Screenshot("console-aimed")
+	p.Expect("Cy", "document.elementFromPoint(...%s).textContent", at)
+	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0))
+	p.Await("centreOf('Cy')[1] > %s + 100", at[1])
+}
+
+func TestTheConsolesSearchFollowsEveryMeeting(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	for i := range 7 {
+		c.seat("large", fmt.Sprint("Anna Almberg ", i), "east-1")
+	}
+	p := c.console(open, "east-1")
+	p.Await("button('Anna Almberg 0')")
+	p.fill("#search", "Priya")
+	p.Await("says('Nor in any other meeting')")
+	c.seat("small", "Priya", "east-1")
+	p.Await("button('Priya, in small') && !says('Nor in any')")
+	c.seat("small", "Anna Berg", "east-1")
+	p.fill("#search", "Anna Berg")
+	p.Await("button('Anna Almberg 0') && button('Anna Berg, in small')")
+	c.seat("large", "Berg, Anna", "east-1")
+	p.Await("visible('#attendees button')[0].textContent === 'Berg, Anna'")
+}
+
+func TestTheConsoleCallsNothingWellByOldFigures(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	p := c.console(open, "east-1")
+	p.Await("says('All is well')")
+	t.Log("the tab is shown again after a minute")
+	p.Expect(true, `(() => {
+		const { now } = Date;
+		Date.now = () => now() + 61_000;
+		document.dispatchEvent(new Event("visibilitychange"));
+		return !says("All is well") && /These figures are 6\d s old/.test(document.body.innerText);
+	})()`)
+	p.Await("says('All is well') && !says('These figures')")
+	p.Do("void (AbortSignal.timeout = () => new AbortController().signal)") // so only the age can tell
+	c.Process("east-1").Pause()
+	p.Await("says('These figures are') && !says('All is well')")
 }

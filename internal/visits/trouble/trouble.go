@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"trunkline/protocol"
 )
@@ -146,16 +147,29 @@ type Person struct {
 	Seconds     float64       `json:"seconds"`
 	// Now is the worst that is wrong at present, if anything is.
 	Now Cause `json:"now,omitzero"`
+	// Meeting is given by a search of all meetings. Partial says that a word of the search is only a part of one of theirs.
+	Meeting string `json:"meeting,omitempty"`
+	Partial bool   `json:"partial,omitempty"`
+	// LostAt is when somebody whose connection is lost was last heard.
+	LostAt time.Time `json:"lost_at,omitzero"`
+	// NoMedia, in a report, says that they tried, and never got sound or picture.
+	NoMedia bool `json:"no_media,omitempty"`
 	Sum
 }
 
-// Worse orders people: those who are frozen now, and then by Score.
+// Worse orders people: whole matches and the connected first, of those the ones who get nothing, and then by Score.
 func Worse(a, b *Person) int {
-	if frozen := a.Now.Kind == Freeze; frozen != (b.Now.Kind == Freeze) {
-		if frozen {
+	first := func(is func(*Person) bool) int {
+		switch {
+		case is(a) == is(b):
+			return 0
+		case is(a):
 			return -1
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(b.Score(), a.Score()), cmp.Compare(a.Participant, b.Participant))
+	return cmp.Or(
+		first(func(p *Person) bool { return !p.Partial }), first(func(p *Person) bool { return p.LostAt.IsZero() }),
+		first(func(p *Person) bool { return p.Now.Kind == Freeze || p.NoMedia }),
+		cmp.Compare(b.Score(), a.Score()), cmp.Compare(a.Participant, b.Participant), cmp.Compare(a.Meeting, b.Meeting))
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Name, Region, Dir string
 	// Sweep is visits.Tracker's.
 	Sweep func(onlyNews bool, take func(visits.Sample))
+	// Holds is too.
+	Holds func(session [16]byte, serial uint64) bool
 	// Date is the cluster's, and SteadyDate the one by which records expire.
 	Date, SteadyDate func() time.Time
 	// Reach gives no layout until the relay has started.
@@ -69,9 +71,11 @@ type Log struct {
 
 	mu                        sync.Mutex
 	streams                   *stream.Node
-	writers                   map[string]*writer // by meeting
-	fetched                   string             // the meeting that a caller follows
-	stood                     time.Duration      // since the last sweep
+	writers                   map[string]*writer    // by meeting
+	debts                     map[uint64]*ownDebt   // by serial
+	debtors                   map[stream.ID]*Debtor // as far as they have been read
+	fetched                   string                // the meeting that a caller follows
+	stood                     time.Duration         // since the last sweep
 	last                      bool
 	sweptAt, lookAt, expireAt mono.Time
 }
@@ -92,7 +96,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l := &Log{
 		config: config, self: stream.ID{Relay: cluster.IDOf(config.Name), Boot: rand.Uint64() >> 15},
-		inbox: make(chan datagram, maxInbox), reading: make(chan struct{}, 1), writers: map[string]*writer{}, sweptAt: mono.Now(),
+		inbox: make(chan datagram, maxInbox), reading: make(chan struct{}, 1), writers: map[string]*writer{}, debts: map[uint64]*ownDebt{}, sweptAt: mono.Now(),
 	}
 	l.runner = persist.New(persist.Config{
 		Log: disk, Logger: config.Log, Contents: "records of visits", Turn: l.turn,
@@ -140,6 +144,7 @@ func (l *Log) turn() mono.Time {
 			l.expire(now)
 		}
 		l.writeNews()
+		l.writeDebts(now, false)
 	}
 	leaving := l.leaving.Load()
 	if now.Sub(l.sweptAt) >= WriteEvery || leaving && !l.last {
@@ -173,6 +178,7 @@ func (l *Log) Close() error {
 	l.do(func() {
 		l.last = true
 		l.sweep(mono.Now(), "")
+		l.writeDebts(mono.Now(), true)
 	})
 	l.await(parting, func() bool {
 		return !l.streams.Saving() && !slices.ContainsFunc(l.streams.Topics(), func(topic string) bool { return !l.streams.Committed(topic, math.MaxUint64) })

@@ -64,7 +64,7 @@ func runLone(t *testing.T, test func(*lone)) {
 		date := func() time.Time { return time.Now().Add(time.Duration(l.ahead.Load())) }
 		var err error
 		l.Log, err = Open(Config{
-			Name: "a", Dir: t.TempDir(), Sweep: l.tracker.Sweep, Send: nowhere, Log: quiet,
+			Name: "a", Dir: t.TempDir(), Sweep: l.tracker.Sweep, Holds: l.tracker.Holds, Send: nowhere, Log: quiet,
 			Date: date, SteadyDate: date,
 			Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) { return layout, nil, nil },
 		})

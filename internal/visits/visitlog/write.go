@@ -113,6 +113,7 @@ func (l *Log) gather(onlyNews bool, flushed string) time.Time {
 			w.first, w.cutoff = l.ownHead(visitsOf+s.Meeting).First, l.cutoff(s.Meeting)
 		}
 		current[s.Meeting] = true
+		l.noteDebt(&s)
 		w.note(&s, date, l.last || s.Meeting == flushed, l.last)
 	})
 	return date
@@ -147,6 +148,13 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 	l.sweptAt, l.stood = now, 0
 }
 
+// SessionOf is an Arrival's Session.
+func SessionOf(id [16]byte) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write(id[:]) // it cannot fail
+	return hash.Sum64()
+}
+
 // note moves a sample's times to the cluster's clock. With exact, any change of its trouble is written.
 func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 	c, e := w.open[s.Serial], Entry{Serial: s.Serial, Void: len(s.Stays) == 0}
@@ -164,9 +172,7 @@ func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 			e.To = stay.To.Add(skew)
 		}
 		if c.arrivalEnd <= w.first || !c.arrivalAt.After(w.cutoff) || s.Closed || last {
-			session := fnv.New64a()
-			_, _ = session.Write(s.Session[:]) // it cannot fail
-			e.Arrival = &Arrival{session.Sum64(), s.Incarnation, s.Participant, s.Name, stay.Office, s.Role, stay.From.Add(skew), s.Joined.Add(skew)}
+			e.Arrival = &Arrival{SessionOf(s.Session), s.Incarnation, s.Participant, s.Name, stay.Office, s.Role, stay.From.Add(skew), s.Joined.Add(skew)}
 		}
 	}
 	w.trouble.Add(e.Trouble)

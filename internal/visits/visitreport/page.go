@@ -39,7 +39,9 @@ var looks = map[protocol.Reason]look{
 	protocol.LayerNotSent:      {"The sender did not send that layer", "#56b4e9"},
 	protocol.SourceStalled:     {"No media came from the sender", "#009e73"},
 	protocol.SourceUnreachable: {"There was no path to the sender", "#8a55cc"},
-	inspect.MediaBlocked:       {"Their media never connected", "#8c564b"},
+	inspect.MediaBlocked:       {"Their media did not connect", "#8c564b"},
+	inspect.Connecting:         {"Their media was slow to connect", "#b5a642"},
+	inspect.LastMileSilent:     {"Their own line was down", "#6b4c00"},
 	inspect.Reconnecting:       {"They were reconnecting", "#cc79a7"},
 }
 

@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/visits/trouble"
 	"trunkline/internal/visits/visitlog"
+	"trunkline/protocol"
 )
 
 const (
@@ -28,8 +29,10 @@ type Report struct {
 	Outages []Outage `json:"outages"`
 	Visits  int      `json:"visits"`
 	// Peak is the most people at one time, and Present those who are still there.
-	Peak    int             `json:"peak"`
-	Present int             `json:"present"`
+	Peak    int `json:"peak"`
+	Present int `json:"present"`
+	// NoMedia counts those of All who never got sound or picture.
+	NoMedia int             `json:"no_media"`
 	All     trouble.Group   `json:"all"`
 	Regions []trouble.Group `json:"regions"`
 	Offices []trouble.Group `json:"offices"`
@@ -57,10 +60,10 @@ type Person struct {
 	// Incomplete says that some of their records are missing.
 	Incomplete bool
 
-	periods []Period
-	longest float64
-	present bool
-	places  []place
+	periods           []Period
+	longest           float64
+	present, gotMedia bool
+	places            []place
 }
 
 // place is a person's part of a region or an office.
@@ -77,7 +80,7 @@ type Input struct {
 	visitlog.Contents
 	// Unreached relays did not answer, and Older ones keep no records.
 	Unreached, Older []string
-	// At chooses the occurrence that is nearest to it. Zero is the latest.
+	// At chooses the occurrence that is nearest to it. Zero is the latest that was held.
 	At time.Time
 }
 
@@ -92,12 +95,7 @@ func Make(in Input) *Report {
 		r.Occurrences = append(r.Occurrences, v.Period)
 	}
 	r.Occurrences = union(r.Occurrences, recess)
-	r.Period = r.Occurrences[0]
-	for _, next := range r.Occurrences[1:] {
-		if in.At.IsZero() || next.From.Sub(in.At) < in.At.Sub(r.To) {
-			r.Period = next
-		}
-	}
+	r.Period = h.choose(r.Occurrences, in.At)
 	h.visits = slices.DeleteFunc(h.visits, func(v *visit) bool { return !r.meets(v.Period) })
 	for _, outage := range h.outages {
 		if r.meets(Period{outage.At, outage.At}) {
@@ -111,8 +109,43 @@ func Make(in Input) *Report {
 	return r
 }
 
+// choose takes the occurrence nearest to a time. With none it takes the latest that was held, if any was.
+func (h *history) choose(occurrences []Period, at time.Time) Period {
+	if at.IsZero() {
+		for _, p := range slices.Backward(occurrences) {
+			if h.wasHeld(p) {
+				return p
+			}
+		}
+		return occurrences[len(occurrences)-1]
+	}
+	chosen := occurrences[0]
+	for _, next := range occurrences[1:] {
+		if next.From.Sub(at) < at.Sub(chosen.To) {
+			chosen = next
+		}
+	}
+	return chosen
+}
+
+// wasHeld is false of stragglers who open the link afterwards: one person alone, or only the audience.
+func (h *history) wasHeld(p Period) bool {
+	people, staged := map[string]bool{}, false
+	for _, v := range h.visits {
+		if last := v.connections[len(v.connections)-1]; p.meets(v.Period) {
+			people[last.Participant], staged = true, staged || last.Role != protocol.Audience
+		}
+	}
+	return staged && len(people) > 1
+}
+
 func (r *Report) addPeople(visits []*visit) {
-	byProgram := map[bool]map[string]*Person{false: {}, true: {}}
+	byProgram, gotMedia := map[bool]map[string]*Person{false: {}, true: {}}, map[string]bool{}
+	for _, v := range visits {
+		for _, c := range v.connections {
+			gotMedia[c.Participant] = gotMedia[c.Participant] || c.blocked() == nil
+		}
+	}
 	for _, v := range visits {
 		last := v.connections[len(v.connections)-1]
 		program := slices.ContainsFunc(v.connections, func(c *connection) bool { return c.Role == inspect.Program }) // an earlier release does not say
@@ -126,10 +159,14 @@ func (r *Report) addPeople(visits []*visit) {
 			people[last.Participant], *list = p, append(*list, p)
 		}
 		p.Participant, p.Name, p.Role, p.Visits = last.Participant, last.Name, last.Role, p.Visits+1
+		p.gotMedia = gotMedia[p.Participant]
 		for i, c := range v.connections {
 			period := v.periodOf(i)
 			if period.seconds() >= p.longest {
 				p.Region, p.Relay, p.Office, p.longest = c.region, c.relay, c.Office, period.seconds()
+			}
+			if cause := c.blocked(); cause != nil && p.gotMedia {
+				cause.Reason = inspect.Connecting
 			}
 			p.Add(c.trouble)
 			p.addPlace(false, c.region, period, c.trouble)
@@ -138,6 +175,14 @@ func (r *Report) addPeople(visits []*visit) {
 		}
 		p.periods = append(p.periods, v.Period)
 	}
+}
+
+// blocked is the cause that says that its media never came up, or nil.
+func (c *connection) blocked() *trouble.Cause {
+	if i := slices.IndexFunc(c.trouble.Causes, func(cause trouble.Cause) bool { return cause.Reason == inspect.MediaBlocked }); i >= 0 {
+		return &c.trouble.Causes[i]
+	}
+	return nil
 }
 
 func (p *Person) addPlace(office bool, name string, period Period, sum trouble.Sum) {
@@ -182,6 +227,10 @@ func (r *Report) sumPeople() {
 		r.Visits += p.Visits
 		for _, at := range p.places {
 			byOffice[at.office].Add(one(at.name, union(at.periods, 0), at.sum))
+		}
+		p.NoMedia = !p.gotMedia && p.Bad(p.Seconds) // or they hardly tried
+		if p.NoMedia {
+			r.NoMedia++
 		}
 		if p.present {
 			r.Present++

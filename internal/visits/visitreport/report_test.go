@@ -175,3 +175,34 @@ func TestTheSpreadsheetSaysThatAllRecordsBreakOff(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoNeverGotMediaIsToldApartAndComesFirst(t *testing.T) {
+	blocked := func(e visitlog.Entry, seconds float64) visitlog.Entry {
+		e.Trouble = trouble.Sum{Frozen: seconds, Causes: []trouble.Cause{{Kind: trouble.Freeze, Reason: inspect.MediaBlocked, Seconds: seconds}}}
+		return e
+	}
+	r := Make(of(written("east", 50, blocked(stay(1, "proxied", 0, 3), 3), stay(2, "proxied", 3, 40), blocked(stay(3, "walled", 0, 2), 2))))
+	walled, proxied := r.People[0], r.People[1]
+	if r.NoMedia != 1 || walled.Participant != "walled" || !walled.NoMedia || proxied.NoMedia || proxied.Causes[0].Reason != inspect.Connecting {
+		t.Errorf("got %+v and %+v", walled, proxied)
+	}
+	var page strings.Builder
+	if err := r.WritePage(&page); err != nil || strings.Count(page.String(), "They never got sound or picture") != 1 {
+		t.Errorf("got %v, and the page %s", err, page.String())
+	}
+}
+
+func TestStragglersDoNotDisplaceAMeetingsReport(t *testing.T) {
+	const hour = 3600
+	as := func(role protocol.Role, e visitlog.Entry) visitlog.Entry {
+		e.Arrival.Role = role
+		return e
+	}
+	r := Make(of(written("east", 4*hour,
+		as(protocol.Host, stay(1, "hana", 0, 100)), as(protocol.Audience, stay(2, "ada", 0, 100)),
+		as(protocol.Audience, stay(3, "bo", hour, hour+9)), as(protocol.Audience, stay(4, "cy", hour, hour+9)),
+		as(protocol.Host, stay(5, "hana", 2*hour, 2*hour+9)))))
+	if !r.From.Equal(at(0)) || r.All.People != 2 || len(r.Occurrences) != 3 {
+		t.Errorf("got %+v", r)
+	}
+}
