@@ -190,7 +190,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
-		Send: r.loopSender(sessionChannel), Reaches: r.reaches,
+		Send: r.loopSender(sessionChannel), Reaches: r.reaches, MayBeRemoved: r.mayBeRemoved,
 	}, r.loop)
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)
