@@ -14,16 +14,15 @@ import (
 // control is how users read and set a kind of register.
 type control struct {
 	// read and set are the API's requests. set has one for each value, or else one under "*". WHO stands for the participant.
-	read string
-	set  map[string]string
-	// value takes that from what the API or a relay's own word on a token gives.
+	read  string
+	set   map[string]string
 	value func(register) string
 	host  func(ctx context.Context, p *person, who, value string) error
 }
 
 type register struct {
-	Muted, Removed, Recording bool
-	Role, Title, ID           string
+	Muted, Removed, Recording, Backstage bool
+	Role, Title, ID                      string
 }
 
 func yesIf(is bool) string {
@@ -79,6 +78,14 @@ var controls = map[string]control{
 		func(r register) string { return yesIf(r.Recording) },
 		func(ctx context.Context, p *person, _, value string) error {
 			return either(value, p.StartRecording, p.StopRecording)(ctx)
+		},
+	},
+	"backstage": {
+		"GET /backstage",
+		map[string]string{oracle.Yes: "PUT /backstage", "": "DELETE /backstage"},
+		func(r register) string { return yesIf(r.Backstage) },
+		func(ctx context.Context, p *person, _, value string) error {
+			return either(value, p.GoBackstage, p.GoLive)(ctx)
 		},
 	},
 	"ending": {

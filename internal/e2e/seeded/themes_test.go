@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"trunkline/internal/lab/oracle"
@@ -126,7 +127,13 @@ func (d *draft) speech() {
 			d.decide(mute.At+d.between(time.Second, 10*time.Second), one(d, mute.Relay, d.relay()), register, allows)
 		})
 	})
+	if d.chance(0.2) && !slices.ContainsFunc(d.Steps, func(s step) bool { return s.Register == oracle.Event }) { // which would set it too
+		interval := d.decide(0, d.relay(), oracle.Backstage, oracle.Yes)
+		d.decide(d.after(interval.At), d.relay(), oracle.Backstage, "")
+		d.ask(step{At: d.soonAfter(interval), Do: "read", Register: oracle.Backstage})
+	}
 	d.times(1, 3, func() { d.ask(step{At: later(), Do: "play"}) })
+	d.times(0, 1, func() { d.ask(step{At: later(), Do: "read", Register: oracle.Recording}) })
 	if d.chance(0.15) {
 		d.ask(step{At: later(), Do: "delete recording"})
 	}
