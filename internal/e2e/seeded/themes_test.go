@@ -78,17 +78,26 @@ func (d *draft) rulings() {
 }
 
 func (d *draft) talk() {
-	for _, who := range attendees[:1+d.IntN(len(attendees))] {
-		d.admit(who, d.relay())
-		d.times(1, 4, func() { d.ask(step{Do: "post", Who: who, Value: one(d, "chat", "question", "anonymous")}) })
-		d.times(0, 3, func() { d.ask(step{Do: "vote", Who: who}) })
-		d.times(0, 1, func() { d.ask(step{Do: "join", Who: who}) })
+	readBack := func(s step) {
+		if d.chance(0.4) {
+			d.ask(step{At: d.soonAfter(s), Do: "list", Relay: d.across(s.Relay), Value: one(d, "", "", "csv")})
+		}
 	}
 	d.ask(step{At: opening / 2, Do: "post", Value: "poll"})
-	d.times(0, 3, func() { d.ask(step{Do: "post", Value: one(d, "chat", "poll", "caption")}) })
-	d.times(2, 5, func() { d.ask(step{Do: "list", Value: one(d, "", "", "csv")}) })
-	if d.chance(0.5) {
-		d.ask(step{Do: one(d, "close", "close", "close", "erase", "erase", "delete")})
+	d.times(0, 3, func() { readBack(d.ask(step{Do: "post", Value: one(d, "chat", "poll", "caption")})) })
+	change := step{At: opening, Relay: d.relay()}
+	if d.chance(0.6) {
+		change = d.ask(step{Do: one(d, "close", "close", "close", "erase", "erase", "delete")})
+		readBack(change)
+	}
+	for _, who := range attendees[:1+d.IntN(len(attendees))] {
+		home := d.across(change.Relay)
+		d.admit(who, home)
+		d.times(1, 3, func() {
+			readBack(d.ask(step{Do: "post", Who: who, Relay: home, Value: one(d, "chat", "question", "anonymous")}))
+		})
+		d.times(0, 3, func() { readBack(d.ask(step{At: one(d, 0, d.soonAfter(change)), Do: "vote", Who: who, Relay: home})) })
+		d.times(0, 1, func() { d.ask(step{Do: "join", Who: who}) })
 	}
 }
 
