@@ -30,7 +30,13 @@ func (j *judge) decisions() {
 		j.Judged[1] += len(operations)
 		if !m.allows(operations) {
 			topic, _, _ := strings.Cut(string(register), "/")
-			j.expect(false, 1, "no order explains the register "+topic, m.explain(operations)...)
+			facts := m.explain(operations)
+			for _, d := range j.Decisions {
+				if d.Outcome == Refused && (d.Register == register || d.Register == Ending) {
+					facts = append(facts, d)
+				}
+			}
+			j.expect(false, 1, "no order explains the register "+topic, facts...)
 		}
 	}
 }
