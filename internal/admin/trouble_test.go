@@ -10,6 +10,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/schedule"
@@ -120,7 +121,9 @@ func TestSomebodyWhoseLineIsCutIsFrozenAndThenLost(t *testing.T) {
 		}
 		laptop.Pause()
 		defer laptop.Resume()
-		found(5 * time.Second)
+		if cy := found(5 * time.Second); cy.Now.Kind != trouble.Freeze || cy.Now.Reason != inspect.LastMileSilent {
+			t.Errorf("after 5 s: %+v", cy)
+		}
 		if cy := found(time.Minute); time.Since(cy.LostAt).Round(5*time.Second) != 65*time.Second {
 			t.Errorf("after 65 s: %+v", cy)
 		}

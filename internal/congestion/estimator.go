@@ -116,6 +116,9 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	}
 	if packet.fate == lost && !packet.probe {
 		e.report.lost--
+		e.loss.missed--
+	} else if !packet.probe {
+		e.loss.named++
 	}
 	if e.Shared() {
 		e.sharing.tick.delivered += int(packet.bytes)
@@ -146,8 +149,10 @@ func (e *Estimator) Lost(seq uint16) {
 		return
 	}
 	packet := e.history.at(index)
-	packet.fate = lost
-	if !packet.probe && e.loss.counts(index) {
+	if packet.fate = lost; packet.probe {
+		return
+	}
+	if e.loss.named, e.loss.missed = e.loss.named+1, e.loss.missed+1; e.loss.counts(index) {
 		e.report.lost++
 	}
 }

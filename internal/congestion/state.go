@@ -77,7 +77,7 @@ func (e *Estimator) lapse(now mono.Time) {
 func (e *Estimator) begin(s state) {
 	*e = Estimator{
 		history: e.history, report: e.report, baseline: e.baseline, updated: e.updated, demand: e.demand, allowedAt: e.allowedAt,
-		jitter: e.jitter, spacing: e.spacing, sharing: e.sharing, loss: loss{all: e.loss.all, share: e.loss.share, next: e.history.next},
+		jitter: e.jitter, spacing: e.spacing, sharing: e.sharing, loss: loss{named: e.loss.named, missed: e.loss.missed, share: e.loss.share, next: e.history.next},
 		verdict: verdict{state: s},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/feed"
+	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
 
@@ -76,5 +77,31 @@ func TestAClientThatMovesIsNotToldAtOnceThatNobodySpeaks(t *testing.T) {
 	}
 	if w.run(time.Second); !told() {
 		t.Error("it goes on believing its last relay")
+	}
+}
+
+func TestAnOperatorSeesAllOfAHeavyLoss(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{Loss: 0.5})
+	v.watch(1)
+	w.run(20 * time.Second)
+	if loss := v.client.Inspect(w.now).Loss; loss < 0.4 || loss > 0.6 {
+		t.Errorf("a link that loses half of its packets is said to lose %.2f", loss)
+	}
+}
+
+func TestAViewerThatIsSentPicturesAndNotHeardIsFrozen(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(2 * time.Second)
+	v.client.Heard(w.now)
+	for _, want := range []protocol.Reason{"", inspect.LastMileSilent} {
+		w.run(2 * time.Second)
+		if stage := v.client.Inspect(w.now).Slots[0]; stage.Reason != want || stage.Frozen != (want != "") {
+			t.Errorf("the stage is %+v, and not %q", stage, want)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 func (sub *Subscriber) Inspect(now mono.Time) inspect.Reception {
 	reception := inspect.Reception{
 		Connected: sub.conn.Link != nil, Rate: int64(sub.mile.used), Capacity: int64(sub.mile.budget.Limit()),
-		Loss: sub.mile.estimator.Loss(), Slots: []inspect.Slot{}, Line: sub.lineAddress(),
+		Loss: sub.mile.estimator.AllLoss(), Slots: []inspect.Slot{}, Line: sub.lineAddress(),
 	}
 	for _, s := range sub.showing {
 		described := inspect.Slot{Source: s.source.Key.ID, Stage: s.stage, Asked: s.asked}

@@ -92,6 +92,8 @@ type Config struct {
 	// StoodMs and QuietMs are the Join's.
 	StoodMs map[protocol.SourceID]uint32
 	QuietMs uint32
+	// Guest says that it has no signalling, as a WHEP player has none.
+	Guest bool
 	// Troubled, if set, is an inspect.Diary's.
 	Troubled func([]inspect.Trouble)
 }
@@ -135,7 +137,7 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 		sub.slots[i] = newSlot(sub, uint8(i), config.Slots[i])
 	}
 	sub.preroll = newSlot(sub, 0, Track{})
-	sub.troubles.tell, sub.handover.held = config.Troubled, config.Overlap
+	sub.troubles, sub.handover.held = troubles{tell: config.Troubled, guest: config.Guest}, config.Overlap
 	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Overlap || !sub.out.HasTWCC()
 	m.subscribers = append(m.subscribers, sub)
 	if config.Moved {

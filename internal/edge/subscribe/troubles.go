@@ -16,6 +16,8 @@ const (
 	// A client that watches reports about once a second, and any other checks its path about every five.
 	watcherUnheardAfter = 2 * time.Second
 	unheardAfter        = 7 * time.Second
+	// After silentAfter no lost report explains it. A guest may report only every 5 s, so it has unheardAfter.
+	silentAfter = 3 * time.Second
 )
 
 // troubles is what a client's diary has last been told.
@@ -24,6 +26,7 @@ type troubles struct {
 	told []inspect.Trouble
 	// heardAt is when the client's last packet came.
 	heardAt mono.Time
+	guest   bool
 }
 
 // Heard takes the time at which the system got any authentic packet of the client's.
@@ -42,7 +45,7 @@ func (sub *Subscriber) noteTroubles(now mono.Time) {
 		symptom, frozenFor := s.symptom(now)
 		if symptom.Reason != "" && !slices.ContainsFunc(found, func(t inspect.Trouble) bool { return t.Symptom == symptom }) {
 			found = append(found, inspect.Trouble{
-				Symptom: symptom, Sender: s.source.Participant, For: frozenFor, Loss: sub.mile.estimator.Loss(), Capacity: int64(sub.mile.budget.Limit()),
+				Symptom: symptom, Sender: s.source.Participant, For: frozenFor, Loss: sub.mile.estimator.AllLoss(), Capacity: int64(sub.mile.budget.Limit()),
 			})
 		}
 	}
@@ -66,12 +69,17 @@ func (s *slot) symptom(now mono.Time) (symptom inspect.Symptom, frozenFor time.D
 		allowed = notice.StalledAfter
 	}
 	resting := s.source.Kind == media.Screen && s.Playing != media.NoLayer && !s.source.Unreachable
+	t := &s.sub.troubles
+	silence := now.Sub(t.heardAt)
 	switch {
 	case !s.source.Listed || symptom.Reason == protocol.SourceStill:
 		return inspect.Symptom{}, 0
 	case pause > allowed && !resting:
 		symptom.Frozen, symptom.Reason = true, cmp.Or(symptom.Reason, protocol.SourceStalled)
 		return symptom, pause
+	case t.heardAt != 0 && s.frameAt > t.heardAt && (silence > unheardAfter || silence > silentAfter && !t.guest):
+		symptom.Frozen, symptom.Reason = true, cmp.Or(symptom.Reason, inspect.LastMileSilent)
+		return symptom, silence
 	case s.keys.wanted:
 		symptom.Frozen, symptom.Reason = true, inspect.LastMileLoss
 	}
