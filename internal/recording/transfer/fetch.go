@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,13 +13,8 @@ import (
 )
 
 const (
-	firstRound = 16
-	// A round is over when no chunk has come for askAgain, which is above the round trip of most paths.
-	askAgain = 400 * time.Millisecond
-	// Chunks that come further apart than mostSpread have stood in a queue.
-	mostSpread = 200 * time.Millisecond
-	// chunkTime holds a fetch to 37 Mbps, since nothing else does inside a region.
-	chunkTime = 250 * time.Microsecond
+	// mostOpening is how many chunks a fetch asks for before it knows of any.
+	mostOpening = 16
 	// The chunks of a Get that has run out of time are kept for pauseFor, in case it is repeated.
 	pauseFor = time.Minute
 )
@@ -32,15 +26,20 @@ type subject struct {
 
 // fetch is a Get that is under way. The Exchange's lock guards it.
 type fetch struct {
-	sum     uint32
-	chunks  [][]byte // nil until one has come
-	missing int
-	expiry  *time.Timer // while it is paused
-	// Of the present round.
-	wanted                   []int
-	askedAt, firstAt, lastAt time.Time
-	movedAt                  time.Time // when a chunk of it came, or of an earlier one on its path
-	ended                    chan struct{}
+	call
+	question []byte
+	sum      uint32
+	chunks   [][]byte // nil until one has come
+	missing  int
+	whole    chan struct{}
+	expiry   *time.Timer // while it is paused
+
+	// An answer can take long to make, so a fetch is outside its path's window until a chunk has come.
+	opening          []int // nil from then on
+	askedAt, movedAt time.Time
+
+	requests []*request // the last for each chunk
+	unasked  int        // no chunk before it is yet to be asked for
 }
 
 // Get returns a relay's answer, and keeps trying until ctx ends. After a deadline, a repeat goes on where it was.
@@ -49,20 +48,18 @@ func (e *Exchange) Get(ctx context.Context, from cluster.RelayID, question []byt
 		return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
 	}
 	about := subject{from, string(question)}
-	c, f := call{from, rand.Uint64()}, e.resume(about)
-	defer func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		delete(e.fetches, c)
-		e.send(from, pack.Writer{kindDone}.Uint64(c.id))
-	}()
-	for whole := false; !whole; whole = e.round(ctx, c, f, question) {
-		if ctx.Err() != nil {
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				e.pause(about, c)
-			}
-			return nil, ctx.Err()
+	f := e.resume(about)
+	f.call, f.question, f.whole, f.opening, f.movedAt = call{from, rand.Uint64()}, question, make(chan struct{}), []int{}, time.Time{}
+	for whole := false; !whole && ctx.Err() == nil; {
+		select {
+		case <-f.whole:
+			whole = true
+		case <-ctx.Done():
+		case <-time.After(e.open(f)):
 		}
+	}
+	if !e.finish(f, about, errors.Is(ctx.Err(), context.DeadlineExceeded)) {
+		return nil, ctx.Err()
 	}
 	bytes := slices.Concat(f.chunks...)
 	bytes, code := bytes[:len(bytes)-1], int(bytes[len(bytes)-1])
@@ -72,12 +69,51 @@ func (e *Exchange) Get(ctx context.Context, from cluster.RelayID, question []byt
 	return bytes, passed[code]
 }
 
-func (e *Exchange) pause(about subject, c call) {
+// open asks for a fetch's first chunks, if that is due. It returns when to call it again.
+func (e *Exchange) open(f *fetch) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if f := e.fetches[c]; f != nil && f.chunks != nil && len(e.paused) < maxKept {
+	if f.opening == nil {
+		return time.Hour
+	} else if wait := askAgain - time.Since(f.movedAt); wait > 0 {
+		return wait
+	}
+	size := min(mostOpening, max(1, e.pathFrom(f.peer).window))
+	if e.hastens(f) {
+		size = maxUrgent
+	}
+	e.fetches[f.call], f.opening, f.askedAt, f.movedAt = f, f.opening[:0], time.Now(), time.Now()
+	for i := 0; len(f.opening) < size && i < max(size, len(f.chunks)); i++ {
+		if f.chunks == nil || f.lacks(i) {
+			f.opening = append(f.opening, i)
+		}
+	}
+	e.pull(f, f.opening)
+	return askAgain
+}
+
+func (e *Exchange) hastens(f *fetch) bool { return len(f.chunks) <= maxUrgent && e.urgent(f.question) }
+
+func (e *Exchange) pull(f *fetch, wanted []int) {
+	w := pack.Writer{kindPull}.Uint64(f.id).Bytes(f.question).Uint(uint64(len(wanted)))
+	for _, i := range wanted {
+		w = w.Uint(uint64(i))
+	}
+	e.sender(e.hastens(f))(f.peer, w)
+}
+
+// finish reports whether the fetch is whole.
+func (e *Exchange) finish(f *fetch, about subject, pauses bool) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.fetches, f.call)
+	e.pathFrom(f.peer).leave(f)
+	e.fill(e.pathFrom(f.peer))
+	e.send(f.peer, pack.Writer{kindDone}.Uint64(f.id))
+	if pauses && f.missing > 0 && len(e.paused) < maxKept {
 		e.paused[about], f.expiry = f, time.AfterFunc(pauseFor, func() { e.resume(about) })
 	}
+	return f.chunks != nil && f.missing == 0
 }
 
 func (e *Exchange) resume(about subject) *fetch {
@@ -92,93 +128,61 @@ func (e *Exchange) resume(about subject) *fetch {
 	return f
 }
 
-func (e *Exchange) round(ctx context.Context, c call, f *fetch, question []byte) (whole bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	size := cmp.Or(e.rounds[c.peer], firstRound)
-	urgent := e.urgent(question) && len(f.chunks) <= maxUrgent
-	if urgent {
-		size = maxUrgent
+func (e *Exchange) pathFrom(peer cluster.RelayID) *path {
+	if e.paths[peer] == nil {
+		p := &path{window: firstWindow}
+		e.paths[peer], p.timer = p, time.AfterFunc(time.Hour, func() {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.fill(p)
+		})
+		p.timer.Stop()
 	}
-	e.fetches[c] = f
-	e.sender(urgent)(c.peer, f.pull(pack.Writer{kindPull}.Uint64(c.id).Bytes(question), size))
-	for over := false; !over && time.Since(f.movedAt) < askAgain; {
-		silence := time.After(askAgain - time.Since(f.movedAt))
-		e.mu.Unlock()
-		select {
-		case <-silence:
-		case <-ctx.Done():
-			over = true
-		case <-f.ended:
-			over = true
-			time.Sleep(time.Duration(len(f.wanted))*chunkTime - time.Since(f.askedAt))
-		}
-		e.mu.Lock()
-	}
-	if !urgent {
-		e.rounds[c.peer] = f.nextSize(size)
-	}
-	return f.whole()
+	return e.paths[peer]
 }
 
-func (f *fetch) whole() bool { return f.chunks != nil && f.missing == 0 }
-
-func (f *fetch) lacks(i int) bool { return f.chunks == nil || i < len(f.chunks) && f.chunks[i] == nil }
-
-// pull begins a round.
-func (f *fetch) pull(w pack.Writer, size int) []byte {
-	f.wanted, f.firstAt, f.lastAt, f.ended = f.wanted[:0], time.Time{}, time.Now(), make(chan struct{}, 1)
-	f.askedAt, f.movedAt = f.lastAt, f.lastAt
-	for i := 0; len(f.wanted) < size && i < max(size, len(f.chunks)); i++ {
-		if f.lacks(i) {
-			f.wanted = append(f.wanted, i)
-		}
-	}
-	w = w.Uint(uint64(len(f.wanted)))
-	for _, i := range f.wanted {
-		w = w.Uint(uint64(i))
-	}
-	return w
-}
-
-func (f *fetch) nextSize(size int) int {
-	lost := len(slices.DeleteFunc(slices.Clone(f.wanted), func(i int) bool { return !f.lacks(i) }))
-	switch {
-	case 4*lost > len(f.wanted) || f.lastAt.Sub(f.firstAt) > mostSpread:
-		return max(size/2, 1)
-	case len(f.wanted) == size && len(f.chunks) >= size:
-		return min(2*size, maxRound)
-	}
-	return size
-}
-
-// receive keeps the rounds that are queued behind a chunk from being asked for twice.
-func (e *Exchange) receive(peer cluster.RelayID, f *fetch, r *pack.Reader) {
-	f.receive(r)
-	for c, other := range e.fetches {
-		if c.peer == peer && !other.askedAt.Before(f.askedAt) && other.movedAt.Before(f.lastAt) {
-			other.movedAt = f.lastAt
-		}
+func (e *Exchange) fill(p *path) {
+	if next := p.fill(time.Now(), e.pull); len(p.fetches) > 0 {
+		p.timer.Reset(time.Until(next))
 	}
 }
 
-func (f *fetch) receive(r *pack.Reader) {
+func (f *fetch) lacks(i int) bool { return i < len(f.chunks) && f.chunks[i] == nil }
+
+func (e *Exchange) receive(f *fetch, r *pack.Reader) {
 	sum, count, i := r.Uint32(), int(r.UintUpTo(maxChunks)), int(r.UintUpTo(maxChunks))
-	if !r.OK() || i >= count || !r.More() || f.whole() {
+	if !r.OK() || i >= count || !r.More() || f.chunks != nil && f.missing == 0 {
 		return
 	}
+	now, p := time.Now(), e.pathFrom(f.peer)
 	if sum != f.sum || count != len(f.chunks) { // it is the first, or the answer has been made again
-		f.sum, f.chunks, f.missing = sum, make([][]byte, count), count
+		p.leave(f)
+		f.sum, f.chunks, f.missing, f.opening = sum, make([][]byte, count), count, append([]int{}, f.opening...)
 	}
-	if f.chunks[i] != nil {
+	if !f.lacks(i) {
 		return
 	}
-	f.chunks[i], f.missing, f.lastAt = slices.Clone(r.Rest()), f.missing-1, time.Now()
-	f.firstAt = cmp.Or(f.firstAt, f.lastAt)
-	if f.missing == 0 || i == min(f.wanted[len(f.wanted)-1], count-1) {
-		select {
-		case f.ended <- struct{}{}:
-		default:
+	f.chunks[i], f.missing = slices.Clone(r.Rest()), f.missing-1
+	askedAt := f.askedAt
+	switch {
+	case f.opening == nil:
+		if request := f.requests[i]; request != nil {
+			askedAt = request.at
+		}
+		p.arrive(now, f.requests[i])
+	case f.missing > 0 && !e.hastens(f):
+		f.requests, f.unasked = make([]*request, count), 0
+		p.join(now, f, f.opening)
+		f.opening = nil
+	}
+	for _, other := range e.fetches { // an opening that is queued behind this chunk is not asked for twice
+		if other.peer == f.peer && !other.askedAt.Before(askedAt) {
+			other.movedAt = now
 		}
 	}
+	if f.missing == 0 {
+		p.leave(f)
+		close(f.whole)
+	}
+	e.fill(p)
 }

@@ -1,7 +1,7 @@
 // Package transfer fetches large answers, such as a recording's pieces, from other relays over the backbone's bulk datagrams.
 //
-// The asker pulls in rounds, and names the chunks that it lacks. A round grows while its chunks come promptly, and shrinks when
-// they wait or are lost, as they do behind live media. Questions must be safe to answer twice.
+// The asker names the chunks that it wants, and keeps a window of them in flight from each relay. That grows while chunks come
+// promptly, and shrinks when they wait or are lost, as they do behind live media. Questions must be safe to answer twice.
 package transfer
 
 import (
@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// MaxQuestion leaves room for a round's numbers in a datagram of 1,200 bytes.
+	// MaxQuestion leaves room for a pull's numbers in a datagram of 1,200 bytes.
 	MaxQuestion = 768
 	chunkBytes  = 1152
 	maxChunks   = 1 << 16
-	maxRound    = 128
+	maxPull     = 128
 	// An answer is kept for keepFor after it was last asked for. New questions wait while maxKept are.
 	keepFor = 3 * time.Second
 	maxKept = 128
@@ -56,7 +56,7 @@ type Exchange struct {
 	answers map[call]*answer
 	fetches map[call]*fetch
 	paused  map[subject]*fetch
-	rounds  map[cluster.RelayID]int // the size that each path last bore
+	paths   map[cluster.RelayID]*path
 }
 
 type call struct {
@@ -77,7 +77,7 @@ type answer struct {
 func New(send Send, serve Serve) *Exchange {
 	return &Exchange{
 		send: send, urgent: func([]byte) bool { return false }, serve: serve,
-		answers: map[call]*answer{}, fetches: map[call]*fetch{}, paused: map[subject]*fetch{}, rounds: map[cluster.RelayID]int{},
+		answers: map[call]*answer{}, fetches: map[call]*fetch{}, paused: map[subject]*fetch{}, paths: map[cluster.RelayID]*path{},
 	}
 }
 
@@ -106,12 +106,12 @@ func (e *Exchange) Handle(from cluster.RelayID, datagram []byte) {
 	case kind == kindDone:
 		e.forget(c)
 	case kind == kindChunk && f != nil:
-		e.receive(from, f, &r)
+		e.receive(f, &r)
 	}
 }
 
 func (e *Exchange) pulled(c call, r *pack.Reader) {
-	question, wanted := slices.Clone(r.Bytes()), make([]int, r.UintUpTo(maxRound))
+	question, wanted := slices.Clone(r.Bytes()), make([]int, r.UintUpTo(maxPull))
 	for i := range wanted {
 		wanted[i] = int(r.UintUpTo(maxChunks))
 	}

@@ -15,8 +15,8 @@ import (
 	"trunkline/internal/recording"
 )
 
-// path has a round trip of 100 ms. Like a trunk's bulk queue, it drops what would wait for 2 s.
-type path struct {
+// line has a round trip of 100 ms. Like a trunk's bulk queue, it drops what would wait for 2 s.
+type line struct {
 	loss     float64
 	byteTime time.Duration
 
@@ -26,7 +26,7 @@ type path struct {
 	longestWait time.Duration
 }
 
-func (p *path) connect(serve Serve) *Exchange {
+func (p *line) connect(serve Serve) *Exchange {
 	var ends [2]*Exchange
 	p.random = rand.New(rand.NewPCG(1, 1))
 	for from := range cluster.RelayID(2) {
@@ -47,14 +47,14 @@ func (p *path) connect(serve Serve) *Exchange {
 func TestAPieceCrossesLossyAndThinPaths(t *testing.T) {
 	piece := make([]byte, 600_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(piece)
-	for p, within := range map[*path]time.Duration{
+	for p, within := range map[*line]time.Duration{
 		{loss: 0.01, byteTime: 20}: 1500 * time.Millisecond, {loss: 0.1, byteTime: 20}: 4 * time.Second, {byteTime: 8 * time.Microsecond}: 9 * time.Second,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			asker := p.connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return piece, nil })
 			began := time.Now()
 			got, err := asker.Get(t.Context(), 1, make([]byte, MaxQuestion))
-			if took := time.Since(began); err != nil || !bytes.Equal(got, piece) || took > within || p.longestWait > 2*mostSpread {
+			if took := time.Since(began); err != nil || !bytes.Equal(got, piece) || took > within || p.longestWait > 400*time.Millisecond {
 				t.Errorf("loss %v, %v a byte: %d bytes in %v, behind a queue of %v: %v", p.loss, p.byteTime, len(got), took, p.longestWait, err)
 			}
 		})
@@ -64,7 +64,7 @@ func TestAPieceCrossesLossyAndThinPaths(t *testing.T) {
 func TestErrorsReachTheAsker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failures := []error{fmt.Errorf("wrapped: %w", recording.ErrChanged), errors.New("the disk has failed")}
-		asker := new(path).connect(func(_ context.Context, _ cluster.RelayID, which []byte) ([]byte, error) {
+		asker := new(line).connect(func(_ context.Context, _ cluster.RelayID, which []byte) ([]byte, error) {
 			return nil, failures[which[0]]
 		})
 		if _, err := asker.Get(t.Context(), 1, []byte{0}); !errors.Is(err, recording.ErrChanged) {
@@ -80,7 +80,7 @@ func TestAFetchThatRunsOutOfTimeGoesOnWhereItWas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		piece := make([]byte, 600_000)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(piece)
-		asker := (&path{byteTime: 8 * time.Microsecond}).connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return piece, nil })
+		asker := (&line{byteTime: 8 * time.Microsecond}).connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return piece, nil })
 		for range 6 {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			got, _ := asker.Get(ctx, 1, nil)
@@ -115,7 +115,7 @@ func TestOnlyAShortAnswerToAnUrgentQuestionIsHastened(t *testing.T) {
 func TestFetchesThatShareAThinPathGetEachChunkOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, count = 1_500_000, 4
-		p, began := &path{byteTime: 8 * time.Microsecond}, time.Now()
+		p, began := &line{byteTime: 8 * time.Microsecond}, time.Now()
 		asker := p.connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return make([]byte, size), nil })
 		var fetches sync.WaitGroup
 		for range count {
