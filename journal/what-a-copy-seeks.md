@@ -17,4 +17,4 @@ Recorders always differ a little, and a crash must not make a recording `incompl
 
 **Cost.** A second fetch of each summary, about 1 kbps from each other holder. An answer of over 9 kB, as after a long cut, still waits behind media. `status` fails if it has not come in 9 s.
 
-**Limit.** What a holder had not told of when its disk was lost is not missed: its last 4 s, or [all that it took down beyond a cut](bug-a-loss-beyond-a-cut-is-not-named.md) that had not healed.
+What a holder had not told of when its disk was lost cannot be sought. [That time is named](bug-a-loss-beyond-a-cut-is-not-named.md).

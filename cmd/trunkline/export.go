@@ -90,6 +90,9 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if listing.Interrupted != nil {
 		_, _ = fmt.Fprintln(os.Stderr, "The file skips some time at", placesOf(listing.Interrupted)+", since", listing.Interruption())
 	}
+	if listing.Unheard != nil {
+		_, _ = fmt.Fprintln(os.Stderr, "Some relays were out of reach, so", listing.Doubt())
+	}
 	if listing.Missing != nil {
 		_, _ = fmt.Fprintln(os.Stderr, "The file is not whole at", placesOf(listing.Missing)+":", listing.Lack())
 	} else if listing.State != recording.Ready {
@@ -143,7 +146,7 @@ func indexOf(contents admin.Contents) *recording.Index {
 		return all
 	}
 	info := recording.Info{ID: contents.ID, State: contents.State, Duration: span(contents.Seconds), Missing: recording.WindowsOf(contents.Missing)}
-	info.Interrupted = recording.WindowsOf(contents.Interrupted)
+	info.Interrupted, info.Unheard = recording.WindowsOf(contents.Interrupted), contents.Unheard
 	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})

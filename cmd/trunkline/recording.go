@@ -78,12 +78,12 @@ func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error
 		var list admin.Recordings
 		api.call(ctx, http.MethodGet, "recordings", "", &list)
 		api.spreading.Unreached = list.Unreached
-		_, _ = fmt.Fprintln(out, "ID\tSTATE\tLENGTH\tSIZE\tKEPT") // ask tells
+		_, _ = fmt.Fprintln(out, "ID\tSTATE\tLENGTH\tSIZE\tOPEN TO\tKEPT") // ask tells
 		for _, r := range list.Recordings {
 			if r.InBucket {
 				r.Holders = append(r.Holders, "the bucket")
 			}
-			_, _ = fmt.Fprintf(out, "%s\t%s\t%v\t%.1f MB\t%s\n", r.ID, r.State, time.Duration(r.Seconds)*time.Second, float64(r.Bytes)/1e6, strings.Join(r.Holders, ", "))
+			_, _ = fmt.Fprintf(out, "%s\t%s\t%v\t%.1f MB\t%s\t%s\n", r.ID, r.State, time.Duration(r.Seconds)*time.Second, float64(r.Bytes)/1e6, r.Audience, strings.Join(r.Holders, ", "))
 		}
 		for _, r := range list.Recordings {
 			if r.Missing != nil {
@@ -91,6 +91,9 @@ func (c *listRecordingsCommand) Run(ctx context.Context, stdout io.Writer) error
 			}
 			if r.Interrupted != nil {
 				_, _ = fmt.Fprintln(out, r.Interruption())
+			}
+			if r.Unheard != nil {
+				_, _ = fmt.Fprintln(out, r.Doubt())
 			}
 		}
 	})

@@ -609,12 +609,16 @@ components:
         audience: {type: string, enum: [hosts, attendees, everybody], description: "Who may watch. Attendees may only while its meeting goes on"}
         missing:
           type: array
-          description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end
-          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}}}
+          description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end. A recording's own reply has at_s, its place in what is played
+          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}, at_s: {type: number}}}
         interrupted:
           type: array
           description: When no relay recorded, in the same terms
-          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}}}
+          items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}, at_s: {type: number}}}
+        unheard:
+          type: array
+          description: When these relays were out of the recorders' reach, and have not shown since that they had nothing more
+          items: {type: object, required: [from_s, relays], properties: {from_s: {type: number}, to_s: {type: number}, relays: {type: array, items: {type: string}}}}
         pieces:
           type: array
           items:

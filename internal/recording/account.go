@@ -40,6 +40,9 @@ type Account struct {
 	Unattended Windows `json:"unattended,omitempty"`
 	// Ran is in milliseconds. It has the times at which recorders ran in windows that they did not run through.
 	Ran Windows `json:"ran_ms,omitempty"`
+	// Away has the windows of which relays may have had more, and Heard those of which that has been disproved (unheard.go).
+	Away  ByRelay `json:"away,omitempty"`
+	Heard ByRelay `json:"heard,omitempty"`
 }
 
 // Cover notes that nothing is missing from some windows.
@@ -67,7 +70,8 @@ func (a *Account) Trim(kept Windows) {
 // Merge makes it the account of both copies together.
 func (a *Account) Merge(other Account) {
 	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
-	a.Ran = a.Ran.With(other.Ran)
+	a.Ran, a.Heard = a.Ran.With(other.Ran), a.Heard.With(other.Heard)
+	a.Away = a.Away.With(other.Away).Without(a.Heard)
 	a.Cover(other.Attended())
 	a.Close(other.Covers)
 }

@@ -20,7 +20,7 @@
 // spare.json is read if that file is damaged. The file sought lists what other copies were seen to have, and this one lacks.
 // NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
 // take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
-// A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet. It is empty once it is erased (mutes.go).
+// A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet. It is empty once it is erased, and so is a caption's text (erasure.go).
 // A picture whose text is "blank" is black, and its language is the name of a speaker who has no camera, if any (blank.go).
 // tail-0 to tail-3 have a recorder's last windows, as series of pieces that each follow their window and their length.
 // Pieces from the admin API have one picture for each instant and only the tracks that are played. They decode from their key_piece on.

@@ -44,7 +44,10 @@ func Choose(layout *cluster.Layout, info Info, candidates []Candidate) (chosen [
 		return nil
 	}
 	first := chosen[0]
-	pick(func(c Candidate) int { return one(layout.Regions[c.Region].Terminal) - 2*one(c.Region == first.Region) })
+	pick(func(c Candidate) int {
+		region := layout.Regions[c.Region]
+		return one(region.Terminal) + 2*one(region.Tiebreaker) - 4*one(c.Region == first.Region)
+	})
 	if len(chosen) == 1 || info.State == Live {
 		pick(func(c Candidate) int { return one(c.Zone == first.Zone) - 2*one(c.Region != first.Region) })
 	}

@@ -17,6 +17,11 @@ func TestCopiesAreInDifferentZonesAndRegions(t *testing.T) {
 			layout.Regions[region].Relays = append(layout.Regions[region].Relays, relay)
 		}
 	}
+	layout.Regions[2].Tiebreaker = true
+	if got := Choose(layout, Info{Region: "home"}, []Candidate{{Relay: layout.Relays()[0]}, {Relay: layout.Relays()[4]}, {Relay: layout.Relays()[8]}}); got[1].Region != 1 {
+		t.Errorf("beside a tie-breaker it chooses %v", got)
+	}
+	layout.Regions[2].Tiebreaker = false
 	for _, test := range []struct {
 		state                   State
 		holders, unfit, reached string

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"trunkline/internal/base/pack"
-	"trunkline/protocol"
 )
 
 // State is how far a recording has got.
@@ -48,7 +47,8 @@ type Info struct {
 	// Missing has the windows that cannot be played, and may not have been silent.
 	Missing Windows `json:"-"`
 	// Interrupted has those in which no relay recorded, or not to their end.
-	Interrupted Windows `json:"-"`
+	Interrupted Windows   `json:"-"`
+	Unheard     []Unheard `json:"-"`
 	// Resumed is for the webhook: the version of its last start, unless that was its first.
 	Resumed uint64 `json:"-"`
 }
@@ -79,9 +79,9 @@ type Note struct {
 }
 
 // Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
-func (m Manifest) Index(end time.Duration, deleted ...protocol.ItemID) *Index {
-	index, muted, lastKey := new(Index), m.Mutes(), -1
-	retracted := m.retractions(deleted)
+func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
+	index, muted, lastKey := new(Index), m.Mutes(ledger), -1
+	retracted := m.retractions(ledger.Retracted)
 	edits, keyed := m.edits(muted, retracted)
 	for i, s := range m {
 		edit := &edits[i]

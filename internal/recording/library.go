@@ -51,6 +51,7 @@ type Listing struct {
 	InBucket    bool      `json:"in_bucket"`
 	Missing     []Gap     `json:"missing,omitempty"`
 	Interrupted []Gap     `json:"interrupted,omitempty"`
+	Unheard     []Unheard `json:"unheard,omitempty"`
 	// Audience is left out for the webhook.
 	Audience Audience `json:"audience,omitempty"`
 }
@@ -117,6 +118,15 @@ func (l *Listing) Interruption() string {
 	return fmt.Sprintf("the recording %s was interrupted: no relay recorded %s", l.ID, inWords(l.Interrupted))
 }
 
+// Doubt says in words what is Unheard.
+func (l *Listing) Doubt() string {
+	var words []string
+	for _, stretch := range l.Unheard {
+		words = append(words, fmt.Sprintf("%s from %v", strings.Join(stretch.Relays, ", "), stretch.Gap))
+	}
+	return fmt.Sprintf("the recording %s lacks whatever was said only at %s", l.ID, strings.Join(words, ", and at "))
+}
+
 func inWords(gaps []Gap) string {
 	var words []string
 	for _, gap := range gaps {
@@ -129,6 +139,6 @@ func inWords(gaps []Gap) string {
 func (i *Info) Listing() Listing {
 	return Listing{
 		ID: i.ID, State: i.State, Started: i.Started, Seconds: i.Duration.Round(time.Millisecond).Seconds(), Bytes: i.Bytes, Region: i.Region,
-		Holders: i.Holders, InBucket: i.InBucket, Missing: i.Missing.Gaps(), Interrupted: i.Interrupted.Gaps(),
+		Holders: i.Holders, InBucket: i.InBucket, Missing: i.Missing.Gaps(), Interrupted: i.Interrupted.Gaps(), Unheard: i.Unheard,
 	}
 }

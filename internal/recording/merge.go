@@ -21,12 +21,20 @@ const (
 // Near has the windows in which another copy may have put the samples of one.
 func Near(window int) Windows { return Windows{{window - mergeReach, window + mergeReach + 1}} }
 
+// is reports whether two streams are one. A caption's text may have been erased from either.
+func (s Stream) is(other Stream) bool {
+	if s.Track == Caption {
+		s.Text = other.Text
+	}
+	return s == other
+}
+
 // runsNear lists a stream's runs around a window in order, with times on the recording's clock. A voice's has its other incarnations too.
 func (m Manifest) runsNear(window int, stream Stream) (runs []Run) {
 	i, _ := m.search(window - mergeReach)
 	for ; i < len(m) && m[i].Window <= window+mergeReach; i++ {
 		for _, r := range m[i].Runs {
-			if r.Source == stream.Source && (r.Stream == stream || r.Track == Voice && stream.Track == Voice) {
+			if r.Source == stream.Source && (r.is(stream) || r.Track == Voice && stream.Track == Voice) {
 				r.From, r.To = r.From+StartOf(m[i].Window), r.To+StartOf(m[i].Window)
 				runs = append(runs, r)
 			}
@@ -55,7 +63,7 @@ func Excerpt(piece []byte, spans []Span) []byte {
 // Lacks reports whether another copy's piece has anything that this copy does not. All of that is in the spans.
 func (m Manifest) Lacks(theirs Summary) (spans []Span, lacks bool) {
 	for _, wanted := range theirs.Runs {
-		runs := slices.DeleteFunc(m.runsNear(theirs.Window, wanted.Stream), func(r Run) bool { return r.Stream != wanted.Stream })
+		runs := slices.DeleteFunc(m.runsNear(theirs.Window, wanted.Stream), func(r Run) bool { return !r.is(wanted.Stream) })
 		span := Span{wanted.Source, wanted.First, wanted.Last}
 		for i, r := range runs {
 			if i > 0 && r.Previous == runs[i-1].Last {
@@ -115,7 +123,7 @@ func (m Manifest) place(window int, samples []Sample) map[int][]Sample {
 		next, _ := slices.BinarySearchFunc(runs, s, func(r Run, s Sample) int {
 			return cmp.Or(cmp.Compare(r.Incarnation, s.Incarnation), cmp.Compare(r.Last, s.Seq))
 		})
-		if next < len(runs) && runs[next].Stream == s.Stream && runs[next].First <= s.Seq || s.Seq <= last[s.Stream] {
+		if next < len(runs) && runs[next].is(s.Stream) && runs[next].First <= s.Seq || s.Seq <= last[s.Stream] {
 			continue
 		}
 		last[s.Stream] = s.Seq

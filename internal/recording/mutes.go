@@ -23,7 +23,7 @@ type Matter struct {
 }
 
 // Ruled is a host's ruling. Of those on one topic that apply to a source, the highest Version stands.
-// Version zero says that a restored ledger has no stop on the matter. It ends one that nobody hears of again.
+// Version zero says that a restored ledger has no stop on the matter. It ends one that is not in the ledger's history, and that nobody hears of again.
 type Ruled struct {
 	Matter
 	Version uint64
@@ -67,12 +67,12 @@ type hearing struct {
 type Mutes map[protocol.SourceID][][2]time.Duration
 
 // Mutes is final only once the copy has every recorder's notes.
-func (m Manifest) Mutes() Mutes {
-	return m.mutesBy(func(_ []Matter, hearings []hearing) []hearing { return hearings })
+func (m Manifest) Mutes(ledger Ledger) Mutes {
+	return m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings })
 }
 
 // mutesBy takes a way to choose among the hearings on a source's matters of one topic.
-func (m Manifest) mutesBy(choose func([]Matter, []hearing) []hearing) Mutes {
+func (m Manifest) mutesBy(ledger Ledger, choose func(protocol.SourceID, []Matter, []hearing) []hearing) Mutes {
 	type subject struct {
 		source protocol.SourceID
 		topic  uint8
@@ -97,7 +97,11 @@ func (m Manifest) mutesBy(choose func([]Matter, []hearing) []hearing) Mutes {
 		for _, matter := range own {
 			hearings = append(hearings, heard[matter]...)
 		}
-		for _, span := range stoppedBy(choose(own, hearings)) {
+		var history []Ruled
+		if slices.ContainsFunc(hearings, func(h hearing) bool { return h.Version == 0 }) {
+			history = ledger.historyOf(own)
+		}
+		for _, span := range stoppedBy(choose(who.source, own, hearings), history) {
 			if span[0] < span[1] {
 				spans[who.source] = append(spans[who.source], m.widened(who.source, span))
 			}
@@ -135,13 +139,13 @@ func (r *Run) touches(window int, span [2]time.Duration) bool {
 	return StartOf(window)+r.From < span[1] && span[0] <= StartOf(window)+r.To
 }
 
-func stoppedBy(hearings []hearing) (spans [][2]time.Duration) {
+func stoppedBy(hearings []hearing, history []Ruled) (spans [][2]time.Duration) {
 	slices.SortFunc(hearings, func(a, b hearing) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(b.Version, a.Version)) })
 	var stands Ruled
 	for _, h := range hearings {
 		switch {
 		case h.Version == 0 && stands.Stops && h.Matter == stands.Matter:
-			if !slices.ContainsFunc(hearings, func(again hearing) bool { return again.Ruled == stands && again.at >= h.at }) {
+			if !slices.Contains(history, stands) && !slices.ContainsFunc(hearings, func(again hearing) bool { return again.Ruled == stands && again.at >= h.at }) {
 				spans[len(spans)-1][1], stands.Stops = h.at-rulingSpread, false
 			}
 			continue
@@ -180,29 +184,10 @@ func (m Mutes) resumption(window int, r *Run) (from time.Duration) {
 }
 
 // Defied has the windows in which a manifest has a picture or a sound of a source that was stopped.
-func (m Mutes) Defied(manifest Manifest) Windows {
-	return slices.DeleteFunc(slices.Clone(manifest), func(s Summary) bool {
-		return !slices.ContainsFunc(s.Runs, func(r Run) bool { return m.forbid(s.Window, r) })
-	}).Windows()
-}
+func (m Mutes) Defied(manifest Manifest) Windows { return manifest.windowsWith(m.forbid) }
 
 func (m Mutes) forbid(window int, r Run) bool {
 	return r.isMedia() && slices.ContainsFunc(m[r.Source], func(span [2]time.Duration) bool { return r.touches(window, span) })
-}
-
-// Erase gives a piece without the data of those, or nil if it has none. The samples stay, so that no merge brings them back.
-func (m Mutes) Erase(window int, piece []byte) ([]byte, error) {
-	samples, err := Parse(piece)
-	found := false
-	for i, s := range samples {
-		if s.Data != nil && m.forbid(window, Run{Stream: s.Stream, From: s.At, To: s.At}) {
-			samples[i].Data, found = nil, true
-		}
-	}
-	if !found {
-		return nil, err
-	}
-	return Encode(samples), nil
 }
 
 // played is false for a piece that has nothing but rulings, which were made while no source was live.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"trunkline/protocol"
 )
 
 func TestAMuteLastsFromItsFirstHearingToThatOfALaterRuling(t *testing.T) {
@@ -24,7 +26,7 @@ func TestAMuteLastsFromItsFirstHearingToThatOfALaterRuling(t *testing.T) {
 	if len(played) != 650 || played[199].At != 3980*ms || played[200].At != 11*s {
 		t.Errorf("it has %d samples, and a gap from %v to %v", len(played), played[199].At, played[200].At)
 	}
-	if _, duration, _ := c.manifest.Totals(time.Hour); duration != 20*s || c.manifest.Index(time.Hour).Duration != duration {
+	if _, duration, _ := c.manifest.Totals(time.Hour); duration != 20*s || c.manifest.Index(time.Hour, Ledger{}).Duration != duration {
 		t.Errorf("with a ruling after the last source it lasts %v", duration)
 	}
 }
@@ -39,7 +41,7 @@ func mutedFrom4To11(voice ...[]Sample) *memoryCopy {
 func TestASourceThatObeysAMuteLosesNothingAtItsEdges(t *testing.T) {
 	voice := slices.DeleteFunc(shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome), func(s Sample) bool { return s.At > 4300*ms && s.At < 10700*ms })
 	c := mutedFrom4To11(voice)
-	if played, defied := c.play(t, Forever), c.manifest.Mutes().Defied(c.manifest); len(played) != len(voice) || defied != nil {
+	if played, defied := c.play(t, Forever), c.manifest.Mutes(Ledger{}).Defied(c.manifest); len(played) != len(voice) || defied != nil {
 		t.Errorf("%d of %d samples are played, and %v would be erased", len(played), len(voice), defied)
 	}
 }
@@ -47,9 +49,9 @@ func TestASourceThatObeysAMuteLosesNothingAtItsEdges(t *testing.T) {
 func TestJustWhatIsNotPlayedIsErasedAndNoMergeBringsItBack(t *testing.T) {
 	voices := [][]Sample{shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome), shot(Stream{Track: Voice, Source: 2}, 0, 20*time.Second, 0, AtHome)}
 	c := mutedFrom4To11(voices...)
-	muted, before := c.manifest.Mutes(), c.play(t, Forever)
+	muted, before := c.manifest.Mutes(Ledger{}), c.play(t, Forever)
 	for window := range muted.Defied(c.manifest).All() {
-		c.pieces[window], _ = muted.Erase(window, c.pieces[window]) // or play fails
+		c.pieces[window], _ = Erasure{muted, c.manifest.retractions(nil)}.Apply(window, c.pieces[window]) // or play fails
 		summary, _ := Summarize(window, c.pieces[window])
 		c.manifest.Put(summary)
 	}
@@ -84,18 +86,27 @@ func TestNothingIsErasedThatAMissingPieceMayHaveUnmuted(t *testing.T) {
 	note := mute.Sample(1)
 	note.At = 200 * time.Second
 	m := new(memoryCopy).add([]Sample{matter.Sample(1), note}, shot(Stream{Track: Voice, Source: 1}, 190*time.Second, 240*time.Second, 0, AtHome)).manifest
-	later := Ledger{Rulings: []Ruled{{matter, 210_000, true}}}
+	history := func(rulings ...Ruled) Ledger { return Ledger{History: func([]Matter) []Ruled { return rulings }} }
+	later, sentBack := history(Ruled{matter, 210_000, true}), history(mute)
+	sentBack.SparesHosts = matter.Topic
+	noHost, host := sentBack, sentBack
+	noHost.Hosts, host.Hosts = []protocol.SourceID{0}, []protocol.SourceID{0, 1}
 	for name, test := range map[string]struct {
 		missing int
 		ledger  Ledger
 		want    Windows
 	}{
-		"it is the last ruling":        {110, Ledger{Rulings: []Ruled{mute}}, Windows{{100, 120}}},
-		"there is a later one":         {110, later, Windows{{100, 110}}},
-		"the ledger has forgotten it":  {110, Ledger{}, Windows{{100, 110}}},
-		"the gap is long before it":    {1, later, Windows{{100, 120}}},
-		"it is within the dates' skew": {90, later, nil},
-		"she may have become a host":   {1, Ledger{Rulings: []Ruled{mute}, SparesHosts: matter.Topic}, nil},
+		"it is the last ruling":             {110, history(mute), Windows{{100, 120}}},
+		"there is a later one":              {110, later, Windows{{100, 110}}},
+		"the ledger has forgotten it":       {110, Ledger{}, Windows{{100, 110}}},
+		"the gap is long before it":         {1, later, Windows{{100, 120}}},
+		"it is within the dates' skew":      {90, later, nil},
+		"she may have become a host":        {1, sentBack, nil},
+		"she has become one":                {1, host, nil},
+		"she has not":                       {1, noHost, Windows{{100, 120}}},
+		"only stops have followed":          {110, history(mute, Ruled{matter, 210_000, true}), Windows{{100, 120}}},
+		"an unmute came long after the gap": {102, history(mute, Ruled{matter, 250_000, false}), Windows{{100, 120}}},
+		"an unmute came near the gap":       {110, history(mute, Ruled{matter, 225_000, false}), Windows{{100, 110}}},
 	} {
 		if got := m.ProvenMutes(Info{Started: time.UnixMilli(0), Missing: Window(test.missing)}, test.ledger).Defied(m); !slices.Equal(got, test.want) {
 			t.Errorf("%s: %v would be erased", name, got)
@@ -117,8 +128,25 @@ func TestARestoreEndsOnlyAStopThatNobodyHearsOfAgain(t *testing.T) {
 		for i, ruling := range test.heard {
 			hearings = append(hearings, hearing{ruling, time.Duration(i) * 10 * time.Second})
 		}
-		if spans := stoppedBy(hearings); len(spans) != 1 || spans[0] != test.want {
+		if spans := stoppedBy(hearings, []Ruled{mute}); name == "it was lost" && spans[0][1] != Forever {
+			t.Errorf("a stop that the ledger's history has ends at %v", spans[0][1])
+		}
+		if spans := stoppedBy(hearings, nil); len(spans) != 1 || spans[0] != test.want {
 			t.Errorf("%s: it is stopped in %v", name, spans)
 		}
+	}
+}
+
+func TestNoMergeBringsBackAnErasedCaption(t *testing.T) {
+	item := protocol.Item{Place: protocol.Place{ID: 7}, Language: "en", Text: "Wrong"}
+	quoting := func() *memoryCopy { return new(memoryCopy).add([]Sample{CaptionOf(item)}) }
+	c := quoting()
+	erasure := c.manifest.Erasure(Info{}, Ledger{Retracted: []protocol.ItemID{item.ID}})
+	c.pieces[0], _ = erasure.Apply(0, c.pieces[0]) // or it has no summary
+	summary, _ := Summarize(0, c.pieces[0])
+	c.manifest.Put(summary)
+	c.takeFrom(quoting())
+	if listed := c.manifest.Index(Forever, Ledger{}).Captions; erasure.Quotes(c.manifest) || len(c.manifest[0].Runs) != 1 || listed != nil {
+		t.Errorf("it has %+v, and lists %v", c.manifest, listed)
 	}
 }

@@ -3,42 +3,77 @@ package recording
 import (
 	"slices"
 	"time"
+
+	"trunkline/protocol"
 )
 
 // Erasing makes a mute final. So it needs proof that the mute has not lapsed, and that no missing piece has the note of its end.
 
-// Ledger is what the cluster's rulings add to that proof.
+// datedWithin is how far a ruling's version may be from when it was made.
+const datedWithin = 10 * time.Second
+
+// Ledger is what the cluster's rulings add to the pieces' notes. The zero one adds nothing.
 type Ledger struct {
-	// Rulings are the last on each matter.
-	Rulings []Ruled
-	// Overruled are stops that have lost to a ruling from beyond a cut, and so never held there.
+	// Retracted are the captions that have been deleted.
+	Retracted []protocol.ItemID
+	// History gives the rulings on some matters, oldest first. None is missing after one that it has.
+	History func([]Matter) []Ruled
+	// Overruled are stops that lost to a ruling from beyond a partition, as they could up to release 0e3df26c.
 	Overruled []Ruled
 	// Lasts is how long a ruling stands at least, unless its meeting ends.
 	Lasts time.Duration
-	// SparesHosts is the topic from which a note can exempt a source.
+	// SparesHosts is the topic from which a note can exempt a source. Hosts are those sources, if the recorders have listed them.
 	SparesHosts uint8
+	Hosts       []protocol.SourceID
+}
+
+func (l *Ledger) historyOf(matters []Matter) []Ruled {
+	if l.History == nil {
+		return nil
+	}
+	return l.History(matters)
 }
 
 // ProvenMutes are those parts of the Mutes that nothing can take back.
 func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	oldest := info.Started.Add(min(0, m.Windows().End()-ledger.Lasts))
 	since := max(uint64(max(0, oldest.UnixMilli())), info.Generation)
-	return m.mutesBy(func(matters []Matter, hearings []hearing) []hearing {
+	return m.mutesBy(ledger, func(source protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
+		mayBeHost := info.Missing != nil && (ledger.Hosts == nil || slices.Contains(ledger.Hosts, source))
 		hearings = slices.DeleteFunc(hearings, func(h hearing) bool {
-			return h.Version != 0 && h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || info.Missing != nil && h.Topic == ledger.SparesHosts
+			return h.Version != 0 && h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || mayBeHost && h.Topic == ledger.SparesHosts
 		})
-		var last uint64
-		for _, r := range ledger.Rulings {
-			if slices.Contains(matters, r.Matter) {
-				last = max(last, r.Version)
-			}
+		if info.Missing == nil || len(hearings) == 0 {
+			return hearings
 		}
+		history := ledger.historyOf(matters)
 		for _, h := range hearings {
-			made := time.UnixMilli(int64(h.Version)).Sub(info.Started)
-			if gaps := info.Missing.Without(Before(min(made, h.at) - StartOf(mergeReach))); gaps != nil && h.Stops && h.Version != last {
+			if gaps := info.Missing.Without(Before(h.earliestEnd(info.Started, history, hearings))); gaps != nil && h.Stops {
 				hearings = append(hearings, hearing{Ruled{h.Matter, h.Version + 1, false}, StartOf(gaps[0][0])}) // it may have been undone there
 			}
 		}
 		return hearings
 	})
+}
+
+// earliestEnd is the start of the first piece that could have the note of a stop's end.
+func (h hearing) earliestEnd(started time.Time, history []Ruled, hearings []hearing) time.Duration {
+	made := func(r Ruled) time.Duration { return time.UnixMilli(int64(r.Version)).Sub(started) }
+	place := slices.Index(history, h.Ruled)
+	if place < 0 {
+		return min(made(h.Ruled), h.at) - StartOf(mergeReach)
+	}
+	for _, end := range history[place:] {
+		if end.Stops {
+			continue
+		}
+		at := made(end) + min(0, h.at-made(h.Ruled))
+		for _, heard := range hearings {
+			if heard.Ruled == end {
+				at = min(at, heard.at)
+			}
+		}
+		return StartOf(WindowOf(at - datedWithin))
+	}
+	return Forever
 }

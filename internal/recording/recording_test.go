@@ -95,7 +95,7 @@ func (c *memoryCopy) takeFrom(other *memoryCopy) (fetched int) {
 func (c *memoryCopy) play(t *testing.T, end time.Duration) (played []Sample) {
 	t.Helper()
 	var picture Sample
-	for _, piece := range c.manifest.Index(end).Pieces {
+	for _, piece := range c.manifest.Index(end, Ledger{}).Pieces {
 		edit, badName := ParseName(piece.Name)
 		edited, badEdit := edit.Apply(c.pieces[edit.Window])
 		samples, err := Parse(edited)
@@ -196,7 +196,7 @@ func TestTheIndexLeavesOutAnIntervalAndWhatFollowsTheEnd(t *testing.T) {
 	caption := []Sample{{Stream: Stream{Track: Caption, Text: "Welcome back"}, At: 61 * time.Second, Seq: 1}}
 	c := new(memoryCopy).add(slide, caption, shot(Stream{Track: Voice, Source: 2}, time.Minute, 2*time.Minute, 0, AtHome))
 	const end = 63 * time.Second
-	index, played := c.manifest.Index(end), c.play(t, end)
+	index, played := c.manifest.Index(end, Ledger{}), c.play(t, end)
 	if index.Duration != 5*time.Second || played[len(played)-1].At != 4980*ms {
 		t.Errorf("it lasts %v, and its last sample is at %v", index.Duration, played[len(played)-1].At)
 	}

@@ -19,7 +19,7 @@ func Retraction(id protocol.ItemID) Sample {
 	return Ruled{Matter{strconv.FormatUint(uint64(id), 10), retracted}, 1, true}.Sample(0)
 }
 
-// retractions gives a test for the runs of captions that were deleted: some, and those that its recorders noted.
+// retractions gives a test for the runs of captions that were deleted: some, those that its recorders noted, and those that are erased.
 func (m Manifest) retractions(deleted []protocol.ItemID) func(*Run) bool {
 	ids := map[string]bool{}
 	for _, id := range deleted {
@@ -33,6 +33,6 @@ func (m Manifest) retractions(deleted []protocol.ItemID) func(*Run) bool {
 		}
 	}
 	return func(r *Run) bool {
-		return r.Track == Caption && ids[strconv.FormatUint(uint64(r.Source)<<32|uint64(r.Incarnation), 10)]
+		return r.Track == Caption && (r.Text == "" || ids[strconv.FormatUint(uint64(r.Source)<<32|uint64(r.Incarnation), 10)])
 	}
 }

@@ -19,7 +19,7 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
 		Reach:   r.reachOnceCurrent, SteadyDate: r.moderation.SteadyDate, Generation: r.moderation.Generation,
-		CaptionDeleted: r.moderation.RetractCaption, InTouch: r.inTouchWithout,
+		CaptionDeleted: r.captionDeleted, InTouch: r.inTouchWithout,
 	}, self.DataDir, r.log)
 	if err != nil {
 		return nil, fmt.Errorf("open the meetings' activity: %w", err)

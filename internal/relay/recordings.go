@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	recordings "trunkline/internal/recording/service"
+	"trunkline/protocol"
 )
 
 // startRecordings needs the backbone and the activity. No client has come yet.
@@ -46,6 +47,14 @@ func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error
 func (r *Relay) recorded(meeting string, rolling func()) {
 	if service := r.recordings.Load(); service != nil {
 		service.Ruled(meeting, rolling)
+	}
+}
+
+// captionDeleted is activity.Config.CaptionDeleted.
+func (r *Relay) captionDeleted(meeting string, id protocol.ItemID) {
+	r.moderation.RetractCaption(meeting, id)
+	if service := r.recordings.Load(); service != nil {
+		service.Review(meeting)
 	}
 }
 

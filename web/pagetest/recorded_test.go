@@ -103,6 +103,7 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 	holders := regexp.MustCompile(`(east|west)-\d`).FindAllString(string(listed), -1)
 	bystander := slices.DeleteFunc([]string{"west-1", "west-2", "west-3"}, func(name string) bool { return slices.Contains(holders, name) })[0]
 	t.Log("the copies are on", holders)
+	var blueAt float64
 	inBothBrowsers(t, func(_ *testing.T, open opener, chromium bool) {
 		relay := map[bool]string{true: holders[0], false: bystander}[chromium]
 		p := open.page(c.invitation("Lee", token.Audience, relay))
@@ -112,17 +113,21 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 		p.Do(noteParts)
 		p.press("Watch the recording")
 		p.Await("shown.dataset.at > 0 && (sound.playbackRate = 4)")
+		p.Await("sound.ended")
+		p.Expect([]string{"vp8", "avc"}, "[...codecs]")
+		playable := names[:1] // Firefox has H.264 only from the system
+		if chromium || rig.Eval[bool](p.Tab, "(await VideoDecoder.isConfigSupported({ codec: 'avc1.42c01e' })).supported") {
+			playable, blueAt = names, rig.Eval[float64](p.Tab, "blueAt")+0.5
+			p.Do("seek(%s)", blueAt)
+			p.Await("colour() === 'blue'")
+		}
+		p.Do("seek(%s)", blueAt-3)
 		p.Await("['Ada', 'Hana'].includes(shown.dataset.name)")
 		if chromium {
 			p.Screenshot("replay-name")
 		}
-		p.Await("sound.ended")
-		p.Expect([]string{"vp8", "avc"}, "[...codecs]")
-		blueAt := rig.Eval[float64](p.Tab, "blueAt") + 0.5
-		p.Do("seek(%s)", blueAt)
-		p.Await("colour() === 'blue'")
 		p.press("Close")
-		for _, name := range names {
+		for _, name := range playable {
 			playsFile(open, files.URL+"/"+name, seconds, func(p *tab, at float64) { p.Await("(colour(film) === 'blue') === %s", at == blueAt) }, seconds-1, blueAt)
 		}
 	})

@@ -104,6 +104,8 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"waits to erase": keepsTwoCopiesUntilItIsErased, "erases after an upgrade": forgetsWhatAnEarlierReleaseLeft, "mends a backup": hasWhatFollowedABackup,
 		"loses a mute": losesAMuteByARestore, "has an orphan": hasAnOrphan, "has a later key": namesWhatALaterKeyMade,
 		"plays none of the unmarked": playsNothingThatMayBeAnothers, "expires the unmarked": expiresWhatAllHaveKeptLongEnough,
+		"forgets a caption": forgetsACaption(false), "forgets a caption later": forgetsACaption(true),
+		"tells of an orphan": tellsOfAnOrphan, "hears of a relay later": hearsOfARelayLater,
 		"lists wrongly": listsWrongly, "refuses a condition": refusesACondition,
 		"stays abandoned":           staysAbandonedThroughARestore,
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },

@@ -1,12 +1,17 @@
 package event
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"trunkline/client"
 	"trunkline/internal/auth/token"
@@ -16,30 +21,60 @@ import (
 	"trunkline/protocol"
 )
 
-func deleteACaption(t *testing.T, afterTheStop bool) {
-	inTaping(t, func(t *testing.T, w *taping) {
-		w.start()
-		host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-1")}, Token: w.Token("hugo", token.Host), OnActivity: func(client.News) {}}))
-		t.Cleanup(host.Close)
-		wrong := must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Wrong"}))
-		must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Right"}))
-		time.Sleep(5 * time.Second)
-		if afterTheStop {
-			w.stop()
-		}
-		w.ok(host.SetState(t.Context(), wrong, protocol.ItemDeleted))
-		time.Sleep(time.Second)
+// deleteACaption leaves the recording stopped.
+func (w *taping) deleteACaption(afterTheStop bool) {
+	t := w.t
+	w.start()
+	host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-1")}, Token: w.Token("hugo", token.Host), OnActivity: func(client.News) {}}))
+	t.Cleanup(host.Close)
+	wrong := must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Wrong"}))
+	must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Right"}))
+	time.Sleep(15 * time.Second)
+	if afterTheStop {
 		w.stop()
+		time.Sleep(80 * time.Second)
+	}
+	w.ok(host.SetState(t.Context(), wrong, protocol.ItemDeleted))
+	time.Sleep(time.Second)
+	if !afterTheStop {
+		w.stop()
+	}
+	for _, wait := range []time.Duration{0, 40 * time.Second} {
+		time.Sleep(wait)
 		played := slices.DeleteFunc(w.samples("west-1"), func(s recording.Sample) bool { return s.Track != recording.Caption })
 		if listed := w.contents("west-1").Captions; len(played) != 1 || len(listed) != 1 || listed[0].Text != "Right" {
 			t.Errorf("its pieces have %d captions, and it lists %v", len(played), listed)
 		}
-	})
+	}
+	for _, relay := range w.onDisk() {
+		for _, file := range must(filepath.Glob(filepath.Join(w.folder(relay), "*"))) {
+			if bytes.Contains(must(os.ReadFile(file)), []byte("Wrong")) {
+				t.Errorf("%s still has the caption", file)
+			}
+		}
+	}
 }
 
-func TestACaptionThatIsDeletedDuringARecordingIsLeftOut(t *testing.T) { deleteACaption(t, false) }
+func TestACaptionThatIsDeletedDuringARecordingIsLeftOut(t *testing.T) {
+	inTaping(t, func(_ *testing.T, w *taping) { w.deleteACaption(false) })
+}
 
-func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) { deleteACaption(t, true) }
+func TestACaptionThatIsDeletedAfterARecordingIsLeftOut(t *testing.T) {
+	inTaping(t, func(_ *testing.T, w *taping) { w.deleteACaption(true) })
+}
+
+func forgetsACaption(afterTheStop bool) func(*testing.T, *store) {
+	return func(t *testing.T, s *store) {
+		tape(t, s.kept).deleteACaption(afterTheStop)
+		for object := range s3Client(s.address).ListObjectsIter(t.Context(), s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + "/", Recursive: true}) {
+			body, _, _, err := minio.Core{Client: s3Client(s.address)}.GetObject(t.Context(), s.bucket, object.Key, minio.GetObjectOptions{})
+			if bytes.Contains(must(io.ReadAll(must(body, err))), []byte("Wrong")) {
+				t.Errorf("%s still has the caption", object.Key)
+			}
+			must(object.Key, body.Close())
+		}
+	}
+}
 
 func TestACaptionFromJustBeforeTheStopIsKept(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {

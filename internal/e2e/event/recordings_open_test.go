@@ -5,30 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/known"
-	"trunkline/internal/recording"
 )
-
-func TestWhatOnlyLostDisksBeyondACutHadIsNamed(t *testing.T) {
-	known.Bug(t, "bug-a-loss-beyond-a-cut-is-not-named", "is ready without", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.start()
-			time.Sleep(5 * time.Second)
-			w.cut(west...)
-			time.Sleep(5 * time.Second)
-			bea := w.join("west-1", "bea", token.Speaker)
-			time.Sleep(6 * time.Second)
-			bea.Close()
-			w.wipe(west...)
-			time.Sleep(10 * time.Second)
-			w.stop()
-			if w.contents("east-1").State == recording.Ready {
-				t.Error("it is ready without the west's speaker")
-			}
-		})
-	})
-}
 
 // startBeyondAMute has the west mute ada, and only the east record.
 func (w *taping) startBeyondAMute() (muted []uint32) {

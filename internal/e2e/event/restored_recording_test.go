@@ -279,23 +279,41 @@ func TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal(t *testing.T
 	})
 }
 
-func TestTheWebhookHearsOfARecordingThatOnlyTheBucketHas(t *testing.T) {
-	t.Parallel()
-	address := startSeaweedFS(t) // skips without it
-	known.Bug(t, "bug-a-live-recording-goes-with-every-disk", "has not heard", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			w := tape(t, newStore(t, address, "orphan").kept)
-			w.start()
-			time.Sleep(12 * time.Second)
-			w.wipe(slices.Collect(maps.Keys(w.Relays))...)
-			time.Sleep(10 * time.Second)
-			relaytest.Await(t, "it to be finished", func() bool { return w.contents("east-2").State != recording.Finishing })
-			time.Sleep(20 * time.Second)
-			w.locked(func() {
-				if len(w.ready) == 0 {
-					t.Error("the webhook has not heard of it")
-				}
-			})
-		})
+// isToldOfALoss wants one event, though nobody has asked for the recording.
+func (w *taping) isToldOfALoss() {
+	time.Sleep(90 * time.Second)
+	w.list("west-2")
+	time.Sleep(5 * time.Second)
+	w.locked(func() {
+		if len(w.ready) == 0 || w.ready[len(w.ready)-1].ID != w.ready[0].ID || w.ready[0].Recording.State != recording.Incomplete || w.ready[0].Recording.Missing == nil || time.Since(w.readyAt) < 10*time.Second {
+			w.t.Errorf("the webhook has heard %+v, %v ago", w.ready, time.Since(w.readyAt))
+		}
+	})
+}
+
+func tellsOfAnOrphan(t *testing.T, s *store) {
+	w := tape(t, s.kept)
+	w.start()
+	time.Sleep(12 * time.Second)
+	w.wipe(slices.Collect(maps.Keys(w.Relays))...)
+	w.isToldOfALoss()
+}
+
+func TestTheWebhookHearsOfARecordingWhoseCopiesAreLostAtItsStop(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(12 * time.Second)
+		w.refuses.Store(true)
+		w.ok(w.host.StopRecording(t.Context()))
+		holders := w.onDisk()
+		for _, relay := range holders {
+			w.Crash(relay)
+			w.ok(os.RemoveAll(w.folder(relay)))
+		}
+		w.refuses.Store(false)
+		for _, relay := range holders {
+			w.Restart(relay)
+		}
+		w.isToldOfALoss()
 	})
 }

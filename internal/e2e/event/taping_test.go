@@ -33,10 +33,11 @@ type taping struct {
 	id        string
 	refuses   atomic.Bool // the webhook's receiver does
 
-	mu     sync.Mutex
-	counts bool // between the start and the stop
-	played [recording.Voice + 1][]uint32
-	ready  []webhook.Event
+	mu      sync.Mutex
+	counts  bool // between the start and the stop
+	played  [recording.Voice + 1][]uint32
+	ready   []webhook.Event
+	readyAt time.Time
 }
 
 func numberOf(data []byte) uint32 { return binary.BigEndian.Uint32(data[40:]) }
@@ -54,7 +55,7 @@ func tape(t *testing.T, kept config.Recordings) *taping {
 		if w.refuses.Load() {
 			reply.WriteHeader(http.StatusServiceUnavailable)
 		} else if body, _ := io.ReadAll(r.Body); json.Unmarshal(body, &event) == nil && event.Type == webhook.RecordingReady {
-			w.locked(func() { w.ready = append(w.ready, event) })
+			w.locked(func() { w.ready, w.readyAt = append(w.ready, event), time.Now() })
 		}
 	}))
 	w.Amend(func(f *config.File) { f.Webhook, f.Recordings = &config.Webhook{URL: hook, SecretFile: secret}, kept })

@@ -30,10 +30,11 @@ import (
 )
 
 const (
-	format        = 1
-	recordName    = "recording.json"
-	pieceFormat   = "%06d-%016x.piece"
-	lineageSuffix = ".lineage"
+	format         = 1
+	recordName     = "recording.json"
+	pieceFormat    = "%06d-%016x.piece"
+	manifestSuffix = ".manifest"
+	lineageSuffix  = ".lineage"
 	// patience is for one object, and replyPatience for the first byte of a reply.
 	patience      = time.Minute
 	replyPatience = 15 * time.Second
@@ -56,8 +57,9 @@ type Record struct {
 	Account recording.Account `json:"account"`
 	// Cluster is a digest of the key of the cluster that made it, or empty from such a release.
 	Cluster string `json:"cluster,omitempty"`
-	// Erased is the Manifest, if that is as Erase has left it.
-	Erased string `json:"erased,omitempty"`
+	// Erased is the Manifest, if that is as Erase has left it. The meeting had so many Retracted captions at the last Erase.
+	Erased    string `json:"erased,omitempty"`
+	Retracted int    `json:"retracted,omitempty"`
 
 	tag string
 }
@@ -137,7 +139,7 @@ func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record
 // judge has the Record follow its Account.
 func (r *Record) judge() {
 	r.End, r.State, r.Missing = r.Account.End.Time(), r.Account.Verdict(), r.Account.Lacking()
-	r.Interrupted = r.Account.Interruptions()
+	r.Interrupted, r.Unheard = r.Account.Interruptions(), r.Account.Away.Within(r.Account.Extent())
 }
 
 // Manifest reads the one that a Record names.
@@ -156,7 +158,7 @@ func (b *Bucket) Manifest(ctx context.Context, record Record) (recording.Manifes
 
 func manifestName(m recording.Manifest) string {
 	digest, _, _ := m.Totals(0)
-	return fmt.Sprintf("%016x.manifest", digest)
+	return fmt.Sprintf("%016x%s", digest, manifestSuffix)
 }
 
 // Verify lists a recording's folder. It takes the pieces that are not there out of the manifest and the Record's account.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"strings"
 
 	"trunkline/internal/recording"
 )
@@ -11,22 +13,29 @@ import (
 // Unedited reports whether the bucket, as it was last read, may have something to Erase.
 func (u *Upload) Unedited() bool { return u.unedited }
 
-// Erase applies recording.Mutes.Erase to a recording of which it has every listed piece, and deletes the earlier pieces that still have any of that.
-func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
+// Erase applies the recording.Erasure to a recording of which it has every listed piece, and deletes the earlier objects that still
+// have any of that. Unless it is told that no relay has more notes, it leaves what was muted.
+func (u *Upload) Erase(ctx context.Context, final bool) error {
+	ledger := u.Ledger()
 	record, has, err := u.stored(ctx)
 	if err != nil || record.Manifest != manifestName(has) {
 		return cmp.Or(err, recording.ErrChanged)
-	} else if !u.unedited {
+	}
+	final = final || has.Mutes(ledger).Defied(has) == nil
+	if !u.unedited || !final && record.Retracted == len(ledger.Retracted) {
 		return nil
 	}
 	if err := u.adopt(ctx, &record, &has); err != nil { // or they would go as earlier pieces
 		return err
 	}
-	muted, earlier := has.ProvenMutes(record.Info, ledger), u.stock.pieces()
-	defied := muted.Defied(has)
-	for window := range defied.All() {
+	erasure := has.Erasure(record.Info, ledger)
+	if !final {
+		erasure.Muted = nil
+	}
+	earlier := maps.Clone(u.stock)
+	for window := range erasure.Due(has).All() {
 		old, _ := has.Find(window)
-		piece, err := u.erased(ctx, muted, window, old.Hash)
+		piece, err := u.erased(ctx, erasure, window, old.Hash)
 		if piece != nil {
 			s, _ := recording.Summarize(window, piece) // it has just been made
 			has.Put(s)
@@ -41,11 +50,25 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 	if err != nil || now.Manifest != manifestName(has) || now.Manifest != manifestName(found) {
 		return cmp.Or(err, unwritten, recording.ErrChanged)
 	}
-	for _, s := range earlier {
-		if listed, _ := has.Find(s.Window); listed.Hash == s.Hash || defied.Within(recording.Near(s.Window)) == nil {
+	if err := cmp.Or(u.deletePieces(ctx, earlier, has, erasure), u.deleteManifests(ctx, earlier, erasure)); err != nil {
+		return err
+	}
+	now.Retracted = len(ledger.Retracted)
+	if final {
+		now.Erased = now.Manifest
+	}
+	err = u.write(ctx, now, has)
+	u.unedited = err != nil || !final
+	return err
+}
+
+func (u *Upload) deletePieces(ctx context.Context, earlier stock, has recording.Manifest, erasure recording.Erasure) error {
+	due := erasure.Due(has)
+	for _, s := range earlier.pieces() {
+		if listed, _ := has.Find(s.Window); listed.Hash == s.Hash || due.Within(recording.Near(s.Window)) == nil {
 			continue
 		}
-		piece, err := u.erased(ctx, muted, s.Window, s.Hash)
+		piece, err := u.erased(ctx, erasure, s.Window, s.Hash)
 		if piece != nil || errors.Is(err, recording.ErrDamaged) {
 			err = u.bucket.remove(ctx, u.info, pieceName(s.Window, s.Hash))
 		}
@@ -53,16 +76,29 @@ func (u *Upload) Erase(ctx context.Context, ledger recording.Ledger) error {
 			return err
 		}
 	}
-	now.Erased = now.Manifest
-	err = u.write(ctx, now, has)
-	u.unedited = err != nil
-	return err
+	return nil
 }
 
-func (u *Upload) erased(ctx context.Context, muted recording.Mutes, window int, hash uint64) ([]byte, error) {
+func (u *Upload) deleteManifests(ctx context.Context, earlier stock, erasure recording.Erasure) error {
+	for name := range earlier {
+		if !strings.HasSuffix(name, manifestSuffix) {
+			continue
+		}
+		manifest, err := u.bucket.Manifest(ctx, Record{Info: u.info, Manifest: name})
+		if erasure.Quotes(manifest) {
+			err = u.bucket.remove(ctx, u.info, name)
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) { // likewise
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *Upload) erased(ctx context.Context, erasure recording.Erasure, window int, hash uint64) ([]byte, error) {
 	piece, err := u.bucket.Piece(ctx, u.info, window, hash)
 	if err != nil {
 		return nil, err
 	}
-	return muted.Erase(window, piece)
+	return erasure.Apply(window, piece)
 }

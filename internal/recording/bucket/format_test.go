@@ -24,7 +24,7 @@ func TestARecordAndAManifestOfFormat1Open(t *testing.T) {
 	if err := errors.Join(unread, err); err != nil {
 		t.Fatal(err)
 	}
-	index, counts := manifest.Index(record.End), map[recording.Track]int{}
+	index, counts := manifest.Index(record.End, recording.Ledger{}), map[recording.Track]int{}
 	if record.State != recording.Ready || index.Duration != record.Duration || index.Bytes != record.Bytes || len(index.Chapters) != 1 {
 		t.Errorf("the record is %+v, and the index %+v", record, index)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // Upload moves one copy into the bucket. It is for one goroutine at a time.
 type Upload struct {
+	// Ledger says what is to be erased.
+	Ledger func() recording.Ledger
+
 	bucket    *Bucket
 	info      recording.Info
 	read      func(window int) ([]byte, error)
@@ -25,7 +29,7 @@ type Upload struct {
 
 // Upload takes the way to read the copy's pieces.
 func (b *Bucket) Upload(info recording.Info, read func(window int) ([]byte, error)) *Upload {
-	return &Upload{bucket: b, info: info, read: read, stock: stock{}}
+	return &Upload{Ledger: func() recording.Ledger { return recording.Ledger{} }, bucket: b, info: info, read: read, stock: stock{}}
 }
 
 // Ahead sends pieces that will hardly change, so that Finish has little left to do.
@@ -74,7 +78,10 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 	}
 	u.stock = listed
 	listed.verify(&record, &has)
-	u.unedited = record.Manifest == manifestName(has) && record.Manifest != record.Erased && has.Mutes().Defied(has) != nil
+	ledger := u.Ledger()
+	erasure := has.Erasure(record.Info, ledger)
+	erasure.Muted = has.Mutes(ledger) // more may be proven by the time
+	u.unedited = record.Manifest == manifestName(has) && (record.Manifest != record.Erased || record.Retracted != len(ledger.Retracted)) && erasure.Due(has) != nil
 	return record, has, nil
 }
 
@@ -122,7 +129,7 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 		return &record, nil
 	}
 	record.take(account)
-	record.Erased = ""
+	record.Erased, record.Retracted = "", 0
 	record.Generation, record.Private, record.Cluster = max(record.Generation, described.Generation), record.Private || described.Private, described.Cluster
 	for _, s := range before(own, record.End) {
 		if record.Manifest == "" && u.stock.has(s) {
@@ -142,6 +149,17 @@ func (u *Upload) Finish(ctx context.Context, own recording.Manifest, described R
 		return done, err
 	}
 	return nil, cmp.Or(unwritten, errors.New("the bucket does not list all that it was sent"))
+}
+
+// Amend changes the account of a recording that the bucket has whole.
+func (u *Upload) Amend(ctx context.Context, change func(*recording.Account)) error {
+	record, has, err := u.stored(ctx)
+	before := record.Account
+	change(&record.Account)
+	if err != nil || record.Manifest != manifestName(has) || reflect.DeepEqual(before, record.Account) {
+		return err
+	}
+	return u.write(ctx, record, has)
 }
 
 // adopt takes the pieces of missing windows that a copy sent Ahead before it was lost.

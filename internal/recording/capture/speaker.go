@@ -47,6 +47,9 @@ func (c *Capture) rivalOf(participant string) (loudest *source) {
 
 // followSpeaker lets somebody with a camera take over at once, as the floor does.
 func (c *Capture) followSpeaker(now mono.Time) {
+	if shown := c.stage.target; shown != nil && shown.Kind == media.Camera && c.speaker.participant == "" { // until somebody has spoken
+		c.speaker.participant = shown.Participant
+	}
 	rival, span := c.rivalOf(c.speaker.participant), leastWords
 	if rival != nil && c.unseenVoice(rival.Participant) == nil {
 		span = 0

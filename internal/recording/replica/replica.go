@@ -68,8 +68,10 @@ type Meta struct {
 // MostBytes allows for the few bytes more that the same samples take with other times.
 func (m *Meta) MostBytes() int64 { return m.Bytes + 128*int64(m.Pieces.Count()) }
 
-// Edition changes with its pieces, and with what it lacks.
-func (m *Meta) Edition() uint64 { return m.Digest + uint64(m.Lacking().Count()) }
+// Edition changes with its pieces, with what it lacks, and with the number of its meeting's deleted captions.
+func (m *Meta) Edition(retracted int) uint64 {
+	return m.Digest + uint64(m.Lacking().Count()) + uint64(retracted)<<32
+}
 
 // Upgrade gives an Account to the Meta of a release that kept none. It takes the copy's word, up to its end or else a time.
 func (m *Meta) Upgrade(until time.Duration) {
@@ -78,13 +80,6 @@ func (m *Meta) Upgrade(until time.Duration) {
 	}
 	if m.FromStart && m.Covers == nil {
 		m.Covers, m.presumed = recording.Before(until), true
-	}
-}
-
-// Heed takes back that word if an incomplete copy has as much.
-func (m *Meta) Heed(known Meta) {
-	if m.presumed && known.State == recording.Incomplete && m.End.Of == known.End.Of && m.Duration <= known.Duration && m.Bytes <= known.MostBytes() {
-		m.adopt(known)
 	}
 }
 

@@ -191,19 +191,6 @@ func TestALossOutlivesAReleaseThatKeepsNoAccount(t *testing.T) {
 	}
 }
 
-func TestACopyWithNoAccountIsBelievedOnlyIfItHasMore(t *testing.T) {
-	end := recording.End{At: recording.StartOf(3)}
-	known := incomplete(end)
-	known.Duration = recording.StartOf(1)
-	for pieces, want := range map[int]recording.State{1: recording.Incomplete, 3: recording.Ready} {
-		older := Meta{Info: recording.Info{State: recording.Ready, Duration: recording.StartOf(pieces)}, Account: recording.Account{End: end}, FromStart: true}
-		older.Upgrade(0)
-		if older.Heed(known); older.Verdict() != want {
-			t.Errorf("with %d pieces it covers %v", pieces, older.Covers)
-		}
-	}
-}
-
 func TestRoomIsMeasuredWhereTheRecordingsAre(t *testing.T) {
 	disk := NewDisk(t.TempDir())
 	if err := disk.CheckRoom(); err != nil {

@@ -38,6 +38,9 @@ func (s *Service) List(ctx context.Context, meeting string) (recording.Catalogue
 		infos[id] = s.describe(holders[0], holders)
 	}
 	for _, record := range records {
+		if record.State.Over() && copies[record.ID] == nil {
+			s.followUp(record)
+		}
 		switch {
 		case record.State.Over() && s.prefers(record, copies[record.ID]):
 			record.Holders = infos[record.ID].Holders
@@ -49,6 +52,11 @@ func (s *Service) List(ctx context.Context, meeting string) (recording.Catalogue
 		}
 	}
 	maps.DeleteFunc(infos, func(_ string, info recording.Info) bool { return s.gone(reach, info) })
+	for id, info := range infos {
+		if info.State == recording.Incomplete && !info.InBucket && copies[id] == nil {
+			s.announceLoss(info)
+		}
+	}
 	byStart := func(a, b recording.Info) int { return cmp.Or(a.Started.Compare(b.Started), cmp.Compare(a.ID, b.ID)) }
 	return recording.Catalogue{Recordings: slices.SortedFunc(maps.Values(infos), byStart), Unheard: unheard}, ctx.Err()
 }

@@ -11,20 +11,26 @@ import (
 	"trunkline/internal/store/custody"
 )
 
-// noBucket is the name of a relay's bucket if it has none. An older release gives no name at all.
+// noBucket is the name of a relay's bucket if it has none.
 const noBucket = "none"
 
 // outlets says where a relay delivers recordings. Relays differ in that while they are restarted in turn with a changed file.
 type outlets struct {
 	Bucket  string `json:"bucket,omitempty"`
 	Webhook bool   `json:"webhook,omitempty"`
-	// Erases says that it plays no sample that has been erased.
+	// Erases is true. Release 0e3df26c waits for that.
 	Erases bool          `json:"erases,omitempty"`
 	Keep   time.Duration `json:"keep_ns,omitempty"`
+	// DiskAge is zero if that is not known. diskSince has it on this relay's clock.
+	DiskAge   time.Duration `json:"disk_age_ns,omitempty"`
+	diskSince time.Time
 }
 
 func (s *Service) ownOutlets() outlets {
-	own := outlets{noBucket, s.Announce != nil, true, s.Keep()}
+	own := outlets{Bucket: noBucket, Webhook: s.Announce != nil, Erases: true, Keep: s.Keep()}
+	if !s.diskSince.IsZero() {
+		own.DiskAge = max(1, time.Since(s.diskSince))
+	}
 	if s.Bucket != nil {
 		own.Bucket = s.Bucket.Name()
 	}
@@ -34,7 +40,10 @@ func (s *Service) ownOutlets() outlets {
 func (s *Service) noteOutlets(of cluster.RelayID, theirs outlets) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.outlets[of], s.metAt[of] = theirs, cmp.Or(s.metAt[of], time.Now())
+	if theirs.DiskAge != 0 {
+		theirs.diskSince = time.Now().Add(-theirs.DiskAge)
+	}
+	s.outlets[of] = theirs
 }
 
 // missesWebhook reports whether this relay has none, and another has one or is yet to be greeted.
@@ -141,10 +150,10 @@ func includes(sources []source, id cluster.RelayID) bool {
 	return slices.ContainsFunc(sources, func(s source) bool { return s.ID == id })
 }
 
-// thin reports whether this relay holds or watches a recording that the loss of one more disk could shorten.
+// thin reports whether this relay holds a recording that the loss of one more disk could shorten.
 func (j *job) thin(reach *reach) bool {
 	held := j.held.Load()
-	return !j.hidden && (j.watches || held != nil && !j.chores.receipt.isFor(held.Meta())) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
+	return !j.hidden && held != nil && !j.chores.receipt.isFor(held.Meta()) && !j.begins() && len(level(j.sources(reach))) < reach.wanted()
 }
 
 // Custody is Behind until the relays in reach have made again the copies that this one has come back without.
@@ -167,9 +176,6 @@ func (s *Service) Custody() custody.State {
 			unsent = fmt.Sprintf("the recording %s of %q does not reach the bucket: %v", j.info.ID, j.info.Meeting, err)
 		}
 		j.mu.Unlock()
-	}
-	if s.awaitsOlderHolders() {
-		state.Thin = "its disk is new, and relays of an older release have yet to say which recordings it had"
 	}
 	if len(thin) > 0 {
 		newest := slices.MaxFunc(thin, func(a, b recording.Info) int { return cmp.Compare(a.ID, b.ID) })

@@ -41,7 +41,11 @@ func (j *job) deliver(ctx context.Context, p plan) error {
 		j.chores.receipt = r
 	}
 	j.mu.Unlock()
-	unerased := j.eraseFromBucket(ctx, r)
+	var unerased error
+	if r.unedited.Load() {
+		unerased = j.eraseFromBucket(ctx, j.chores.upload, r.of)
+		r.unedited.Store(j.chores.upload.Unedited())
+	}
 	if p.rank == 0 && (j.Bucket == nil || record != nil || err != nil) {
 		j.announce(ctx, p, record)
 	}
@@ -55,7 +59,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 		return none, nil
 	}
 	if c.upload == nil {
-		c.upload = j.Bucket.Upload(j.info, p.held.Piece)
+		c.upload = j.upload(j.info, p.held.Piece)
 	}
 	own, err := p.held.Changes(replica.Cursor{})
 	switch {
@@ -102,7 +106,7 @@ func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
 	_ = p.held.Save() // for its totals; a round of repairs saves again
 	meta := p.held.Meta()
 	info := meta.Info
-	info.Missing, info.Interrupted = meta.Lacking(), meta.Interruptions()
+	info.Missing, info.Interrupted, info.Unheard = meta.Lacking(), meta.Interruptions(), meta.Away.Within(meta.Extent())
 	if record != nil {
 		info = record.Info
 	}

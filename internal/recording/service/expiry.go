@@ -39,7 +39,7 @@ func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
 	var all sync.WaitGroup
 	for i, relay := range reach.relays {
 		all.Go(func() {
-			statuses, _ := s.ask(ctx, relay.ID, question{}) // or it is zero, as from an older release
+			statuses, _ := s.ask(ctx, relay.ID, question{}) // or it is zero
 			keeps[i] = statuses[0].Keep
 		})
 	}
@@ -53,7 +53,7 @@ func (s *Service) askKeep(ctx context.Context) (longest time.Duration) {
 	return longest
 }
 
-// keptElsewhere reports whether a relay in reach would still keep a recording, or has yet to say. A release that never says is not waited for.
+// keptElsewhere reports whether a relay in reach would still keep a recording, or has yet to say.
 func (j *job) keptElsewhere(reach *reach) bool {
 	if j.Moderation.Deleted(j.info.Meeting, j.info.ID) {
 		return false
@@ -63,7 +63,7 @@ func (j *job) keptElsewhere(reach *reach) bool {
 	defer j.Service.mu.Unlock()
 	return slices.ContainsFunc(reach.relays, func(relay cluster.Relay) bool {
 		theirs, heard := j.outlets[relay.ID]
-		return relay.ID != j.Self && (!heard || theirs.Erases && (theirs.Keep == 0 || theirs.Keep >= age)) // those two fields came together
+		return relay.ID != j.Self && (!heard || theirs.Keep == 0 || theirs.Keep >= age)
 	})
 }
 

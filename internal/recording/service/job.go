@@ -20,6 +20,8 @@ const (
 	rarely   = 30 * time.Second
 	// startWithin is how long a start's acknowledgement waits for its recorders.
 	startWithin = 1800 * time.Millisecond
+	// mostRecorders is how many relays recording.Choose names.
+	mostRecorders = 3
 	// overlap is how long a recorder runs beside its successor.
 	overlap = 3 * time.Second
 	// lingerFor is how long a job with no copy lasts after it was last invited.
@@ -49,7 +51,6 @@ type job struct {
 	waiters   []func()
 	recorder  *recorder // the last one, or nil
 	chores    chores
-	watches   bool // for a holder of an older release
 	hidden    bool // it is gone for all relays that say, so nobody waits for its copies, though one may stay a while
 	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
 	droppingAt, droppedAt time.Time
@@ -128,7 +129,6 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	j.hidden = gone && !j.keptElsewhere(reach)
 	if j.hidden {
 		j.stopRecorder()
-		j.watches = false
 		if !j.bequeaths(ctx, ruled) && agreed {
 			j.drop(true)
 		}
@@ -141,10 +141,10 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	}
 	j.takeUp(ctx, reach)
 	j.steer(reach)
+	j.missRelays(reach)
 	j.followState(reach, ruled)
 	pace := j.pace()
 	j.poll(ctx, reach, pace)
-	j.endWatch(reach)
 	j.retire(reach)
 	j.startChores(ctx, reach)
 	return pace
@@ -154,7 +154,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 func (j *job) concerned(reach *reach) bool {
 	j.Service.mu.Lock()
 	defer j.Service.mu.Unlock()
-	return j.held.Load() != nil || j.watches || time.Since(j.invitedAt) < lingerFor || j.live.Load() && (j.hosted[j.info.Meeting] || reach.sends[j.info.Meeting])
+	return j.held.Load() != nil || time.Since(j.invitedAt) < lingerFor || j.live.Load() && (j.hosted[j.info.Meeting] || reach.sends[j.info.Meeting])
 }
 
 // gone reports whether a recording has been deleted, or has had its time. A relay that is cut off does not go by its own date.

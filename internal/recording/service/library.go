@@ -247,11 +247,14 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 		v.name = record.Manifest
 	}
 	s.show(v, record.Info, record.End)
+	if len(holders) == 0 {
+		s.followUp(record)
+	}
 	return nil
 }
 
 func (s *Service) show(v *view, info recording.Info, end time.Duration) {
-	v.index = v.manifest.Index(end, s.Moderation.RetractedCaptions(info.Meeting)...)
+	v.index = v.manifest.Index(end, s.Moderation.LedgerOf(info))
 	info.Duration, info.Bytes = v.index.Duration, v.index.Bytes
 	v.index.Info = info
 }

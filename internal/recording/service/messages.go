@@ -101,11 +101,8 @@ func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (stat
 		text, err = s.inquiry.Ask(ctx, to, text)
 	}
 	err = cmp.Or(err, json.Unmarshal(text, &statuses))
-	for i := range statuses {
-		statuses[i].Meta.Upgrade(max(statuses[i].Meta.Duration, statuses[i].Clock-settle))
-		if i == len(statuses)-1 {
-			s.noteOutlets(to, statuses[i].outlets)
-		}
+	if len(statuses) > 0 {
+		s.noteOutlets(to, statuses[len(statuses)-1].outlets)
 	}
 	return append(statuses, status{}), err
 }
@@ -114,9 +111,7 @@ func (s *Service) answer(_ context.Context, from cluster.RelayID, text []byte) [
 	var q question
 	_ = json.Unmarshal(text, &q) // what is malformed matches nothing
 	s.noteOutlets(from, q.outlets)
-	if _, valid := recording.ParseID(q.ID); valid && s.mayHaveHeld(from, q) {
-		s.jobFor(q.Info, nil).watch(from)
-	} else if valid && q.Invites {
+	if _, valid := recording.ParseID(q.ID); valid && q.Invites {
 		s.jobFor(q.Info, nil)
 	}
 	var statuses []status

@@ -136,9 +136,10 @@ func strangersOf(relays []cluster.Relay) (strangers []recording.Candidate) {
 // poll asks the chosen relays, the holders, and those that a relay which knew of no holder would choose. So all holders meet.
 func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
 	natural := recording.Choose(reach.layout, j.described(), strangersOf(reach.relays))
+	away := j.status().Meta.Away
 	for _, relay := range reach.relays {
 		chosen, p := j.rank(relay.ID) >= 0, j.peers[relay.ID]
-		matters := chosen || slices.Contains(natural, relay) || p != nil && (p.holds() || p.suspected || p.Unfit || !p.missedAt.IsZero())
+		matters := chosen || j.doubts(away, relay, j.info) || slices.Contains(natural, relay) || p != nil && (p.holds() || p.suspected || p.Unfit || !p.missedAt.IsZero())
 		if relay.ID == j.Self || !matters {
 			continue
 		}
@@ -148,11 +149,12 @@ func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
 		}
 		p.asking, p.triedAt = true, time.Now()
 		q := question{Info: j.info, Invites: chosen && (j.begins() || j.heardAll(reach)), Holds: j.held.Load() != nil, Begins: len(j.waiters) > 0}
-		j.running.Go(func() { j.hear(ctx, relay.ID, p, q) })
+		j.running.Go(func() { j.hear(ctx, relay, p, q) })
 	}
 }
 
-func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question) {
+func (j *job) hear(ctx context.Context, relay cluster.Relay, p *peer, q question) {
+	id := relay.ID
 	statuses, err := j.ask(ctx, id, q)
 	answeredAt, date, delay := time.Now(), j.Moderation.Date(), j.Backbone.Delay(id)
 	j.mu.Lock()
@@ -165,6 +167,9 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 		}
 		return
 	}
+	if j.held.Load() != nil && p.Meta.Since != statuses[0].Meta.Since {
+		j.miss(recording.ByRelay{relay.Name: j.uncomparedOf(source{relay, p.status})})
+	}
 	before := p.Meta.Taken
 	p.status, p.askedAt, p.answeredAt, p.delay, p.missedAt, p.suspected = statuses[0], p.triedAt, answeredAt, delay, time.Time{}, false
 	for other := range p.Meta.Taken {
@@ -173,8 +178,11 @@ func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question)
 		}
 	}
 	if held := j.held.Load(); held != nil {
+		onDisk := j.onDiskOf(id, j.info)
 		held.Update(func(m *replica.Meta) {
-			p.Meta.Heed(*m)
+			if !p.holds() {
+				m.Hear(relay.Name, onDisk)
+			}
 			noteHolder(m, id, p.Meta, date)
 			noteAhead(m, id, p.status)
 		})

@@ -55,6 +55,11 @@ type recorder struct {
 	// seams has the windows in which its relay came back or went, of which it has missed a part.
 	seams recording.Windows
 
+	// The job's lock guards these. It has looked for other relays in the windows of turns, and has missed some.
+	turns    recording.Windows
+	turnedAt time.Time
+	missed   recording.ByRelay
+
 	// The Service's lock guards these.
 	events   []feed.Event
 	captions []protocol.Item
@@ -169,7 +174,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	j.Log.Info("recording", "meeting", j.info.Meeting, "recording", j.info.ID)
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
-	j.running.Go(func() { r.capture(capturing, max(started, mono.Time(r.origin.Load()))) })
+	j.running.Go(func() { r.capture(capturing, started) })
 	late := !j.begins()
 	j.running.Go(func() { r.write(ctx, late) })
 }
@@ -184,15 +189,16 @@ func (j *job) stopRecorder() {
 
 // capture takes the time of the last start.
 func (r *recorder) capture(ctx context.Context, started mono.Time) {
-	meeting := r.info.Meeting
+	meeting, heard := r.info.Meeting, max(started, mono.Time(r.origin.Load()))
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
-		if s.Track == recording.Voice && at < started { // from the relay's cache
+		if s.Track == recording.Voice && at < heard { // from the relay's cache
 			return
 		}
 		s.Vantage = recording.Vantage(r.vantage.Load())
 		r.pending = append(r.pending, dated{at, s})
 	})
 	c.Start = started
+	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)
 	var empty time.Duration

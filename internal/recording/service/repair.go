@@ -3,10 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
@@ -14,8 +12,9 @@ import (
 )
 
 const (
-	// A relay fetches parallel pieces of one copy at a time.
-	parallel = 4
+	// A relay fetches so many pieces of one copy at a time: more while they come promptly, and fewer while they do not.
+	leastWidth, mostWidth = 4, 32
+	promptly              = 2 * time.Second
 	// shift bounds one round of repairs, so that the next goes by fresh news.
 	shift = time.Minute
 )
@@ -28,6 +27,8 @@ type reader struct {
 	seen    recording.Windows
 	unsaved recording.Windows // that have been taken from its memory
 	losses  int               // this copy's, when the reader began
+	width   int
+	onDisk  recording.Windows // that the other holder has had its disk for
 }
 
 // repair takes what a chosen copy lacks from the others. Once all have stopped, and none has more, its account says how it is.
@@ -40,6 +41,7 @@ func (j *job) repair(ctx context.Context, p plan) error {
 	defer cancel()
 	for _, from := range p.sources {
 		r := j.chores.readerOf(from.ID, p.held.Meta().Losses)
+		r.onDisk = j.onDiskOf(from.ID, j.info)
 		if failure := cmp.Or(j.takeUnsaved(round, p, from, r), j.takeFrom(round, p, from, r)); !from.Unfit {
 			err = cmp.Or(failure, err)
 		}
@@ -70,7 +72,7 @@ func (c *chores) readerOf(id cluster.RelayID, losses int) *reader {
 		c.readers = map[cluster.RelayID]*reader{}
 	}
 	if r := c.readers[id]; r == nil || r.losses != losses {
-		c.readers[id] = &reader{losses: losses}
+		c.readers[id] = &reader{losses: losses, width: leastWidth}
 	}
 	return c.readers[id]
 }
@@ -78,7 +80,10 @@ func (c *chores) readerOf(id cluster.RelayID, losses int) *reader {
 func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) error {
 	if p.held.Meta().Taken[from.ID] == from.Meta.Digest {
 		r.note(p.held, func(m *replica.Meta) {
-			m.Merge(recording.Account{Covers: from.Meta.Covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended, Ran: from.Meta.Ran})
+			account := from.Meta.Account
+			account.End = recording.End{}
+			m.Merge(account)
+			r.hear(m, from, nil)
 		})
 		return nil
 	}
@@ -89,21 +94,30 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) erro
 		}
 		r.unseen, r.cursor, r.digest = follow(r.unseen, r.cursor, changes), changes.Cursor, changes.Digest
 	}
-	for more := true; more; {
-		var err error
-		more, err = j.takePieces(ctx, p, from, r)
-		if err != nil {
-			return err
+	defer r.note(p.held, func(m *replica.Meta) {
+		r.vouch(m, from)
+		if len(r.unseen) == 0 {
+			m.SetTaken(from.ID, r.digest)
 		}
-		covers := from.Meta.Covers.Without(from.Meta.Pieces.Without(r.seen)).Without(r.unseen.Windows())
-		r.note(p.held, func(m *replica.Meta) {
-			m.Merge(recording.Account{Covers: covers, Lost: from.Meta.Lost, Unattended: from.Meta.Unattended, Ran: from.Meta.Ran})
-			if len(r.unseen) == 0 {
-				m.SetTaken(from.ID, r.digest)
-			}
-		})
+	})
+	return j.takePieces(ctx, p, from, r)
+}
+
+// vouch takes the other copy's account of the windows whose pieces have been seen.
+func (r *reader) vouch(m *replica.Meta, from source) {
+	account, unseen := from.Meta.Account, from.Meta.Pieces.Without(r.seen).With(r.unseen.Windows())
+	account.End, account.Covers = recording.End{}, account.Covers.Without(unseen)
+	m.Merge(account)
+	r.hear(m, from, unseen)
+}
+
+// hear ends the doubt about the other holder, but for the windows of which it has more, or may yet save more.
+func (r *reader) hear(m *replica.Meta, from source, unseen recording.Windows) {
+	saved := r.onDisk.Without(unseen).Without(from.Unsaved)
+	if from.Running > 0 || from.Meta.State == recording.Live {
+		saved = saved.Within(recording.Before(from.Meta.Covers.End()))
 	}
-	return nil
+	m.Hear(from.Name, saved)
 }
 
 // note changes the Meta, unless the copy has lost a piece since the reader began.
@@ -126,51 +140,73 @@ func follow(pieces recording.Manifest, since replica.Cursor, changes replica.Cha
 	return pieces
 }
 
-// takePieces takes the next few, and reports whether there were any.
-func (j *job) takePieces(ctx context.Context, p plan, from source, r *reader) (bool, error) {
-	var wanted []request
-	seen := 0
-	for ; seen < len(r.unseen) && len(wanted) < parallel && recording.StartOf(r.unseen[seen].Window) < p.until; seen++ {
-		if spans, lacks, err := p.held.Lacks(r.unseen[seen]); err != nil {
-			return false, err
-		} else if lacks {
-			wanted = append(wanted, excerptOf(j.info.ID, r.unseen[seen].Window, spans))
-		}
-	}
-	if len(wanted) > 0 {
-		if err := j.disk.CheckRoom(); err != nil {
-			return false, err
-		}
-	}
-	pieces, err := j.fetchAll(ctx, from, wanted)
-	for i, piece := range pieces {
-		if samples, damaged := recording.Parse(piece); damaged != nil {
-			err = cmp.Or(err, damaged)
-		} else if unsaved := p.held.Add(*wanted[i].Window, samples); unsaved != nil {
-			return false, unsaved
-		}
-	}
-	if err == nil {
-		r.seen, r.unseen = r.seen.With(r.unseen[:seen].Windows()), slices.Clone(r.unseen[seen:])
-	}
-	return seen > 0, err
+// arrival is what a copy lacks of another's piece.
+type arrival struct {
+	samples []recording.Sample
+	took    time.Duration
+	err     error
 }
 
-// fetchAll takes turns with the other finished recordings, of which a lost disk can leave hundreds to copy.
-func (j *job) fetchAll(ctx context.Context, from source, wanted []request) ([][]byte, error) {
-	if from.Meta.State.Over() && len(wanted) > 0 {
-		if err := j.copying.Acquire(ctx, 1); err != nil {
-			return nil, err
+// takePieces takes those that are due, oldest first, and keeps the next on their way meanwhile.
+func (j *job) takePieces(ctx context.Context, p plan, from source, r *reader) error {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var coming []chan arrival // for the first of unseen; nil for a piece that adds nothing
+	for {
+		for next := len(coming); next < min(r.width, len(r.unseen)) && recording.StartOf(r.unseen[next].Window) < p.until; next++ {
+			spans, lacks, err := p.held.Lacks(r.unseen[next])
+			var arrives chan arrival
+			if lacks {
+				arrives, err = make(chan arrival, 1), j.disk.CheckRoom()
+			}
+			if err != nil {
+				return err
+			} else if wanted, share := excerptOf(j.info.ID, r.unseen[next].Window, spans), mostWidth/r.width; lacks {
+				fetches.Go(func() { arrives <- j.fetchPiece(ctx, from, wanted, share) })
+			}
+			coming = append(coming, arrives)
 		}
-		defer j.copying.Release(1)
-	}
-	var fetches errgroup.Group
-	pieces := make([][]byte, len(wanted))
-	for i := range wanted {
-		fetches.Go(func() (err error) {
-			pieces[i], err = j.fetch(ctx, from.ID, wanted[i])
+		if len(coming) == 0 {
+			return nil
+		}
+		if err := r.takeNext(p.held, from, coming[0]); err != nil {
 			return err
-		})
+		}
+		coming = coming[1:]
 	}
-	return pieces, fetches.Wait()
+}
+
+func (r *reader) takeNext(held *replica.Replica, from source, arrives chan arrival) error {
+	window := r.unseen[0].Window
+	if arrives != nil {
+		a := <-arrives
+		r.width = min(mostWidth, r.width+2)
+		if a.took > promptly || a.err != nil {
+			r.width = max(leastWidth, r.width/2-1)
+		}
+		if a.err != nil {
+			return a.err
+		} else if err := held.Add(window, a.samples); err != nil {
+			return err
+		}
+		defer r.note(held, func(m *replica.Meta) { r.vouch(m, from) })
+	}
+	r.seen, r.unseen = r.seen.With(recording.Window(window)), r.unseen[1:]
+	return nil
+}
+
+// fetchPiece takes a share of what the finished recordings may fetch together. A lost disk can leave hundreds to copy.
+func (j *job) fetchPiece(ctx context.Context, from source, wanted request, share int) arrival {
+	if from.Meta.State.Over() {
+		if err := j.copying.Acquire(ctx, int64(share)); err != nil {
+			return arrival{err: err}
+		}
+		defer j.copying.Release(int64(share))
+	}
+	began := time.Now()
+	piece, unread := j.fetch(ctx, from.ID, wanted)
+	samples, damaged := recording.Parse(piece)
+	return arrival{samples, time.Since(began), cmp.Or(unread, damaged)}
 }

@@ -30,6 +30,9 @@ func (r *recorder) noteSenders(now mono.Time, events []feed.Event) {
 		if e, is := event.(feed.SourceChanged); is && e.Meeting == r.info.Meeting && !r.noted.sources[sender{e.ID, e.Host}] {
 			r.noted.sources[sender{e.ID, e.Host}] = true
 			r.ruled.Store(true) // nothing tells of a lapse
+			if e.Host {
+				r.Moderation.NoteHost(r.info, e.ID)
+			}
 			kinds := []media.Kind{e.Kind}
 			if e.Voice.Screen {
 				kinds = append(kinds, media.Screen)

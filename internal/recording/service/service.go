@@ -65,31 +65,33 @@ type Config struct {
 // Service is a recording.Library. Any goroutine may call its methods.
 type Service struct {
 	Config
-	started  time.Time
-	disk     *replica.Disk
-	inquiry  *inquiry.Exchange
-	transfer *transfer.Exchange
-	tap      *backbone.Tap
-	copying  *semaphore.Weighted
-	leaving  atomic.Bool
-	longest  longestKeep
-	hearings hearings
-	reach    atomic.Pointer[reach]
-	woken    chan struct{}
-	stopping context.Context //nolint:containedctx // jobs begin at any time
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	started   time.Time
+	diskSince time.Time
+	erased    sync.Map // by id, the edition of which the bucket has nothing to erase
+	disk      *replica.Disk
+	inquiry   *inquiry.Exchange
+	transfer  *transfer.Exchange
+	tap       *backbone.Tap
+	copying   *semaphore.Weighted
+	leaving   atomic.Bool
+	longest   longestKeep
+	hearings  hearings
+	reach     atomic.Pointer[reach]
+	woken     chan struct{}
+	stopping  context.Context //nolint:containedctx // jobs begin at any time
+	stop      context.CancelFunc
+	running   sync.WaitGroup
 
 	mu        sync.Mutex      // the moderation store takes it under its own, so nothing calls that store under it
 	jobs      map[string]*job // by id
 	recorders map[string]*recorder
 	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
 	hosted    map[string]bool
-	orphans   map[string]bool // that this relay is finishing, by id
+	tended    map[string]bool
+	reviews   map[string]bool // the meetings for which one waits
 	views     map[[2]string]*view
 	outlets   map[cluster.RelayID]outlets
-	metAt     map[cluster.RelayID]time.Time // when each was first heard
-	awaited   map[cluster.RelayID]bool      // those that are yet to be greeted: true unless they are silent
+	awaited   map[cluster.RelayID]bool // those that are yet to be greeted: true unless they are silent
 }
 
 // reach is the cluster as this relay last saw it.
@@ -104,6 +106,11 @@ func (r *reach) has(id cluster.RelayID) bool {
 	return slices.ContainsFunc(r.relays, func(relay cluster.Relay) bool { return relay.ID == id })
 }
 
+// leads reports whether a relay is among the first so many.
+func (r *reach) leads(id cluster.RelayID, count int) bool {
+	return slices.ContainsFunc(r.relays[:min(count, len(r.relays))], func(relay cluster.Relay) bool { return relay.ID == id })
+}
+
 // most reports whether at least half of the cluster is in reach.
 func (r *reach) most() bool { return r.missing() <= cluster.CountMembers(r.relays) }
 
@@ -114,13 +121,13 @@ func (r *reach) missing() int {
 
 // Start takes up the copies on the relay's disk.
 func Start(config Config) *Service {
-	config.NewDisk = isStillNew(config.Dir, config.NewDisk)
 	s := &Service{
-		Config: config, copying: semaphore.NewWeighted(1), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
+		Config: config, copying: semaphore.NewWeighted(mostWidth), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
-		metAt: map[cluster.RelayID]time.Time{}, hearings: hearings{}, orphans: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
+		hearings: hearings{}, tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
+	s.diskSince = diskSince(config.Dir, config.NewDisk || config.Restored)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
 	s.transfer.Hasten(isUrgent, config.SendUrgently)
@@ -149,7 +156,6 @@ func Start(config Config) *Service {
 	s.running.Go(s.scrub)
 	s.running.Go(s.sweep)
 	s.running.Go(s.followKeys)
-	s.running.Go(s.unmarkNewDisk)
 	return s
 }
 
@@ -278,6 +284,9 @@ func (s *Service) begin(meeting string, waiters []func()) {
 			j.witness()
 		}
 		return
+	}
+	if reach := s.reach.Load(); s.Announce != nil && reach.leads(s.Self, mostRecorders+1) && s.Moderation.Date().Sub(time.UnixMilli(int64(ruled.Version))) < absence {
+		s.Review(meeting) // it may have no holder left to tell of its stop
 	}
 	for _, rolling := range waiters {
 		rolling()

@@ -68,21 +68,19 @@ func (s *Service) purgeUploads(info recording.Info) {
 
 // sweep has one relay clear the bucket of what has gone, every hour.
 func (s *Service) sweep() {
-	erased := map[string]bool{}
 	for wait := time.Minute; s.Bucket != nil && sleep(s.stopping, wait); wait = time.Hour {
 		s.look()
 		reach := s.reach.Load()
-		if reach.relays[0].ID != s.Self {
+		if !reach.leads(s.Self, 1) {
 			continue
 		}
 		folders, err := s.Bucket.AllFolders(s.stopping)
-		unnoted := false
+		unnoted, meetings := false, map[string]bool{}
 		for _, info := range folders {
 			if s.Moderation.Await(s.stopping, info.Meeting) == nil && s.gone(reach, info) {
 				err = errors.Join(err, s.expire(s.stopping, info))
-			} else if !erased[info.ID] && s.Moderation.Noted(info.Meeting, info.ID) {
-				done, failure := s.eraseUnheld(s.stopping, info)
-				erased[info.ID], err = done, errors.Join(err, failure)
+			} else if !meetings[info.Meeting] {
+				meetings[info.Meeting], err = true, errors.Join(err, s.review(s.stopping, info.Meeting))
 			}
 			unnoted = unnoted || !s.Moderation.Noted(info.Meeting, info.ID)
 		}

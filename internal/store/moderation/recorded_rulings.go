@@ -39,9 +39,12 @@ func (s *Store) Overruled(meeting string) (stops []recording.Ruled) {
 	return stops
 }
 
-// ProofOfMutes is right for a meeting that the store Knows. It allows an hour for relays' dates to differ.
-func (s *Store) ProofOfMutes(meeting string) recording.Ledger {
-	return recording.Ledger{Rulings: s.RulingsOnSenders(meeting), Overruled: s.Overruled(meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage)}
+// LedgerOf is right for a meeting that the store Knows. It allows an hour for relays' dates to differ.
+func (s *Store) LedgerOf(info recording.Info) recording.Ledger {
+	return recording.Ledger{
+		Retracted: s.RetractedCaptions(info.Meeting), History: func(matters []recording.Matter) []recording.Ruled { return s.History(info.Meeting, matters) },
+		Overruled: s.Overruled(info.Meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage), Hosts: s.hostsIn(info),
+	}
 }
 
 // MattersOf lists what can stop a source that is listed under a name, whoever has issued its sender's token.

@@ -33,6 +33,10 @@ const (
 	traced noteKind = "\x04"
 	// aged is followed by an id, a space, and a digest of a ruling that stops a sender. Its value is that one's least age, in milliseconds.
 	aged noteKind = "\x05"
+	// lost is followed by the id of a recording that has lost every copy. Yes says that the webhook has heard.
+	lost noteKind = "\x06"
+	// hosting is followed by an id, a space, and a source that was a host's. Source zero says that its recorders note those.
+	hosting noteKind = "\x07"
 	// begun is followed by an id, and is written ahead of the start. Yes says that the event was set up to publish. Its value is
 	// the last ledger.Voiding, if endings have spared tokens since. A recording from before these notes has none.
 	begun noteKind = "\x10"
@@ -92,6 +96,34 @@ func (s *Store) NotedRecordings(meeting string) (noted []recording.Info) {
 		noted = append(noted, info)
 	}
 	return noted
+}
+
+// NoteLoss says that a recording has lost every copy, and whether the webhook has been told.
+func (s *Store) NoteLoss(info recording.Info, told bool) {
+	s.tryWrite(ledger.Write{Question: lost.of(info.Meeting, info.ID), Yes: told})
+}
+
+// Loss reads that.
+func (s *Store) Loss(info recording.Info) (noted, told bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	note := s.ledger.Lookup(lost.of(info.Meeting, info.ID))
+	return note.At != 0, note.Yes
+}
+
+// NoteHost says that a recorded source is a host's.
+func (s *Store) NoteHost(info recording.Info, source protocol.SourceID) {
+	if !slices.Contains(s.hostsIn(info), source) {
+		s.tryWrite(ledger.Write{Question: hosting.of(info.Meeting, fmt.Sprint(info.ID, " ", uint32(source)))})
+	}
+}
+
+func (s *Store) hostsIn(info recording.Info) (sources []protocol.SourceID) {
+	for text := range s.notes(hosting.of(info.Meeting, info.ID+" ")) {
+		source, _ := strconv.ParseUint(text, 10, 32) // only a relay writes it
+		sources = append(sources, protocol.SourceID(source))
+	}
+	return sources
 }
 
 // NoteTakenUp says that a recorder which began late has saved its first piece, or that one cannot save a piece.
