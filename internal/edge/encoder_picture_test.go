@@ -36,7 +36,9 @@ func TestAnEncoderThatRepeatsAnOldTimestampIsShownAfterAnUnmute(t *testing.T) {
 	s.client.Publish(nil)
 	for seq := range uint16(3) {
 		if seq == 1 {
+			s.answerChecks()
 			s.publish()
+			s.answerChecks()
 		}
 		s.send(seq, uint32(seq), true, loneKeyframe...)
 		s.run(1100 * ms)

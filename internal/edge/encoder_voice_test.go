@@ -49,6 +49,7 @@ func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) {
 			s.publish()
 			s.run(time.Second)
 		}
+		s.answerChecks()
 		s.send(seq, 960*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
 		s.run(20 * ms)
 	}
@@ -72,5 +73,52 @@ func TestAnEncodersRehearsalStaysBackstageThoughItsLineStaysBehind(t *testing.T)
 	}
 	if len(s.passed) == 0 || len(s.passed) > 50 {
 		t.Errorf("%d packets were heard, and 50 were made live", len(s.passed))
+	}
+}
+
+// Packet n is made at 20n ms. From packet 100 on, its line is 3 s behind. The change comes after a minute, as packet 3,000 is made.
+func TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind(t *testing.T) {
+	const lag, change = 150, 3000
+	for _, kind := range []protocol.Kind{protocol.Microphone, protocol.Camera} {
+		published := []protocol.Publication{{MID: "0", Kind: kind, Source: 1, Incarnation: 1}}
+		for name, c := range map[string]struct {
+			rehearses, answers bool
+			step               uint32 // of its timestamps, in ms
+		}{
+			"a mute": {false, false, 20}, "a rehearsal": {true, false, 20},
+			"a mute, with answers and a fast clock": {false, true, 25}, "a rehearsal, with answers and a fast clock": {true, true, 25},
+		} {
+			s := newLoneSender(t, kind, true)
+			var checks [change + 2*lag]uint32 // that it has had, as it makes each packet
+			for tick := range uint16(len(checks)) {
+				switch {
+				case tick == 10 && c.rehearses:
+					s.client.SetPhase(s.now, media.Rehearsing, published)
+				case tick == 10:
+					s.client.Publish(nil)
+				case tick == change:
+					s.client.SetPhase(s.now, media.Live, published)
+					s.passed = nil
+				}
+				s.settle()
+				checks[tick] = s.checks
+				seq := tick
+				if tick >= 100+lag {
+					seq -= lag
+				}
+				if seq < 100 || tick >= 100+lag {
+					if c.answers {
+						s.client.Answered(s.now, checks[seq])
+					}
+					s.send(seq, uint32(seq)*c.step*map[protocol.Kind]uint32{protocol.Camera: 90, protocol.Microphone: 48}[kind], true, loneKeyframe...)
+				}
+				s.run(20 * ms)
+			}
+			if len(s.passed) == 0 {
+				t.Errorf("after %s, nothing of a %s was forwarded", name, kind)
+			} else if first := uint16(s.passed[0].Seq); first < change || first > change+16 {
+				t.Errorf("after %s, a %s was forwarded from packet %d on", name, kind, first)
+			}
+		}
 	}
 }

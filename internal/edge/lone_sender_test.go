@@ -46,6 +46,7 @@ type loneSender struct {
 	nacked  []uint16
 	asked   int // for a keyframe
 	notices []protocol.Message
+	checks  uint32 // by ICE
 }
 
 func newLoneSender(t *testing.T, kind protocol.Kind, encoder bool) *loneSender {
@@ -67,8 +68,16 @@ func newLoneSender(t *testing.T, kind protocol.Kind, encoder bool) *loneSender {
 		Notify: func(n *Notice) { s.notices = append(s.notices, n.Message) },
 	})
 	s.client.Connect(s.now, &clearLink{rtcp: s.receive})
+	s.client.Check = func() uint32 { s.checks++; return s.checks }
 	s.publish()
 	return s
+}
+
+// answerChecks answers the last that it has been sent.
+func (s *loneSender) answerChecks() {
+	s.settle()
+	s.client.Answered(s.now, s.checks)
+	s.settle()
 }
 
 func (s *loneSender) publish() {

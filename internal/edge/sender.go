@@ -37,6 +37,13 @@ func (c *Client) Confirm(at mono.Time) {
 	}
 }
 
+// Answered takes the number of the latest of Conn.Check's that has been answered.
+func (c *Client) Answered(now mono.Time, number uint32) {
+	if c.publisher != nil {
+		c.publisher.Answered(now, number)
+	}
+}
+
 // KeyframeTaken takes the sender's word that it has got the request for one of its layers.
 func (c *Client) KeyframeTaken(now mono.Time, mid, rid string) {
 	if c.publisher != nil {

@@ -7,7 +7,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -113,28 +112,32 @@ func TestAnAnswerHoldsForALayerWhoseSSRCIsNotKnownYet(t *testing.T) {
 	}
 }
 
-// lateOrNew gives a home what it gets in two cases, and reports whether it forwards the packet. That comes just after
-// an unmute, from a sender that does not state its numbers. It was either sent then, or sent in the mute and held up.
-func lateOrNew(t *testing.T) bool {
+// lateOrNew reports whether a home forwards a packet that comes just after an unmute, from a sender that does not state its numbers.
+// One that was sent in the mute and held up comes ahead of the answer to the home's check, and a new one behind it.
+func lateOrNew(t *testing.T, late bool) bool {
 	s := mutedSender(t, protocol.Camera)
 	s.client.publisher.SequenceMessages = false
-	s.run(time.Second)
-	s.publish()
-	s.run(50 * ms)
 	s.sendWhole(2)
+	s.answerChecks()
+	s.run(time.Second)
+	earlier := s.checks
+	s.publish()
+	s.run(150 * ms) // in which the first check is lost
+	if s.client.Answered(s.now, earlier); !late {
+		s.answerChecks()
+	}
+	s.sendWhole(3)
 	return len(s.passed) > 0
 }
 
 func TestASenderThatStatesNoNumbersIsForwardedAfterItsUnmute(t *testing.T) {
-	if !lateOrNew(t) {
+	if !lateOrNew(t, false) {
 		t.Error("its first packet was dropped")
 	}
 }
 
 func TestAMutedPacketThatComesLateIsNotShownOfAnySender(t *testing.T) {
-	known.Bug(t, "bug-a-muted-packet-comes-late", "was forwarded", func(t *testing.T) {
-		if lateOrNew(t) {
-			t.Error("a packet of the muted time was forwarded")
-		}
-	})
+	if lateOrNew(t, true) {
+		t.Error("a packet of the muted time was forwarded")
+	}
 }

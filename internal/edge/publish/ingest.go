@@ -48,11 +48,12 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	if !ok {
 		return
 	}
+	pub.sends = true
 	resent := format.RTX != 0 && packet.PayloadType == format.RTX
 	pub.pads, pub.repeats = pub.pads || len(packet.Payload) == 0, pub.repeats || resent
 	t, u := pub.route(now, packet, format.Codec, resent)
 	if t == nil {
-		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 })
+		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 || t.unchecked })
 		return
 	}
 	if t.withholds(now, u, packet, resent) {
@@ -78,7 +79,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if !resent && len(packet.Payload) > 0 {
 		pub.mediaAt = now
-		u.pace.note(now, packet.Timestamp, t.source.Kind)
+		u.pace.note(now, packet.Timestamp, t.source.Kind, pub.keepsPace(t))
 		pub.settleDoubts(now, func(media.SourceKey) bool { return true })
 	}
 	u.ingest(now, packet, format.Codec, resent)

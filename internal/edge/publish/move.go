@@ -48,7 +48,7 @@ const longestLine = 300 * time.Millisecond
 type pace struct {
 	at, notedAt, movedAt mono.Time
 	timestamp, movedFrom uint32
-	moving               bool
+	moving, kept         bool
 	// doubts says that its sender's clock may have stood still. The first late packet is then noted.
 	doubts bool
 	lateAt mono.Time
@@ -64,22 +64,32 @@ func ticks(span time.Duration, kind media.Kind) uint32 {
 	if kind == media.Microphone {
 		rate = rewrite.AudioClockRate
 	}
-	return uint32(span.Seconds() * rate)
+	return uint32(int64(span.Seconds() * rate))
 }
 
 func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
 	return p.timestamp + ticks(now.Sub(p.at), kind)
 }
 
-func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind) {
-	p.notedAt = now
-	if p.at == 0 || now.Sub(p.at) > paceSpan || int32(timestamp-p.timestampAt(now, kind)) > 0 {
+// keepsPace reports whether only timestamps will show what an encoder has sent unseen. A lag that stands must then not pass for its line's own.
+func (pub *Publisher) keepsPace(t *track) bool {
+	if !pub.Encoder || pub.check.answers {
+		return false
+	}
+	_, backstage := media.MeetingOf(pub.Meeting.Name)
+	return backstage || !t.announced
+}
+
+// note forgets the quickest packet after paceSpan, unless it is to keep that.
+func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind, keep bool) {
+	p.notedAt, p.kept = now, keep
+	if p.at == 0 || !keep && now.Sub(p.at) > paceSpan || int32(timestamp-p.timestampAt(now, kind)) > 0 {
 		p.at, p.timestamp = now, timestamp
 	}
 }
 
 func (p *pace) move(now mono.Time, kind media.Kind) {
-	if p.at != 0 && now.Sub(p.at) < 2*paceSpan {
+	if p.at != 0 && (p.kept || now.Sub(p.at) < 2*paceSpan) {
 		p.movedAt, p.movedFrom, p.moving, p.doubts = now, p.timestampAt(now, kind), true, false
 	}
 }
@@ -105,16 +115,17 @@ func (p *pace) predatesMove(now mono.Time, timestamp uint32, kind media.Kind) bo
 	return p.bounds(now) && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp, kind))
 }
 
-// assume is confirm for an encoder, which gives no word. Only an unmute gives it the benefit of the doubt.
-// A picture gets no margin for its line, or the keyframe that is now asked for would be dropped.
-func (p *pace) assume(now, heardAt mono.Time, kind media.Kind) {
+// assume is confirm for an encoder, which gives no word. Only if a check covers its line does an unmute give it the benefit of the doubt.
+// If none does, sound gets a margin. A picture gets none, or the keyframe that is now asked for would be dropped.
+func (p *pace) assume(now, heardAt mono.Time, kind media.Kind, checked bool) {
 	p.heardUpTo = p.timestampAt(heardAt, kind) - ticks(longestLine, kind)
 	moved := p.bounds(now) && !p.doubts
-	if kind == media.Microphone {
+	if kind == media.Microphone && !checked {
 		now = now.Add(longestLine)
 	}
+	p.kept = !checked
 	p.confirm(now, kind)
-	p.doubts, p.lateAt = !moved, 0
+	p.doubts, p.lateAt = checked && !moved, 0
 }
 
 // checkClock drops the bound if the first packet after a silent mute is dated too early to have been on the line.

@@ -100,6 +100,9 @@ type Publisher struct {
 	numberings map[protocol.SourceID]*numbering
 	gatheredAt mono.Time // when all that were in its last room, or on its last relay, are listed here
 
+	check lineCheck
+
+	sends   bool // it has sent any media, even in a mute
 	lossy   bool // its line has lost a packet
 	pads    bool // it has sent padding
 	repeats bool // it has sent a packet again

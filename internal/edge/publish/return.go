@@ -41,7 +41,7 @@ func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, forma
 		if format == media.Opus {
 			kind = media.Microphone
 		}
-		u.pace.note(now, packet.Timestamp, kind)
+		u.pace.note(now, packet.Timestamp, kind, t.pub.keepsPace(t))
 		u.pace.silent = false
 	}
 	u.past.note(packet.SequenceNumber)
@@ -55,10 +55,17 @@ func (t *track) bringBack(now mono.Time) {
 	}
 	for _, u := range t.layers {
 		if t.pub.Encoder {
-			u.pace.assume(now, max(u.pace.notedAt, u.reports.notedAt), t.source.Kind)
+			u.pace.assume(now, max(u.pace.notedAt, u.reports.notedAt), t.source.Kind, t.pub.check.answers)
 			u.reports.move(now, media.Camera)
 		}
 	}
+	if !t.unchecked {
+		t.reopen(now)
+	}
+}
+
+// reopen asks for a picture, and lists an encoder's.
+func (t *track) reopen(now mono.Time) {
 	if t.source.Kind == media.Microphone {
 		return
 	}
@@ -92,7 +99,7 @@ func (u *uplink) madeUnseen(now mono.Time, packet *rtp.Packet, resent bool) bool
 // noteReportDate ends those doubts at a report that was written since, and finds its uplink at rest: the line holds nothing older.
 func (u *uplink) noteReportDate(now mono.Time, ntp uint64) {
 	written := uint32(ntp >> 16 * rewrite.VideoClockRate >> 16)
-	u.reports.note(now, written, media.Camera)
+	u.reports.note(now, written, media.Camera, u.track.pub.keepsPace(u.track))
 	if u.reports.movedAt == u.pace.movedAt && !u.reports.predatesMove(now, written, media.Camera) && now.Sub(u.packetAt) >= feed.QuietAfter {
 		u.pace.movedAt = 0
 	}

@@ -67,6 +67,9 @@ type track struct {
 	unanswered int  // see askSequence
 	// unconfirmed says that its sender may not know that it is live. Its next publication waits for an answer.
 	unconfirmed bool
+	// unchecked says that it waits for the answer to firstCheck, or to a later one. Zero is yet to be sent.
+	unchecked  bool
+	firstCheck uint32
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -106,7 +109,8 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 			continue
 		}
 		t.returning = t.hasSent && (p.Kind != protocol.Microphone || pub.Encoder && t.lapsed)
-		if t.returning {
+		t.unchecked = t.lapsed && pub.check.answers
+		if t.returning || t.unchecked {
 			pub.wake(0)
 		}
 	}

@@ -19,7 +19,9 @@ func (t *track) askSequence() {
 }
 
 // withheld reports whether the track's packets are dropped.
-func (t *track) withheld() bool { return t.source.ID == 0 || t.refused || t.unanswered > 0 }
+func (t *track) withheld() bool {
+	return t.source.ID == 0 || t.refused || t.unanswered > 0 || t.unchecked
+}
 
 // NextSequence takes the answer to a protocol.Sequence: the number of each layer's next packet, by its RID.
 func (pub *Publisher) NextSequence(now mono.Time, mid string, next map[string]uint16) {

@@ -48,6 +48,8 @@ var errPanicked = errors.New("the relay has met a fault of its own: resume the s
 // Conn is what the parts of one client share of its connection.
 type Conn struct {
 	Link Link // nil until the handshake is done
+	// Check, if set, sends an ICE check, and returns its number. Those count from one.
+	Check func() uint32
 	// Panicked, if set, is told of a panic that Contain has stopped, while its stack is still there.
 	Panicked func(cause any)
 	err      error

@@ -144,6 +144,9 @@ func (c *Conn) acceptResponse(path udp.Path, m *stun.Message) bool {
 // if a NAT has changed it. Send one every few seconds at least.
 func (c *Conn) Check(mono.Time) { c.check(stun.RawAttribute{Type: attrFiller}) }
 
+// Checks counts those that it has sent, and gives the number of the latest that has been answered.
+func (c *Conn) Checks() (sent, answered uint32) { return c.checks.sent, c.checks.answered }
+
 func (c *Conn) check(fill stun.Setter) {
 	if c.checks.sent == 0 {
 		_, _ = rand.Read(c.checks.prefix[:])
