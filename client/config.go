@@ -37,6 +37,8 @@ type Config struct {
 	Program bool
 	// Studio says that this sends a programme, whose quiet passages are no silence.
 	Studio bool
+	// Backup says that such a programme goes on air only while its subject has no other that works.
+	Backup bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
 
@@ -131,7 +133,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Backup: c.Backup, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

@@ -27,6 +27,7 @@ type ingestCommand struct {
 	Key    string   `env:"TRUNKLINE_STREAM_KEY" help:"The stream key that an encoder must give. Without one, a random key is printed."`
 	File   string   `type:"existingfile" help:"Play this file instead, and exit at its end."`
 	Loop   bool     `help:"Play the file again and again."`
+	Backup bool     `help:"Go on air only while the token's subject has no other feed that works."`
 	Codec  string   `default:"h264" enum:"h264,vp8" help:"h264, or vp8 for browsers that lack it. That takes three times the CPU."`
 	Height int      `help:"The most lines of the highest layer (default 1080, or 720 with vp8)."`
 	Kbps   int      `default:"2500" help:"The bitrate of the highest layer (default ${default})."`
@@ -64,7 +65,7 @@ func (c *ingestCommand) Run(ctx context.Context, out io.Writer) error {
 		top.Height, top.Codec = cmp.Or(c.Height, 720), client.VP8 // which one core can keep up with
 	}
 	publisher := &ingest.Publisher{
-		FFmpeg: program, Top: top, Log: slog.Default(),
+		FFmpeg: program, Top: top, Backup: c.Backup, Log: slog.Default(),
 		Join: func(ctx context.Context, config client.Config) (*client.Client, error) {
 			config.Relays, config.Token = slices.Concat(c.URL, config.Relays), c.Token
 			return client.Join(ctx, config)

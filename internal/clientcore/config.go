@@ -57,8 +57,8 @@ type Config struct {
 	// Again says that this client takes the place of one whose session has ended. It is told only of sources that are known to be live.
 	// client.Config.Again says what it gains, why it is off and when to set it. See journal/the-last-seeds.md.
 	Again bool
-	// Program and Studio are those of a Join.
-	Program, Studio bool
+	// Program, Studio and Backup are those of a Join.
+	Program, Studio, Backup bool
 	// Slots is how many sources can be watched at once.
 	Slots int
 	// Voices is how many can be heard at once.

@@ -141,7 +141,7 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	}
 	join.Backstage = c.wishes.backstage
 	join.KeepsHand = c.wishes.keepsHand && c.wishes.latest(protocol.SetHand) == nil
-	join.Follows, join.Program, join.Studio = c.config.Follows, c.config.Program, c.config.Studio
+	join.Follows, join.Program, join.Studio, join.Backup = c.config.Follows, c.config.Program, c.config.Studio, c.config.Backup
 	join.Office = now >= c.directUntil
 	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -123,10 +124,21 @@ func TestAStudiosQuietPassageIsHeard(t *testing.T) {
 	p.hearsAllOf(func() { p.talk(time.Second, 65) }, 101)
 }
 
-func TestAStudioIsHeardBesideALoudToneOfItsSubject(t *testing.T) {
-	p := studiosAndAListener(t, 3, "studio", "studio")
-	p.talk(3*time.Second, 20)
-	p.hearsAllOf(func() { p.talk(time.Second, 20, 22) }, 101, 102)
+func TestAStudioIsHeardThoughItsBackupHasALoudTone(t *testing.T) {
+	for tone := range 2 { // whichever began first
+		p := newParty(t, 0, 0)
+		for i := range 2 {
+			p.add(0, func(s *Session) { s.Participant, s.Studio, s.Backup = "studio", true, i == tone })
+			p.talk(3*time.Second, 20, 20)
+		}
+		p.add(3)
+		levels := []media.Level{20, 20}
+		for _, levels[1-tone] = range []media.Level{22, 65, media.Silence, 22} {
+			if p.talk(2*time.Second, levels...); levels[1-tone] != media.Silence {
+				p.hearsAllOf(func() { p.talk(time.Second, levels...) }, protocol.SourceID(102-tone))
+			}
+		}
+	}
 }
 
 func TestAStudiosRoomNoiseOnTheStageGivesItsSlotToAnotherThatSpeaks(t *testing.T) {

@@ -61,7 +61,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		c.publisher = s.publishers.Add(now, publish.Config{
 			Conn: &c.Conn, Meeting: m.directory, Outbox: &c.outbox, Restate: c.subscriber.Restate, Silent: session.Silent,
 			Participant: session.Participant, Name: session.Name, FullName: session.FullName,
-			Resumed: session.Resumed, Encoder: session.Encoder, Studio: session.Studio, Formats: session.Up,
+			Resumed: session.Resumed, Encoder: session.Encoder, Studio: session.Studio, Backup: session.Backup, Formats: session.Up,
 			KeyframeMessages: session.KeyframeMessages, SequenceMessages: session.SequenceMessages, ConfirmsLive: session.ConfirmsLive,
 		}, session.Tracks)
 	}

@@ -33,8 +33,8 @@ type Session struct {
 	Overlap bool
 	// Encoder says that it cannot ask for the floor.
 	Encoder bool
-	// Studio is the Join's.
-	Studio bool
+	// Studio and Backup are the Join's.
+	Studio, Backup bool
 	// KeyframeMessages says that it takes requests for keyframes by Notify too.
 	KeyframeMessages bool
 	// SequenceMessages says that it answers a protocol.Sequence.

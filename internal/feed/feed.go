@@ -106,6 +106,8 @@ type Source struct {
 	Since uint64
 	// Voice is set for a microphone.
 	Voice Voice
+	// Studio is set for the sources of a studio's feed.
+	Studio Studio
 }
 
 // Publish announces a source of a watched meeting, when its first media arrives, and again when a

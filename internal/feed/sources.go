@@ -32,3 +32,11 @@ func LiveLayers(rates [protocol.LayerCount]units.Rate) (live media.LayerSet) {
 	}
 	return live
 }
+
+// Studio is a feed's place among those of its participant.
+type Studio struct {
+	// Rank is lowest for the first.
+	Rank uint64
+	// Yields says that it has stalled, or stands by for another.
+	Yields bool
+}

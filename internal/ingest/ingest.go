@@ -42,6 +42,8 @@ type Feed interface {
 type Publisher struct {
 	FFmpeg ffmpeg.Program
 	Top    Quality
+	// Backup is client.Config's.
+	Backup bool
 	// Join is client.Join, with the token filled in, and the operator's relays put first.
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
@@ -51,7 +53,7 @@ type Publisher struct {
 
 func (p *Publisher) join(ctx context.Context, again bool) (*client.Client, error) {
 	c, err := p.Join(ctx, client.Config{
-		Relays: p.relays, Again: again, SendOnly: true, Program: true, Studio: true,
+		Relays: p.relays, Again: again, SendOnly: true, Program: true, Studio: true, Backup: p.Backup,
 		Tracks: []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
@@ -138,6 +140,7 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go takeFreeFloor(ctx, c)
+	go p.warnOfEarlier(ctx, c)
 	meter, announce := opuslevel.New(media.Silence), sync.OnceFunc(func() { p.Log.Info("on air") })
 	for rest := time.NewTicker(stillEvery); err == nil; {
 		var frames []packet
@@ -166,6 +169,20 @@ func (p *Publisher) send(ctx context.Context, c *client.Client, due <-chan packe
 		}
 	}
 	return err
+}
+
+// warnOfEarlier tells an operator who has not said which of two feeds is the backup.
+func (p *Publisher) warnOfEarlier(ctx context.Context, c *client.Client) {
+	for tick := time.Tick(time.Second); ctx.Err() == nil && !p.Backup; <-tick {
+		sources := c.Sources()
+		own := slices.IndexFunc(sources, func(s protocol.Source) bool { return s.ID == c.Source(protocol.Camera) })
+		if own >= 0 && c.Floor() != sources[own].ID && slices.ContainsFunc(sources, func(s protocol.Source) bool {
+			return s.Kind == protocol.Camera && s.Participant == sources[own].Participant && s.Since < sources[own].Since
+		}) {
+			p.Log.Warn("this subject has an earlier feed, and only one is on air: this one stands by while that works, unless that has --backup. Give another programme another subject")
+			return
+		}
+	}
 }
 
 // takeFreeFloor puts a silent feed on the stage while nobody else is. One with sound claims the floor as any speaker does.

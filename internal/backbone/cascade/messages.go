@@ -93,6 +93,8 @@ const (
 	listingFullName    = listingHost + 1
 	listingStandsIn    = listingFullName + 1
 	listingUnconfirmed = listingStandsIn + 1
+	listingRank        = listingUnconfirmed + 1
+	listingStandsBy    = listingRank + 1
 )
 
 const (

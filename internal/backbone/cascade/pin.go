@@ -31,13 +31,16 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 	}
 }
 
-// pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is one in reach, then one that does not yield, then the one that was named, then the newest.
+// pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is a studio's that is on air, then one in reach, then one that does not yield, then the one that was named, then the newest.
 func (a *arbiter) pinned(m *meeting) (best *entry) {
 	p := a.pins[m.name]
 	if p.Source == 0 {
 		return nil
 	}
 	better := func(e, than *entry) bool {
+		if e.Studio.Yields != than.Studio.Yields {
+			return than.Studio.Yields
+		}
 		if absent := a.senderAbsent(e); absent != a.senderAbsent(than) {
 			return !absent
 		}

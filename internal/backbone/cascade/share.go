@@ -129,7 +129,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
 		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
-		Uint(listingUnconfirmed, uint64(e.Unconfirmed)).
+		Uint(listingUnconfirmed, uint64(e.Unconfirmed)).Uint(listingRank, e.Studio.Rank).Bool(listingStandsBy, e.Studio.Yields).
 		Bool(listingHost, e.Host).Text(listingFullName, e.FullName).Bool(listingStandsIn, e.standsIn)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
@@ -148,7 +148,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 	e.Encoder, e.yields, e.ahead, e.standsIn = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead), f.Bool(listingStandsIn)
 	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)
 	e.Absent, e.Stale = readLayers(&f, listingAbsent)&^media.Only(protocol.Low), readLayers(&f, listingStale)
-	e.Unconfirmed = readLayers(&f, listingUnconfirmed)
+	e.Unconfirmed, e.Studio = readLayers(&f, listingUnconfirmed), feed.Studio{Rank: f.Uint(listingRank), Yields: f.Bool(listingStandsBy)}
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
 	for layer := range e.Rates {
 		e.Rates[layer] = units.Rate(uint32(f.Uint(listingRate + tagged.Tag(layer))))

@@ -39,7 +39,7 @@ func (pub *Publisher) noteNumber(number uint16) bool {
 
 // serve sends the feedback that is due, and returns when more will be.
 func (pub *Publisher) serve(now mono.Time) mono.Time {
-	next := pub.checkLine(now)
+	next := min(pub.checkLine(now), pub.reviewStandby(now))
 	if pub.skipped > 0 && !pub.guesses.Take(now, guessCost, guessBurst) {
 		pub.skipped = 0
 	}

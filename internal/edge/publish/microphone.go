@@ -114,7 +114,7 @@ func (m *microphone) ingestSound(now mono.Time, header media.Header, packet *rtp
 func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 	t := m.track
 	header, level, opus := packet.header, packet.sound.Level, packet.sound.Opus
-	if header.Seq <= m.passed {
+	if header.Seq <= m.passed || t.pub.standby.outranked {
 		return
 	}
 	threshold, wasOpen := m.threshold(now, level), m.open(now)

@@ -100,7 +100,8 @@ type Publisher struct {
 	numberings map[protocol.SourceID]*numbering
 	gatheredAt mono.Time // when all that were in its last room, or on its last relay, are listed here
 
-	check lineCheck
+	check   lineCheck
+	standby standby
 
 	sends   bool // it has sent any media, even in a mute
 	lossy   bool // its line has lost a packet
@@ -126,7 +127,7 @@ type Publisher struct {
 // Add starts with the gates shut, since a sender whose session was lost may just have been asked by another relay.
 func (p *Pool) Add(now mono.Time, config Config, tracks []Track) *Publisher {
 	pub := &Publisher{Config: config, pool: p, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never}
-	pub.gatheredAt = now.Add(gatherSpan)
+	pub.gatheredAt, pub.standby.outranked = now.Add(gatherSpan), config.Studio && config.Backup
 	for _, section := range tracks {
 		t := &track{pub: pub, mid: section.MID}
 		for i := range max(len(section.Layers), 1) {

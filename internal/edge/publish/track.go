@@ -167,6 +167,9 @@ func (t *track) refuse(why string) {
 
 // TakeFloor gives the floor to one of the client's sources; zero means its camera. The other arguments are feed.TakeFloor's.
 func (pub *Publisher) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64) {
+	if pub.standby.outranked {
+		return
+	}
 	for _, t := range pub.tracks {
 		claim := feed.TakeFloor{Source: t.key, Ago: ago, Claim: version, Asked: asked}
 		switch {
@@ -221,6 +224,10 @@ func (t *track) hasRoom(now mono.Time) bool {
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,
 // so that viewers do not settle on whichever happened to arrive first.
 func (t *track) announce(now mono.Time, format media.Codec) {
+	if t.pub.Studio {
+		t.pub.standby.freshAt = now
+		t.pub.wake(t.pub.reviewStandby(now))
+	}
 	t.announced, t.announcedAt, t.source.Codec = true, now, format
 	t.source.Absent, t.hasSent, t.lastCodec = t.absent(), true, format
 	for i := range t.layers {

@@ -22,16 +22,17 @@ type uplink struct {
 	pace    pace
 	reports pace // of the dates in an encoder's reports
 
-	clock      senderClock
-	transit    transit
-	reception  feedback.Reception
-	losses     losses
-	past       past
-	meter      meter
-	heardAt    mono.Time // when it last had media
-	packetAt   mono.Time // when its SSRC last had a packet
-	firs       uint8     // counts its requests by FIR
-	framesThen int       // the track's count of frames at that time
+	clock         senderClock
+	transit       transit
+	reception     feedback.Reception
+	losses        losses
+	past          past
+	meter         meter
+	heardAt       mono.Time // when it last had media
+	packetAt      mono.Time // when its SSRC last had a packet
+	lastTimestamp uint32    // of any media
+	firs          uint8     // counts its requests by FIR
+	framesThen    int       // the track's count of frames at that time
 	reframing
 	still
 	recall

@@ -13,7 +13,7 @@ func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
 		Meeting: a.Meeting, Participant: a.Participant, FullName: a.FullName, Name: a.Name, Phase: a.Phase,
 		Waited: a.Waited, Notify: a.Notify, Troubled: a.Troubled, KeyframeMessages: a.KeyframeMessages, SequenceMessages: a.SequenceMessages,
-		ConfirmsLive: a.ConfirmsLive, QuietMs: a.QuietMs, Studio: a.Studio, Program: a.Program,
+		ConfirmsLive: a.ConfirmsLive, QuietMs: a.QuietMs, Studio: a.Studio, Backup: a.Backup, Program: a.Program,
 		Silent: a.Silent, Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, GoneIn: a.GoneIn, StoodMs: a.StoodMs, Overlap: a.Overlap, Encoder: a.Guest, CNAME: a.Peer.Local.Ufrag,
 	}
 	for _, section := range a.Peer.Slots {

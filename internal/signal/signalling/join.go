@@ -77,7 +77,7 @@ func (c *Conn) join(r request) *refusal {
 	s.media = c.attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, FullName: n.fullNameToList(claims), Name: claims.Name, Phase: s.standing.Phase(),
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
-		SequenceMessages: m.SequenceMessages, ConfirmsLive: m.ConfirmsLive, Studio: m.Studio, Program: s.isProgram(),
+		SequenceMessages: m.SequenceMessages, ConfirmsLive: m.ConfirmsLive, Studio: m.Studio, Backup: m.Backup, Program: s.isProgram(),
 		GoneIn: m.GoneIn, StoodMs: m.StoodMs, QuietMs: m.QuietMs, Waited: n.now.Sub(r.readAt),
 		Notify:    c.socket.Notify,
 		Peer:      agreed,
