@@ -64,6 +64,7 @@ type stream struct {
 	last   media.Seq      // that has been emitted
 	first  media.Seq      // of the sound that came in order
 	lastAt mono.Time
+	skew   time.Duration // of a layer's last date, from its own clock to its voice's
 
 	firstFedAt mono.Time
 }
@@ -82,6 +83,9 @@ func New(now mono.Time, meeting string, request func(...feed.Request), emit func
 
 // Close ends the watch.
 func (c *Capture) Close() {
+	for _, src := range c.sources.All() {
+		c.emitSound(c.calledAt, src)
+	}
 	c.open(c.calledAt, 0)
 	c.request(feed.Watch{Meeting: c.meeting})
 }
@@ -109,6 +113,11 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 	for _, event := range events {
 		c.handle(now, event, delays)
 	}
+	for _, src := range c.sources.All() {
+		if !src.layers[protocol.Low].clock.doubts(now.Add(-src.delay)) {
+			c.emitSound(now, src)
+		}
+	}
 	c.forget(now)
 	c.direct(now)
 	c.open(now, feed.KeyframeInterval)
@@ -134,6 +143,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 		}
 	case feed.SourceGone:
 		if src := c.sources.Get(e.ID); src != nil && e.Meeting == c.meeting {
+			c.emitSound(now, src)
 			c.sources.Delete(e.ID)
 			if s := &c.stage; e.ID == s.shown.Source || s.source != nil && e.ID == s.source.ID {
 				s.goneAt = now.Add(-Tick)
@@ -157,6 +167,7 @@ func (c *Capture) list(e feed.SourceChanged) {
 		old.SourceChanged = e
 		return
 	} else if old != nil {
+		c.emitSound(c.calledAt, old)
 		src.layers[protocol.Low].lastAt = old.layers[protocol.Low].lastAt
 	}
 	for i := range src.layers {
@@ -183,8 +194,20 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	}
 	st.first = cmp.Or(st.first, packet.Seq)
 	src.programme.Note(now, sound.Opus)
+	arrived := frame.Ready.Add(-src.delay)
+	if !st.clock.doubts(arrived) {
+		c.emitSound(now, src)
+	}
 	st.last, st.recent = packet.Seq, append(st.recent, frame)
-	if st.clock.follow(packet.Timestamp, frame.Ready.Add(-src.delay), sound.Opens, frame.Ready < c.stalledUntil) == 0 {
+	if st.clock.follow(packet.Timestamp, arrived, sound.Opens, frame.Ready < c.stalledUntil) != 0 && !st.clock.doubts(arrived) {
+		c.emitSound(now, src)
+	}
+}
+
+// emitSound dates the sound that has waited for that.
+func (c *Capture) emitSound(now mono.Time, src *source) {
+	st := &src.layers[protocol.Low]
+	if src.Kind != media.Microphone || st.clock.at == 0 || st.recent == nil {
 		return
 	}
 	if !c.standsBy(now, src) {

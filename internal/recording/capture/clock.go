@@ -16,6 +16,8 @@ const (
 	mostDelay = 4 * time.Second
 	// After a rest of restSpan a sender's clock may have drifted too far to go by.
 	restSpan = time.Minute
+	// reportWithin is longer than a sender goes between two reports on a stream.
+	reportWithin = 10 * time.Second
 )
 
 // clock dates a stream's samples by their RTP timestamps, near the times at which the quickest of them reached their home.
@@ -29,6 +31,8 @@ type clock struct {
 	reviewedAt   mono.Time
 	// Just after setAt it follows any sample that is quicker than the first.
 	setAt, fedAt mono.Time
+	leap         leap
+	stoodAt      mono.Time // when it last stepped over a stall of its timestamps
 }
 
 func (c *clock) dateOf(timestamp uint32) mono.Time {
@@ -39,13 +43,27 @@ func (c *clock) dateOf(timestamp uint32) mono.Time {
 func (c *clock) offset() time.Duration { return min(c.drift, c.least) }
 
 func (c *clock) set(timestamp uint32, at mono.Time) {
-	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at, fedAt: at}
+	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at, fedAt: at, stoodAt: c.stoodAt}
 }
 
 func (c *clock) lapsed(now mono.Time) bool { return c.at == 0 || now.Sub(c.at) > restSpan }
 
 // settled reports whether its stream has come for a while without catching up.
 func (c *clock) settled() bool { return c.fedAt.Sub(c.setAt) >= Tick }
+
+// doubts reports whether its last samples have no sure date yet, as of a time at its stream's home. It steps if they prove to follow a stall.
+func (c *clock) doubts(now mono.Time) bool {
+	if stood := c.leap.end(now); stood > 0 {
+		c.at, c.stoodAt, c.least, c.drift = c.at.Add(stood), now, min(c.least, c.leap.usual), min(c.drift, c.leap.usual)
+		c.leap.last -= stood
+	}
+	return c.leap.at != 0
+}
+
+// steady reports whether what its sender last reported of it can be taken to hold.
+func (c *clock) steady() bool {
+	return c.leap.at == 0 && (c.stoodAt == 0 || c.fedAt.Sub(c.stoodAt) > reportWithin)
+}
 
 // stands reports whether a picture is only repeated, under its old timestamp.
 func (c *clock) stands(timestamp uint32, arrived mono.Time) bool {
@@ -66,14 +84,24 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 	if c.at == 0 && stalled {
 		return 0
 	}
+	if !stalled {
+		c.doubts(arrived)
+	}
 	at := c.dateOf(timestamp)
 	late := arrived.Sub(at)
 	if late < -2*mostError || late < 0 && arrived.Sub(c.setAt) < mostError || (late > mostDelay || c.lapsed(arrived)) && !stalled {
+		stood := late > mostDelay && !c.lapsed(arrived)
 		c.set(timestamp, arrived)
+		if stood {
+			c.stoodAt = arrived
+		}
 		return arrived
 	}
 	var step time.Duration
 	c.least = min(c.least, late)
+	if !stalled {
+		c.leap.note(arrived, late)
+	}
 	if arrived.Sub(c.reviewedAt) >= reviewEvery && !stalled {
 		c.drift, c.least, c.reviewedAt = c.least, late, arrived
 		if c.drift.Abs() > mostError {
@@ -85,5 +113,6 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 	}
 	at, c.least, c.drift = at.Add(step), c.least-step, c.drift-step
 	c.timestamp, c.at, c.fedAt = timestamp, at, arrived
+	c.leap.shift(step)
 	return at
 }

@@ -48,9 +48,12 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 		return
 	}
 	st.last = st.newest()
-	if s.opening != nil {
+	switch {
+	case s.opening != nil:
 		s.opening = append(s.opening, fresh...)
-	} else {
+	case s.doubted != nil || src.Kind == media.Camera && st.clock.doubts(st.clock.fedAt):
+		s.doubted = append(s.doubted, fresh...)
+	default:
 		c.take(now, layer, fresh)
 	}
 }
@@ -90,6 +93,13 @@ func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
 // frames come, so it waits for the clock to settle. The base layer fills any gap before the keyframe.
 func (c *Capture) open(now mono.Time, wait time.Duration) {
 	s := &c.stage
+	if s.doubted != nil {
+		clock := &s.source.layers[s.layer].clock
+		if !clock.doubts(now.Add(-s.source.delay)) || wait == 0 || now.Sub(s.doubted[0].Ready) > leapSpan {
+			c.take(now, s.layer, s.doubted)
+			s.doubted = nil
+		}
+	}
 	if s.opening == nil {
 		return
 	}
@@ -155,7 +165,7 @@ func (c *Capture) take(now mono.Time, layer protocol.Layer, frames []*media.Fram
 // It is zero for a camera of which nothing has come but in a stall.
 func (c *Capture) dateOf(layer protocol.Layer, frame *media.Frame) mono.Time {
 	s, timestamp := &c.stage, frame.Packets[0].Timestamp
-	picture := &s.source.layers[layer].clock
+	picture, skew := &s.source.layers[layer].clock, &s.source.layers[layer].skew
 	if picture.at == 0 && s.source.Kind == media.Screen { // it may rest, so no better date will come
 		return frame.Ready
 	} else if picture.at == 0 {
@@ -168,10 +178,14 @@ func (c *Capture) dateOf(layer protocol.Layer, frame *media.Frame) mono.Time {
 			continue
 		}
 		tied := sound.dateOf(voice.Timestamp + rewrite.Rescale(timestamp-voice.CameraTimestamps[layer], rewrite.VideoClockRate, rewrite.AudioClockRate))
-		if voice.Timed.Has(layer) && tied.Sub(own).Abs() <= mostSkew {
-			return tied
+		switch {
+		case !sound.steady() || !picture.steady() || picture.fedAt.Sub(sound.fedAt) > leastLeap: // the tie and the clocks may be of different sides of a stall
+		case voice.Timed.Has(layer) && tied.Sub(own).Abs() <= mostSkew:
+			*skew = tied.Sub(own)
+		default: // what arrives together is taken to belong together
+			*skew = picture.offset() - sound.offset()
 		}
-		return own.Add(picture.offset() - sound.offset()) // what arrives together is taken to belong together
+		return own.Add(*skew)
 	}
 	return own
 }

@@ -34,6 +34,8 @@ type stage struct {
 	enteredAt     mono.Time
 	lastAt, keyAt mono.Time
 	sinceKey      int
+	// doubted is the layer's later pictures, while its clock doubts their dates.
+	doubted []*media.Frame
 	// shown is the last picture. goneAt is when the stage last lost its source.
 	shown  recording.Sample
 	goneAt mono.Time

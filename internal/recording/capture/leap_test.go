@@ -1,0 +1,122 @@
+package capture
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/feed"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// habit says of what is captured at a time whether it is sent, by how much its timestamp is behind, and how long it is on its way.
+type habit func(at time.Duration) (sent bool, behind, delay time.Duration)
+
+const faultAt = 8500 * ms
+
+func punctual(time.Duration) (bool, time.Duration, time.Duration) { return true, 0, 0 }
+
+// stalls stands still for a span, so many times, with 300 ms between.
+func stalls(span time.Duration, times int) habit {
+	return func(at time.Duration) (sent bool, behind, delay time.Duration) {
+		for i := range time.Duration(times) {
+			behind += min(max(at-faultAt-i*(span+300*ms), 0), span)
+		}
+		return behind%span == 0, behind, 0
+	}
+}
+
+// misdated records 30 s of a sender that reports at an interval, if that is not zero. It gives the spans of sound and
+// of pictures that have not got the date of their capture.
+func misdated(habits [2]habit, reportEvery time.Duration) (wrong [2]time.Duration) {
+	steps, rates := [2]time.Duration{20 * ms, 40 * ms}, [2]int64{48, 90}
+	random := rand.New(rand.NewPCG(1, 2))
+	var began mono.Time
+	tap := newTap(func(at mono.Time, s recording.Sample) {
+		if i := s.Source - 1; s.Data != nil && (at.Sub(began)-time.Duration(binary.BigEndian.Uint64(s.Data))).Abs() <= 100*ms {
+			wrong[i] -= steps[i]
+		}
+	})
+	began = tap.now
+	stamp := func(i int, at time.Duration) uint32 {
+		_, behind, _ := habits[i](at)
+		return uint32((at - behind).Milliseconds() * rates[i])
+	}
+	tap.list(feed.Source{ID: 1, Kind: media.Microphone, Voice: feed.Voice{Camera: 2}}, 0)
+	tap.list(feed.Source{ID: 2}, 0)
+	tap.floor(2)
+	var next [2]time.Duration
+	for at := time.Duration(0); at < 30*time.Second; at += 10 * ms {
+		if reportEvery > 0 && at%reportEvery == 0 {
+			voice := feed.Voice{Camera: 2, Timed: media.Only(protocol.Low), Timestamp: stamp(0, at), CameraTimestamps: [3]uint32{stamp(1, at)}}
+			tap.list(feed.Source{ID: 1, Kind: media.Microphone, Voice: voice}, 0)
+		}
+		for i, step := range steps {
+			for jitter := time.Duration(random.IntN(40)) * ms; ; next[i] += step {
+				sent, _, delay := habits[i](next[i])
+				if next[i]+delay+jitter > at {
+					break
+				}
+				if !sent {
+					continue
+				}
+				wrong[i] += step
+				if data := binary.BigEndian.AppendUint64(nil, uint64(next[i])); i == 0 {
+					tap.send(1, media.Header{Codec: media.Opus, Timestamp: stamp(i, next[i])}, media.Sound{Opus: data}.Append(nil))
+				} else {
+					tap.send(2, media.Header{Key: next[i] == 0, Timestamp: stamp(i, next[i])}, append([]byte{0x10}, data...))
+				}
+			}
+		}
+		tap.pass(10 * ms)
+	}
+	tap.Close()
+	return wrong
+}
+
+func TestAStallOfASendersTimestampsPutsNothingOutOfStep(t *testing.T) {
+	t.Parallel()
+	for _, span := range []time.Duration{160 * ms, 400 * ms, 800 * ms, 2 * time.Second, 3600 * ms, 6 * time.Second} {
+		once := stalls(span, 1)
+		for name, habits := range map[string][2]habit{"the sound": {once, punctual}, "the picture": {punctual, once}, "both": {once, once}} {
+			for _, reportEvery := range []time.Duration{0, time.Second, 5 * time.Second} {
+				if wrong := misdated(habits, reportEvery); wrong != [2]time.Duration{} {
+					t.Errorf("a stall of %s for %v, with a report every %v: %v of sound and pictures are misdated", name, span, reportEvery, wrong)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyWhatIsSaidBetweenTwoCloseStallsIsMisdated(t *testing.T) {
+	t.Parallel()
+	if wrong := misdated([2]habit{stalls(time.Second, 2), punctual}, time.Second); wrong[0] > 320*ms || wrong[1] > 0 {
+		t.Errorf("%v of sound and pictures are misdated", wrong)
+	}
+}
+
+func TestALinesDelayIsNotTakenForAStallOfTimestamps(t *testing.T) {
+	t.Parallel()
+	delays := map[string]func(since time.Duration) time.Duration{
+		"a queue that fills and drains": func(since time.Duration) time.Duration { return min(since/2, time.Second, 3*time.Second-since/2) },
+	}
+	for _, spare := range []time.Duration{100, 50, 20} {
+		delays[fmt.Sprint("an outage, after which it gains ", int(spare), "%")] = func(since time.Duration) time.Duration { return time.Second - since*spare/100 }
+	}
+	for name, delay := range delays {
+		line := func(at time.Duration) (bool, time.Duration, time.Duration) {
+			if at < faultAt {
+				return punctual(at)
+			}
+			return true, 0, max(delay(at-faultAt), 0)
+		}
+		if wrong := misdated([2]habit{line, line}, time.Second); wrong != [2]time.Duration{} {
+			t.Errorf("%s: %v of sound and pictures are misdated", name, wrong)
+		}
+	}
+}
