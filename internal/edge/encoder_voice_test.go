@@ -76,7 +76,7 @@ func TestAnEncodersRehearsalStaysBackstageThoughItsLineStaysBehind(t *testing.T)
 	}
 }
 
-// Packet n is made at 20n ms. From packet 100 on, its line is 3 s behind. The change comes after a minute, as packet 3,000 is made.
+// Packet n is made at 20n ms. From packet 100 on, its line is 3 s behind. It is hidden at packet 1,500, and shown at 3,000.
 func TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind(t *testing.T) {
 	const lag, change = 150, 3000
 	for _, kind := range []protocol.Kind{protocol.Microphone, protocol.Camera} {
@@ -92,9 +92,9 @@ func TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind(t *testing.T) {
 			var checks [change + 2*lag]uint32 // that it has had, as it makes each packet
 			for tick := range uint16(len(checks)) {
 				switch {
-				case tick == 10 && c.rehearses:
+				case tick == change/2 && c.rehearses:
 					s.client.SetPhase(s.now, media.Rehearsing, published)
-				case tick == 10:
+				case tick == change/2:
 					s.client.Publish(nil)
 				case tick == change:
 					s.client.SetPhase(s.now, media.Live, published)

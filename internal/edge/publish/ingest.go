@@ -82,7 +82,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if !resent && len(packet.Payload) > 0 {
 		pub.mediaAt = now
-		u.pace.note(now, packet.Timestamp, t.source.Kind, pub.keepsPace(t))
+		u.pace.note(now, packet.Timestamp, t.source.Kind, pub.keepsPace())
 		pub.settleDoubts(now, func(media.SourceKey) bool { return true })
 	}
 	u.ingest(now, packet, format.Codec, resent)

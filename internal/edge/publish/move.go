@@ -72,19 +72,17 @@ func (p *pace) timestampAt(now mono.Time, kind media.Kind) uint32 {
 }
 
 // keepsPace reports whether only timestamps will show what an encoder has sent unseen. A lag that stands must then not pass for its line's own.
-func (pub *Publisher) keepsPace(t *track) bool {
-	if !pub.Encoder || pub.check.answers {
-		return false
-	}
-	_, backstage := media.MeetingOf(pub.Meeting.Name)
-	return backstage || !t.announced
-}
+func (pub *Publisher) keepsPace() bool { return pub.Encoder && !pub.check.answers }
 
-// note forgets the quickest packet after paceSpan, unless it is to keep that.
+// note forgets the quickest packet after paceSpan. If it is to keep that, it only allows for a slow clock.
 func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind, keep bool) {
+	const slowestClock = 10_000 // loses one part in so many
 	p.notedAt, p.kept = now, keep
-	if p.at == 0 || !keep && now.Sub(p.at) > paceSpan || int32(timestamp-p.timestampAt(now, kind)) > 0 {
+	switch age := now.Sub(p.at); {
+	case p.at == 0 || age > paceSpan && !keep || int32(timestamp-p.timestampAt(now, kind)) > 0:
 		p.at, p.timestamp = now, timestamp
+	case age > paceSpan:
+		p.at, p.timestamp = now, p.timestampAt(now, kind)-ticks(age/slowestClock, kind)
 	}
 }
 
@@ -109,7 +107,11 @@ func (p *pace) restart(encoder bool) {
 	p.silent, p.moving = encoder && !p.moving, false
 }
 
-func (p *pace) bounds(now mono.Time) bool { return p.movedAt != 0 && now.Sub(p.movedAt) < paceSpan }
+// bounds outlasts the longest stall that a session does, if nothing else holds old packets back.
+func (p *pace) bounds(now mono.Time) bool {
+	age := now.Sub(p.movedAt)
+	return p.movedAt != 0 && (age < paceSpan || p.kept && age < 2*paceSpan)
+}
 
 func (p *pace) predatesMove(now mono.Time, timestamp uint32, kind media.Kind) bool {
 	return p.bounds(now) && int32(timestamp-p.movedFrom) < 0 && (!p.doubts || p.catchesUp(now, timestamp, kind))
@@ -123,7 +125,6 @@ func (p *pace) assume(now, heardAt mono.Time, kind media.Kind, checked bool) {
 	if kind == media.Microphone && !checked {
 		now = now.Add(longestLine)
 	}
-	p.kept = !checked
 	p.confirm(now, kind)
 	p.doubts, p.lateAt = checked && !moved, 0
 }

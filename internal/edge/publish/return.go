@@ -41,7 +41,7 @@ func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, forma
 		if format == media.Opus {
 			kind = media.Microphone
 		}
-		u.pace.note(now, packet.Timestamp, kind, t.pub.keepsPace(t))
+		u.pace.note(now, packet.Timestamp, kind, t.pub.keepsPace())
 		u.pace.silent = false
 	}
 	u.past.note(packet.SequenceNumber)
@@ -99,7 +99,7 @@ func (u *uplink) madeUnseen(now mono.Time, packet *rtp.Packet, resent bool) bool
 // noteReportDate ends those doubts at a report that was written since, and finds its uplink at rest: the line holds nothing older.
 func (u *uplink) noteReportDate(now mono.Time, ntp uint64) {
 	written := uint32(ntp >> 16 * rewrite.VideoClockRate >> 16)
-	u.reports.note(now, written, media.Camera, u.track.pub.keepsPace(u.track))
+	u.reports.note(now, written, media.Camera, u.track.pub.keepsPace())
 	if u.reports.movedAt == u.pace.movedAt && !u.reports.predatesMove(now, written, media.Camera) && now.Sub(u.packetAt) >= feed.QuietAfter {
 		u.pace.movedAt = 0
 	}
