@@ -9,6 +9,17 @@
 ffmpeg can listen by itself. But it cannot refuse a second caller with a reason, or replace a dead one, and conda-forge's build has no SRT. So gortmplib and gosrt listen.
 RTMP messages become FLV tags unchanged, so ffmpeg alone decides which codecs work.
 
+Imitated encoders then met the libraries' limits. Their newest releases, gortmplib 1.0.7 and gosrt 0.19.0, have the same.
+
+- **RTMP.** The library reads no chunk stream over 63, no chunk size over 10 MiB and only one form of the extended timestamp, and answers no `FCPublish`. An adapter would have had to parse every chunk anyway. So `ingest` reads chunks and answers commands itself, and keeps the library's handshake, AMF and writer.
+- **SRT.** `MinVersion` looks like an option, but any other value fails validation, and the listener takes no socket. So the library listens on loopback, behind a loop that restates a request's version and flags. That costs each packet one more hop.
+- **SRT's first handshake** sends its keys after connecting, and gosrt passes plain packets until they come. To accept with the passphrase set would have let anybody on air. A caller is admitted only once its keys have been answered.
+
+## A change of size
+
+ffmpeg scales every picture to its output's first size, and has no option to stop or begin again. So a live feed gets a new ffmpeg where a header or a parameter set gives another size. Comparing the sets' bytes would be shorter, but they can change with the bitrate.
+A file is read by ffmpeg alone, so its pictures are padded into the first one's size. Finding the largest would take a pass over all its keyframes before it could start.
+
 ## Keeping the tracks together
 
 The client dates sound and pictures by when they are written, so one pacer keeps them together. At first one ffmpeg also wrote all four tracks into one stream. That made [each wait for the other](bug-a-feeds-tracks-wait-for-each-other.md).

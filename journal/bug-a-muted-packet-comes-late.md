@@ -1,6 +1,6 @@
 # A packet that was sent during a mute was shown after the unmute
 
-Mended for the Go client, which states its sequence numbers, and for [a browser](#a-browser), which makes a new connection. For a WHIP encoder it cannot be known.
+Mended for the Go client, which states its sequence numbers, and for [a browser](#a-browser), which makes a new connection. For any other sender it is [mended by an ICE check](#a-lag-that-stands), or else by timestamps.
 
 **Found by.** A tester in [the ninth check](ninth-check.md#testers).
 
@@ -45,7 +45,7 @@ Each unmute passed the sound that a WHIP encoder's line held, which after a stal
 
 The home now follows the encoder's sound timestamps through a mute too. At an unmute, or on going live, it drops what they date before then, and 300 ms more for the line. Timestamps only ever refuse a packet here, so a wrong clock lets no more through than before.
 
-**What failed.** A browser's timestamps stand still while it has no track, and a tester of the fix lost 6.5 s of speech so. After 300 ms the home now drops only what comes a quarter faster than it was made. A backlog that drains more slowly passes. That let a steadily late rehearsal go live, as the same tester showed, so it holds only at an unmute. A lag that has stood for some seconds can still pass for the line's own, since the home forgets its quickest packet every 10 s. The tester heard a rehearsal so in 3 runs of 10, as on the release.
+**What failed.** A browser's timestamps stand still while it has no track, and a tester of the fix lost 6.5 s of speech so. After 300 ms the home now drops only what comes a quarter faster than it was made. A backlog that drains more slowly passes. That let a steadily late rehearsal go live, as the same tester showed, so it holds only at an unmute. A lag that had stood for some seconds still passed for the line's own, since the home forgot its quickest packet every 10 s. The tester heard a rehearsal so in 3 runs of 10, as on the release.
 
 **Cost.** The encoder is heard 0.3 s later.
 
@@ -80,18 +80,22 @@ So the first new packet decides. One that is dated before the stream was last he
 
 **Test.** `TestAnEncoderThatRepeatsAnOldTimestampGoesLiveOnceItsLineIsEmpty` failed before.
 
-## What cannot be known
+## A lag that stands
 
-A WHIP encoder is never told of a mute.
+This was held to be unknowable: a packet that was held up looks the same as a new one from a sender whose clock ran fast. But that proof assumed that the sender echoes nothing. Most answer an ICE check, and the answer queues behind all that they sent before.
 
-**Claim.** Let a sender send only media and sender reports, which echo nothing of the relay's, over a line whose delay has no known bound, with clocks that the relay cannot trust. No relay both forwards it again after an unmute and never forwards a packet of the muted time.
+**Fix.** At an unmute, or on going live, a sender that is told of neither gets a check. Its track stays withheld until the answer (`internal/edge/publish/linecheck.go`). Five checks after its first media show whether it answers at all.
 
-**Proof.** Let the unmute be at U. In run A the sender is silent in the mute, and sends afterwards over a line with no delay. The relay must forward some packet P, at some instant T after U.
-In run B the sender sends the same bytes in the same order, but all that A sent by T it sends during the mute, with its clock running fast to match. Its line holds each packet until the instant at which A's arrived.
-The relay gets the same bytes at the same instants up to T, so it forwards P, which was sent in the mute. ∎
+**The wrong guess** was that all do. ffmpeg 9.0.2 answers none once it sends. For such an encoder the timestamps are taken as true: the home keeps its quickest packet for the whole session, less 100 ppm for a slow clock, and gives no benefit of the doubt. Keeping it only through the mute was tried first, and passed a lag that had begun earlier.
 
-The proof needs what A sent by T to owe nothing to what the relay sent after U. So a relay could escape it by a question that the sender must answer, and whose answer is tied to its numbers.
-An echo in RTCP (RFC 3611) beside a sender report would be one, but it is optional, and a report gives a count, not a number. A keyframe after a PLI is none, since senders also make them unasked.
-[Timestamps were tried](bug-no-picture-after-a-mute.md), and let muted slides through.
+On real relays, each was muted for 26 s, and its line was put 3 s behind after the first. What is heard sooner than 3 s after the unmute is from the mute.
 
-**Tests.** `TestASenderThatStatesNoNumbersIsForwardedAfterItsUnmute` and `TestAMutedPacketThatComesLateIsNotShownOfAnySender` give the home the same bytes, and ask for opposite answers. The second is expected to fail.
+| Heard after | Before, no lag | Now, no lag | Before, 3 s behind | Now, 3 s behind |
+|---|---|---|---|---|
+| Chromium by WHIP | 0.38 s | 0.07 s | 0.39 s | 3.09 s |
+| ffmpeg | 0.39 s | 0.40 s | 0.43 s | 3.40 s |
+| libdatachannel, as in OBS | | 0.06 s | | |
+
+**Cost.** An encoder that answers no check, and whose timestamps have stood still, is unmuted as much later, by 20 s at most.
+
+**Tests.** `TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind`, and `TestAMutedPacketThatComesLateIsNotShownOfAnySender`. The two tests above of a clock that stood now have an encoder that answers.
