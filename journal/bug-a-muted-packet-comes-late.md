@@ -86,7 +86,7 @@ This was held to be unknowable: a packet that was held up looks the same as a ne
 
 **Fix.** At an unmute, or on going live, a sender that is told of neither gets a check. Its track stays withheld until the answer (`internal/edge/publish/linecheck.go`). Five checks after its first media show whether it answers at all.
 
-**The wrong guess** was that all do. ffmpeg 9.0.2 answers none once it sends. For such an encoder the timestamps are taken as true: the home keeps its quickest packet for the whole session, less 100 ppm for a slow clock, and gives no benefit of the doubt. Keeping it only through the mute was tried first, and passed a lag that had begun earlier.
+**The wrong guess** was that all do. ffmpeg 9.0.2 answers none once it sends. For such an encoder the timestamps are taken as true: the home keeps its quickest packet for the whole session, less 100 ppm for a slow clock, and gives no benefit of the doubt. Keeping it only through the mute would pass a lag that had begun earlier.
 
 On real relays, each was muted for 26 s, and its line was put 3 s behind after the first. What is heard sooner than 3 s after the unmute is from the mute.
 

@@ -15,4 +15,4 @@ For 10 s after a step, and while no sound comes, a picture keeps its last distan
 
 **Cost.** Such samples are stored up to a second later. What is said between two stalls within a second keeps its early date.
 
-**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 50 of its 54 rows failed before. `TestALinesDelayIsNotTakenForAStallOfTimestamps` guards it.
+**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestALinesDelayIsNotTakenForAStallOfTimestamps` guards it.

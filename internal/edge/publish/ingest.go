@@ -56,9 +56,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		pub.strayed = pub.strayed || !resent && slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.source.ID == 0 || t.unanswered > 0 || t.unchecked })
 		return
 	}
-	if !resent && len(packet.Payload) > 0 {
-		u.noteFresh(now, packet.Timestamp)
-	}
+	u.noteFresh(now, packet, resent)
 	if t.withholds(now, u, packet, resent) {
 		if !resent {
 			t.noteWithheld(now, u, packet, format.Codec)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/feed"
@@ -37,13 +39,16 @@ type standby struct {
 	claimedAt mono.Time
 }
 
-// noteFresh takes any packet of media. A feed that has nothing new repeats its last picture under about the same timestamp.
-func (u *uplink) noteFresh(now mono.Time, timestamp uint32) {
+// noteFresh takes any packet. A feed that has nothing new repeats its last picture under about the same timestamp.
+func (u *uplink) noteFresh(now mono.Time, packet *rtp.Packet, resent bool) {
 	const millisecond = rewrite.VideoClockRate / 1000
-	if rewrite.Distance(timestamp, u.lastTimestamp) >= millisecond {
+	if resent || len(packet.Payload) == 0 {
+		return
+	}
+	if rewrite.Distance(packet.Timestamp, u.lastTimestamp) >= millisecond {
 		u.track.pub.standby.freshAt = now
 	}
-	u.lastTimestamp = timestamp
+	u.lastTimestamp = packet.Timestamp
 }
 
 // reviewStandby says whether a studio's feed is on air, and returns when to ask again.

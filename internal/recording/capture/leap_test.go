@@ -24,8 +24,8 @@ func punctual(time.Duration) (bool, time.Duration, time.Duration) { return true,
 // stalls stands still for a span, so many times, with 300 ms between.
 func stalls(span time.Duration, times int) habit {
 	return func(at time.Duration) (sent bool, behind, delay time.Duration) {
-		for i := range time.Duration(times) {
-			behind += min(max(at-faultAt-i*(span+300*ms), 0), span)
+		for i := range times {
+			behind += min(max(at-faultAt-time.Duration(i)*(span+300*ms), 0), span)
 		}
 		return behind%span == 0, behind, 0
 	}
@@ -105,8 +105,8 @@ func TestALinesDelayIsNotTakenForAStallOfTimestamps(t *testing.T) {
 	delays := map[string]func(since time.Duration) time.Duration{
 		"a queue that fills and drains": func(since time.Duration) time.Duration { return min(since/2, time.Second, 3*time.Second-since/2) },
 	}
-	for _, spare := range []time.Duration{100, 50, 20} {
-		delays[fmt.Sprint("an outage, after which it gains ", int(spare), "%")] = func(since time.Duration) time.Duration { return time.Second - since*spare/100 }
+	for _, spare := range []int{100, 50, 20} {
+		delays[fmt.Sprint("an outage, after which it gains ", spare, "%")] = func(since time.Duration) time.Duration { return time.Second - since*time.Duration(spare)/100 }
 	}
 	for name, delay := range delays {
 		line := func(at time.Duration) (bool, time.Duration, time.Duration) {
