@@ -335,7 +335,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
-- [A packet that was sent during a mute was shown after the unmute](bug-a-muted-packet-comes-late.md) **Open**
+- [A packet that was sent during a mute was shown after the unmute](bug-a-muted-packet-comes-late.md)
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
 - [A path with a dot or an empty name ended a meeting](bug-an-unclean-path-ends-a-meeting.md)
@@ -573,6 +573,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A speaker whose laptop had slept went to a far region](bug-a-woken-speaker-goes-abroad.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
+- [A stall of a sender's timestamps put the recording out of step](bug-a-stall-of-timestamps.md)
 - [A still picture from `ingest` missed latecomers](bug-an-ingested-still-misses-latecomers.md)
 - [A still screen that failed over in a mute was not listed at the unmute](bug-an-unmuted-screen-is-never-asked.md)
 - [A still screen whose first packets were lost was not asked for them](bug-a-screens-lost-opening-is-not-asked-for.md)
@@ -590,6 +591,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
 - [Browser tests failed on a slow machine](bug-browser-tests-failed-on-a-slow-machine.md)
+- [Captions flashed by, or were garbled](bug-captions-that-cannot-be-read.md)
 - [CI's own load stopped the relays in its tests](bug-tests-stalled-by-their-neighbours.md)
 - [Clients go back to a relay that stutters, or never get away from it](bug-clients-go-back-to-a-stutterer.md)
 - [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
@@ -710,7 +712,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [Going live with slides could lose the floor](bug-going-live-with-slides-loses-the-floor.md)
 - [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md)
-- [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed](bug-a-spotlight-holds-a-hung-ingest.md) **Open**
+- [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed](bug-a-spotlight-holds-a-hung-ingest.md)
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
 - [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
@@ -776,7 +778,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
-- [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md) **Open**
+- [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md)
 - [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
