@@ -55,7 +55,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		Conn: &c.Conn, Outbox: &c.outbox, Slots: session.Slots, Formats: session.Down, CNAME: session.CNAME,
 		Sound: audio.Config{Participant: session.Participant, SSRCs: session.Voices, Formats: session.Sound},
 		Moved: moved, Waited: session.Waited, Overlap: session.Overlap, Marks: session.Marks,
-		StoodMs: session.StoodMs, QuietMs: session.QuietMs, Troubled: session.Troubled,
+		StoodMs: session.StoodMs, QuietMs: session.QuietMs, Guest: session.Encoder, Troubled: session.Troubled,
 	})
 	if member.Sender {
 		c.publisher = s.publishers.Add(now, publish.Config{
