@@ -141,6 +141,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The newest list of members wins](the-newest-list-of-members-wins.md) | Why a restore does not outrank a later volume's list. |
 | [What a copy seeks](what-a-copy-seeks.md) | A poorer copy knows what a better one has, and is not whole without it. |
 | [A speaker with no camera](a-speaker-with-no-camera.md) | The stage gets a black picture that carries the name. A recording begins with a new keyframe. |
+| [Copying a recording's past](copying-a-recordings-past.md) | One window for each path, and a pipeline of pieces, in place of rounds. |
 | [What a bucket's replies prove](what-a-bucket-proves.md) | A reply must be the document that was asked for. A long name's folder is in base32. |
 | [The account of a recording](the-account-of-a-recording.md) | A copy accounts for every window, so a missing piece can be told from a silence. |
 | [The head count as a range](head-count-as-a-range.md) | How clients are counted while they move between relays. |
@@ -500,7 +501,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A line for the stage went to everybody](bug-a-stage-only-line-goes-to-everybody.md)
 - [A list was called complete while no relay in reach had it](bug-a-list-is-complete-with-no-holder-in-reach.md)
 - [A live feed with few pictures runs behind its sound](bug-a-slow-live-picture-lags.md) **Open**
-- [A live recording went with every disk, though the bucket had its pieces](bug-a-live-recording-goes-with-every-disk.md) **Open**
+- [A live recording went with every disk, though the bucket had its pieces](bug-a-live-recording-goes-with-every-disk.md)
 - [A live source beyond a cut was called ended](bug-a-source-beyond-a-cut-is-called-ended.md) **Open**
 - [A lost stretch of a recording was taken for a power cut](bug-a-gap-is-taken-for-a-power-cut.md)
 - [A member did not restart while the relay of its `--join` was down](bug-a-member-waits-for-its-sponsor.md)
@@ -801,7 +802,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
 - [What a person did as their relay died was lost](bug-requests-lost-in-a-failover.md)
-- [What lost disks beyond a cut had recorded is not named](bug-a-loss-beyond-a-cut-is-not-named.md) **Open**
+- [What lost disks beyond a cut had recorded is not named](bug-a-loss-beyond-a-cut-is-not-named.md)
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
 - [What was muted beyond a cut stayed in the stored pieces](bug-a-muted-voice-stays-in-stored-pieces.md)
 - [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
