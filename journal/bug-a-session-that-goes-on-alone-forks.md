@@ -17,8 +17,8 @@ Its bit [spreads to every relay](decided-ends.md) in reach, so that takes a cut,
 The session goes on under a new key, which no earlier token reads without restating it too. Its sources keep their ids, since a change would blank every tile of a sender who has only escaped a dead region.
 The client needs a token that a relay takes, and gains nothing over having stayed. A host's removal is kept elsewhere.
 
-Likewise, if most of a cell is removed while it is only cut off, it does not hear of that, and serves earlier tokens until the heal. Relays that have joined are removed so after 3 minutes.
-`TestRelaysThatWereRemovedBeyondACutServeNoOlderView` shows it. Not to remove them would leave their sessions unsaved for good if they are dead.
+**Fixed since.** Most of a cell could be removed while it was only cut off, and went on serving earlier tokens. A relay that has joined now ignores claims once it has been out of touch, and short of part of its region, for 2.5 minutes (`membership/tenure.go`).
+After a start it cannot know for how long, so it begins by ignoring them. Writes and new sessions go on, since neither gives an old view (`TestRelaysThatMayHaveBeenRemovedLetNoSessionBeRead`).
 
 ## Why it cannot be known
 

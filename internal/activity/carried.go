@@ -3,7 +3,6 @@ package activity
 import (
 	"slices"
 
-	"trunkline/internal/activity/board"
 	"trunkline/protocol"
 )
 
@@ -26,24 +25,4 @@ func (r *room) withoutCarried(items []protocol.Item) (left []protocol.Item, know
 		_, _, found := next.board.Find(item.ID)
 		return found
 	}), true
-}
-
-// votesOf includes those on items that were carried here.
-func (r *room) votesOf(who *Who) []board.Vote {
-	votes := r.board.Votes(who.voter())
-	for _, generation := range r.board.Births() {
-		votes = slices.Concat(votes, r.board.Votes(who.voterIn(generation)))
-	}
-	return votes
-}
-
-// earlierVoters has the room's people as they vote on the items that were carried here.
-func (r *room) earlierVoters() map[board.Voter]*person {
-	voters := map[board.Voter]*person{}
-	for _, generation := range r.board.Births() {
-		for _, p := range r.people {
-			voters[p.members[0].voterIn(generation)] = p
-		}
-	}
-	return voters
 }

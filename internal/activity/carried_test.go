@@ -52,6 +52,7 @@ func (h *host) carry(id protocol.ItemID, to Meeting, voters ...string) {
 func TestAStoredPostThatWasCarriedIsOnlyInTheNextMeeting(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	h := w.hosts[0]
+	h.node.config.Keys = nil // as when it was stored
 	next, bo := Meeting{allHands.Name, h.node.date()}, h.open("bo", protocol.Audience)
 	bo.expect("", question("stays"))
 	id := bo.expect("", question("moves")).ID

@@ -18,7 +18,7 @@ const (
 	expireEvery = time.Minute
 )
 
-// Erase is Ask for dropping all that a meeting holds but its rules, from every board and disk.
+// Erase is Ask for dropping all that a meeting holds but its rules, from every board and disk. The ack's Activity has its date as Version.
 func (n *Node) Erase(now mono.Time, meeting Meeting, due mono.Time, done func(*protocol.Message)) {
 	n.enqueue(now, &request{Message: new(protocol.Message), who: Who{Meeting: meeting}, due: due, done: done, serve: (*room).erase})
 }
@@ -49,12 +49,24 @@ func (r *room) erase(q *request) *refusal {
 	}
 	// Whatever is posted after the ack must have a later date, on any relay. An anonymous question's is a whole second.
 	wait := time.Duration((date/1000+1)*1000-r.node.date()) * time.Millisecond
+	q.ack.Activity = &protocol.Activity{Version: date}
 	q.written, q.cursor, q.notBefore = true, cursor, min(q.due, r.node.now.Add(wait))
 	return nil
 }
 
+// Unerased reports whether this relay or its disk may still have some of a meeting's records up to a date.
+func (n *Node) Unerased(meeting string, upTo uint64) bool {
+	return slices.ContainsFunc(n.Generations(meeting), func(generation uint64) bool {
+		topic := Meeting{meeting, generation}.topic()
+		return n.erasureDatesOf(topic).oldest <= upTo || n.streams.Remembers(topic)
+	})
+}
+
 func (r *room) eraseUpTo(date, asked uint64) (stream.Cursor, error) {
-	record := board.Record{At: date + 1, Erased: date, Asked: asked, Rulings: []board.Ruling{r.board.Rules()}}
+	record := board.Record{At: date + 1, Erased: date, Asked: asked}
+	if rules := r.board.Rules(); rules != (board.Ruling{}) { // without them its stream is slight, and takes no other's place
+		record.Rulings = []board.Ruling{rules}
+	}
 	cursor, err := r.node.streams.Commit(r.topic, record.Encode())
 	if err == nil {
 		r.rebuild(&record)

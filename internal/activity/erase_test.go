@@ -125,3 +125,15 @@ func TestAnErasureDoesNotHaveAnUnsavedChangeAcknowledged(t *testing.T) {
 		w.run(5 * time.Second)
 	}
 }
+
+func TestAnErasedMeetingTakesNoOthersPlace(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	h := w.hosts[0]
+	h.open("ann", protocol.Host).expect("", chat("hello"))
+	w.run(settle)
+	before := h.node.streams.Fullness("another")
+	h.call((*Node).Erase)
+	if w.run(settle); h.node.streams.Fullness("another") > before/2 {
+		t.Errorf("the cluster was %g full, and is %g", before, h.node.streams.Fullness("another"))
+	}
+}

@@ -2,7 +2,6 @@ package activity
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -54,11 +53,11 @@ type broadcast struct {
 
 // Enter has a member sent what its meeting holds, and from then on the news.
 func (n *Node) Enter(now mono.Time, m *Member) {
-	r, voter := n.room(now, m.Meeting.topic()), m.voter()
-	if r.people[voter] == nil {
-		r.people[voter] = new(person)
+	r := n.room(now, m.Meeting.topic())
+	if r.people[m.Participant] == nil {
+		r.people[m.Participant] = &person{voters: map[roll]board.Voter{}}
 	}
-	r.people[voter].members = append(r.people[voter].members, m)
+	r.people[m.Participant].members = append(r.people[m.Participant].members, m)
 	r.members.Set(m, struct{}{})
 	m.room, m.pagedAt, r.broadcast.newcomers = r, now, append(r.broadcast.newcomers, m)
 	r.tellSoon()
@@ -66,11 +65,11 @@ func (n *Node) Enter(now mono.Time, m *Member) {
 
 // Leave undoes Enter. A delivery that is on its way still reaches the member.
 func (n *Node) Leave(now mono.Time, m *Member) {
-	r, voter := m.room, m.voter()
-	p := r.people[voter]
+	r := m.room
+	p := r.people[m.Participant]
 	p.members = slices.DeleteFunc(p.members, func(other *Member) bool { return other == m })
 	if len(p.members) == 0 {
-		delete(r.people, voter)
+		delete(r.people, m.Participant)
 	}
 	r.members.Delete(m)
 	m.room, r.broadcast.regroup, r.usedAt = nil, true, now
@@ -166,9 +165,9 @@ func (r *room) tellNews(counting bool) {
 	if len(news.Votes) == 0 {
 		return
 	}
-	earlier := r.earlierVoters()
+	voters := r.voters()
 	for _, v := range news.Votes {
-		if p := cmp.Or(r.people[v.Voter], earlier[v.Voter]); p != nil {
+		if p := voters[v.Voter]; p != nil {
 			begun := slices.DeleteFunc(slices.Clone(p.members), func(m *Member) bool { return !m.begun })
 			r.tellVotes([]board.Vote{v}, begun)
 		}

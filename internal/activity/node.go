@@ -63,6 +63,9 @@ type Config struct {
 	SteadyDate func() time.Time
 	// Generation, if set, gives a meeting's, as far as the relay knows.
 	Generation func(meeting string) uint64
+	// Keys, if set, gives the cluster's. Older, if set, reports whether any relay has a release that keys no votes.
+	Keys  func() []cluster.Key
+	Older func() bool
 	// CaptionDeleted, if set, is told of each that a host deletes here.
 	CaptionDeleted func(meeting string, id protocol.ItemID)
 	Random         *rand.Rand

@@ -163,6 +163,9 @@ func (r *room) post(q *request) *refusal {
 // dated gives an anonymous question nothing that would tie it to its author's other posts, or to this relay.
 func (r *room) dated(q *request, item protocol.Item) board.Post {
 	p := board.Post{Item: item}
+	if p.Choices() > 0 {
+		p.Key = r.node.keyForVotes()
+	}
 	if item.Anonymous {
 		p.At = max(r.node.date()/1000*1000, r.board.Erased()+1)
 		return p
@@ -215,10 +218,8 @@ func (r *room) vote(q *request) *refusal {
 		return cmp.Or(r.gateRunning(), why)
 	}
 	var standing board.Vote
-	voter := q.voter
-	if p.Born != 0 {
-		voter = q.who.voterIn(p.Born)
-	}
+	key, held := r.node.findKey(p.Key)
+	voter := roll{cmp.Or(p.Born, q.who.Meeting.Generation), key}.voter(&q.who)
 	own := r.votesOf(&q.who)
 	if i := slices.IndexFunc(own, func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
 		standing, voter = own[i], own[i].Voter
@@ -230,6 +231,8 @@ func (r *room) vote(q *request) *refusal {
 		return refuse(protocol.BadRequest, "only a question or a poll takes votes")
 	case q.Choice < 0 || q.Choice > p.Choices():
 		return refuse(protocol.BadRequest, "the choice is 1 to %d, or 0 to take a vote back", p.Choices())
+	case !held:
+		return refuse(protocol.Forbidden, "that %s takes no more votes, since the cluster's key has changed", p.Kind)
 	case repeat:
 	case p.State == protocol.ItemClosed || p.State == protocol.ItemDeleted:
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)

@@ -28,7 +28,6 @@ const (
 type request struct {
 	*protocol.Message
 	who      Who
-	voter    board.Voter
 	ofMember bool
 	due      mono.Time
 	done     func(*protocol.Message)
@@ -103,8 +102,7 @@ func (n *Node) Find(now mono.Time, meeting Meeting, id protocol.ItemID, due mono
 func (n *Node) enqueue(now mono.Time, q *request) {
 	r := n.room(now, q.who.Meeting.topic())
 	n.wakeUp(now)
-	q.voter = q.who.voter()
-	q.ofMember = r.people[q.voter] != nil
+	q.ofMember = r.people[q.who.Participant] != nil
 	if !r.try(q) {
 		r.waiting = append(r.waiting, q)
 	}
@@ -128,7 +126,7 @@ func (r *room) try(q *request) bool {
 }
 
 // abandoned reports whether a request's asker has left while it waited. Another relay may have refused it since.
-func (r *room) abandoned(q *request) bool { return q.ofMember && r.people[q.voter] == nil }
+func (r *room) abandoned(q *request) bool { return q.ofMember && r.people[q.who.Participant] == nil }
 
 func (r *room) serveWaiting() mono.Time {
 	for before := 0; before != len(r.waiting); { // an earlier one may have waited for a later

@@ -80,14 +80,6 @@ func (w *Who) sight() board.Sight {
 // SeesAs reports whether two are shown the same.
 func (w *Who) SeesAs(other Who) bool { return w.Meeting == other.Meeting && w.sight() == other.sight() }
 
-// voter takes no key, since a change of keys would give everybody a second vote.
-func (w *Who) voter() board.Voter { return w.voterIn(w.Meeting.Generation) }
-
-// voterIn is for the items that were born in a generation.
-func (w *Who) voterIn(generation uint64) board.Voter {
-	return board.Voter(hash(Meeting{w.Meeting.Name, generation}.topic(), w.Participant))
-}
-
 func hash(parts ...string) uint64 {
 	var w pack.Writer
 	for _, part := range parts {
@@ -115,7 +107,7 @@ type room struct {
 	verifyBy         mono.Time // when the last try at that ends
 	seekAt           mono.Time // when it may next ask all relays for posts that have not come
 
-	people    map[board.Voter]*person
+	people    map[string]*person // by participant
 	members   ordered.Map[*Member, struct{}]
 	broadcast broadcast
 	limits    limits
@@ -130,6 +122,7 @@ type room struct {
 type person struct {
 	members   []*Member
 	allowance allowance
+	voters    map[roll]board.Voter // as far as they have been worked out
 }
 
 // idleFor is how long a board outlasts its last use.
@@ -139,7 +132,7 @@ func (n *Node) room(now mono.Time, topic string) *room {
 	n.now = now
 	r := n.rooms.Get(topic)
 	if r == nil {
-		r = &room{node: n, topic: topic, people: map[board.Voter]*person{}}
+		r = &room{node: n, topic: topic, people: map[string]*person{}}
 		n.rooms.Set(topic, r)
 		n.streams.Follow(topic, true)
 	}

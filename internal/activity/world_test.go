@@ -25,6 +25,7 @@ const patience = 2350 * time.Millisecond
 type world struct {
 	*testing.T
 	layout     *cluster.Layout
+	keys       []cluster.Key
 	voters     []cluster.RelayID
 	random     *rand.Rand
 	now        mono.Time
@@ -48,7 +49,7 @@ type host struct {
 
 func newWorld(t *testing.T, seed uint64, regions ...int) *world {
 	w := &world{
-		T: t, layout: new(cluster.Layout), random: rand.New(rand.NewPCG(seed, 0)), now: mono.Time(time.Hour),
+		T: t, keys: []cluster.Key{{1}}, layout: new(cluster.Layout), random: rand.New(rand.NewPCG(seed, 0)), now: mono.Time(time.Hour),
 		date: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), apart: func(_, _ *host) bool { return false },
 	}
 	for region, count := range regions {
@@ -101,6 +102,7 @@ func (h *host) start() {
 		InTouch: func(layout *cluster.Layout, away []cluster.RelayID) bool {
 			return membership.InTouch(layout, w.voters, away)
 		},
+		Keys:    func() []cluster.Key { return w.keys },
 		Deliver: func(task func()) { h.after(0, task) },
 		Save: func(frame []byte, snapshot bool) {
 			h.after(5*time.Millisecond, func() {

@@ -173,10 +173,10 @@ func (s *Service) eraseActivity(r *http.Request) any {
 		return problem
 	}
 	generations := slices.Compact(append(all.Generations, all.Generation))
-	problems := make([]*Problem, len(generations))
+	acks, problems := make([]*protocol.Message, len(generations)), make([]*Problem, len(generations))
 	var erasing sync.WaitGroup
 	for i, generation := range generations {
-		erasing.Go(func() { _, problems[i] = s.callActivity(r, generation, (*activity.Node).Erase) })
+		erasing.Go(func() { acks[i], problems[i] = s.callActivity(r, generation, (*activity.Node).Erase) })
 	}
 	erasing.Wait()
 	if problem := cmp.Or(problems...); problem != nil {
@@ -184,7 +184,30 @@ func (s *Service) eraseActivity(r *http.Request) any {
 		return problem
 	}
 	s.Log.Info("admin request", "to", "erase activity", "meeting", r.PathValue("meeting"))
+	earliest := slices.MinFunc(acks, func(a, b *protocol.Message) int { return cmp.Compare(a.Activity.Version, b.Activity.Version) })
+	if names := s.awaitErased(r, earliest.Activity.Version); len(names) > 0 {
+		return &Spreading{Unreached: names}
+	}
 	return nil
+}
+
+// awaitErased gives the disks in reach a moment to forget a meeting's activity up to a date, and names the relays whose have not.
+func (s *Service) awaitErased(r *http.Request, upTo uint64) []string {
+	for began := time.Now(); ; time.Sleep(patience / 5) {
+		answers, coverage := s.askAll(r.Context(), question{Meeting: r.PathValue("meeting"), ErasedUpTo: upTo})
+		answers = slices.DeleteFunc(answers, func(a *answer) bool { return !a.Unerased })
+		if len(answers) == 0 || time.Since(began) > patience {
+			for _, a := range answers {
+				coverage.Unreached = append(coverage.Unreached, a.relay.Name)
+			}
+			return coverage.Unreached
+		}
+	}
+}
+
+func (s *Service) unerased(ctx context.Context, q question) bool {
+	unerased, err := service.Call(ctx, s.Activity, func(_ mono.Time, n *activity.Node, done func(bool)) { done(n.Unerased(q.Meeting, q.ErasedUpTo)) })
+	return unerased || err != nil
 }
 
 // postActivity takes one of the client protocol's requests, as if from a host.

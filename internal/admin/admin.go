@@ -113,6 +113,8 @@ type question struct {
 	Register *protocol.Message `json:"register,omitempty"`
 	// Kept is answered with the generations of Meeting that have activity.
 	Kept bool `json:"kept,omitempty"`
+	// ErasedUpTo is answered with Unerased, if the disk may have activity of Meeting up to that date.
+	ErasedUpTo uint64 `json:"erased_up_to,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
 	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned. Only an upgrade needs it.
@@ -145,6 +147,7 @@ type answer struct {
 	Under         string               `json:"under,omitempty"` // the name of the participant's that has that Version
 	Kept          []uint64             `json:"kept,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
+	Unerased      bool                 `json:"unerased,omitempty"`
 	Ranked        *ranked              `json:"ranked,omitempty"`
 	Mark          *visitlog.Mark       `json:"mark,omitempty"`
 	Visits        []visits.Record      `json:"visits,omitempty"`
@@ -223,6 +226,9 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	}
 	if q.Since != nil {
 		a.Changes = &changes{time.Since(s.started)}
+	}
+	if q.ErasedUpTo != 0 {
+		a.Unerased = s.unerased(ctx, q)
 	}
 	if q.About&aboutMeetings != 0 {
 		a.Presences = slices.DeleteFunc(foldBackstage(s.Backbone.Presences()), func(p inspect.Presence) bool { return q.Meeting != "" && p.Meeting != q.Meeting })

@@ -292,7 +292,8 @@ paths:
       operationId: eraseActivity
       summary: Erase every generation's items and votes, from all disks
       responses:
-        "204": {description: The erasure is saved}
+        "202": {$ref: "#/components/responses/Spreading"}
+        "204": {description: No disk has the items any more}
         default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/activity.csv:
     parameters: [{$ref: "#/components/parameters/meeting"}]

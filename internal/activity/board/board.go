@@ -32,6 +32,7 @@ type Board struct {
 	latest   uint64
 	earliest uint64 // of an item, or zero
 	births   []uint64
+	keys     []KeyID
 	held     []*entry // posted, and not yet shown
 	lists    map[protocol.ItemKind]*list
 	spoke    map[string]uint64 // the date of each participant's last chat line
@@ -114,6 +115,9 @@ func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted || 
 func (b *Board) post(p Post) {
 	e := b.entry(p.ID)
 	b.earliest = min(cmp.Or(b.earliest, p.At), p.At)
+	if p.Key != 0 && !slices.Contains(b.keys, p.Key) {
+		b.keys = append(b.keys, p.Key)
+	}
 	if !e.posted() {
 		e.Post, e.blanked, b.held = p, p.blank(), append(b.held, e)
 		if !e.deleted() {
@@ -130,6 +134,7 @@ func (b *Board) post(p Post) {
 		}
 		return
 	}
+	e.Key = max(e.Key, p.Key)
 	if p.blank() {
 		return
 	}
@@ -281,6 +286,9 @@ func (b *Board) Find(id protocol.ItemID) (p Post, m Mark, found bool) {
 
 // Births are the generations from which posts have been carried here.
 func (b *Board) Births() []uint64 { return b.births }
+
+// Keys are those that its items name.
+func (b *Board) Keys() []KeyID { return b.keys }
 
 // Votes are those of one person that stand. The caller must not change them.
 func (b *Board) Votes(voter Voter) []Vote { return b.ballots[voter] }

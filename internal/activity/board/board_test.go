@@ -58,7 +58,7 @@ func TestTheFirstFormatOpens(t *testing.T) {
 		Posts: []Post{{protocol.Item{
 			Place: protocol.Place{ID: 5, At: 8}, Kind: protocol.Poll, Participant: "p", Name: "n", Anonymous: true, Text: "t",
 			Options: []string{"a", "b"}, Language: "en", Backstage: true, State: protocol.ItemPending,
-		}, protocol.Place{ID: 4, At: 3}, false, 0}},
+		}, protocol.Place{ID: 4, At: 3}, false, 0, 0}},
 		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2}, {Stamp{9, 9}, 5, 3, 0}},
 		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed}},
 		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},

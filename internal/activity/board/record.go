@@ -11,6 +11,9 @@ import (
 // Voter stands for one participant of one meeting.
 type Voter uint64
 
+// KeyID stands for one of the cluster's keys.
+type KeyID uint64
+
 // Stamp orders the writes to one register. Version is the writer's own, so a request that was held up undoes no later one.
 type Stamp struct{ Version, At uint64 }
 
@@ -26,6 +29,8 @@ type Post struct {
 	Overtakes bool
 	// Born is the generation in which it was first written, if it has been carried to a later one.
 	Born uint64
+	// Key is the one under which its voters are named, or zero.
+	Key KeyID
 }
 
 // Vote is one person's choice on one item.
@@ -81,7 +86,7 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(16, p.Born) // stored ones may have 15 and 17
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(16, p.Born).Uint64(18, uint64(p.Key)) // stored ones may have 15 and 17
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -148,7 +153,7 @@ func decodePost(f *tagged.Fields) Post {
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
 		},
 		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
-		Born: f.Uint(16),
+		Born: f.Uint(16), Key: KeyID(f.Uint64(18)),
 	}
 	if f.Bool(10) {
 		p.State = protocol.ItemPending

@@ -51,6 +51,7 @@ func Open(config activity.Config, dir string, logger *slog.Logger) (*Service, er
 	if err != nil {
 		return nil, err
 	}
+	log.KeepSpare()
 	if contents.Corrupt {
 		logger.Error("the log of meetings' activity is damaged, so this relay fetches it from the others")
 	}

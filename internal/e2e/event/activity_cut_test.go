@@ -1,10 +1,14 @@
 package event
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -343,7 +347,9 @@ func TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf(t *testing.T) {
 		w.endBeyondACut()
 		near := w.attend("east-1", w.Token("near", token.Audience))
 		w.ask(near, "before")
-		w.api("west-1", "DELETE /activity", "", http.StatusNoContent)
+		if reply := w.api("west-1", "DELETE /activity", "", http.StatusAccepted); reply != `{"unreached":["east-1","east-2","east-3"]}` {
+			t.Errorf("the reply is %s", reply)
+		}
 		w.ask(near, "after")
 		w.heal()
 		if got := listed(w.exported("west-1", "").Items); got != "after[0]" {
@@ -403,5 +409,24 @@ func TestAnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone(t *testing.T) {
 		if items := w.exported("east-1", "").Items; len(items) != 1 || !items[0].Anonymous || items[0].Participant != "" {
 			t.Errorf("the next meeting has %+v", items)
 		}
+	})
+}
+
+func TestAnErasureNamesEachDiskThatStillHasTheText(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		logOf := func(relay string) string {
+			return filepath.Join(must(w.Config.Relay(relay)).DataDir, "activity", "streams.log")
+		}
+		w.ask(w.attend("west-1", w.Token("ann", token.Audience)), "a secret")
+		draft := logOf("west-2") + ".new"
+		w.ok(errors.Join(os.Remove(draft), os.Mkdir(draft, 0o700))) // so that log cannot be replaced
+		reply := w.api("east-1", "DELETE /activity", "", http.StatusAccepted)
+		for _, relay := range w.Config.Relays {
+			if has := bytes.Contains(must(os.ReadFile(logOf(relay.Name))), []byte("a secret")); has != (relay.Name == "west-2") || has != strings.Contains(reply, relay.Name) {
+				t.Errorf("%s has the text: %t, and the reply is %s", relay.Name, has, reply)
+			}
+		}
+		w.ok(os.Remove(draft))
+		w.api("east-1", "DELETE /activity", "", http.StatusNoContent)
 	})
 }

@@ -25,6 +25,8 @@ type Log struct {
 	size   int64
 	marked string // the name of the file's mark
 	frame  []byte // reused by Append
+	spares bool
+	room   int64 // that it and its draft are known to have
 }
 
 // Open locks a log's directory, creating it if need be, and reads the log.
@@ -79,24 +81,34 @@ func Read(path string) (Contents, error) {
 // Replace makes data the only frame. A crash leaves either the old log or the new one.
 func (l *Log) Replace(data []byte) error {
 	l.abandon()
-	draft := l.path + ".new"
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if left, err := os.Stat(l.draft()); err == nil && left.Mode().IsRegular() && left.Size() > 0 { // by a crash
+		l.room = 0
+		if err := os.Remove(l.draft()); err != nil {
+			return err
+		}
+	}
+	if err := l.reserve(int64(len(data)) + framing); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(l.draft(), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	l.file, l.size, l.marked, l.frame = file, 0, "", nil
 	err = l.commit(appendFrame(header(identity(file)), data))
 	if err == nil {
-		err = os.Rename(draft, l.path)
+		err = os.Rename(l.draft(), l.path)
 	}
 	if err == nil {
 		err = durable.Sync(l.dir)
 	}
 	if err != nil {
 		l.abandon()
-		_ = os.Remove(draft) // only to free its space
+		l.dropDraft()
+		return err
 	}
-	return err
+	l.renewSpare()
+	return nil
 }
 
 // Append adds a frame and syncs it. It needs a Replace first, and another after any failure:
@@ -107,7 +119,11 @@ func (l *Log) Append(data []byte) error {
 	}
 	l.frame = appendFrame(l.frame[:0], data)
 	synced := l.size + int64(len(l.frame))
-	if err := l.commit(l.frame); err != nil {
+	err := l.reserve(synced + framing)
+	if err == nil {
+		err = l.commit(l.frame)
+	}
+	if err != nil {
 		l.abandon()
 		return err
 	}

@@ -14,3 +14,8 @@ func identity(file *os.File) uint64 {
 	}
 	return stat.Ino<<32 ^ uint64(stat.Btime.Sec*1e9) ^ uint64(stat.Btime.Nsec)
 }
+
+// allocate gives a file blocks for so many bytes, and leaves its size as it is.
+func allocate(file *os.File, room int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, room)
+}

@@ -8,6 +8,9 @@ func (n *Node) Blank(name string, blank func(record []byte) (changed bool)) (cha
 			changed = blank(record) || changed
 		}
 	}
-	n.disk.stale, n.disk.due = n.disk.stale || changed, n.disk.due || changed
+	if changed {
+		n.disk.trims++
+		n.disk.due = true
+	}
 	return changed
 }

@@ -27,10 +27,18 @@ type disk struct {
 	retryAt mono.Time
 	writing []*localCopy // in the frame that is on its way
 	awaited bool         // a writer waits for something unsaved
-	stale   bool         // the log has trimmed records that must go
-	scrubs  bool         // the frame that is on its way takes those off
 	due     bool         // a frame, though no stream has changed
 	savedAt mono.Time
+	// trims counts those that the log must forget. It has forgotten so many, and will have once the frame on its way is saved.
+	trims, forgotten, forgetting uint64
+}
+
+func (d *disk) stale() bool { return d.trims > d.forgotten }
+
+// Remembers reports whether the disk may still have records of a topic that have been trimmed.
+func (n *Node) Remembers(name string) bool {
+	t := n.topics[name]
+	return t != nil && t.trim > n.disk.forgotten
 }
 
 func (d *disk) failing(now mono.Time) bool {
@@ -45,7 +53,9 @@ func (n *Node) Saved(now mono.Time, err error) {
 	}
 	d.busy, d.failure = false, err
 	if d.failure != nil {
-		d.size, d.retryAt, d.writing, d.stale = 0, now.Add(saveAgain), nil, d.stale || d.scrubs
+		d.size, d.retryAt, d.writing = 0, now.Add(saveAgain), nil
+	} else {
+		d.forgotten = d.forgetting
 	}
 	for _, r := range d.writing {
 		waits := r.awaited > r.synced
@@ -75,7 +85,7 @@ func (n *Node) save(now mono.Time) mono.Time {
 		return due
 	}
 	n.makeRoom(now)
-	snapshot := d.stale || d.size == 0 || d.size > 2*n.bytes+rewriteSlack || n.bytes == 0
+	snapshot := d.stale() || d.size == 0 || d.size > 2*n.bytes+rewriteSlack || n.bytes == 0
 	if snapshot {
 		d.size, d.unsaved = 0, ordered.Map[ID, *localCopy]{}
 		for e := n.changes.Back(); e != nil; e = e.Prev() {
@@ -92,7 +102,7 @@ func (n *Node) save(now mono.Time) mono.Time {
 		r.saved, d.writing = r.end, append(d.writing, r)
 	}
 	frame = withPartial(frame, !n.hasHistory)
-	d.savedAt, d.awaited, d.scrubs, d.stale, d.due = now, false, d.stale, false, false
+	d.savedAt, d.awaited, d.forgetting, d.due = now, false, d.trims, false
 	d.size, d.busy = d.size+len(frame), true
 	n.config.Save(frame, snapshot)
 	return mono.Never
@@ -101,10 +111,10 @@ func (n *Node) save(now mono.Time) mono.Time {
 // makeRoom discards a log that has trimmed records, since its replacement needs room beside it.
 func (n *Node) makeRoom(now mono.Time) {
 	d := &n.disk
-	if d.failure == nil || !d.stale || n.config.Discard == nil || len(n.heirs()) <= replicas/2 || !n.HandedOver(now) || !n.config.Discard(d.failure) {
+	if d.failure == nil || !d.stale() || n.config.Discard == nil || len(n.heirs()) <= replicas/2 || !n.HandedOver(now) || !n.config.Discard(d.failure) {
 		return
 	}
-	n.handOver, d.stale = nil, false
+	n.handOver, d.forgotten = nil, d.trims
 	for _, r := range n.streams {
 		r.synced = 0
 	}

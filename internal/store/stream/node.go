@@ -125,6 +125,7 @@ type Node struct {
 type topic struct {
 	streams ordered.Map[ID, *localCopy]
 	bytes   int
+	trim    uint64 // the number of its last that the disk must forget
 }
 
 // New returns a node that holds the saved frames. They may be old, or only the first few.
@@ -299,7 +300,10 @@ func (n *Node) insert(r *localCopy, at Cursor, data []byte) {
 func (n *Node) trim(r *localCopy, before Cursor) {
 	size := len(r.data)
 	r.trim(before)
-	n.disk.stale = n.disk.stale || n.config.Scrub && len(r.data) < size
+	if n.config.Scrub && len(r.data) < size {
+		n.disk.trims++
+		r.topic.trim = n.disk.trims
+	}
 	n.account(r, len(r.data)-size)
 }
 

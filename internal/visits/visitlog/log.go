@@ -91,6 +91,7 @@ func Open(config Config) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	disk.KeepSpare()
 	if contents.Corrupt {
 		config.Log.Error("the log of visits is damaged, so this relay fetches it from the others")
 	}

@@ -1,0 +1,53 @@
+package activity
+
+import (
+	"slices"
+	"testing"
+
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/pack"
+	"trunkline/protocol"
+)
+
+func TestADiskDoesNotShowHowASubjectVoted(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	ann := w.hosts[0].open("ann", protocol.Host)
+	ann.expect("", vote(ann.expect("", poll("yes", "no")).ID, 2, 0))
+	if count := w.disksWith(string(pack.Writer{}.Uint64(hash(allHands.topic(), "ann")))); count > 0 {
+		t.Errorf("%d disks have a hash of her name beside her choice", count)
+	}
+}
+
+func TestAChangeOfKeysGivesNobodyASecondVote(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	ann := w.hosts[0].open("ann", protocol.Host)
+	id := ann.expect("", poll("yes", "no")).ID
+	ann.expect("", vote(id, 1, 0))
+	w.keys = []cluster.Key{{2}, {1}}
+	w.restartAll()
+	ann = w.hosts[1].open("ann", protocol.Host)
+	if w.run(settle); ann.mine[id] != 1 {
+		t.Errorf("she is told of the choice %d", ann.mine[id])
+	}
+	ann.expect("", vote(id, 2, 0))
+	later := ann.expect("", question("why?")).ID
+	w.keys = w.keys[:1]
+	ann.expect(protocol.Forbidden, vote(id, 1, 0))
+	ann.expect("", vote(later, 1, 0))
+	if w.run(settle); !slices.Equal(ann.items[id].Votes, []int{0, 1}) || ann.mine[later] != 1 {
+		t.Errorf("the totals are %v, and her choices %v", ann.items[id].Votes, ann.mine)
+	}
+}
+
+func TestARelayOfTheLastReleaseGivesNobodyASecondVote(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.hosts[0].node.config.Older, w.hosts[2].node.config.Keys = func() bool { return true }, nil
+	ann := w.hosts[0].open("ann", protocol.Host)
+	id := ann.expect("", poll("yes", "no")).ID
+	ann.expect("", vote(id, 1, 0))
+	w.run(settle)
+	w.hosts[2].open("ann", protocol.Host).expect("", vote(id, 2, 0))
+	if w.run(settle); !slices.Equal(ann.items[id].Votes, []int{0, 1}) {
+		t.Errorf("the totals are %v", ann.items[id].Votes)
+	}
+}
