@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/base/wire"
 	"trunkline/internal/lab/netem"
+	"trunkline/internal/sys/mono"
 )
 
 // bulkBeside sends a packet of media every so often across a trunk of 2 Mbps, and offers it four times that in bulk.
@@ -34,7 +35,7 @@ func bulkBeside(t *testing.T, every time.Duration, send func(*pair, []byte)) (lo
 }
 
 func TestBulkGoesBehindMedia(t *testing.T) {
-	sendBulk := func(p *pair, datagram []byte) { p.a.SendBulk(p.now, datagram) }
+	sendBulk := func(p *pair, datagram []byte) { p.a.SendBulk(p.now, 0, datagram) }
 	ahead, _ := bulkBeside(t, 20*time.Millisecond, func(p *pair, datagram []byte) { p.a.SendDatagram(p.now, datagram) })
 	behind, rate := bulkBeside(t, 20*time.Millisecond, sendBulk)
 	if t.Logf("media waits %v beside %v of bulk, and %v beside datagrams", behind, rate, ahead); behind > 10*time.Millisecond || ahead < 10*behind || rate < units.Mbps {
@@ -42,5 +43,35 @@ func TestBulkGoesBehindMedia(t *testing.T) {
 	}
 	if _, rate = bulkBeside(t, 2*time.Millisecond, sendBulk); rate < 10*units.Kbps || rate > 25*units.Kbps {
 		t.Errorf("a trunk that media fills carries %v of bulk", rate)
+	}
+}
+
+func TestAFloodOfBulkHoldsUpNoOtherFlow(t *testing.T) {
+	const count = 50
+	beside := func(flow byte) (arrived int, longest time.Duration) {
+		p := newPair(t, netem.Shape{Delay: 20 * time.Millisecond}, 1, true)
+		p.a.SetCap(2 * units.Mbps)
+		p.run(time.Second)
+		var sentAt []mono.Time
+		p.b.onDatagram = func(now mono.Time, payload []byte) {
+			if len(payload) == 1 {
+				arrived, longest = arrived+1, max(longest, now.Sub(sentAt[payload[0]]))
+			}
+		}
+		for i := range byte(count) {
+			for range 100 {
+				p.a.SendBulk(p.now, 0, make([]byte, 1000))
+			}
+			sentAt = append(sentAt, p.now)
+			p.a.SendBulk(p.now, flow, []byte{i})
+			p.run(100 * time.Millisecond)
+		}
+		p.run(2 * time.Second)
+		return arrived, longest
+	}
+	within, wait := beside(0)
+	apart, longest := beside(1)
+	if t.Logf("in the flood's flow %d of %d come, within %v, and in another %d within %v", within, count, wait, apart, longest); apart != count || longest > 50*time.Millisecond || within == count {
+		t.Fail()
 	}
 }

@@ -39,6 +39,7 @@ type end struct {
 	payloadBytes int
 	last         []byte
 	messages     []string
+	onDatagram   func(mono.Time, []byte)
 	arrived      map[media.Seq][]mono.Time
 }
 
@@ -107,8 +108,13 @@ func (e *end) Transmit(packet []byte) {
 	}
 }
 
-func (e *end) Heard(mono.Time)                {}
-func (e *end) Datagram(mono.Time, []byte)     {}
+func (e *end) Heard(mono.Time) {}
+func (e *end) Datagram(now mono.Time, payload []byte) {
+	if e.onDatagram != nil {
+		e.onDatagram(now, payload)
+	}
+}
+
 func (e *end) Carries(*wire.MediaHeader) bool { return true }
 
 func (e *end) Message(_ mono.Time, message []byte) { e.messages = append(e.messages, string(message)) }

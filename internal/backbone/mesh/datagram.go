@@ -25,7 +25,7 @@ func (m *Mesh) SendDatagram(now mono.Time, to cluster.RelayID, payload []byte) {
 	m.route(now, m.self.ID, to, wire.MaxPathHops, payload)
 }
 
-// SendBulk is SendDatagram for a payload that waits behind media at each trunk.
+// SendBulk is SendDatagram for a payload that waits behind media at each trunk. Its first byte names its flow.
 func (rt *router) SendBulk(now mono.Time, to cluster.RelayID, payload []byte) {
 	rt.route(now, rt.self.ID, to, wire.MaxPathHops|bulkBit, payload)
 }
@@ -35,8 +35,8 @@ func (rt *router) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, 
 		rt.config.Datagram(from, payload)
 	} else if next := rt.NextHop(rt.Relay(to)); next != nil && hopsLeft&^bulkBit > 0 {
 		rt.routed = rt.routed[:0].Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1).Fixed(payload)
-		if hopsLeft&bulkBit != 0 {
-			next.Link.SendBulk(now, rt.routed)
+		if hopsLeft&bulkBit != 0 && len(payload) > 0 {
+			next.Link.SendBulk(now, payload[0], rt.routed)
 		} else {
 			next.Link.SendDatagram(now, rt.routed)
 		}
