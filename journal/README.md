@@ -125,6 +125,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Inspection](inspection.md) | The API asks all relays over the backbone, and keeps nothing. **Overturned in part:** webhooks no longer poll. |
 | [Nudges for webhooks](nudges-for-webhooks.md) | A relay says "ask me" when its meetings have changed. **Overturned.** |
 | [Activity](activity.md) | Questions, polls, chat and captions are streams that every relay folds. Keepers confirm, and a lot draws who writes an anonymous question. |
+| [The gate](the-gate.md) | A relay that is out of touch takes no post or vote, and clients keep them waiting. It replaces the census, and the carrying of posts. |
 | [Streams](streams.md) | Append-only, with one writer, fetched by cursor behind media. |
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
 | [Waiting for every relay](waiting-for-every-relay.md) | A short cut delays webhook events, and changes none. |
@@ -325,7 +326,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A long cut of the webhook reporter and both its deputies repeated events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
 - [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
 - [A meeting that began during the reporter's last look got no event](bug-a-slow-look-hides-the-first-notes.md)
-- [A meeting that is ended on both sides of a cut can lose its last posts to the next](bug-a-meeting-ended-on-both-sides.md) **Open**
+- [A meeting that is ended on both sides of a cut can lose its last posts to the next](bug-a-meeting-ended-on-both-sides.md)
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
@@ -347,7 +348,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A policed last mile with jitter dropped a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
-- [A poll that is repeated across a cut takes votes after its closing](bug-a-poll-repeated-across-a-cut.md) **Open**
+- [A poll that is repeated across a cut takes votes after its closing](bug-a-poll-repeated-across-a-cut.md)
 - [A programme with a backup encoder was heard twice](bug-a-backup-encoder-is-heard-too.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
 - [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
@@ -485,7 +486,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
 - [A framed page could not sign in at a provider that isolates its pages](bug-a-framed-sign-in-loses-its-pop-up.md)
-- [A full disk keeps erased text unless others work](bug-full-disks-keep-erased-text.md) **Open**
+- [A full disk keeps erased text unless others work](bug-full-disks-keep-erased-text.md)
 - [A full disk kept erased text](bug-a-full-disk-keeps-erased-text.md)
 - [A half-copied file cuts `keep_days`, and deletes recordings](bug-a-cut-keep-days.md)
 - [A half-made copy was served as ready](bug-a-half-made-copy-is-ready.md)
@@ -531,13 +532,13 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
 - [A relay that is cut off misses a removal or new rules](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
-- [A relay that restarted counted relays that had never run](bug-a-restart-counts-relays-that-never-ran.md) **Open**
+- [A relay that restarted counted relays that had never run](bug-a-restart-counts-relays-that-never-ran.md)
 - [A relay that returned took a live meeting backstage](bug-an-old-disk-brings-an-interval-back.md)
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
 - [A relay that stopped left its last visits for the webhook on its own disk](bug-a-stop-leaves-visits-on-one-disk.md)
 - [A relay that was cut off exported an empty meeting](bug-a-lone-relay-exports-nothing.md)
 - [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
-- [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md) **Open**
+- [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md)
 - [A relay's first client voted in a poll that was closed](bug-a-newcomer-votes-in-a-closed-poll.md)
 - [A relay's short pause was added to the stay of somebody who hung up during it](bug-a-pause-is-added-to-a-stay.md) **Open**
 - [A reload lost a poll that was being written](bug-a-reload-loses-a-poll.md)
@@ -681,6 +682,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An ending from beyond a cut ended the next meeting too](bug-a-second-ending-ends-the-next-meeting.md)
 - [An ending or an erasure gave no room back](bug-an-ending-or-erasure-frees-no-room.md)
 - [An erasure had unsaved changes acknowledged](bug-an-erasure-acknowledges-what-is-unsaved.md)
+- [An erased meeting made no room](bug-an-erased-meeting-frees-no-room.md)
+- [An export of activity had no answer in 4 s](bug-an-export-waits-behind-a-copy.md)
 - [An erasure of activity missed some things, and took others](bug-an-erasure-misses-or-takes-too-much.md)
 - [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
@@ -695,7 +698,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [At a limit, a resume was shut out by its own connection](bug-a-resume-is-shut-out-by-itself.md)
 - [Backups of relays that were stopped in turn lack the rulings](bug-backups-of-leavers-are-empty.md)
 - [Beyond a cut, the next meeting's posts went to the ended one](bug-posts-go-to-an-ended-meeting.md)
-- [Beyond a cut, two meetings of one name can share their lists](bug-two-meetings-share-lists-beyond-a-cut.md) **Open**
+- [Beyond a cut, two meetings of one name can share their lists](bug-two-meetings-share-lists-beyond-a-cut.md)
 - [Captions in zh-Hans and zh-Hant were shown together](bug-two-forms-of-a-language-are-mixed.md)
 - [Copies were dropped on the word of old replies from the bucket](bug-copies-are-dropped-before-the-bucket-has-them.md)
 - [Copying every data directory dropped the webhook events that waited](bug-a-restore-drops-webhook-events.md)
@@ -812,7 +815,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [While a spotlit person's camera was off, viewers had different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
-- [With one relay cut off and its partner's disk lost, reads gave no warning](bug-one-holder-away-and-one-wiped.md) **Open**
+- [With one relay cut off and its partner's disk lost, reads gave no warning](bug-one-holder-away-and-one-wiped.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
 - [With two providers, a removal was acknowledged and did not hold](bug-two-names-disagree.md)
 - [With two token issuers, the page did not know its own user](bug-the-page-does-not-know-its-user.md)
