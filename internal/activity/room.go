@@ -41,10 +41,8 @@ func (m Meeting) began() uint64 { return m.Generation }
 
 // Generations lists those of a meeting that have records, oldest first. It is complete once any board has caught up.
 func (n *Node) Generations(meeting string) (generations []uint64) {
-	for _, topic := range n.streams.Topics() {
-		if m := meetingOf(topic); m.Name == meeting {
-			generations = append(generations, m.Generation)
-		}
+	for _, topic := range n.streams.TopicsUnder(meeting + generationSeparator) {
+		generations = append(generations, meetingOf(topic).Generation)
 	}
 	slices.Sort(generations)
 	return generations

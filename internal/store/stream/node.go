@@ -18,6 +18,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/base/cluster"
@@ -203,14 +204,23 @@ func (n *Node) streamsOf(name string) iter.Seq2[ID, *localCopy] {
 }
 
 // Topics lists those that have a record, here or on a peer, in order.
-func (n *Node) Topics() (names []string) {
-	for _, r := range n.streams {
-		if max(r.end, r.offered()) > r.first {
-			names = append(names, r.id.Topic)
+func (n *Node) Topics() []string { return n.TopicsUnder("") }
+
+// TopicsUnder lists those of them whose names have a prefix.
+func (n *Node) TopicsUnder(prefix string) (names []string) {
+	for name, t := range n.topics {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		for _, r := range t.streams.All() {
+			if max(r.end, r.offered()) > r.first {
+				names = append(names, name)
+				break
+			}
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // Changes lists the streams that have grown or been trimmed since a version, and returns the present one.
