@@ -19,6 +19,7 @@
 - The round after a partition had always waited 0.7 s, for what a dead relay wrote. With every post behind it that showed, and it was needless: the answers list those records too.
 - A room first caught up only when somebody posted. So the first post after each start paid a round trip, and a partition within the first minute refused it at once. A room with members now catches up by itself.
 - A relay that woke in a partition took itself to be in touch for a moment, and then dated the partition from that moment. Tokens from during its pause saw the old lists. The date now moves only for a room that has caught up.
+- An erasure seemed safe on either side, since it only takes away. The seeded test showed a relay confirm one without the next meeting, whose posts are dated ahead with its ending. It is now refused out of touch, and first fetches every generation.
 
 **What it costs.** An audience beyond a partition has no chat, questions or votes until the heal. A cluster whose file lists relays that have never started takes posts only once most of its first voters run.
 
@@ -36,7 +37,7 @@ None was deleted. `expectPutOff` wants the refusal, and that the relay has writt
 | | `OnlyTheSideWithMostVotersTakesPostsAfterARestartOfAll` (was `AShareCounts…`), `AReplicaThatLacksAnEndingTakesNoPostForThatMeeting` (was `…FetchesThemToCarry`), `RulesHoldFromTheFirstRequestAfterAPartition` (was `…UnderARepeatedEndingsGeneration`), `AMeetingHasOnlyTheRulesThatItsOwnHostsSet` (was `…AreCarriedToAMeeting`), `AMeetingThatEndsInAPartitionKeepsItsLastPosts` (was `…OnBothSidesOfACut…`), `NoPostWaitsForOneOfTheMeetingBefore` (was `…MayYetBeCarriedHere`) | They tested the census or carrying, and now test what takes their place. |
 | | `AnItemThatWasCarriedLeavesBothGenerations`, and `board`'s `ARepeatThatIsBlankedKeepsACarriedCopyFromBeingShown` (was `…FromBeingCarried`) | The test stores the carried copy. |
 | `e2e/event` | `WhatTheNextMeetingPostsBeyondACutEndsUpInItsLists`, `AnAnonymousQuestionFindsItsMeetingThoughItsRelayHasGone`, `ASecondEndingOfAMeetingDoesNotEndTheNext`, `APostBeyondACutLeavesNothingOnceItsAuthorAndRelayHaveGone` and `APostIsGivenBackIfTheCutSpansItsMeetingsEndingToo` (were `…FindsItsMeeting…`), `MeetingsThatEndInOneCutKeepTheirOwnLists` | The far post waits, and is then sent or given back. In the last two, the second ending is made on the side in touch. |
-| | `APostThatIsRepeatedAcrossACutAndAnEndingShowsOnce`, `TheSmallerSideNeverShowsAnEndedMeetingsItemsToTheNext`, `ASpeakerWhoFailsOverBeyondACutStaysBackstage` | Refused on one side, and taken on the other or after the heal. |
+| | `APostThatIsRepeatedAcrossACutAndAnEndingShowsOnce`, `TheSmallerSideNeverShowsAnEndedMeetingsItemsToTheNext`, `ASpeakerWhoFailsOverBeyondACutStaysBackstage`, `AnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf` | Refused on one side, and taken on the other or after the heal. |
 | | `NoAnswerAtAHealLacksWhatTheOtherSideAcknowledged`, `ASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk` | The question is refused, and a caption takes its place. |
 | | `ARequestThatALostRelayMayHaveTakenIsNotCalledUndone` | It comes before the partition is seen. |
 | `e2e/members` | `RelaysThatAreOnlyCutOffLoseNothing`, `ARulingOutlastsTheLossOfTheRegionThatAloneHadIt` | The chat line is refused, and a caption takes its place. |

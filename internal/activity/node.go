@@ -5,7 +5,7 @@
 // and folds all streams of the topic into a board. So it needs no leader.
 //
 //   - A request takes effect at once, and is acknowledged when its record is committed.
-//   - A relay that is out of touch takes nothing but captions, reactions and erasures (gate.go).
+//   - A relay that is out of touch takes no post but a caption, and no vote, state or rule (gate.go).
 //   - Nothing is answered from a board, or judged by its rules, until it has caught up. A stop of the relay undoes that.
 //   - Clients are told in batches. Each is encoded once for all who see the same.
 //   - No record names the author of an anonymous question, and a relay that is drawn by lot writes it.

@@ -167,16 +167,24 @@ func (s *Service) lastWithItems(r *http.Request, generations []uint64) (last *Ac
 	return last, nil
 }
 
+// eraseActivity must know every generation, and all that each holds: a post's date can be ahead of any clock.
 func (s *Service) eraseActivity(r *http.Request) any {
-	all, problem := s.readActivity(r, 0)
+	_, answers, _, problem := s.readLatest(r, protocol.EndMeeting, question{Kept: true})
 	if problem != nil {
 		return problem
 	}
-	generations := slices.Compact(append(all.Generations, all.Generation))
+	if !s.InTouch() {
+		return &Problem{code: http.StatusServiceUnavailable, Message: "this relay is out of touch with the cluster, so nothing was done: ask another"}
+	}
+	generations := keptBy(answers, []uint64{s.Moderation.Generation(r.PathValue("meeting"))})
 	acks, problems := make([]*protocol.Message, len(generations)), make([]*Problem, len(generations))
 	var erasing sync.WaitGroup
 	for i, generation := range generations {
-		erasing.Go(func() { acks[i], problems[i] = s.callActivity(r, generation, (*activity.Node).Erase) })
+		erasing.Go(func() {
+			if _, problems[i] = s.callActivity(r, generation, (*activity.Node).Export); problems[i] == nil {
+				acks[i], problems[i] = s.callActivity(r, generation, (*activity.Node).Erase)
+			}
+		})
 	}
 	erasing.Wait()
 	if problem := cmp.Or(problems...); problem != nil {

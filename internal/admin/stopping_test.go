@@ -43,8 +43,7 @@ func TestAChangeOfActivityThatAStopCutsShortSaysWhetherItWasMade(t *testing.T) {
 				w.Crash(relay.Name)
 			}
 			time.Sleep(5 * time.Second)
-			erases := c.method == "DELETE"
-			if reply := w.activity(c.method, "", c.body, http.StatusServiceUnavailable); strings.Contains(reply, `"applied":true`) != erases {
+			if reply := w.activity(c.method, "", c.body, http.StatusServiceUnavailable); strings.Contains(reply, `"applied":true`) {
 				t.Errorf("the reply is %s", reply)
 			}
 			if all := w.activity("GET", "", "", http.StatusOK); strings.Contains(all, "hello") || strings.Contains(all, "approval") {

@@ -347,13 +347,32 @@ func TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf(t *testing.T) {
 		w.endBeyondACut()
 		near := w.attend("east-1", w.Token("near", token.Audience))
 		w.ask(near, "before")
-		if reply := w.api("west-1", "DELETE /activity", "", http.StatusAccepted); reply != `{"unreached":["east-1","east-2","east-3"]}` {
-			t.Errorf("the reply is %s", reply)
+		w.api("west-1", "DELETE /activity", "", http.StatusServiceUnavailable)
+		time.Sleep(70 * time.Second) // until the ending is no longer pushed
+		if got := listed(w.exported("east-2", "").Items); got != "before[0]" {
+			t.Errorf("after a refused erasure the export has %q", got)
 		}
+		w.cut()
+		relaytest.Await(t, "the heal", func() bool {
+			return strings.Contains(w.api("west-1", "GET /generation", "", http.StatusOK), `"unreached":[]`)
+		})
+		w.api("west-1", "DELETE /activity", "", http.StatusNoContent)
 		w.ask(near, "after")
-		w.heal()
 		if got := listed(w.exported("west-1", "").Items); got != "after[0]" {
 			t.Errorf("the export has %q", got)
+		}
+	})
+}
+
+func TestAnErasureNamesTheRelaysBeyondAPartition(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.ask(w.attend("west-1", w.Token("far", token.Audience)), "before")
+		w.cut(west...)
+		if reply := w.api("east-1", "DELETE /activity", "", http.StatusAccepted); reply != `{"unreached":["west-1","west-2","west-3"]}` {
+			t.Errorf("the reply is %s", reply)
+		}
+		if w.heal(); len(w.exported("west-1", "").Items) > 0 {
+			t.Error("it does not hold after the heal")
 		}
 	})
 }
