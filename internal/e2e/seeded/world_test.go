@@ -134,7 +134,7 @@ func start(t *testing.T, p plan) (*world, *nemesis) {
 	w := &world{
 		Cluster: relaytest.Describe(t, config.Limits{}, regions...), t: t, plan: p, names: slices.Concat(p.relays()...), bucket: newBucket(), began: time.Now(),
 		people: castOf(p), viewer: viewer{turn: make(chan struct{}, 1)},
-		versions: map[oracle.Register]uint64{}, items: map[string]protocol.ItemID{}, sounds: map[string]int{},
+		versions: map[oracle.Register]uint64{oracle.Ending: 1}, items: map[string]protocol.ItemID{}, sounds: map[string]int{},
 	}
 	w.Log = w
 	w.Amend(func(f *config.File) {
