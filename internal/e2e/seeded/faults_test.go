@@ -3,6 +3,8 @@ package seeded
 import (
 	"slices"
 	"time"
+
+	"trunkline/internal/lab/oracle"
 )
 
 // drawStorm gives most clusters one partition that is long enough for things to happen on both sides.
@@ -50,6 +52,22 @@ func (d *draft) drawFaults() {
 		}
 		d.Steps = append(d.Steps, s)
 	})
+}
+
+// drawEchoes repeats requests as faults end, when relays are behind and may not know it.
+func (d *draft) drawEchoes() {
+	for _, fault := range d.Steps {
+		if fault.Side == nil {
+			continue
+		}
+		d.times(0, 6, func() {
+			s := one(d, d.requests...)
+			if slices.Contains([]string{"read", "list", "play", "view", "vote"}, s.Do) || s.IfMatch && s.Register != oracle.Event && s.Register != oracle.Ending {
+				s.At, s.Relay = fault.At+fault.For+d.between(-200*time.Millisecond, one(d, 200*time.Millisecond, time.Second, 2*time.Second)), one(d, fault.Side[0], d.relay())
+				d.Steps = append(d.Steps, s)
+			}
+		})
+	}
 }
 
 // side begins with a relay, and has that alone, its region, or any others too. It is never the whole of a cluster of several.

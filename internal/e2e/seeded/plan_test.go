@@ -145,6 +145,7 @@ func draw(seed uint64) plan {
 	d.drawStorm()
 	d.drawThemes()
 	d.drawFaults()
+	d.drawEchoes()
 	slices.SortStableFunc(d.Steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
 	return d.plan
 }

@@ -52,8 +52,10 @@ func (m model) decide(s state, d Decision) (next []state) {
 		switch {
 		case d.Register == Ending:
 			next = append(next, m.end(s, d).at(d.Version)...)
-		case d.Deletes != "": // which may not be the live one
-			next = append(next, s.set(s.value), s.set(""))
+		case d.Deletes != "": // which may not be the live one, and need not change the version of its start
+			stopped := s.set(s.value)
+			stopped.value = ""
+			next = append(next, s.set(s.value), stopped)
 		default:
 			next = append(next, s.set(d.Value).at(d.Version)...)
 		}
