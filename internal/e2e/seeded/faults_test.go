@@ -20,13 +20,18 @@ func (d *draft) drawStorm() {
 // and never a cluster's only one. With the storm, half of the faults come during a request.
 func (d *draft) drawFaults() {
 	diskSpared := len(d.names) > 1
-	d.times(1-min(1, len(d.storm.Side)), 4, func() {
+	least, most := 1-min(1, len(d.storm.Side)), 4
+	longest := []time.Duration{time.Second, 5 * time.Second, 15 * time.Second, 20 * time.Second}
+	if d.storm.Side == nil && d.chance(0.4) { // many short ones, so that faults meet the recovery from others
+		least, most, longest = 6, 12, longest[:2]
+	}
+	d.times(least, most, func() {
 		s := step{At: d.between(opening, closing), Side: d.side(d.relay())}
 		if d.chance(0.6) {
 			request := one(d, d.requests...)
 			s.At, s.Side = max(opening, request.At+d.between(-300*time.Millisecond, 500*time.Millisecond)), d.side(one(d, request.Relay, request.Relay, d.relay()))
 		}
-		s.For = d.between(100*time.Millisecond, one(d, time.Second, 5*time.Second, 15*time.Second, 20*time.Second))
+		s.For = d.between(100*time.Millisecond, one(d, longest...))
 		s.Do = one(d, "partition", "partition", "partition", "partition", "partition", "unheard", "deaf", "one link", "lossy",
 			"kill", "kill", "power", "power", "pause", "pause", "drain", "wipe", "roll back", "bucket")
 		switch s.Do {
