@@ -44,9 +44,9 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 	return n.config.Visit(arrival)
 }
 
-// isProgram reports whether it counts as no person. The audience cannot hide so.
+// isProgram reports whether it counts as no person. The audience and guests cannot hide so.
 func (s *clientSession) isProgram() bool {
-	return s.program && (s.standing.Role != protocol.Audience || s.claims.Role == protocol.Captioner)
+	return s.program && (s.standing.Role.IsCrew() || s.claims.Role == protocol.Captioner)
 }
 
 // rebegin gives the client a token with the date, so that no crash loses it.

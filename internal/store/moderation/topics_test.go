@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
+	"trunkline/internal/recording"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
@@ -45,6 +46,7 @@ func TestALogWithTopicsUpTo16OpensWhole(t *testing.T) {
 		"the event":       bo.Event != nil && bo.Event.Title == "Zoë's year" && bo.Event.Record,
 		"the access list": accessErr == nil && string(access) == `{"hosts":["`+strings.Repeat("a", 600)+`"]}`,
 		"the recording":   live.ID == "20270108-211122-4621a384" && live.Region == "east",
+		"its audience":    store.AudienceOf(live.Info) == recording.Everybody,
 		"a deletion":      store.Deleted("all-hands", "20270101-090000-1a2b3c4d"),
 	} {
 		if !holds {
