@@ -29,6 +29,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.KeepSpare()
 	logger := cmp.Or(config.Log, slog.Default())
 	if contents.Corrupt {
 		logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
