@@ -124,11 +124,25 @@ func (a *agreement) learnPlaces() {
 	for number, truths := range a.truths {
 		m := &a.cast.Meetings[number]
 		for i, t := range truths {
-			if next := m.Items[i].Next; next != cast.Nobody && truths[next].place.ID != 0 && t.place.Compare(truths[next].place) > 0 {
-				tally.Violate("%s is listed after %s", describeItem(a.cast, m, i), describeItem(a.cast, m, next))
+			for next := m.Items[i].Next; next != cast.Nobody; next = m.Items[next].Next {
+				later := &truths[next]
+				passed := mayPass(m, next, i) && t.post != nil && later.post != nil && (t.post.Acked == 0 || later.post.Acked < t.post.Acked)
+				if later.place.ID != 0 && t.place.Compare(later.place) > 0 && !passed {
+					tally.Violate("%s is listed after %s", describeItem(a.cast, m, i), describeItem(a.cast, m, next))
+				}
+				if isCaption(m, next) == isCaption(m, i) {
+					break
+				}
 			}
 		}
 	}
+}
+
+func isCaption(m *cast.Meeting, item int) bool { return m.Items[item].Kind == protocol.Caption }
+
+// mayPass reports whether an author's later item goes on while an earlier one waits out a partition.
+func mayPass(m *cast.Meeting, later, earlier int) bool {
+	return isCaption(m, later) && !isCaption(m, earlier)
 }
 
 // flawOf says what is wrong with a board, if anything. It must have all that was acknowledged AgreeWithin before, and may have what was sent since.

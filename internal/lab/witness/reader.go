@@ -180,11 +180,16 @@ func (r *Reader) count(item int, totals []int) {
 	}
 }
 
+// isListedBehindCaption leaves it to agreement.learnPlaces whether that caption was free to pass.
+func (r *Reader) isListedBehindCaption(s *ShownItem, next int) bool {
+	return mayPass(r.meeting, next, s.Item) && r.collector.messages.sightings[r.ID(next)].At < s.At
+}
+
 // handUp is for the first sight of an item that was sent while the attendee followed.
 func (r *Reader) handUp(at mono.Time, s *ShownItem, history bool) {
 	c, items := r.collector.cast, r.meeting.Items
 	for next := items[s.Item].Next; !history && next != cast.Nobody && r.collector.instant(items[next].At) <= at; next = items[next].Next {
-		if r.seen.has(next) {
+		if r.seen.has(next) && !r.isListedBehindCaption(s, next) {
 			r.violate(at, "it was shown %s after %s", describeItem(c, r.meeting, s.Item), describeItem(c, r.meeting, next))
 			break
 		}
