@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,7 +19,7 @@ import (
 
 const bucketName = "recordings"
 
-// bucket is an S3 store in memory.
+// bucket is an S3 store in memory. It lists no versions, since gofakes3 would then ignore a deletion of the version "null".
 type bucket struct {
 	store *s3mem.Backend
 	// During outages it does what it is asked, every other time, and always answers 503.
@@ -31,10 +32,13 @@ func newBucket() *bucket {
 	return b
 }
 
-func (b *bucket) serve(t *testing.T) *config.S3 {
-	s3, secret := gofakes3.New(b.store).Server(), filepath.Join(t.TempDir(), "secret")
+func (b *bucket) serve(t *testing.T, log *slog.Logger) *config.S3 {
+	s3, secret := gofakes3.New(b.store, gofakes3.WithoutVersioning()).Server(), filepath.Join(t.TempDir(), "secret")
 	must(0, os.WriteFile(secret, []byte("a secret of the bucket's"), 0o600))
 	url := relaytest.Serve(t, http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			log.Info("the bucket is asked", "to", request.Method, "what", request.URL.RequestURI())
+		}
 		if b.outages.Load() == 0 {
 			s3.ServeHTTP(reply, request)
 			return

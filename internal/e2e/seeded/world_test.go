@@ -3,6 +3,7 @@ package seeded
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -142,7 +143,7 @@ func start(t *testing.T, p plan) (*world, *nemesis) {
 			f.Trunks = append(f.Trunks, config.Trunk{Between: [2]string{regionNames[2], regionNames[0]}})
 		}
 		if p.Bucket {
-			f.Recordings.S3 = w.bucket.serve(t)
+			f.Recordings.S3 = w.bucket.serve(t, slog.New(slog.NewTextHandler(w, nil)))
 		}
 	})
 	n := &nemesis{world: w, machines: w.UseMachines(p.Sync), obstacles: map[*step]func(from, to string) float64{}, struck: map[string]*step{}}
