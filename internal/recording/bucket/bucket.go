@@ -273,8 +273,8 @@ func (b *Bucket) list(ctx context.Context, options minio.ListObjectsOptions) (ob
 
 func (b *Bucket) deleteAll(ctx context.Context, prefix string) error {
 	err := b.delete(ctx, prefix, true)
-	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.Code == minio.AccessDenied || refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
-		return b.delete(ctx, prefix, false) // which does for a bucket that keeps none
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); err == nil || refusal.Code == minio.AccessDenied || refusal.StatusCode/100 == 4 || refusal.StatusCode == http.StatusNotImplemented {
+		return b.delete(ctx, prefix, false) // a store that keeps no versions may refuse to delete one, or only say that it has
 	}
 	return err
 }

@@ -13,6 +13,14 @@ import (
 )
 
 func TestAKeyThatMayNotDeleteVersionsClearsABucketThatKeepsNone(t *testing.T) {
+	clearsABucketThatKeepsNone(t, "<Error><Key>k</Key><Code>AccessDenied</Code></Error>")
+}
+
+func TestAStoreThatOnlySaysThatItHasDeletedAVersionIsCleared(t *testing.T) {
+	clearsABucketThatKeepsNone(t, "<Deleted><Key>k</Key></Deleted>")
+}
+
+func clearsABucketThatKeepsNone(t *testing.T, ofAVersion string) {
 	var deleted atomic.Bool
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		reply := "<DeleteResult><Deleted><Key>k</Key></Deleted></DeleteResult>"
@@ -22,7 +30,7 @@ func TestAKeyThatMayNotDeleteVersionsClearsABucketThatKeepsNone(t *testing.T) {
 		case r.Method == http.MethodGet:
 			reply = "<ListBucketResult><Contents><Key>k</Key></Contents></ListBucketResult>"
 		case strings.Contains(string(body), "VersionId"):
-			reply = "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code></Error></DeleteResult>"
+			reply = "<DeleteResult>" + ofAVersion + "</DeleteResult>"
 		default:
 			deleted.Store(true)
 		}
