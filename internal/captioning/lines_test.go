@@ -44,6 +44,8 @@ func TestCaptionsAreWhatARecogniserLeavesOnItsTerminal(t *testing.T) {
 		"hello":                      {"\x1b[?25l\x1b]0;a title\ahelp\b\x1b(Blo there\x1b[6D\n"},
 		"the link [2K]":              {"gone\r\x1b[K\nthe\x1b[1Gthe \x1b]8;;https://example.com\x1b\\link\x1b]8;;\x1b\\ [2K]\n"},
 		"One|Two and more|Three":     {"One\rTwo\rTwo and more\r", "Three\r"},
+		"Ready|One|Two|Three|Four":   {"Ready\r\n", "One\r", "Two\n", "Three\r", "Four\r"},
+		"Good|Good day|So long":      {"Good\r", "Good day\n", "So\r", "So long\n"},
 	} {
 		t.Run(want, func(t *testing.T) {
 			relaytest.Virtual(t, func(t *testing.T) {

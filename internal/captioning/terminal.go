@@ -24,6 +24,7 @@ type terminal struct {
 	home bool // the cursor is before the line
 	// returned is the lines that only a carriage return has ended. They count unless the recogniser shows that it redraws.
 	returned []string
+	given    string // the last of them that has counted
 	redraws  bool
 }
 
@@ -37,7 +38,7 @@ func (t *terminal) write(text string) (lines []string) {
 		count, isSequence := strings.CutPrefix(found[:len(found)-1], "\x1b[")
 		switch last := found[len(found)-1]; {
 		case found == "\n":
-			lines, *t = append(lines, string(t.line)), terminal{redraws: true}
+			lines, *t = append(lines, string(t.line)), terminal{redraws: t.redraws || t.isRedrawn()}
 		case found == "\r", isSequence && last == 'G' && number(count) == 1:
 			t.carriageReturn()
 		case found == "\b", isSequence && last == 'D':
@@ -48,6 +49,12 @@ func (t *terminal) write(text string) (lines []string) {
 	}
 	t.print(text[from:])
 	return lines
+}
+
+// isRedrawn reports whether the line has replaced one at once, or goes on from one that has stood.
+func (t *terminal) isRedrawn() bool {
+	line := string(t.line)
+	return len(t.returned) > 0 && t.returned[0] != line || t.given != "" && strings.HasPrefix(line, t.given)
 }
 
 func number(parameter string) int {
@@ -63,7 +70,7 @@ func (t *terminal) print(text string) {
 }
 
 func (t *terminal) carriageReturn() {
-	if line, last := string(t.line), len(t.returned)-1; !t.home && !t.redraws {
+	if line, last := string(t.line), len(t.returned)-1; line != "" && !t.home && !t.redraws {
 		if last >= 0 && strings.HasPrefix(line, t.returned[last]) {
 			t.returned = t.returned[:last]
 		}
@@ -75,7 +82,7 @@ func (t *terminal) carriageReturn() {
 // rest gives the returned lines, once no more has come for a while.
 func (t *terminal) rest() (lines []string) {
 	if t.home && t.returned != nil {
-		lines, *t = t.returned, terminal{}
+		lines, *t = t.returned, terminal{given: string(t.line)}
 	}
 	return lines
 }
