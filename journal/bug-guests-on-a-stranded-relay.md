@@ -13,6 +13,7 @@ Two simpler rules were rejected. Taking every guest after 5 s would put an encod
 **Cost.** The first guest on a survivor waits 5 s.
 
 **An encoder** was at first never ended, since nothing there shows that its viewers are alive. It then stayed unseen for a whole partition. It is now ended after the evacuation's 5 s if the relay's clients have left for another, or if the relay is alone and nobody there is in its meeting.
-An encoder that does not post again, as ffmpeg, thus no longer outlasts a partition of over 5 s. A lone survivor that only records loses the encoder until its third try.
+That was a loss for ffmpeg, which notices no end: after a partition of 12 s it sent on into nothing, where the release showed it again. So only an encoder that has answered an ICE check is ended. Sending only the `close_notify` was weighed, but a client that goes by its ICE state would then wait for good.
+A lone survivor that only records loses the encoder until its third try.
 
 **Tests.** `TestAStrandedRelayTakesAGuestThatHasFoundNoBetterOne`, `TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe` and `TestAStrandedRelayEndsAnEncoderThatNobodyThereSees`.

@@ -49,6 +49,7 @@ type Guest struct {
 	listing      listing
 	diary        inspect.Diary
 	picture      picture
+	listens      bool // it has answered an ICE check, so it would notice its end
 	closed       bool
 }
 
@@ -81,6 +82,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		Phase:     g.phase(),
 		Notify:    g.notice,
 		Connected: func() { n.post(g.connect) },
+		Answers:   func() { n.post(func() { g.listens = true }) },
 		Lost:      n.onLost(g),
 		Troubled:  g.diary.Troubled,
 	})

@@ -75,6 +75,7 @@ func (g *Guest) sweep() mono.Time {
 
 // sweepEncoder ends one whose audience has left for other relays, or that has none on a relay that is alone.
 // One that has come since has found no better relay, and one on a relay that only stalls is still seen.
+// One that does not listen, as ffmpeg, would send on into nothing for good, so it is kept for the heal.
 func (g *Guest) sweepEncoder() mono.Time {
 	n := g.node
 	if g.admittedAt > n.evacuation.began {
@@ -83,7 +84,7 @@ func (g *Guest) sweepEncoder() mono.Time {
 	if due := n.evacuation.began.Add(evacuationSpan); n.now < due {
 		return due
 	}
-	if relays := n.config.Reach().Company.Relays; relays > 0 && n.evacuated() || relays == 1 && !n.hasAudience(g.meeting) {
+	if relays := n.config.Reach().Company.Relays; g.listens && (relays > 0 && n.evacuated() || relays == 1 && !n.hasAudience(g.meeting)) {
 		g.close(refusedStranded)
 	}
 	return n.now.Add(time.Second)

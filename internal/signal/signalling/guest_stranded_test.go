@@ -77,29 +77,33 @@ func TestAStrandedRelayEndsOnlyThePlayersThatItCannotServe(t *testing.T) {
 }
 
 // encode is play for WHIP.
-func (w *world) encode() (ended *protocol.Reason, err error) {
+func (w *world) encode(answers bool) (ended *protocol.Reason, err error) {
 	ended = new(protocol.Reason)
 	claims := token.Claims{Meeting: "m", Subject: "studio", Role: token.Speaker, Expires: epoch.Add(time.Duration(w.now) + time.Minute)}
 	_, err = w.node.Admit(w.now, GuestRequest{
 		Meeting: "m", Token: must(token.Issue(cluster.Key{}, claims)), Offer: must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}})).SDP,
 		Closed: func(why protocol.Reason) { *ended = why },
 	})
+	if err == nil && answers {
+		w.attachment.Answers()
+	}
 	return ended, err
 }
 
 func TestAStrandedRelayEndsAnEncoderThatNobodyThereSees(t *testing.T) {
 	for name, test := range map[string]struct {
-		relays  int
-		watched bool
-		want    protocol.Reason
+		relays        int
+		watched, deaf bool
+		want          protocol.Reason
 	}{
-		"is alone":                   {1, false, protocol.Stranded},
-		"is alone, with a player":    {1, true, ""},
-		"has company that may watch": {3, false, ""},
-		"only stalls":                {0, false, ""},
+		"is alone":                   {1, false, false, protocol.Stranded},
+		"is alone, with a player":    {1, true, false, ""},
+		"has company that may watch": {3, false, false, ""},
+		"is alone, with ffmpeg":      {1, false, true, ""},
+		"only stalls":                {0, false, false, ""},
 	} {
 		w := readyWorld(t)
-		ended := must(w.encode())
+		ended := must(w.encode(!test.deaf))
 		if test.watched {
 			must(w.play("hall"))
 		}
@@ -116,7 +120,7 @@ func TestAStrandedRelayEndsAnEncoderThatNobodyThereSees(t *testing.T) {
 			continue
 		}
 		for err := error(refusedStranded); err != nil; w.run(3 * time.Second) {
-			ended, err = w.encode()
+			ended, err = w.encode(true)
 		}
 		if w.run(2 * evacuationSpan); *ended != "" {
 			t.Error("it is ended again, though it has found no better relay")
