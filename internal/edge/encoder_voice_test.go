@@ -122,3 +122,61 @@ func TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind(t *testing.T) {
 		}
 	}
 }
+
+// As ffmpeg, it answers no check, and sends a report every 5 s. Packet n is made at 20n ms. It is hidden at 2,000, and shown at 3,000.
+func TestAnEncodersReportsTellALateClockFromALateLine(t *testing.T) {
+	const change = 3000
+	stalls := func(at int) func(int) int { return func(n int) int { return 20 * (n - min(max(n-at, 0), 400)) } }
+	for _, kind := range []protocol.Kind{protocol.Microphone, protocol.Camera} {
+		published := []protocol.Publication{{MID: "0", Kind: kind, Source: 1, Incarnation: 1}}
+		for name, c := range map[string]struct {
+			stamp  func(n int) int // in ms
+			latest int             // packet to be the first
+		}{
+			"has stalled before":         {stalls(1000), change + 16},
+			"has stalled while hidden":   {stalls(2200), change + 16},
+			"has stalled until just now": {stalls(change - 420), change + 250},
+			"is 1% slow":                 {func(n int) int { return n * 198 / 10 }, change + 20},
+		} {
+			for _, rehearses := range []bool{false, true} {
+				for _, lag := range []int{0, 150} {
+					s, seq := newLoneSender(t, kind, true), uint16(0)
+					var made []int
+					for tick := range change + 500 {
+						switch {
+						case tick == 2000 && rehearses:
+							s.client.SetPhase(s.now, media.Rehearsing, published)
+						case tick == 2000:
+							s.client.Publish(nil)
+						case tick == change:
+							s.client.SetPhase(s.now, media.Live, published)
+							s.passed = nil
+						}
+						s.settle()
+						n := tick
+						if tick >= 100+lag {
+							n -= lag
+						}
+						if n < 100 || tick >= 100+lag {
+							if n%250 == 1 {
+								s.reportFrom(time.Duration(tick-n)*20*ms, seq)
+							}
+							if c.stamp(n+1) > c.stamp(n) {
+								s.send(seq, uint32(c.stamp(n))*map[protocol.Kind]uint32{protocol.Camera: 90, protocol.Microphone: 48}[kind], true, loneKeyframe...)
+								seq, made = seq+1, append(made, n)
+							}
+						}
+						s.run(20 * ms)
+					}
+					first := -1
+					if len(s.passed) > 0 {
+						first = made[uint16(s.passed[0].Seq)]
+					}
+					if first < change || first > c.latest {
+						t.Errorf("a %s whose clock %s, %d packets behind, rehearsing %v, is forwarded from packet %d on", kind, name, lag, rehearses, first)
+					}
+				}
+			}
+		}
+	}
+}

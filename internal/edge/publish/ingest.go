@@ -57,7 +57,7 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 		return
 	}
 	u.noteFresh(now, packet, resent)
-	if t.withholds(now, u, packet, resent) {
+	if t.withholds(now, u, packet, format.Codec, resent) {
 		if !resent {
 			t.noteWithheld(now, u, packet, format.Codec)
 		}
@@ -86,7 +86,10 @@ func (pub *Publisher) ReceiveRTP(now mono.Time, plain []byte) {
 	u.ingest(now, packet, format.Codec, resent)
 }
 
-func (t *track) withholds(now mono.Time, u *uplink, packet *rtp.Packet, resent bool) bool {
+func (t *track) withholds(now mono.Time, u *uplink, packet *rtp.Packet, format media.Codec, resent bool) bool {
+	if t.pub.keepsPace() && !resent && len(packet.Payload) > 0 {
+		u.pace.followReport(packet.Timestamp, kindOf(format))
+	}
 	if t.returning && t.pub.Encoder { // its bound is not set yet
 		t.bringBack(now)
 	}

@@ -56,6 +56,9 @@ type pace struct {
 	// silent says that nothing new has come since a mute began. Its line had by the unmute brought all that a true clock dates before heardUpTo.
 	silent    bool
 	heardUpTo uint32
+	// reportedAt is when its sender's last report would have come over an empty line, until a packet has followed that.
+	reportedAt mono.Time
+	newest     uint32
 }
 
 // ticks is how far a kind's timestamps go in a time.
@@ -84,6 +87,18 @@ func (p *pace) note(now mono.Time, timestamp uint32, kind media.Kind, keep bool)
 	case age > paceSpan:
 		p.at, p.timestamp = now, p.timestampAt(now, kind)-ticks(age/slowestClock, kind)
 	}
+}
+
+// followReport takes the first new packet after a report, which was sent no sooner than that.
+// If it still seems older, its sender's timestamps have fallen behind, and not its line.
+func (p *pace) followReport(timestamp uint32, kind media.Kind) {
+	if p.at != 0 && int32(timestamp-p.newest) < 0 { // a repair
+		return
+	}
+	if behind := p.timestampAt(p.reportedAt, kind) - timestamp; p.at != 0 && p.reportedAt != 0 && int32(behind) > 0 {
+		p.timestamp, p.movedFrom = p.timestamp-behind, p.movedFrom-behind
+	}
+	p.newest, p.reportedAt = timestamp, 0
 }
 
 func (p *pace) move(now mono.Time, kind media.Kind) {

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"time"
+
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
@@ -37,15 +39,19 @@ func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, forma
 		u.shelved = nil
 	}
 	if t.pub.Encoder && u.shelved == nil && len(packet.Payload) > 0 {
-		kind := media.Camera // a muted track has no source to tell
-		if format == media.Opus {
-			kind = media.Microphone
-		}
-		u.pace.note(now, packet.Timestamp, kind, t.pub.keepsPace())
+		u.pace.note(now, packet.Timestamp, kindOf(format), t.pub.keepsPace())
 		u.pace.silent = false
 	}
 	u.past.note(packet.SequenceNumber)
 	t.lastCodec, t.hasSent = format, true
+}
+
+// kindOf is for a muted track, which has no source to tell.
+func kindOf(format media.Codec) media.Kind {
+	if format == media.Opus {
+		return media.Microphone
+	}
+	return media.Camera
 }
 
 func (t *track) bringBack(now mono.Time) {
@@ -100,6 +106,7 @@ func (u *uplink) madeUnseen(now mono.Time, packet *rtp.Packet, resent bool) bool
 func (u *uplink) noteReportDate(now mono.Time, ntp uint64) {
 	written := uint32(ntp >> 16 * rewrite.VideoClockRate >> 16)
 	u.reports.note(now, written, media.Camera, u.track.pub.keepsPace())
+	u.pace.reportedAt = now.Add(-time.Duration(int32(u.reports.timestampAt(now, media.Camera)-written)) * time.Second / rewrite.VideoClockRate)
 	if u.reports.movedAt == u.pace.movedAt && !u.reports.predatesMove(now, written, media.Camera) && now.Sub(u.packetAt) >= feed.QuietAfter {
 		u.pace.movedAt = 0
 	}
