@@ -87,3 +87,31 @@ func (d *draft) side(first string) []string {
 	}
 	return side
 }
+
+// recovery is how soon after a fault media is promised to play again.
+const recovery = 3 * time.Second
+
+// snapshot is the time to which a disk is rolled back.
+func (s step) snapshot() time.Duration { return s.At * time.Duration(s.Pick) / 1000 }
+
+// faultSpans gives oracle.History's. A sound can have one copy only while another fault keeps it from the other recorders.
+func (p plan) faultSpans() (faults, unprovable []oracle.Span) {
+	rollBack := slices.IndexFunc(p.Steps, func(s step) bool { return s.Do == "roll back" })
+	for i, s := range p.Steps {
+		if s.Side == nil {
+			continue
+		}
+		span := oracle.Span{From: s.At, To: s.At + s.For + recovery}
+		faults = append(faults, span)
+		if rollBack >= 0 && i != rollBack {
+			span = oracle.Span{From: max(span.From, p.Steps[rollBack].snapshot()), To: min(span.To, p.Steps[rollBack].At)}
+			if span.From < span.To {
+				unprovable = append(unprovable, span)
+			}
+		}
+	}
+	if p.Loss > 0 && len(p.Regions) > 1 {
+		faults = append(faults, oracle.Span{To: forever})
+	}
+	return faults, unprovable
+}

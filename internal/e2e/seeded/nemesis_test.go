@@ -97,7 +97,7 @@ func (n *nemesis) setPaths() {
 func (n *nemesis) strike(s *step, name string) {
 	var earlier simdisk.Image
 	if s.Do == "roll back" {
-		n.at(s.At*time.Duration(s.Pick)/1000, func() {
+		n.at(s.snapshot(), func() {
 			synctest.Wait()
 			if n.struck[name] == nil {
 				earlier = must(n.machines[name].Disk.Snapshot())

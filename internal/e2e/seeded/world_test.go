@@ -18,8 +18,6 @@ import (
 const (
 	// patience is how long any user waits for a reply.
 	patience = 12 * time.Second
-	// recovery is how soon after a fault media is promised to play again.
-	recovery = 3 * time.Second
 	forever  = 24 * time.Hour
 )
 
@@ -94,14 +92,10 @@ type outcome struct {
 // enact must be called in relaytest.Virtual.
 func enact(t *testing.T, p plan) (o outcome) {
 	w, n := start(t, p)
-	if p.Loss > 0 && len(p.Regions) > 1 {
-		note(w, &w.history.Faults, oracle.Span{To: forever})
-	}
+	w.history.Faults, w.history.Unprovable = p.faultSpans()
 	var users sync.WaitGroup
 	for _, s := range p.Steps {
-		if n.add(&s) {
-			note(w, &w.history.Faults, oracle.Span{From: s.At, To: s.At + s.For + recovery})
-		} else {
+		if !n.add(&s) {
 			users.Go(func() {
 				time.Sleep(s.At - w.now())
 				w.act(s)

@@ -22,6 +22,9 @@ type History struct {
 	Remains []Remnant
 	// Faults has when packets could be lost.
 	Faults []Span
+	// Unprovable has when one disk may have had the only copy of a sound, and was then rolled back unseen. The fault model
+	// leaves that out: such a disk is, byte for byte, one that had lost power before the sound was made.
+	Unprovable []Span
 }
 
 // Span is a stretch of time.

@@ -75,12 +75,13 @@ func (h *History) list(item Item)   { h.Lists[2].Items = append(h.Lists[2].Items
 
 func TestWhatIsRightHasNoFinding(t *testing.T) {
 	for name, change := range map[string]func(*History){
-		"as it is":                   func(*History) {},
-		"a gap is named":             func(h *History) { h.drop(60, 90); h.Playbacks[1].Lacks = []Span{{12 * time.Second, 16 * time.Second}} },
-		"a fault takes a sound":      func(h *History) { h.drop(60, 61); h.Faults = []Span{{13 * time.Second, 14 * time.Second}} },
-		"a minority plays on":        func(h *History) { h.Playbacks[0].Minority, h.Playbacks[0].Sounds = true, []string{h.muted().Text} },
-		"a mute has not reached all": func(h *History) { h.Decisions[5].Everywhere, h.muted().HeardOn = false, "west-1" },
-		"an unknown request is lost": func(h *History) { h.Readings[1].Value = "first" },
+		"as it is":                     func(*History) {},
+		"a gap is named":               func(h *History) { h.drop(60, 90); h.Playbacks[1].Lacks = []Span{{12 * time.Second, 16 * time.Second}} },
+		"a fault takes a sound":        func(h *History) { h.drop(60, 61); h.Faults = []Span{{13 * time.Second, 14 * time.Second}} },
+		"its only copy is rolled back": func(h *History) { h.drop(60, 90); h.Unprovable = []Span{{12 * time.Second, 16 * time.Second}} },
+		"a minority plays on":          func(h *History) { h.Playbacks[0].Minority, h.Playbacks[0].Sounds = true, []string{h.muted().Text} },
+		"a mute has not reached all":   func(h *History) { h.Decisions[5].Everywhere, h.muted().HeardOn = false, "west-1" },
+		"an unknown request is lost":   func(h *History) { h.Readings[1].Value = "first" },
 		"a host ends its meeting too": func(h *History) {
 			h.Decisions = append(h.Decisions, Decision{Call: Call{Token: 1, From: 40e9, To: 42e9, Outcome: Done}, Register: Ending})
 		},

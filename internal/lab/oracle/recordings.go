@@ -8,12 +8,10 @@ import (
 // over reports whether a playback claims to be all that there will be, but for what it Lacks.
 func (p Playback) over() bool { return p.State == "ready" || p.State == "incomplete" }
 
-// names reports whether a playback says that it lacks a sound's time.
-func (p Playback) names(s Sound) bool {
-	return slices.ContainsFunc(p.Lacks, func(span Span) bool { return span.near(s.At) })
+// within reports whether a time is in any of some spans, give or take the time that news needs.
+func within(spans []Span, t time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s Span) bool { return s.From-news <= t && t <= s.To+news })
 }
-
-func (s Span) near(t time.Duration) bool { return s.From-news <= t && t <= s.To+news }
 
 // recordings is rule 3. A minority cannot know of decisions, so what it plays of a live recording is not judged.
 func (j *judge) recordings() {
@@ -35,10 +33,10 @@ func (j *judge) recordings() {
 				if earlier == nil {
 					given[[2]string{p.ID, s.Text}] = &p
 				}
-			case !p.over():
+			case !p.over(), within(j.Unprovable, s.At):
 			case earlier != nil && earlier.To < p.From && !j.maySilence(s):
-				j.expect(p.names(s), 3, "a sound is taken back", s, earlier, p)
-			case j.belongs(s, p) && !p.names(s):
+				j.expect(within(p.Lacks, s.At), 3, "a sound is taken back", s, earlier, p)
+			case j.belongs(s, p) && !within(p.Lacks, s.At):
 				gaps[s.Who] = append(gaps[s.Who], s)
 				j.mayLack(p, gaps[s.Who])
 			}
@@ -57,7 +55,7 @@ func (j *judge) mayLack(p Playback, gap []Sound) {
 		rule, kind = 5, "a recording lacks speech that comes later, and does not say so"
 	}
 	j.expect(time.Duration(len(gap))*SoundSpan < tail, rule, kind, first, last, p)
-	j.expect(slices.ContainsFunc(j.Faults, func(span Span) bool { return span.near(last.At) }), 3, "a sound is lost with no fault", last, p)
+	j.expect(within(j.Faults, last.At), 3, "a sound is lost with no fault", last, p)
 }
 
 func (j *judge) mayPlay(p Playback, s Sound, times int) {
