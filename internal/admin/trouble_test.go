@@ -133,3 +133,24 @@ func TestSomebodyWhoseLineIsCutIsFrozenAndThenLost(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTimeThatALineWasDownIsNotBlamedOnARelay(t *testing.T) {
+	t.Parallel()
+	for _, down := range []time.Duration{6 * time.Second, 40 * time.Second} {
+		relaytest.Run(t, down.String(), func(t *testing.T) {
+			w := newWorld(t)
+			laptop, as := relaytest.Network(t).NewMachine(), w.client("west-1", "cy", token.Audience)
+			as.View = &protocol.View{Stage: &protocol.Tile{Source: w.speaker.ID}}
+			defer must(client.Join(schedule.WithHost(t.Context(), laptop), as)).Close()
+			time.Sleep(10 * time.Second)
+			laptop.Pause()
+			time.Sleep(down)
+			laptop.Resume()
+			time.Sleep(10 * time.Second)
+			people := get[admin.Ranking](w, "hub-1", meetingPath+"/trouble?find=cy").People
+			if len(people) != 1 || len(people[0].Causes) == 0 || people[0].Causes[0].Reason != inspect.LastMileSilent || people[0].Causes[0].Seconds < down.Seconds()-1 {
+				t.Errorf("got %+v", people)
+			}
+		})
+	}
+}

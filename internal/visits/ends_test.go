@@ -34,9 +34,9 @@ func TestAStayEndsWhenItsClientWasLastHeard(t *testing.T) {
 	unheard := inspect.Trouble{Symptom: inspect.Symptom{Reason: inspect.Unheard}, For: 2 * time.Second}
 	low := inspect.Trouble{Symptom: inspect.Symptom{Reason: protocol.LastMileCongested}}
 	for want, then := range map[string]func(*world, inspect.Diary){
-		"| 8s, 0 frozen, 0 low: a timed_out":                                 func(_ *world, a inspect.Diary) { a.Closed(protocol.TimedOut, true) },
-		"| 8s, 0 frozen, 0 low: a left":                                      func(_ *world, a inspect.Diary) { a.Closed("", false) },
-		"| 25s, 7 frozen, 0 low: a moved b left, freeze reconnecting 8s-15s": func(w *world, _ inspect.Diary) { w.stay("b", "a").Closed("", false) },
+		"| 8s, 0 frozen, 0 low: a timed_out":                                     func(_ *world, a inspect.Diary) { a.Closed(protocol.TimedOut, true) },
+		"| 8s, 0 frozen, 0 low: a left":                                          func(_ *world, a inspect.Diary) { a.Closed("", false) },
+		"| 25s, 7 frozen, 0 low: a moved b left, freeze last_mile_silent 8s-15s": func(w *world, _ inspect.Diary) { w.stay("b", "a").Closed("", false) },
 		"| 15s, 0 frozen, 5 low: a disconnected, downgrade last_mile_congested 10s-15s": func(_ *world, a inspect.Diary) {
 			a.Troubled(nil)
 			a.Closed("", true)
@@ -157,4 +157,20 @@ func TestWrittenPartsAreOnDiskUntilTheyAreClaimed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASilenceIsNotTheClientsFaultIfItsRelayWasCutOff(t *testing.T) {
+	records := play(t, func(w *world) {
+		a := w.stay("a", "")
+		a.Troubled([]inspect.Trouble{{Symptom: inspect.Symptom{Reason: inspect.Unheard}, For: 2 * time.Second}})
+		w.cut.Store(uint32(cluster.IDOf("a")))
+		time.Sleep(5 * time.Second)
+		b := w.stay("b", "a")
+		w.cut.Store(0)
+		time.Sleep(5 * time.Second)
+		b.Closed("", false)
+	})
+	if got, want := story(records), "| 30s, 7 frozen, 0 low: a moved b left, freeze reconnecting 8s-15s"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
 }

@@ -11,6 +11,9 @@ import (
 	"trunkline/protocol"
 )
 
+// A client whose own line works has left a failed relay within failoverSpan.
+const failoverSpan = 3 * time.Second
+
 // visit is one connection's part of a record. Its Tracker's lock guards it.
 type visit struct {
 	tracker     *Tracker
@@ -29,6 +32,7 @@ type visit struct {
 	open        map[inspect.Symptom]Spell
 	held        []heldSpell
 	notedAt     time.Time
+	frozenTo    time.Time // as far as freezes have been counted
 	unheardFrom time.Time // zero while the client is heard
 	closed      bool
 	lineLost    bool // it closed while the client was not heard
@@ -51,6 +55,8 @@ type part struct {
 	// GivenAt is the giver's clock, and Written says that the visit up to Joined is in a log already.
 	GivenAt time.Time `json:"given_at,omitzero"`
 	Written bool      `json:"written,omitempty"`
+	// Unheard says that its last stay ended as the client fell silent, on a relay that ran on.
+	Unheard bool `json:"unheard,omitempty"`
 }
 
 // skew is the least by which the giver's clock must be ahead, if it answered between two times of this relay's.
@@ -146,7 +152,7 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 			spell.Kind = "freeze"
 		}
 		if !frozen { // or that time has been counted
-			spell.From = at.Add(-min(t.For, at.Sub(v.notedAt))).Truncate(time.Millisecond)
+			spell.From = at.Add(-min(t.For, at.Sub(v.frozenTo))).Truncate(time.Millisecond)
 			since = slices.MinFunc([]time.Time{since, spell.From}, time.Time.Compare)
 		}
 		if v.open == nil {
@@ -155,7 +161,7 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 		v.open[t.Symptom] = spell
 	}
 	if frozen {
-		since = v.notedAt
+		since, v.frozenTo = v.notedAt, at
 	}
 	v.Frozen = round(v.Frozen + at.Sub(since).Seconds())
 	if downgraded {
@@ -203,9 +209,11 @@ func (v *visit) close(why protocol.Reason) {
 		v.AddStay(v.stay)
 		if !unheardFrom.IsZero() { // even a leave may have waited out a pause or a cut
 			v.endAt(unheardFrom)
+			v.Unheard = true
 		}
 		if pausedAt := v.tracker.pauses.recent(); why != present && pausedAt.After(v.openedAt) {
 			v.endAt(v.dateOf(pausedAt))
+			v.Unheard = false
 		}
 	}
 }
@@ -240,7 +248,11 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 	}
 	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
 		v.Frozen = round(v.Frozen + gap.Seconds())
-		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.Reconnecting, From: v.connectedAt.Add(-gap), To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
+		reason := inspect.Reconnecting
+		if earlier.Unheard && gap > failoverSpan && v.now().Sub(v.connectedAt) < claimPatience { // a relay that answers late was itself cut off
+			reason = inspect.LastMileSilent
+		}
+		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: reason, From: v.connectedAt.Add(-gap), To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
 	}
 	v.followed = true
 }
