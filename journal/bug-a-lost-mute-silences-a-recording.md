@@ -8,7 +8,7 @@
 
 **What failed.** Testers broke two fixes that gave the note the restore's date as its version. With the first, one relay that started from a copy of its disk overruled a real mute beyond a cut. The second annulled the note if such a mute stood, so a fast clock turned a mute of 3 s into the erasure of the whole voice.
 
-**Limits.** A restored relay cannot tell a lost mute from one beyond a cut. Until its next restart, such a mute must last until the heal, or the voice may be played from the note on. Other recorders write no note during a cut. A recording that had stopped before this release is not mended.
+**In a partition** a restored relay could not tell a lost mute from one beyond it. [The history of rulings](recordings-under-the-log.md) now does. A recording that had stopped before the first fix is not mended.
 
 **Tests.** `TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut`, `TestARestoreEndsOnlyAStopThatNobodyHearsOfAgain`, `TestOneRestoredDiskUndoesNoMuteBeyondACut`, and "loses a mute" in `TestABucketIsTrustedOnlyOnProof`.
-`TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal` is marked as expected to fail.
+`TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal` shows the partition.

@@ -1,5 +1,7 @@
 # With one relay of three down, restarting a second stopped all rulings
 
+**Overturned.** [Decisions now need most voters](committing-decisions.md#cost), and one that restarts must hear the others first. The fix below still serves notes.
+
 **Found by.** A tester of the operator's tools. It came with [the fix for rolled-back keepers](bug-a-rolled-back-keeper-counts-itself.md).
 
 **Showed.** The third relay was ready and took joins, but answered every ruling with 503 until the first was back.

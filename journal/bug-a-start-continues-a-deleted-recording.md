@@ -14,3 +14,5 @@ During a cut, a caller stopped and deleted the live recording on one side, and t
 **A wrong guess.** The heir's clock sometimes ran ahead, so it was handed the old recorder's, which only made that rarer. A new recorder starts no earlier than its copy's length, and that counted the last window as full.
 
 **Test.** `TestAStartBeyondACutOutlivesAnEarlierDeletion`. `TestADeletionStopsARecordingWhoseStartWasRepeated` is its control.
+
+**Overturned** by the log of decisions: the second side can start nothing, so there is no heir.

@@ -6,10 +6,8 @@
 
 **Fix.** While a member is out of reach, a relay remembers when it heard of each ruling that stops a sender. When it then learns of a recording, it writes that ruling's age into the ledger. A recorder notes the ruling that much earlier, if it still stands. Only running time is measured, and any delay makes the mute count from later.
 
-**Still open.** The voice stays if the recording stops or the mute is undone before the heal, or if every relay that heard of it restarts. A stopped copy has no clock to count an age from. And an undone mute would need the note of its end too, whose loss would erase what was rightly said.
+**Closed** by the log of decisions. Only one side can mute or start, so a recording's first recorder knows every mute. The ages, and their notes, are gone.
 
 **Why not by its date.** The two sides' clocks may be a minute apart, or be stepped, so that could erase what was rightly said. [The first fix](bug-a-voice-muted-beyond-a-cut-is-recorded.md) refused it too.
 
-**Cost.** One lasting note in the ledger for each such ruling.
-
-**Tests.** `TestARecordingThatStartsInACutLacksWhatWasMutedBeyondIt` and `TestARecordingThatStartsInACutKeepsWhatWasSaidBeforeAMuteBeyondIt`. `TestARecordingThatStartsAndStopsInACutLacksWhatWasMutedBeyondIt` is marked as expected to fail.
+**Tests.** `TestARecordingThatStartsInACutLacksWhatWasMutedBeyondIt` and `TestARecordingThatStartsInACutKeepsWhatWasSaidBeforeAMuteBeyondIt`. `TestARecordingThatStartsAndStopsInACutLacksWhatWasMutedBeyondIt` is plain.

@@ -17,7 +17,6 @@ All 116 sounds, and 69 pictures, are from after the first stop. A recording ends
 
 The check counts any sound that an earlier reading had. It has not been changed, so it reports this case again.
 
-**Still open.** The earlier end is intended, but until the heal readers are given sound that is then taken back, with no sign that it may be.
-`TestAStopBeyondACutTakesBackNoSoundThatAReaderWasGiven` shows that, and is marked as expected to fail.
+**Closed** by the log of decisions: a relay that is cut off refuses the stop.
 
-**Test.** `TestARecordingEndsAtAStopThatOnlyACutOffRecorderHeard` repeats it, and wants all from before the first stop.
+**Tests.** `TestAStopBeyondACutTakesBackNoSoundThatAReaderWasGiven` and `TestARecordingGoesOnAfterAStopThatACutOffRecorderRefused`.

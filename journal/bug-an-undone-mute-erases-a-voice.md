@@ -8,7 +8,7 @@
 
 **Wrong guess.** The first try looked for a standing ruling with a lower version than the stop. There never is one.
 
-**Still open.** If the bucket has the recording, and the copies that noted the mute are dropped before the heal, nobody adds the note. The voice then stays stored, and is not played.
-`TestAMuteThatIsUndoneAtAHealTakesNothingFromARecordingInTheBucket` shows that, and is marked as expected to fail.
+**Closed** by the log of decisions. That fix missed a recording whose copies had gone to the bucket. Now such a mute is a hold, which no recorder notes, and the undoing notes are gone.
+`TestAMuteThatIsUndoneAtAHealTakesNothingFromARecordingInTheBucket` shows it.
 
 **Test.** `TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording`.

@@ -1,13 +1,9 @@
-# After `recover`, rulings that only the absent had do not hold
+# After `recover`, rulings that only the absent had did not hold
 
-**Open.** The manual had this as a caveat. A region is cut off, removes somebody, and is then lost. After `trunkline recover` that person gets in elsewhere, until a relay of the region returns with its disk.
-The reverse holds too. If those that were taken out were all the members, and start while the rest are down, [they serve alone](bug-the-last-member-is-a-second-cluster.md).
+**Fixed** by [committing decisions](committing-decisions.md): most voters must have a ruling, so with three regions no one of them can be alone with it (`TestAConfirmedDecisionOutlastsTheLossOfOneOfThreeRegions`, `TestNoRulingIsConfirmedThatOnlyTheLesserRegionHas`).
 
-**Cause.** No relay that runs has ever heard of the ruling. The command is the operator's word that the others are gone.
+**Showed.** A region was cut off, removed somebody, and was then lost. After `trunkline recover` that person got in elsewhere, until a relay of the region returned with its disk.
 
-**No fix is possible.** The rest have the same disks and messages as if the lost region had removed nobody. Only refusing everybody for good would mend that, or acknowledging no ruling in a region that is cut off, and each breaks a promise.
-A majority would not do either, since `recover` is for the loss of most relays too. Any one relay may be the one that stays, so a ruling would have to wait for all, and one dead relay would stop every host.
-The last member has the same disk, and hears the same silence, as in `TestAClusterThatHasShrunkToOneRelayRestartsByItself`, where it must serve. To have it wait would keep every such cluster down after a plain restart,
-for the sake of one whose operator has said that this relay is gone, and then starts it.
+**Cause.** Two disks of one region were enough to acknowledge. This page once held that no fix was possible, since a region that is cut off had to go on ruling. That promise was the cause.
 
-**Shown by** `TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt` and `TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown`.
+**Outside the fault model** are the loss of most voters, and a relay that `recover` took for gone and that [starts while the rest are down](bug-the-last-member-is-a-second-cluster.md). The rulings of both merge when they meet (`TestTheLastMemberAndAClusterThatWentOnWithoutItMergeTheirRulings`).

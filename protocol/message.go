@@ -192,8 +192,7 @@ type Message struct {
 	Sequence string `json:"sequence,omitempty"`
 	// Applied, in a NoQuorum refusal says that the request is in force on the relays in reach all the same.
 	Applied bool `json:"applied,omitempty"`
-	// Waits, in an EndMeeting, has it void tokens that are dated as far ahead as any clock may be. Its Ack then has
-	// WaitMs, for which new tokens are still void.
+	// WaitMs, in the Ack of an EndMeeting, is how long new tokens are still void. Release 0e3df26c gives it only to a request with Waits.
 	Waits  bool   `json:"waits,omitempty"`
 	WaitMs uint32 `json:"wait_ms,omitempty"`
 	// Unreached, in the reply to a ruling or a pin, names the relays that do not have it yet.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -86,7 +87,7 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	return c.run(ctx, stdout, func(api *meetingAPI) {
 		c.set(ctx, api)
-		if api.refusal().status == http.StatusPreconditionFailed { // as after reading from a relay that is cut off
+		if api.refusal().status == http.StatusPreconditionFailed { // somebody else has changed it meanwhile
 			api.err = nil
 			c.set(ctx, api)
 		}
@@ -144,7 +145,7 @@ func (f *meetingFlags) connect() (*meetingAPI, *config.Cluster, error) {
 	if err != nil {
 		return nil, nil, exitError{exitBadInput, err}
 	}
-	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text(), patience: statusPatience}
+	api := &meetingAPI{urls: urlsOf(cluster, f.URL), meeting: f.Meeting, caller: rand.Text(), patience: decisionPatience}
 	if len(api.urls) == 0 {
 		return nil, nil, exitError{exitBadInput, errNoURL}
 	}
@@ -196,8 +197,11 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 			_, _ = fmt.Fprintln(table, row[0]+"\t"+row[1]) // Flush tells
 		}
 	}
-	return cmp.Or(table.Flush(), api.unconfirmed)
+	return table.Flush()
 }
+
+// decisionPatience outlasts a relay's wait for a leader.
+const decisionPatience = 8 * time.Second
 
 // meetingAPI makes requests about one meeting. After one has failed it makes no more.
 type meetingAPI struct {
@@ -209,7 +213,6 @@ type meetingAPI struct {
 	spreading               admin.Spreading
 	header                  http.Header // of the last reply
 	err                     error
-	unconfirmed             error // of a change that is in force
 }
 
 // apiRefusal is a relay's reply.
@@ -226,40 +229,51 @@ func (a *meetingAPI) refusal() apiRefusal {
 	return refusal
 }
 
-// change is call for a ruling. It names a version if a relay needs that, and goes on after one that is only in force.
+// change is call for a decision. It names a version if a relay needs that.
 func (a *meetingAPI) change(ctx context.Context, method, part, ifMatch string, value any) {
 	if a.err != nil {
 		return
 	}
 	a.call(ctx, method, part, ifMatch, value)
-	if r := a.refusal(); ifMatch == "" && (r.status == http.StatusPreconditionRequired || len(r.Unreached) > 0 && !r.Applied) {
+	if ifMatch == "" && a.refusal().status == http.StatusPreconditionRequired {
 		a.err = nil
 		a.call(ctx, method, part, a.call(ctx, http.MethodGet, part, "", new(any)), value)
-	}
-	if r := a.refusal(); r.Applied {
-		a.unconfirmed, a.err, a.spreading.Unreached = a.err, nil, r.Unreached
 	}
 }
 
 // call reads into a value, or writes it, and gives the ETag. It repeats the request at the next relay if one cannot answer.
 func (a *meetingAPI) call(ctx context.Context, method, part, ifMatch string, value any) (tag string) {
 	a.sequence++
-	var cutOff apiRefusal // which says more than a dead relay's silence
+	var refused error // which says more than a dead relay's silence
+	inDoubt := false
 	for a.err == nil {
 		tag, again, err := a.try(ctx, method, part, ifMatch, value)
-		if refusal, _ := errors.AsType[apiRefusal](err); len(refusal.Unreached) > 0 && !cutOff.Applied {
-			cutOff = refusal
+		if refusal, is := errors.AsType[apiRefusal](err); is && refusal.status != http.StatusNotFound {
+			refused = err
 		}
-		if again && len(a.urls) == 1 && cutOff.url != "" {
-			a.urls, err = []string{cutOff.url}, cutOff
-		}
-		if !again || len(a.urls) == 1 {
+		inDoubt = inDoubt || again && method != http.MethodGet && mayBeDone(err)
+		switch {
+		case !again:
 			a.err = err
 			return tag
+		case len(a.urls) > 1:
+			a.urls = a.urls[1:]
+		case inDoubt:
+			a.err = fmt.Errorf("that may or may not have been done, so run this again. The last reply was from %w", cmp.Or(refused, err))
+		default:
+			a.err = cmp.Or(refused, err)
 		}
-		a.urls = a.urls[1:]
 	}
 	return ""
+}
+
+// mayBeDone takes the failure of a change. Only a relay's 503, or a connection that was never made, says that it is not done.
+func mayBeDone(err error) bool {
+	if refusal, is := errors.AsType[apiRefusal](err); is {
+		return refusal.status >= http.StatusInternalServerError && refusal.status != http.StatusServiceUnavailable
+	}
+	failure, is := errors.AsType[*net.OpError](err)
+	return !is || failure.Op != "dial"
 }
 
 func (a *meetingAPI) try(ctx context.Context, method, part, ifMatch string, value any) (tag string, again bool, err error) {

@@ -50,7 +50,7 @@ func TestAnEventIsSetUpAndRunFromTheCommandLine(t *testing.T) {
 	})
 }
 
-func TestAnEventIsRunThoughMostRelaysAreDead(t *testing.T) {
+func TestAnEventIsRunOnlyOnceMostVotersAreBack(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 3})
 		for _, relay := range c.Config.Relays[2:] {
@@ -58,8 +58,27 @@ func TestAnEventIsRunThoughMostRelaysAreDead(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		prints := eventCommands(t, c)
-		prints(1, "now backstage title Results audience * not yet on", "set", "--title", "Results", "--audience", "*")
-		prints(1, "now live", "live")
+		prints(1, "nothing was done", "set", "--title", "Results", "--audience", "*")
+		prints(1, "nothing was done", "live")
+		prints(1, "nothing was done", "backstage")
+		for _, relay := range c.Config.Relays[2:] {
+			c.Restart(relay.Name)
+		}
+		time.Sleep(10 * time.Second)
+		prints(0, "now live$", "show")
+		prints(0, "now backstage title Results audience *$", "set", "--title", "Results", "--audience", "*")
+		prints(0, "now live", "live")
+		prints(0, "now backstage", "backstage")
+	})
+}
+
+func TestAChangeThatAPartitionInterruptsIsNotCalledUndone(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+		prints := eventCommands(t, c)
+		prints(0, "now live$", "show")
+		relaytest.Network(t).Cut(c.Config.Relays[0].Link.Listen.AddrPort)
+		prints(1, "may or may not have been done", "backstage", "--url", c.HTTP("east-1"))
 		prints(0, "now backstage", "backstage")
 	})
 }

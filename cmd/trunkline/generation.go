@@ -21,7 +21,7 @@ type generationFlag struct {
 	Offline bool `help:"Do not ask the relays for the meeting's generation, which lets an ending void tokens whatever the clocks say."`
 }
 
-// generationOf is exact only if every relay has answered, since an old generation would void the token. Zero claims nothing.
+// generationOf is exact unless relays are unreached in an upgrade, since an old generation would void the token. Zero claims nothing.
 func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, given, meeting string) (exact, least uint64) {
 	urls, bearer, err := new(statusCommand).access(cluster)
 	if f.Offline || err != nil {

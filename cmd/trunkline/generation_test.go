@@ -11,7 +11,7 @@ import (
 	"trunkline/protocol"
 )
 
-func TestATokenClaimsItsMeetingsGenerationOnlyIfEveryRelayAnswers(t *testing.T) {
+func TestATokenClaimsItsMeetingsGenerationOnlyIfMostVotersAnswer(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		const meeting = "a/b&c"
 		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
@@ -30,10 +30,14 @@ func TestATokenClaimsItsMeetingsGenerationOnlyIfEveryRelayAnswers(t *testing.T) 
 		if second, offline := claim(), claim("--offline"); first == 0 || second <= first || offline != 0 {
 			t.Errorf("tokens claim %d, then %d after an ending, and %d offline", first, second, offline)
 		}
+		want := claim()
 		for _, name := range []string{"east-3", "east-1"} {
-			if _ = c.Relays[name].Close(); claim() != 0 {
-				t.Errorf("without %s a token claims a generation", name)
+			c.Crash(name)
+			time.Sleep(5 * time.Second)
+			if got := claim(); got != want {
+				t.Errorf("without %s a token claims %d, not %d", name, got, want)
 			}
+			want = 0
 		}
 	})
 }
@@ -51,7 +55,7 @@ func TestATokenStatesTheHighestGenerationOfBothSidesOfACut(t *testing.T) {
 		if _, err := c.Relays["east-2"].Moderation().Rule(t.Context(), "m", &protocol.Message{Type: protocol.EndMeeting}); err != nil {
 			t.Fatal(err)
 		}
-		if exact, least := (generationFlag{}).generationOf(t.Context(), c.Config, "", "m"); exact != 0 || least != c.Relays["east-2"].Moderation().Generation("m") {
+		if exact, least := (generationFlag{}).generationOf(t.Context(), c.Config, "", "m"); least != 0 || exact != c.Relays["east-2"].Moderation().Generation("m") {
 			t.Errorf("it claims %d and %d", exact, least)
 		}
 	})

@@ -26,7 +26,7 @@ func TestAMeetingIsRecordedFromTheCommandLine(t *testing.T) {
 		}
 		recording(0, "stop")
 		time.Sleep(time.Second)
-		if list := recording(0, "list"); !strings.HasSuffix(list, id+" ready 0s 0.0 MB east-1") {
+		if list := recording(0, "list"); !strings.HasSuffix(list, id+" ready 0s 0.0 MB attendees east-1") {
 			t.Errorf("it lists %q", list)
 		}
 		recording(exitBadInput, "delete", "../event")

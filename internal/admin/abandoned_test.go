@@ -15,7 +15,6 @@ import (
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
@@ -93,10 +92,15 @@ func TestADelayedRulingThatNamesNoVersionUndoesNoLaterOne(t *testing.T) {
 	virtual(t, func(w *world) { readmitLate(w, nil, nil) })
 }
 
-// readmitThroughABareProxy is readmitLate for one that adds no header.
-func readmitThroughABareProxy(w *world) {
+// bareProxy adds no header.
+func (w *world) bareProxy() string {
 	socket := &url.URL{Scheme: "http", Host: w.Config.Relays[0].HTTP.Listen.String()}
-	proxy := relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(socket) }})
+	return relaytest.Serve(w.t, &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(socket) }})
+}
+
+// readmitThroughABareProxy is readmitLate for that.
+func readmitThroughABareProxy(w *world) {
+	proxy := w.bareProxy()
 	must(w.Relays["east-1"].Moderation().Rule(w.t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
 	time.Sleep(time.Second)
 	w.change(proxy, "POST", boPath+"/readmit", 0)
@@ -117,8 +121,16 @@ func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatOnlyTheFileShows(t *test
 	}
 }
 
-func TestADelayedRulingUndoesNoLaterOneThroughAProxyThatDoesNotShow(t *testing.T) {
-	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) { virtual(t, readmitThroughABareProxy) })
+func TestThroughAProxyThatDoesNotShowOnlyAVersionStopsADelayedRuling(t *testing.T) {
+	virtual(t, func(w *world) {
+		proxy := w.bareProxy()
+		seen := w.change(proxy, "GET", boPath+"/removed", http.StatusOK)
+		w.change(w.HTTP("east-1"), "DELETE", boPath, http.StatusNoContent)
+		time.Sleep(time.Second)
+		w.change(proxy, "POST", boPath+"/readmit", http.StatusPreconditionFailed, "If-Match", seen)
+		w.wantBoRemoved()
+		w.change(proxy, "POST", boPath+"/readmit", http.StatusNoContent)
+	})
 }
 
 func TestARulingWhoseCallerHasHungUpIsNotMade(t *testing.T) {
@@ -187,8 +199,11 @@ func TestAnEndingThatADrainCutsShortIsAnswered(t *testing.T) {
 		running, stop := context.WithTimeout(w.t.Context(), time.Second)
 		defer stop()
 		go func() { _ = w.Relays["east-1"].Run(running) }()
-		if reply := w.call("east-1", "DELETE", meetingPath, http.StatusServiceUnavailable); !strings.Contains(reply, `"applied":true`) {
+		if reply := w.call("east-1", "DELETE", meetingPath, http.StatusGatewayTimeout); strings.Contains(reply, "nothing was done") {
 			t.Errorf("it is in force, and the reply is %s", reply)
 		}
+		w.Restart("east-1")
+		relaytest.Await(t, "the relay", w.Relays["east-1"].Ready)
+		w.change(w.HTTP("east-1"), "DELETE", meetingPath, http.StatusPreconditionFailed, "If-Match", `"1"`)
 	})
 }

@@ -117,8 +117,6 @@ type question struct {
 	ErasedUpTo uint64 `json:"erased_up_to,omitempty"`
 	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
 	Since *uint64 `json:"since,omitempty"`
-	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned. Only an upgrade needs it.
-	Pin *protocol.SourceID `json:"pin,omitempty"`
 }
 
 func (q question) encode() []byte {
@@ -146,7 +144,6 @@ type answer struct {
 	Version       uint64               `json:"version,omitempty"`
 	Under         string               `json:"under,omitempty"` // the name of the participant's that has that Version
 	Kept          []uint64             `json:"kept,omitempty"`
-	Pinned        bool                 `json:"pinned,omitempty"`
 	Unerased      bool                 `json:"unerased,omitempty"`
 	Ranked        *ranked              `json:"ranked,omitempty"`
 	Mark          *visitlog.Mark       `json:"mark,omitempty"`
@@ -249,9 +246,6 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	}
 	if q.Find != "" {
 		a.Attendees = s.findHere(q.Meeting, q.Find)
-	}
-	if q.Pin != nil {
-		a.Pinned = s.pinForOlderRelay(q.Meeting, *q.Pin)
 	}
 	if q.Flush {
 		a.Mark = new(s.VisitLog.Flush(q.Meeting))

@@ -24,11 +24,11 @@ type Phase struct {
 }
 
 func (s *Service) getPhase(r *http.Request) any {
-	reading, _, coverage, problem := s.readLatest(r, protocol.GoBackstage, question{})
+	reading, unreached, problem := s.readDecided(r, protocol.GoBackstage)
 	if problem != nil {
 		return problem
 	}
-	return versioned{reading.Version, &Phase{reading.Yes, coverage.Unreached}}
+	return versioned{reading.Version, &Phase{reading.Yes, unreached}}
 }
 
 // foldBackstage lists the sources of each backstage with its meeting, where their senders are counted already.
@@ -68,7 +68,7 @@ var (
 
 func (d document) get(s *Service, r *http.Request) any {
 	meeting, body := r.PathValue("meeting"), d.blank()
-	if _, _, _, problem := s.readLatest(r, d.kind, question{}); problem != nil {
+	if _, _, problem := s.readDecided(r, d.kind); problem != nil {
 		return problem
 	}
 	text, version, err := s.Moderation.Document(meeting, d.kind)

@@ -81,27 +81,23 @@ func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
 }
 
 // rule makes a change and logs it.
-func (s *Service) rule(what string, change moderation.Request) (reply any, applied bool) {
-	o, problem := s.doOnThisSide(change)
-	if problem != nil {
-		return problem, false
-	}
+func (s *Service) rule(what string, change moderation.Request) (reply any, done bool) {
+	o := s.Moderation.Do(change)
 	if errors.Is(o.Err, moderation.ErrInvalid) {
 		return &Problem{code: http.StatusBadRequest, Message: o.Err.Error()}, false
 	}
 	s.Log.Info("admin request", "to", what, "meeting", change.Meeting, "participant", change.Participant,
 		"which", string(change.Role)+string(change.Kind), "source", change.Pin.Source, "saved", o.Err == nil, "unreached", len(o.Unreached))
-	return replyTo(o), o.Err == nil || isApplied(o)
+	return replyTo(o), o.Err == nil
 }
 
+// replyTo gives one of three replies: done, not done, or with 504 unknown. A hold is not done, but applied.
 func replyTo(o moderation.Outcome) any {
 	switch lifted := errors.Is(o.Err, hold.ErrLifted); {
 	case errors.Is(o.Err, moderation.ErrChanged) || errors.Is(o.Err, moderation.ErrUndone) || errors.Is(o.Err, moderation.ErrSuperseded):
 		return versioned{o.Version, &Problem{code: http.StatusPreconditionFailed, Message: o.Err.Error()}}
 	case errors.Is(o.Err, hold.ErrHeld):
 		return &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true, Held: true}
-	case isApplied(o):
-		return versioned{o.Version, &Problem{code: http.StatusServiceUnavailable, Message: o.Err.Error(), Unreached: o.Unreached, Applied: true}}
 	case o.Unknown():
 		return &Problem{code: http.StatusGatewayTimeout, Message: o.Err.Error(), Lifted: lifted}
 	case o.Err != nil:

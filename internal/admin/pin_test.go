@@ -38,13 +38,15 @@ func TestAPinsReplySaysWhoLacksItAndWhetherItIsSaved(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := newWorld(t)
 		pin, speaker := w.pinPaths()
+		before := w.change(w.HTTP("east-1"), "GET", pin, http.StatusOK)
 		w.Crash("hub-1")
-		if body := w.call("east-1", "PUT", speaker, http.StatusServiceUnavailable); !strings.Contains(body, `"applied":true`) {
+		if body := w.call("east-1", "PUT", speaker, http.StatusServiceUnavailable); strings.Contains(body, `"applied"`) {
 			t.Errorf("with no other relay in reach, the reply is %s", body)
 		}
 		w.Restart("hub-1")
 		relaytest.Await(t, "the hub", w.Relays["hub-1"].Ready)
 		w.viewer.Sees(t, w.speaker, protocol.High)
+		w.change(w.HTTP("east-1"), "PUT", speaker, http.StatusNoContent, "If-Match", before) // so the refused one has had no effect
 		w.Crash("west-1")
 		if body := w.call("east-1", "DELETE", pin, http.StatusAccepted); !strings.Contains(body, `"unreached":["west-1"]`) {
 			t.Errorf("with one relay down, the reply is %s", body)

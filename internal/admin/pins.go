@@ -9,7 +9,6 @@ import (
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/store/moderation"
-	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -27,7 +26,7 @@ func (s *Service) unpin(r *http.Request, change moderation.Request) any {
 
 // setPin asks every relay, since only a source's home is sure to know it.
 func (s *Service) setPin(r *http.Request, change moderation.Request, source protocol.SourceID) any {
-	answers, coverage := s.askAll(r.Context(), question{About: aboutMeetings | aboutGeneration, Meeting: change.Meeting})
+	answers, coverage := s.askAll(r.Context(), question{About: aboutMeetings, Meeting: change.Meeting})
 	serving := slices.DeleteFunc(answers, func(a *answer) bool { return len(a.Presences) == 0 || a.Presences[0].Clients == 0 })
 	var sources []inspect.Source
 	for _, a := range serving {
@@ -37,17 +36,11 @@ func (s *Service) setPin(r *http.Request, change moderation.Request, source prot
 		return notFound(fmt.Sprintf("the meeting has no camera or screen with source %d", source), coverage.Unreached)
 	}
 	if len(serving) == 0 {
-		if reading, problem := s.read(r, protocol.PinFloor); problem == nil && !reading.Stands {
+		if reading, _, problem := s.readDecided(r, protocol.PinFloor); problem == nil && !reading.Stands {
 			return notFound("nobody is in this meeting", coverage.Unreached)
 		}
 	}
-	reply, applied := s.rule("set the pin", change)
-	// Relays of the last release give no generation. They hear of a pin only from a newer one that has a client there.
-	if applied && len(serving) > 0 && !slices.ContainsFunc(serving, func(a *answer) bool { return a.Generation != 0 }) {
-		if done := s.ask(r.Context(), serving[0].relay, question{Meeting: change.Meeting, Pin: &source}); done == nil || !done.Pinned {
-			return &Problem{code: http.StatusServiceUnavailable, Message: serving[0].relay.Name + " did not confirm it"}
-		}
-	}
+	reply, _ := s.rule("set the pin", change)
 	return reply
 }
 
@@ -61,16 +54,4 @@ func choose(change *moderation.Request, id protocol.SourceID, sources []inspect.
 		}
 	}
 	return id == 0
-}
-
-// pinForOlderRelay answers the API of the last release, which pins through the source's home.
-func (s *Service) pinForOlderRelay(meeting string, source protocol.SourceID) bool {
-	var sources []inspect.Source
-	for _, presence := range s.Backbone.Presences() {
-		if presence.Meeting == meeting {
-			sources = presence.Sources
-		}
-	}
-	change := moderation.Request{Meeting: meeting, Arrived: mono.Now()}
-	return !s.Signalling.JustWoke() && choose(&change, source, sources) && s.Moderation.Do(change).Err == nil
 }

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation"
@@ -69,7 +71,7 @@ func problemOf(err error) *Problem {
 }
 
 func (s *Service) getRecorded(r *http.Request) any {
-	if err := s.Moderation.Await(r.Context(), r.PathValue("meeting")); err != nil {
+	if err := s.Moderation.Sync(r.Context(), r.PathValue("meeting")); err != nil {
 		return problemOf(err)
 	}
 	ruled := s.Moderation.Recording(r.PathValue("meeting"))
@@ -82,8 +84,20 @@ func (s *Service) listingOf(info recording.Info) recording.Listing {
 	return listing
 }
 
+// hearOfDeletions fails out of touch. Recordings are read there too, as far as the relay knows.
+func (s *Service) hearOfDeletions(r *http.Request) error {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	return s.Moderation.Sync(ctx, r.PathValue("meeting"))
+}
+
 func (s *Service) getRecordings(r *http.Request) any {
+	behind := s.hearOfDeletions(r)
 	all, err := s.Recordings.List(r.Context(), r.PathValue("meeting"))
+	if len(all.Unheard) == 0 {
+		err = cmp.Or(err, behind)
+	}
 	if err != nil {
 		return problemOf(err)
 	}
@@ -95,11 +109,13 @@ func (s *Service) getRecordings(r *http.Request) any {
 }
 
 func (s *Service) getContents(r *http.Request) any {
+	_ = s.hearOfDeletions(r)
 	index, err := s.Recordings.Index(r.Context(), r.PathValue("meeting"), r.PathValue("recording"))
 	if err != nil {
 		return problemOf(err)
 	}
 	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
+	contents.Missing, contents.Interrupted = index.Placed(contents.Missing), index.Placed(contents.Interrupted)
 	for _, p := range index.Pieces {
 		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece})
 	}
@@ -127,9 +143,6 @@ func (s *Service) deleteRecording(r *http.Request, change moderation.Request) an
 	id := r.PathValue("recording")
 	if s.Recordings.NeverHad(r.Context(), change.Meeting, id) {
 		return problemOf(recording.ErrNotFound)
-	}
-	if !change.IfSeen { // so that it is dated after every start that it knows of
-		change.Seen = s.Moderation.Recording(change.Meeting).Version
 	}
 	change.Message = &protocol.Message{Type: moderation.DeleteRecording, Participant: id}
 	reply, applied := s.rule("delete a recording", change)

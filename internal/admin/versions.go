@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
@@ -62,9 +61,27 @@ func registerOf(r *http.Request, kind protocol.Type) *protocol.Message {
 	return subject
 }
 
+// read gives a register as this relay has it.
 func (s *Service) read(r *http.Request, kind protocol.Type) (moderation.Reading, *Problem) {
-	var reading moderation.Reading
-	err := s.Moderation.Await(r.Context(), r.PathValue("meeting"))
+	return s.readAfter(s.Moderation.Await, r, kind)
+}
+
+// readDecided is linearizable: it misses no decision that was made before the request.
+// During an upgrade the log is idle, and it names the relays that may have one.
+func (s *Service) readDecided(r *http.Request, kind protocol.Type) (_ moderation.Reading, unreached []string, _ *Problem) {
+	if len(s.Moderation.Older()) > 0 {
+		reading, _, coverage, problem := s.readLatest(r, kind, question{})
+		return reading, coverage.Unreached, problem
+	}
+	reading, problem := s.readAfter(s.Moderation.Sync, r, kind)
+	return reading, []string{}, problem
+}
+
+func (s *Service) readAfter(wait func(context.Context, string) error, r *http.Request, kind protocol.Type) (moderation.Reading, *Problem) {
+	reading, err := s.Moderation.Read(r.PathValue("meeting"), registerOf(r, kind)) // bad input waits for nothing
+	if err == nil {
+		err = wait(r.Context(), r.PathValue("meeting"))
+	}
 	if err == nil {
 		reading, err = s.Moderation.Read(r.PathValue("meeting"), registerOf(r, kind))
 	}
@@ -93,7 +110,7 @@ func (s *Service) addVersions(ctx context.Context, q question, a *answer) bool {
 	return err == nil
 }
 
-// readLatest is read, once this relay has the latest version that any in reach has: it may be back from a cut or a pause, or they may be.
+// readLatest needs no leader. It is read, once this relay has the latest version that any in reach has.
 // It gives their answers to a question, and names the relays that gave none.
 func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (moderation.Reading, []*answer, Coverage, *Problem) {
 	reading, problem := s.read(r, kind)
@@ -104,7 +121,7 @@ func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (m
 	answers, coverage := s.askAll(r.Context(), q)
 	for began := time.Now(); ; time.Sleep(catchUpEvery) {
 		reading, problem = s.read(r, kind)
-		ahead := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.Version <= reading.Version || s.hasRulingOf(q, a) })
+		ahead := slices.DeleteFunc(slices.Clone(answers), func(a *answer) bool { return a.Version <= reading.Version })
 		switch {
 		case problem != nil || len(ahead) == 0:
 			return reading, answers, coverage, problem
@@ -115,25 +132,14 @@ func (s *Service) readLatest(r *http.Request, kind protocol.Type, q question) (m
 	}
 }
 
-// hasRulingOf looks under the name that another relay has given, which may be of an issuer that only it remembers.
-func (s *Service) hasRulingOf(q question, a *answer) bool {
-	theirs := *q.Register
-	if a.Under == "" || a.Under == theirs.Participant {
-		return false
-	}
-	theirs.Participant = a.Under
-	reading, err := s.Moderation.Read(q.Meeting, &theirs)
-	return err == nil && reading.Version >= a.Version
-}
-
 // register makes a handler that reads what requests of a kind change.
 func register(kind protocol.Type) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
-		reading, _, coverage, problem := s.readLatest(r, kind, question{})
+		reading, unreached, problem := s.readDecided(r, kind)
 		if problem != nil {
 			return problem
 		}
-		body := &Register{Source: reading.Pin.Source, Role: reading.Role, Unreached: coverage.Unreached}
+		body := &Register{Source: reading.Pin.Source, Role: reading.Role, Unreached: unreached}
 		switch kind {
 		case protocol.Remove:
 			body.Removed = &reading.Yes
@@ -144,30 +150,11 @@ func register(kind protocol.Type) func(*Service, *http.Request) any {
 	}
 }
 
-// getGeneration asks every relay, since a token that claims an old generation is void.
 func (s *Service) getGeneration(r *http.Request) any {
-	reading, problem := s.read(r, protocol.EndMeeting)
+	reading, unreached, problem := s.readDecided(r, protocol.EndMeeting)
 	if problem != nil {
 		return problem
 	}
-	answers, coverage := s.askAll(r.Context(), question{About: aboutGeneration, Meeting: r.PathValue("meeting")})
-	generation := reading.Version
-	for _, a := range answers {
-		generation = max(generation, a.Generation)
-	}
-	return versioned{generation, &Generation{coverage, generation}}
-}
-
-// mayHide gives the unreached if they are enough to have acknowledged something that no other relay has.
-func (c Coverage) mayHide() []string {
-	if len(c.Unreached) < 2 {
-		return nil
-	}
-	return c.Unreached
-}
-
-// beyondReach is mayHide for the relays that no path leads to.
-func (s *Service) beyondReach() []string {
-	_, coverage := s.gather(func(cluster.Relay) *answer { return new(answer) })
-	return coverage.mayHide()
+	generation := max(reading.Version, s.Moderation.Generation(r.PathValue("meeting")))
+	return versioned{generation, &Generation{Coverage{s.Name, unreached}, generation}}
 }

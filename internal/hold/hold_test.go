@@ -51,7 +51,8 @@ func newWorld(seed uint64) *world {
 					w.flying = append(w.flying, func() { _ = far.Receive(w.now, self, payload) })
 				}
 			},
-			Register: func(Matter) (uint64, bool) { return r.version, r.stops },
+			Register:   func(Matter) (uint64, bool) { return r.version, r.stops },
+			Superseded: func(request moderation.Request) bool { return request.Sequence == "overtaken:1" },
 			Retry: func(id ID, request moderation.Request) {
 				r.retries = append(r.retries, request)
 				w.flying = append(w.flying, func() { r.Settle(w.now, id, r.outcome) })
@@ -126,6 +127,12 @@ func TestASlowDecisionIsHeldUntilEachRelayHasItsRuling(t *testing.T) {
 	if reply == nil || reply.Err != nil || len(w.relays[2].ends) != 1 || w.relays[2].ends[0].Reason != "" {
 		t.Errorf("the reply is %v, and hosts are told %v", reply, w.relays[2].ends)
 	}
+}
+
+func TestADecisionThatIsCommittedInTimeIsNotHeld(t *testing.T) {
+	w := newWorld(1)
+	w.relays[0].Committed(w.relays[0].Begin(w.now, request(protocol.Mute, "a:1"), func(moderation.Outcome) {}))
+	w.run(2*Patience, func() { w.want(t) })
 }
 
 func TestAHoldOutlastsLossAndIsRetriedOnTheVersionThatWasSeen(t *testing.T) {
@@ -218,6 +225,7 @@ func TestARequestOnAnOldVersionNeitherHoldsNorLifts(t *testing.T) {
 	r, old := w.relays[0], request(protocol.Mute, "")
 	r.version, old.Seen, old.IfSeen = 5, 4, true
 	r.Settle(w.now, r.Begin(w.now, old, func(moderation.Outcome) {}), unavailable)
+	w.mute(0, "overtaken:1")
 	w.want(t)
 	w.mute(0, "")
 	old.Message = &protocol.Message{Type: protocol.Unmute, Participant: "bo"}

@@ -67,6 +67,8 @@ type Config struct {
 	Random *rand.Rand
 	// Register gives the version that this relay has of a matter, and whether that ruling stops the participant.
 	Register func(Matter) (version uint64, stops bool)
+	// Superseded reports whether the store has a later request of the same caller's.
+	Superseded func(moderation.Request) bool
 	// Retry makes a request again. Its outcome goes to Settle.
 	Retry func(ID, moderation.Request)
 	// Changed is told when a matter has come to be held, or has ceased to be.
@@ -175,7 +177,7 @@ func (n *Node) end(now mono.Time, e *entry, outcome state, version uint64) {
 // Lift takes a request that undoes a stop, with the participant's other names. It reports whether that has lifted a hold.
 func (n *Node) Lift(now mono.Time, r moderation.Request, aliases []string) (found bool) {
 	lift := recordOf(r)
-	if version, _ := n.config.Register(lift.Matter); r.IfSeen && version > r.Seen {
+	if n.outdated(r) {
 		return false
 	}
 	for _, e := range n.entries {
@@ -194,6 +196,12 @@ func (n *Node) Lift(now mono.Time, r moderation.Request, aliases []string) (foun
 		n.entries = append(n.entries, &entry{record: lift, until: now.Add(memory)})
 	}
 	return found
+}
+
+// outdated reports that the leader would refuse a request, by what this relay has already.
+func (n *Node) outdated(r moderation.Request) bool {
+	version, _ := n.config.Register(recordOf(r).Matter)
+	return r.IfSeen && version > r.Seen || n.config.Superseded(r)
 }
 
 func recordOf(r moderation.Request) record {

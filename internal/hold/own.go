@@ -26,6 +26,13 @@ func (n *Node) Begin(now mono.Time, r moderation.Request, done func(moderation.O
 	return e.id
 }
 
+// Committed says that a first try needs no hold, though its outcome waits for relays that are unreached.
+func (n *Node) Committed(id ID) {
+	if e := n.find(id); e != nil && e.own != nil {
+		e.own.holdAt = mono.Never
+	}
+}
+
 // Settle takes the outcome of a try.
 func (n *Node) Settle(now mono.Time, id ID, o moderation.Outcome) {
 	e := n.find(id)
@@ -69,10 +76,10 @@ func (n *Node) place(now mono.Time, e *entry) {
 			held++
 		}
 	}
-	version, _ := n.config.Register(e.Matter)
-	if e.state != open || r.IfSeen && version > r.Seen || n.wasLifted(e.record) || held == MaxOwn {
+	if e.state != open || n.outdated(*r) || n.wasLifted(e.record) || held == MaxOwn {
 		return
 	}
+	version, _ := n.config.Register(e.Matter)
 	r.Seen, r.IfSeen = max(r.Seen, version), true
 	n.enforce(e)
 	n.spread(now, e)

@@ -117,18 +117,3 @@ func (a *Account) Verdict() State {
 	}
 	return Incomplete
 }
-
-// From is the account of a stopped copy's later part, on a clock that starts with one of its windows.
-func (a *Account) From(first int) Account {
-	shifted := func(w Windows) (later Windows) {
-		for _, r := range w.Without(Before(StartOf(first))) {
-			later = append(later, [2]int{r[0] - first, r[1] - first})
-		}
-		return later
-	}
-	part := Account{End: End{At: Forever, Of: a.End.Of, Idle: 1}, Covers: shifted(a.Covers), Lost: shifted(a.Lost), Unattended: shifted(a.Unattended)}
-	if a.End.Time() < Forever {
-		part.End.At = max(1, a.End.At-StartOf(first))
-	}
-	return part
-}

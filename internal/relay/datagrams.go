@@ -25,8 +25,9 @@ const (
 )
 
 const (
-	memberChannel channel = 14
-	holdChannel   channel = 16
+	memberChannel   channel = 14
+	decisionChannel channel = 15
+	holdChannel     channel = 16
 )
 
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
@@ -70,6 +71,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.moderation.HandleRulings(from, payload)
 	case holdChannel:
 		r.holds.HandleDatagram(from, payload)
+	case decisionChannel:
+		r.moderation.HandleDecisions(from, payload)
 	case attendanceChannel:
 		r.moderation.HandleAttendance(from, payload)
 	case placementChannel:

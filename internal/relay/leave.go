@@ -13,7 +13,10 @@ func (r *Relay) depart(forGood bool) {
 	drain := sync.OnceFunc(func() {
 		go func() {
 			defer close(drained)
-			r.Drain()
+			var both sync.WaitGroup
+			both.Go(r.Drain)
+			both.Go(r.handLeadOver)
+			both.Wait()
 		}()
 	})
 	r.members.Stop(membership.Departure{

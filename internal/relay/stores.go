@@ -15,6 +15,7 @@ func (r *Relay) listStores() []custody.Store {
 		{Contents: "the list of members", State: r.members.Custody},
 		{Contents: "sessions", State: r.sessions.Custody},
 		{Contents: "hosts' rulings", State: r.moderation.Custody, HandedOver: r.moderation.HandedOver},
+		{Contents: "decisions", State: r.moderation.LogCustody},
 		{Contents: "posts", State: talk.Custody, HandedOver: talk.HandOver()},
 		{Contents: "visits", State: visitLog.Custody, HandedOver: visitLog.HandedOver},
 		{Contents: "recordings", State: recordings.Custody, HandedOver: recordings.HandOn},

@@ -3,6 +3,7 @@ package pagetest
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -137,16 +138,18 @@ func TestAHostIsGivenOneAnswer(t *testing.T) {
 		hana.settle()
 	}
 
-	t.Log("a ruling that holds, and cannot be saved")
+	t.Log("a ruling that cannot be decided")
 	hana.Do("(async ({ host }) => { const { setRole } = host; host.setRole = (...given) => (window.ruled = setRole.apply(host, given)); })(" + pageMeeting + ")")
 	resumes := []func(){c.Process("east-2").Pause(), c.Process("east-3").Pause()}
+	time.Sleep(3 * time.Second) // until its relay has seen that
 	hana.press("Bring on stage: Ada")
 	hana.Expect("no_quorum", "ruled.catch(({ reason }) => reason)")
-	hana.Await("button('Move to audience: Ada') && says('Not yet in force everywhere')")
-	hana.Expect("", problem)
+	hana.Await("button('Bring on stage: Ada') && says('Nothing was done')")
 	for _, resume := range resumes {
 		resume()
 	}
+	time.Sleep(5 * time.Second)
+	hana.press("Bring on stage: Ada")
 	hana.Await("!says('Not yet in force everywhere') && button('Move to audience: Ada')")
 	hana.Expect("", problem)
 }
@@ -157,9 +160,14 @@ func TestAnEndingThatIsNotSavedIsNotCalledComplete(t *testing.T) {
 	hana := c.attendAt(open, "Hana", token.Host, "east-1")
 	hana.press("Host controls")
 	hana.press("End the meeting")
-	for _, name := range []string{"east-2", "east-3"} {
-		t.Cleanup(c.Process(name).Pause())
-	}
+	t.Cleanup(c.Process("east-3").Pause())
+	resume := c.Process("east-2").Pause()
+	time.Sleep(3 * time.Second) // until its relay has seen that
+	hana.press("End it for everyone")
+	hana.Await("says('Nothing was done') && !says('The meeting is over')")
+	resume()
+	time.Sleep(5 * time.Second)
+	hana.press("End the meeting")
 	hana.press("End it for everyone")
 	hana.Await("says('The meeting is over') && says('out of reach')")
 }

@@ -354,7 +354,8 @@ func TestAnErasureHoldsForAGenerationThatItsRelayHadNotHeardOf(t *testing.T) {
 		}
 		w.cut()
 		relaytest.Await(t, "the heal", func() bool {
-			return strings.Contains(w.api("west-1", "GET /generation", "", http.StatusOK), `"unreached":[]`)
+			code, reply := w.try("west-1", "GET /generation", "")
+			return code == http.StatusOK && strings.Contains(reply, `"unreached":[]`)
 		})
 		w.api("west-1", "DELETE /activity", "", http.StatusNoContent)
 		w.ask(near, "after")

@@ -127,10 +127,15 @@ func startedAgainBeyondACut(t *testing.T, s *store) {
 	time.Sleep(3 * time.Second)
 	w.stop()
 	time.Sleep(5 * time.Second)
-	w.api("west-1", "PUT /recording", "", http.StatusAccepted)
+	w.notDecided("west-1", "PUT /recording")
 	w.cut()
 	time.Sleep(3 * time.Second)
-	w.told(2)
+	if list := w.list("west-1").Recordings; len(list) != 1 || list[0].State == "live" {
+		t.Errorf("after a refused start it lists %+v", list)
+	}
+	w.awaitDrop()
+	w.isReady()
+	w.start()
 	w.locked(func() { w.counts, w.played = true, [len(w.played)][]uint32{} })
 	time.Sleep(20 * time.Second)
 	if list := w.list("east-1").Recordings; list[len(list)-1].State != "live" {

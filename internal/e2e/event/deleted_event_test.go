@@ -16,14 +16,17 @@ func TestADeletedSetUpLeavesEveryDisk(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.api("east-1", "PUT /access", `{"hosts": ["saved@secret.example"]}`, http.StatusNoContent)
 		w.cut("west-1")
-		w.api("west-1", "PUT /access", `{"hosts": ["failed@secret.example"]}`, http.StatusServiceUnavailable)
+		w.unconfirmed("west-1", "PUT /access", `{"hosts": ["failed@secret.example"]}`)
+		w.api("east-1", "PUT /access", `{"hosts": ["later@secret.example"]}`, http.StatusAccepted)
 		w.heal()
 		w.api("east-1", "DELETE /access", "", http.StatusNoContent)
 		w.api("east-1", "DELETE /event", "", http.StatusNoContent)
 		time.Sleep(2 * time.Second)
 		for _, relay := range w.Config.Relays {
-			if bytes.Contains(must(os.ReadFile(filepath.Join(relay.DataDir, "moderation/rulings.log"))), []byte("secret")) {
-				t.Errorf("%s has an address", relay.Name)
+			for _, log := range append(must(filepath.Glob(filepath.Join(relay.DataDir, "*/*.log"))), filepath.Join(relay.DataDir, "moderation/rulings.log")) {
+				if bytes.Contains(must(os.ReadFile(log)), []byte("secret")) {
+					t.Errorf("%s has an address in %s", relay.Name, filepath.Base(log))
+				}
 			}
 		}
 	})

@@ -23,6 +23,7 @@ func (w *taping) muteBeyondACut() (muted []uint32) {
 	w.cut(west...)
 	time.Sleep(5 * time.Second)
 	w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
+	w.notDecided("east-1", "DELETE /attendees/ada/muted/microphone")
 	time.Sleep(2 * time.Second)
 	return w.listen(12 * time.Second)
 }
@@ -63,7 +64,7 @@ func (w *taping) stopAfterAnUnmute() {
 }
 
 func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		muted := w.muteBeyondACut()
 		w.stopAfterAnUnmute()
 		if count := w.countOnDisks(muted); count > 0 || len(muted) == 0 {
@@ -73,7 +74,7 @@ func TestAVoiceThatWasMutedBeyondACutLeavesTheDisks(t *testing.T) {
 }
 
 func forgetsAMutedVoice(t *testing.T, s *store) {
-	w := tape(t, s.kept)
+	w := tapeRuledFromTheWest(t, s.kept)
 	muted := w.muteBeyondACut()
 	w.stopAfterAnUnmute()
 	w.awaitDrop()
@@ -91,7 +92,7 @@ func (s *store) lacks(muted []uint32) {
 }
 
 func keepsTwoCopiesUntilItIsErased(t *testing.T, s *store) {
-	w := tape(t, s.kept)
+	w := tapeRuledFromTheWest(t, s.kept)
 	w.muteBeyondACut()
 	w.Crash("west-3")
 	w.cut()
@@ -110,7 +111,7 @@ func keepsTwoCopiesUntilItIsErased(t *testing.T, s *store) {
 }
 
 func TestNothingIsErasedWhileARelayIsAwayThatMayKnowOfAnUnmute(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		muted := w.muteBeyondACut()
 		const away = "west-3"
 		w.Crash(away)
@@ -139,7 +140,7 @@ func (w *taping) healAndLose(window int) {
 }
 
 func TestAMutedVoiceLeavesAnIncompleteRecording(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		muted := w.muteBeyondACut()
 		w.healAndLose(1)
 		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
@@ -174,7 +175,7 @@ func (w *taping) finishUnerased() (muted []uint32) {
 }
 
 func TestAMutedVoiceLeavesTheCopiesOfAnEarlierRelease(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		muted := w.finishUnerased()
 		for _, relay := range w.onDisk() {
 			path := filepath.Join(w.folder(relay), "recording.json")
@@ -190,7 +191,7 @@ func TestAMutedVoiceLeavesTheCopiesOfAnEarlierRelease(t *testing.T) {
 }
 
 func forgetsWhatAnEarlierReleaseLeft(t *testing.T, s *store) {
-	w := tape(t, s.kept)
+	w := tapeRuledFromTheWest(t, s.kept)
 	muted := w.finishUnerased()
 	for _, relay := range w.onDisk() {
 		w.ok(os.RemoveAll(w.folder(relay)))

@@ -21,27 +21,30 @@ func TestNoAnswerAtAHealLacksWhatTheOtherSideAcknowledged(t *testing.T) {
 	} {
 		t.Run(path, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {
-				w.cut(west...)
-				w.api("west-1", "DELETE ", "", http.StatusAccepted)
-				w.api("west-1", "DELETE /attendees/eve", "", http.StatusAccepted)
-				w.api("west-1", "PUT /event", `{"title": "Results"}`, http.StatusAccepted)
+				w.partition(west...)
+				w.api("east-1", "DELETE ", "", http.StatusAccepted)
+				w.api("east-1", "DELETE /attendees/eve", "", http.StatusAccepted)
+				w.api("east-1", "PUT /event", `{"title": "Results"}`, http.StatusAccepted)
+				w.api("east-1", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "why"}}`, http.StatusOK)
+				w.notDone("west-1", "DELETE ", "")
+				w.notDone("west-1", "POST /attendees/eve/readmit", "")
+				w.notDone("west-1", "PUT /event", `{"title": "Other", "open": true}`)
 				w.refusedActivity("west-1", `{"type": "post", "item": {"kind": "question", "text": "how"}}`)
-				w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "caption", "language": "en", "text": "why"}}`, http.StatusOK)
 				time.Sleep(70 * time.Second)
 				w.cut()
-				healed := 0
+				answered := 0
 				for range 400 {
 					time.Sleep(20 * time.Millisecond)
-					probe := w.api("east-2", "GET /generation", "", http.StatusOK)
-					if !strings.Contains(probe, `"unreached":[]`) {
+					code, got := w.try("west-2", "GET "+path, "")
+					if code == http.StatusServiceUnavailable || path == "/activity" && !strings.Contains(got, `"unreached":[]`) {
 						continue
 					}
-					healed++
-					if got := w.api("east-2", "GET "+path, "", http.StatusOK); !strings.Contains(got, want) {
-						t.Fatalf("it answers %s", got)
+					answered++
+					if !strings.Contains(got, want) {
+						t.Fatalf("it answers %d %s", code, got)
 					}
 				}
-				if healed == 0 {
+				if answered == 0 {
 					t.Error("the cut does not heal")
 				}
 			})
@@ -60,13 +63,18 @@ func TestAnExportOfTheLastItemsHasTheRulesThatWereSetSince(t *testing.T) {
 	})
 }
 
-// That one may have the only copy that a lost disk has left.
-func TestAReadNamesEvenOneUnreachedRelay(t *testing.T) {
+func TestAReadMissesNothingThoughOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		w.cut("west-1")
-		time.Sleep(2 * time.Second)
+		w.api("west-1", "DELETE /attendees/eve", "", http.StatusNoContent)
+		w.api("west-1", "PUT /backstage", "", http.StatusNoContent)
+		w.partition("west-1")
+		w.ok(w.Relays["east-1"].Close())
+		w.ok(os.RemoveAll(must(w.Config.Relay("east-1")).DataDir))
+		w.Restart("east-1")
+		time.Sleep(10 * time.Second)
 		for _, path := range []string{"/attendees/eve/removed", "/backstage"} {
-			if got := w.api("east-1", "GET "+path, "", http.StatusOK); !strings.Contains(got, `"unreached":["west-1"]`) {
+			w.api("west-1", "GET "+path, "", http.StatusServiceUnavailable)
+			if got := w.api("east-1", "GET "+path, "", http.StatusOK); !strings.Contains(got, "true") {
 				t.Errorf("%s is %s", path, got)
 			}
 		}
@@ -93,18 +101,18 @@ func TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T)
 func TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting(t *testing.T) {
 	for name, c := range map[string]struct {
 		beyond  []string
-		status  int
 		headers []string
 	}{
-		"after a failure": {west[:1], http.StatusServiceUnavailable, nil},
-		"on one version":  {west, http.StatusAccepted, []string{"If-Match", `"1"`}},
+		"after a failure": {west[:1], nil},
+		"on one version":  {west, []string{"If-Match", `"1"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {
 				w.ask(w.attend("east-1", w.Token("former", token.Audience)), "first")
 				w.cut(c.beyond...)
-				w.api(c.beyond[0], "DELETE ", "", c.status, c.headers...)
+				w.unconfirmed(c.beyond[0], "DELETE ", "", c.headers...)
 				time.Sleep(6 * time.Second)
+				w.notDone(c.beyond[0], "DELETE ", "", c.headers...)
 				w.api("east-1", "POST /activity", `{"type": "post", "item": {"kind": "question", "text": "last"}}`, http.StatusOK)
 				w.api("east-1", "DELETE ", "", http.StatusAccepted, c.headers...)
 				w.heal()

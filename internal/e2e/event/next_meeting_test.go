@@ -53,13 +53,14 @@ func TestRulingsBeyondACutBelongToTheirHostsMeeting(t *testing.T) {
 		w.ok(hand.SetHand(t.Context(), true))
 		w.ok(next.Remove(t.Context(), "dan"))
 		w.api("east-1", "DELETE /attendees/eve", "", http.StatusAccepted)
-		w.ok(w.attend("west-2", w.Token("far", token.Host)).Remove(t.Context(), "fay"))
+		w.ok(w.attend("east-2", w.Token("near", token.Host)).Remove(t.Context(), "fay"))
+		w.isHeld(w.attend("west-2", w.Token("far", token.Host)).Remove(t.Context(), "gil"))
 
-		w.ok(former.GoLive(t.Context()))
-		w.ok(former.SetRole(t.Context(), "bob", protocol.Speaker))
-		w.ok(former.Remove(t.Context(), "carol"))
-		w.ok(former.Readmit(t.Context(), "dan"))
-		w.ok(former.Readmit(t.Context(), "eve"))
+		w.isNotDone(former.GoLive(t.Context()))
+		w.isNotDone(former.SetRole(t.Context(), "bob", protocol.Speaker))
+		w.isHeld(former.Remove(t.Context(), "carol"))
+		w.isNotDone(former.Readmit(t.Context(), "dan"))
+		w.isNotDone(former.Readmit(t.Context(), "eve"))
 		w.ok(former.LowerHand(t.Context(), ""))
 		bob := w.attend("west-1", w.Token("bob", token.Audience))
 		w.heal()
@@ -69,7 +70,7 @@ func TestRulingsBeyondACutBelongToTheirHostsMeeting(t *testing.T) {
 		for range 2 {
 			w.answers("/backstage", "true")
 			w.answers("/attendees/bob/role", "{}")
-			for who, removed := range map[string]string{"carol": "false", "dan": "true", "eve": "true", "fay": "true"} {
+			for who, removed := range map[string]string{"carol": "false", "dan": "true", "eve": "true", "fay": "true", "gil": "false"} {
 				w.answers("/attendees/"+who+"/removed", removed)
 			}
 			w.StartAll()

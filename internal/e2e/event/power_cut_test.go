@@ -3,6 +3,7 @@ package event
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -129,7 +130,7 @@ func TestAnIntervalBeforeAPowerCutIsNoGap(t *testing.T) {
 			t.Errorf("it is listed as %+v", got)
 		}
 		if len(got.Interrupted) != 1 || got.Interrupted[0].At < 18 || got.Interrupted[0].At > 26 {
-			t.Errorf("after 21 s of play, it is interrupted at %+v", got.Interrupted)
+			t.Errorf("after 21 s of play, it is interrupted at %s", must(json.Marshal(got.Interrupted)))
 		}
 	})
 }

@@ -7,21 +7,18 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 )
 
 func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
-		w.start()
-		began := time.Now()
-		time.Sleep(5 * time.Second)
-		idle := slices.DeleteFunc(slices.Clone(west), func(relay string) bool { return slices.Contains(w.onDisk(), relay) })
-		w.cut(idle...)
-		time.Sleep(5 * time.Second)
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, idle := tapeFarFromMostVoters(t)
+		began := w.contents("east-1").Started
 		w.api(idle[0], "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
 		muted := time.Since(began)
+		w.notDecided("east-1", "DELETE /attendees/ada/muted/microphone")
 		time.Sleep(10 * time.Second)
 		w.cut()
 		time.Sleep(10 * time.Second)
@@ -43,7 +40,7 @@ func TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted, "If-Match", `"0"`)
 				time.Sleep(2 * time.Second)
-				w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusServiceUnavailable, "If-Match", `"0"`)
+				w.held("west-1", "PUT /attendees/ada/muted/microphone", "If-Match", `"0"`)
 				time.Sleep(10 * time.Second)
 				if stopsInTheCut {
 					w.stop()
@@ -62,32 +59,48 @@ func TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording(t *testing.T) {
 func TestAMuteThatIsUndoneAtAHealTakesNothingFromARecordingInTheBucket(t *testing.T) {
 	t.Parallel()
 	address := startSeaweedFS(t) // skips without it
-	known.Bug(t, "bug-an-undone-mute-erases-a-voice", "are not played", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			w := tape(t, newStore(t, address, "undone").kept)
-			w.join("west-1", "bea", token.Speaker) // or the west's copy is incomplete, and stays
-			w.start()
-			time.Sleep(5 * time.Second)
-			w.cut(west...)
-			time.Sleep(5 * time.Second)
-			w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted, "If-Match", `"0"`)
-			time.Sleep(2 * time.Second)
-			w.api("west-1", "PUT /attendees/ada/muted/microphone", "", http.StatusServiceUnavailable, "If-Match", `"0"`)
-			heard := w.listen(10 * time.Second)
-			time.Sleep(2 * time.Second)
-			w.api("west-1", "DELETE /recording", "", http.StatusAccepted)
-			time.Sleep(30 * time.Second)
-			relaytest.Await(t, "the west to drop its copy", func() bool {
-				return !slices.ContainsFunc(w.onDisk(), func(relay string) bool { return slices.Contains(west, relay) })
-			})
-			w.stop()
-			time.Sleep(10 * time.Second)
-			w.cut()
-			time.Sleep(time.Minute)
-			w.awaitDrop()
-			if count := w.notPlayed("east-1", heard); count > 0 {
-				t.Errorf("%d of the %d sounds are not played", count, len(heard))
-			}
-		})
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := tape(t, newStore(t, address, "undone").kept)
+		w.join("west-1", "bea", token.Speaker)
+		w.start()
+		time.Sleep(5 * time.Second)
+		w.cut(west...)
+		time.Sleep(5 * time.Second)
+		w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted, "If-Match", `"0"`)
+		time.Sleep(2 * time.Second)
+		w.held("west-1", "PUT /attendees/ada/muted/microphone", "If-Match", `"0"`)
+		heard := w.listen(10 * time.Second)
+		time.Sleep(2 * time.Second)
+		w.notDecided("west-1", "DELETE /recording")
+		time.Sleep(30 * time.Second)
+		w.stop()
+		time.Sleep(10 * time.Second)
+		w.cut()
+		time.Sleep(time.Minute)
+		w.awaitDrop()
+		if count := w.notPlayed("east-1", heard); count > 0 {
+			t.Errorf("%d of the %d sounds are not played", count, len(heard))
+		}
+	})
+}
+
+func TestAHoldThatIsLiftedTakesNothingElseFromTheRecording(t *testing.T) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(5 * time.Second)
+		w.cut(west...)
+		time.Sleep(5 * time.Second)
+		w.held("east-1", "PUT /attendees/ada/muted/microphone")
+		time.Sleep(2 * time.Second)
+		during := w.listen(5 * time.Second)
+		w.api("east-1", "DELETE /attendees/ada/muted/microphone", "", http.StatusServiceUnavailable)
+		after := w.listen(10 * time.Second)
+		w.cut()
+		time.Sleep(10 * time.Second)
+		w.stop()
+		time.Sleep(30 * time.Second)
+		if lost := w.notPlayed("west-1", after); len(during) > 0 || len(after) < 150 || lost > 0 {
+			t.Errorf("%d sounds were heard in the hold, and of %d after it %d are not played", len(during), len(after), lost)
+		}
 	})
 }

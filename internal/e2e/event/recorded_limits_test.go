@@ -126,7 +126,12 @@ func TestARecordingIsReadyAfterARestartOfItsOnlyRecorder(t *testing.T) {
 		w := &taping{world: &world{relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}), t}}
 		w.join("east-1", "ada", token.Speaker)
 		w.Crash("east-2")
-		w.api("east-1", "PUT /recording", "", http.StatusServiceUnavailable)
+		time.Sleep(3 * time.Second)
+		w.notDecided("east-1", "PUT /recording")
+		w.Restart("east-2")
+		time.Sleep(5 * time.Second)
+		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
+		w.Crash("east-2")
 		time.Sleep(10 * time.Second)
 		w.Crash("east-1")
 		time.Sleep(5 * time.Second)
@@ -134,7 +139,7 @@ func TestARecordingIsReadyAfterARestartOfItsOnlyRecorder(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
 		time.Sleep(5 * time.Second)
-		if list := w.list("east-2").Recordings; list[0].State != "ready" {
+		if list := w.list("east-2").Recordings; len(list) != 1 || list[0].State != "ready" {
 			t.Errorf("it lists %+v", list)
 		}
 	})

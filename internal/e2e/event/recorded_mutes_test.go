@@ -22,7 +22,7 @@ func TestWhatAHostStoppedBeyondACutIsNotRecorded(t *testing.T) {
 		"another is muted":       {"PUT /attendees/hana/muted/microphone", "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inTaping(t, func(t *testing.T, w *taping) {
+			inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 				w.start()
 				began := w.contents("east-1").Started
 				time.Sleep(5 * time.Second)
@@ -30,6 +30,7 @@ func TestWhatAHostStoppedBeyondACutIsNotRecorded(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				ruled := time.Since(began)
 				w.api("west-1", test.ruling, "", http.StatusAccepted)
+				w.notDecided("east-1", "DELETE /attendees/ada/muted/microphone")
 				time.Sleep(time.Until(began.Add(ruled + 14*time.Second)))
 				if test.undoing != "" {
 					w.api("west-1", test.undoing, "", http.StatusAccepted)

@@ -3,26 +3,23 @@ package event
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
+	"trunkline/internal/config"
 	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
 
-// stopTwiceInACut has a cut-off recorder stop at 10 s, and the others at 16 s.
+// stopTwiceInACut asks a cut-off recorder to stop at 13 s, and the others at 19 s.
 func (w *taping) stopTwiceInACut() {
 	w.start()
 	time.Sleep(9 * time.Second)
-	w.locked(func() { w.counts = false })
-	time.Sleep(time.Second)
 	holders := w.onDisk()
 	w.cut(holders[len(holders)-1])
-	if reply := w.api(holders[len(holders)-1], "DELETE /recording", "", http.StatusServiceUnavailable); !strings.Contains(reply, `"applied":true`) {
-		w.t.Fatalf("the stop gets %s", reply)
-	}
+	time.Sleep(3 * time.Second)
+	w.notDecided(holders[len(holders)-1], "DELETE /recording")
 	time.Sleep(6 * time.Second)
 	w.stop()
 }
@@ -43,13 +40,13 @@ func (w *taping) notPlayed(relay string, sounds []uint32) int {
 	return len(slices.DeleteFunc(slices.Clone(sounds), func(n uint32) bool { return slices.Contains(given, n) }))
 }
 
-func TestARecordingEndsAtAStopThatOnlyACutOffRecorderHeard(t *testing.T) {
+func TestARecordingGoesOnAfterAStopThatACutOffRecorderRefused(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.stopTwiceInACut()
 		before := w.contents("east-1").Seconds
 		w.cut()
 		time.Sleep(40 * time.Second)
-		if after := w.contents("east-1").Seconds; before < 16 || after < 10 || after > 12 {
+		if after := w.contents("east-1").Seconds; before < 18 || after != before {
 			t.Errorf("it had %v s, and has %v s after the heal", before, after)
 		}
 		w.whole("west-1")
@@ -57,15 +54,48 @@ func TestARecordingEndsAtAStopThatOnlyACutOffRecorderHeard(t *testing.T) {
 }
 
 func TestAStopBeyondACutTakesBackNoSoundThatAReaderWasGiven(t *testing.T) {
-	known.Bug(t, "bug-a-stop-beyond-a-cut-shortens-a-recording", "are taken back", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.stopTwiceInACut()
-			given := w.sounds("east-1")
-			w.cut()
-			time.Sleep(40 * time.Second)
-			if count := w.notPlayed("east-1", given); count > 0 {
-				t.Errorf("%d of the %d sounds are taken back", count, len(given))
-			}
-		})
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.stopTwiceInACut()
+		given := w.sounds("east-1")
+		w.cut()
+		time.Sleep(40 * time.Second)
+		if count := w.notPlayed("east-1", given); count > 0 {
+			t.Errorf("%d of the %d sounds are taken back", count, len(given))
+		}
 	})
+}
+
+// tapeFarFromMostVoters has three regions with no recorder, which decide when they are cut off from the rest.
+func tapeFarFromMostVoters(t *testing.T) (w *taping, idle []string) {
+	regions := []relaytest.Region{{Name: "east", Relays: 3}, {Name: "west", Relays: 1}, {Name: "north", Relays: 1}, {Name: "south", Relays: 1}, {Name: "far", Relays: 1}}
+	w = tapeIn(&world{relaytest.Describe(t, config.Limits{}, regions...), t}, config.Recordings{})
+	w.start()
+	time.Sleep(5 * time.Second)
+	idle = slices.DeleteFunc([]string{"west-1", "north-1", "south-1", "far-1"}, func(relay string) bool { return slices.Contains(w.onDisk(), relay) })
+	w.cut(idle...)
+	time.Sleep(8 * time.Second)
+	return w, idle
+}
+
+func TestAStopOnASideWithNoRecorderEndsTheRecordingThere(t *testing.T) {
+	for name, request := range map[string]string{"a stop": "DELETE /recording", "an ending": "DELETE "} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relaytest.Virtual(t, func(t *testing.T) {
+				w, idle := tapeFarFromMostVoters(t)
+				w.notDecided("east-1", request)
+				time.Sleep(4 * time.Second)
+				w.locked(func() { w.counts = false })
+				stopped := time.Since(w.contents("east-1").Started).Seconds()
+				w.api(idle[0], request, "", http.StatusAccepted)
+				time.Sleep(30 * time.Second)
+				w.cut()
+				time.Sleep(20 * time.Second)
+				if got := w.contents("east-1"); got.State != recording.Ready || got.Seconds > stopped+7 {
+					t.Errorf("after a stop at %.1f s, the API has %+v", stopped, got.Listing)
+				}
+				w.whole("east-1")
+			})
+		})
+	}
 }

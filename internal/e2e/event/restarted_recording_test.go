@@ -15,35 +15,37 @@ func TestAStartBeyondACutOutlivesAnEarlierDeletion(t *testing.T) {
 				w.start()
 				time.Sleep(10 * time.Second)
 				w.cut(west...)
-				deleted, cut := w.id, time.Now()
-				w.api("west-1", "DELETE /recording", "", http.StatusAccepted)
-				w.api("west-1", "DELETE /recordings/"+w.id, "", http.StatusAccepted)
+				time.Sleep(5 * time.Second)
+				deleted := w.id
+				w.notDecided("west-1", "DELETE /recording")
+				w.notDecided("west-1", "DELETE /recordings/"+w.id)
 				w.api("east-1", "PUT /recording", "", http.StatusAccepted)
-				w.ada.wantKey.Store(true)
-				time.Sleep(time.Second)
+				if list := w.list("east-1").Recordings; len(list) != 1 || list[0].ID != deleted {
+					t.Fatalf("after a refused deletion it lists %+v", list)
+				}
+				w.api("east-1", "DELETE /recordings/"+w.id, "", http.StatusAccepted)
+				w.notDecided("west-1", "PUT /recording")
+				again := time.Now()
+				w.start()
 				w.locked(func() { w.played = [len(w.played)][]uint32{} })
 				time.Sleep(6 * time.Second)
 				if stopsInTheCut {
 					w.stop()
 				}
-				w.locked(func() { w.counts = false }) // one recorder closes before the next opens
 				w.cut()
 				time.Sleep(10 * time.Second)
-				if copies := w.onDisk(); len(copies) > 0 {
-					t.Errorf("the deleted recording is on %v", copies)
-				}
 				if !stopsInTheCut {
-					w.told(2)
-					w.locked(func() { w.counts = true })
-					time.Sleep(2 * time.Second)
 					w.stop()
 				}
 				list := w.list("west-1").Recordings
-				if len(list) != 1 || list[0].ID == deleted || list[0].Seconds > time.Since(cut).Seconds()+2 {
+				if len(list) != 1 || list[0].ID == deleted || list[0].Seconds > time.Since(again).Seconds()+2 {
 					t.Fatalf("it lists %+v", list)
 				}
-				w.id = list[0].ID
 				w.isReady()
+				w.id = deleted
+				if copies := w.onDisk(); len(copies) > 0 {
+					t.Errorf("the deleted recording is on %v", copies)
+				}
 			})
 		})
 	}
@@ -67,9 +69,11 @@ func TestARecordingThatIsStartedBeyondACutFromAnEndingIsTheNextMeetings(t *testi
 	inTaping(t, func(t *testing.T, w *taping) {
 		voided := w.Token("eve", token.Audience)
 		w.cut(west...)
+		time.Sleep(5 * time.Second)
 		w.api("east-1", "DELETE ", "", http.StatusAccepted)
 		time.Sleep(10 * time.Second)
-		w.api("west-1", "PUT /recording", "", http.StatusAccepted)
+		w.notDecided("west-1", "PUT /recording")
+		w.api("east-1", "PUT /recording", "", http.StatusAccepted)
 		w.cut()
 		time.Sleep(5 * time.Second)
 		w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
@@ -83,19 +87,20 @@ func TestARecordingThatIsStartedBeyondACutFromAnEndingIsTheNextMeetings(t *testi
 	})
 }
 
-func TestStartsOnBothSidesOfACutAreBothKept(t *testing.T) {
+func TestStartsOnBothSidesOfACutMakeOneRecording(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.cut(west...)
 		time.Sleep(5 * time.Second)
+		w.notDecided("west-1", "PUT /recording")
 		w.start()
-		w.api("west-1", "PUT /recording", "", http.StatusAccepted)
+		w.notDecided("west-1", "PUT /recording")
 		time.Sleep(6 * time.Second)
-		w.locked(func() { w.counts = false })
 		w.cut()
 		time.Sleep(10 * time.Second)
-		w.isReady()
-		if list := w.list("east-1").Recordings; len(list) != 2 || list[1].State != "live" {
+		if list := w.list("west-1").Recordings; len(list) != 1 || list[0].State != "live" {
 			t.Errorf("it lists %+v", list)
 		}
+		w.stop()
+		w.isReady()
 	})
 }

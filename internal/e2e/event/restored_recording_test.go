@@ -127,7 +127,7 @@ func losesAMuteByARestore(t *testing.T, s *store) {
 
 // moveADisk starts a recorder in the east from a copy of its disk.
 func (w *taping) moveADisk() string {
-	moved := slices.DeleteFunc(w.onDisk(), func(relay string) bool { return relay == "east-2" })[0]
+	moved := slices.DeleteFunc(w.onDisk(), func(relay string) bool { return relay == "east-2" || slices.Contains(west, relay) })[0]
 	w.Crash(moved)
 	dir, copied := must(w.Config.Relay(moved)).DataDir, filepath.Join(w.t.TempDir(), "disk")
 	w.ok(os.CopyFS(copied, os.DirFS(dir)))
@@ -138,7 +138,7 @@ func (w *taping) moveADisk() string {
 }
 
 func TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		w.start()
 		time.Sleep(5 * time.Second)
 		moved := w.moveADisk()
@@ -160,7 +160,7 @@ func TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut(t *testing.T) {
 }
 
 func TestOneRestoredDiskUndoesNoMuteBeyondACut(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
 		w.muteBeyondACut()
 		w.moveADisk()
 		time.Sleep(10 * time.Second)
@@ -263,19 +263,17 @@ func TestARestoreFromBeforeTwoRotationsPlaysTheLaterRecordings(t *testing.T) {
 }
 
 func TestADiskThatIsRestoredInACutUndoesNoMuteThatEndsBeforeTheHeal(t *testing.T) {
-	known.Bug(t, "bug-a-lost-mute-silences-a-recording", "still have", func(t *testing.T) {
-		inTaping(t, func(t *testing.T, w *taping) {
-			w.muteBeyondACut()
-			w.moveADisk()
-			time.Sleep(10 * time.Second)
-			muted := w.listen(10 * time.Second)
-			time.Sleep(2 * time.Second)
-			w.api("west-2", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted)
-			w.stopAfterAnUnmute()
-			if count := w.countOnDisks(muted); count > 0 {
-				t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
-			}
-		})
+	inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
+		w.muteBeyondACut()
+		w.moveADisk()
+		time.Sleep(10 * time.Second)
+		muted := w.listen(10 * time.Second)
+		time.Sleep(2 * time.Second)
+		w.api("west-2", "DELETE /attendees/ada/muted/microphone", "", http.StatusAccepted)
+		w.stopAfterAnUnmute()
+		if count := w.countOnDisks(muted); count > 0 {
+			t.Errorf("the disks still have %d of the %d sounds", count, len(muted))
+		}
 	})
 }
 

@@ -2,7 +2,6 @@ package event
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,12 +25,13 @@ func TestASecondEndingOfAMeetingDoesNotEndTheNext(t *testing.T) {
 				w.ask(next, "anonymous")
 				w.ok(next.Remove(t.Context(), "heckler"))
 				w.api("east-2", "PUT /backstage", "", http.StatusAccepted)
-				w.api("west-2", "DELETE /attendees/bo", "", http.StatusAccepted)
-				w.ok(former.Readmit(t.Context(), "heckler"))
+				w.held("west-2", "DELETE /attendees/bo")
+				w.isNotDone(former.Readmit(t.Context(), "heckler"))
 				if by == "a host" {
-					w.ok(former.EndMeeting(t.Context()))
+					w.isNotDone(former.EndMeeting(t.Context()))
 				} else {
-					w.api("west-2", "DELETE ", "", http.StatusAccepted, "If-Match", `"1"`)
+					w.notDone("west-2", "DELETE ", "", "If-Match", `"1"`)
+					w.api("east-2", "DELETE ", "", http.StatusPreconditionFailed, "If-Match", `"1"`)
 				}
 				time.Sleep(2 * time.Second)
 				far := w.attend("west-1", w.Token("far", token.Audience))
@@ -42,14 +42,15 @@ func TestASecondEndingOfAMeetingDoesNotEndTheNext(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				w.ok(next.Err())
 				w.ok(far.Err())
-				if near, far := listed(next.Items(protocol.Question)), listed(far.Items(protocol.Question)); near != far || !strings.HasSuffix(far, "far[0]") {
+				const want = "named[1]anonymous[0]far[0]"
+				if near, far := listed(next.Items(protocol.Question)), listed(far.Items(protocol.Question)); near != want || far != want {
 					t.Errorf("the lists have %s and %s", near, far)
 				}
 				w.answers("/attendees/heckler/removed", `"removed":true`)
 				w.answers("/attendees/bo/removed", `"removed":false`)
 				w.answers("/backstage", `"backstage":true`)
-				if got := w.refusalOf("west-3", unused); got != protocol.MeetingEnded {
-					t.Errorf("a token from before the second ending gets %q", got)
+				if got := w.refusalOf("west-3", unused); got != "" {
+					t.Errorf("a token from before the refused ending gets %q", got)
 				}
 				w.ok(next.EndMeeting(t.Context()))
 				if time.Sleep(time.Second); far.Err() == nil {
@@ -64,7 +65,11 @@ func TestAnEndingThatNamesNoMeetingEndsTheNextToo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.endBeyondACut()
 		next := w.attend("east-1", w.Token("next", token.Host))
-		w.api("west-2", "DELETE ", "", http.StatusAccepted)
+		w.notDone("west-2", "DELETE ", "")
+		w.heal()
+		w.ok(next.Err())
+		w.cut(west...)
+		w.api("east-2", "DELETE ", "", http.StatusAccepted)
 		if w.heal(); next.Err() == nil {
 			t.Error("it goes on")
 		}
@@ -76,9 +81,10 @@ func TestTheNextMeetingsOwnEndingIsNoRepeatOfOneBeyondACut(t *testing.T) {
 		former := w.attend("west-1", w.Token("former", token.Host))
 		w.endBeyondACut()
 		next := w.attend("east-1", w.Token("next", token.Host))
-		w.ok(former.EndMeeting(t.Context()))
+		w.isNotDone(former.EndMeeting(t.Context()))
 		time.Sleep(2 * time.Second)
 		far := w.attend("west-1", w.Token("far", token.Audience))
+		w.ok(former.Err())
 		w.ok(next.EndMeeting(t.Context()))
 		if w.heal(); far.Err() == nil {
 			t.Error("it goes on")

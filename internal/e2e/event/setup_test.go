@@ -36,15 +36,21 @@ func TestASetUpIsSavedWhole(t *testing.T) {
 			w.api("east-1", "PUT /access", bad, http.StatusBadRequest)
 		}
 		w.cut("east-1")
-		w.api("east-1", "PUT /access", staff(1), http.StatusServiceUnavailable)
+		mayBeDone := w.unconfirmed("east-1", "PUT /access", staff(1))
+		time.Sleep(3 * time.Second)
+		w.notDone("east-1", "PUT /access", staff(2))
 		w.cut()
 		for name := range w.Relays {
 			w.Crash(name)
 		}
 		time.Sleep(100 * 24 * time.Hour)
 		w.StartAll()
+		want := staff(600)
+		if mayBeDone && w.api("west-1", "GET /access", "", http.StatusOK) == staff(1) {
+			want = staff(1)
+		}
 		for name := range w.Relays {
-			if got := w.api(name, "GET /event", "", http.StatusOK); got != event || w.api(name, "GET /access", "", http.StatusOK) != staff(600) {
+			if got := w.api(name, "GET /event", "", http.StatusOK); got != event || w.api(name, "GET /access", "", http.StatusOK) != want {
 				t.Fatalf("%s has another list, or the event %s", name, got)
 			}
 		}

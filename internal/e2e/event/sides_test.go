@@ -3,24 +3,16 @@ package event
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 )
-
-func (w *world) unconfirmed(relay, what, body string, headers ...string) {
-	w.t.Helper()
-	if reply := w.api(relay, what, body, http.StatusServiceUnavailable, headers...); !strings.Contains(reply, `"applied":true`) {
-		w.t.Errorf("%s at %s gets %s", what, relay, reply)
-	}
-}
 
 func TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut(t *testing.T) {
 	inWorld(t, func(_ *testing.T, w *world) {
 		w.cut(west...)
 		w.api("east-1", "DELETE /attendees/bo", "", http.StatusAccepted)
-		w.api("west-1", "POST /attendees/bo/readmit", "", http.StatusServiceUnavailable, "Trunkline-Sequence", "held-up:1")
-		w.api("west-1", "DELETE /attendees/cy", "", http.StatusAccepted)
+		w.notDone("west-1", "POST /attendees/bo/readmit", "", "Trunkline-Sequence", "held-up:1")
+		w.held("west-1", "DELETE /attendees/cy")
 		w.heal()
 		w.answers("/attendees/bo/removed", `"removed":true`)
 		w.answers("/attendees/cy/removed", `"removed":true`)
@@ -30,10 +22,10 @@ func TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut(t *te
 func TestOnlyOneSideOfACutConfirmsAVersion(t *testing.T) {
 	inWorld(t, func(_ *testing.T, w *world) {
 		w.cut(west...)
-		w.unconfirmed("west-1", "DELETE /attendees/bo", "", "If-Match", `"0"`)
+		w.held("west-1", "DELETE /attendees/bo", "If-Match", `"0"`)
 		time.Sleep(3 * time.Second)
 		w.api("east-1", "PUT /access", `{"hosts": ["id:ann"]}`, http.StatusAccepted, "If-Match", `"0"`)
-		w.unconfirmed("west-1", "PUT /access", `{"hosts": ["id:cy"]}`, "If-Match", `"0"`)
+		w.notDone("west-1", "PUT /access", `{"hosts": ["id:cy"]}`, "If-Match", `"0"`)
 		w.heal()
 		w.answers("/access", "id:ann")
 		w.answers("/attendees/bo/removed", `"removed":true`)

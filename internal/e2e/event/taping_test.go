@@ -47,8 +47,38 @@ func inTaping(t *testing.T, test func(*testing.T, *taping)) {
 	relaytest.Virtual(t, func(t *testing.T) { test(t, tape(t, config.Recordings{})) })
 }
 
-func tape(t *testing.T, kept config.Recordings) *taping {
-	w, secret := &taping{world: describe(t)}, filepath.Join(t.TempDir(), "secret")
+func inTapingRuledFromTheWest(t *testing.T, test func(*testing.T, *taping)) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) { test(t, tapeRuledFromTheWest(t, config.Recordings{})) })
+}
+
+// tape has most voters in the east.
+func tape(t *testing.T, kept config.Recordings) *taping { return tapeIn(describe(t), kept) }
+
+// tapeRuledFromTheWest has them in the other region than its people.
+func tapeRuledFromTheWest(t *testing.T, kept config.Recordings) *taping {
+	return tapeIn(&world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "west", Relays: 3}, relaytest.Region{Name: "east", Relays: 3}), t}, kept)
+}
+
+// notDecided wants a relay that is out of touch to refuse a request, and to hold nobody for it.
+func (w *taping) notDecided(relay, what string) {
+	w.t.Helper()
+	if reply := w.api(relay, what, "", http.StatusServiceUnavailable); !strings.Contains(reply, "nothing was done") || strings.Contains(reply, `"applied"`) {
+		w.t.Errorf("%s at %s gets %s", what, relay, reply)
+	}
+}
+
+// held wants it to make a hold in place of a decision.
+func (w *taping) held(relay, what string, headers ...string) {
+	w.t.Helper()
+	if reply := w.api(relay, what, "", http.StatusServiceUnavailable, headers...); !strings.Contains(reply, `"held":true`) {
+		w.t.Errorf("%s at %s gets %s", what, relay, reply)
+	}
+}
+
+func tapeIn(world *world, kept config.Recordings) *taping {
+	t := world.t
+	w, secret := &taping{world: world}, filepath.Join(t.TempDir(), "secret")
 	w.ok(os.WriteFile(secret, []byte(strings.Repeat("A", 32)), 0o600))
 	hook := relaytest.Serve(t, http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		var event webhook.Event

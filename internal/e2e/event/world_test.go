@@ -58,6 +58,15 @@ func (w *world) ok(err error) {
 // api makes a request such as "PUT /event" about the meeting.
 func (w *world) api(relay, what, body string, want int, headers ...string) string {
 	w.t.Helper()
+	code, reply := w.try(relay, what, body, headers...)
+	if code != want {
+		w.t.Fatalf("%s at %s: %d, not %d: %s", what, relay, code, want, reply)
+	}
+	return reply
+}
+
+// try is api for any outcome. With no reply, it gives zero and the error.
+func (w *world) try(relay, what, body string, headers ...string) (code int, reply string) {
 	method, path, _ := strings.Cut(what, " ")
 	request := must(http.NewRequestWithContext(w.t.Context(), method, w.HTTP(relay)+admin.Prefix+"/meetings/"+relaytest.Meeting+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+must(token.IssueAdmin(w.Config.Key, token.Admin, time.Now().Add(time.Hour))))
@@ -65,10 +74,10 @@ func (w *world) api(relay, what, body string, want int, headers ...string) strin
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	code, reply, err := relaytest.Call(request)
-	if err != nil || code != want {
-		w.t.Fatalf("%s at %s: %d, not %d: %s %v", what, relay, code, want, reply, err)
+	if err != nil {
+		return 0, err.Error()
 	}
-	return strings.TrimSpace(reply)
+	return code, strings.TrimSpace(reply)
 }
 
 // cut parts some relays from the others, but not from clients.

@@ -34,13 +34,14 @@ func (f *fleet) fill(name string) (mend func()) {
 		if path, _ := os.Readlink("/proc/self/fd/" + entry.Name()); strings.HasPrefix(path, dir+"/") && strings.HasSuffix(path, ".log") {
 			fd, _ := strconv.Atoi(entry.Name())
 			f.must(unix.Dup3(int(full.Fd()), fd, unix.O_CLOEXEC))
-			f.must(os.Mkdir(path+".new", 0o700))
+			f.must(os.RemoveAll(path + ".new")) // the room that it keeps for a rewrite
+			f.must(os.MkdirAll(path+".new/in the way", 0o700))
 			drafts = append(drafts, path+".new")
 		}
 	}
 	return func() {
 		for _, draft := range drafts {
-			f.must(os.Remove(draft))
+			f.must(os.RemoveAll(draft))
 		}
 	}
 }

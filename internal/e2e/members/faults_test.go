@@ -49,6 +49,9 @@ func TestRelaysThatAreOnlyCutOffLoseNothing(t *testing.T) {
 			f.writeOutOfTouch(apart[0], "beyond", 2)
 			time.Sleep(membership.DeadAfter + 10*time.Second)
 			f.write("east-1", "here", 2)
+			if text := f.call("east-1", "GET", meetingPath(0)+"/attendees/beyond/removed", ""); !strings.Contains(string(text), `"removed":false`) {
+				t.Errorf("a removal that was only a hold reads %s", text)
+			}
 			// HTTP still passes, so those that were taken out are joining again.
 			active := slices.DeleteFunc(f.status("east-1").Relays, func(r admin.Relay) bool { return r.Stage != cluster.Active })
 			if len(active) != membersInTheCut {
@@ -57,7 +60,7 @@ func TestRelaysThatAreOnlyCutOffLoseNothing(t *testing.T) {
 			f.cut()
 			f.awaitWhole("east-1", 5)
 			time.Sleep(10 * time.Second)
-			f.read("east-2", "beyond", 2)
+			f.read("east-2", "beyond", 2) // the hold's relay has had it decided by now
 			f.read(apart[1], "here", 2)
 		})
 	}

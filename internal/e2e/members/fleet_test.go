@@ -218,8 +218,11 @@ func (f *fleet) write(on, who string, meetings int) {
 func (f *fleet) writeOutOfTouch(on, who string, meetings int) {
 	f.t.Helper()
 	for i := range meetings {
-		f.call(on, "DELETE", meetingPath(i)+"/attendees/"+who, "")
-		code, text := f.request(f.HTTP(on), "POST", meetingPath(i)+"/activity", `{"type": "post", "item": {"kind": "chat", "text": "refused"}}`)
+		code, text := f.request(f.HTTP(on), "DELETE", meetingPath(i)+"/attendees/"+who, "")
+		if code != http.StatusServiceUnavailable || !strings.Contains(string(text), `"held":true`) {
+			f.t.Errorf("a removal on %s gets %d %s", on, code, text)
+		}
+		code, text = f.request(f.HTTP(on), "POST", meetingPath(i)+"/activity", `{"type": "post", "item": {"kind": "chat", "text": "refused"}}`)
 		if code != http.StatusServiceUnavailable || !strings.Contains(string(text), "nothing was done") {
 			f.t.Errorf("a chat line on %s gets %d %s", on, code, text)
 		}

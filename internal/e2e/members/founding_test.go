@@ -173,14 +173,20 @@ func TestARelayJoinsAfterAPowerCutThoughAVoterIsGone(t *testing.T) {
 func TestFiveOfSixRelaysWaitForARulingThatOnlyTheSixthStillHas(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		f := firstRackStopped(t)
-		f.terminate("east-4", "east-5")
-		log, snapshot := filepath.Join(f.joiner("east-4").Entry.DataDir, "moderation/rulings.log"), filepath.Join(t.TempDir(), "snapshot")
-		f.must(os.Link(log, snapshot))
+		f.terminate("east-4")
+		dir, snapshots := f.joiner("east-4").Entry.DataDir, t.TempDir()
+		logs := []string{"moderation/rulings.log", "decisions/decisions.log"}
+		for _, log := range logs {
+			f.must(os.Link(filepath.Join(dir, log), filepath.Join(snapshots, filepath.Base(log))))
+		}
 		f.Restart("east-4")
 		time.Sleep(5 * time.Second)
+		f.terminate("east-5")
 		f.call("east-6", "DELETE", meetingPath(0)+"/attendees/heckler", "")
 		f.terminate("east-4", "east-6")
-		f.must(os.Rename(snapshot, log))
+		for _, log := range logs {
+			f.must(os.Rename(filepath.Join(snapshots, filepath.Base(log)), filepath.Join(dir, log)))
+		}
 		f.restart(names("east", 1, 5)...)
 		time.Sleep(30 * time.Second)
 		f.waitsFor("east-4", "east-6")

@@ -279,18 +279,37 @@ func TestFiveOfSixRelaysServeAfterTheirRacksStoppedInTurn(t *testing.T) {
 	})
 }
 
-func TestARulingOutlastsTheLossOfTheRegionThatAloneHadIt(t *testing.T) {
-	known.Bug(t, "bug-recover-does-without-rulings", "lets heckler into", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			p, west := pods{fleet: start(t, 3, 3)}, names("west", 1, 3)
-			p.cut(west...)
-			time.Sleep(10 * time.Second)
-			p.writeOutOfTouch("west-1", "heckler", 1)
-			p.crash(west...)
-			p.call("east-1", "POST", admin.Prefix+"/recover", "")
-			p.awaitWhole("east-1", 3)
-			p.read("east-1", "heckler", 1)
-		})
+func TestNoRulingIsConfirmedThatOnlyTheLesserRegionHas(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p, west := pods{fleet: start(t, 3, 3)}, names("west", 1, 3)
+		p.cut(west...)
+		time.Sleep(10 * time.Second)
+		p.writeOutOfTouch("west-1", "unconfirmed", 1)
+		p.write("east-1", "heckler", 1)
+		p.crash(west...)
+		p.call("east-1", "POST", admin.Prefix+"/recover", "")
+		p.awaitWhole("east-1", 3)
+		p.read("east-1", "heckler", 1)
+		if text := p.call("east-2", "GET", meetingPath(0)+"/attendees/unconfirmed/removed", ""); !strings.Contains(string(text), `"removed":false`) {
+			t.Errorf("a removal that was only a hold reads %s", text)
+		}
+	})
+}
+
+func TestTheLesserRegionDecidesAgainAfterRecover(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := pods{fleet: start(t, 3, 3)}
+		p.write("east-1", "heckler", 2)
+		p.crash(names("east", 1, 3)...)
+		time.Sleep(10 * time.Second)
+		if code, text := p.request(p.HTTP("west-1"), "POST", meetingPath(0)+"/attendees/heckler/readmit", ""); code/100 == 2 {
+			t.Errorf("without most voters a readmission gets %d %s", code, text)
+		}
+		p.call("west-1", "POST", admin.Prefix+"/recover", "")
+		p.awaitWhole("west-1", 3)
+		p.refuses("west-2", "heckler", 2)
+		p.write("west-3", "another", 2)
+		p.read("west-1", "another", 2)
 	})
 }
 
@@ -340,18 +359,25 @@ func TestTheLastMemberReturnsToAClusterThatWentOnWithoutIt(t *testing.T) {
 	}
 }
 
-func TestTheLastMemberWaitsForAClusterThatWentOnWithoutItAndIsDown(t *testing.T) {
-	known.Bug(t, "bug-recover-does-without-rulings", "lets later into", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			p := shrunkAndStopped(t)
-			url := p.HTTP("east-1")
-			time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
-			p.up(founders...)
-			p.write("east-1", "later", 1)
-			p.crash(founders...)
-			p.up("east-4")
-			p.read("east-4", "later", 1)
-		})
+// The operator's word was wrong, so two clusters decide for a while.
+func TestTheLastMemberAndAClusterThatWentOnWithoutItMergeTheirRulings(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := shrunkAndStopped(t)
+		url := p.HTTP("east-1")
+		time.AfterFunc(10*time.Second, func() { p.request(url, "POST", admin.Prefix+"/recover", "") })
+		p.up(founders...)
+		p.write("east-1", "later", 1)
+		p.crash(founders...)
+		p.up("east-4")
+		p.write("east-4", "alone", 1)
+		p.up(founders...)
+		p.awaitWhole("east-1", 4)
+		time.Sleep(10 * time.Second)
+		p.write("east-4", "together", 1)
+		for _, who := range []string{"later", "alone", "together"} {
+			p.refuses("east-1", who, 1)
+			p.refuses("east-4", who, 1)
+		}
 	})
 }
 

@@ -52,7 +52,7 @@ func New(store *moderation.Store, config Config) *Rulings {
 	s := &Rulings{Store: store, log: config.Log, closed: make(chan struct{})}
 	s.node = hold.New(hold.Config{
 		Self: config.Self, Relays: config.Relays, Send: config.Send, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Register: s.register, Changed: s.changed, Ended: s.ended,
+		Register: s.register, Superseded: store.Superseded, Changed: s.changed, Ended: s.ended,
 		Retry: func(id hold.ID, r moderation.Request) { store.Call(r, s.settler(&id)) },
 	})
 	s.timer = time.AfterFunc(0, func() { s.step(func(mono.Time) {}) })
@@ -121,7 +121,7 @@ func (s *Rulings) Submit(r moderation.Request, done func(moderation.Outcome)) er
 	if !concernsHolds(r) {
 		return s.Store.Submit(r, done)
 	}
-	return s.begin(r, done, func(settle func(moderation.Outcome)) error { return s.Store.Submit(r, settle) })
+	return s.begin(r, done, s.Store.Submit)
 }
 
 // Do is the store's, with the outcomes of Submit.
@@ -130,7 +130,7 @@ func (s *Rulings) Do(r moderation.Request) moderation.Outcome {
 		return s.Store.Do(r)
 	}
 	result := make(chan moderation.Outcome, 1)
-	_ = s.begin(r, func(o moderation.Outcome) { result <- o }, func(settle func(moderation.Outcome)) error {
+	_ = s.begin(r, func(o moderation.Outcome) { result <- o }, func(r moderation.Request, settle func(moderation.Outcome)) error {
 		go func() { settle(s.Store.Do(r)) }()
 		return nil
 	}) // it fails only if try does
@@ -148,19 +148,20 @@ func concernsHolds(r moderation.Request) bool {
 }
 
 // begin has try start a request.
-func (s *Rulings) begin(r moderation.Request, done func(moderation.Outcome), try func(settle func(moderation.Outcome)) error) (err error) {
+func (s *Rulings) begin(r moderation.Request, done func(moderation.Outcome), try func(moderation.Request, func(moderation.Outcome)) error) (err error) {
 	_, lifts := protocol.HoldOf(r.Message)
 	s.step(func(now mono.Time) { // an outcome waits for the end of this step
 		if !lifts {
 			id := new(hold.ID)
-			err = try(s.settler(id))
+			r.Committed = func() { s.step(func(mono.Time) { s.node.Committed(*id) }) }
+			err = try(r, s.settler(id))
 			if err == nil {
 				*id = s.node.Begin(now, r, done)
 			}
 			return
 		}
 		var lifted bool
-		err = try(func(o moderation.Outcome) {
+		err = try(r, func(o moderation.Outcome) {
 			s.step(func(mono.Time) {
 				if lifted && o.MayPass() {
 					o.Err = fmt.Errorf("%w, but for the rest: %w", hold.ErrLifted, o.Err)

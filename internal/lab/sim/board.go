@@ -26,9 +26,9 @@ const (
 	patience    = 3 * time.Second
 	longestHold = 12 * time.Second
 	turnover    = 2 * time.Second
-	// requestsToAnEnding leaves most runs with none, since an ending hides what came before it.
+	// requestsToAnEnding leaves most runs with none, since an ending hides what a relay has lost.
 	requestsToAnEnding = 400
-	// settling covers the last requests, and a few rounds of gossip.
+	// settling covers the last requests, an election, and a few rounds of gossip.
 	settling = longestHold + 15*time.Second
 )
 
@@ -47,7 +47,7 @@ type board struct {
 // caller is a host's client, or a program that uses the API.
 type caller struct {
 	*board
-	name        string
+	id          int
 	host        bool
 	conditional bool
 	numbered    bool
@@ -74,7 +74,7 @@ func (b *board) within(limit time.Duration) time.Duration {
 // loseDisk spares a disk that may have the last copy of a ruling: the only one, or one of several that are lost together.
 func (b *board) loseDisk(h *host) {
 	if b != nil && len(b.hosts) > 1 && b.now.Sub(b.diskLostAt) > settling {
-		b.disks[h.index].commits, b.diskLostAt = nil, b.now
+		b.disks[h.index], b.diskLostAt = rulingsDisk{skew: b.disks[h.index].skew}, b.now
 	}
 }
 
@@ -110,12 +110,12 @@ func (b *board) begin() {
 	}
 	b.asking = true
 	for i := range 6 {
-		c := &caller{board: b, name: fmt.Sprint("caller-", i), host: i >= 4, conditional: i == 1 || i == 3, numbered: i >= 2}
+		c := &caller{board: b, id: i, host: i >= 4, conditional: i == 1 || i == 3, numbered: i >= 2}
 		b.after(b.within(thinking), c.act)
 	}
 }
 
-// subject draws a register. Only the last writes to each are judged, so callers turn to another participant every few seconds.
+// subject draws a register. Callers turn to another participant every few seconds.
 func (b *board) subject() protocol.Message {
 	who := fmt.Sprint("person-", int(b.now.Sub(origin)/turnover))
 	subject := []protocol.Message{
@@ -123,7 +123,7 @@ func (b *board) subject() protocol.Message {
 		{Type: protocol.SetRole, Participant: who, Role: protocol.Speaker}, {Type: protocol.PinFloor},
 	}[b.IntN(4)]
 	if b.IntN(requestsToAnEnding) == 0 {
-		return protocol.Message{Type: protocol.EndMeeting}
+		subject = protocol.Message{Type: protocol.EndMeeting}
 	}
 	b.subjects.Set(registerOf(&subject), subject)
 	return subject
@@ -156,41 +156,76 @@ func (c *caller) act() {
 		c.after(c.within(thinking), c.act)
 		return
 	}
-	subject := c.subject()
-	c.sequence++
+	subject, seen := c.subject(), uint64(0)
 	c.seen = max(c.seen, reader.moderated.Version(boardMeeting))
-	write := &history.Write{Register: registerOf(&subject), Caller: c.name, Sent: c.now}
+	write := c.once(func() { c.write(writer, reader.host, subject, seen) })
+	read := &history.Request{Register: registerOf(&subject), Sent: c.now}
+	reader.post(func(mono.Time) {
+		reader.moderated.Refresh(boardMeeting, func(err error) {
+			if err == nil {
+				seen = c.note(read, must(reader.moderated.Read(boardMeeting, &subject))).Version
+			}
+			write()
+		})
+	})
+}
+
+// once has a caller go on at a reply, or when it gives up.
+func (c *caller) once(then func()) func() {
+	waiting := true
+	first := func() {
+		if waiting {
+			waiting = false
+			then()
+		}
+	}
+	c.after(c.within(patience), first)
+	return first
+}
+
+// note completes a read.
+func (b *board) note(read *history.Request, got moderation.Reading) *history.Request {
+	switch {
+	case got.Pin.Source != 0:
+		read.Value = b.hosts[got.Pin.Source/1000-1].Name
+	case got.Yes:
+		read.Value = "yes"
+	case got.Stands:
+		read.Value = "no"
+	}
+	read.Reply, read.Replied, read.Version = history.Read, b.now, got.Version
+	b.record.Add(read)
+	return read
+}
+
+func (c *caller) write(p *process, speaker *host, subject protocol.Message, seen uint64) {
+	c.sequence++
+	write := &history.Request{Register: registerOf(&subject), Caller: c.id, Host: c.host, Sent: c.now}
 	r := moderation.Request{Meeting: boardMeeting, Message: &subject, IfSeen: c.conditional}
 	if c.host {
-		r.Seen, r.Subject = c.seen, c.name
+		r.Seen, r.Subject = c.seen, fmt.Sprint(c.id)
 	} else if c.conditional {
-		r.Seen = must(reader.moderated.Read(boardMeeting, &subject)).Version
+		r.Seen = seen
 	}
 	if c.numbered {
-		r.Sequence, write.Sequence = fmt.Sprint(c.name, ":", c.sequence), c.sequence
+		r.Sequence, write.Sequence = fmt.Sprint(c.id, ":", c.sequence), c.sequence
 	}
-	write.Seen, write.IfSeen, write.Value = r.Seen, r.IfSeen, c.decide(&r, reader.host)
-	c.record.Add(write)
+	write.Seen, write.IfSeen, write.Value = r.Seen, r.IfSeen, c.decide(&r, speaker)
 
 	var hold time.Duration
 	if c.IntN(5) == 0 {
 		hold = c.within(longestHold)
 	}
-	waiting := true
-	next := func() {
-		if waiting {
-			waiting = false
-			c.after(c.within(thinking), c.act)
-		}
-	}
-	c.after(c.within(patience), next)
-	c.after(hold, func() { writer.post(func(now mono.Time) { c.send(now, writer, r, write, next) }) })
+	next := c.once(func() { c.after(c.within(thinking), c.act) })
+	c.after(hold, func() { p.post(func(now mono.Time) { c.send(now, p, r, write, next) }) })
 }
 
 // decide turns a request into its opposite by chance, and returns the value that it writes.
 func (c *caller) decide(r *moderation.Request, speaker *host) string {
 	switch yes := c.IntN(2) == 0; {
 	case r.Type == protocol.EndMeeting:
+	case r.Type == protocol.PinFloor && speaker.process == nil:
+		r.Type = protocol.UnpinFloor
 	case r.Type == protocol.PinFloor && (yes || c.IntN(2) == 0):
 		r.Pin = media.PinOf(cameraOf(speaker).ID, protocol.Camera, speaker.Name, 0)
 		return speaker.Name
@@ -204,20 +239,23 @@ func (c *caller) decide(r *moderation.Request, speaker *host) string {
 	return "no"
 }
 
-func (c *caller) send(now mono.Time, p *process, r moderation.Request, write *history.Write, next func()) {
-	r.Arrived, write.Delivered = now, true
+func (c *caller) send(now mono.Time, p *process, r moderation.Request, write *history.Request, next func()) {
+	r.Arrived = now
+	c.record.Add(write)
 	done := func(o moderation.Outcome) {
-		c.logf("%s: %s at %s, having seen %d: %+v", c.name, write, p.host.Name, r.Seen, o)
+		write.Replied, write.Version = c.now, o.Version
 		switch {
 		case o.Err == nil:
-			write.Acknowledged, write.Version, write.Reached = c.now, o.Version, len(o.Unreached) == 0
-			if write.Register == history.Ending { // it has raised every register, and one that nobody writes shows how far
-				write.Version = must(p.moderated.Read(boardMeeting, &protocol.Message{Type: protocol.Remove, Participant: "nobody"})).Version
-			}
-			c.seen = max(c.seen, o.Version)
-		case errors.Is(o.Err, moderation.ErrChanged), errors.Is(o.Err, moderation.ErrSuperseded):
-			write.Refused = true
+			write.Reply, c.seen = history.Done, max(c.seen, o.Version)
+		case o.Unknown():
+		case errors.Is(o.Err, moderation.ErrChanged):
+			write.Reply = history.Changed
+		case errors.Is(o.Err, moderation.ErrSuperseded):
+			write.Reply = history.Superseded
+		default:
+			write.Reply = history.NotDone
 		}
+		c.logf("at %s: %v: %v", p.host.Name, write, o.Err)
 		next()
 	}
 	if !c.host {
@@ -242,45 +280,50 @@ func (b *board) finish() {
 	}
 	b.runUntil(b.now.Add(settling))
 	b.judge()
+	b.decideOnceMore()
 	b.over = true
 	for _, h := range b.lasting() {
 		h.process.wakeSoon()
 	}
 }
 
-func (b *board) judge() {
-	tally := b.result.Promises[RulingsHold]
-	for _, subject := range b.subjects.All() {
-		readings := map[history.Reading]string{}
-		for _, h := range b.lasting() {
-			reading := b.read(h, &subject)
-			readings[reading] = h.Name
-			if len(readings) > 1 {
-				b.violate(RulingsHold, "relays differ on %s: %+v", registerOf(&subject), readings)
-				break
-			}
-			tally.Checked++
-			if err := b.record.Check(registerOf(&subject), reading); err != nil {
-				b.violate(RulingsHold, "%s: %v", h.Name, err)
-			}
-		}
+// decideOnceMore wants the log back, now that all is mended.
+func (b *board) decideOnceMore() {
+	p, outcome := b.lasting()[0].process, errors.New("it has no answer")
+	p.post(func(now mono.Time) {
+		last := moderation.Request{Meeting: boardMeeting, Message: &protocol.Message{Type: protocol.Remove, Participant: "the last"}, Arrived: now}
+		p.moderated.Call(last, func(o moderation.Outcome) { outcome = o.Err })
+	})
+	b.runUntil(b.now.Add(patience))
+	if outcome != nil {
+		b.violate(RulingsHold, "%s cannot decide after the faults: %v", p.host.Name, outcome)
 	}
 }
 
-// read goes by what clients get: a pin by the floor, and the rest by the API.
-func (b *board) read(h *host, subject *protocol.Message) history.Reading {
-	m := h.process.moderated
-	got := must(m.Read(boardMeeting, subject))
-	reading := history.Reading{Version: got.Version}
-	switch {
-	case !m.attending:
-		reading.Value = "nothing, since it admits nobody"
-	case subject.Type == protocol.PinFloor && m.floor.Pinned:
-		reading.Value = b.hosts[m.floor.Source/1000-1].Name
-	case got.Yes:
-		reading.Value = "yes"
-	case got.Stands:
-		reading.Value = "no"
+// judge goes by what clients get, with no word from the leader: a pin by the floor, and the rest by each relay's own rulings.
+func (b *board) judge() {
+	for _, subject := range b.subjects.All() {
+		readings := map[moderation.Reading]bool{}
+		for _, h := range b.lasting() {
+			m := h.process.moderated
+			got := must(m.Read(boardMeeting, &subject))
+			if subject.Type == protocol.PinFloor && m.floor.Pinned {
+				got.Pin = media.Pin{Source: m.floor.Source}
+			} else {
+				got.Pin = media.Pin{}
+			}
+			if !m.attending {
+				b.violate(RulingsHold, "%s admits nobody", h.Name)
+			} else if !readings[got] {
+				readings[got] = true
+				b.note(&history.Request{Register: registerOf(&subject), Sent: b.now}, got)
+			}
+			b.result.Promises[RulingsHold].Checked++
+		}
+		if len(readings) > 1 {
+			b.violate(RulingsHold, "relays differ on %s: %+v", registerOf(&subject), readings)
+		} else if err := b.record.Check(registerOf(&subject)); err != nil {
+			b.violate(RulingsHold, "%v", err)
+		}
 	}
-	return reading
 }

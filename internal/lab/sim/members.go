@@ -115,6 +115,9 @@ func (p *process) advanceMembers(now mono.Time) mono.Time {
 // terminate is SIGTERM.
 func (p *process) terminate(now mono.Time) {
 	p.stopping = true
+	if p.moderated != nil {
+		p.moderated.Drain()
+	}
 	if p.members == nil {
 		p.drain(now)
 		return

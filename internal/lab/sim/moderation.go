@@ -5,10 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
+	"trunkline/internal/membership"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/decision"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
@@ -19,8 +22,8 @@ const boardTap = visitorTap + 1
 
 // rulingsDisk is what a relay's machine holds for its moderation.Store.
 type rulingsDisk struct {
-	commits [][]byte
-	skew    time.Duration // of its clock
+	commits, decisions [][]byte
+	skew               time.Duration // of its clock
 }
 
 // moderated is a process's real moderation.Store, and its client in the moderated meeting.
@@ -48,6 +51,7 @@ func (p *process) startModeration() {
 	}
 	p.moderated = &moderated{Store: must(moderation.New(moderation.Config{
 		Layout: p.cluster.Layout, Joined: !h.member().Listed, Self: h.ID, Log: h.logger(), SendRulings: p.sender(rulingChannel), SendAttendance: p.sender(attendanceChannel),
+		SendDecisions: p.sender(decisionChannel), View: p.decisionView,
 		Listen: func(meeting string, listens bool) {
 			onBackbone(func(now mono.Time) { p.cascade.Listen(now, meeting, listens) })
 		},
@@ -57,22 +61,41 @@ func (p *process) startModeration() {
 	}, moderation.Driver{
 		Now: p.now, Wake: p.wakeSoon, Random: rand.New(rand.NewPCG(h.board.Uint64(), 0)),
 		Date: func(at mono.Time) ledger.Date { return ledger.DateOf(date.Add(at.Sub(origin) - p.offset + disk.skew)) },
-		Save: func(commit quorum.Commit) { p.saveRulings(disk, commit) },
-	}, disklog.Contents{Frames: disk.commits}))}
+		Save: func(commit quorum.Commit) { p.saveRulings(&disk.commits, commit, p.moderated.Saved) },
+		SaveLog: func(frame []byte) {
+			p.saveRulings(&disk.decisions, quorum.Commit{Data: frame, Snapshot: true}, p.moderated.LogSaved)
+		},
+	}, disklog.Contents{Frames: disk.commits}, disklog.Contents{Frames: disk.decisions}))}
+}
+
+// decisionView has the founders for voters, unless the scenario adds relays.
+func (p *process) decisionView() decision.View {
+	view := decision.View{Voters: membership.FirstVoters(p.host.layout.Relays()), Era: 1, Layout: p.linked}
+	view.Founds = view.Voters[0] == p.host.ID
+	if p.members != nil && p.members.Founded() {
+		view.Voters, view.Founds = p.members.Snapshot().Voters, p.members.Leads()
+	}
+	for _, relay := range p.linked.Relays() {
+		if relay.ID != p.host.ID && relay.Stage < cluster.Left && !p.cascade.Mesh.Reaches(relay.ID) {
+			view.Away = append(view.Away, relay.ID)
+		}
+	}
+	view.InTouch = membership.InTouch(p.linked, view.Voters, view.Away)
+	return view
 }
 
 // saveRulings may finish a commit that a crash interrupts, since the disk has it before the process is told.
-func (p *process) saveRulings(disk *rulingsDisk, commit quorum.Commit) {
+func (p *process) saveRulings(log *[][]byte, commit quorum.Commit, saved func(error)) {
 	h, data := p.host, slices.Clone(commit.Data)
 	h.after(h.board.within(syncSpread), func() {
 		if h.process != p {
 			return
 		}
 		if commit.Snapshot {
-			disk.commits = nil
+			*log = nil
 		}
-		disk.commits = append(slices.Clip(disk.commits), data)
-		h.after(leastSync, func() { p.moderated.Saved(nil) })
+		*log = append(slices.Clip(*log), data)
+		h.after(leastSync, func() { saved(nil) })
 	})
 }
 

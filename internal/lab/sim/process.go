@@ -152,6 +152,7 @@ const (
 	activityChannel
 	lineChannel
 	memberChannel
+	decisionChannel
 )
 
 func (p *process) sender(channel byte) func(cluster.RelayID, []byte) {
@@ -173,6 +174,8 @@ func (p *process) receiveDatagram(from cluster.RelayID, datagram []byte) {
 		p.webhooks.Receive(p.now(), from, datagram[1:])
 	case rulingChannel:
 		p.moderated.HandleRulings(from, datagram[1:])
+	case decisionChannel:
+		p.moderated.HandleDecisions(from, datagram[1:])
 	case attendanceChannel:
 		p.moderated.HandleAttendance(from, datagram[1:])
 	case activityChannel:

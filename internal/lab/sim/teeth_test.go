@@ -115,14 +115,14 @@ var mutants = []struct {
 	{"a gap parts two meetings of one name", "webhooks-in-a-cut", sim.Reported, []edit{
 		{"webhook/facts/sweep.go", "part.from > chains[len(chains)-1].due", "false"},
 	}},
-	{"a ruling goes above the version that its host saw", "rulings-in-a-cut", sim.RulingsHold, []edit{
-		{"store/moderation/ledger/write.go", "max(version, n.credible(now, w.Seen))\n", "version\n"},
-	}},
 	{"a request that was held up loses to its caller's next", "rulings-held-up", sim.RulingsHold, []edit{
-		{"store/moderation/ledger/merge.go", "return other.Caller != 0 &&", "return false &&"},
+		{"store/moderation/ledger/write.go", "case own && !w.Stamp.follows(standing.Stamp), standing.Stamp.follows(w.Stamp):", "case false:"},
 	}},
-	{"a conditional write loses to what it did not see", "rulings-in-six-parts", sim.RulingsHold, []edit{
-		{"store/moderation/ledger/merge.go", "&& ranked &&", "&& false && ranked &&"},
+	{"a conditional write is refused after what it did not see", "rulings-in-six-parts", sim.RulingsHold, []edit{
+		{"store/moderation/ledger/write.go", "if w.IfSeen && (version > w.Seen ||", "if w.IfSeen && (false ||"},
+	}},
+	{"a relay in a partition decides nothing by itself", "rulings-in-a-cut", sim.RulingsHold, []edit{
+		{"store/moderation/decision/asker.go", "idle && n.view.InTouch:", "(idle || !able):"},
 	}},
 	{"a relay starts from its log of rulings", "rulings-in-a-cut", sim.RulingsHold, []edit{
 		{"store/moderation/ledger/node.go", "			n.table.add(ruling)\n", ""},

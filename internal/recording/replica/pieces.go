@@ -209,20 +209,6 @@ func (r *Replica) Rulings() []recording.Ruled {
 	return r.manifest.Rulings()
 }
 
-// Annul adds recording.Manifest.Annulments, if that is in memory.
-func (r *Replica) Annul(void []recording.Ruled) (err error) {
-	if len(void) == 0 {
-		return nil
-	}
-	r.mu.Lock()
-	notes := r.manifest.Annulments(void)
-	r.mu.Unlock()
-	for window, samples := range notes {
-		err = cmp.Or(err, r.Add(window, samples))
-	}
-	return err
-}
-
 // Lacks is recording.Manifest's.
 func (r *Replica) Lacks(theirs recording.Summary) (spans []recording.Span, lacks bool, err error) {
 	err = r.read(func() { spans, lacks = r.manifest.Lacks(theirs) })

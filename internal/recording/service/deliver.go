@@ -110,7 +110,9 @@ func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
 	if record != nil {
 		info = record.Info
 	}
-	info.Resumed = j.resumed(meta.End.Of)
+	if int64(meta.End.Of) > j.info.Started.Add(time.Second).UnixMilli() {
+		info.Resumed = meta.End.Of
+	}
 	if !meta.State.Over() || told(meta, info.State) || info.State == recording.Incomplete && !p.final || j.Announce != nil && !j.Announce(ctx, info) {
 		return
 	}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,14 +32,12 @@ const (
 // job is a relay's part in one recording. Its turns never wait for a disk or the network.
 type job struct {
 	*Service
-	info  recording.Info
-	woken chan struct{}
-	held  atomic.Pointer[replica.Replica] // or nil
-	live  atomic.Bool
-	// bequeathed says that the heir has its part of this copy.
-	bequeathed atomic.Bool
-	reopened   bool // its copy was on the disk at the start
-	unsaved    unsaved
+	info     recording.Info
+	woken    chan struct{}
+	held     atomic.Pointer[replica.Replica] // or nil
+	live     atomic.Bool
+	reopened bool // its copy was on the disk at the start
+	unsaved  unsaved
 
 	mu        sync.Mutex // taken before the Service's
 	peers     map[cluster.RelayID]*peer
@@ -129,7 +128,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	j.hidden = gone && !j.keptElsewhere(reach)
 	if j.hidden {
 		j.stopRecorder()
-		if !j.bequeaths(ctx, ruled) && agreed {
+		if agreed {
 			j.drop(true)
 		}
 		return steadily
@@ -233,7 +232,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	j.Moderation.NoteRecording(j.info)
 	var end recording.End
 	if !live && j.recorder.runs() {
-		end = recording.End{At: j.recorder.clock() + lateness, Of: j.version} // another copy may date the same sample later
+		end = recording.End{At: j.stoppedAt(ruled) + lateness, Of: j.version} // another copy may date the same sample later
 		if ruled.Abandoned {
 			end.At, end.Idle = recording.Forever, end.At
 		}
@@ -268,6 +267,22 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 			j.changedAt = time.Now()
 		}
 	})
+}
+
+// stoppedAt is now, unless the recorder was beyond a partition from the stop. It then goes by the later of two readings of the
+// stop's date, since a step of the clocks can make only one of them early.
+func (j *job) stoppedAt(ruled moderation.Recorded) time.Duration {
+	now, version := j.recorder.clock(), ruled.Version
+	if ending := j.Moderation.Generation(j.info.Meeting); ending > j.version && (version <= j.version || ending < version) {
+		version = ending
+	}
+	date := time.UnixMilli(int64(version))
+	at := max(date.Sub(j.info.Started), now-j.Moderation.Date().Sub(date))
+	missed := slices.ContainsFunc(slices.Collect(maps.Values(j.recorder.missed)), func(w recording.Windows) bool { return w.Has(recording.WindowOf(at)) })
+	if version <= j.version || !missed || ruled.Abandoned {
+		return now
+	}
+	return min(now, at+steadily) // which is long for a commit
 }
 
 // learnEnd takes the latest stop that any holder knows of, and whether the webhook has been told of that one.

@@ -30,7 +30,7 @@ func TestARecorderStartsThoughARulingComesWheneverItAsksTheStore(t *testing.T) {
 			return mono.Now()
 		},
 		Date: func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }, Random: rand.New(rand.NewPCG(1, 2)), Save: func(quorum.Commit) {}, Wake: func() {},
-	}, disklog.Contents{})
+	}, disklog.Contents{}, disklog.Contents{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -153,7 +153,7 @@ func (j *job) vantageIn(reach *reach) recording.Vantage {
 // startRecorder does nothing while the meeting's last one is closing, since they share a tap.
 func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r := &recorder{job: j, held: held, began: time.Now(), readyAt: mono.Never, pieces: make(chan *piece, backlog), tails: make(chan batch, backlog)}
-	r.noted = noted{map[sender]bool{}, map[recording.Matter]bool{}, map[recording.Matter]recording.Ruled{}, map[recording.Ruled]bool{}}
+	r.noted = noted{map[sender]bool{}, map[recording.Matter]bool{}, map[recording.Matter]recording.Ruled{}}
 	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)
 	r.setClock(time.Since(j.begunAt))

@@ -13,10 +13,9 @@ import (
 
 // noted is what a recorder has written down of its senders and of the rulings on them.
 type noted struct {
-	sources   map[sender]bool
-	matters   map[recording.Matter]bool // that apply to those: true once it is noted as free
-	rulings   map[recording.Matter]recording.Ruled
-	backdated map[recording.Ruled]bool
+	sources map[sender]bool
+	matters map[recording.Matter]bool // that apply to those: true once it is noted as free
+	rulings map[recording.Matter]recording.Ruled
 }
 
 // sender is noted again when a renewed token makes it a host.
@@ -66,9 +65,6 @@ func (r *recorder) noteRulings(now mono.Time) {
 	known := r.Moderation.Knows(r.info.Meeting)
 	rulings := r.Moderation.RulingsOnSenders(r.info.Meeting)
 	news := r.noted.news(rulings, known)
-	if known {
-		r.backdate(now, rulings)
-	}
 	if known && r.restored.Load() {
 		news = append(news, r.noted.free()...)
 	}

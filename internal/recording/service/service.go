@@ -75,7 +75,6 @@ type Service struct {
 	copying   *semaphore.Weighted
 	leaving   atomic.Bool
 	longest   longestKeep
-	hearings  hearings
 	reach     atomic.Pointer[reach]
 	woken     chan struct{}
 	stopping  context.Context //nolint:containedctx // jobs begin at any time
@@ -124,7 +123,7 @@ func Start(config Config) *Service {
 	s := &Service{
 		Config: config, copying: semaphore.NewWeighted(mostWidth), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
-		hearings: hearings{}, tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
+		tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
 	s.diskSince = diskSince(config.Dir, config.NewDisk || config.Restored)
@@ -276,7 +275,6 @@ func (s *Service) run() {
 // begin starts the job of a meeting's live recording, if it has one.
 func (s *Service) begin(meeting string, waiters []func()) {
 	ruled := s.Moderation.Recording(meeting)
-	s.followStops(meeting, ruled.Info)
 	if ruled.ID != "" {
 		j := s.jobFor(ruled.Info, nil)
 		j.await(waiters)

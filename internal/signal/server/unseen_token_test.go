@@ -1,19 +1,19 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
 
 func sleepToTheSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
 
-// endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one as soon as the call returns.
+// endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one as soon as the call and its wait_ms are over.
 func endAfterIssuing(t *testing.T, ahead time.Duration, byHost, waits bool) {
 	c := start(t, 1, config.Limits{})
 	host, ending := c.Dial("east-1"), protocol.Message{Type: protocol.EndMeeting}
@@ -27,9 +27,6 @@ func endAfterIssuing(t *testing.T, ahead time.Duration, byHost, waits bool) {
 		time.Sleep(time.Duration(host.Must(ending).WaitMs) * time.Millisecond)
 	} else {
 		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &ending))
-	}
-	if byHost && !waits {
-		sleepToTheSecond()
 	}
 	next := c.Token("ada", token.Audience)
 	wantReason(t, c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}), protocol.MeetingEnded)
@@ -78,7 +75,20 @@ func TestADrainWaitsForTheReplyToAnEnding(t *testing.T) {
 }
 
 func TestTheEndingOfAHostThatDoesNotWaitVoidsAnUnseenToken(t *testing.T) {
-	known.Bug(t, "bug-unseen-token-outlives-an-ending", `want "meeting_ended"`, func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true, false) })
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true, false) })
+}
+
+func TestATokenFromJustAfterAnEndingsAckIsToldThatANewerIsNeeded(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := start(t, 1, config.Limits{})
+		host := c.Dial("east-1")
+		host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host), Offer: watching})
+		host.Must(protocol.Message{Type: protocol.EndMeeting})
+		reply := c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: c.Token("ada", token.Audience)})
+		if reply.Reason != protocol.MeetingEnded || !strings.Contains(reply.Detail, "newer token") {
+			t.Errorf("it gets %s: %s", reply.Reason, reply.Detail)
+		}
 	})
 }

@@ -12,21 +12,21 @@ import (
 func (n *Node) replyTo(request *protocol.Message, o moderation.Outcome) *protocol.Message {
 	reply := &protocol.Message{Type: protocol.Ack, ID: request.ID, Participant: request.Participant, Version: o.Version, Unreached: o.Unreached}
 	if o.Err == nil {
-		if request.Type == protocol.EndMeeting && request.Waits {
+		if request.Type == protocol.EndMeeting {
 			reply.WaitMs = uint32(max(0, moderation.VoidsFor(o.Version).Milliseconds()-n.now.Sub(o.Began).Milliseconds()))
 		}
 		return reply
 	}
 	reply.Type, reply.Reason, reply.Detail = protocol.Refused, reasonOf(o), o.Err.Error()
 	reply.Held, reply.Lifted = errors.Is(o.Err, hold.ErrHeld), errors.Is(o.Err, hold.ErrLifted)
-	reply.Applied = reply.Held || o.Applied()
+	reply.Applied = reply.Held
 	n.refusals[reply.Reason]++
 	return reply
 }
 
 func reasonOf(o moderation.Outcome) protocol.Reason {
 	switch {
-	case o.Unknown() && !o.Applied():
+	case o.Unknown():
 		return protocol.Unconfirmed
 	case errors.Is(o.Err, moderation.ErrInvalid):
 		return protocol.BadRequest

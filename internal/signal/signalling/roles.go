@@ -20,7 +20,7 @@ var ErrStale = errors.New("the request may be old")
 
 var barredDetails = map[protocol.Reason]string{
 	protocol.Removed:      "a host has removed you from this meeting",
-	protocol.MeetingEnded: "a host has ended this meeting",
+	protocol.MeetingEnded: "a host has ended this meeting, and a newer token is needed for the next",
 }
 
 var refusedUnlisted = &refusal{protocol.BadToken, "this meeting's access list has changed: sign in again"}

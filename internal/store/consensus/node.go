@@ -1,7 +1,7 @@
 // Package consensus keeps one small value that all relays agree on, with go.etcd.io/raft. It is a state machine.
 //
-// A few relays are voters. The log is compacted at every commit, so the others need only the newest Snapshot,
-// which they pull from their neighbours (gossip.go). A follower that lags gets it in the same way.
+// A few relays are voters. The log on disk is compacted at every commit, so the others need only the newest Snapshot,
+// which they pull from their neighbours (gossip.go). A follower that lags far gets it in the same way.
 //
 //   - No disk is trusted. A voter neither votes nor acknowledges until it has recovered from the others (recovery.go).
 //   - Each recovery gives it a higher incarnation. Every message carries those of all voters, and a voter that
@@ -34,6 +34,8 @@ type Config struct {
 	Random *rand.Rand
 	// Kept says that the frame is from the very file that was last written, for all that can be seen.
 	Kept bool
+	// Busy has each entry sent twice, since a lost one holds up those that follow it.
+	Busy bool
 	// Apply returns the state after the command at an index. It changes neither argument.
 	Apply func(state []byte, index uint64, command []byte) []byte
 	// Send offers a datagram to another relay's Receive. It may be lost, repeated or overtaken.
@@ -54,6 +56,7 @@ type Node struct {
 	incarnation uint64
 	recovery    *recovery     // nil unless one is under way
 	raft        *raft.RawNode // nil unless this relay is a voter that has recovered
+	storage     *tailed       // its
 	timers      timers
 
 	// Tests break the protocol through this, to show that their checks notice.

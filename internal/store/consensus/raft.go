@@ -32,6 +32,7 @@ type timers struct {
 	leader             cluster.RelayID
 	ledSince           mono.Time
 	heardAt            map[cluster.RelayID]mono.Time
+	hurried            int // campaigns to come
 }
 
 // Leader is the relay that this voter follows, or itself, or zero.
@@ -70,8 +71,9 @@ func (n *Node) SetVoter(now mono.Time, id cluster.RelayID, votes bool) {
 }
 
 func (n *Node) startRaft(now mono.Time) {
+	n.storage = &tailed{replica: &n.log}
 	n.raft, _ = raft.NewRawNode(&raft.Config{ // it returns no error
-		ID: uint64(n.config.Self), Storage: &n.log, Applied: n.log.snapshot.Index, Logger: silent,
+		ID: uint64(n.config.Self), Storage: n.storage, Applied: n.log.snapshot.Index, Logger: silent,
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 64, // and one entry to a message
 	})
@@ -94,7 +96,13 @@ func (n *Node) restartRaft(now mono.Time) {
 }
 
 func (n *Node) putOffCampaign(now mono.Time) {
-	n.timers.campaignAt = now.Add(electionTimeout + time.Duration(n.config.Random.Int64N(int64(electionTimeout))))
+	wait := electionTimeout + time.Duration(n.config.Random.Int64N(int64(electionTimeout)))
+	if n.Leader() != 0 {
+		n.timers.hurried = 0
+	} else if n.timers.hurried > 0 {
+		wait, n.timers.hurried = wait/2, n.timers.hurried-1
+	}
+	n.timers.campaignAt = now.Add(wait)
 }
 
 func (n *Node) campaignInTurn(now mono.Time) {
@@ -182,7 +190,12 @@ func (n *Node) ignores(now mono.Time, m *raftpb.Message) bool {
 func (n *Node) sendRaft(now mono.Time, m *raftpb.Message) {
 	body, _ := proto.Marshal(m) // it is plain data
 	datagram := n.log.incarnations.append(pack.Writer{kindRaft}.Uint(n.log.snapshot.Generation).Uint(n.log.snapshot.Log)).Fixed(body)
-	n.whenSaved(now, func(mono.Time) { n.config.Send(cluster.RelayID(m.GetTo()), datagram) })
+	n.whenSaved(now, func(mono.Time) {
+		n.config.Send(cluster.RelayID(m.GetTo()), datagram)
+		if n.config.Busy && len(m.GetEntries()) > 0 {
+			n.config.Send(cluster.RelayID(m.GetTo()), datagram)
+		}
+	})
 }
 
 // takeReady tells the library that its writes are done, though they are only in memory. Its messages wait for the disk instead.
@@ -199,6 +212,7 @@ func (n *Node) takeReady(now mono.Time) {
 		applied := n.apply(ready.CommittedEntries)
 		n.raft.Advance(ready)
 		n.commit(now, applied)
+		n.storage.add(ready.CommittedEntries)
 		for _, m := range ready.Messages {
 			if m.GetType() == raftpb.MsgSnap {
 				n.tellVersion(cluster.RelayID(m.GetTo()), false)

@@ -48,21 +48,14 @@ func (s *Store) stagingOf(now mono.Time, meeting string) staging {
 // forgotten is the value of a ruling that takes going live back, and leaves it to the next event how the meeting begins.
 const forgotten = "forgotten"
 
-// forgetLive follows a change of the event. It takes going live back at a deletion, and from then on keeps that ruling
-// in step with the event, since the last release obeys it. The caller holds the lock.
-func (s *Store) forgetLive(now mono.Time, meeting string, done func()) {
-	live := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Backstage})
-	event := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event})
-	due := event.Value == "" && !live.Yes
-	if live.Value == forgotten {
-		due = live.Yes != event.Yes
+// forgetLive takes going live back, with the deletion of the event. The caller holds the lock.
+func (s *Store) forgetLive(now mono.Time, deletion ledger.Write) []ledger.Ruling {
+	live := s.ledger.Lookup(ledger.Question{Meeting: deletion.Meeting, Topic: ledger.Backstage})
+	if live.At == 0 || live.Yes || live.Value == forgotten || !s.stands(now, live) {
+		return nil
 	}
-	if live.At == 0 || !due || !s.stands(now, live) {
-		done()
-		return
-	}
-	next := ledger.Ruling{Question: live.Question, Yes: event.Yes, At: live.At + 1, Value: forgotten, Stamp: ledger.Stamp{IfSeen: true, Over: live.At}}
-	s.ledger.Issue(now, next, func([]string, error) { done() })
+	stamp := ledger.Stamp{IfSeen: !deletion.Logged, Over: live.At, Committed: deletion.Logged, Earlier: live.Stamp.Earlier}
+	return []ledger.Ruling{{Question: live.Question, At: live.At + 1, Value: forgotten, Stamp: stamp}}
 }
 
 // Backstage reports whether a meeting that the store Knows is.
@@ -110,22 +103,23 @@ func (s Standing) Phase() media.Phase {
 // MayHaveMoved is false in a meeting that can only have been live.
 func (s Standing) MayHaveMoved() bool { return s.staging != staging{} }
 
-// older names the relays of release 0e3df26c. They take a guest for a speaker, play a hidden recording, and void tokens at any ending.
-func (s *Store) older() []string { return s.ledger.Older(ledger.Missed) }
+// Older names the relays of release 0e3df26c. The log is idle while there are any.
+func (s *Store) Older() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Older()
+}
 
 // checkEnforced refuses a request that keeps something from somebody, beside a relay that would show it to them.
-func (s *Store) checkEnforced(r Request, w ledger.Write) error {
+func (s *Store) checkEnforced(w ledger.Write) error {
 	var lack string
-	older := s.older()
 	switch {
-	case r.Type == protocol.SetRole && r.Role == protocol.Guest:
+	case (&ledger.Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value}).Guest():
 		lack = "nobody can be a guest, only a full speaker,"
-	case r.Type == HideRecording:
+	case w.Topic == ledger.RecordingDeleted && !w.Yes && strings.HasPrefix(w.Participant, string(published)):
 		lack = "no recording can be hidden"
-	case w.Yes && (w.Topic == ledger.Backstage || w.Topic == ledger.Event):
-		lack, older = "there is no backstage", s.ledger.Older(ledger.Backstage)
 	}
-	if lack != "" && len(older) > 0 {
+	if older := s.ledger.Older(); lack != "" && len(older) > 0 {
 		return fmt.Errorf("%w: %s until these relays are upgraded or taken out: %s", ErrInvalid, lack, strings.Join(older, ", "))
 	}
 	return nil

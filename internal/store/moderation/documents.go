@@ -7,7 +7,6 @@ import (
 	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/store/moderation/ledger"
-	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -80,26 +79,8 @@ func (s *Store) partChanged(part ledger.Ruling) {
 	}
 }
 
-// writeDocument is begin for an event or an access list.
-func (s *Store) writeDocument(now mono.Time, r Request, w ledger.Write, done func(Outcome)) error {
-	text, err := r.document()
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	w.Seen = ledger.Date(r.Seen) // a token's generation says nothing of a set-up
-	return s.ledger.WriteDocument(now, w, text, func(version ledger.Date, unreached []string, err error) {
-		outcome := Outcome{Version: uint64(version), Unreached: unreached, Err: err}
-		if w.Topic == ledger.Event && (err == nil || outcome.Applied()) {
-			s.waits = append(s.waits, wait{task: func(now mono.Time, _ bool) { s.forgetLive(now, w.Meeting, func() { s.answer(done, outcome) }) }})
-			return
-		}
-		s.answer(done, outcome)
-	})
-}
-
 func (r Request) setsUp() bool {
-	_, is := documentTopics[r.Type]
-	return is
+	return r.Message != nil && documentTopics[r.Type] != 0
 }
 
 func (r Request) document() ([]byte, error) {

@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 )
 
 // Clocks differ, so a token that was issued before an ending can be dated after it. An ending is therefore dated ahead,
-// and acknowledged only once that date has come. A relay that was shown a still later token before it heard of the
+// and the API acknowledges it only once that date has come. A relay that was shown a still later token before it heard of the
 // ending tells all, in a ruling on ledger.Voided.
 
-// hostsLead is how far ahead a host's ending is dated. It is less than token.ClockSkew, since a client must have its reply within 3 s.
+// hostsLead is how long a host's ending waits for its date. It is less than token.ClockSkew, since a client must have its reply within 3 s.
 const hostsLead = 2 * time.Second
 
-// leadAfter is what is left of that once the request has waited for its challenge. The request and its reply travel for as long again.
+// leadAfter is what is left of that once the request has waited for its challenge and for the leader. The request and its reply travel for as long again.
 // Dates count whole milliseconds, so less than one takes nothing off.
 func leadAfter(waited time.Duration) time.Duration {
 	return max(0, hostsLead-(2*waited).Truncate(time.Millisecond))
@@ -28,27 +29,17 @@ func VoidsFor(version uint64) time.Duration {
 	return token.ClockSkew + time.Second - time.Duration(version%1000)*time.Millisecond
 }
 
-// end issues an ending, which acts at once. The caller holds the lock.
-func (s *Store) end(now mono.Time, r Request, w ledger.Write, lead time.Duration, done func(Outcome)) error {
-	if !r.IfSeen { // a host has seen the version of any ruling, which must not date the ending
-		w.Seen = ledger.Date(r.Entry.Generation)
+// endingDue is when to answer, after an ending's push. A relay that is unreached must have had time to
+// find that it is out of touch.
+func endingDue(d *deciding, o Outcome, issuedAt mono.Time) mono.Time {
+	due := o.Began.Add(VoidsFor(o.Version))
+	if d.replyBy != 0 {
+		due = o.Began.Add(leadAfter(o.Began.Sub(d.Arrived)))
 	}
-	w.Spares = s.keepsLinks(w.Meeting)
-	ahead := lead
-	if r.Waits { // its client waits for the rest
-		ahead = token.ClockSkew
+	if len(o.Unreached) == 0 {
+		return due
 	}
-	return s.ledger.End(now, w, ledger.Date(r.Seen), ahead, func(unreached []string, err error) {
-		outcome := Outcome{Version: uint64(s.ledger.Lookup(w.Question).At), Unreached: unreached, Err: err, Began: now}
-		due := now.Add(lead)
-		switch {
-		case err != nil:
-			due = now
-		case r.Subject == "": // the API
-			due = now.Add(VoidsFor(outcome.Version))
-		}
-		s.waits = append(s.waits, wait{until: due, task: func(mono.Time, bool) { s.answer(done, outcome) }})
-	})
+	return max(due, issuedAt.Add(cluster.NoticeWithin))
 }
 
 // Date is the cluster's. Where opinion is split, and no ending is acknowledged, it is the later one.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/store/moderation/ledger"
@@ -48,7 +49,7 @@ func TestAnEndingSetsAsideARulingThatIsDatedAfterIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	later := ada
-	later.Issued = time.Now().Add(time.Second)
+	later.Issued = time.Now().Add(token.ClockSkew)
 	if barred := s.Standing(later).Barred; barred != "" {
 		t.Errorf("in the next meeting she is barred as %s", barred)
 	}

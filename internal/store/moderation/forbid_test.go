@@ -1,12 +1,10 @@
 package moderation
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,8 +61,9 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 		"readmitted by her full name":    {requests: []protocol.Message{removeSub, {Type: protocol.Readmit, Participant: ada.Subject}}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			today := time.Now()
 			synctest.Test(t, func(t *testing.T) {
-				var stores [3]atomic.Pointer[Store]
+				time.Sleep(time.Until(today)) // a bubble begins before package mono's zero
 				var mu sync.Mutex
 				forbade := kinds{}
 				dirs := []string{1: t.TempDir(), 2: t.TempDir()}
@@ -73,14 +72,10 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 				if c.noProvider {
 					issuers = nil
 				}
+				var both group
 				start := func(self cluster.RelayID) *Store {
-					s, err := Open(Config{
+					return both.open(t, Config{
 						Layout: layout, Self: self, Dir: dirs[self], Issuers: func() []string { return issuers },
-						SendRulings: func(to cluster.RelayID, payload []byte) {
-							if other := stores[to].Load(); other != nil {
-								go other.HandleRulings(self, bytes.Clone(payload))
-							}
-						},
 						Forbid: func(_, name string, stops func(media.Kind, bool) bool) {
 							go func() {
 								mu.Lock()
@@ -93,12 +88,6 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 							}()
 						},
 					})
-					if err != nil {
-						t.Fatal(err)
-					}
-					t.Cleanup(func() { _ = s.Close() })
-					stores[self].Store(s)
-					return s
 				}
 				first, second := start(1), start(2)
 				<-first.Current()

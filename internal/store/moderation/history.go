@@ -9,18 +9,30 @@ import (
 
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
 )
 
 // A register has only its last ruling. So a decision that replaces one on a sender, which may have stood during a
 // recording, leaves a note of that. The two are committed together.
 
 // replaced is followed by the version, topic and effect of such a ruling, and a hash of its participant's name.
-const (
-	replaced       noteKind = "\x0f"
-	replacedFormat          = "%d %d %t %x"
-)
+const replaced noteKind = "\x0f"
+
+const replacedFormat = "%d %d %t %x"
 
 func stopsSender(r ledger.Ruling) bool { return r.Yes != (r.Topic == ledger.OnStage) }
+
+// draftOnSender goes above the last start or stop of a recording, so that versions show what has stood during one.
+func (s *Store) draftOnSender(now mono.Time, w ledger.Write) (ledger.Draft, error) {
+	recorded, old := s.ledger.Lookup(ledger.Question{Meeting: w.Meeting, Topic: ledger.Recording}), s.ledger.Lookup(w.Question)
+	w.Above = recorded.At
+	d, err := s.ledger.Draft(now, w)
+	if len(d.Rulings) > 0 && old.At != 0 && (recorded.Yes || recorded.At > old.At) {
+		key := fmt.Sprintf(replacedFormat, old.At, old.Topic, stopsSender(old), xxh3.HashString(old.Participant))
+		d.Rulings = append(s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, key)}), d.Rulings...)
+	}
+	return d, err
+}
 
 // History has the rulings on some matters that stand, or have stood during a recording, oldest first. After Sync none is
 // missing, but those that release 0e3df26c has replaced, and those that have lapsed.

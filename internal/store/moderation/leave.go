@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"trunkline/internal/store/custody"
+	"trunkline/internal/store/moderation/decision"
 	"trunkline/internal/sys/mono"
 )
 
@@ -22,8 +23,30 @@ func (s *Store) Custody() custody.State {
 	}
 }
 
-// HandedOver is ledger.Node's, as of the turn after the last call.
+// LogCustody is Custody for the log of decisions. That is never Behind, since no join waits for it.
+func (s *Store) LogCustody() custody.State {
+	state := custody.State{Failure: s.writer.Failure()}
+	switch status := s.Deciding(); {
+	case status.Leaderless:
+		state.Thin = "it has no leader for decisions: start the voters that are down, or if most are gone for good run `trunkline recover`"
+	case status.Behind:
+		state.Thin = "it votes on decisions, and is still fetching earlier ones"
+	}
+	return state
+}
+
+// Deciding is this relay's place in the log of decisions.
+func (s *Store) Deciding() decision.Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.decisions.Status()
+}
+
+// Drain has another voter take the lead.
+func (s *Store) Drain() { s.do(func(mono.Time) { s.decisions.Drain() }) }
+
+// HandedOver is ledger.Node's, as of the turn after the last call. A voter hands nothing over.
 func (s *Store) HandedOver() bool {
-	s.do(func(mono.Time) { s.handedOver.Store(s.ledger.HandedOver()) })
+	s.do(func(mono.Time) { s.handedOver.Store(!s.decisions.Status().Votes && s.ledger.HandedOver()) })
 	return s.handedOver.Load()
 }

@@ -20,14 +20,10 @@ var ada = token.Claims{Meeting: "m", Subject: "https://0.test#42", Issuer: "http
 
 // ruledAhead is a store where a relay whose clock is 3 s ahead has just ruled.
 func ruledAhead(t *testing.T, participant string, yes bool) *Store {
-	s, err := Open(Config{
+	s := new(group).open(t, Config{
 		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1, Dir: t.TempDir(),
 		Issuers: func() []string { return []string{ada.Issuer, "https://1.test"} },
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = s.Close() })
 	question := ledger.Question{Meeting: ada.Meeting, Participant: participant, Topic: ledger.Removed}
 	s.do(func(now mono.Time) {
 		s.ledger.Issue(now, ledger.Ruling{Question: question, Yes: yes, At: ledger.DateOf(time.Now().Add(3 * time.Second))}, func([]string, error) {})
@@ -82,17 +78,13 @@ func TestARemovalBySubStopsTheSourceOfAProviderThatHasBeenDropped(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // a bubble begins before package mono's zero
 		var dropped, forbidden atomic.Bool
-		s, err := Open(Config{
+		s := new(group).open(t, Config{
 			Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1, Dir: t.TempDir(),
 			Issuers: func() []string { return map[bool][]string{false: {ada.Issuer}}[dropped.Load()] },
 			Forbid: func(_, name string, _ func(media.Kind, bool) bool) {
 				forbidden.CompareAndSwap(false, name == ada.Subject)
 			},
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer s.Close()
 		<-s.Current()
 		dropped.Store(true)
 		if _, err := s.Rule(t.Context(), ada.Meeting, &protocol.Message{Type: protocol.Remove, Participant: ada.Sub}); err != nil || !forbidden.Load() {

@@ -8,20 +8,21 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/store/persist"
+	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
-// logPath is where rulings are kept, within a relay's data directory.
-const logPath = "moderation/rulings.log"
+// These are within a relay's data directory.
+const logPath, decisionsPath = "moderation/rulings.log", "decisions/decisions.log"
 
-var errStopping = errors.New("this relay is stopping, so it cannot say whether that was done: repeat it through another")
+var errStopping = fmt.Errorf("this relay is stopping, so ask another: %w", ErrUnknown)
 
 // Open runs a Store on the machine's clocks and disk. It reads the relay's rulings, and starts to catch up with the other relays.
 func Open(config Config) (*Store, error) {
@@ -30,6 +31,11 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	log.KeepSpare()
+	decisions, decided, err := disklog.Open(filepath.Join(config.Dir, decisionsPath))
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	decisions.KeepSpare()
 	logger := cmp.Or(config.Log, slog.Default())
 	if contents.Corrupt {
 		logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
@@ -38,13 +44,16 @@ func Open(config Config) (*Store, error) {
 	k := persist.New(persist.Config{
 		Log: log, Logger: logger, Contents: "hosts' rulings", Turn: func() mono.Time { return s.Turn() }, Saved: func(err error) { s.Saved(err) },
 	})
+	writer := persist.StartWriter(decisions, logger, "decisions", func(err error) { s.LogSaved(err) })
 	driver := Driver{Now: mono.Now, Date: date, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Save: k.Save, Wake: k.Wake}
 	driver.FirstStartAt, driver.Discard = mono.Now().Add(FirstStartWait), log.Discard
-	s, err = New(config, driver, contents)
+	driver.SaveLog = func(frame []byte) { writer.Save(quorum.Commit{Data: frame, Snapshot: true}) }
+	s, err = New(config, driver, contents, decided)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), k.Close())
+		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), k.Close(), writer.Close())
 	}
-	s.runner = k
+	s.runner, s.writer = k, writer
+	s.close = sync.OnceValue(func() error { return errors.Join(k.Close(), writer.Close()) })
 	k.Start()
 	return s, nil
 }
@@ -56,21 +65,16 @@ func date(at mono.Time) ledger.Date {
 }
 
 // Close stops a store that was opened. No callback runs after it.
-func (s *Store) Close() error { return s.runner.Close() }
+func (s *Store) Close() error { return s.close() }
 
 // Do is Call, and waits for the outcome.
 func (s *Store) Do(r Request) Outcome {
 	result := make(chan Outcome, 1)
-	var issued atomic.Bool
-	r.issued = func() { issued.Store(true) }
 	s.Call(r, func(o Outcome) { result <- o })
 	select {
 	case o := <-result:
 		return o
 	case <-s.runner.Stopping():
-		if issued.Load() {
-			return Outcome{Err: fmt.Errorf("this relay is stopping, so repeat it through another: %w", ErrNoQuorum)}
-		}
 		return Outcome{Err: errStopping}
 	}
 }
@@ -89,12 +93,23 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 func (s *Store) Await(ctx context.Context, meeting string) error {
 	result := make(chan error, 1)
 	s.do(func(now mono.Time) { s.whenKnown(now, meeting, func(_ mono.Time, err error) { result <- err }) })
+	return s.await(ctx, result, errUnfetched)
+}
+
+// Sync is Refresh, and waits for it.
+func (s *Store) Sync(ctx context.Context, meeting string) error {
+	result := make(chan error, 1)
+	s.Refresh(meeting, func(err error) { result <- err })
+	return s.await(ctx, result, ErrUnavailable)
+}
+
+func (s *Store) await(ctx context.Context, result <-chan error, otherwise error) error {
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		return errUnfetched
+		return otherwise
 	case <-s.runner.Stopping():
-		return errUnfetched
+		return otherwise
 	}
 }

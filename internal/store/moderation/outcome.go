@@ -1,24 +1,40 @@
 package moderation
 
 import (
-	"context"
 	"errors"
+
+	"trunkline/internal/store/moderation/decision"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
 )
 
 // Why a decision is not confirmed. Test with errors.Is.
 var (
-	ErrUnavailable = errors.New("most of the cluster's voters are out of reach, or have no leader yet, so nothing was done: repeat it")
-	ErrEnded       = errors.New("the meeting has ended, so nothing was done")
-	ErrUnknown     = errors.New("this relay cannot say whether that was done: repeat it with the same sequence")
+	ErrUnavailable = decision.ErrUnavailable
+	ErrUnknown     = decision.ErrUnknown
+	ErrNoQuorum    = ledger.ErrNoQuorum
+	ErrChanged     = ledger.ErrChanged
+	ErrUndone      = ledger.ErrUndone // only while the log is idle
+	ErrSuperseded  = ledger.ErrSuperseded
+	ErrOvertaken   = ledger.ErrOvertaken
+	ErrEnded       = ledger.ErrEnded
+	ErrInvalid     = errors.New("not a valid ruling")
+	ErrStale       = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
+
+// refusals is decision.Config's. Add to its end.
+var refusals = []error{ErrInvalid, ErrChanged, ErrSuperseded, ErrOvertaken, ErrEnded, ledger.ErrUnseen, ledger.ErrClocks}
+
+// Outcome is what has become of a Request.
+type Outcome struct {
+	// Version is that of the write, or with ErrChanged, ErrUndone or ErrSuperseded the register's.
+	Version uint64
+	// Unreached names the relays that do not have the write yet.
+	Unreached []string
+	Err       error
+	// Began is when an ending was dated, at the latest. VoidsFor counts from then.
+	Began mono.Time
+}
 
 // Unknown reports that the decision may be in force, or may yet come to be. After any other error it never will.
 func (o Outcome) Unknown() bool { return errors.Is(o.Err, ErrUnknown) || errors.Is(o.Err, ErrNoQuorum) }
-
-// Sync returns once this relay has every decision of a meeting that was made before the call. What is then read here is linearizable.
-func (s *Store) Sync(ctx context.Context, meeting string) error {
-	if s.config.InTouch != nil && !s.config.InTouch() {
-		return ErrUnavailable
-	}
-	return s.Await(ctx, meeting)
-}

@@ -27,8 +27,8 @@ func (s *Store) RulingsOnSenders(meeting string) (rulings []recording.Ruled) {
 	return rulings
 }
 
-// Overruled lists the stops above which a merge has had to raise the ruling that stands.
-func (s *Store) Overruled(meeting string) (stops []recording.Ruled) {
+// overruled lists the stops above which a merge has had to raise the ruling that stands.
+func (s *Store) overruled(meeting string) (stops []recording.Ruled) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range s.ledger.Rulings(meeting) {
@@ -43,7 +43,7 @@ func (s *Store) Overruled(meeting string) (stops []recording.Ruled) {
 func (s *Store) LedgerOf(info recording.Info) recording.Ledger {
 	return recording.Ledger{
 		Retracted: s.RetractedCaptions(info.Meeting), History: func(matters []recording.Matter) []recording.Ruled { return s.History(info.Meeting, matters) },
-		Overruled: s.Overruled(info.Meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage), Hosts: s.hostsIn(info),
+		Overruled: s.overruled(info.Meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage), Hosts: s.hostsIn(info),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/recording"
+	"trunkline/internal/store/moderation/decision"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -24,8 +25,6 @@ type Recorded struct {
 	Version uint64
 	// Abandoned says that the last one was stopped by a recorder that saw nobody, and not by a host.
 	Abandoned bool
-	// Deleted names the one that would be live, had it not been deleted.
-	Deleted string
 }
 
 // abandoned is the value of such a stop.
@@ -49,12 +48,12 @@ func (s *Store) recordingOf(now mono.Time, meeting string) Recorded {
 		return Recorded{Version: uint64(version), Abandoned: ruling.Value == abandoned && s.stands(now, ruling)}
 	}
 	if s.ledger.Lookup(deletionOf(meeting, id)).Yes {
-		return Recorded{Version: uint64(version), Deleted: id}
+		return Recorded{Version: uint64(version)}
 	}
 	date, region, _ := strings.Cut(rest, " ")
 	started, _ := strconv.ParseInt(date, 10, 64) // only a relay writes it
-	generation := s.ledger.Began(meeting)
-	return Recorded{Info: recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live}, Version: uint64(version)}
+	generation, private := s.ledger.Began(meeting), s.ledger.Lookup(begun.of(meeting, id)).At != 0
+	return Recorded{Info: recording.Info{ID: id, Meeting: meeting, Generation: generation, Region: region, Started: time.UnixMilli(started).UTC(), State: recording.Live, Private: private}, Version: uint64(version)}
 }
 
 func valueOf(id string, started time.Time, region string) string {
@@ -76,23 +75,28 @@ func (s *Store) ResumeRecording(info recording.Info, version uint64) {
 	s.replaceRecording(info.Meeting, version, true, valueOf(info.ID, info.Started, info.Region))
 }
 
+// replaceRecording is for a caller that reads the register again, and repeats a change that has not been made.
 func (s *Store) replaceRecording(meeting string, version uint64, live bool, value string) {
-	s.tryWrite(ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: live, Value: value, Seen: ledger.Date(version), IfSeen: true})
+	w := ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: live, Value: value, Seen: ledger.Date(version), IfSeen: true}
+	over := func(Outcome) { s.do(func(mono.Time) { delete(s.replacing, meeting) }) }
+	s.do(func(now mono.Time) {
+		if !s.replacing[meeting] {
+			s.replacing[meeting] = true
+			_ = s.begin(now, &deciding{Request: Request{Meeting: meeting}, asked: decision.Request{Write: w}, done: over}, apiPatience) // it has no deadline
+		}
+	})
 }
 
-// tryWrite is for a caller that reads the register again, and repeats a write that has not been made.
+// tryWrite is for a note, which needs no log.
 func (s *Store) tryWrite(w ledger.Write) {
 	s.do(func(now mono.Time) { _, _ = s.ledger.Write(now, w, func([]string, error) {}) })
 }
 
 // Deleted reports whether a recording has been, in a meeting that the store Knows. That is never forgotten.
-func (s *Store) Deleted(meeting, id string) bool { return s.DeletedAt(meeting, id) != 0 }
-
-// DeletedAt is the version of that deletion, or zero.
-func (s *Store) DeletedAt(meeting, id string) uint64 {
+func (s *Store) Deleted(meeting, id string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return uint64(s.ledger.Lookup(deletionOf(meeting, id)).At)
+	return s.ledger.Lookup(deletionOf(meeting, id)).At != 0
 }
 
 // Serves reports whether a meeting has a client here.
@@ -131,53 +135,39 @@ func (s *Store) tellRecorders(meeting string) {
 	}
 }
 
-// startRecording is begin for a StartRecording.
-func (s *Store) startRecording(now mono.Time, w ledger.Write, done func(Outcome)) error {
-	if older := s.ledger.Older(ledger.Recording); len(older) > 0 {
-		return fmt.Errorf("%w: these relays could not tell their people of a recording, so upgrade them or take them out: %s", ErrInvalid, strings.Join(older, ", "))
-	}
-	var outcome Outcome
-	awaited := 1
-	arrive := func(mono.Time) {
-		awaited--
-		if awaited == 0 {
-			s.answer(done, outcome)
+// draftRecording gives a start its id, unless the request has one. It goes above every ruling on a sender.
+func (s *Store) draftRecording(now mono.Time, w ledger.Write, region string) (ledger.Draft, error) {
+	for _, r := range s.ledger.Rulings(w.Meeting) {
+		if r.OnParticipant() {
+			w.Above = r.At
 		}
 	}
-	fresh := s.recordingOf(now, w.Meeting).ID == ""
-	w.Value = s.ledger.Lookup(w.Question).Value
-	if fresh {
+	var notes []ledger.Ruling
+	switch {
+	case !w.Yes || w.Value != "":
+	case s.recordingOf(now, w.Meeting).ID != "":
+		w.Value = s.ledger.Lookup(w.Question).Value
+	default:
 		_, date := s.ledger.Medians(now)
 		started := time.UnixMilli(int64(date))
 		id := recording.NewID(started, s.driver.Random.Uint32())
-		w.Value = valueOf(id, started, s.config.Region)
-		s.noteAudience(now, w.Meeting, id)
+		w.Value, notes = valueOf(id, started, region), s.noteWith(now, w, s.audienceNote(w.Meeting, id))
 	}
-	version, err := s.ledger.Write(now, w, func(unreached []string, err error) {
-		outcome.Unreached, outcome.Err = unreached, err
-		arrive(now)
-	})
-	outcome.Version = uint64(version)
-	if err == nil && fresh && s.config.Recorded != nil {
-		awaited++
-		s.config.Recorded(w.Meeting, func() { s.do(arrive) })
+	d, err := s.ledger.Draft(now, w)
+	if len(d.Rulings) > 0 {
+		d.Rulings = append(notes, d.Rulings...)
 	}
-	return err
+	return d, err
 }
 
-// recordsOnGoingLive reports whether a write takes an event live that is to be recorded.
-func (s *Store) recordsOnGoingLive(now mono.Time, w ledger.Write) bool {
-	if w.Topic != ledger.Backstage || w.Yes || s.stagingOf(now, w.Meeting).Backstage == 0 {
-		return false
+// draftStaging starts a recording with an event that is to be recorded and goes live.
+func (s *Store) draftStaging(now mono.Time, w ledger.Write, region string) (ledger.Draft, error) {
+	d, err := s.ledger.Draft(now, w)
+	if event := s.eventOf(w.Meeting); len(d.Rulings) == 0 || w.Yes || event == nil || !event.Record || s.stagingOf(now, w.Meeting).Backstage == 0 {
+		return d, err
 	}
-	event := s.eventOf(w.Meeting)
-	return event != nil && event.Record
-}
-
-func (s *Store) recordEvent(now mono.Time, meeting string) {
-	live := s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Backstage})
-	start := ledger.Write{Question: ledger.Question{Meeting: meeting, Topic: ledger.Recording}, Yes: true, Stamp: ledger.Stamp{Entry: live.Stamp.Entry}}
-	if err := s.startRecording(now, start, func(Outcome) {}); err != nil {
-		s.config.Log.Error("an event has gone live, and is not being recorded", "meeting", meeting, "error", err)
-	}
+	start := ledger.Write{Question: ledger.Question{Meeting: w.Meeting, Topic: ledger.Recording}, Yes: true, Stamp: ledger.Stamp{Entry: w.Stamp.Entry}, Logged: w.Logged}
+	started, _ := s.draftRecording(now, start, region) // it has no condition
+	d.Rulings = append(started.Rulings, d.Rulings...)
+	return d, nil
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
@@ -31,8 +29,8 @@ const (
 	retracted noteKind = "\x03"
 	// traced is followed by an id, a space, a window and a source. Its value is a recording.Trace.
 	traced noteKind = "\x04"
-	// aged is followed by an id, a space, and a digest of a ruling that stops a sender. Its value is that one's least age, in milliseconds.
-	aged noteKind = "\x05"
+	// Release 0e3df26c wrote notes of the kind "\x05" too.
+
 	// lost is followed by the id of a recording that has lost every copy. Yes says that the webhook has heard.
 	lost noteKind = "\x06"
 	// hosting is followed by an id, a space, and a source that was a host's. Source zero says that its recorders note those.
@@ -151,26 +149,6 @@ func (s *Store) Traces(info recording.Info) (traces []recording.Trace) {
 		traces = append(traces, recording.ParseTrace(r.Value))
 	}
 	return traces
-}
-
-func digestOf(r recording.Ruled) string {
-	return fmt.Sprintf("%d %d %t %016x", r.Version, r.Topic, r.Stops, xxh3.HashString(r.Name))
-}
-
-// NoteAge says how long a ruling had stood when a relay first heard of a recording.
-func (s *Store) NoteAge(info recording.Info, r recording.Ruled, age time.Duration) {
-	s.tryWrite(ledger.Write{Question: aged.of(info.Meeting, info.ID+" "+digestOf(r)), Value: strconv.FormatInt(age.Milliseconds(), 10)})
-}
-
-// Ages gives what is so noted of some rulings.
-func (s *Store) Ages(info recording.Info, rulings []recording.Ruled) map[recording.Ruled]time.Duration {
-	notes, ages := s.notes(aged.of(info.Meeting, info.ID+" ")), map[recording.Ruled]time.Duration{}
-	for i := 0; i < len(rulings) && len(notes) > 0; i++ {
-		if age, err := strconv.ParseInt(notes[digestOf(rulings[i])].Value, 10, 64); err == nil {
-			ages[rulings[i]] = time.Duration(age) * time.Millisecond
-		}
-	}
-	return ages
 }
 
 // RetractCaption has a meeting's recordings played without it, if it has any.

@@ -61,20 +61,6 @@ func (s *Store) Generation(meeting string) uint64 {
 	return s.ledger.Generation(meeting)
 }
 
-// Began is ledger.Node's.
-func (s *Store) Began(meeting string) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ledger.Began(meeting)
-}
-
-// MissedAfter is ledger.Node's.
-func (s *Store) MissedAfter(meeting string, generation uint64) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ledger.MissedAfter(meeting, generation)
-}
-
 // Fetch gets what another relay has of a meeting that the store Knows.
 func (s *Store) Fetch(meeting string, from cluster.RelayID) {
 	s.do(func(now mono.Time) { s.ledger.Fetch(now, meeting, from) })

@@ -16,7 +16,7 @@ func (s *Store) wentLive(meeting string) bool {
 
 // keepsLinks reports whether an ending would now spare tokens.
 func (s *Store) keepsLinks(meeting string) bool {
-	return s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event}).Yes && !s.wentLive(meeting) && len(s.older()) == 0
+	return s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Event}).Yes && !s.wentLive(meeting) && len(s.ledger.Older()) == 0
 }
 
 // invited reports whether a token is from before endings that have all spared it. Those spare nobody whom a host had removed.

@@ -7,7 +7,6 @@ import (
 	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
-	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -24,14 +23,14 @@ func checkRecordingID(id string) error {
 	return nil
 }
 
-// noteAudience precedes the start of a recording. The caller holds the lock.
-func (s *Store) noteAudience(now mono.Time, meeting, id string) {
+// audienceNote precedes the start of a recording. The caller holds the lock.
+func (s *Store) audienceNote(meeting, id string) ledger.Write {
 	event := s.eventOf(meeting)
 	note := ledger.Write{Question: begun.of(meeting, id), Yes: event != nil && event.Publish}
 	if voiding, spared := s.ledger.LastVoiding(meeting); spared {
 		note.Value = voiding.String()
 	}
-	_, _ = s.ledger.Write(now, note, func([]string, error) {}) // it has no condition
+	return note
 }
 
 // AudienceOf is right for a meeting that the store Knows.
@@ -44,7 +43,7 @@ func (s *Store) AudienceOf(info recording.Info) recording.Audience {
 func (s *Store) audienceOf(info recording.Info) recording.Audience {
 	ruling, start := s.ledger.Lookup(published.of(info.Meeting, info.ID)), s.ledger.Lookup(begun.of(info.Meeting, info.ID))
 	switch {
-	case ruling.Yes, ruling.At == 0 && (start.Yes || start.At == 0):
+	case ruling.Yes, ruling.At == 0 && (start.Yes || start.At == 0 && !info.Private):
 		return recording.Everybody
 	case ruling.At == 0 && s.goesOn(info):
 		return recording.Attendees

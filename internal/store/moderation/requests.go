@@ -8,25 +8,12 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
-	"trunkline/internal/auth/token"
 	"trunkline/internal/base/media"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
-)
-
-// Why a request fails. Test with errors.Is.
-var (
-	ErrNoQuorum   = ledger.ErrNoQuorum
-	ErrChanged    = ledger.ErrChanged
-	ErrUndone     = ledger.ErrUndone
-	ErrSuperseded = ledger.ErrSuperseded
-	ErrOvertaken  = ledger.ErrOvertaken
-	ErrInvalid    = errors.New("not a valid ruling")
-	ErrStale      = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
 
 // Request asks for a ruling, a pin or an ending, on its caller's authority.
@@ -41,8 +28,6 @@ type Request struct {
 	// Seen is the latest version that the caller knows of. With IfSeen it is the register's, and must still be.
 	Seen   uint64
 	IfSeen bool
-	// Tie is ledger.Write's.
-	Tie ledger.Tie
 	// Subject and Entry are a host's.
 	Subject string
 	Entry   ledger.Entry
@@ -53,117 +38,8 @@ type Request struct {
 	// HeldSince and Idle are ledger.Write's. A Sequence takes their place, unless the register may have forgotten its caller.
 	HeldSince mono.Time
 	Idle      bool
-
-	// issued, if set, is called once Call has put the write on its way.
-	issued func()
-}
-
-// Outcome is what has become of a Request.
-type Outcome struct {
-	// Version is that of the write, or with ErrChanged, ErrUndone or ErrSuperseded the register's.
-	Version uint64
-	// Unreached names the relays that do not have the write yet.
-	Unreached []string
-	Err       error
-	// Began is when the store took up an ending. VoidsFor counts from then.
-	Began mono.Time
-}
-
-// Applied reports that a write is not yet safe, but is in force on every relay in reach, and is saved as soon as it can be.
-func (o Outcome) Applied() bool { return errors.Is(o.Err, ErrNoQuorum) }
-
-// Submit starts a host's request, in a meeting that the store Knows. Unless it returns an error, done is called within 2.5 s.
-func (s *Store) Submit(r Request, done func(Outcome)) error {
-	w, err := r.write()
-	if err != nil {
-		return err
-	}
-	s.do(func(now mono.Time) {
-		err = s.begin(now, r, w, leadAfter(now.Sub(r.Arrived)), done)
-		if errors.Is(err, ErrSuperseded) { // a repeat after a failover: it is as safe as the request that has replaced it
-			standing, _ := s.ledger.Register(w.Question, s.aliases(w.Question))
-			s.ledger.Issue(now, standing, func(unreached []string, err error) {
-				s.answer(done, Outcome{Version: uint64(standing.At), Unreached: unreached, Err: err, Began: now})
-			})
-			err = nil
-		}
-	})
-	return err
-}
-
-// Call starts a request to the API, for any meeting. done is called once. An ending takes VoidsFor.
-func (s *Store) Call(r Request, done func(Outcome)) {
-	w, err := r.write()
-	w.Arrived, w.HeldSince, w.Idle = r.Arrived, r.HeldSince, r.Idle
-	if r.issued != nil {
-		w.Issued = func() { s.calls = append(s.calls, r.issued) }
-	}
-	refuse := func(err error) {
-		_, version := s.ledger.Register(w.Question, s.aliases(w.Question))
-		s.answer(done, Outcome{Version: uint64(version), Err: err})
-	}
-	settled := func(o Outcome) {
-		if errors.Is(o.Err, ErrUndone) {
-			s.do(func(mono.Time) { refuse(o.Err) })
-		} else {
-			done(o)
-		}
-	}
-	s.do(func(now mono.Time) {
-		if err != nil {
-			s.answer(done, Outcome{Err: err})
-			return
-		}
-		s.whenKnown(now, r.Meeting, func(now mono.Time, err error) {
-			w.Aliases = s.aliases(w.Question)
-			if r.Sequence != "" && !s.ledger.MayHaveForgotten(w, w.HeldSince) {
-				w.HeldSince, w.Idle = 0, false
-			}
-			if err == nil {
-				err = s.begin(now, r, w, token.ClockSkew, settled)
-			}
-			if err != nil {
-				refuse(err)
-			}
-		})
-	})
-}
-
-func (s *Store) answer(done func(Outcome), outcome Outcome) {
-	s.calls = append(s.calls, func() { done(outcome) })
-}
-
-// begin dates an ending ahead by lead, and acknowledges it no sooner. The caller holds the lock.
-func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Duration, done func(Outcome)) (err error) {
-	switch {
-	case r.By != 0 && now >= r.By: // a later stop does no harm: the ruling is dated no later, and the ledger learns nothing until it has it
-		return ErrStale
-	case !s.ledger.HasRoom(w.Question):
-		return fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
-	case w.Topic == ledger.Ended:
-		return s.end(now, r, w, lead, done)
-	case r.Type == protocol.StartRecording:
-		return s.startRecording(now, w, done)
-	}
-	if err := s.checkEnforced(r, w); err != nil {
-		return err
-	}
-	if r.setsUp() {
-		return s.writeDocument(now, r, w, done)
-	}
-	if w.Topic == ledger.HandLowered && !w.IfSeen { // hands are dated by the fastest clock
-		w.Seen = max(w.Seen, s.ledger.LatestDate(now))
-	}
-	w.Aliases = s.aliases(w.Question)
-	var version ledger.Date
-	records := s.recordsOnGoingLive(now, w)
-	version, err = s.ledger.Write(now, w, func(unreached []string, err error) {
-		s.answer(done, Outcome{Version: uint64(version), Unreached: unreached, Err: err})
-	})
-	if err == nil && records {
-		s.recordEvent(now, w.Meeting)
-	}
-	return err
+	// Committed, if set, is called once the decision is known to be made, while it is still on its way to other relays.
+	Committed func()
 }
 
 func (s *Store) aliases(q ledger.Question) []string {
@@ -175,7 +51,7 @@ func (s *Store) aliases(q ledger.Question) []string {
 
 // write checks the request, and puts it in the ledger's terms.
 func (r Request) write() (ledger.Write, error) {
-	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Entry.Generation)), IfSeen: r.IfSeen, Tie: r.Tie}
+	w := ledger.Write{Seen: ledger.Date(max(r.Seen, r.Entry.Generation)), IfSeen: r.IfSeen}
 	var err, badSequence error
 	w.Question, w.Yes, err = interpret(r.Meeting, r.Message)
 	w.Stamp, badSequence = stampOf(r.Subject, r.Sequence)

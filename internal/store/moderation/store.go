@@ -1,5 +1,5 @@
 // Package moderation holds what hosts have decided, and who is on stage or has a hand raised, for the whole cluster.
-// It is the thin driver of packages ledger and attendance. docs/moderation.md says what holds when.
+// It is the thin driver of packages ledger, decision and attendance. docs/moderation.md says what holds when.
 //
 // Every method may be called from any goroutine. Callbacks run one at a time on the store's
 // goroutine, and may call the store.
@@ -20,6 +20,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/store/moderation/decision"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/store/persist"
 	"trunkline/internal/store/quorum"
@@ -30,6 +31,9 @@ import (
 // FirstStartWait is how long relays that no file lists get to make themselves known to one with an empty disk.
 const FirstStartWait = 500 * time.Millisecond
 
+// maxInbox bounds the datagrams that wait for a turn.
+const maxInbox = 8192
+
 var errUnfetched = errors.New("no relay that keeps this meeting's rulings is in reach, so nothing was done")
 
 // Config is what a Store needs.
@@ -39,8 +43,8 @@ type Config struct {
 	Layout *cluster.Layout
 	Self   cluster.RelayID
 	Dir    string // this relay's data directory
-	// SendRulings and SendAttendance offer datagrams to HandleRulings and HandleAttendance on another relay. They must not block.
-	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
+	// These offer datagrams to HandleRulings, HandleAttendance and HandleDecisions on another relay. They must not block.
+	SendRulings, SendAttendance, SendDecisions func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
 	// Forbid, if set, is told of each ruling on a participant, under each name that they may go by, and must not block.
@@ -53,8 +57,8 @@ type Config struct {
 	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, of a ruling on a sender, and of a
 	// recorded meeting's first client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
 	Recorded func(meeting string, rolling func())
-	// InTouch, if set, is membership.InTouch for this relay. It does not block.
-	InTouch func() bool
+	// View is decision.Config's, and must not block. Without it the relay is out of touch.
+	View func() decision.View
 	// Region is this relay's, and so that of the recordings which it starts.
 	Region string
 	// Issuers, if set, lists the identity providers, whose users have two names.
@@ -69,6 +73,8 @@ type Driver struct {
 	Random *rand.Rand
 	// Save starts a commit, during a Turn. There is no other until Store.Saved.
 	Save func(quorum.Commit)
+	// SaveLog starts to replace the log of decisions, during a Turn. There is no other call until Store.LogSaved.
+	SaveLog func(frame []byte)
 	// Discard, if set, is ledger.Config's.
 	Discard func(failure error) bool
 	// Wake asks for a Turn. It must not block.
@@ -96,21 +102,26 @@ type Store struct {
 	config   Config
 	driver   Driver
 	runner   *persist.Runner // nil unless it was opened
+	writer   *persist.Writer // of the log of decisions; likewise
+	close    func() error
 	current  chan struct{}
 	announce func() // closes current, once
 
-	mu      sync.Mutex
-	ledger  *ledger.Node
-	board   *attendance.Board
-	shown   shownTokens
-	watcher Watcher
-	calls   []func() // to make without the lock
-	waits   []wait
-	lastKey uint64
-	issuers []string // all since its start, as their users' sessions go on
-	events  parsed[protocol.Event]
-	lists   parsed[access.List]
-	copies  map[string]*int // by recording
+	mu        sync.Mutex
+	ledger    *ledger.Node
+	decisions *decision.Node
+	inbox     []func(mono.Time) // its inputs, which wait for a turn
+	replacing map[string]bool   // the meetings whose recorders have a request under way
+	board     *attendance.Board
+	shown     shownTokens
+	watcher   Watcher
+	calls     []func() // to make without the lock
+	waits     []wait
+	lastKey   uint64
+	issuers   []string // all since its start, as their users' sessions go on
+	events    parsed[protocol.Event]
+	lists     parsed[access.List]
+	copies    map[string]*int // by recording
 }
 
 // wait is a task that is due at an instant, or sooner once the store knows a meeting.
@@ -120,10 +131,13 @@ type wait struct {
 	task    func(now mono.Time, known bool)
 }
 
-// New starts a store from what is on its disk. Config.Dir is not used.
-func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err error) {
+// New starts a store from the rulings and the log of decisions on its disk. Config.Dir is not used.
+func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, err error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	s = &Store{config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
+	if config.View == nil {
+		config.View = func() decision.View { return decision.View{} }
+	}
+	s = &Store{replacing: map[string]bool{}, config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
 	s.events, s.lists = parsed[protocol.Event]{}, parsed[access.List]{}
 	s.noteIssuers()
 	s.announce = sync.OnceFunc(func() { close(s.current) })
@@ -137,6 +151,13 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 		Layout: config.Layout, Self: config.Self, Random: driver.Random, Date: driver.Date, Send: config.SendRulings, Save: driver.Save,
 		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed, FirstStartAt: driver.FirstStartAt, Discard: driver.Discard,
 	}, saved.Frames)
+	if err != nil {
+		return nil, err
+	}
+	s.decisions, err = decision.New(decision.Config{
+		Self: config.Self, Random: driver.Random, Ledger: s.ledger, View: config.View, Aliases: s.aliases, Judge: s.draft, Refusals: refusals,
+		Kept: !log.Copied, Send: config.SendDecisions, Save: driver.SaveLog, Log: config.Log,
+	}, slices.Concat(log.Frames...)) // there is one at most
 	return s, err
 }
 
@@ -246,19 +267,26 @@ func (s *Store) whenKnown(now mono.Time, meeting string, task func(mono.Time, er
 	}})
 }
 
-// endWaits runs the tasks that are due, in order, and returns when the next is.
-func (s *Store) endWaits(now mono.Time) mono.Time {
-	next := mono.Never
-	s.waits = slices.DeleteFunc(s.waits, func(w wait) bool {
-		known := w.meeting != "" && s.ledger.Knows(now, w.meeting)
-		if !known && now < w.until {
-			next = min(next, w.until)
-			return false
+// at runs a task during the first turn from an instant on. Both the caller and the task hold the lock.
+func (s *Store) at(due mono.Time, task func(mono.Time)) {
+	s.waits = append(s.waits, wait{until: due, task: func(now mono.Time, _ bool) { task(now) }})
+}
+
+// endWaits runs the tasks that are due, in order, and those that they add. It returns when the next is, and whether any ran.
+func (s *Store) endWaits(now mono.Time) (next mono.Time, ran bool) {
+	next = mono.Never
+	kept := 0
+	for i := 0; i < len(s.waits); i++ {
+		w := s.waits[i]
+		if known := w.meeting != "" && s.ledger.Knows(now, w.meeting); known || now >= w.until {
+			w.task(now, known)
+			ran = true
+		} else {
+			s.waits[kept], kept, next = w, kept+1, min(next, w.until)
 		}
-		w.task(now, known)
-		return true
-	})
-	return next
+	}
+	s.waits = slices.Delete(s.waits, kept, len(s.waits))
+	return next, ran
 }
 
 // HandleRulings takes what another relay gave to SendRulings. It does not keep payload.
@@ -269,6 +297,21 @@ func (s *Store) HandleRulings(from cluster.RelayID, payload []byte) {
 // HandleAttendance takes what another relay gave to SendAttendance. It does not keep payload.
 func (s *Store) HandleAttendance(from cluster.RelayID, payload []byte) {
 	s.do(func(now mono.Time) { s.noteBad(from, s.board.Receive(now, from, payload)) })
+}
+
+// HandleDecisions takes what another relay gave to SendDecisions. It does not keep payload.
+func (s *Store) HandleDecisions(from cluster.RelayID, payload []byte) {
+	payload = slices.Clone(payload)
+	s.do(func(mono.Time) {
+		if len(s.inbox) < maxInbox {
+			s.inbox = append(s.inbox, func(now mono.Time) { s.decisions.Receive(now, from, payload) })
+		}
+	})
+}
+
+// LogSaved takes the outcome of the last Driver.SaveLog.
+func (s *Store) LogSaved(err error) {
+	s.do(func(mono.Time) { s.inbox = append(s.inbox, func(now mono.Time) { s.decisions.Saved(now, err) }) })
 }
 
 // SetListener takes what another relay gave to Listen.
@@ -292,15 +335,20 @@ func (s *Store) do(task func(mono.Time)) {
 	s.driver.Wake()
 }
 
-// Turn polls both state machines, makes the calls that they have left, and returns when the next turn is due.
+// Turn polls the state machines, makes the calls that they have left, and returns when the next turn is due.
 func (s *Store) Turn() mono.Time {
 	s.mu.Lock()
 	now := s.driver.Now()
+	for _, input := range s.inbox {
+		input(now)
+	}
+	s.inbox = nil
 	s.endWaits(now)
-	next := s.ledger.Poll(now)
-	waits := len(s.waits)
-	next = min(next, s.endWaits(now), s.board.Poll(now))
-	if len(s.waits) < waits {
+	next := s.decisions.Advance(now)
+	next = min(next, s.ledger.Poll(now))
+	due, ran := s.endWaits(now)
+	next = min(next, due, s.board.Poll(now))
+	if ran {
 		next = now // what they have begun is yet to be sent
 	}
 	calls, current := s.calls, s.ledger.Current()

@@ -29,7 +29,7 @@ func TestALogWithTopicsUpTo16OpensWhole(t *testing.T) {
 	defer func() { _ = log.Close() }()
 	store, err := New(Config{Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1}, Driver{
 		Now: func() mono.Time { return 1 }, Date: func(mono.Time) ledger.Date { return 1799442683653 }, Random: rand.New(rand.NewPCG(1, 1)), Wake: func() {},
-	}, contents)
+	}, contents, disklog.Contents{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -73,7 +73,9 @@ func (n *Node) Current() bool {
 }
 
 // Keeps is Current, but false again while the relay catches up on partitions that a new layout has given it.
-func (n *Node) Keeps() bool { return n.Current() && (!n.caughtUp() || n.current == n.held) }
+func (n *Node) Keeps() bool {
+	return n.Current() && (!n.caughtUp() || n.assigned[n.config.Self]&^n.current == 0)
+}
 
 // hear notes that all that a relay has on this one's partitions is in this table.
 func (n *Node) hear(relay cluster.RelayID, says word) {

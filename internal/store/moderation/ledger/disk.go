@@ -38,6 +38,8 @@ type disk struct {
 	stale, scrubs bool  // the log has parts that have been emptied; the commit on its way takes those off
 	date          Date  // that was believed at the last snapshot, or zero
 	proving       proving
+	// The marks of the commit on its way, and of the last.
+	savingMark, savedMark Mark
 }
 
 func (d *disk) owe(r receipt) {
@@ -90,6 +92,9 @@ func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 		switch {
 		case ruling.Topic != Ended || ruling.Participant == "":
 			rulings = append(rulings, ruling)
+		case ruling.Meeting == marked && ruling.Yes:
+			n.mark.Log, _ = strconv.ParseUint(ruling.Participant, 16, 64) // only a relay writes it
+			n.mark.Serial = uint64(ruling.At)
 		case ruling.Meeting == "" && ruling.Participant == statesLeap:
 			n.disk.proving.leap = ruling.At
 		case ruling.Meeting == "" && ruling.Participant == statesProven:
@@ -128,12 +133,12 @@ func (n *Node) commit(now mono.Time) mono.Time {
 		return d.retryAt
 	}
 	n.makeRoom()
-	d.stale, d.scrubs = false, d.stale
+	d.stale, d.scrubs, d.savingMark = false, d.stale, n.mark
 	commit := quorum.Commit{Data: d.unsaved, Snapshot: d.room <= 0}
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
 		d.date = n.believed(now)
-		commit.Data = appendPartitions(appendProvenAt(d.proving.append(nil), n.provenAt), n.word().of, d.date)
+		commit.Data = appendPartitions(appendProvenAt(d.proving.append(n.mark.append(nil)), n.provenAt), n.word().of, d.date)
 		for _, l := range n.table.lines {
 			if n.held.has(l.partition) || n.leaving {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)
@@ -173,6 +178,7 @@ func (n *Node) Saved(now mono.Time, err error) {
 		}
 		return
 	}
+	d.savedMark = d.savingMark
 	for _, r := range receipts {
 		n.confirm(r, false)
 	}

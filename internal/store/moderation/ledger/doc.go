@@ -1,14 +1,17 @@
 // Package ledger keeps each meeting's registers: who is removed, on stage or muted, what is pinned, how it is set up, and whether
 // it is backstage or has ended. It is a state machine: it has no clock, socket, disk, goroutine or lock.
 //
-// A register holds one Ruling, which has a value and a version. Of two writes to it (write.go, merge.go):
+// A register holds one Ruling, which has a value and a version. A decision is drafted by the leader of a log (package decision),
+// and comes here once that has committed it. It stands above every lower version.
+//
+// Notes need no log, and nor does anything while a relay of release 0e3df26c is a member. Of two such writes (write.go, merge.go):
 //   - one by a host of an ended meeting loses to any of the present one (entry.go);
 //   - one whose relay or caller knew of the other has the higher version;
 //   - of one caller's, the one with the higher sequence number stands, wherever and whenever they arrive;
 //   - one that was made on condition of a version loses to any with a higher one that it did not see;
 //   - clocks order the rest.
 //
-// Rulings merge in any order, so any relay may issue one and there is no leader. The issuer pushes it
+// Rulings merge in any order, so any relay may issue one. The issuer pushes it
 // to all (push.go). A few relays of each region keep it (partition.go), and compare tables to find what a push
 // missed (pull.go). Another relay fetches a meeting's rulings from them before it serves it (follow.go).
 // It waits for three replicas, or for fewer if no more answer within reachWait. With none, in any region, it refuses the join.
@@ -24,10 +27,9 @@
 //
 // # Endings
 //
-// An issuer's clock may be ahead, so an ending voids the tokens that are dated up to its acknowledgement, which comes 5 s
-// later at the API and up to 2 s later for a host. It also voids later dates, up to the newest token that any relay had
-// been shown by then. It goes by the median of all clocks. While they are split in halves over 10 s apart, it is refused,
-// and voids only by the earlier date.
+// An issuer's clock may be ahead, so an ending voids the tokens that are dated up to 5 s later.
+// It also voids later dates, up to the newest token that any relay had
+// been shown by then. It goes by the median of all clocks. While they are split in halves over 10 s apart, it is refused.
 //
 // # Starting
 //

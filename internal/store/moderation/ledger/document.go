@@ -13,7 +13,7 @@ import (
 )
 
 // A document is a value that is too long for a register. Its bytes are in registers of the Part topic, under a name that
-// no other write has. Its own register names them, and is written only once they are saved, so it changes whole or not
+// no other write has. Its own register names them, and is committed with them, so it changes whole or not
 // at all. The parts of a document that has lost to another are emptied, and logs rewritten. A document never lapses.
 
 // MaxDocument is in bytes.
@@ -61,58 +61,42 @@ func (n *Node) Document(r Ruling) (text []byte, err error) {
 	return text, nil
 }
 
-// WriteDocument is Write for a text of up to MaxDocument bytes. An empty one deletes the document.
-func (n *Node) WriteDocument(now mono.Time, w Write, text []byte, done func(version Date, unreached []string, err error)) error {
-	if len(text) > 0 { // a repeat of a caller's write gets the same name
-		name := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", cmp.Or(w.Stamp.Caller, n.config.Random.Uint64()), w.Stamp.Sequence, text))
-		w.Value = fmt.Sprintf("%.8x %d", name, (len(text)+MaxText-1)/MaxText)
+// NameDocument gives the Value of a write of up to MaxDocument bytes. A repeat of a caller's write gets the same. An empty text deletes the document.
+func (n *Node) NameDocument(stamp Stamp, text []byte) string {
+	if len(text) == 0 {
+		return ""
 	}
-	if _, err := n.check(now, w); err != nil {
-		return err
-	}
-	if standing := n.Lookup(w.Question); w.Stamp.Caller != 0 && w.Seen != 0 && w.Seen < standing.At && !w.Stamp.sameCaller(standing.Stamp) {
-		return ErrUnseen // a host restates all of it
-	}
-	w.Arrived = cmp.Or(w.Arrived, now)
-	parts := partsOf(w.Meeting, w.Value)
-	waiting, failed := len(parts)+1, false
-	saved := func(_ []string, err error) {
-		waiting, failed = waiting-1, failed || err != nil
-		if waiting == 0 && failed {
-			done(0, nil, ErrPartsUnsaved)
-		} else if waiting == 0 {
-			n.sequels = append(n.sequels, func(now mono.Time) { n.replaceDocument(now, w, done) })
-		}
-	}
-	for i, piece := range slices.Collect(slices.Chunk(text, MaxText)) {
-		at := max(n.Date(now), n.Lookup(parts[i]).At+1, n.Lookup(w.Question).At+1)
-		n.Issue(now, Ruling{Question: parts[i], Value: string(piece), At: at}, saved)
-	}
-	saved(nil, nil)
-	return nil
+	name := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", cmp.Or(stamp.Caller, n.config.Random.Uint64()), stamp.Sequence, text))
+	return fmt.Sprintf("%.8x %d", name, (len(text)+MaxText-1)/MaxText)
 }
 
-// replaceDocument writes the register of a document whose parts are saved.
-func (n *Node) replaceDocument(now mono.Time, w Write, done func(Date, []string, error)) {
-	replaced := n.Lookup(w.Question).Value
-	tidy := func(now mono.Time) {
-		for _, q := range partsOf(w.Meeting, replaced) {
-			if part := n.Lookup(q); part.At != 0 && part.Value == "" { // an earlier release must be told
-				n.Issue(now, part, func([]string, error) {})
-			}
-		}
-		n.discardOrphans(now, w.Meeting)
+// DraftDocument is Draft for a write that NameDocument has named. The parts come first.
+func (n *Node) DraftDocument(now mono.Time, w Write, text []byte) (Draft, error) {
+	d, err := n.Draft(now, w)
+	standing := n.Lookup(w.Question)
+	if len(d.Rulings) == 0 {
+		return d, err
+	} else if w.Stamp.Caller != 0 && w.Seen != 0 && w.Seen < standing.At && !w.Stamp.sameCaller(standing.Stamp) {
+		return Draft{Version: standing.At}, ErrUnseen // a host restates all of it
 	}
-	var version Date
-	version, err := n.Write(now, w, func(unreached []string, err error) {
-		if err == nil {
-			n.sequels = append(n.sequels, tidy)
-		}
-		done(version, unreached, err)
-	})
-	if err != nil {
-		done(version, nil, err)
+	var parts []Ruling
+	for i, q := range partsOf(w.Meeting, w.Value) {
+		piece := text[i*MaxText : min(len(text), (i+1)*MaxText)]
+		parts = append(parts, Ruling{Question: q, Value: string(piece), At: max(d.Version, n.Lookup(q).At+1)})
 	}
+	d.Rulings = append(parts, d.Rulings...)
+	return d, nil
+}
+
+// Standing has the ruling that a write would replace, if any, after its document's parts.
+func (n *Node) Standing(w Write) (rulings []Ruling) {
+	standing, _ := n.Register(w.Question, w.Aliases)
+	if standing.namesDocument() {
+		for _, q := range partsOf(w.Meeting, standing.Value) {
+			rulings = append(rulings, n.Lookup(q))
+		}
+	}
+	return slices.DeleteFunc(append(rulings, standing), func(r Ruling) bool { return r.At == 0 })
 }
 
 // discardLosers empties the parts of those documents that do not stand. Every relay that has seen both works out the same.
@@ -131,8 +115,8 @@ func (n *Node) discardLosers(documents ...Ruling) {
 
 func (r *Ruling) emptied() Ruling { return Ruling{Question: r.Question, At: r.At + 1} }
 
-// discardOrphans empties the parts of writes that failed. Those that are older than both documents can be neither's.
-func (n *Node) discardOrphans(now mono.Time, meeting string) {
+// DiscardOrphans empties the parts of writes that failed without the log. Those that are older than both documents can be neither's.
+func (n *Node) DiscardOrphans(now mono.Time, meeting string) {
 	event, access := n.Lookup(Question{Meeting: meeting, Topic: Event}), n.Lookup(Question{Meeting: meeting, Topic: Access})
 	for _, r := range n.Rulings(meeting) {
 		if r.Topic == Part && r.Value != "" && r.At < min(event.Rank(), access.Rank()) && !event.HasPart(r.Question) && !access.HasPart(r.Question) {

@@ -12,7 +12,7 @@ var accessList = Question{Meeting: "all-hands", Topic: Access}
 func (w *world) list(r *relay, text string, want error) {
 	w.t.Helper()
 	got := errors.New("no answer")
-	if err := r.node.WriteDocument(w.now, Write{Question: accessList}, []byte(text), func(_ Date, _ []string, err error) { got = err }); err != nil {
+	if err := w.put(r, Write{Question: accessList}, text, func(_ []string, err error) { got = err }); err != nil {
 		got = err
 	}
 	if w.wait(5 * time.Second); !errors.Is(got, want) {
@@ -77,7 +77,7 @@ func TestAHostReplacesNoDocumentThatTheyHaveNotSeen(t *testing.T) {
 	save := func(sequence uint64, want error) {
 		t.Helper()
 		write := Write{Question: accessList, Seen: seen, Stamp: Stamp{Caller: 7, Sequence: sequence}}
-		if err := r.node.WriteDocument(w.now, write, []byte("the host's"), func(Date, []string, error) {}); !errors.Is(err, want) {
+		if err := w.put(r, write, "the host's", func([]string, error) {}); !errors.Is(err, want) {
 			t.Errorf("request %d gives %v, want %v", sequence, err, want)
 		}
 		w.wait(time.Second)
@@ -85,7 +85,11 @@ func TestAHostReplacesNoDocumentThatTheyHaveNotSeen(t *testing.T) {
 	save(1, nil)
 	save(2, nil)
 	w.list(r, "another's", nil)
-	save(2, ErrSuperseded)
+	save(1, ErrSuperseded)
+	save(2, nil) // a repeat, which changes nothing
+	if text, _ := r.node.Document(r.node.Lookup(accessList)); string(text) != "another's" {
+		t.Errorf("the list is %q", text)
+	}
 	save(3, ErrUnseen)
 	seen = r.node.Version(accessList.Meeting)
 	save(4, nil)
@@ -95,20 +99,17 @@ func TestALateRequestEmptiesNoPartOfItsCallersNext(t *testing.T) {
 	w := newWorld(t, 1, 1, 3)
 	w.wait(5 * time.Second)
 	w.loss = 0
-	put := func(r *relay, sequence uint64, text string) {
-		write := Write{Question: accessList, Stamp: Stamp{Caller: 7, Sequence: sequence}}
-		if err := r.node.WriteDocument(w.now, write, []byte(text), func(Date, []string, error) {}); err != nil {
-			t.Fatal(err)
-		}
+	node, next := w.relays[1].node, Write{Question: accessList, Stamp: Stamp{Caller: 7, Sequence: 2}}
+	next.Value = node.NameDocument(next.Stamp, []byte("next"))
+	d, _ := node.DraftDocument(w.now, next, []byte("next"))
+	node.Spread(w.now, d.Rulings[:1], func([]string, error) {})
+	w.wait(quickRepeat)
+	if err := w.put(w.relays[0], Write{Question: accessList, Stamp: Stamp{Caller: 7, Sequence: 1}}, "late", func([]string, error) {}); err != nil {
+		t.Fatal(err)
 	}
-	slow := w.relays[1]
-	put(slow, 2, "next")
-	w.wait(0)
-	slow.cut = true
-	w.wait(quickRepeat / 2)
-	node := slow.node
-	node.pushes[0].sendAt, slow.cut = w.now.Add(5*quickRepeat), false
-	put(w.relays[0], 1, "late")
+	w.relays[0].node.DiscardOrphans(w.now, accessList.Meeting)
+	w.wait(5 * quickRepeat)
+	w.mustWrite(w.relays[1], next)
 	w.wait(5 * time.Second)
 	if text, err := node.Document(node.Lookup(accessList)); string(text) != "next" {
 		t.Errorf("the list is %q: %v", text, err)

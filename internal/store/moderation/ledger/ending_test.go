@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 )
@@ -92,33 +91,6 @@ func TestAnEndingSetsAsideTheRulingsOfAClockThatIsAhead(t *testing.T) {
 		}
 		if before, since, after := node.Lookup(ada).At, node.Reopened(ada.Meeting), node.Lookup(bo).At; before > since || after <= since {
 			t.Errorf("rulings count after %d. The one before the ending has %d, and the one after it %d", since, before, after)
-		}
-	}
-}
-
-func TestARepeatedEndingBeginsNoMeetingInWhicheverOrderTheNewsComes(t *testing.T) {
-	w := newWorld(t, 1, 3, 3)
-	w.wait(10 * time.Second)
-	var ending Write
-	ending.Question, ending.Yes, ending.IfSeen, ending.Seen = Question{Meeting: mute.Meeting, Topic: Ended}, true, true, FirstGeneration
-	far := w.relays[5]
-	w.relays[0].cut = true
-	if err := far.node.End(w.now, ending, 0, 0, func([]string, error) {}); err != nil {
-		t.Fatal(err)
-	}
-	w.wait(5 * time.Second)
-	first := far.node.Lookup(ending.Question)
-	repeat := first
-	repeat.At += 3000
-	all := far.node.Rulings(mute.Meeting)
-	missed := all[slices.IndexFunc(all, func(r Ruling) bool { return r.Topic == Missed })]
-	for _, news := range [][]Ruling{{repeat, missed}, {missed, repeat}} {
-		n := newWorld(t, 1, 1, 3).relays[0].node
-		for _, ruling := range news {
-			n.learn(ruling)
-		}
-		if next := n.MissedAfter(mute.Meeting, FirstGeneration); next != 0 || n.Began(mute.Meeting) != uint64(first.At) {
-			t.Errorf("the next meeting is %d, and the present one began at %d", next, n.Began(mute.Meeting))
 		}
 	}
 }

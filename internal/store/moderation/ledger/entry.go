@@ -64,7 +64,7 @@ func (b *table) present(r *Ruling) bool {
 
 // merge lets no host of an ended meeting displace a ruling of the present one.
 func (b *table) merge(r, other Ruling) Ruling {
-	if r.Topic == Ended {
+	if r.Topic == Ended || r.Stamp.Committed && r.At > other.At || other.Stamp.Committed && other.At > r.At {
 		return merge(r, other)
 	}
 	if b.over(r.Meeting, r.Stamp.Entry) && !b.present(&r) {

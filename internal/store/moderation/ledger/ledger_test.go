@@ -175,7 +175,7 @@ func (w *world) write(r *relay, write Write) (outcome error) {
 	answered := false
 	done, err := func(_ []string, err error) { answered, outcome = true, err }, error(nil)
 	if write.Topic == Ended {
-		err = r.node.End(w.now, write, 0, 0, done)
+		err = w.end(r, write, done)
 	} else {
 		_, err = r.node.Write(w.now, write, done)
 	}
@@ -186,6 +186,24 @@ func (w *world) write(r *relay, write Write) (outcome error) {
 		w.t.Fatal("a ruling had no answer")
 	}
 	return outcome
+}
+
+// end and put issue a draft at once, as a relay does while the log is idle.
+func (w *world) end(r *relay, write Write, done func([]string, error)) error {
+	d, err := r.node.DraftEnding(w.now, write, 0, 0)
+	if err == nil {
+		r.node.Spread(w.now, r.node.ToIssue(write, d), done)
+	}
+	return err
+}
+
+func (w *world) put(r *relay, write Write, text string, done func([]string, error)) error {
+	write.Value = r.node.NameDocument(write.Stamp, []byte(text))
+	d, err := r.node.DraftDocument(w.now, write, []byte(text))
+	if err == nil {
+		r.node.Spread(w.now, r.node.ToIssue(write, d), done)
+	}
+	return err
 }
 
 func (w *world) allSay(question Question, yes bool) func() bool {

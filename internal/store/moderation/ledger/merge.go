@@ -7,6 +7,8 @@ import (
 	"trunkline/internal/base/pack"
 )
 
+// A ruling that the log has committed stands above all with lower versions. The rest of this file orders those made without it.
+//
 // A write that was held up can reach a relay that knows nothing of later ones, and get the highest version. Its Stamp shows that
 // it is out of date. Every relay that sees both then raises the other above it, and all work out the same.
 
@@ -18,12 +20,14 @@ type Stamp struct {
 	// Otherwise Over is the last version by anybody else that it replaced.
 	IfSeen bool
 	Over   Date
-	// Origin is the version that a ruling had before it was raised, or zero. With IfSeen it may instead be what its Tie gives.
+	// Origin is the version that a ruling had before it was raised, or zero. With IfSeen it may instead say which of two writes on one version stands.
 	Origin Date
 	// Entry is that of the host who wrote it. The ruling ends with that meeting, whatever its date.
 	Entry Entry
 	// Known is the generation that its relay knew, or zero for the first.
 	Known uint64
+	// Committed says that it was judged after every earlier ruling, and committed by the log.
+	Committed bool
 	// Earlier has the last writes of the other callers who have most lately written to the register, as encoded marks.
 	Earlier string
 }
@@ -37,17 +41,17 @@ type mark struct {
 	at               Date
 }
 
-// encode writes an Entry as a first mark with no caller, and Known as a second, which earlier releases ignore.
+// encode writes an Entry as a first mark with no caller, and Known and Committed as a second. Release 0e3df26c drops Committed.
 func (s Stamp) encode() string {
 	if s == (Stamp{}) {
 		return ""
 	}
 	w := pack.Writer{}.Uint(s.Caller).Uint(s.Sequence).Bool(s.IfSeen).Uint(uint64(s.Over)).Uint(uint64(s.Origin))
-	if s.Entry != (Entry{}) || s.Known != 0 {
+	if s.Entry != (Entry{}) || s.Known != 0 || s.Committed {
 		w = w.Uint(0).Uint(s.Entry.Generation).Uint(uint64(s.Entry.Issued))
 	}
-	if s.Known != 0 {
-		w = w.Uint(0).Uint(s.Known).Uint(0)
+	if s.Known != 0 || s.Committed {
+		w = w.Uint(0).Uint(s.Known).Bool(s.Committed)
 	}
 	return string(w) + s.Earlier
 }
@@ -61,7 +65,7 @@ func decodeStamp(encoded string) Stamp {
 		s.Entry = Entry{Generation: r.Uint(), Issued: Date(r.UintUpTo(lastDate))}
 		s.Earlier = string(r.Rest())
 		if r.More() && r.Uint() == 0 {
-			s.Known, _ = r.Uint(), r.Uint()
+			s.Known, s.Committed = r.Uint(), r.Bool()
 			s.Earlier = string(r.Rest())
 		}
 	}
@@ -130,6 +134,9 @@ func merge(high, low Ruling) Ruling {
 	case high.Topic == Ended: // it has acted already
 	case order == 0 && high.Value == low.Value:
 		high.Stamp.Entry, high.Stamp.Known = cmp.Or(high.Stamp.Entry, low.Stamp.Entry), max(high.Stamp.Known, low.Stamp.Known)
+		high.Stamp.Committed = high.Stamp.Committed || low.Stamp.Committed
+	case high.Stamp.Committed:
+		return high
 	case high.Stamp.follows(low.Stamp):
 		return succeed(high, low).replacing(low)
 	case low.Stamp.follows(high.Stamp):

@@ -62,6 +62,8 @@ type Node struct {
 	held, current partitions
 	taken         map[cluster.RelayID]partitions // on the replica's disk just as they are here, or were when it began leaving
 	leaving       bool
+	keepsAll      bool
+	mark          Mark
 	followed      ordered.Map[string, *following]
 	fetching      ordered.Map[string, mono.Time] // until when
 
@@ -70,17 +72,15 @@ type Node struct {
 	lodged []*lodging
 	pulls  []*pull
 	start  catchUp
-	// sequels follow the acknowledgements of pushes, and may begin others.
-	sequels []func(mono.Time)
-	clocks  clocks
-	steady  clock // the last date that was believed
+	clocks clocks
+	steady clock // the last date that was believed
 	// provenAt is a week after the date that a first start took on trust. Until then an earlier one can replace it.
 	provenAt    Date
 	ranSteadily bool // it has believed the clocks since its start
 	earlierLeap Date // that an earlier process saw
 
 	gossipAt mono.Time
-	topicsOf map[cluster.RelayID]Topic // as in each relay's last message
+	older    []cluster.RelayID
 }
 
 // New starts a node from the Data of the commits on its disk, oldest first.
@@ -88,7 +88,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
 		config: config, table: table{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
 		start:  catchUp{past: config.Past, kept: allPartitions},
-		clocks: clocks{of: map[cluster.RelayID]bounds{}}, topicsOf: map[cluster.RelayID]Topic{}, taken: map[cluster.RelayID]partitions{},
+		clocks: clocks{of: map[cluster.RelayID]bounds{}}, taken: map[cluster.RelayID]partitions{},
 	}
 	n.table.spares = n.spares
 	if _, found := config.Layout.Find(config.Self); !found {
@@ -106,7 +106,10 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	}
 	if config.Past == Kept {
 		n.held |= n.start.kept
+	} else {
+		n.mark = Mark{} // a copy's may be ahead of the log that was restored with it
 	}
+	n.disk.savedMark = n.mark
 	n.Reload(config.Layout)
 	return n, nil
 }
@@ -173,9 +176,6 @@ func (n *Node) learn(ruling Ruling) {
 	if ruling.Topic == Ended {
 		n.compareEndings(ruling)
 	}
-	if ruling.Topic == Missed {
-		n.learnMissed(ruling)
-	}
 	before := n.Lookup(ruling.Question)
 	if ruling.namesDocument() {
 		defer n.discardLosers(before, ruling)
@@ -196,8 +196,8 @@ func (n *Node) learn(ruling Ruling) {
 		}
 	}
 	for _, p := range n.pushes {
-		if p.replaced != nil && p.ruling.Question == ruling.Question {
-			p.replaced(ruling)
+		if p.ruling.Question == ruling.Question {
+			p.replace(ruling)
 		}
 	}
 	n.config.Changed(ruling)
@@ -266,7 +266,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
 	if err == nil {
-		n.topicsOf[from] = m.topics
+		n.hearRelease(from, m.topics)
 	}
 	n.hearDate(now, from, &m)
 	n.hearSteady(now, &m)

@@ -1,12 +1,34 @@
 package ledger
 
-// Older names the relays whose last message showed a release that keeps a topic's rulings without acting on them.
-// Each relay writes to all others as it starts.
-func (n *Node) Older(topic Topic) (names []string) {
-	for _, relay := range n.config.Layout.Relays() {
-		if known, heard := n.topicsOf[relay.ID]; heard && known < topic {
+import (
+	"slices"
+
+	"trunkline/internal/base/cluster"
+)
+
+// Older names the relays whose last message showed a release that decides without the log. Each relay writes to all others as it starts.
+func (n *Node) Older() (names []string) {
+	for _, id := range n.older {
+		if relay, found := n.config.Layout.Find(id); found {
 			names = append(names, relay.Name)
 		}
 	}
 	return names
+}
+
+func (n *Node) hearRelease(from cluster.RelayID, topics Topic) {
+	if i := slices.Index(n.older, from); i < 0 && topics < Missed {
+		n.older = append(n.older, from)
+	} else if i >= 0 && topics >= Missed {
+		n.older = slices.Delete(n.older, i, i+1)
+	}
+}
+
+// doubtedOlder picks one to ask again, in case the news of its upgrade was lost.
+func (n *Node) doubtedOlder() []cluster.RelayID {
+	n.older = slices.DeleteFunc(n.older, func(id cluster.RelayID) bool { return !slices.Contains(n.others, id) })
+	if len(n.older) == 0 {
+		return nil
+	}
+	return []cluster.RelayID{n.pick(n.older)}
 }

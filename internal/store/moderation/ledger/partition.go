@@ -70,7 +70,7 @@ func (n *Node) assign(layout *cluster.Layout, ownRegion int) {
 // their disks have the same. Such partitions come from a changed layout, a first start, or a log that has every ruling.
 func (n *Node) handOver(now mono.Time) {
 	surplus := n.held &^ n.assigned[n.config.Self]
-	if surplus == 0 || n.current != n.held {
+	if surplus == 0 || n.keepsAll || n.current != n.held {
 		return
 	}
 	var unproven partitions

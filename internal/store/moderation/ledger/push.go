@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,39 +23,62 @@ const (
 )
 
 // ErrNoQuorum says that a ruling is not safe yet. It is in force wherever it has reached, and goes on spreading.
-var ErrNoQuorum = errors.New("this is in force, but too few relays are in reach to save it yet, so a crash could undo it")
+var ErrNoQuorum = errors.New("this is in force here, but too few relays are in reach to confirm it: repeat it with the same sequence")
 
 // push is a ruling on its way from its issuer to every relay.
 type push struct {
-	ruling   Ruling
-	hash     uint64
-	targets  []cluster.RelayID
-	roster   uint64 // the newest that a receipt has given
-	missing  []cluster.RelayID
-	unsaved  []cluster.RelayID // those that have it only in memory, the quickest first
-	saved    int               // how many have it on disk
-	wanted   int               // a majority of its replicas in this region
-	began    mono.Time
-	sendAt   mono.Time
-	sent     func()                // nil once called
-	done     func([]string, error) // nil once called
-	replaced func(by Ruling)       // if set, it is told of each ruling that comes to stand on the question
+	ruling  Ruling
+	hash    uint64
+	targets []cluster.RelayID
+	roster  uint64 // the newest that a receipt has given
+	missing []cluster.RelayID
+	unsaved []cluster.RelayID // those that have it only in memory, the quickest first
+	saved   int               // how many have it on disk
+	wanted  int               // a majority of its replicas in this region
+	began   mono.Time
+	sendAt  mono.Time
+	done    func([]string, error) // nil once called
+	undone  bool
 }
 
-// Issue spreads a ruling that has its version. done is called once, within quorum.Timeout and from Poll. It gets nil when
+// Issue spreads a ruling that has its version. done is called once, within quorum.Timeout and from Poll, and must not call the Node. It gets nil when
 // the ruling is safe, and every other relay has it too or has had reachWait to say so.
 func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string, err error)) {
-	n.issue(now, ruling, nil, done)
-}
-
-func (n *Node) issue(now mono.Time, ruling Ruling, sent func(), done func([]string, error)) *push {
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash, targets: n.others,
-		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, sent: sent, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), wanted: len(n.replicas[partitionOf(ruling.Meeting)].Members())/2 + 1, began: now, done: done,
 	}
 	n.pushes, n.table.now = append(n.pushes, p), now
 	n.take(now, n.config.Self, ruling, false)
-	return p
+}
+
+// Spread is Issue for several. With none, done is called at once.
+func (n *Node) Spread(now mono.Time, rulings []Ruling, done func(unreached []string, err error)) {
+	var all []string
+	var failure error
+	waiting := len(rulings) + 1
+	one := func(unreached []string, err error) {
+		for _, name := range unreached {
+			if !slices.Contains(all, name) {
+				all = append(all, name)
+			}
+		}
+		waiting, failure = waiting-1, cmp.Or(failure, err)
+		if waiting == 0 {
+			done(all, failure)
+		}
+	}
+	for _, ruling := range rulings {
+		n.Issue(now, ruling, one)
+	}
+	one(nil, nil)
+}
+
+// replace notes a ruling that has come to stand on the push's question. A conditional write that no log has committed may lose to it.
+func (p *push) replace(by Ruling) {
+	if r := p.ruling; r.Stamp.IfSeen && r.Topic != Ended && by.Rank() <= r.At && !by.Stamp.sameCaller(r.Stamp) {
+		p.undone = differs(Write{Question: r.Question, Yes: r.Yes, Value: r.Value}, by)
+	}
 }
 
 // Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
@@ -105,15 +129,21 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		if answered && now >= p.sendAt { // a relay that has left the cluster will never answer
 			p.missing = slices.DeleteFunc(p.missing, func(id cluster.RelayID) bool { return id != n.config.Self && !slices.Contains(n.others, id) })
 		}
-		switch done := p.done; {
-		case done == nil:
+		finish := func(err error) {
+			done := p.done
+			p.done = nil
+			if p.undone {
+				err = ErrUndone
+			}
+			done(n.unreached(p), err)
+		}
+		switch {
+		case answered:
 		case n.lacksRoster(p) && age < quorum.Timeout:
 		case len(p.missing) == 0 || p.safe(now):
-			p.done = nil
-			done(n.unreached(p), nil)
+			finish(nil)
 		case age >= quorum.Timeout:
-			p.done = nil
-			done(n.unreached(p), ErrNoQuorum)
+			finish(ErrNoQuorum)
 		}
 		if len(p.missing) == 0 && (!n.lacksRoster(p) || age >= pushSpan) || answered && n.Lookup(p.ruling.Question).At != p.ruling.At {
 			if answered {
@@ -128,10 +158,6 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 				}
 			}
 			n.askStandIns(now, p)
-			if sent := p.sent; sent != nil {
-				p.sent = nil
-				sent()
-			}
 			switch {
 			case p.done != nil:
 				p.sendAt = now.Add(quickRepeat)
@@ -144,11 +170,5 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		next = min(next, p.sendAt)
 		return false
 	})
-	sequels := n.sequels
-	n.sequels = nil
-	for _, sequel := range sequels {
-		sequel(now)
-		next = now
-	}
 	return next
 }

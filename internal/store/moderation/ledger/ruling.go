@@ -39,10 +39,13 @@ const (
 	Continued // of the whole meeting: the ending of its version has not ended the generation that is its value
 	Reused    // of the whole meeting: its name was in use at this version, so its ending does not lapse
 	WentLive  // of the whole meeting: it outlasts the ruling of its version on Backstage, and those which that has overruled
-	Missed    // the ending of its version, which names its register too, did not reach every relay
+	Missed    // only release 0e3df26c writes and reads these
 )
 
 func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }
+
+// OnParticipant reports whether a question is about somebody: their removal, role or mutes.
+func (q Question) OnParticipant() bool { return q.Topic >= Removed && q.Topic <= ScreenMuted }
 
 // brief says that a ruling lapses after StageSpan, and not after Retention.
 func (r *Ruling) brief() bool {

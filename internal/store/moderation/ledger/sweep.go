@@ -60,7 +60,7 @@ func (n *Node) compareClocks(now mono.Time) {
 		// Each begins elsewhere, or all would ask one relay at once, which would take them for sweepers.
 		due, s.idle = n.others[(n.behind+s.idle)%len(n.others):][:1], s.idle+1
 	}
-	for _, relay := range due {
+	for _, relay := range append(slices.Clip(due), n.doubtedOlder()...) {
 		n.send(relay, message{kind: kindDate, asked: now})
 	}
 }

@@ -47,7 +47,6 @@ type tally struct {
 	count  int
 	digest digest
 	newest Date
-	missed []Date // the versions of those on Missed
 }
 
 // scope is a part of a table: one meeting, or else some partitions.
@@ -136,13 +135,7 @@ func (b *table) add(ruling Ruling) (Ruling, bool) {
 func (b *table) count(l *line, change int) {
 	b.digests[l.partition] = b.digests[l.partition].with(l.digest)
 	before := b.meetings[l.Meeting]
-	missed := before.missed
-	if l.Topic == Missed && change > 0 {
-		missed = append(missed, l.At)
-	} else if l.Topic == Missed {
-		missed = slices.DeleteFunc(missed, func(at Date) bool { return at == l.At })
-	}
-	b.meetings[l.Meeting] = tally{before.count + change, before.digest.with(l.digest), max(before.newest, l.At), missed}
+	b.meetings[l.Meeting] = tally{before.count + change, before.digest.with(l.digest), max(before.newest, l.At)}
 	if before.count+change == 0 {
 		delete(b.meetings, l.Meeting)
 	}

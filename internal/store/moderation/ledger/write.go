@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"trunkline/internal/base/pack"
 	"trunkline/internal/sys/mono"
 )
 
@@ -12,18 +13,9 @@ import (
 var (
 	ErrChanged    = errors.New("this has changed since the version that the request names, so nothing was done")
 	ErrUndone     = errors.New("another change was made on the same version at the same time, and has undone this one")
+	ErrEnded      = errors.New("the meeting has ended, so nothing was done")
 	ErrSuperseded = errors.New("its caller has already made a request with this sequence number or a higher one, so nothing was done")
 	ErrOvertaken  = errors.New("the opposite may have been ruled since this request was sent, so nothing was done: repeat it")
-)
-
-// Tie says which of two conditional writes on one version stands. A Stamp's Origin carries it, by which every release merges.
-type Tie uint8
-
-// The ties.
-const (
-	LastWins Tie = iota
-	FirstWins
-	Yields
 )
 
 // Write is a request to change a register.
@@ -40,8 +32,10 @@ type Write struct {
 	Seen Date
 	// IfSeen refuses the write if anybody else has changed the register since Seen.
 	IfSeen bool
-	// Tie decides between such a write and another on the same version.
-	Tie Tie
+	// Above is another register's version, which this one's is to exceed.
+	Above Date
+	// Logged says that the table has every earlier decision, and that the log is to commit this one.
+	Logged bool
 	// Stamp gives the Caller, Sequence and Entry, if any.
 	Stamp Stamp
 	// Arrived is when a request came that has waited since, or else zero.
@@ -50,52 +44,83 @@ type Write struct {
 	HeldSince mono.Time
 	// Idle says that the request is far more likely to be new, so that HeldSince does not date it.
 	Idle bool
-	// Issued, if set, is called when the ruling has first been sent. It must not call the Node.
-	Issued func()
+}
+
+// Append writes what a relay tells the leader of a write, but for its times.
+func (w *Write) Append(to pack.Writer) pack.Writer {
+	to = to.Bool(w.IfSeen).Uint(uint64(w.Seen)).Uint(uint64(len(w.Aliases)))
+	for _, name := range w.Aliases {
+		to = to.Text(name)
+	}
+	return AppendRulings(to, []Ruling{{Question: w.Question, Yes: w.Yes, Value: w.Value, Stamp: w.Stamp}})
+}
+
+// Read undoes Append.
+func (w *Write) Read(r *pack.Reader) {
+	w.IfSeen, w.Seen = r.Bool(), Date(r.Uint())
+	for range r.Count() {
+		w.Aliases = append(w.Aliases, r.Text())
+	}
+	for _, asked := range ReadRulings(r) {
+		w.Question, w.Yes, w.Value, w.Stamp = asked.Question, asked.Yes, asked.Value, asked.Stamp
+	}
+}
+
+// Draft is what a write comes to. None of it is in force.
+type Draft struct {
+	// Version is the write's, or if that is refused the register's.
+	Version Date
+	// Rulings are none if the write has been made before.
+	Rulings []Ruling
 }
 
 // since is when the wait began in which a write's caller may have decided otherwise, or zero.
 func (w Write) since() mono.Time { return cmp.Or(w.HeldSince, w.Arrived) }
 
+// sentAt dates a write that may have been held up, so that it loses to later ones. It is zero for any other.
 func (w Write) sentAt() mono.Time {
-	if w.Idle {
+	switch {
+	case w.Logged:
+		return 0
+	case w.Idle:
 		return w.Arrived
 	}
 	return w.since()
 }
 
-// Write changes a register other than an ending's, above all that this relay and the caller know of it, and returns the version.
-// Unless it fails, done is called once, as by Issue. The Node must know the meeting.
-func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err error)) (Date, error) {
+// Draft judges a change of a register other than an ending's. It goes above all that this relay and the caller know of that.
+// The Node must know the meeting.
+func (n *Node) Draft(now mono.Time, w Write) (Draft, error) {
 	standing, version := n.Register(w.Question, w.Aliases)
-	repeat, err := n.check(now, w)
-	if err != nil {
-		return version, err
+	if made, err := n.check(now, w); made != 0 || err != nil {
+		return Draft{Version: cmp.Or(made, version)}, err
 	}
-	if !repeat {
-		over := max(version, n.credible(now, w.Seen))
-		if w.Participant != "" {
-			w.Value = w.valueAfter(n.Lookup(w.Question))
-		}
-		standing = Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1), Stamp: n.stamp(w, over)}.replacing(standing)
-		if w.Tie == FirstWins {
-			standing.Stamp.Origin = lastDate - standing.At
-		}
+	over := max(version, n.credible(now, w.Seen))
+	if w.Participant != "" {
+		w.Value = w.valueAfter(n.Lookup(w.Question))
 	}
-	undone, origin := false, standing.origin()
-	n.issue(now, standing, w.Issued, func(unreached []string, err error) {
-		if undone {
-			err = ErrUndone
-		}
-		done(unreached, err)
-	}).replaced = func(by Ruling) {
-		if w.Tie == Yields && by.Rank() == standing.Rank() && by.origin() == origin+1 { // a successor that yields too
-			origin++
-		} else if w.IfSeen && by.Rank() <= standing.At && !by.Stamp.sameCaller(w.Stamp) {
-			undone = differs(w, by)
-		}
+	r := Ruling{Question: w.Question, Yes: w.Yes, Value: w.Value, At: max(n.Date(cmp.Or(w.sentAt(), now)), over+1, w.Above+1), Stamp: n.stamp(w, over)}.replacing(standing)
+	if r.Stamp.IfSeen {
+		r.Stamp.Origin = lastDate - r.At // of two on one version, the first stands
 	}
-	return n.Lookup(standing.Question).At, nil
+	return Draft{r.At, []Ruling{r}}, nil
+}
+
+// Write issues a Draft at once. That is for what is no decision. Unless it fails, done is called once, as by Spread.
+func (n *Node) Write(now mono.Time, w Write, done func(unreached []string, err error)) (Date, error) {
+	d, err := n.Draft(now, w)
+	if err == nil {
+		n.Spread(now, n.ToIssue(w, d), done)
+	}
+	return d.Version, err
+}
+
+// ToIssue is a draft's rulings or, for a repeat, those that stand in their place.
+func (n *Node) ToIssue(w Write, d Draft) []Ruling {
+	if len(d.Rulings) == 0 {
+		return n.Standing(w)
+	}
+	return d.Rulings
 }
 
 // Register returns the newest ruling on a question under any of the participant's names, and the register's version.
@@ -118,24 +143,37 @@ func (n *Node) Version(meeting string) Date {
 	return max(n.table.meetings[meeting].newest, n.Reopened(meeting))
 }
 
-// check says why a write may not be made, or that it has been made already.
-func (n *Node) check(now mono.Time, w Write) (repeat bool, err error) {
+// check says why a write may not be made, or gives the version with which it has been made already.
+func (n *Node) check(now mono.Time, w Write) (made Date, err error) {
 	standing, version := n.Register(w.Question, w.Aliases)
-	own := w.Stamp.sameCaller(standing.Stamp)
+	own, marks := w.Stamp.sameCaller(standing.Stamp), standing.Stamp.marks()
+	replaced := slices.IndexFunc(marks, func(m mark) bool { return m.caller == w.Stamp.Caller && m.sequence == w.Stamp.Sequence })
 	switch {
-	case own && w.Stamp.Sequence == standing.Stamp.Sequence && w.Yes == standing.Yes && !differs(w, standing) && version == standing.At:
-		return true, nil
+	case own && w.Stamp.Sequence == standing.Stamp.Sequence && w.Yes == standing.Yes && (w.Topic == Recording || !differs(w, standing)):
+		return standing.At, nil
+	case replaced >= 0:
+		return marks[replaced].at, nil
 	case own && !w.Stamp.follows(standing.Stamp), standing.Stamp.follows(w.Stamp):
-		return false, ErrSuperseded
+		return 0, ErrSuperseded
+	case w.Logged && n.Over(w.Meeting, w.Stamp.Entry) && w.Topic == Ended:
+		return standing.At, nil
+	case w.Logged && n.Over(w.Meeting, w.Stamp.Entry):
+		return 0, ErrEnded
 	case own && version == standing.At:
 		version = standing.Stamp.Over // its caller may have had no reply to its earlier writes
 	case w.since() != 0 && slices.ContainsFunc(n.undoneBy(w), func(r Ruling) bool { return n.ruledSince(w.since(), r.Question) }):
 		err = ErrOvertaken
 	}
 	if w.IfSeen && (version > w.Seen || w.Seen > max(standing.At, version, n.credible(now, w.Seen))) {
-		return false, ErrChanged
+		return 0, ErrChanged
 	}
-	return false, err
+	return 0, err
+}
+
+// Superseded reports whether the register has a later write of the same caller.
+func (n *Node) Superseded(now mono.Time, w Write) bool {
+	_, err := n.check(now, w)
+	return errors.Is(err, ErrSuperseded)
 }
 
 // MayHaveForgotten reports whether so many others have written to a register since a time that it need not have a caller's last number.
@@ -152,19 +190,15 @@ func differs(w Write, r Ruling) bool {
 }
 
 func (n *Node) stamp(w Write, over Date) Stamp {
-	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen, Over: over, Entry: w.Stamp.Entry}
+	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen && !w.Logged, Over: over, Entry: w.Stamp.Entry, Committed: w.Logged}
 	if !n.Over(w.Meeting, stamp.Entry) {
 		stamp.Known = uint64(n.Lookup(Question{Meeting: w.Meeting, Topic: Ended}).At)
 	}
 	switch standing, version := n.Register(w.Question, w.Aliases); {
-	case w.Tie == Yields && standing.Stamp.IfSeen && n.Present(standing): // which may have yielded too
-		stamp.Over, stamp.Origin = standing.Stamp.Over, standing.origin()+1
-	case w.Tie == Yields:
-		stamp.Over, stamp.Origin = w.Seen, w.Seen+1
 	case w.IfSeen:
 		stamp.Over = w.Seen
 	case stamp.Caller == 0:
-		return stamp.placeOnly()
+		stamp.Over = 0
 	case stamp.follows(standing.Stamp) && version == standing.At:
 		stamp.Over = standing.Stamp.Over
 	}

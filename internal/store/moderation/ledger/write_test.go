@@ -166,7 +166,10 @@ func TestAConditionalWriteYieldsOnlyToOthers(t *testing.T) {
 	}
 	expect("the opposite under the same number", mine(3, true, first), ErrSuperseded)
 	stranger := w.mustWrite(w.relays[1], Write{Question: q, Yes: true})
-	expect("a repeat after a stranger's write", mine(3, false, first), ErrSuperseded)
+	expect("an earlier request after a stranger's write", mine(2, true, first), ErrSuperseded)
+	if again, err := r.node.Draft(w.now, mine(3, false, first)); err != nil || again.Version != third || len(again.Rulings) > 0 {
+		t.Errorf("a repeat after a stranger's write gives %+v and %v", again, err)
+	}
 	w.mustWrite(r, Write{Question: Question{Meeting: q.Meeting, Topic: Ended}})
 	expect("a version from before an ending", mine(4, false, stranger), ErrChanged)
 }
@@ -225,27 +228,12 @@ func TestOfTwoWritesOnOneVersionOnlyOneIsConfirmed(t *testing.T) {
 	}
 }
 
-func TestWritesThatYieldLoseToAnEarlierOneOnTheirFirstVersion(t *testing.T) {
-	for _, rival := range []bool{false, true} {
-		w, want := startApart(t), "third"
-		seen := w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: "before"})
-		if w.relays[2].cut = true; rival {
-			want = "confirmed"
-			w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: want, Seen: seen, IfSeen: true})
-		}
-		for _, value := range []string{"first", "second", "third"} {
-			seen = w.mustWrite(w.relays[2], Write{Question: spotlight, Yes: true, Value: value, Seen: seen, IfSeen: true, Tie: Yields})
-		}
-		w.wantAll(spotlight, true, want)
-	}
-}
-
 func TestAWriteFromARelayThatIsJustBackLosesToOneThatWasConfirmed(t *testing.T) {
 	w := startApart(t)
 	w.relays[2].cut = true
-	w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: "confirmed", IfSeen: true, Tie: FirstWins})
+	w.mustWrite(w.relays[0], Write{Question: spotlight, Yes: true, Value: "confirmed", IfSeen: true})
 	w.relays[2].cut = false
-	if err := w.write(w.relays[2], Write{Question: spotlight, Yes: true, Value: "stale", IfSeen: true, Tie: FirstWins}); !errors.Is(err, ErrUndone) {
+	if err := w.write(w.relays[2], Write{Question: spotlight, Yes: true, Value: "stale", IfSeen: true}); !errors.Is(err, ErrUndone) {
 		t.Errorf("it gets %v", err)
 	}
 	w.wantAll(spotlight, true, "confirmed")
@@ -255,7 +243,7 @@ func TestAWriteThatHasLostIsNotConfirmedThoughAThirdFollowsTheWinner(t *testing.
 	w, outcomes := startApart(t), map[string]error{}
 	w.relays[2].cut = true
 	write := func(r *relay, value string, seen Date) {
-		change := Write{Question: spotlight, Yes: true, Value: value, Seen: seen, IfSeen: true, Tie: FirstWins}
+		change := Write{Question: spotlight, Yes: true, Value: value, Seen: seen, IfSeen: true}
 		if _, err := r.node.Write(w.now, change, func(_ []string, err error) { outcomes[value] = err }); err != nil {
 			t.Fatal(err)
 		}
@@ -271,11 +259,11 @@ func TestAWriteThatHasLostIsNotConfirmedThoughAThirdFollowsTheWinner(t *testing.
 	}
 }
 
-func TestAWriteThatYieldsIsNotUndoneByItsSuccessor(t *testing.T) {
+func TestAConditionalWriteIsNotUndoneByItsSuccessor(t *testing.T) {
 	w := startApart(t)
 	for _, value := range []string{"first", "second", "third"} {
 		n := w.relays[0].node
-		_, err := n.Write(w.now, Write{Question: spotlight, Yes: true, Value: value, Seen: n.Lookup(spotlight).At, IfSeen: true, Tie: Yields}, func(_ []string, err error) {
+		_, err := n.Write(w.now, Write{Question: spotlight, Yes: true, Value: value, Seen: n.Lookup(spotlight).At, IfSeen: true}, func(_ []string, err error) {
 			if err != nil {
 				t.Errorf("the %s gets %v", value, err)
 			}

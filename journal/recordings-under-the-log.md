@@ -1,0 +1,28 @@
+# Recordings under the log of decisions
+
+Five wrong answers of recordings came from both sides of a partition deciding. The log closed them with no code here, and the heir of a deleted recording, the ages of mutes and the notes that annul one are gone.
+Two more needed the history of rulings, which keeps each ruling on a sender that stood during a recording.
+
+**A restored recorder** notes that nobody is muted, since its ledger may have lost a mute. Beyond a partition that ended a real one.
+The plan was to write no such note out of touch. But a voice whose mute was really lost would then be erased until the heal. So the note is written as before, and is judged when it is read: it ends only a stop that the history lacks.
+
+**A missing piece** may have the note of an unmute. The history says whether there was one, and about when. A mute is erased up to the first gap that is within 10 s of its end, by the earliest of three clocks: the end's version, that version counted from the mute's own note, and the end's first note.
+The pieces' notes still give the times that are played, since versions are dates.
+
+**A stop on a side with no recorder** was heard only at the heal, and the recording went on until then. A recorder that was missing relays at the stop's date now ends there, a second later. It takes the later of two readings of that date, so one step of the clocks cuts off nothing.
+
+## Tests whose requests are now refused
+
+Each tries both sides. `notDecided` wants 503 with "nothing was done", and the test's own end shows that it had no effect.
+
+| Test in `e2e/event` | What changed |
+|---|---|
+| `TestWhatAHostStoppedBeyondACutIsNotRecorded`; all that call `muteBeyondACut`, in `erased_mutes_test.go`, `restored_recording_test.go` and `recordings_open_test.go`; `TestADiskThatWasMovedEarlierUndoesNoMuteInALaterCut` | The west has most voters, so its ruling stands. But for the last, the east's unmute is refused. |
+| `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` | Five regions, so that three voters have no recorder |
+| `TestARecordingThatStartsInACut...` (two), `TestARecordingThatStartsAndStopsInACut...` | The speaker's side cannot start. The other does. Pictures from before the speaker's side was told are not wanted. |
+| `TestAMuteThatIsUndoneAtAHeal...` (two) | The losing mute is a hold, and the west's stop is refused. |
+| `TestAStopBeyondACutTakesBackNoSound...`, `TestARecordingGoesOnAfterAStopThatACutOffRecorderRefused` | The stop is refused, and all up to the next is wanted. The second wanted the recording to end there. |
+| `TestAStartBeyondACutOutlivesAnEarlierDeletion` | The west's stop, deletion and start are refused. The east deletes and starts. |
+| `TestStartsOnBothSidesOfACutMakeOneRecording` | It wanted two. |
+| `TestARecordingThatIsStartedBeyondACutFromAnEnding...`, "started again" | The west's start is refused. The east's makes a new recording. |
+| `TestARecordingIsReadyAfterARestartOfItsOnlyRecorder` | Half of a pair cannot start. The other half now crashes just after the start. |
