@@ -126,6 +126,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Nudges for webhooks](nudges-for-webhooks.md) | A relay says "ask me" when its meetings have changed. **Overturned.** |
 | [Activity](activity.md) | Questions, polls, chat and captions are streams that every relay folds. Keepers confirm, and a lot draws who writes an anonymous question. |
 | [The gate](the-gate.md) | A relay that is out of touch takes no post or vote, and clients keep them waiting. It replaces the census, and the carrying of posts. |
+| [Committing decisions](committing-decisions.md) | Raft commits each ruling before it takes effect, and the ledger stores it. A request counts in one term, and a lost entry cost more than batching saved. |
+| [Recordings under the log](recordings-under-the-log.md) | Notes are judged by the history of rulings. The tests that changed. |
 | [Streams](streams.md) | Append-only, with one writer, fetched by cursor behind media. |
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
 | [Waiting for every relay](waiting-for-every-relay.md) | A short cut delays webhook events, and changes none. |
@@ -330,7 +332,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
-- [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md) **Open**
+- [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md)
 - [A mute that was refused and undone erased a voice that everybody had heard](bug-an-undone-mute-erases-a-voice.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
 - [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
@@ -383,7 +385,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A removed relay that comes back to emptied disks brings an older view](bug-a-removed-relay-brings-back-an-older-view.md)
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
 - [A reporter that woke from a pause started a meeting that was over](bug-a-woken-reporter-starts-an-ended-meeting.md)
-- [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
+- [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md)
 - [A restart of a sender's relay ended its source early](bug-a-restart-ends-an-absent-senders-source.md)
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
 - [A resting screen's reports stopped its relay again](bug-reports-at-rest-stop-a-relay.md)
@@ -433,7 +435,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A third of "port unreachable" answers were never read](bug-unread-refusals.md)
 - [A tile played a lower layer for 3 s with no notice](bug-lowered-with-no-notice.md)
 - [The lab blamed a relay for a repair that died with a gateway](bug-a-repair-dies-with-its-gateway.md)
-- [A token from a fast clock, which no relay had seen, outlived an ending](bug-unseen-token-outlives-an-ending.md) **Open**
+- [A token from a fast clock, which no relay had seen, outlived an ending](bug-unseen-token-outlives-an-ending.md)
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
 - [A viewer and its senders leave a stranded relay for different regions](bug-a-viewer-skips-its-senders-refuge.md)
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
@@ -521,7 +523,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recording never became ready after its holders had swapped volumes](bug-swapped-volumes-hang-a-recording.md)
 - [A recording that could not be reached was called gone, or left out](bug-a-recording-is-called-gone.md)
 - [A recording that expired during an upgrade kept a relay from being ready](bug-an-expiry-stops-an-upgrade.md)
-- [A recording that starts and stops during a cut has what was muted beyond it](bug-a-start-in-a-cut-misses-a-mute.md) **Open**
+- [A recording that starts and stops during a cut has what was muted beyond it](bug-a-start-in-a-cut-misses-a-mute.md)
 - [A recording that was restored from its middle was ready, and short](bug-a-restored-recording-is-ready-and-short.md)
 - [A recording was ready without what lost recorders beyond a cut had](bug-lost-recorders-beyond-a-cut-leave-no-trace.md)
 - [A region beyond a cut stopped the recording of a full meeting](bug-a-far-region-stops-a-recording.md)
@@ -531,7 +533,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay is ready with a certificate that clients refuse](bug-certificates-that-clients-refuse.md)
 - [A relay joins at 127.0.1.1, and hangs](bug-a-joiner-advertises-loopback.md)
 - [A relay judged votes and posts by rules that had been replaced](bug-a-woken-relay-judges-by-old-rules.md)
-- [A relay that is cut off misses a removal or new rules](bug-a-cut-off-relay-misses-a-hosts-decision.md) **Open**
+- [A relay that is cut off misses a removal or new rules](bug-a-cut-off-relay-misses-a-hosts-decision.md)
 - [A relay that restarted counted relays that had never run](bug-a-restart-counts-relays-that-never-ran.md)
 - [A relay that returned took a live meeting backstage](bug-an-old-disk-brings-an-interval-back.md)
 - [A relay that returns or leaves reads old rulings](bug-a-returning-relay-reads-old-rulings.md)
@@ -661,7 +663,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
-- [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md) **Open**
+- [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md)
 - [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md) **Open**
 - [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
@@ -688,7 +690,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [An expired recording came back as `incomplete`](bug-an-expired-recording-returns-as-incomplete.md)
 - [An expired token was honoured beside another meeting's resume token](bug-a-resume-token-vouches-for-another-meeting.md)
 - [An export right after the stop lacked the last seconds](bug-an-export-at-the-stop-is-short.md)
-- [An incomplete recording can keep what was muted beyond a cut](bug-an-incomplete-recording-keeps-a-muted-voice.md) **Open**
+- [An incomplete recording can keep what was muted beyond a cut](bug-an-incomplete-recording-keeps-a-muted-voice.md)
 - [An item that a host deleted stayed on the relays' disks](bug-a-deleted-item-stays-on-disks.md)
 - [An office viewer lost a stage at the base layer](bug-an-office-drops-a-low-stage.md)
 - [An upgrade onto new disks lost recordings](bug-an-upgrade-onto-new-disks-loses-recordings.md)
@@ -783,7 +785,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two `ingest` feeds of one subject are both heard](bug-two-ingests-are-both-heard.md)
-- [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md) **Open**
+- [Two changes on one version were both confirmed](bug-two-changes-on-one-version.md)
 - [Two holders that left together lost `recording.ready`](bug-leavers-lose-recording-ready.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
