@@ -26,6 +26,8 @@ type Person struct {
 	// Addresses are those that the provider vouches for.
 	Addresses []string
 	Groups    []string
+	// digests stand for more groups, in somebody who is known by their Traits.
+	digests []string
 }
 
 type grant struct {
@@ -71,8 +73,8 @@ func (l *List) MayRaise(p Person) bool {
 }
 
 func (p Person) matches(rule string) bool {
-	if group, is := strings.CutPrefix(rule, "group:"); is { // Keycloak gives paths
-		return slices.ContainsFunc(p.Groups, func(g string) bool { return strings.TrimPrefix(g, "/") == strings.TrimPrefix(group, "/") })
+	if group, is := strings.CutPrefix(rule, "group:"); is {
+		return slices.ContainsFunc(p.Groups, func(g string) bool { return bare(g) == bare(group) }) || len(p.digests) > 0 && slices.Contains(p.digests, digestOf(group))
 	}
 	if id, is := strings.CutPrefix(rule, "id:"); is {
 		return id == p.ID
@@ -82,6 +84,9 @@ func (p Person) matches(rule string) bool {
 		return at > 0 && (sameAddress(rule, address) || sameAddress(rule, "*"+address[at:]))
 	})
 }
+
+// bare is for Keycloak, which gives groups as paths.
+func bare(group string) string { return strings.TrimPrefix(group, "/") }
 
 // sameAddress ignores case. The lengths keep a Kelvin sign from passing for a K.
 func sameAddress(a, b string) bool { return len(a) == len(b) && strings.EqualFold(a, b) }

@@ -19,49 +19,49 @@ func (l *List) Grounds(p Person, version uint64) string {
 	return strings.Join(lines, "\n")
 }
 
-// Verdict is what a list says of some Grounds.
+// Verdict is what a list says of a token.
 type Verdict uint8
 
 // The verdicts, from best to worst.
 const (
-	Upheld    Verdict = iota // it has their rules, or is no later than they are
-	Moved                    // another rule is sure to give as much, and may give more
+	Upheld    Verdict = iota // it gives the holder the same, or is no later than the token
+	Moved                    // it gives them more
 	Withdrawn                // only a new sign-in can show that it gives as much
 )
 
-// Judge takes the list's own version.
-func (l *List) Judge(grounds string, version uint64) (verdict Verdict) {
+// Judge takes what a token says of its holder, its Grounds, and the list's own version.
+func (l *List) Judge(holder Person, grounds string, version uint64) (verdict Verdict) {
 	lines := strings.Split(grounds, "\n")
 	if own, _ := strconv.ParseUint(lines[0], 10, 64); version <= own {
 		return Upheld
 	}
 	for _, line := range lines[1:] {
 		role, rule, _ := strings.Cut(line, " ")
-		verdict = max(verdict, l.judge(protocol.Role(role), rule))
+		verdict = max(verdict, l.judge(protocol.Role(role), holder.matching(rule)))
 	}
 	return verdict
 }
 
-func (l *List) judge(role protocol.Role, rule string) Verdict {
-	verdict, known := Withdrawn, shownBy(rule)
+func (l *List) judge(role protocol.Role, holder Person) Verdict {
+	verdict := Withdrawn
 	for _, g := range l.grants() {
-		asMuch := g.role == role || g.role == protocol.Host || role == protocol.Audience
-		if g.role == role && (slices.Contains(g.rules, rule) || slices.Contains(g.rules, "*")) {
+		switch asMuch := g.role == role || g.role == protocol.Host || role == protocol.Audience; {
+		case !asMuch || !slices.ContainsFunc(g.rules, holder.matches):
+		case g.role == role:
 			return Upheld
-		} else if asMuch && slices.ContainsFunc(g.rules, known.matches) {
+		default:
 			verdict = Moved
 		}
 	}
 	return verdict
 }
 
-// shownBy is what is known of somebody whom a rule has matched. A domain's rule, as an address, matches only itself.
-func shownBy(rule string) Person {
+// matching adds what a rule that has matched shows, since Traits may be cut short or missing. A domain's rule, as an address, matches only itself.
+func (p Person) matching(rule string) Person {
 	if group, is := strings.CutPrefix(rule, "group:"); is {
-		return Person{Groups: []string{group}}
+		p.Groups = append(slices.Clip(p.Groups), group)
+	} else if !strings.HasPrefix(rule, "id:") {
+		p.Addresses = append(slices.Clip(p.Addresses), rule)
 	}
-	if id, is := strings.CutPrefix(rule, "id:"); is {
-		return Person{ID: id}
-	}
-	return Person{Addresses: []string{rule}}
+	return p
 }

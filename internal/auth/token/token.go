@@ -76,8 +76,8 @@ type Claims struct {
 	LeastGeneration uint64
 	// Captions lets the holder post them, whatever the role.
 	Captions bool
-	// Grounds, in a sign-in's token, are what the meeting's access list must still say.
-	Grounds string
+	// Grounds and Traits, in a sign-in's token, are what the meeting's access list judges it by.
+	Grounds, Traits string
 	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
@@ -124,6 +124,7 @@ type Payload struct {
 	LeastGeneration uint64 `json:"least_meeting_generation,omitempty"`
 	Captions        bool   `json:"meeting_captions,omitempty"`
 	Grounds         string `json:"meeting_grounds,omitempty"`
+	Traits          string `json:"meeting_traits,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -175,7 +176,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 		Meeting:    claims.Meeting,
 		Name:       claims.Name,
 		Role:       claims.Role,
-		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions, Grounds: claims.Grounds,
+		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions, Grounds: claims.Grounds, Traits: claims.Traits,
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
 		},
@@ -204,7 +205,7 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 func (read *Payload) Judge(now time.Time) (Claims, error) {
 	claims := Claims{
 		Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role,
-		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions, Grounds: read.Grounds,
+		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions, Grounds: read.Grounds, Traits: read.Traits,
 	}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time

@@ -67,7 +67,7 @@ func (s *Store) listingOf(claims token.Claims) access.Verdict {
 	if list == nil { // its parts are on their way
 		return access.Upheld
 	}
-	return list.Judge(claims.Grounds, uint64(ruling.At))
+	return list.Judge(access.Recall(claims.Subject, claims.Traits), claims.Grounds, uint64(ruling.At))
 }
 
 // partChanged tells of a document whose parts have come after it. The caller holds the lock.
