@@ -93,7 +93,7 @@ func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
 	gil, ada := c.attend(open, "Gil", token.Audience, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
 	ada.press("Unmute")
 	ada.press("Share your screen")
-	gil.Await(pageMeeting + ".sources.size === 2")
+	gil.Await(pageMeeting + ".sources.size === 3") // with the screen's sound
 	ada.noteTexts("notice")
 	c.asItsRelayDies(ada, "Mute", "Stop sharing your screen")
 	ada.Expect([]string{}, "noted.filter((words) => !['', 'Connection lost. Reconnecting…'].includes(words))")
