@@ -26,6 +26,7 @@ Stored recordings stay published, so a new one must be told from them.
 | **A lasting note that the start writes** | Chosen. A host's ruling, under a key of its own, overrides it. |
 
 Our first rule was "open until its meeting has ended". But the advice for a dress rehearsal is not to end it, which would have left it open through the real event. So a stopped recording also closes once the event has been backstage since.
+That still left open a rehearsal from which the crew just walk away: for a day, or for good in an open event. No relay knows whether a meeting has people without asking all others, and the employee who opens the link would be one. So it also closes when emptiness has stopped it, and an hour after its stop in any case.
 
 A host publishes by HTTP, with the token that the ending has voided. A join would begin another meeting, and displace the report.
 
@@ -44,7 +45,14 @@ An event is over if it has been ended after going live, and has no later start. 
 ## The access list
 
 A session had been left to outlive its rule, lest a slip take the stage off the air. But then taking somebody off the list did nothing to the one case in which it matters.
-It now ends, unless the token's rule shows that another rule gives as much. A token has no groups, so somebody whose group replaces their domain in the list signs in once more.
+It now ends if the list gives its holder less. At first a token had only the rule that let it in, so narrowing `*` to the firm's domain, or a domain to a group, put the whole audience out of a live event.
+
+| Option | Verdict |
+|---|---|
+| Keep whoever a new rule might match | Beside any group's rule, nobody could be taken off. |
+| The page signs in again unasked | All leave the picture at once, and rush the provider. |
+| The groups' names in the token | Entra's 200 ids make 10 KB, and proxies take 8 in a header. |
+| **The addresses, and 72 bits for each group** | Chosen. The same 200 make 3.5 KB. The last release skips the claim. |
 
 ## Sign-in
 

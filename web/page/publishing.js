@@ -7,7 +7,7 @@ import { element, setText } from "./dom.js";
 
 const audiences = {
   hosts: "Only hosts can watch this.",
-  attendees: "Attendees can watch this until the meeting ends.",
+  attendees: "Attendees can watch this until the meeting ends, and for an hour at most once it has stopped.",
   everybody: "Published to everybody who is invited.",
 };
 

@@ -54,7 +54,7 @@ func TestAnEmptyMeetingsRecordingStopsAfterARollingRestart(t *testing.T) {
 			w.Restart(relay.Name)
 		}
 		time.Sleep(time.Until(left.Add(310 * time.Second)))
-		if list := w.api("west-1", "GET /recordings", "", http.StatusOK); !strings.Contains(list, `"ready"`) {
+		if list := w.api("west-1", "GET /recordings", "", http.StatusOK); !strings.Contains(list, `"ready"`) || !strings.Contains(list, `"audience":"hosts"`) {
 			t.Errorf("it lists %s", list)
 		}
 	})

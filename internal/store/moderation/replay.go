@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"errors"
+	"time"
 
 	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
@@ -51,14 +52,23 @@ func (s *Store) audienceOf(info recording.Info) recording.Audience {
 	return recording.Hosts
 }
 
+// openAfterStop closes a recording whose meeting nobody ends, such as a rehearsal that is left live.
+const openAfterStop = time.Hour
+
 // goesOn reports whether a recording's meeting does. An event that has gone backstage since the stop may have been rehearsing.
 func (s *Store) goesOn(info recording.Info) bool {
 	now := s.driver.Now()
-	if s.recordingOf(now, info.Meeting).ID == info.ID {
+	last := s.recordingOf(now, info.Meeting)
+	if last.ID == info.ID {
 		return true
 	}
+	_, date := s.ledger.Medians(now)
+	stopped := info.Started.Add(info.Duration) // or later, if it has gaps
+	if last.Abandoned || date > ledger.DateOf(stopped.Add(openAfterStop)) {
+		return false
+	}
 	wentLive := s.ledger.Lookup(ledger.Question{Meeting: info.Meeting, Topic: ledger.WentLive}).At
-	return info.Generation >= s.ledger.Began(info.Meeting) && s.stagingOf(now, info.Meeting).Backstage == 0 && wentLive <= ledger.DateOf(info.Started.Add(info.Duration))
+	return info.Generation >= s.ledger.Began(info.Meeting) && s.stagingOf(now, info.Meeting).Backstage == 0 && wentLive <= ledger.DateOf(stopped)
 }
 
 // MayWatch reports whether a genuine token opens a recording, in a meeting that the store Knows.
@@ -70,7 +80,7 @@ func (s *Store) MayWatch(claims token.Claims, info recording.Info) bool {
 		return false
 	}
 	removal, generation, present := s.removalOf(claims), info.Generation, s.ledger.Began(claims.Meeting)
-	if s.listingOf(claims) != access.Upheld || removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
+	if s.listingOf(claims) == access.Withdrawn || removal.Yes && (s.stands(s.driver.Now(), removal) || generation < present && uint64(removal.At) > generation) {
 		return false
 	}
 	if voiding, spared := ledger.ParseVoiding(s.ledger.Lookup(begun.of(info.Meeting, info.ID)).Value); spared && s.outlasts(claims, voiding) {
