@@ -23,7 +23,7 @@ type Call struct {
 	Status          int    // zero if no reply came
 	ETag            string
 	Unreached       []string
-	Applied         bool // it is refused as not saved, but is in force
+	Applied, Held   bool // it is refused, but is in force; as a hold
 }
 
 func (c Call) confirmed() bool {
@@ -75,16 +75,17 @@ type change struct {
 }
 
 type apiReply struct {
-	Removed, Muted, Backstage, Applied bool
-	Role                               string
-	Source                             uint32
-	Generation                         uint64
-	Unreached                          []string
+	Removed, Muted, Backstage bool
+	Applied, Held             bool
+	Role                      string
+	Source                    uint32
+	Generation                uint64
+	Unreached                 []string
 }
 
 // callAPI has a connection of its own for each request, so that net/http repeats none.
 func (r *run) callAPI(relay int, method, path string, w change) (c Call, reply apiReply) {
-	patience := 3 * second
+	patience := 6 * second             // a decision may wait 5 s for a leader
 	if strings.Count(path, "/") == 2 { // an ending replies after 5 s
 		patience += 5 * second
 	}
@@ -102,7 +103,7 @@ func (r *run) callAPI(relay int, method, path string, w change) (c Call, reply a
 	if resp, err := http.DefaultClient.Do(req); err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode == http.StatusNoContent || json.NewDecoder(resp.Body).Decode(&reply) == nil {
-			c.Applied = reply.Applied
+			c.Applied, c.Held = reply.Applied, reply.Held
 			c.Status, c.ETag, c.Unreached = resp.StatusCode, resp.Header.Get("ETag"), reply.Unreached
 		}
 	}
@@ -245,8 +246,10 @@ func (r *run) hostRules(relay int, g register, rank int, sequence string, versio
 		versions[sequence] = slices.MaxFunc(host.heard, func(a, b Message) int { return cmp.Compare(a.Version, b.Version) }).Version
 	}
 	c.From = r.now()
-	if host.ask(Message{Type: []string{"unmute", "mute"}[rank%2], Participant: g.who, Kind: "camera", Sequence: sequence, Version: versions[sequence]}) == "ack" {
-		c.Status, c.Unreached = http.StatusAccepted, host.heard[len(host.heard)-1].Unreached
+	got = host.ask(Message{Type: []string{"unmute", "mute"}[rank%2], Participant: g.who, Kind: "camera", Sequence: sequence, Version: versions[sequence]})
+	if reply := host.heard[len(host.heard)-1]; got == "ack" || got == "no_quorum" {
+		c.Status = map[string]int{"ack": http.StatusAccepted, "no_quorum": http.StatusServiceUnavailable}[got]
+		c.Unreached, c.Applied, c.Held = reply.Unreached, reply.Applied, reply.Held
 	}
 	c.To = r.now()
 	return r.noteCall(g.path(), c)

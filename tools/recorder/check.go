@@ -13,7 +13,7 @@ const limit = 3 * second
 var promises = [][2]string{
 	{"one_copy", "P1 P3"}, {"enters_once", "P2"}, {"no_loops", "P4"}, {"ordered_once", "P5 P14"}, {"sound_once", "P5 P15"},
 	{"resume_3s", "P6 P13"}, {"sound_3s", "P7"}, {"keyframe_rate", "P8"}, {"base_last", "P9"}, {"explicit_refusal", "P10 P25 P26"},
-	{"no_backlog", "P11"}, {"ended_stays", "P12"}, {"acks_survive", "P21-24 P27 P80"}, {"rulings", "P39-43"}, {"keeps_running", "P56 P57"},
+	{"no_backlog", "P11"}, {"ended_stays", "P12"}, {"acks_survive", "P21-24 P27 P80"}, {"rulings", "P39-43 P104"}, {"keeps_running", "P56 P57"},
 	{"versions", "P44 P75-78"}, {"webhooks", "P62"}, {"survivors", "P79"}, {"one_session", "P81 P82"},
 	{"backstage", "P84 P85 P93"}, {"sign_in", "P87"}, {"activity", "P89-92"}, {"totals", "P94"}, {"sockets", "P97"}, {"head_count", "P98"},
 	{"members", "P100-105"}, {"recordings", "P106-111"}, {"recording_whole", "P108"}, {"watching", "P112"}, {"offices", "P115-118"}, {"attendees", "P121 P122"},
@@ -64,6 +64,7 @@ func check(rec *Record) (string, Result) {
 	c.checkEnded()
 	c.checkRulings()
 	c.checkCalls()
+	c.checkDecisions()
 	c.checkEvents()
 	c.checkSurvivors()
 	c.checkBackstage()

@@ -42,6 +42,9 @@ func (c *checker) gatherDeeds() deeds {
 			case d == nil || l.Out || l.Conn != sent.Conn || m.ID != sent.M.ID:
 			case m.Type == "ack":
 				d.To = l.At
+				if relay := p.Conns[l.Conn].Relay; (d.Item == nil || d.Item.Kind != "caption") && c.outOfTouch(relay, d.Span, seesPartition) {
+					c.violate("activity", l.At, "a %s of %s is acknowledged on %s, which reached no other region", d.Type, p, relayName(relay))
+				}
 				c.counts["acknowledged: "+d.Type+map[bool]string{true: " that overtakes"}[d.Acked != nil]]++
 				if m.Item != nil {
 					d.item = m.Item.ID

@@ -17,8 +17,10 @@ func (c Call) String() string {
 	return fmt.Sprintf("%s %q [%s] on %s, %s-%s: %d %s %v", what, c.Value, c.How, relayName(c.Relay), stamp(c.From), stamp(c.To), c.Status, c.ETag, c.Unreached)
 }
 
-// mayApply reports whether a change was not refused outright. One with no reply, or with 503, may take effect at any later time.
-func (c Call) mayApply() bool { return c.Status/100 != 4 }
+// mayApply reports whether a change was not refused outright. One with no reply, with 504, or that is applied may take effect at any later time.
+func (c Call) mayApply() bool {
+	return c.confirmed() || c.Status == 0 || c.Status == http.StatusGatewayTimeout || c.Applied
+}
 
 // calm is the end of the first span after an instant in which no fault is in force.
 func (c *checker) calm(at, span T) T {
@@ -40,13 +42,16 @@ func (c *checker) unreached(list []string, relay int, request Span) bool {
 }
 
 // standing is the highest rank that a relay must know of at an instant. A change that is only applied counts once it can have been saved.
-func (c *checker) standing(changes []Call, relay int, at T) (rank int) {
+// Only a relay's own knowledge is excused for being unreached.
+func (c *checker) standing(changes []Call, relay int, at T, local bool) (rank int) {
 	for _, w := range changes {
 		holds := w.To
-		if w.Applied || c.unreached(w.Unreached, relay, w.Span) {
+		if w.Held {
+			holds = c.calm(w.To, decisionsReturn)
+		} else if w.Applied || local && c.unreached(w.Unreached, relay, w.Span) {
 			holds = c.calm(w.To, rulingSpreads)
 		}
-		if holds <= at && (w.confirmed() || w.Applied && !c.during(w.From, holds, Fault.kills)) {
+		if holds <= at && (w.confirmed() || w.Applied && !c.during(w.From, holds, Fault.kills) && (!w.Held || c.unopposed(w, changes))) {
 			rank = max(rank, w.Rank)
 		}
 	}
@@ -54,7 +59,7 @@ func (c *checker) standing(changes []Call, relay int, at T) (rank int) {
 }
 
 // checkCalls wants every read to find the highest change that is confirmed for its relay, or a higher one that was not refused.
-// A lower change gets 412 there, and no change gets 412 unless a higher one has been sent.
+// A lower change gets 412 there unless it was done before, and no change gets 412 unless a higher one has been sent.
 func (c *checker) checkCalls() {
 	changes := map[string][]Call{}
 	for _, call := range c.Calls {
@@ -65,18 +70,19 @@ func (c *checker) checkCalls() {
 	}
 	for _, call := range append(slices.Clip(c.Calls), c.floors(len(changes[pin.path()]) > 0)...) {
 		all := changes[call.Register]
-		least := c.standing(all, call.Relay, call.From)
+		least := c.standing(all, call.Relay, call.From, !c.linearizable(call))
 		sent := func(match func(Call) bool) bool {
 			return slices.ContainsFunc(all, func(w Call) bool { return w.From <= call.To && w.mayApply() && match(w) })
 		}
 		var wrong bool
 		switch {
 		case call.Rank == 0 && call.Status == http.StatusOK:
-			wrong = (least > 0 || call.Value != "") && !sent(func(w Call) bool { return w.Rank >= least && c.same(w.Value, call.Value) })
+			wrong = (least > 0 || call.Value != "") && !sent(func(w Call) bool { return w.Rank >= least && c.same(w.Value, call.Value) }) &&
+				!slices.ContainsFunc(all, func(w Call) bool { return c.mayShowHold(call, w) })
 		case call.Status == http.StatusPreconditionFailed:
 			wrong = !sent(func(w Call) bool { return w.Rank > call.Rank })
 		case call.confirmed() && !call.Host:
-			wrong = call.Rank < least
+			wrong = call.Rank < least && !repeats(call, all)
 		default:
 			continue
 		}

@@ -34,7 +34,7 @@ func (c *checker) rehearsals(p *Person) (all []Span) {
 // judgeGoingLive wants a reason for a speaker's going on air: a request to go live that is above one that can have put it backstage.
 func (c *checker) judgeGoingLive(p *Person, since T, l Logged) {
 	changes := slices.DeleteFunc(slices.Clone(c.Calls), func(w Call) bool { return w.Register != backstage.path() || w.Rank == 0 })
-	least := c.standing(changes, p.lastRelay(since), since-onItsLine)
+	least := c.standing(changes, p.lastRelay(since), since-onItsLine, true)
 	c.Checked["backstage"]++
 	if !slices.ContainsFunc(changes, func(w Call) bool { return w.Value == "" && w.Rank >= least && w.From < l.At && w.mayApply() }) {
 		c.violate("backstage", l.At, "%s is put on air on %s, though nobody has gone live since change %d", p, relayName(p.Conns[l.Conn].Relay), least)

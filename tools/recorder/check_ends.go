@@ -83,33 +83,41 @@ func (c *checker) shutOut(p *Person, at T) bool {
 }
 
 // checkRulings wants each to hold from its acknowledgement on every relay that is not named as unreached, and on the others
-// from 5 s after the faults have ended. One that is refused as no_quorum must spread in the same way.
+// from 5 s after the faults have ended. A stop that is not acknowledged must be a hold, and come to hold everywhere.
 func (c *checker) checkRulings() {
 	for _, r := range c.Rulings {
-		if r.Reply == undecided {
+		if r.Reply == undecided || r.Type == "end_meeting" && (r.Reply == "unconfirmed" || r.Reply == "no_quorum" && !r.Applied) {
 			continue
 		}
 		p := c.People[r.Person]
 		c.Checked["rulings"]++
-		if r.Reply != "ack" && r.Reply != "no_quorum" && r.Reply != "meeting_ended" {
+		if r.Reply != "ack" && (r.Reply != "no_quorum" || !r.Applied) && r.Reply != "meeting_ended" {
 			c.violate("rulings", r.To, "%s of %s got %s", r.Type, p, r.Reply)
 			continue
 		}
 		c.counts["rulings with the reply "+r.Reply]++
 		c.counts["rulings with unreached relays"] += min(1, len(r.Unreached))
-		holds := func(relay int) T {
-			if r.Reply != "ack" || c.unreached(r.Unreached, relay, r.Span) {
-				return c.healed(r.To) + rulingSpreads
-			}
-			return r.To
+		c.counts["rulings that were held"] += int(bit(r.Held, 0))
+		if r.Reply == "ack" && c.outOfTouch(r.Relay, r.Span, inFlight) {
+			c.violate("rulings", r.To, "%s of %s is acknowledged on %s, which reached no other region", r.Type, p, relayName(r.Relay))
+		}
+		inForce := map[int][]Span{}
+		for relay := range c.Regions * perRegion {
+			inForce[relay] = c.inForce(r, relay)
+		}
+		holds := func(relay int, at T) bool {
+			return slices.ContainsFunc(inForce[relay], func(s Span) bool { return at > s.From && at < s.To })
 		}
 		if r.Type == "remove" || r.Type == "end_meeting" {
 			for _, l := range p.Log {
 				k := p.Conns[l.Conn]
-				if l.Out && l.M.Type == "join" && l.At > holds(k.Relay) {
+				if l.Out && l.M.Type == "join" && holds(k.Relay, l.At) {
 					c.Checked["rulings"]++
 				}
-				if l.M.Type == "answer" && (k.From > holds(k.Relay) || k.To > max(holds(k.Relay), l.At)+inFlight) {
+				inside := func(s Span) bool {
+					return k.From > s.From && l.At < s.To || min(k.To, s.To) > max(s.From, l.At)+inFlight
+				}
+				if l.M.Type == "answer" && slices.ContainsFunc(inForce[k.Relay], inside) {
 					c.violate("rulings", l.At, "%s was on %s until %s, after %s of %s (%s, unreached %v)", p, relayName(k.Relay), stamp(k.To), r.Type, stamp(r.To), r.Reply, r.Unreached)
 				}
 			}
@@ -120,14 +128,14 @@ func (c *checker) checkRulings() {
 }
 
 // judgeMute wants nobody to get what was sent while a ruling held on its sender's relay.
-func (c *checker) judgeMute(r Ruling, holds func(relay int) T) {
+func (c *checker) judgeMute(r Ruling, holds func(relay int, at T) bool) {
 	p := c.People[r.Person]
 	for _, viewer := range slices.Concat(c.People, c.watchers()) {
 		had, leak := false, -1
 		for i, g := range viewer.Got {
 			if int(g.Sender) == r.Person && !g.Damaged {
 				had = true
-				barred := g.Captured > holds(p.lastRelay(g.Captured)) && (r.Lifted.From == 0 || g.Captured < r.Lifted.From-inFlight)
+				barred := holds(p.lastRelay(g.Captured), g.Captured) && (r.Lifted.From == 0 || g.Captured < r.Lifted.From-inFlight)
 				if leak < 0 && (barred || viewer.Kind == edited && r.editsOut(g.Captured)) {
 					leak = i
 				}

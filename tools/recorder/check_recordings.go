@@ -130,7 +130,7 @@ func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
 // mayBeMuted reports whether a mute may cover a packet that takes up to so long to reach its relay.
 func (c *checker) mayBeMuted(t Tag, way T) bool {
 	return slices.ContainsFunc(c.Rulings, func(r Ruling) bool {
-		mayApply := r.Reply == "ack" || r.Reply == "no_quorum" || r.Reply == undecided
+		mayApply := r.Reply == "ack" || r.Applied || r.Reply == "unconfirmed" || r.Reply == undecided
 		return mayApply && r.Person == int(t.Sender) && (r.Kind == "microphone") == (t.Layer == voice) && t.Captured+way > r.From && (r.Lifted.To == 0 || t.Captured < r.Lifted.To)
 	})
 }

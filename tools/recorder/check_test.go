@@ -11,12 +11,37 @@ func always(change func(*Record)) func(*Record) bool {
 	return func(r *Record) bool { change(r); return true }
 }
 
+func (r *Record) throughTheAPI() {
+	for i := range r.Calls {
+		r.Calls[i].Register = "/meetings/m/attendees/p/removed"
+	}
+}
+
 // controlPlants fit only the calls and events of soundRecord.
 var controlPlants = []plant{
 	{"versions", "a confirmed change is lost", always(func(r *Record) { r.Calls[2].Value = "" })},
 	{"versions", "an unreached relay never learns of it", always(func(r *Record) { r.Calls[3].Span = Span{r.End, r.End} })},
 	{"versions", "an applied change is never saved", always(func(r *Record) {
 		r.Calls[0].Status, r.Calls[0].Applied, r.Calls[3].Span = http.StatusServiceUnavailable, true, Span{r.End, r.End}
+	})},
+	{"versions", "an unreached relay gives the API an old value", always(func(r *Record) { r.throughTheAPI() })},
+	{"versions", "a change that got 503 takes effect", always(func(r *Record) { r.Calls[0].Status, r.Calls[1].Status = http.StatusServiceUnavailable, 0 })},
+	{"versions", "a hold is never decided", always(func(r *Record) {
+		r.Calls = []Call{{Register: "muted", Value: "yes", Rank: 1, Status: http.StatusServiceUnavailable, Applied: true, Held: true}, {Span: Span{r.End, r.End}, Register: "muted", Status: http.StatusOK}}
+	})},
+	{"versions", "a read gives an older version", always(func(r *Record) {
+		r.throughTheAPI()
+		r.Calls[2].ETag, r.Calls[3].ETag, r.Calls[3].Value = `"7"`, `"6"`, "yes"
+	})},
+	{"versions", "a decision is refused in a calm", always(func(r *Record) {
+		r.Calls = []Call{{Register: "role", Rank: 1, How: "ada:1", Status: http.StatusServiceUnavailable}}
+	})},
+	{"versions", "a region that is cut off decides", always(func(r *Record) {
+		f := Fault{Span: Span{r.End, r.End + 9*second}, Kind: "cut"}
+		for far := perRegion; far < r.Regions*perRegion; far++ {
+			f.Cut = append(f.Cut, [2]int{0, far}, [2]int{1, far}, [2]int{2, far})
+		}
+		r.Faults, r.Calls = append(r.Faults, f), []Call{{Span: Span{r.End + 3*second, r.End + 4*second}, Register: "role", Rank: 1, Status: http.StatusAccepted}}
 	})},
 	{"versions", "an overtaken request is taken", always(func(r *Record) { r.Calls[1].Status = http.StatusNoContent })},
 	{"versions", "a refused change takes effect", always(func(r *Record) { r.Calls[1].Value, r.Calls[3].Value = "other", "other" })},

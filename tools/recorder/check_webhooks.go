@@ -63,7 +63,7 @@ func (c *checker) mutedAt(source uint32) (at T, unmuted bool) {
 	for _, r := range c.Rulings {
 		named := func(p Publication) bool { return p.Source == source && p.Kind == r.Kind }
 		if r.Type == "mute" && slices.ContainsFunc(c.People[r.Person].Log, func(l Logged) bool { return slices.ContainsFunc(l.M.Publish, named) }) {
-			return r.From, r.Lifted.From != 0
+			return r.From, r.Lifted.From != 0 || r.Held // a hold may lapse
 		}
 	}
 	return never, false

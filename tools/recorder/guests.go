@@ -157,9 +157,10 @@ func (r *run) rule(guestRelay, hostRelay int, trouble func(rulings func())) {
 	time.Sleep(second)
 	host, _ := r.enter(hostRelay, Message{Token: r.cluster.token(meeting, "host", "host")})
 	sideHost, _ := r.enter(hostRelay, Message{Token: r.cluster.token(side, "host", "host")})
+	var ending Ruling
 	trouble(func() {
 		var wg sync.WaitGroup
-		wg.Go(func() { sideHost.rule(outsider.client, Message{Type: "end_meeting"}) })
+		wg.Go(func() { ending = sideHost.rule(outsider.client, Message{Type: "end_meeting"}) })
 		host.rule(talker.client, Message{Type: "mute", Kind: "microphone"})
 		host.rule(shown.client, Message{Type: "mute", Kind: "camera"})
 		host.rule(sentBack.client, Message{Type: "set_role", Role: "audience"})
@@ -169,6 +170,14 @@ func (r *run) rule(guestRelay, hostRelay int, trouble func(rulings func())) {
 	host.close()
 	sideHost.close()
 	time.Sleep(rulingSpreads + second)
+	if refused := ending.Reply == "no_quorum" && !ending.Applied; refused || ending.Reply == "unconfirmed" {
+		for relay := 0; refused && relay < r.cluster.size(); relay++ {
+			r.tryJoin("rulings", "a meeting whose ending was refused", "ack", relay, Message{Token: outsider.token})
+		}
+		sideHost, _ = r.enter(hostRelay, Message{Token: r.cluster.token(side, "host", "host")})
+		sideHost.rule(outsider.client, Message{Type: "end_meeting"})
+		sideHost.close()
+	}
 	for _, s := range []*sender{talker, shown} {
 		s.orders <- order{relay: r.pick(r.cluster.size())}
 	}
@@ -187,18 +196,25 @@ func (r *run) rule(guestRelay, hostRelay int, trouble func(rulings func())) {
 }
 
 // rule records a ruling. The ending of a meeting may close the host's own connection before its reply.
-func (c *caller) rule(on *client, m Message) {
+func (c *caller) rule(on *client, m Message) Ruling {
 	ruling := Ruling{Span: Span{From: c.run.now()}, Type: m.Type, Kind: m.Kind, Person: on.number}
 	if m.Type != "end_meeting" {
 		m.Participant = on.Name
 	}
-	ruling.Reply, ruling.To = c.ask(m), c.run.now()
-	if ruling.Reply == "ack" {
-		ruling.Unreached = c.heard[len(c.heard)-1].Unreached
-	}
+	c.decide(&ruling, m)
 	c.run.mu.Lock()
 	defer c.run.mu.Unlock()
 	c.run.rec.Rulings = append(c.run.rec.Rulings, ruling)
+	return ruling
+}
+
+// decide makes a request, and fills in its reply.
+func (c *caller) decide(ruling *Ruling, m Message) {
+	ruling.Reply, ruling.To = c.ask(m), c.run.now()
+	if ruling.Reply == "ack" || ruling.Reply == "no_quorum" {
+		reply := c.heard[len(c.heard)-1]
+		ruling.Relay, ruling.Unreached, ruling.Applied, ruling.Held = c.door.relay, reply.Unreached, reply.Applied, reply.Held
+	}
 }
 
 // after kills relays at the last acknowledgement of some rulings.

@@ -14,11 +14,8 @@ func (r *run) mute(relay int, s *sender) (finish func(undo bool)) {
 		return func(bool) {}
 	}
 	ruling := Ruling{Span: Span{From: r.now()}, Type: "mute", Kind: map[bool]string{false: "microphone", true: "camera"}[s.camera.on], Person: s.number}
-	ruling.Reply = host.ask(Message{Type: "mute", Kind: ruling.Kind, Participant: s.Name})
-	ruling.To = r.now()
-	if ruling.Reply == "ack" {
-		ruling.Unreached = host.heard[len(host.heard)-1].Unreached
-	} else if strings.HasPrefix(ruling.Reply, "nothing") || host.heard[len(host.heard)-1].Type == "closed" {
+	host.decide(&ruling, Message{Type: "mute", Kind: ruling.Kind, Participant: s.Name})
+	if strings.HasPrefix(ruling.Reply, "nothing") || host.heard[len(host.heard)-1].Type == "closed" {
 		ruling.Reply = undecided
 	}
 	return func(undo bool) {

@@ -120,11 +120,19 @@ var plants = []plant{
 		return r.changeResume(func(m *Message) { m.Type, m.Reason = "refused", "superseded" })
 	}},
 	{"rulings", "a removed viewer stays", func(r *Record) bool {
-		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "remove", "", "ack", slices.Index(r.People, r.viewer()), nil, Span{}})
+		r.Rulings = append(r.Rulings, Ruling{Span: Span{r.Start, r.Start}, Type: "remove", Reply: "ack", Person: slices.Index(r.People, r.viewer())})
 		return true
 	}},
 	{"rulings", "a mute never reaches a relay that was unreached", func(r *Record) bool {
-		r.Rulings = append(r.Rulings, Ruling{Span{r.Start, r.Start}, "mute", "camera", "ack", 0, []string{"a-1", "a-2", "a-3"}, Span{}})
+		r.Rulings = append(r.Rulings, Ruling{Span: Span{r.Start, r.Start}, Type: "mute", Kind: "camera", Reply: "ack", Unreached: []string{"a-1", "a-2", "a-3"}})
+		return true
+	}},
+	{"rulings", "a hold stops nobody", func(r *Record) bool {
+		r.Rulings = append(r.Rulings, Ruling{Span: Span{r.End - 3*second, r.End - 3*second}, Type: "mute", Kind: "camera", Reply: "no_quorum", Applied: true, Held: true})
+		return true
+	}},
+	{"rulings", "a mute is neither done nor held", func(r *Record) bool {
+		r.Rulings = append(r.Rulings, Ruling{Span: Span{r.End, r.End}, Type: "mute", Kind: "camera", Reply: "no_quorum"})
 		return true
 	}},
 	{"keeps_running", "a relay ends unasked", func(r *Record) bool { r.Died = append(r.Died, "a-1: exit status 2"); return true }},

@@ -206,6 +206,8 @@ type Ruling struct {
 	Person            int
 	Unreached         []string
 	Lifted            Span // unless zero, the request that undid it
+	Relay             int
+	Applied, Held     bool
 }
 
 // perRegion is the number of relays in each region. A process runs or checks one record at a time.

@@ -117,7 +117,7 @@ func (r *run) request(relay int, method, path, token, contentType, body string) 
 	return resp.StatusCode, reply
 }
 
-// minorities cuts two relays off, which then confirm on their own disks alone, and crashes them before the cut heals.
+// minorities cuts two relays off, which must then confirm nothing, and crashes them before the cut heals.
 func minorities(r *run) {
 	for _, lost := range [][]string{{"kept", "kept"}, {"empty"}, {"old"}} {
 		first, next := r.pair(false)
@@ -181,24 +181,26 @@ func (r *run) expectUnsaved(relay int, text string) {
 
 // erasure erases beside a region that is cut off, and the relay that did so loses its disk.
 func erasure(r *run) {
-	post := func(text string) {
+	far := relaysOf(2)
+	post := func(text string, refusing ...int) {
 		for _, relay := range r.all() {
+			want := map[bool]string{false: "200", true: "503"}[slices.Contains(refusing, relay)]
 			status, _ := r.request(relay, http.MethodPost, activityPath, r.cluster.adminToken(), "", asJSON(Message{Type: "post", Item: &Item{Kind: "chat", Text: text}}))
-			r.expect("activity", "a post on "+relayName(relay), "200", fmt.Sprint(status))
+			r.expect("activity", "a post on "+relayName(relay), want, fmt.Sprint(status))
 		}
 	}
 	post("erase-me")
-	r.heels(3*second, r.split(10*second, relaysOf(2)...), func() {
-		post("erase-me")
+	r.heels(3*second, r.split(16*second, far...), func() {
+		post("erase-me", far...)
 		status, _ := r.request(0, http.MethodDelete, activityPath, r.cluster.adminToken(), "", "")
-		r.expect("activity", "an erasure", "204", fmt.Sprint(status))
-		post("keep-me")
+		r.expect("activity", "an erasure beside disks that are out of reach", "202", fmt.Sprint(status))
+		post("keep-me", far...)
 		r.crash(0, second, "empty")
 	})
 	r.each(r.rest, func() { r.crashed(0, r.all(), 0) })
 	for _, relay := range r.all() {
 		_, body := r.request(relay, http.MethodGet, activityPath, r.cluster.adminToken(), "", "")
-		r.expect("activity", "erased and later lines on "+relayName(relay), fmt.Sprint(0, r.cluster.size()), fmt.Sprint(strings.Count(string(body), "erase-me"), strings.Count(string(body), "keep-me")))
+		r.expect("activity", "erased and later lines on "+relayName(relay), fmt.Sprint(0, r.cluster.size()-len(far)), fmt.Sprint(strings.Count(string(body), "erase-me"), strings.Count(string(body), "keep-me")))
 		r.expectUnsaved(relay, "erase-me")
 	}
 }

@@ -56,6 +56,7 @@ type Message struct {
 	Reason           string             `json:"reason,omitempty"`
 	Detail           string             `json:"detail,omitempty"`
 	Applied          bool               `json:"applied,omitempty"`
+	Held             bool               `json:"held,omitempty"`
 	Backstage        uint64             `json:"backstage,omitempty"`
 	Seated           bool               `json:"seated,omitempty"`
 	Seats            []Seat             `json:"seats,omitempty"`
