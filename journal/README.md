@@ -94,6 +94,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A backstage](a-backstage.md) | A rehearsal travels as another meeting, so no cache or stale relay can leak it. The page, not a relay, keeps a sign-in's state. |
 | [Copies of a recording](copies-of-a-recording.md) | Each copy takes what it lacks from the others, so one merge fills gaps, replaces recorders and repairs disks. |
 | [Other issuers' tokens](tokens-of-other-issuers.md) | A join waits for an unknown key without blocking the loop, and old keys outlast a provider's outage. |
+- [Holds, the three replies, and the tiebreaker](holds.md)
+- [The tests that were rewritten when decisions came to need most voters](tests-of-decisions.md)
 
 ## Clients
 
@@ -248,7 +250,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`systemctl reload` failed for a file that the relay had taken](bug-a-taken-reload-fails.md)
 - [`systemctl reload` succeeded for a file that the relay refused](bug-a-refused-reload-succeeds.md)
 - [`token` and `links` panicked with a file that lists no relay](bug-token-panics-with-no-listed-relay.md)
-- [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
+- [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md)
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
 - [A browser held the library's dials back, and pictures came up to 13 s late](bug-a-browser-holds-dials-back.md) **Open**
 - [A browser listed an ended source for 5 s after a move](bug-ended-source-lingers-in-a-browser.md)
@@ -329,7 +331,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
 - [A meeting that began during the reporter's last look got no event](bug-a-slow-look-hides-the-first-notes.md)
 - [A meeting that is ended on both sides of a cut can lose its last posts to the next](bug-a-meeting-ended-on-both-sides.md)
-- [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
+- [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md)
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A mute that a restore undid took its speaker out of the rest of the recording](bug-a-lost-mute-silences-a-recording.md)
@@ -416,7 +418,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
 - [A short restart of all recorders was not named](bug-a-short-restart-is-not-named.md)
-- [A slide that its sender would not repair left the old one, called still](bug-a-lost-slide-looks-still.md) **Open**
+- [A slide that its sender would not repair left the old one, called still](bug-a-lost-slide-looks-still.md)
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
@@ -461,7 +463,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a removal was taken back, one crash gave `no_quorum`](bug-a-pledge-outlives-the-removal.md)
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
 - [A session resumed after it had been told `ended`](bug-an-end-on-one-disk.md)
-- [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md) **Open**
+- [The file's relays all lose their disks, and begin a second cluster](bug-the-files-relays-begin-again.md)
 - [Beyond a cut, an earlier resume token found an older view](bug-an-earlier-token-beyond-a-cut.md)
 - [After a power cut, pictures are late if relays boot one by one](bug-relays-boot-one-by-one.md) **Open**
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
@@ -471,9 +473,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
-- [An absent client's session ends if most of its cell lose their disks](bug-most-of-a-cells-disks-are-lost.md) **Open**
+- [An absent client's session ends if most of its cell lose their disks](bug-most-of-a-cells-disks-are-lost.md)
 - [A speaker who joins beyond a cut is live](bug-a-speaker-joins-beyond-a-cut.md) **Open**
-- [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md) **Open**
+- [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md)
 - [An earlier choice, made again, changed a closed poll](bug-an-earlier-choice-changes-a-closed-poll.md)
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)
 - [A push leaves out a relay that is back](bug-a-push-leaves-out-a-relay-that-is-back.md)
@@ -484,7 +486,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
-- [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md) **Open**
+- [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
 - [A former connection retires a session](bug-a-former-connection-retires-a-session.md)
 - [A framed page could not sign in at a provider that isolates its pages](bug-a-framed-sign-in-loses-its-pop-up.md)
@@ -542,7 +544,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay waited for the repair of a packet that was lost with its link](bug-a-wait-for-a-repair-that-cannot-come.md)
 - [A relay's disk shows how a subject voted](bug-a-disk-shows-a-vote.md)
 - [A relay's first client voted in a poll that was closed](bug-a-newcomer-votes-in-a-closed-poll.md)
-- [A relay's short pause was added to the stay of somebody who hung up during it](bug-a-pause-is-added-to-a-stay.md) **Open**
+- [A relay's short pause was added to the stay of somebody who hung up during it](bug-a-pause-is-added-to-a-stay.md)
 - [A reload lost a poll that was being written](bug-a-reload-loses-a-poll.md)
 - [A report can lack the last seconds of some visits](bug-what-a-report-miscounts.md) **Open**
 - [A report from a backup of the middle of a meeting did not say that people were missing](bug-a-restored-report-lacks-people.md)
@@ -587,7 +589,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
 - [A tile that played kept its status after a change of room](bug-a-status-outlives-a-change-of-room.md)
-- [A token issuer could not withdraw its only key](bug-the-only-key-cannot-be-withdrawn.md) **Open**
+- [A token issuer could not withdraw its only key](bug-the-only-key-cannot-be-withdrawn.md)
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
 - [A token that was issued as soon as an ending returned was void](bug-a-token-right-after-an-ending-is-void.md)
 - [A webhook said that a meeting had ended, when its relay was only out of reach](bug-an-end-by-silence-is-stated-as-a-fact.md)
@@ -664,7 +666,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md)
-- [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md) **Open**
+- [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md)
 - [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)
 - [After a quarter switched off, an event was still live](bug-an-event-is-still-live-after-a-quarter.md)
 - [After a restore, viewers were told that recordings had been deleted](bug-a-restore-hides-recordings-from-viewers.md)

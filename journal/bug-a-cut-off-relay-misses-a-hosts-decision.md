@@ -1,8 +1,8 @@
 # A relay that is cut off misses a removal or new rules
 
-**Fixed for chat** by [the gate](the-gate.md). **Open** for watching, which the fault model allows: media goes on in a partition.
+**Fixed for chat** by [the gate](the-gate.md). Watching is allowed by [the fault model](../docs/promises.md#the-fault-model): media goes on in a partition.
 
-**Shows.** A removed person watches on beyond a cut, as `TestARemovalHoldsBeyondACut` shows. Chat there followed the old rules (`TestNewRulesHoldBeyondACut`).
+**Shows.** A removed person watches on beyond a cut, as `TestARemovedPersonWatchesOnBeyondAPartitionUntilItHeals` shows. Chat there followed the old rules (`TestNewRulesHoldBeyondACut`).
 
 **Proof.** That side has the same inputs whether a host has removed Ann, has removed Bo, or has died with the other side. To be right in the first two it must shut both out, and so everybody, in every cut. But media must go on in a cut. The same holds for chat.
 The host is told: a removal's reply names those relays as `unreached`.

@@ -42,5 +42,5 @@ A stored cursor outlives its meeting. So a relay ignores one that it does not ha
 
 **Cost.** An author whose last line is beyond a cut is acknowledged, and not shown or exported on this side until the cut heals or its relays are removed.
 
-**Open, and it cannot be known.** Two devices of one person, on the two sides of a cut, share nothing. To the second one's relay that looks like a first post, and only holding everybody's first post would order it. `TestAnAuthorsTwoDevicesKeepTheirOrderAcrossACut` shows it. [The gate](the-gate.md) narrows it to the 2 s before a partition is seen.
+**A limit of [the fault model](../docs/promises.md#the-fault-model).** Two devices of one person, on the two sides of a cut, share nothing. To the second one's relay that looks like a first post, and only holding everybody's first post would order it. `TestBothLinesOfAnAuthorsTwoDevicesComeAcrossAnUnseenPartition` shows it. [The gate](the-gate.md) narrows it to the 2 s before a partition is seen.
 A post that was never acknowledged [is not waited for](bug-a-post-waits-for-dead-relays.md), if its client says so.

@@ -122,4 +122,5 @@ A proxy that the cluster file does not show, and that speaks HTTP/1.1, adds no h
 A relay that is cut off cannot know of anything to refuse a held-up request for. So one that reaches under half of the cluster refuses any with no `If-Match` that lets somebody in or on air. Of two halves, one refuses to lift a removal or a mute that it does not know of. `TestADelayedRequestWithOnlyASequenceUndoesNoStrangersRulingBeyondACut` shows it.
 Making such a request, and letting it lose at the heal, was rejected: a new one would then lose to an older ruling.
 
-**Open.** The other side must go on, as when a region is dead. It gets the same bytes as from a new request, and so undoes a later ruling of the lesser side. `TestADelayedRequestUndoesNoRulingOfTheLesserSide` shows it.
+**Fixed since.** The other side had to go on, got the same bytes as from a new request, and so undid a later ruling of the lesser side. That side now confirms none (`TestADelayedRequestUndoesNoConfirmedRuling`).
+A request with no version, through a proxy that does not show, lies outside [the fault model](../docs/promises.md#the-fault-model).

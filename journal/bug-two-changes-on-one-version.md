@@ -1,6 +1,7 @@
 # Two changes on one version were both confirmed
 
-**Open** for the greater side of a cut.
+**Fixed** by committing decisions: the leader checks a version against every earlier one, and what it refuses is never in force.
+`TestAConfirmedVersionOutlastsARulingOfTheLesserSide` and `TestOfTwoChangesOnOneVersionTheRefusedIsNeverInForce` show it. The rest of this page is of the earlier design.
 
 **Found by.** A review of the manual's caveats.
 

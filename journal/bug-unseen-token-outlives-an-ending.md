@@ -15,7 +15,10 @@
 **Cost.** The reply takes that long, and a token that is issued meanwhile is void too. A host whose relay dies in those 2 s gets `meeting_ended`, and not the list of relays that lack it.
 
 **Clocks 2 to 5 s ahead.** A host's ending missed those, since its reply cannot wait, as below. But its client can. One that says `waits` has the ending dated 5 s ahead, and the `ack` says how much of that is left.
-Both our clients return only then, so `EndMeeting` takes 5 s and not 2. If its context ends first it returns an error, where a tester found nil (`TestAnEndingWhoseContextEndsWhileTokensAreVoidSaysSo`). `TestAHostsEndingVoidsAnUnseenTokenFromAClockThatIsFarAhead` failed before. To date every host's ending so would void the tokens that earlier clients issue after their `ack`. So theirs still miss such a token, as `TestTheEndingOfAHostThatDoesNotWaitVoidsAnUnseenToken` shows.
+Both our clients return only then, so `EndMeeting` takes 5 s and not 2. If its context ends first it returns an error, where a tester found nil (`TestAnEndingWhoseContextEndsWhileTokensAreVoidSaysSo`). `TestAHostsEndingVoidsAnUnseenTokenFromAClockThatIsFarAhead` failed before. To date every host's ending so would void the tokens that earlier clients issue after their `ack`. So theirs still missed such a token.
+
+**Fixed.** That cost is now accepted, since a refusal only costs time and the other way lets somebody in. Every ending is dated 5 s ahead, and every `ack` has `wait_ms`. A token from that time is told that a newer one is needed.
+`TestTheEndingOfAHostThatDoesNotWaitVoidsAnUnseenToken` failed before.
 
 A token that [claims its meeting's generation](versions-from-the-caller.md#generations) is not affected.
 

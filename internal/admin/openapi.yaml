@@ -533,7 +533,7 @@ components:
       description: It is saved and in force on every relay
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
     Register:
-      description: What stands, as the relay that is asked knows it
+      description: What stands. It misses no earlier decision
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content:
         application/json:
@@ -546,7 +546,7 @@ components:
               source: {type: integer, format: int64, description: The camera or screen that was pinned}
               unreached: {$ref: "#/components/schemas/Unreached"}
     Generation:
-      description: It rises at each ending. While some relays are unreached it may be out of date.
+      description: It rises at each ending. Only during an upgrade can relays be unreached, and it may then be out of date.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content:
         application/json:
