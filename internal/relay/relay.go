@@ -251,8 +251,8 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
 		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Activity: signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation}, Offices: r.offices.Logic,
-		GrantTURN: r.turn.Grant,
-		Answerer:  func() rtc.Answerer { return r.whereabouts.Load().answerer },
+		GrantTURN: r.turn.Grant, Refresh: r.moderation.Refresh,
+		Answerer: func() rtc.Answerer { return r.whereabouts.Load().answerer },
 	}, r.loop, r.sessions, r.shards, r.holds)
 	if err != nil {
 		return fmt.Errorf("start signalling: %w", err)

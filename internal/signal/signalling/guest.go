@@ -75,6 +75,9 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		return nil, why
 	}
 	g.standing = n.config.Rulings.Standing(g.claims)
+	if request.Stage == nil {
+		g.standing = n.restating(g.claims.Meeting, g.standing, n.newcomersMark(g.standing))
+	}
 	g.diary = n.openDiary(g.claims, g.standing.Role, nil)
 	g.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: g.claims.Meeting, Participant: g.claims.Subject, FullName: n.fullNameToList(g.claims), Name: g.claims.Name, Peer: agreed,

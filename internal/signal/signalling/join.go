@@ -33,12 +33,13 @@ func (c *Conn) join(r request) *refusal {
 	if why != nil {
 		return why
 	}
-	agreed, answer, err := c.answer(m, standing.Restating(m.Backstage), offer)
+	standing = n.restating(claims.Meeting, standing, m.Backstage)
+	agreed, answer, err := c.answer(m, standing, offer)
 	if err != nil {
 		return badRequest("%v", err)
 	}
 	s := &clientSession{
-		node: n, conn: c, claims: claims, standing: standing.Restating(m.Backstage), standby: m.Standby, linger: m.Linger, program: m.Program,
+		node: n, conn: c, claims: claims, standing: standing, standby: m.Standby, linger: m.Linger, program: m.Program,
 		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}, withheld: withheld{lasts: m.ResumesAtUnmute},
 		viewed: len(agreed.Slots) == 0 && m.Saved == 0, // it has no view to state
 	}

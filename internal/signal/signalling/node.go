@@ -51,9 +51,10 @@ type Node struct {
 	reserved          int
 	reservations      map[holder]int
 
-	evacuation evacuation
-	steeredAt  mono.Time
-	halting    bool // it was short of CPU then
+	confirmations confirmations
+	evacuation    evacuation
+	steeredAt     mono.Time
+	halting       bool // it was short of CPU then
 
 	rulingsCurrent, stranded, draining, closed bool
 }
@@ -93,7 +94,7 @@ func New(config Config) *Node {
 
 // Deadline is when to call Poll.
 func (n *Node) Deadline() mono.Time {
-	return min(n.nextSweep, n.board.Deadline(), n.evacuation.endsAt, n.steerDeadline())
+	return min(n.nextSweep, n.board.Deadline(), n.evacuation.endsAt, n.steerDeadline(), n.confirmations.deadline())
 }
 
 // Poll does what is due.
@@ -106,6 +107,7 @@ func (n *Node) Poll(now mono.Time) {
 		n.spread()
 	}
 	n.steer()
+	n.askConfirmations()
 	if now < n.nextSweep {
 		return
 	}

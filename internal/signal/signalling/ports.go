@@ -48,6 +48,9 @@ type Config struct {
 	// LogFull, if set, reports that the log cannot take the record of another visit.
 	LogFull func() bool
 
+	// Refresh is a moderation.Store's. Only a meeting with an event needs it.
+	Refresh func(meeting string, done func(error))
+
 	// EndEarlier, if set, is the backbone's.
 	EndEarlier func(feed.Source)
 	// Sit is the backbone's too. It leads to SetSeat on each relay that serves the meeting.

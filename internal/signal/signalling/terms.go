@@ -23,7 +23,10 @@ func (n *Node) standingUnder(shown *credentials) (moderation.Standing, *refusal)
 		standing = n.config.Rulings.Standing(shown.claims)
 		why = dismissal(standing)
 	}
-	return standing.Restating(terms.Backstage), why
+	if shown.resume == "" {
+		terms.Backstage = n.newcomersMark(standing)
+	}
+	return n.restating(shown.claims.Meeting, standing, terms.Backstage), why
 }
 
 // heldLately reports whether a session has just had its token's role. It then outlasts the move of its rule in the access list, and a repeated ending.
@@ -39,7 +42,7 @@ func (n *Node) standingSince(claims *token.Claims, before moderation.Standing) m
 		claims.Generation = generation
 		standing = n.config.Rulings.Standing(*claims)
 	}
-	return standing.Keeping(before)
+	return n.keeping(claims.Meeting, standing, before)
 }
 
 // bind reports whether the client needs a new resume token.
