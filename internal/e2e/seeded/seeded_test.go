@@ -28,12 +28,9 @@ var (
 const alone = "TRUNKLINE_SEED"
 
 func TestSeeds(t *testing.T) {
-	if *seeds == "" {
-		t.Skip("it needs -seeds, since both sides of a partition still decide")
-	}
 	first, last := uint64(1), uint64(24)
 	if os.Getenv("TRUNKLINE_WIDE") != "" {
-		last = 300
+		last = 500
 	}
 	if *seeds != "" {
 		from, to, _ := strings.Cut(*seeds+"-"+*seeds, "-")
