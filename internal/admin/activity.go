@@ -181,7 +181,8 @@ func (s *Service) eraseActivity(r *http.Request) any {
 	var erasing sync.WaitGroup
 	for i, generation := range generations {
 		erasing.Go(func() {
-			if _, problems[i] = s.callActivity(r, generation, (*activity.Node).Export); problems[i] == nil {
+			_, problems[i] = s.callActivity(r, generation, (*activity.Node).Export)
+			if problems[i] == nil {
 				acks[i], problems[i] = s.callActivity(r, generation, (*activity.Node).Erase)
 			}
 		})
