@@ -164,7 +164,7 @@ func (s *Rulings) begin(r moderation.Request, done func(moderation.Outcome), try
 		err = try(r, func(o moderation.Outcome) {
 			s.step(func(mono.Time) {
 				if lifted && o.MayPass() {
-					o.Err = fmt.Errorf("%w, but for the rest: %w", hold.ErrLifted, o.Err)
+					o.Err = fmt.Errorf("%w, though that is no decision: %w", hold.ErrLifted, o.Err)
 				}
 				done(o)
 			})
