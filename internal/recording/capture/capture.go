@@ -13,6 +13,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/edge/rewrite"
@@ -64,14 +66,21 @@ type stream struct {
 	last   media.Seq      // that has been emitted
 	first  media.Seq      // of the sound that came in order
 	lastAt mono.Time
+	length time.Duration // of its last sound, if the next must not overlap that
 	skew   time.Duration // of a layer's last date, from its own clock to its voice's
 
 	firstFedAt mono.Time
 }
 
-// date keeps the stream in order when its clock steps back.
-func (st *stream) date(at mono.Time) mono.Time {
-	st.lastAt = max(st.lastAt, at)
+// date keeps a voice in order when its clock steps back. After what passed for a stall that may be by seconds, as a
+// line's delay ends. The voice then catches up in its pauses, and otherwise only by a fiftieth.
+func (st *stream) date(timestamp uint32, s recording.Sample) mono.Time {
+	const quiet media.Level = 50
+	at := st.clock.dateOf(timestamp)
+	st.lastAt, st.length = max(at, st.lastAt, min(st.lastAt.Add(st.length-st.length/50), at.Add(mostDelay))), 0
+	if st.clock.stoodAt != 0 && s.Level < quiet {
+		st.length = time.Duration(opus.PacketDuration2(s.Data)) * time.Second / rewrite.AudioClockRate
+	}
 	return st.lastAt
 }
 
@@ -212,7 +221,8 @@ func (c *Capture) emitSound(now mono.Time, src *source) {
 	}
 	if !c.standsBy(now, src) {
 		for _, frame := range st.recent {
-			c.emit(st.date(st.clock.dateOf(frame.Packets[0].Timestamp)), soundOf(src, frame.Packets[0]))
+			sample := soundOf(src, frame.Packets[0])
+			c.emit(st.date(frame.Packets[0].Timestamp, sample), sample)
 		}
 	}
 	st.recent = nil

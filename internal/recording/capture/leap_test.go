@@ -120,3 +120,33 @@ func TestALinesDelayIsNotTakenForAStallOfTimestamps(t *testing.T) {
 		}
 	}
 }
+
+// A delay that leaps and then stands cannot be told from a stall. Its talker pauses for 0.4 s in every 2 s.
+func TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{500 * ms, 2 * time.Second} {
+		var began, last mono.Time
+		var piled, off time.Duration
+		tap := newTap(func(at mono.Time, s recording.Sample) {
+			if s.Track == recording.Voice && s.Level < media.Silence {
+				piled += max(0, 20*ms-at.Sub(last))
+				last, off = at, at.Sub(began)-time.Duration(binary.BigEndian.Uint64(s.Data[1:]))
+			}
+		})
+		began = tap.now
+		tap.list(feed.Source{ID: 1, Kind: media.Microphone}, 0)
+		for at, next := time.Duration(0), time.Duration(0); at < 40*time.Second; at += 10 * ms {
+			for ; next <= at && (next < faultAt || next+delay <= at || at > 2*faultAt); next += 20 * ms {
+				sound := media.Sound{Level: 30, Opus: binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(next))}
+				if next%(2*time.Second) < 400*ms {
+					sound.Level = media.Silence
+				}
+				tap.send(1, media.Header{Codec: media.Opus, Timestamp: uint32(next.Milliseconds() * 48)}, sound.Append(nil))
+			}
+			tap.pass(10 * ms)
+		}
+		if tap.Close(); piled > delay/5 || off.Abs() > 420*ms {
+			t.Errorf("after a delay of %v, %v of speech overlap, and the last is dated %v late", delay, piled, off)
+		}
+	}
+}
