@@ -98,6 +98,6 @@ On real relays, each was muted for 26 s, and its line was put 3 s behind after t
 
 **That lost speech.** Once ffmpeg's input had paused for 8 s, each later unmute was heard after 8.5 s, and a slow sound card would add up likewise. But its sender reports carry its wall clock, and queue with its media. So the lag of a report is the line's, and whatever more the next packet lags is the encoder's own. The same unmute is now heard after 0.5 s.
 
-**Cost.** If such an encoder's timestamps have stood since its last report, its unmute is as much later, until the next: 5 s at most with ffmpeg, and 20 s with no reports.
+**Open.** If such an encoder's timestamps have stood since its last report, its unmute is as much later, until the next: 5 s at most with ffmpeg, and 20 s with no reports. Until then it cannot be told from a line that has just fallen behind. `TestAnEncoderWhoseClockStoodIsSoonHeardThoughItAnswersNoCheck` is marked.
 
 **Tests.** `TestNothingUnseenIsForwardedThoughTheLineHasLongBeenBehind`, `TestAnEncodersReportsTellALateClockFromALateLine`, and `TestAMutedPacketThatComesLateIsNotShownOfAnySender`. The two tests above of a clock that stood now have an encoder that answers.

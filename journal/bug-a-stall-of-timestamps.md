@@ -15,6 +15,8 @@ For 10 s after a step, and while no sound comes, a picture keeps its last distan
 
 **What failed.** A line whose delay leaps and then stands looks just like a stall. When that delay ended, the clock stepped back, and as much speech was piled on one date, where the release had kept it all. So a voice that has stepped no longer overlaps itself: it catches up in its pauses, and lags its picture until then.
 
-**Cost.** Such samples are stored up to a second later. What is said between two stalls within a second keeps its early date. Stalls of under 100 ms are left to the small steps, so six of 80 ms put sound and picture 0.5 s early for a minute.
+**Cost.** Such samples are stored up to a second later.
+
+**Open.** What comes between two stalls within a second keeps its early date. Stalls of under 100 ms look like jitter, and are left to the small steps, so six of 60 ms left sound and picture early for the test's remaining 20 s. Nothing is lost. `TestManyShortStallsPutNothingOutOfStep` is marked.
 
 **Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestALinesDelayIsNotTakenForAStallOfTimestamps` guards it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`.

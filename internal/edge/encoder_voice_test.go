@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -40,7 +41,13 @@ func TestAnEncodersVoiceFromBeforeAnUnmuteOrGoingLiveIsNotHeard(t *testing.T) {
 	}
 }
 
-func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) {
+func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) { clockStandsInAMute(t, true) }
+
+func TestAnEncoderWhoseClockStoodIsSoonHeardThoughItAnswersNoCheck(t *testing.T) {
+	known.Bug(t, "bug-a-muted-packet-comes-late", "packets were heard", func(t *testing.T) { clockStandsInAMute(t, false) })
+}
+
+func clockStandsInAMute(t *testing.T, answers bool) {
 	s := newLoneSender(t, protocol.Microphone, true)
 	s.client.Publish(nil)
 	for seq := range uint16(150) {
@@ -49,7 +56,9 @@ func TestAnEncoderWhoseClockStoodInAMuteIsSoonHeard(t *testing.T) {
 			s.publish()
 			s.run(time.Second)
 		}
-		s.answerChecks()
+		if answers {
+			s.answerChecks()
+		}
 		s.send(seq, 960*uint32(seq), true, append([]byte{0x10, 0}, make([]byte, 60)...)...)
 		s.run(20 * ms)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -98,6 +99,14 @@ func TestOnlyWhatIsSaidBetweenTwoCloseStallsIsMisdated(t *testing.T) {
 	if wrong := misdated([2]habit{stalls(time.Second, 2), punctual}, time.Second); wrong[0] > 320*ms || wrong[1] > 0 {
 		t.Errorf("%v of sound and pictures are misdated", wrong)
 	}
+}
+
+func TestManyShortStallsPutNothingOutOfStep(t *testing.T) {
+	known.Bug(t, "bug-a-stall-of-timestamps", "are misdated", func(t *testing.T) {
+		if wrong := misdated([2]habit{stalls(60*ms, 6), punctual}, time.Second); wrong != [2]time.Duration{} {
+			t.Errorf("%v of sound and pictures are misdated", wrong)
+		}
+	})
 }
 
 func TestALinesDelayIsNotTakenForAStallOfTimestamps(t *testing.T) {
