@@ -156,32 +156,103 @@ func TestAReadHasWhatNoPushHasBrought(t *testing.T) {
 	}
 }
 
-// The first voter misses a decision, and is the only one left of those that may lead.
+// The leader has yet to notice that it is cut off.
+func TestALeaderThatHasBeenReplacedAnswersNoReadAndRefusesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3).begin()
+	former, other := w.leader(), w.follower()
+	for _, r := range w.relays {
+		r.away = []cluster.RelayID{former.ID}
+	}
+	former.side, former.away = 1, nil
+	change := on(protocol.Unmute, "bo")
+	change.Seen, change.IfSeen = other.must(mute), true
+	if !former.store.Deciding().Leads {
+		t.Fatal("it has stepped down")
+	}
+	var read error
+	former.store.Refresh("m", func(err error) { read = err })
+	if o := former.ask(change); !o.Unknown() || !errors.Is(read, ErrUnavailable) {
+		t.Errorf("a change gets %v, and a read %v", o.Err, read)
+	}
+}
+
+// isCall picks requests, pulls of tables, and their answers.
+func isCall(datagram []byte) bool { return datagram[0] == 1 }
+
 func TestALeaderThatIsBelowTheFloorFetchesBeforeItDecides(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 7).begin()
-	w.relays[0].crash()
+	w := newWorld(t, 1, 5).begin()
+	behind, stale := w.relays[0], on(protocol.Unmute, "bo")
+	stale.Meeting, stale.IfSeen = "m", true
+	behind.crash()
+	w.relays[4].must(mute)
 	w.run(5 * time.Second)
-	var changes []Request
-	for i := range 20 {
-		change := on(protocol.Mute, "bo")
-		change.Meeting, change.IfSeen = fmt.Sprint(i), true
-		w.relays[6].must(change)
-		changes = append(changes, change)
-	}
-	w.run(2 * time.Minute) // the pushes are over
-	w.unpushed = w.relays[0]
-	w.relays[0].start()
-	for _, r := range w.relays[1:] {
-		r.store.Drain()
-	}
-	if w.run(10 * time.Second); w.leader() != w.relays[0] {
+	w.unpushed, w.lose = behind, func(from, _ *relay, datagram []byte) bool { return from == behind && isCall(datagram) }
+	behind.start()
+	w.run(5 * time.Second)
+	w.leader().crash()
+	if w.run(3 * time.Second); w.leader() != behind {
 		t.Fatal("it does not lead")
 	}
-	for _, change := range changes {
-		if o := w.relays[6].ask(change); !errors.Is(o.Err, ErrChanged) {
-			t.Errorf("in meeting %s a stale request gets %v", change.Meeting, o.Err)
+	for _, want := range []error{ErrUnavailable, ErrChanged} {
+		var got error
+		if err := behind.store.Submit(stale, func(o Outcome) { got = o.Err }); err != nil {
+			t.Fatal(err)
 		}
+		if w.run(3 * time.Second); !errors.Is(got, want) {
+			t.Errorf("a stale request gets %v, want %v", got, want)
+		}
+		w.lose = nil
+	}
+}
+
+func TestTheLogKeepsWhatMostLedgersHaveNotSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 5).begin()
+	leader := w.leader()
+	for _, r := range w.relays {
+		r.ledgerFails = r != leader
+	}
+	leader.call(mute)
+	w.run(20 * time.Second)
+	for _, r := range w.relays {
+		if r.ledgerFails = false; r == leader {
+			r.crash()
+		} else {
+			r.start()
+		}
+	}
+	if w.run(10 * time.Second); !w.relays[4].read(mute).Yes {
+		t.Error("the mute is lost")
+	}
+}
+
+func TestALateCopyOfARequestCountsInNoLaterTerm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3).begin()
+	leader, asker := w.leader(), w.follower()
+	var copies [][]byte
+	w.lose = func(from, _ *relay, datagram []byte) bool {
+		if from == asker && isCall(datagram) {
+			copies = append(copies, datagram)
+		}
+		return false
+	}
+	asker.must(mute)
+	w.lose = nil
+	leader.must(unmute)
+	for _, restarts := range []bool{false, true} {
+		if restarts {
+			leader.start()
+		}
+		if w.run(time.Minute); w.leader() != leader || len(copies) == 0 {
+			t.Fatal("the copies would reach no leader")
+		}
+		for _, datagram := range copies {
+			leader.store.HandleDecisions(asker.ID, datagram)
+		}
+		w.wantEverywhere(mute, false)
 	}
 }
 
@@ -376,6 +447,23 @@ func TestHistoryHasEveryRulingThatStoodDuringARecording(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("it has %v, want %v", got, want)
+	}
+}
+
+func TestHistoryHasARemovalThatIsLiftedDaysAfterItsRecording(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1).begin()
+	r := w.relays[0]
+	r.must(on(protocol.StartRecording, ""))
+	removed := r.must(on(protocol.Remove, "bo"))
+	r.must(on(protocol.StopRecording, ""))
+	r.skew = 47 * time.Hour
+	if w.run(time.Minute); r.store.Recording("m").Version != 0 {
+		t.Fatal("the recording's register has not lapsed")
+	}
+	r.must(on(protocol.Readmit, "bo"))
+	if got := r.store.History("m", r.store.MattersOf("m", "bo", false, nil)); len(got) != 2 || got[0].Version != removed || !got[0].Stops {
+		t.Errorf("it has %v", got)
 	}
 }
 

@@ -27,7 +27,10 @@ func (s *Store) draftOnSender(now mono.Time, w ledger.Write) (ledger.Draft, erro
 	recorded, old := s.ledger.Lookup(ledger.Question{Meeting: w.Meeting, Topic: ledger.Recording}), s.ledger.Lookup(w.Question)
 	w.Above = recorded.At
 	d, err := s.ledger.Draft(now, w)
-	if len(d.Rulings) > 0 && old.At != 0 && (recorded.Yes || recorded.At > old.At) {
+	lapsed := func() bool { // a removal outlasts the register of the recording that it stood in
+		return recorded.At == 0 && slices.ContainsFunc(s.ledger.Rulings(w.Meeting), func(r ledger.Ruling) bool { return r.Topic == ledger.RecordingDeleted })
+	}
+	if len(d.Rulings) > 0 && old.At != 0 && (recorded.Yes || recorded.At > old.At || old.Topic == ledger.Removed && lapsed()) {
 		key := fmt.Sprintf(replacedFormat, old.At, old.Topic, stopsSender(old), xxh3.HashString(old.Participant))
 		d.Rulings = append(s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, key)}), d.Rulings...)
 	}

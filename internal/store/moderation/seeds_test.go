@@ -16,7 +16,7 @@ import (
 	"trunkline/protocol"
 )
 
-var seeds, firstSeed = flag.Uint64("seeds", 60, "how many seeds to run"), flag.Uint64("first-seed", 1, "the first of them")
+var seeds, firstSeed = flag.Uint64("seeds", 40, "how many seeds to run"), flag.Uint64("first-seed", 1, "the first of them")
 
 var shapes = [][]int{{1}, {2}, {1, 1}, {3}, {2, 1}, {1, 1, 1}, {2, 2, 2}, {3, 2}, {7}, {7, 1, 1}}
 

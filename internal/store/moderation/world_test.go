@@ -53,6 +53,7 @@ type relay struct {
 	store        *Store // nil while it is down
 	rulings, log disklog.Contents
 	diskFails    bool
+	ledgerFails  bool // only its rulings are not saved
 	skew         time.Duration
 	side         int
 	deaf         bool // it sends, and hears nothing
@@ -149,7 +150,7 @@ func (r *relay) start() {
 		data := slices.Clone(commit.Data)
 		r.after(time.Millisecond+r.within(20*time.Millisecond), func() {
 			err := errors.New("the disk is full")
-			if r.store == store && !r.diskFails {
+			if r.store == store && !r.diskFails && (!r.ledgerFails || disk != &r.rulings) {
 				if err = nil; commit.Snapshot {
 					*disk = disklog.Contents{}
 				}

@@ -13,7 +13,7 @@ import (
 // Why a request has no verdict.
 var (
 	ErrUnavailable = errors.New("most of the cluster's voters are out of reach, or have no leader yet, so nothing was done: repeat it")
-	ErrBusy        = errors.New("too many other requests were waiting, so nothing was done: repeat it")
+	ErrBusy        = errors.New("the leader could not get to this in time, so nothing was done: repeat it")
 	ErrUnknown     = errors.New("this relay cannot say whether that was done: repeat it with the same sequence")
 	// ErrIdle leaves the request to its own relay.
 	ErrIdle = errors.New("a relay of an earlier release is a member, so the log is idle")

@@ -24,5 +24,5 @@ func (n *Node) makeRoom() {
 			return
 		}
 	}
-	d.stale = !n.config.Discard(d.failure)
+	d.stale, d.savedMark = !n.config.Discard(d.failure), Mark{}
 }
