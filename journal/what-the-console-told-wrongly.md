@@ -9,7 +9,7 @@ An operator's trial found six wrong answers. Each was a kind, and is mended as o
 | Somebody whose line was cut looked well, and then was not found. | Silence only ended a stay in hindsight. | Over 3 s of silence while pictures are sent is a freeze. A search lists her until her session ends. Rankings do not, since they could not see that she is back on another relay. Once she had resumed, the whole gap still showed as "reconnecting", which points at a relay. It is now her line's, if it was over 3 s and her last relay ran and answers at once. A silence of 6 s also counted as 4, since a freeze was dated back only to the last note of any kind. |
 | A line that lost 50% showed 3 to 7%. | It was the estimator's figure, which leaves out what it blames on congestion. | The operator gets a plain average of all loss. |
 | "All is well" stood for 5 s over a hung relay. | Only a failed request changed it. | A timer shows the figures' age, and withdraws a good verdict. |
-| A viewer behind a proxy, and one behind a wall, both "never connected". | Each first connection failed alike. | Once any connection of a person has had media, their failed ones count as `connecting`. The others are ranked first. |
+| A viewer behind a proxy, and one behind a wall, both "never connected". | Each first connection failed alike. | Once any connection of a person has had media, their failed ones count as `connecting`, as does the wait between them, which at first passed for `reconnecting`. The others are ranked first. |
 
 We weighed leaving those without media out of the attendance. An office in which nobody gets through would then vanish from the ranking, so they stay in, and are counted beside it.
 

@@ -174,3 +174,16 @@ func TestASilenceIsNotTheClientsFaultIfItsRelayWasCutOff(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
+
+func TestTheWaitForAFirstMediaIsNoReconnection(t *testing.T) {
+	records := play(t, func(w *world) {
+		a := w.arrive("a", "")
+		time.Sleep(time.Second)
+		a.Closed("", true)
+		time.Sleep(7 * time.Second)
+		w.stay("b", "a").Closed("", false)
+	})
+	if got, want := story(records), "| 18s, 8 frozen, 0 low: a disconnected b left, freeze connecting 0s-8s"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}

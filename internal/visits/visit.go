@@ -229,9 +229,10 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 		return
 	}
 	earlier.shift(-skew)
+	reason := inspect.Reconnecting // of the gap
 	for i := range earlier.Spells {
 		if earlier.Spells[i].Reason == inspect.MediaBlocked { // it has come up here
-			earlier.Spells[i].Reason = inspect.Connecting
+			earlier.Spells[i].Reason, reason = inspect.Connecting, inspect.Connecting
 		}
 	}
 	if len(earlier.Stays) > 0 {
@@ -248,8 +249,7 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 	}
 	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
 		v.Frozen = round(v.Frozen + gap.Seconds())
-		reason := inspect.Reconnecting
-		if earlier.Unheard && gap > failoverSpan && v.now().Sub(v.connectedAt) < claimPatience { // a relay that answers late was itself cut off
+		if reason == inspect.Reconnecting && earlier.Unheard && gap > failoverSpan && v.now().Sub(v.connectedAt) < claimPatience { // a relay that answers late was itself cut off
 			reason = inspect.LastMileSilent
 		}
 		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: reason, From: v.connectedAt.Add(-gap), To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
