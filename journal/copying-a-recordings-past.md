@@ -7,9 +7,9 @@ A new holder copied at 3 to 5 times real time. In the outside check (`recorders`
 | Design | 60 ms round trip | 160 ms | Real relays, 80 ms |
 |---|---|---|---|
 | Rounds, four pieces at a time | 9.2 | 5.6 | 8.6 (13 Mbps) |
-| **One window for each path, and a pipeline of pieces** | 41 to 67 | 30 to 31 | 62 (93 Mbps) |
+| **One window for each path, and a pipeline of pieces** | 41 to 67 | 35 to 43 | 62 (93 Mbps) |
 
-Figures are times real time, for two minutes at 2 Mbps on virtual time with 1% loss, and for three minutes at 1.5 Mbps on two processes. Each is from the new copy's first file, so it includes up to 2 s in which the window grows. The ranges are of three runs. Seed 7403 is now whole.
+Figures are times real time, for two minutes at 2 Mbps on virtual time with 1% loss, and for three minutes at 1.5 Mbps on two processes. Each is from the new copy's first file, so it includes up to 2 s in which the window grows. The ranges are of three runs, and of twelve runs of three minutes. That test at first gave 30, since it also waited for the newest pieces, which are left to settle. Seed 7403 is now whole.
 
 - All fetches from one relay share a window. It doubles until chunks wait 50 ms or a fifth are lost, and then probes by an eighth. A chunk is asked for again once later ones have overtaken it.
 - A fetch is outside the window until its first chunk, since an answer can take seconds to make. Viewers' fetches and pings would else wait behind it.

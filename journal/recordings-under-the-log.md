@@ -11,6 +11,16 @@ The pieces' notes still give the times that are played, since versions are dates
 
 **A stop on a side with no recorder** was heard only at the heal, and the recording went on until then. A recorder that was missing relays at the stop's date now ends there, a second later. It takes the later of two readings of that date, so one step of the clocks cuts off nothing.
 
+## What the seeded test found
+
+Three of 1,200 seeds left a recording `incomplete` though no disk was lost. Each needed two faults close together. Their plans are in `e2e/seeded/testdata`.
+
+- A recorder told the ledger of a piece whose only sample was a note that it had already, so no file showed it. It now saves its account first.
+- The first recorders began during a gap, and only older copies could vouch for one. Copies that had no piece yet now can.
+- A relay dropped its copy and restarted, so the copy passed for lost. The ledger now has a note of the drop.
+
+**A wrong guess** was that holders did not clear the bucket after a deletion. The store in memory said that it had deleted the null version, and kept it. A relay now lists again.
+
 ## Tests whose requests are now refused
 
 Each tries both sides. `notDecided` wants 503 with "nothing was done", and the test's own end shows that it had no effect.

@@ -25,7 +25,7 @@ func TestANewHolderCopiesThePastAtThirtyTimesRealTime(t *testing.T) {
 		w.speakRichly("east-1", 2)
 		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
 		w.id = w.list("east-1").Recordings[0].ID
-		time.Sleep(past)
+		time.Sleep(past + 6*time.Second) // the newest pieces are not fetched until they have settled
 		w.Crash("west-1")
 		w.ok(os.RemoveAll(west.DataDir))
 		w.Restart("west-1")

@@ -22,8 +22,8 @@ func TestRecordersThatBeganTogetherAreLevelThoughOneHasSavedFirst(t *testing.T) 
 func TestOnlyACopyThatWasLostPutsAGapInDoubt(t *testing.T) {
 	for name, theirs := range map[string]replica.Meta{"lost": {}, "dropped": {Account: recording.Account{End: recording.End{At: recording.Forever, Of: 1}}}} {
 		m := replica.Meta{Info: recording.Info{Started: time.Now().Add(-time.Minute)}}
-		noteHolder(&m, 2, replica.Meta{Since: m.Started.UnixMilli()}, time.Now())
-		noteHolder(&m, 2, theirs, time.Now())
+		noteHolder(&m, 2, replica.Meta{Since: m.Started.UnixMilli()}, false, time.Now())
+		noteHolder(&m, 2, theirs, false, time.Now())
 		if (m.Doubted != nil) != (name == "lost") {
 			t.Errorf("after a copy was %s, %v are in doubt", name, m.Doubted)
 		}

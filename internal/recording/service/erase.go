@@ -11,14 +11,16 @@ import (
 
 // What a source sent against a ruling, and each deleted caption, is erased from a stopped recording's copies and from the bucket.
 
-// knowsAll reports whether every relay says that it has nothing more, such as the note of an unmute.
+// knowsAll reports whether every relay says that it has nothing more, such as the note of an unmute, and the history is whole.
 func (s *Service) knowsAll(ctx context.Context, own replica.Meta) bool {
 	reach := s.reach.Load()
 	if reach.missing() > 0 {
 		return false
 	}
 	copies, unheard := s.survey(ctx, reach, reach.relays, own.Info)
-	return unheard == nil && s.Moderation.Knows(own.Meeting) && !slices.ContainsFunc(copies[own.ID], func(other source) bool {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	return unheard == nil && s.Moderation.Sync(ctx, own.Meeting) == nil && !slices.ContainsFunc(copies[own.ID], func(other source) bool {
 		return other.Meta.State == recording.Live || other.Meta.Digest != own.Digest && own.Taken[other.ID] != other.Meta.Digest
 	})
 }

@@ -20,6 +20,9 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 	usual := len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays())))
 	for _, gap := range joint.Lacking() {
 		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
+		if joint.Covers.Has(0) && !slices.ContainsFunc(all, func(s source) bool { return s.Meta.Pieces.Within(recording.Windows{{0, gap[1]}}) != nil }) {
+			before = j.info.Started.Add(recording.StartOf(gap[1])).UnixMilli() // its first recorders may have begun in the gap
+		}
 		witnesses, recorders := 0, 1
 		for _, s := range all {
 			if s.Unfit || max(s.Meta.Since, s.Meta.Restored) > before {

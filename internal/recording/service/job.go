@@ -117,7 +117,7 @@ func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
 	ruled := j.Moderation.Recording(j.info.Meeting)
 	if ruled.Abandoned && j.recorder.attended() {
 		j.Moderation.ResumeRecording(j.info, ruled.Version)
-		return briskly
+		ruled = moderation.Recorded{Info: j.info, Version: j.version} // it goes on until that is committed
 	}
 	j.live.Store(ruled.ID == j.info.ID)
 	if j.live.Load() {

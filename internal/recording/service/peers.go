@@ -179,20 +179,21 @@ func (j *job) hear(ctx context.Context, relay cluster.Relay, p *peer, q question
 	}
 	if held := j.held.Load(); held != nil {
 		onDisk := j.onDiskOf(id, j.info)
+		dropped := j.Moderation.Dropped(j.info, held.Meta().Others[id])
 		held.Update(func(m *replica.Meta) {
 			if !p.holds() {
 				m.Hear(relay.Name, onDisk)
 			}
-			noteHolder(m, id, p.Meta, date)
+			noteHolder(m, id, p.Meta, dropped, date)
 			noteAhead(m, id, p.status)
 		})
 	}
 }
 
 // noteHolder takes since when another relay has had its copy, or zero. If an earlier one has gone, it may have taken along
-// what this copy lacks of its time. One that was dropped has not, and its relay still tells of its End.
-func noteHolder(m *replica.Meta, id cluster.RelayID, theirs replica.Meta, now time.Time) {
-	since, dropped := theirs.Since, theirs.Since == 0 && theirs.End != recording.End{}
+// what this copy lacks of its time. One that was dropped has not: the ledger says so, or its relay still tells of its End.
+func noteHolder(m *replica.Meta, id cluster.RelayID, theirs replica.Meta, dropped bool, now time.Time) {
+	since, dropped := theirs.Since, dropped || theirs.Since == 0 && theirs.End != recording.End{}
 	_, listed := m.Taken[id]
 	if m.Others[id] == since && listed == (since != 0) {
 		return

@@ -80,6 +80,8 @@ func (j *job) drop(gone bool) {
 	j.chores = chores{repairs: lane{busy: true}}
 	if gone {
 		j.Moderation.NoteExpiry(j.info.Meeting, j.info.ID)
+	} else if j.live.Load() {
+		j.Moderation.NoteDropped(j.info, j.dropped.Since)
 	}
 	j.running.Go(func() {
 		if err := held.Remove(); err != nil {

@@ -112,7 +112,7 @@ func (r *recorder) write(ctx context.Context, late bool) {
 				r.ruled.Store(true) // the past may have come, with its rulings
 			}
 			r.awaited.Store(max(r.awaited.Load(), int64(p.window+1)))
-			if late && saved && p.covered {
+			if late && saved && p.covered && r.held.Save() == nil { // a piece may add nothing, and then only the account shows it
 				late = false
 				r.Moderation.NoteTakenUp(r.info, p.window)
 			}

@@ -35,6 +35,8 @@ const (
 	lost noteKind = "\x06"
 	// hosting is followed by an id, a space, and a source that was a host's. Source zero says that its recorders note those.
 	hosting noteKind = "\x07"
+	// dropped is followed by an id, a space, and the date at which a copy was begun that has been handed on.
+	dropped noteKind = "\x08"
 	// begun is followed by an id, and is written ahead of the start. Yes says that the event was set up to publish. Its value is
 	// the last ledger.Voiding, if endings have spared tokens since. A recording from before these notes has none.
 	begun noteKind = "\x10"
@@ -107,6 +109,18 @@ func (s *Store) Loss(info recording.Info) (noted, told bool) {
 	defer s.mu.Unlock()
 	note := s.ledger.Lookup(lost.of(info.Meeting, info.ID))
 	return note.At != 0, note.Yes
+}
+
+// NoteDropped says that others have all of a live recording's copy, which is gone.
+func (s *Store) NoteDropped(info recording.Info, since int64) {
+	s.tryWrite(ledger.Write{Question: dropped.of(info.Meeting, fmt.Sprint(info.ID, " ", since))})
+}
+
+// Dropped reads that.
+func (s *Store) Dropped(info recording.Info, since int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Lookup(dropped.of(info.Meeting, fmt.Sprint(info.ID, " ", since))).At != 0
 }
 
 // NoteHost says that a recorded source is a host's.
