@@ -9,7 +9,7 @@ import (
 )
 
 func TestAStoppedRehearsalThatIsLeftLiveClosesWithinAnHour(t *testing.T) {
-	inTaping(t, func(t *testing.T, w *taping) {
+	inTaping(t, func(_ *testing.T, w *taping) {
 		w.api("east-1", "PUT /event", `{"open": true}`, http.StatusNoContent)
 		segment := w.record()
 		w.opens("just after its stop", segment, true, w.Token("eve", token.Audience))
