@@ -75,6 +75,8 @@ type Person struct {
 	Raised  bool   `json:"raised,omitempty"`
 	Muted   []Kind `json:"muted,omitempty"`
 	Removed bool   `json:"removed,omitempty"`
+	// InvitedToSpeak says that their token is a speaker's, and a host has sent them back.
+	InvitedToSpeak bool `json:"invited_to_speak,omitempty"`
 	// Spotlit says that the pin is on their camera, whether that is on or off.
 	Spotlit bool `json:"spotlit,omitempty"`
 	// Unconfirmed says that some relay may not have a ruling on them yet. Only the relay at which it was made knows.

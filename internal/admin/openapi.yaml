@@ -789,6 +789,7 @@ components:
         raised: {type: boolean}
         muted: {type: array, items: {$ref: "#/components/schemas/Kind"}}
         removed: {type: boolean}
+        invited_to_speak: {type: boolean, description: Their token is a speaker's and a host has sent them back}
         spotlit: {type: boolean, description: The pin is on their camera even while that is off}
         unconfirmed: {type: boolean, description: Some relay lacks a ruling on them that was made at this one}
         holds:

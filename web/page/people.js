@@ -190,7 +190,7 @@ export class People {
       this.#attempt(name, ruling, done);
     };
     if (action === "stage" && isStaged(role)) takeOff(host.setRole(participant, "audience"));
-    else if (action === "stage") this.#attempt(name, host.setRole(participant, "guest"), done);
+    else if (action === "stage") this.#attempt(name, host.setRole(participant, person.invited_to_speak ? "speaker" : "guest"), done);
     else if (action === "crew") confirmThen(promotion(nameOf(person)), () => this.#attempt(name, host.setRole(participant, "speaker"), done));
     else if (action === "hand") this.#attempt(name, host.lowerHand(participant), done);
     else if (action !== "remove") this.#attempt(name, host.setMuted(participant, !muted.includes(action), action), done);

@@ -87,7 +87,7 @@ export function undecidedWords(error) {
 /** What a host is asked before an ending. @param {Pick<Meeting, "keepsLinks" | "event">} meeting */
 export function endingWords({ keepsLinks, event }) {
   const yes = "End it for everyone";
-  if (keepsLinks) return { question: "End the rehearsal for everyone?", consequence: "Everybody is put out, and its chat, questions and polls are cleared. It has not gone live, so invitations still work.", yes };
+  if (keepsLinks) return { question: "End the rehearsal for everyone?", consequence: "Everybody is put out, and its chat, questions and polls are cleared. It has not gone live, so invitations still work, except for anybody who is still removed.", yes };
   const sentences = [
     "Everybody is put out, and every personal link that has been sent stops letting people in. This cannot be undone.",
     event && "If this was a rehearsal, go backstage and leave instead.",

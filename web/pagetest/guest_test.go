@@ -46,3 +46,16 @@ func TestAQuestionerIsAGuestUntilAHostMakesThemASpeaker(t *testing.T) {
 	gil.press("Share your screen")
 	hana.stageMoves("Gil’s screen")
 }
+
+func TestPeopleComeOnStageAsTheyWereInvited(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startRelays(t, "regions: {east: 2}")
+	c.setUp("--title", "Results")
+	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-2")
+	open.page(c.invitation("Gus", token.Guest, "east-2")).enter()
+	hana.press("Move to audience: Ada")
+	ada.Await("says('A host has moved you to the audience')")
+	hana.press("Bring on stage: Ada")
+	ada.Await("button('Share your screen')")
+	hana.lists("Ada: On stage, microphone off", "Gus: Guest, once live, microphone off", "Hana: Host, microphone off")
+}

@@ -41,6 +41,7 @@
  * @property {boolean} [raised]
  * @property {Kind[]} [muted]
  * @property {boolean} [removed]
+ * @property {boolean} [invited_to_speak] Their token is a speaker's, and a host has sent them back.
  * @property {boolean} [spotlit] The pin is on their camera, whether that is on or off.
  * @property {boolean} [unconfirmed] Some relay may not have a ruling on them yet.
  * @property {Hold[]} [holds] What of the above is only a hold: it is not decided yet, and is in force on the relays in reach.

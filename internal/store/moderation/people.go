@@ -32,6 +32,10 @@ func (s Standing) Attendee(claims token.Claims, raisedAt uint64) attendance.Atte
 		return attendance.Attendee{}
 	}
 	who := attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raisedAt != 0, RaisedAt: raisedAt}
+	who.InvitedToSpeak = s.SentBack && claims.Role == protocol.Speaker
+	if s.Waits {
+		who.Role = protocol.Guest
+	}
 	for i, mute := range muteTopics {
 		if slices.Contains(s.Muted, mute.kind) {
 			who.Muted |= 1 << i
@@ -98,6 +102,7 @@ func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 		return protocol.Person{
 			Participant: who.Participant, Name: who.Name, Present: present && !removed, Role: standing.Role, Raised: who.Raised && !removed,
 			Muted: standing.Muted, Removed: removed, Spotlit: pin.On(who.Participant), Unconfirmed: s.unconfirmed(meeting, who.Participant),
+			InvitedToSpeak: who.InvitedToSpeak,
 		}
 	}
 

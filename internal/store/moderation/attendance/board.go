@@ -40,6 +40,8 @@ type Attendee struct {
 	// RaisedAt is the Date of a raised hand. Add takes zero to mean now.
 	RaisedAt uint64
 	Muted    uint8 // a bit for each kind that their relay withholds
+	// InvitedToSpeak says that their token is a speaker's, and a host has sent them back.
+	InvitedToSpeak bool
 }
 
 // Roll is what a meeting's hosts are told.

@@ -151,7 +151,7 @@ func TestEveryHostGetsTheSameRollOfAFullStage(t *testing.T) {
 	}
 }
 
-var sample = statement{version: 7, hands: 2, entries: []entry{{Attendee: Attendee{"ada", "Ada", protocol.Speaker, true, 5, 0}, since: 6}}}
+var sample = statement{version: 7, hands: 2, entries: []entry{{Attendee: Attendee{"ada", "Ada", protocol.Speaker, true, 5, 0, false}, since: 6}}}
 
 func TestGoldenBytes(t *testing.T) {
 	const golden = "3217" + "0a03616461" + "1203416461" + "1a07737065616b6572" + "2005" + "2806" + "0a016d" + "1007" + "1802" + "2801"

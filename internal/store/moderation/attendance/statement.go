@@ -27,13 +27,14 @@ const (
 	tagRaisedAt
 	tagSince
 	tagMuted
+	tagInvitedToSpeak
 )
 
 const (
 	// pageBytes leaves room in a datagram for a page's other fields, with the longest name of a meeting.
 	pageBytes = quorum.MaxPacket - 180
 	// entryBytes is the most that an entry takes beside its texts.
-	entryBytes = 28
+	entryBytes = 31
 	// mostPages is beyond what a statement of the longest names needs.
 	mostPages = 256
 	mostHands = 1 << 24
@@ -58,7 +59,7 @@ func (s *statement) pages(meeting string) [][]byte {
 		if used > pageBytes {
 			pages, used = append(pages, nil), e.size()
 		}
-		item := tagged.Writer(nil).Text(tagParticipant, e.Participant).Text(tagName, e.Name).Text(tagRole, string(e.Role))
+		item := tagged.Writer(nil).Text(tagParticipant, e.Participant).Text(tagName, e.Name).Text(tagRole, string(e.Role)).Bool(tagInvitedToSpeak, e.InvitedToSpeak)
 		pages[len(pages)-1] = pages[len(pages)-1].Item(tagEntry, item.Uint(tagRaisedAt, e.RaisedAt).Uint(tagSince, e.since).Uint(tagMuted, uint64(e.Muted)))
 	}
 	packets := make([][]byte, len(pages))
@@ -89,7 +90,7 @@ func parsePage(packet []byte) (*page, error) {
 	p.version, p.hands = f.Uint(tagVersion), int(f.Uint(tagHands))
 	for item := range f.Messages(tagEntry) {
 		who := Attendee{Participant: item.Text(tagParticipant), Name: item.Text(tagName), Role: protocol.Role(item.Text(tagRole)), Raised: item.Has(tagRaisedAt)}
-		who.RaisedAt, who.Muted = item.Uint(tagRaisedAt), uint8(item.Uint(tagMuted))
+		who.RaisedAt, who.Muted, who.InvitedToSpeak = item.Uint(tagRaisedAt), uint8(item.Uint(tagMuted)), item.Bool(tagInvitedToSpeak)
 		p.entries = append(p.entries, entry{Attendee: who, since: item.Uint(tagSince)})
 	}
 	return p, nil
