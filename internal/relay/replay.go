@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -72,18 +74,26 @@ type recordingsHost struct {
 	claims token.Claims
 }
 
-func (h recordingsHost) AudienceOf(info recording.Info) recording.Audience {
-	return h.relay.moderation.AudienceOf(info)
+// AudienceOf reads the version first, so that it is no later than what the host sees.
+func (h recordingsHost) AudienceOf(info recording.Info) (recording.Audience, uint64) {
+	reading, _ := h.relay.moderation.Read(h.claims.Meeting, &protocol.Message{Type: moderation.PublishRecording, Participant: info.ID}) // a listed id is valid
+	return h.relay.moderation.AudienceOf(info), reading.Version
 }
 
-func (h recordingsHost) Publish(ctx context.Context, id string, published bool) ([]string, error) {
-	request := &protocol.Message{Type: moderation.HideRecording, Participant: id}
+func (h recordingsHost) Publish(id string, published bool, version *uint64) ([]string, error) {
+	request := moderation.Request{Meeting: h.claims.Meeting, Message: &protocol.Message{Type: moderation.HideRecording, Participant: id}, Arrived: mono.Now()}
 	if published {
 		request.Type = moderation.PublishRecording
 	}
-	unreached, err := h.relay.moderation.Rule(ctx, h.claims.Meeting, request)
-	h.relay.log.Info("a host's request", "to", request.Type, "meeting", h.claims.Meeting, "host", h.claims.Subject, "recording", id, "saved", err == nil)
-	return unreached, err
+	if version != nil {
+		request.Seen, request.IfSeen = *version, true
+	}
+	outcome := h.relay.moderation.Do(request)
+	h.relay.log.Info("a host's request", "to", request.Type, "meeting", h.claims.Meeting, "host", h.claims.Subject, "recording", id, "saved", outcome.Err == nil)
+	if errors.Is(outcome.Err, moderation.ErrChanged) {
+		return nil, replay.ErrOutdated
+	}
+	return outcome.Unreached, outcome.Err
 }
 
 // oneOfEachRegion draws them anew each time, which spreads the viewers of one link over a region.

@@ -5,7 +5,7 @@ import { relaysByHTTP } from "./entry.js";
 /**
  * Times are in seconds.
  * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
- * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody"}} Summary Only a host is told `audience`.
+ * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody", version?: number}} Summary Only a host is told `audience`, and its `version`.
  * @typedef {{at: number, text: string, language?: string}} Note
  * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
  * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
@@ -58,13 +58,13 @@ export class Archive {
   }
 
   /**
-   * For a host.
-   * @param {string} id
+   * For a host. By the version, a request that was given up undoes no later one.
+   * @param {Summary} recording
    * @param {boolean} published
    * @returns {Promise<{unreached: string[]}>}
    */
-  async publish(id, published) {
-    return new Response(await this.#ask(`/${encodeURIComponent(id)}/published`, { method: published ? "PUT" : "DELETE" })).json();
+  async publish({ id, version = 0 }, published) {
+    return new Response(await this.#ask(`/${encodeURIComponent(id)}/published?version=${version}`, { method: published ? "PUT" : "DELETE" })).json();
   }
 
   /** Goes over to the nearest region, whose cache spares the trunks. */

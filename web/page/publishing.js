@@ -23,29 +23,29 @@ export class Publishing {
   #publish = element("button", { type: "button" }, "Publish");
   #hide = element("button", { type: "button" }, "Hide");
   node = element("div", { className: "publishing" }, this.#state, this.#publish, this.#hide, this.#problem);
+  #recording;
 
   /**
    * @param {Archive} archive
-   * @param {string} id
+   * @param {Summary} recording
    * @param {() => Promise<unknown>} relist
    */
-  constructor(archive, id, relist) {
+  constructor(archive, recording, relist) {
+    this.#recording = recording;
     const decide = async (/** @type {boolean} */ published) => {
       setText(this.#problem, "");
-      try {
-        const { unreached } = await archive.publish(id, published);
-        if (unreached.length > 0) setText(this.#problem, `Some servers are out of reach (${unreached.join(", ")}), and go on as before until they are back.`);
-      } catch (error) {
-        setText(this.#problem, `That may not have worked (${error instanceof Error ? error.message.trim() : error}).`);
-      }
+      const reply = await archive.publish(this.#recording, published).catch((error) => new Error(`That may not have worked (${error.message.trim()}).`));
       await relist().catch(() => {}); // the line stays as it was
+      if (reply instanceof Error) setText(this.#problem, this.#recording.audience === (published ? "everybody" : "hosts") ? "" : reply.message); // an earlier try may have
+      else if (reply.unreached.length > 0) setText(this.#problem, `Some servers are out of reach (${reply.unreached.join(", ")}), and go on as before until they are back.`);
     };
     this.#publish.onclick = () => confirmThen(publishing, () => void decide(true));
     this.#hide.onclick = () => void decide(false);
   }
 
   /** @param {Summary} recording */
-  draw({ audience }) {
+  draw(recording) {
+    const { audience } = (this.#recording = recording);
     this.node.hidden = !audience;
     setText(this.#state, audience ? audiences[audience] : "");
     this.#publish.hidden = audience === "everybody";

@@ -64,7 +64,7 @@ export async function offerRecordings(place, token, entitle) {
       const [words, button] = [offerWords(recording, recordings), buttons.get(recording.id) ?? element("button", { type: "button" })];
       buttons.set(recording.id, Object.assign(button, { ariaLabel: words, onclick: () => watch(archive, title, recording).then(offer).catch(() => {}) }));
       button.replaceChildren(words, element("span", { className: "faint" }, clockWords(recording.duration)));
-      const line = lines.get(recording.id) ?? new Publishing(archive, recording.id, offer);
+      const line = lines.get(recording.id) ?? new Publishing(archive, recording, offer);
       lines.set(recording.id, line);
       line.draw(recording);
       return [button, line.node];

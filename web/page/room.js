@@ -112,7 +112,7 @@ export class Room {
     this.#rewound = false;
     this.#meeting.setVolume(memory.volume);
     if (outcome instanceof ArchiveError) this.tell(`The recording cannot be watched: ${outcome.message}.`);
-    else if (!outcome) this.tell("The recording cannot be watched yet. Try again in a moment.");
+    else if (!outcome) this.tell("The recording cannot be watched yet, or a host has hidden it. Try again in a moment.");
   }
 
   /** @param {string} words Empty when the last has passed. */

@@ -6,7 +6,7 @@
 //	GET /v1/recordings                 those that the token opens, how many more are unreached, whether one is starting, and a relay of each region
 //	GET /v1/recordings/ID              its pieces, captions and chapters
 //	GET /v1/recordings/ID/PLACE?tag=T  a piece as a segment, or 409 if the piece at that place now has another tag
-//	PUT, DELETE /v1/recordings/ID/published   a host publishes it, or hides it
+//	PUT, DELETE /v1/recordings/ID/published?version=V   a host publishes it, or hides it; 409 if the list has another version by now
 //
 // A segment is the length of its header in four bytes, the header in JSON, a WebM head, a WebM cluster with the mixed
 // voices, and the frames. The page plays the sound through Media Source, and decodes the frames with WebCodecs.
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -51,10 +52,13 @@ type Viewer struct {
 
 // Host decides who may watch the recordings that their token opens.
 type Host interface {
-	AudienceOf(recording.Info) recording.Audience
-	// Publish names the relays that have yet to hear.
-	Publish(ctx context.Context, id string, published bool) (unreached []string, err error)
+	AudienceOf(recording.Info) (_ recording.Audience, version uint64)
+	// Publish names the relays that have yet to hear. It fails with ErrOutdated if a version is given, and is no longer the recording's.
+	Publish(id string, published bool, version *uint64) (unreached []string, err error)
 }
+
+// ErrOutdated keeps a request that the network has held up from undoing a later one.
+var ErrOutdated = errors.New("this has changed since it was listed, so nothing was done")
 
 // BarredError says that no relay would take a token.
 type BarredError struct{ Why error }
@@ -118,7 +122,7 @@ func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) e
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case errors.Is(err, recording.ErrNotFound):
 			http.Error(w, err.Error(), http.StatusGone) // an older relay says 404
-		case errors.Is(err, recording.ErrChanged):
+		case errors.Is(err, recording.ErrChanged), errors.Is(err, ErrOutdated):
 			http.Error(w, err.Error(), http.StatusConflict)
 		default:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -134,15 +138,16 @@ type summary struct {
 	Live        bool            `json:"live"`
 	Missing     []recording.Gap `json:"missing,omitempty"`
 	Interrupted []recording.Gap `json:"interrupted,omitempty"`
-	// Audience is in a host's list.
+	// Audience and its Version are in a host's list.
 	Audience recording.Audience `json:"audience,omitempty"`
+	Version  uint64             `json:"version,omitempty"`
 }
 
 func summarize(info recording.Info) summary {
 	if info.State == recording.Finishing { // the player takes it for one that still grows
 		info.Missing = nil
 	}
-	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps(), info.Interrupted.Gaps(), ""}
+	return summary{info.ID, info.Started, info.Duration.Seconds(), !info.State.Over(), info.Missing.Gaps(), info.Interrupted.Gaps(), "", 0}
 }
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
@@ -159,7 +164,7 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 		case info.Duration > 0:
 			told := summarize(info)
 			if viewer.Host != nil {
-				told.Audience = viewer.Host.AudienceOf(info)
+				told.Audience, told.Version = viewer.Host.AudienceOf(info)
 			}
 			open = append(open, told)
 		case !info.State.Over():
@@ -194,7 +199,15 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 	if !slices.ContainsFunc(all.Recordings, func(info recording.Info) bool { return info.ID == r.PathValue("id") && viewer.May(info) }) {
 		return recording.ErrNotFound
 	}
-	unreached, err := viewer.Host.Publish(r.Context(), r.PathValue("id"), r.Method == http.MethodPut)
+	var version *uint64
+	if query := r.URL.Query(); query.Has("version") {
+		named, err := strconv.ParseUint(query.Get("version"), 10, 64)
+		if err != nil {
+			return ErrOutdated
+		}
+		version = &named
+	}
+	unreached, err := viewer.Host.Publish(r.PathValue("id"), r.Method == http.MethodPut, version)
 	if err == nil {
 		_ = json.NewEncoder(w).Encode(map[string]any{"unreached": append([]string{}, unreached...)}) // fails only when the reader has gone
 	}
