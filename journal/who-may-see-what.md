@@ -15,6 +15,8 @@ Each came from one word that did two jobs: a speaker was both on stage and trust
 A guest's screen is told as muted, so both clients already withhold it, and resume when it is allowed. While the meeting is backstage a guest is told `audience`. That reuses sending back, which turns their devices off, so going live again puts no microphone on air.
 A failover nearly undid this: a relay that lacks the write keeps whoever may send backstage, which would have let a guest hear the crew. The guest is now held after that step too.
 
+**Bring on stage** at first made a guest even of an invited speaker who had been moved to the audience, and so took their slides. The hosts' list now marks those. The page's own memory of who was a speaker would not do: it would give the crew's chat back to a questioner who had once been made one by mistake.
+
 ## Recordings
 
 Stored recordings stay published, so a new one must be told from them.
@@ -29,6 +31,7 @@ Our first rule was "open until its meeting has ended". But the advice for a dres
 That still left open a rehearsal from which the crew just walk away: for a day, or for good in an open event. No relay knows whether a meeting has people without asking all others, and the employee who opens the link would be one. So it also closes when emptiness has stopped it, and an hour after its stop in any case.
 
 A host publishes by HTTP, with the token that the ending has voided. A join would begin another meeting, and displace the report.
+That path at first had none of the API's guards against a request that the network holds up, though the page tries one relay after another. A late copy published what a host had since hidden. The page now names the version that it saw, which needs no clock.
 
 ## Rehearsals
 
