@@ -722,7 +722,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [In a shared bucket, an earlier release's recordings can be any cluster's](bug-old-recordings-belong-to-every-cluster.md)
 - [In a spotlight, or if it is quiet, a dead `ingest` keeps the floor from its subject's other feed](bug-a-spotlight-holds-a-hung-ingest.md)
 - [In an intranet page, a reload put people out](bug-a-framed-reload-forgets-all.md)
-- [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md) **Open**
+- [In an upgrade from a release that polls, a brief source comes in a meeting of its own](bug-a-poller-misses-a-source.md)
 - [In Firefox a seek to a recording's end never ended](bug-a-seek-to-the-end-never-ends.md)
 - [Incomplete and upgraded recordings kept all that was muted beyond a cut](bug-an-upgrade-never-erases.md)
 - [Keyframes overflowed an office's line that had narrowed](bug-keyframes-overflow-a-narrowed-line.md)

@@ -115,8 +115,6 @@ type question struct {
 	Kept bool `json:"kept,omitempty"`
 	// ErasedUpTo is answered with Unerased, if the disk may have activity of Meeting up to that date.
 	ErasedUpTo uint64 `json:"erased_up_to,omitempty"`
-	// Since is set by the release before, which polls for its webhooks. It is answered with Changes.
-	Since *uint64 `json:"since,omitempty"`
 }
 
 func (q question) encode() []byte {
@@ -139,7 +137,6 @@ type answer struct {
 	Attendees     []inspect.Attendee   `json:"attendees,omitempty"`
 	Connections   []Connection         `json:"connections,omitempty"`
 	People        attendance.Statement `json:"people,omitempty"`
-	Changes       *changes             `json:"changes,omitempty"`
 	Generation    uint64               `json:"generation,omitempty"`
 	Version       uint64               `json:"version,omitempty"`
 	Under         string               `json:"under,omitempty"` // the name of the participant's that has that Version
@@ -150,11 +147,6 @@ type answer struct {
 	Visits        []visits.Record      `json:"visits,omitempty"`
 
 	relay cluster.Relay
-}
-
-// changes lets a relay that polls tell a restart from a sender's leaving.
-type changes struct {
-	Uptime time.Duration `json:"uptime"`
 }
 
 // Coverage is part of every reply.
@@ -220,9 +212,6 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 	if q.About&aboutHealth != 0 {
 		a.Health, a.Ways, a.OtherVersions = new(s.health()), s.Backbone.Ways(), s.Backbone.OtherVersions()
 		s.addTally(ctx, a)
-	}
-	if q.Since != nil {
-		a.Changes = &changes{time.Since(s.started)}
 	}
 	if q.ErasedUpTo != 0 {
 		a.Unerased = s.unerased(ctx, q)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/visits"
 	"trunkline/protocol"
@@ -122,12 +121,4 @@ func (t tree) path(source protocol.SourceID, relay string) []inspect.Hop {
 	}
 	slices.Reverse(path)
 	return path
-}
-
-// Presences asks one relay for its meetings.
-func (s *Service) Presences(ctx context.Context, relay cluster.Relay) (presences []inspect.Presence, answered bool) {
-	if a := s.ask(ctx, relay, question{About: aboutMeetings}); a != nil {
-		return a.Presences, true
-	}
-	return nil, false
 }

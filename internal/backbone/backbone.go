@@ -67,8 +67,6 @@ type Config struct {
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
 	// OnSender, if set, is cascade.Node's.
 	OnSender func(meeting, participant string, connected bool)
-	// OnOldPin is cascade.Node's.
-	OnOldPin func(meeting string, version uint64, source protocol.SourceID)
 	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
 	OnStranded func(bool)
 	Log        *slog.Logger
@@ -138,7 +136,7 @@ func Start(config Config) (*Backbone, error) {
 		Transmit:   b.transmit, Datagram: config.OnDatagram, Undeliverable: config.OnUndeliverable,
 		Queued: config.Loop.Host().QueuedTime, Dropped: socket.Drops, Log: config.Log,
 	}, b.emit)
-	b.node.OnListener, b.node.OnOldPin = config.OnListener, config.OnOldPin
+	b.node.OnListener = config.OnListener
 	if config.OnSender != nil {
 		b.node.OnSender = config.OnSender
 	}

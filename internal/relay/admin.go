@@ -23,7 +23,7 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	})
 	self, _ := c.Relay(name)
 	reporter := webhook.Start(webhook.Config{
-		Target: c.Webhook, Self: cluster.IDOf(name), Dir: self.DataDir, Reach: b.InReach, Presences: service.Presences, Nudge: service.Nudge,
+		Target: c.Webhook, Self: cluster.IDOf(name), Dir: self.DataDir, Reach: b.InReach,
 		Send: r.sender(webhookChannel), SendStreams: r.bulkSender(streamChannel), Log: r.log,
 	})
 	r.webhooks.Store(reporter)

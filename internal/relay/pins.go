@@ -6,16 +6,17 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/store/disklog"
 	"trunkline/protocol"
 )
 
-// In the last release a cluster of one relay kept its pins in a log of one frame, with an item for each.
+// In an early release a cluster of one relay kept its pins in a log of one frame, with an item for each.
 const (
 	oldPinsPath = "pins/pins.log"
 	oldPinTag   = 1
+
+	oldPinMeeting, oldPinVersion, oldPinSource = 1, 2, 3
 )
 
 // importPins moves those pins into the ledger, and deletes the log once all are saved there. A log that is damaged or is a
@@ -27,7 +28,7 @@ func (r *Relay) importPins(dir string) {
 	}
 	log, contents, err := disklog.Open(path)
 	if err != nil {
-		r.log.Warn("the last release's pins cannot be read", "error", err)
+		r.log.Warn("an early release's pins cannot be read", "error", err)
 		return
 	}
 	_ = log.Close() // nothing was written
@@ -44,9 +45,7 @@ func (r *Relay) importPins(dir string) {
 	}
 	pins, _ := tagged.Parse(contents.Frames[0]) // the log has checked it
 	for pin := range pins.Messages(oldPinTag) {
-		cascade.ReadOldPin(&pin, func(meeting string, version uint64, source protocol.SourceID) {
-			unsaved.Add(1)
-			r.moderation.ImportPin(meeting, version, source, saved)
-		})
+		unsaved.Add(1)
+		r.moderation.ImportPin(pin.Text(oldPinMeeting), pin.Uint(oldPinVersion), protocol.SourceID(pin.Uint32(oldPinSource)), saved)
 	}
 }

@@ -41,7 +41,6 @@ import (
 	"trunkline/internal/webhook"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/internal/webrtc/turnserver"
-	"trunkline/protocol"
 )
 
 // DrainTimeout is how long a draining relay serves clients that have not moved. A client needs
@@ -210,9 +209,6 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		Layout: linked.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 		OnSender: r.visits.NoteSender,
-		OnOldPin: func(meeting string, version uint64, source protocol.SourceID) {
-			r.moderation.ImportPin(meeting, version, source, nil)
-		},
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)

@@ -60,9 +60,6 @@ type Config struct {
 	Dir    string // this relay's data directory
 	// Reach is reporter.Config's.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
-	// Presences and Nudge are an admin.Service's.
-	Presences func(context.Context, cluster.Relay) ([]inspect.Presence, bool)
-	Nudge     func(cluster.RelayID)
 	// Send offers a datagram to the HandleDatagram of another relay, and SendStreams to its HandleStreams.
 	Send, SendStreams func(to cluster.RelayID, payload []byte)
 	Log               *slog.Logger
@@ -107,20 +104,13 @@ func Start(config Config) *Reporter {
 		r.later(func(now mono.Time) { r.node.Streams.Saved(now, err) })
 	})
 	r.node = reporter.New(mono.Now(), reporter.Config{
-		Self: config.Self, Reach: config.Reach, Send: config.Send, SendStreams: config.SendStreams, Nudge: config.Nudge, Log: config.Log,
+		Self: config.Self, Reach: config.Reach, Send: config.Send, SendStreams: config.SendStreams, Log: config.Log,
 		Passive: config.Target == nil, Unready: true, OutboxMayBeOld: outbox.Corrupt || outbox.Copied,
 		Date:        func(at mono.Time) time.Time { return time.Now().Add(at.Sub(mono.Now())) },
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		SaveOutbox:  func(frame []byte, snapshot bool) { r.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 		SaveStreams: func(frame []byte, snapshot bool) { r.streams.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 		Post:        func(event facts.Event) { r.post(Event{Event: event}, r.node.Posted) },
-		Inspect: func(relay cluster.Relay) {
-			r.requests.Go(func() {
-				if presences, answered := config.Presences(ctx, relay); answered {
-					r.later(func(now mono.Time) { r.node.Inspected(now, relay.ID, presences) })
-				}
-			})
-		},
 	}, outbox.Frames, streams.Frames)
 	r.visits.courier, r.announcer.courier, r.announcer.refused = r.node.NewCourier(), r.node.NewCourier(), map[string]bool{}
 	r.runner.Start()

@@ -76,7 +76,6 @@ type relay struct {
 	claim        uint64
 	floorSince   mono.Time
 	pinned       bool
-	oldPin       [2]uint64 // the last version and source that OnOldPin was given
 	sound        []*media.Frame
 	recent       []*media.Frame // in the last Frames
 	count        int
@@ -150,9 +149,6 @@ func (w *world) startWith(member cluster.Relay, file *cluster.Layout, keys ...cl
 		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.serial)}), Transmit: r.transmit, WallOffset: w.ahead[member.Name],
 		Datagram: func(cluster.RelayID, []byte) {},
 	}, r.hear)
-	r.OnOldPin = func(_ string, version uint64, source protocol.SourceID) {
-		r.oldPin = [2]uint64{version, uint64(source)}
-	}
 	r.SetPin(w.now, meeting, w.pinVersion, w.pinned)
 	w.relays[member.Name] = r
 	r.advance()

@@ -47,7 +47,7 @@ const (
 	presenceEntry           // a relay's clients; it stays in its region
 	tallyEntry              // a region's clients; any of its relays may become the home
 	listenerEntry           // see Listen
-	oldPinEntry             // only the last release writes it
+	oldPinEntry             // only early releases wrote it
 	seatEntry               // see Sit
 )
 
@@ -82,7 +82,6 @@ type listing struct {
 	// standsIn says that its claim, or a count's vacated one, is an encoder's, which no pin has called for.
 	standsIn bool
 	census
-	pin     countedPin
 	vacated choice // see meeting.vacated
 	mislaid choice // see meeting.mislaid
 }

@@ -48,14 +48,9 @@ var goldenMessages = []struct {
 		"a head count with a pin", "a0", []string{"110a016d15a7b8241c18808080808080800220c8013001480550095d01000000"},
 		func(r *relay) any {
 			r.world.run(2 * time.Second)
-			return [...]any{r.count, r.oldPin}
+			return r.count
 		},
-		[...]any{6, [2]uint64{9, 1}},
-	},
-	{
-		"a lodged pin", "a0", []string{"170a016d10091d01000000"},
-		func(r *relay) any { return r.oldPin },
-		[2]uint64{9, 1},
+		6,
 	},
 	{
 		"demand", "", []string{goldenDemand},

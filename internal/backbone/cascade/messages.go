@@ -16,7 +16,7 @@ const (
 	kindNeed
 	kindQuestion
 	kindAnswer
-	kindLodging
+	_
 	kindTransfer
 )
 
@@ -46,14 +46,14 @@ const (
 	entryFlooded
 	entryHeralded
 	entryClients
-	entryPinAt
-	entryPinSource
+	_ // the last release writes these two, and the one before entryUnsure
+	_
 	entrySource // a listing
 	entryVacatedAt
 	entryVacatedSource
-	_ // the last release writes these two
 	_
-	entryPinInLedger
+	_
+	_
 	entryUnsure
 	entryAway
 	entryTold
@@ -62,12 +62,6 @@ const (
 	entryVacatedStandsIn
 	entryPrograms
 	entryRoll
-)
-
-const (
-	lodgingMeeting tagged.Tag = iota + 1
-	lodgingAt
-	lodgingSource
 )
 
 const (

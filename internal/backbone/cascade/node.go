@@ -36,8 +36,6 @@ type Node struct {
 	OnChange func(inspect.Change)
 	// OnSender tells when a sender of video, on any relay, connects or loses its connection. It must not call back.
 	OnSender func(meeting, participant string, connected bool)
-	// OnOldPin tells of a pin, or with no source an unpin, that a relay of the last release holds. It must not call back.
-	OnOldPin func(meeting string, version uint64, source protocol.SourceID)
 	onSeat   func(meeting string, seat protocol.Seat, taken bool)
 
 	nextTick mono.Time
@@ -69,7 +67,7 @@ func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
 	t := &tables{emit: emit}
 	n := &Node{
 		tables: t, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {},
-		OnSender: func(string, string, bool) {}, OnOldPin: func(string, uint64, protocol.SourceID) {}, onSeat: func(string, protocol.Seat, bool) {},
+		OnSender: func(string, string, bool) {}, onSeat: func(string, protocol.Seat, bool) {},
 	}
 	n.directory = &directory{tables: t, observer: n}
 	n.arbiter = &arbiter{tables: t, directory: n.directory, pins: map[string]pin{}}
@@ -289,7 +287,5 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveNeed(from, &f)
 	case kindTransfer:
 		n.receiveTransfer(now, from, &f)
-	case kindLodging:
-		n.receiveLodging(&f)
 	}
 }

@@ -26,7 +26,6 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 	}
 	if m := n.meetings.Get(meeting); m != nil {
 		n.holdPin(now, m)
-		n.reportPin(now, m)
 		n.tellSeats(m)
 	}
 }

@@ -113,14 +113,3 @@ func TestAScreensPinOutlivesAMoveAndEndsWithItsShare(t *testing.T) {
 	far.send(screen)
 	w.expectFree()
 }
-
-func TestAPinThatIsInTheLedgerIsNotTakenForAnOlderRelays(t *testing.T) {
-	w := newPinnedAda(t)
-	w.relays["b0"].send(oneClient)
-	w.run(10 * time.Second)
-	for name, r := range w.relays {
-		if r.oldPin != [2]uint64{} {
-			t.Errorf("%s would import %v", name, r.oldPin)
-		}
-	}
-}

@@ -118,8 +118,8 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(entryTicksLeft, uint64(max(0, e.expires.Sub(now))/tick)).Uint(entryState, uint64(e.state)).Uint(entryKindOf, uint64(e.key.kind)).
 		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if !e.listsPerson() {
-		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source)).
-			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).Bool(entryPinInLedger, e.pin.inLedger).
+		return w.Uint(entryClients, uint64(e.clients)).
+			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).
 			Uint(entryUnsure, uint64(e.unsure)).Uint(entryAway, uint64(e.away)).Uint(entryTold, uint64(e.census.told)).
 			Uint(entryPrograms, uint64(e.programs)).Text(entryRoll, string(e.roll)).
 			Uint(entryMislaidAt, e.mislaid.at).Uint32(entryMislaidSource, uint32(e.mislaid.source)).Bool(entryVacatedStandsIn, e.standsIn)
@@ -163,8 +163,6 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 		expires: now.Add(time.Duration(uint8(f.Uint(entryTicksLeft))) * tick), flooded: f.Bool(entryFlooded), heralded: f.Bool(entryHeralded),
 	}
 	fresh.state, fresh.key.kind = state(f.Uint(entryState)), entryKind(f.Uint(entryKindOf))
-	fresh.pin = countedPin{choice{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}, f.Bool(entryPinInLedger)}
-	n.hearPin(name, fresh.pin)
 	fresh.census = census{
 		clients: int(uint32(f.Uint(entryClients))), programs: int(uint32(f.Uint(entryPrograms))), roll: feed.Roll(f.Text(entryRoll)),
 		unsure: int(uint32(f.Uint(entryUnsure))), away: int(uint32(f.Uint(entryAway))), told: int(uint32(f.Uint(entryTold))),

@@ -84,8 +84,7 @@ func (p *process) startWebhooks(wall time.Time) {
 	}
 	p.webhooks = reporter.New(p.now(), reporter.Config{
 		Self: h.ID, Random: rand.New(rand.NewPCG(a.random.Uint64(), 0)), Log: h.logger(), Send: p.sender(webhookChannel),
-		Nudge: func(cluster.RelayID) {},
-		Date:  func(at mono.Time) time.Time { return wall.Add(time.Duration(at)) },
+		Date: func(at mono.Time) time.Time { return wall.Add(time.Duration(at)) },
 		Reach: func() (*cluster.Layout, []cluster.Relay, []cluster.Relay) {
 			all, neighbours := p.cascade.Mesh.InReach()
 			return p.linked, all, neighbours

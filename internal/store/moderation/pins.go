@@ -23,16 +23,15 @@ func (s *Store) tellPin(now mono.Time, meeting string) {
 	s.config.Pinned(meeting, reading.Version, reading.Pin)
 }
 
-// ImportPin takes a pin or an unpin that the last release has made, under its own version. saved, unless nil, is called once it is safe.
+// ImportPin takes a pin or an unpin that an early release has stored, under its own version. saved is called once it is safe.
 func (s *Store) ImportPin(meeting string, version uint64, source protocol.SourceID, saved func()) {
 	r := ledger.Ruling{Question: pinOf(meeting), Yes: source != 0, At: ledger.Date(version), Value: media.Pin{Source: source}.Encode()}
 	s.do(func(now mono.Time) {
-		_, known := s.ledger.Register(r.Question, nil)
-		if !r.Valid() || r.At <= known && saved == nil {
+		if !r.Valid() {
 			return
 		}
 		s.ledger.Issue(now, r, func(_ []string, err error) {
-			if err == nil && saved != nil {
+			if err == nil {
 				s.calls = append(s.calls, saved)
 			}
 		})

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/inspect"
 	"trunkline/protocol"
 )
@@ -89,26 +88,22 @@ type fact struct {
 type subject struct {
 	meeting string
 	source  protocol.SourceID // zero for the clients
-	on      cluster.RelayID   // zero for the recorder's own
 }
 
 // stay is a Recorder's memory of one, with the fact that began it.
 type stay struct {
 	fact
-	about  subject
-	until  Date
-	polled bool
+	about subject
 }
 
 func byNumber(a, b *stay) int { return cmp.Compare(a.Stay, b.Stay) }
 
 // Recorder writes one relay's facts.
 type Recorder struct {
-	write  func(record []byte) error
-	open   map[subject]*stay
-	closed []*stay // within copyWithin
-	stays  uint64
-	owes   bool // a restatement
+	write func(record []byte) error
+	open  map[subject]*stay
+	stays uint64
+	owes  bool // a restatement
 }
 
 // NewRecorder returns the Recorder of a relay that has just started. write appends to its stream.
@@ -117,11 +112,9 @@ func NewRecorder(write func(record []byte) error) *Recorder {
 }
 
 // Record writes a change. While the stream refuses, it keeps only what is going on, for Flush.
-func (r *Recorder) Record(at Date, change inspect.Change) error { return r.record(at, 0, change) }
-
-func (r *Recorder) record(at Date, on cluster.RelayID, change inspect.Change) error {
+func (r *Recorder) Record(at Date, change inspect.Change) error {
 	err := r.Flush(at)
-	about, f := subject{meeting: change.Meeting, on: on}, fact{Kind: begins, At: at, Meeting: change.Meeting}
+	about, f := subject{meeting: change.Meeting}, fact{Kind: begins, At: at, Meeting: change.Meeting}
 	if s := change.Source; s != nil {
 		about.source, f.Source, f.Incarnation = s.ID, &Source{s.ID, s.Kind, s.Participant, s.Name}, s.Incarnation
 	}
@@ -134,7 +127,6 @@ func (r *Recorder) record(at Date, on cluster.RelayID, change inspect.Change) er
 		r.open[about] = &stay{fact: f, about: about}
 	default:
 		delete(r.open, about)
-		begun.until, r.closed = at, append(r.closed, begun)
 		f = fact{Kind: ends, At: at, Stay: begun.Stay, Meeting: change.Meeting}
 		if change.Moved {
 			f.Kind = moves
@@ -151,9 +143,6 @@ func (r *Recorder) Restate() { r.owes = true }
 
 // Flush writes the restatement that is owed, if any. Call it now and then.
 func (r *Recorder) Flush(at Date) error {
-	for len(r.closed) > 0 && (at > r.closed[0].until.Add(copyWithin) || at.Add(copyWithin) < r.closed[0].until) {
-		r.closed = r.closed[1:]
-	}
 	if !r.owes {
 		return nil
 	}

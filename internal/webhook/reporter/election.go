@@ -138,7 +138,7 @@ func (n *Node) takeOffice(now mono.Time, e *election, newest uint64) {
 		return
 	}
 	n.election = nil
-	if n.votes.Promised > e.ballot || n.outbox.Version < newest || n.outbox.Version > e.ballot || n.poller() != 0 {
+	if n.votes.Promised > e.ballot || n.outbox.Version < newest || n.outbox.Version > e.ballot {
 		n.tenure.since = 0
 		return
 	}

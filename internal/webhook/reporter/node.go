@@ -49,11 +49,7 @@ type Config struct {
 	SaveOutbox, SaveStreams func(frame []byte, snapshot bool)
 	// Post starts a request. There is no other until Posted.
 	Post func(facts.Event)
-	// Inspect asks a relay that writes no facts for its meetings. Inspected takes the answer, if one comes.
-	Inspect func(cluster.Relay)
-	// Nudge has a relay that polls ask this one for its meetings.
-	Nudge func(cluster.RelayID)
-	Log   *slog.Logger
+	Log  *slog.Logger
 }
 
 // Node is one relay's part. After any input, to it or to its Streams, call Advance.
@@ -192,7 +188,6 @@ func (n *Node) tick(now mono.Time) {
 	n.Streams.SetNeighbours(now, layout, neighbours)
 	n.noteRecorded(n.recorder.Flush(n.wall(now)))
 	n.noteReach(now)
-	n.tendPollers(now)
 	switch {
 	case n.config.Passive:
 		n.doze(now)

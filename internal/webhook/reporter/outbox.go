@@ -24,7 +24,7 @@ type edition struct {
 	Last string `json:"last"`
 	// Step is the version that last changed the table, or zero without one.
 	Step uint64 `json:"step,omitempty"`
-	// Durable is set in every outbox that has had a reporter. A relay that polls trusts no other.
+	// Durable is set in every outbox that has had a reporter.
 	Durable bool `json:"durable,omitempty"`
 }
 
@@ -35,7 +35,7 @@ type outbox struct {
 	Queue    []facts.Event       `json:"queue"`
 	// At is the date of the last event.
 	At time.Time `json:"at,omitzero"`
-	// Table is nil in the outbox of a reporter that polls.
+	// Table is nil in the outbox that an early release has stored.
 	Table *facts.Table `json:"table,omitempty"`
 	// Terms are its lineage, oldest first. An earlier release drops them.
 	Terms []term `json:"terms,omitempty"`

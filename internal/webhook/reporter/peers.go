@@ -45,12 +45,9 @@ func (n *Node) claim(now mono.Time) *claim {
 // peer is what a relay knows of another, or of itself.
 type peer struct {
 	calls   int
-	polls   bool
 	passive bool
 	inReach bool
 	silent  bool // it is in reach, and did not answer
-
-	mirroredAt mono.Time // when it was last inspected, or zero if no facts are written for it
 
 	newest  claim  // for its clock
 	pending *claim // whose facts have yet to come
@@ -102,7 +99,7 @@ func (n *Node) noteLost(now mono.Time, lost map[cluster.RelayID]time.Duration) {
 }
 
 func (p *peer) noteReply(asked, now mono.Time, theirs *reply) {
-	p.polls, p.silent = theirs != nil && theirs.Claim == nil, theirs == nil && p.inReach
+	p.silent = theirs == nil && p.inReach
 	if theirs == nil || theirs.Claim == nil {
 		p.pending, p.whole = nil, false
 		return

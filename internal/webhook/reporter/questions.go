@@ -30,7 +30,7 @@ type offer struct {
 	First bool `json:"first,omitempty"`
 	// Reach is how many relays the asker reaches.
 	Reach int `json:"reach,omitempty"`
-	// Folds is false from a relay that polls.
+	// Folds is always set. The last release takes a relay without it for one that polls.
 	Folds bool `json:"folds,omitempty"`
 	// Restate asks for all that is going on there, in new facts.
 	Restate bool `json:"restate,omitempty"`
@@ -46,8 +46,6 @@ type receipt struct {
 type reply struct {
 	receipt
 	votes
-	// Saves is always set. A relay that polls looks for it.
-	Saves bool `json:"saves,omitempty"`
 	// Saved is the version on its disk. Failing says that the disk fails or hangs.
 	Saved   uint64 `json:"saved,omitempty"`
 	Failing bool   `json:"failing,omitempty"`
@@ -59,14 +57,11 @@ type reply struct {
 	Declines bool `json:"declines,omitempty"`
 	// Follows is its reporter.
 	Follows rank `json:"follows,omitzero"`
-	// Defers says that it declines for a relay that polls.
-	Defers bool `json:"defers,omitempty"`
 	// Lost comes with a vote. See Node.lost.
 	Lost map[cluster.RelayID]time.Duration `json:"lost,omitempty"`
 	// Strays are for a reporter.
 	Strays []*outbox `json:"strays,omitempty"`
-	// Claim is nil from a relay that polls.
-	Claim *claim `json:"claim,omitempty"`
+	Claim  *claim    `json:"claim,omitempty"`
 }
 
 func (r *reply) holding() holding { return holdingOf(r.Version, r.Saved, r.Failing) }
@@ -123,7 +118,7 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 		return
 	}
 	asker := n.peer(now, call.Peer)
-	asker.polls, asker.passive = !theirs.Folds, theirs.Passive
+	asker.passive = theirs.Passive
 	if !theirs.Passive {
 		n.wake(now)
 	}
@@ -160,17 +155,17 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 	if n.outbox.Version >= theirs.Version {
 		n.noteSafe(theirs.Safe)
 	}
-	if n.outbox.Version >= theirs.Version && (n.votedFor == theirs.Promised || !theirs.Folds) {
+	if n.outbox.Version >= theirs.Version && n.votedFor == theirs.Promised {
 		n.votes.Blank = false
 	}
 }
 
 func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 	mine := reply{
-		receipt: receipt{n.outbox.Version, n.outbox.updateFor(theirs.edition)}, votes: n.votes, Saves: true, Voted: n.votedFor == theirs.Promised,
-		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved, Failing: n.disk.failing(now), Passive: n.config.Passive,
+		receipt: receipt{n.outbox.Version, n.outbox.updateFor(theirs.edition)}, votes: n.votes, Voted: n.votedFor == theirs.Promised,
+		Follows: n.followed(now), Claim: n.claim(now), Saved: n.disk.saved, Failing: n.disk.failing(now), Passive: n.config.Passive,
 	}
-	mine.Declines = n.office == nil && (!n.outlook.first || mine.Defers)
+	mine.Declines = n.office == nil && !n.outlook.first
 	if theirs.Promised != 0 && !theirs.Copy {
 		mine.Lost = n.lost(now)
 	}

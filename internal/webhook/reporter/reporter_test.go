@@ -310,7 +310,7 @@ func TestAVoteOutlivesARestart(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		voter := w.host("west-1")
 		w.after(5*time.Second, func() { w.apart = []string{"west-1", "west-2"} })
-		asker := w.runPoller("west-2")
+		asker := w.impersonate("west-2")
 		promised := func(ballot uint64) uint64 {
 			question, _ := json.Marshal(offer{edition: noOutboxWanted, votes: votes{Promised: ballot}})
 			return asker.ask(voter.ID, string(question)).Promised

@@ -90,10 +90,6 @@ func (n *Node) stands(now mono.Time) bool {
 	}
 	n.warnOnce(false, minorityWarning)
 	switch quiet, turn := now.Sub(o.heard.at), time.Duration(place)*turnGap; {
-	case n.poller() != 0:
-		if o.first || quiet >= n.quietSpan()+turn {
-			n.probePollers(now)
-		}
 	case n.office != nil || n.election != nil:
 		return true
 	case followed.Reach > len(n.reachable):
@@ -109,9 +105,9 @@ func (n *Node) stands(now mono.Time) bool {
 		return !o.heard.first || o.heard.id > n.config.Self || quiet > n.quietSpan() || placeOf(n.reachable, o.heard.id) < 0
 	case quiet >= n.quietSpan()+turn:
 		n.probe(now, n.reachable[0].ID, func(now mono.Time, first *reply) {
-			if first == nil || !first.Declines || first.Defers {
+			if first == nil || !first.Declines {
 				o.heard.at = now // it is asked again after another such span
-			} else if o.rivalVia == 0 && n.poller() == 0 {
+			} else if o.rivalVia == 0 {
 				n.stand(now)
 			}
 		})

@@ -75,7 +75,7 @@ type host struct {
 	streamsCut              bool
 	noDisk, copied, passive bool
 	held                    []func() // while it is paused
-	poller                  *poller
+	impostor                *impostor
 	log                     bytes.Buffer
 }
 
@@ -160,7 +160,7 @@ func (h *host) start() {
 			})
 		}
 	}
-	h.poller, h.wakeAt, h.held = nil, mono.Never, nil
+	h.impostor, h.wakeAt, h.held = nil, mono.Never, nil
 	h.node = New(w.now, Config{
 		Self: h.ID, Date: h.date, Random: w.random, Log: slog.New(slog.NewTextHandler(&h.log, nil)), Post: h.post,
 		Passive: h.passive, OutboxMayBeOld: h.copied,
@@ -171,8 +171,6 @@ func (h *host) start() {
 			}
 			return new(w.layout), reachable, reachable
 		},
-		Inspect:     h.inspect,
-		Nudge:       h.nudge,
 		Send:        h.sender(false),
 		SendStreams: h.sender(true),
 		SaveOutbox:  save(&h.outbox, func(err error) { h.node.OutboxSaved(err) }),
@@ -219,8 +217,8 @@ func (h *host) sender(streams bool) func(cluster.RelayID, []byte) {
 		w.agenda.Add(w.now.Add(w.delay), func() {
 			switch {
 			case to == nil || to.deaf || streams && (h.streamsCut || to.streamsCut) || !w.linked(h.Name, to.Name):
-			case to.poller != nil && !streams:
-				to.poller.Receive(w.now, h.ID, datagram)
+			case to.impostor != nil && !streams:
+				to.impostor.Receive(w.now, h.ID, datagram)
 			case streams:
 				to.later(0, func() { to.node.Streams.Receive(w.now, h.ID, datagram) })
 			default:
