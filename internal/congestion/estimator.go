@@ -90,7 +90,7 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 		e.trunk.largeAt = now
 	}
 	e.bucket.spent += bytes
-	if s := &e.sharing; s.pacer != nil {
+	if s := &e.sharing; s.with != nil {
 		s.sent(now, packet)
 	}
 	if e.prober.unsent > 0 {

@@ -22,10 +22,13 @@ const (
 	sharedBaseline = 10 * time.Second
 )
 
+// Neighbours is what the estimators behind one shared link have in common.
+type Neighbours struct{ last *sharing } // that has sent a packet
+
 // sharing is a last mile's part in a line that others may share.
 type sharing struct {
-	pacer *Pacer    // the line's, while that is rationed
-	own   *findings // while that is only a test
+	with *Neighbours // while the line is rationed
+	own  *findings   // while that is only a test
 
 	strain               float64 // a CUSUM test of the losses
 	strainFrom, strainAt mono.Time
@@ -34,21 +37,20 @@ type sharing struct {
 	from, next int64 // the first packet whose signs count, and the first of the next report
 	tick       tickCounts
 
-	sentAt, paidUntil mono.Time // the pacer's, after our last packet
-	turns             micros    // that we have had at that instant, less one
+	sentAt mono.Time // our last packet
+	turns  micros    // that we have had at that instant, less one
 }
 
-// sent charges a packet to the line. One that left after a neighbour's is dated a microsecond later, so that it is in no pair.
+// sent counts a packet. One that left after a neighbour's is dated a microsecond later, so that it is in no pair.
 func (s *sharing) sent(now mono.Time, packet *record) {
 	if now != s.sentAt {
 		s.turns = 0
-	} else if s.pacer.paidUntil != s.paidUntil {
+	} else if s.with.last != s {
 		s.turns++
 	}
 	packet.sent += s.turns
 	s.tick.sent += int(packet.bytes)
-	s.pacer.Spend(now, int(packet.bytes))
-	s.sentAt, s.paidUntil = now, s.pacer.paidUntil
+	s.sentAt, s.with.last = now, s
 }
 
 // tickCounts is what has happened since the last Measure.
@@ -72,10 +74,10 @@ type findings struct {
 func (e *Estimator) ConfirmShared() { e.sharing.own = nil }
 
 // Share has the last mile paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
-func (e *Estimator) Share(pacer *Pacer) {
+func (e *Estimator) Share(with *Neighbours) {
 	own := e.sharing.own
-	e.sharing = sharing{pacer: pacer, from: e.history.next}
-	if pacer == nil {
+	e.sharing = sharing{with: with, from: e.history.next}
+	if with == nil {
 		e.baseline.longer = 0
 		e.begin(alone)
 		if own != nil {
@@ -92,7 +94,7 @@ func (e *Estimator) Share(pacer *Pacer) {
 }
 
 // Shared reports whether the last mile is paced with its neighbours.
-func (e *Estimator) Shared() bool { return e.sharing.pacer != nil }
+func (e *Estimator) Shared() bool { return e.sharing.with != nil }
 
 // Strained reports whether the last mile keeps losing media though its layers are lowered, and is not thin enough to explain that.
 func (e *Estimator) Strained(now mono.Time) bool {

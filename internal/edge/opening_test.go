@@ -72,7 +72,7 @@ func TestKeyframesOfAllTilesAtOnceFreezeNoneLateInATrial(t *testing.T) {
 	w.addCameras(9)
 	v := w.addViewer(viewerSession(9), netem.Shape{})
 	v.watch(1, 2, 3, 4, 5, 6, 7, 8, 9)
-	for w.run(700 * ms); *inner[int](v.client, "subscriber.mile.trial.left") > trialBytes/3; {
+	for w.run(700 * ms); *inner[int](v.client, "subscriber.access.guard.left") > trialBytes/3; {
 		w.run(ms)
 	}
 	start := w.now

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/edge/subscribe"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 )
@@ -42,7 +42,7 @@ func (c *Client) ReceiveRTCP(now mono.Time, compound []byte) {
 func itemsOf(packet []byte) int {
 	items, body := reportItems+len(packet)/4, packet[transport.FeedbackHeader:]
 	if packet[1] == transport.TypeTransport && packet[0]&0x1f == transport.FormatTransportWide && len(body) >= transport.ArrivalsHeader {
-		items += min(int(binary.BigEndian.Uint16(body[2:])), subscribe.MostHistory)
+		items += min(int(binary.BigEndian.Uint16(body[2:])), fanout.MostHistory)
 	}
 	return items
 }

@@ -6,9 +6,9 @@ import (
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/directory"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/publish"
-	"trunkline/internal/edge/subscribe"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -73,7 +73,7 @@ type Session struct {
 // The parts' types, under the names by which drivers know them.
 type (
 	// SlotTrack is a video section on which the client receives.
-	SlotTrack = subscribe.Track
+	SlotTrack = fanout.Track
 	// SendTrack is a section on which the client sends.
 	SendTrack = publish.Track
 	// SendLayer names one layer of a SendTrack.

@@ -33,6 +33,9 @@ type lane struct {
 	start, end int
 }
 
+// Empty reports whether there is nothing to send.
+func (b *Batch) Empty() bool { return len(b.packets)+len(b.sounds) == 0 }
+
 // Takes is false if other Streams' packets have been added since some of s. The Batch must then be sent before more of s are added.
 func (b *Batch) Takes(s *Stream) bool {
 	return len(b.lanes) == 0 || !slices.ContainsFunc(b.lanes[:len(b.lanes)-1], func(l lane) bool { return l.stream == s })
@@ -66,8 +69,9 @@ func (b *Batch) AddSound(now mono.Time, w *Writer, redundant bool) {
 	b.sounds = w.Listener.Gather(now, b.sounds, w.wire.overhead, redundant)
 }
 
-// Send writes the packets. A GSO batch may end with one shorter packet, so sound ends each, and the rest of it joins the last.
-func (b *Batch) Send(now mono.Time, w *Writer, load Load, spend func(int)) {
+// Send writes the packets, and returns the size of the sound.
+// A GSO batch may end with one shorter packet, so sound ends each, and the rest of it joins the last.
+func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 	sounds, worth := b.sounds, w.sendWorth(load)
 	for left := len(b.packets); left > 0; {
 		planned := b.plan(worth, sounds)
@@ -80,23 +84,24 @@ func (b *Batch) Send(now mono.Time, w *Writer, load Load, spend func(int)) {
 			b.sendVideo(now, w, next, closed || i+1 < len(planned) && planned[i+1].packets == 1)
 			switch {
 			case left == 0 && len(sounds) > 1 && paddingTo(next.size, sounds) <= worth:
-				w.sendSounds(now, sounds, next.size, spend)
+				soundBytes += w.sendSounds(now, sounds, next.size)
 				sounds = nil
 			case closed:
-				w.sendSounds(now, sounds[:1], 0, spend)
+				soundBytes += w.sendSounds(now, sounds[:1], 0)
 				sounds = sounds[1:]
 			}
 		}
 	}
 	if load.Limited {
-		w.sendSounds(now, sounds, 0, spend)
+		soundBytes += w.sendSounds(now, sounds, 0)
 	} else {
-		w.sendSounds(now, sounds, largestOf(sounds), spend)
+		soundBytes += w.sendSounds(now, sounds, largestOf(sounds))
 	}
 	clear(b.sounds)
 	clear(b.packets)
 	clear(b.lanes)
 	b.packets, b.lanes, b.sounds = b.packets[:0], b.lanes[:0], b.sounds[:0]
+	return soundBytes
 }
 
 // plan returns the GSO batches for the lanes' next packets, the largest first. A lane keeps its order, so a packet
@@ -145,7 +150,7 @@ func (b *Batch) sendVideo(now mono.Time, w *Writer, gso gsoBatch, followed bool)
 }
 
 // sendSounds pads all but the last to a size.
-func (w *Writer) sendSounds(now mono.Time, sounds []audio.Packet, size int, spend func(int)) {
+func (w *Writer) sendSounds(now mono.Time, sounds []audio.Packet, size int) (total int) {
 	for i := range sounds {
 		q, padding, number := &sounds[i], 0, uint16(0)
 		if i < len(sounds)-1 {
@@ -160,11 +165,12 @@ func (w *Writer) sendSounds(now mono.Time, sounds []audio.Packet, size int, spen
 		padding = transport.AllowedPadding(q.Size, padding, true)
 		w.conn.Link.SendRTP(w.Listener.Write(now, w.conn.Link.Buffer(), q, padding, number, numbered))
 		bytes := q.Size + padding + transport.NetworkHeaders
-		spend(bytes)
+		total += bytes
 		if numbered {
 			w.meter.Sent(now, number, bytes)
 		}
 	}
+	return total
 }
 
 // paddingTo is what sendSounds adds.

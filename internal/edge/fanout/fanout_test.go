@@ -66,7 +66,7 @@ func (v *viewer) play(frames ...*media.Frame) (bytes int) {
 	for _, frame := range frames {
 		bytes += v.add(&b, 0, frame, new(Prepared))
 	}
-	b.Send(now, &v.Writer, Load{Limited: true}, nil)
+	b.Send(now, &v.Writer, Load{Limited: true})
 	return bytes
 }
 
@@ -121,7 +121,7 @@ func playTwoCameras(extensions transport.Extensions, prepare bool) *viewer {
 				v.add(&b, stream, frame, &ready[stream])
 			}
 		}
-		b.Send(now, &v.Writer, Load{Wide: true, Busy: true}, nil)
+		b.Send(now, &v.Writer, Load{Wide: true, Busy: true})
 	}
 	return v
 }

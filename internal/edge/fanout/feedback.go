@@ -17,14 +17,6 @@ const (
 	largeDelta  = 2
 )
 
-// remoteClock unwraps the 24-bit reference time of a viewer's reports.
-type remoteClock struct{ reference int64 }
-
-func (c *remoteClock) at(reference uint32) time.Duration {
-	c.reference += int64(int32((reference-uint32(c.reference))<<8) >> 8)
-	return time.Duration(c.reference) * referenceTick
-}
-
 // statusChunk is a run of one symbol, or a vector of 14 one-bit or 7 two-bit symbols.
 type statusChunk uint16
 
@@ -88,7 +80,8 @@ func (w *Writer) ReadFeedback(report []byte, notable func(packet Sent, arrived b
 		}
 		covered += statusChunk(binary.BigEndian.Uint16(deltas)).len()
 	}
-	at := w.clock.at(binary.BigEndian.Uint32(report[4:]) >> 8)
+	w.reportTime += int64(int32((binary.BigEndian.Uint32(report[4:])>>8-uint32(w.reportTime))<<8) >> 8)
+	at := time.Duration(w.reportTime) * referenceTick
 	for count = min(count, MostHistory); count > 0; chunks = chunks[2:] {
 		chunk := statusChunk(binary.BigEndian.Uint16(chunks))
 		symbols, skipped := min(chunk.len(), count), 0

@@ -21,7 +21,6 @@ const (
 // wireFormat is how one viewer's packets are written.
 type wireFormat struct {
 	formats             [codecCount]transport.Format
-	carried             [codecCount]bool
 	transportCC, origin uint8
 	colour, orientation uint8
 	copy                uint8 // only with origin
@@ -30,12 +29,7 @@ type wireFormat struct {
 }
 
 func newWireFormat(down transport.Formats) wireFormat {
-	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, colour: down.Colour, orientation: down.Orientation, headerLen: transport.FixedHeader}
-	for _, format := range down.Codecs {
-		if format.Codec < media.Opus && !w.carried[format.Codec] {
-			w.formats[format.Codec], w.carried[format.Codec] = format, true
-		}
-	}
+	w := wireFormat{formats: byCodec(down.Codecs), transportCC: down.TransportCC, origin: down.Origin, colour: down.Colour, orientation: down.Orientation, headerLen: transport.FixedHeader}
 	if w.origin != 0 {
 		w.headerLen, w.copy = usualHeader, down.Copy
 	} else if w.transportCC|w.colour|w.orientation != 0 {
@@ -44,13 +38,12 @@ func newWireFormat(down transport.Formats) wireFormat {
 	return w
 }
 
-// formatsOf returns a track's format for each codec.
-func (w *wireFormat) formatsOf(track Track) (formats [codecCount]transport.Format) {
-	if track.Formats == nil {
-		return w.formats
-	}
-	for _, format := range slices.Backward(track.Formats) {
-		formats[format.Codec] = format
+// byCodec returns the first format of each codec of video.
+func byCodec(list []transport.Format) (formats [codecCount]transport.Format) {
+	for _, format := range slices.Backward(list) {
+		if format.Codec < media.Opus {
+			formats[format.Codec] = format
+		}
 	}
 	return formats
 }

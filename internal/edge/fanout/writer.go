@@ -45,9 +45,9 @@ type Writer struct {
 	wire      wireFormat
 	padCredit int
 
-	clock     remoteClock
-	reference reference
-	cname     string
+	reportTime int64 // the 24-bit reference time of its feedback, unwrapped
+	reference  reference
+	cname      string
 }
 
 // NewWriter takes what the viewer has negotiated. Call Connect before anything is sent.
@@ -60,7 +60,7 @@ func (w *Writer) Connect() { w.wire.overhead = w.conn.Link.Overhead() }
 
 // Carries reports whether the viewer can decode a codec.
 func (w *Writer) Carries(codec media.Codec) bool {
-	return int(codec) < codecCount && w.wire.carried[codec]
+	return int(codec) < codecCount && w.wire.formats[codec].PayloadType != 0
 }
 
 // HasTWCC reports whether the viewer has negotiated transport-wide feedback.
@@ -87,7 +87,10 @@ type Stream struct {
 
 // NewStream starts sequence numbers well before their wrap, where SRTP could misjudge a first loss.
 func (w *Writer) NewStream(index uint8, track Track, random *rand.Rand, epoch rewrite.Epoch) Stream {
-	s := Stream{Video: rewrite.NewVideo(random), Track: track, formats: w.wire.formatsOf(track), index: index}
+	s := Stream{Video: rewrite.NewVideo(random), Track: track, formats: w.wire.formats, index: index}
+	if track.Formats != nil {
+		s.formats = byCodec(track.Formats)
+	}
 	s.Origin, s.seq, s.rtxSeq = epoch.VideoOrigin(), uint16(random.IntN(1<<15)), uint16(random.IntN(1<<15))
 	return s
 }

@@ -38,24 +38,19 @@ func (v *Video) Clock(now mono.Time) uint32 {
 }
 
 // NextFrame sets the counters for the frame that starts with first.
-func (v *Video) NextFrame(now mono.Time, first *media.Packet, switched bool) {
-	v.Advance(now, first.Timestamp, switched, v.Describe(first).CountsTL0(first.Payload))
-}
-
-// Advance is NextFrame for a frame that has been read already.
 //
 // Timestamps keep the source's spacing, but never get far ahead of the stream's clock. So a replay is
 // squeezed into the moment at which it is sent, and a browser shows its last frame at once.
-func (v *Video) Advance(now mono.Time, source uint32, switched, countsTL0 bool) {
-	timestamp, clock := source+v.Shift, v.Clock(now)
+func (v *Video) NextFrame(now mono.Time, first *media.Packet, switched bool) {
+	timestamp, clock := first.Timestamp+v.Shift, v.Clock(now)
 	lead, step := int32(timestamp-clock), int32(timestamp-v.Timestamp)
 	if switched || lead > mostLead || step <= 0 {
 		timestamp = runOn(now, v.datedAt, clock, v.Timestamp+LeastFrameStep)
-		v.Shift = timestamp - source
+		v.Shift = timestamp - first.Timestamp
 	}
 	v.Timestamp, v.datedAt, v.Begun = timestamp, now, true
 	v.PictureID++
-	if countsTL0 {
+	if v.Describe(first).CountsTL0(first.Payload) {
 		v.TL0++
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/switching"
@@ -23,6 +24,8 @@ const (
 	leastKeyframeWait = 100 * time.Millisecond
 	// oldestEntry is younger than cursor.Span, so a slot never starts at a frame that it has had and forgotten.
 	oldestEntry = cursor.Span - feed.FrameSpan
+	// basesFirstSpan covers a wait at the keyframe gate and one lost request. A sender that does not answer holds nobody up for longer.
+	basesFirstSpan = 2*feed.KeyframeInterval + 800*time.Millisecond
 )
 
 // entry returns the cached frame at which the slot should start a layer, or nil if it must wait.
@@ -83,7 +86,7 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true
 	case s.Playing == media.NoLayer && key.Bytes >= max(backlog, feed.LargeFrame):
 		return true // a fresh one would hold up every viewer
-	case s.lastOnFullLine():
+	case s.lastOnFullLink():
 		return age < longestBacklog/2
 	case s.Playing == media.NoLayer && s.source.renewed(now, key.Packets[0].Layer):
 		return true
@@ -91,11 +94,39 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true // a base layer does not wait for the gate while higher ones flow
 	case stepsBack && s.sub.out.Listener != nil && s.sub.out.Listener.MatchesLips(now, s.source.Key.ID):
 		return false // the picture would fall behind its voice until the replay is over
-	case s.Playing == protocol.High && !s.stage && s.sub.scheduler.cadence.pressed:
+	case s.Playing == protocol.High && !s.stage && s.sub.scheduler.cadence.busy:
 		return true // the last speaker costs ten times as much while it waits
 	case stepsBack && !s.stage && age > quietReplay:
 		return false
 	default:
-		return s.sub.mile.spare().Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)
+		return allocate.Spare(s.sub.access.pace, s.sub.access.Used).Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)
 	}
+}
+
+// yieldsToBases reports whether a layer must not start yet. After a move with no marks, or after its access link
+// has shed a base layer, a client has lost chains that others still play. Those come back before any higher layer.
+func (s *slot) yieldsToBases(now mono.Time, layer protocol.Layer) bool {
+	sub := s.sub
+	lostAt := max(sub.cursors.UnmarkedAt(), sub.access.shedAt)
+	switch {
+	case s.offered()&media.UpTo(layer) == media.Only(layer):
+		return false
+	case sub.access.estimator.InDoubt() && (s.Playing == media.NoLayer || layer > s.Playing):
+		return true
+	case lostAt == 0 || now.Sub(lostAt) > basesFirstSpan:
+		return false
+	}
+	return slices.ContainsFunc(sub.showing, func(other *slot) bool { return other != s && other.awaitsBase(now) })
+}
+
+// awaitsBase reports whether a slot has nothing to play only for want of a keyframe.
+func (s *slot) awaitsBase(now mono.Time) bool {
+	return s.Playing == media.NoLayer && s.Target != media.NoLayer && s.source.streams[protocol.Low].Live(now) && s.entry(now, s.Target) == nil
+}
+
+// opensWithBase reports whether a new connection's slot plays its base layer in place of its target, and starts that if the cache has it.
+// A client that has moved skips this only for a layer that its marks show.
+func (s *slot) opensWithBase(now mono.Time) bool {
+	return s.sub.access.startup.basesOnly && s.source.Kind == media.Camera && s.Target != protocol.Low && s.Target != media.NoLayer &&
+		!s.cursor[s.Target].Known(now) && (s.Playing == protocol.Low || s.Playing == media.NoLayer && s.served().Has(protocol.Low) && s.start(now, protocol.Low))
 }

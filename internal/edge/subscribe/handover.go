@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/notice"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -28,8 +29,8 @@ func (sub *Subscriber) HandOver(now mono.Time) []protocol.Mark {
 	sub.stopListening()
 	unknown := sub.handover.held || !sub.cursors.Covers(now)
 	for _, s := range sub.showing {
-		// On a thin last mile two relays would each take the room that they see, so only base layers play on.
-		thin := sub.mile.limited && s.Playing != protocol.Low
+		// On a thin access link two relays would each take the room that they see, so only base layers play on.
+		thin := sub.access.limited && s.Playing != protocol.Low
 		if unknown || thin || s.Frame != nil && s.Sent == 0 && s.Frame.Key() {
 			s.stop()
 		}
@@ -51,7 +52,7 @@ func (sub *Subscriber) TakeOver(now mono.Time, marks []protocol.Mark) {
 	sub.handover.held = false
 	sub.TakeMarks(now, marks)
 	for _, s := range sub.showing {
-		s.assignedAt, s.changedAt = now, now
+		s.assignedAt, s.ChangedAt = now, now
 	}
 	sub.ReviewSoon(now)
 }
@@ -80,10 +81,35 @@ func (s *slot) firstFallbackAt() mono.Time {
 	switch {
 	case s.playsElsewhere(protocol.Low): // it ends there at its next keyframe
 		return s.assignedAt
-	case s.playsElsewhere(s.target):
+	case s.playsElsewhere(s.Target):
 		return s.assignedAt.Add(feed.OverlapSpan)
 	case s.frameAt == 0 && s.cameFrozen: // it has done its waiting for its last source
 		return s.assignedAt
 	}
 	return max(s.frameAt, s.assignedAt).Add(blankFor)
+}
+
+// The speaker has often changed during an outage, so a frozen stage gets a new source just as media returns.
+// It has no time left to wait for the layer that it asks for, and takes the base layer as soon as that can be had.
+
+func (s *slot) noteFreeze(now mono.Time) {
+	if !s.source.MayRest() && now.Sub(max(s.timelyAt, s.assignedAt)) > notice.FrozenAfter {
+		s.stoodAt = now
+	}
+}
+
+// wasFrozen reports whether the slot's picture stood at a time, or just before.
+func (s *slot) wasFrozen(at mono.Time) bool {
+	return s.stoodAt != 0 && at.Sub(s.stoodAt) < notice.FrozenAfter
+}
+
+// fetchForFrozenStage asks for the new speaker's keyframe a round trip before a client that keeps up with the floor will.
+func (v *layout) fetchForFrozenStage(now mono.Time) {
+	m := v.meeting
+	if !v.tracking || len(v.showing) == 0 || !v.showing[0].wasFrozen(now) {
+		return
+	}
+	if speaker := m.Find(m.Floor); speaker != nil && speaker.Listed {
+		m.Source(m.Floor).askKeyframe(now, protocol.Low)
+	}
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/units"
-	"trunkline/internal/congestion"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
@@ -18,122 +16,73 @@ const (
 	oftenLost = 0.007
 	// lossRun outlasts most runs of lost packets.
 	lossRun = 10 * time.Millisecond
-	// A new last mile is loaded with its view's full rate for rehearsalSpan, which is long enough
-	// for a bottleneck to show.
-	rehearsalSpan = 600 * time.Millisecond
-	rehearsalStep = 10 * time.Millisecond
-	// leastRehearsal gives the client something to report, so that it is not taken for mute.
-	leastRehearsal = 100 * units.Kbps
-	// A burst whose report is lost proves nothing, so up to mostProofs are sent, proofGap apart.
-	mostProofs = 4
-	proofGap   = 400 * time.Millisecond
+	// chaseFor outlasts any outage that a connection survives.
+	chaseFor = 30 * time.Second
+	// fullPadding fills a packet. It is no multiple of four, so that some of it is left for the end.
+	fullPadding = 1103
 )
 
-// rehearsal makes up in padding what a new connection's slots cannot send yet for want of keyframes.
-// Otherwise a thin link would be found only when the higher layers start, by overflowing base packets.
-type rehearsal struct {
-	ends, at mono.Time
-	due      int // bytes of video so far
-	proofs   int // how often it has looked whether a burst is needed
-	proofAt  mono.Time
-}
-
-// losesOften reports whether a client has lately asked for repairs, on a last mile that is not known to lose little.
-func (d *downlink) losesOften(now mono.Time) bool {
-	if !d.out.HasTWCC() {
-		return now < d.mile.restFrom && !d.cadence.pressed
+// losesOften reports whether a client has lately asked for repairs, on an access link that is not known to lose little.
+func (sub *Subscriber) losesOften(now mono.Time) bool {
+	if !sub.out.HasTWCC() {
+		return now < sub.access.pauseFrom && !sub.scheduler.cadence.busy
 	}
-	return d.lossCredit.credible(now) && d.mile.estimator.Loss() >= oftenLost
+	return sub.lossCredit.credible(now) && sub.access.estimator.Loss() >= oftenLost
 }
 
 // followFrame sends the padding that would show the loss of a frame's end, and returns when more is due.
 // A base frame would wait for the next one to show the gap, and then a round trip. Losses come in runs, so
-// where that round trip is long, a second packet follows the first.
-func (d *downlink) followFrame(now mono.Time, s *slot) mono.Time {
-	if s.tail == nil {
-		return d.chaseTail(now, s)
-	}
-	if s.Frame != nil {
+// where that round trip is long, a second packet follows the first. A static source's frame may be the
+// last for minutes, so its padding is repeated until the viewer has reported it.
+func (s *slot) followFrame(now mono.Time) mono.Time {
+	if s.tail == nil || s.Frame != nil {
 		return mono.Never
 	}
-	first, atOnce := s.followedAt < s.sentAt, s.Playing == protocol.Low && (d.mile.lossy() || d.mile.hurried && !d.mile.limited)
-	switch due := s.followedAt.Add(lossRun); {
+	a, first, due := &s.sub.access, s.followedAt < s.sentAt, s.followedAt.Add(lossRun)
+	atOnce := s.Playing == protocol.Low && (a.lossy() || a.hurried && !a.limited)
+	switch {
+	case s.chases && (now.Sub(s.sentAt) > chaseFor || s.Playing == media.NoLayer):
+		s.tail = nil
+		return mono.Never
+	case s.chases:
+		due = s.followedAt.Add(feed.QuietAfter)
 	case !atOnce && now.Sub(s.frameAt) <= feed.QuietAfter:
 		return mono.Never
-	case !first && now < due:
+	}
+	if !first && now < due {
 		return due
 	}
-	d.sendFollower(now, s, s.tail)
-	if first && atOnce && d.mile.hurried && d.mile.limited {
+	a.pacer.Spend(now, s.sub.out.Pad(now, &s.Stream, s.tail, 1, false))
+	if s.followedAt = now; first && !s.chases && atOnce && a.hurried && a.limited {
 		return now.Add(lossRun)
 	}
-	if s.source.MayRest() {
-		s.chased = s.tail
+	if s.chases = s.chases || s.source.MayRest(); s.chases {
+		return now.Add(feed.QuietAfter)
 	}
 	s.tail = nil
-	return d.chaseTail(now, s)
-}
-
-func (d *downlink) sendFollower(now mono.Time, s *slot, tail *media.Packet) {
-	d.mile.pacer.Spend(now, d.out.Pad(now, &s.Stream, tail, 1, false))
-	s.followedAt = now
+	return mono.Never
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.
-func (sub *Subscriber) sendPadding(now mono.Time, slots []*slot) mono.Time {
-	next := mono.Never
-	for _, s := range slots {
-		next = min(next, sub.followFrame(now, s))
+func (sub *Subscriber) sendPadding(now mono.Time) mono.Time {
+	next, e := mono.Never, &sub.access.estimator
+	for _, s := range sub.showing {
+		next = min(next, s.followFrame(now))
 	}
 	if sub.handover.given {
 		return mono.Never
 	}
-	if sub.mile.estimator.NextProbe() <= now && (sub.mile.estimator.InDoubt() || !slices.ContainsFunc(sub.showing, (*slot).midSmallFrame)) {
+	if e.NextProbe() <= now && (e.InDoubt() || !slices.ContainsFunc(sub.showing, (*slot).midSmallFrame)) {
 		if s := sub.paddingSlot(); s != nil {
-			packets, size := sub.mile.estimator.Probe(now)
-			sub.pad(now, s, packets*size)
+			packets, size := e.Probe(now)
+			sub.pad(now, s, packets*size, false)
 		}
 	}
-	return min(next, sub.rehearse(now), sub.survey(now), max(sub.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
+	return min(next, sub.probeAtStartup(now), max(e.NextProbe(), now.Add(time.Millisecond)))
 }
 
 // midSmallFrame is true of a slot whose frame a probe would hold up, and which is soon done.
 func (s *slot) midSmallFrame() bool { return s.MidFrame() && s.Frame.Bytes < feed.LargeFrame }
-
-func (sub *Subscriber) rehearse(now mono.Time) mono.Time {
-	r := &sub.mile.rehearsal
-	if r.ends == 0 && sub.mile.used > 0 && sub.out.HasTWCC() {
-		r.ends, r.at, r.proofAt = now.Add(rehearsalSpan), now, now.Add(rehearsalSpan/2)
-	}
-	if r.proofs < mostProofs && r.ends != 0 && now >= r.proofAt && sub.mile.estimator.Heard() {
-		// If no keyframe has come yet, a burst of padding shows how the first ones must be paced.
-		if s := sub.paddingSlot(); s != nil && s.RTX != 0 && !sub.mile.limited && sub.mile.estimator.BurstRate() == 0 {
-			sub.pad(now, s, congestion.ProofBytes*3/2)
-		}
-		r.proofs, r.proofAt = r.proofs+1, now.Add(proofGap)
-	}
-	if now >= r.ends || sub.mile.limited || sub.mile.estimator.BurstRate() >= slowRate {
-		return mono.Never
-	}
-	rate := sub.mile.used
-	for _, s := range sub.showing {
-		if s.playsElsewhere(s.target) { // the last relay loads the link with it
-			rate = max(leastRehearsal, rate-s.cost(s.target))
-		}
-	}
-	r.due += rate.Bytes(now.Sub(r.at))
-	r.at = now
-	// Slots that play send their own share, a frame at a time.
-	for _, waiting := range sub.showing {
-		if waiting.Playing != waiting.target {
-			if s := sub.paddingSlot(); s != nil && s.RTX != 0 {
-				sub.pad(now, s, min(r.due-sub.out.VideoBytes, sub.mile.used.Bytes(2*rehearsalStep)))
-			}
-			return now.Add(rehearsalStep)
-		}
-	}
-	return mono.Never
-}
 
 // paddingSlot returns a slot that has an RTX stream, or else is between two frames; or nil.
 func (sub *Subscriber) paddingSlot() *slot {
@@ -145,15 +94,16 @@ func (sub *Subscriber) paddingSlot() *slot {
 	return nil
 }
 
-// pad sends so many bytes of padding, back to back.
-func (d *downlink) pad(now mono.Time, s *slot, bytes int) {
-	if bytes <= 0 {
-		return
+// pad sends at least so many bytes back to back, and returns how many they were. If it is paced, they are full packets, and may be fewer.
+func (sub *Subscriber) pad(now mono.Time, s *slot, bytes int, paced bool) (sent int) {
+	like, each := sub.scheduler.arena.Packet(media.Header{Source: s.source.Key, Codec: s.source.Codec}, nil), transport.MaxPadding
+	if paced {
+		each = fullPadding
 	}
-	label := d.labels.Packet(media.Header{Source: s.source.Key, Codec: s.source.Codec}, nil)
-	for bytes > 0 {
-		sent := d.out.Pad(now, &s.Stream, label, transport.MaxPadding, s.HasRTX(label.Codec))
-		d.mile.pacer.Spend(now, sent)
-		bytes -= sent
+	for sent < bytes && (!paced || sub.access.pacer.Ready(now)) {
+		size := sub.out.Pad(now, &s.Stream, like, each, s.HasRTX(like.Codec))
+		sub.access.pacer.Spend(now, size)
+		sent += size
 	}
+	return sent
 }

@@ -1,13 +1,14 @@
 package subscribe
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -17,18 +18,13 @@ const (
 	lookupCost  = 500 * time.Microsecond
 	lookupBurst = 500 * time.Millisecond
 	mostResends = 8
-	// keyInFlight is how long after a keyframe a request for one is taken to have crossed it.
-	keyInFlight = 150 * time.Millisecond
-	// A base layer's resends may run repairLead ahead of the pacer.
-	repairLead = 30 * time.Millisecond
-	// mostOwed is how many resends may wait for the pacer.
+	// mostOwed is how many of a slot's resends may wait for the pacer.
 	mostOwed = 64
+	// Resends may use this share of what the access link carries, and at least leastRepairRate.
+	repairShare     = 0.4
+	leastRepairRate = 200 * units.Kbps
+	repairBurst     = 500 * time.Millisecond
 )
-
-type owedResend struct {
-	slot *slot
-	seq  uint16
-}
 
 func (v *layout) slotBySSRC(ssrc uint32) *slot {
 	for i := range v.slots {
@@ -39,50 +35,69 @@ func (v *layout) slotBySSRC(ssrc uint32) *slot {
 	return nil
 }
 
+// ReceiveNACK takes the body of one, about the slot with an SSRC.
+func (sub *Subscriber) ReceiveNACK(now mono.Time, ssrc uint32, body []byte) {
+	for s := sub.slotBySSRC(ssrc); s != nil && len(body) >= 4; body = body[4:] {
+		seq := binary.BigEndian.Uint16(body)
+		for lost := uint32(binary.BigEndian.Uint16(body[2:]))<<1 | 1; lost != 0; lost, seq = lost>>1, seq+1 {
+			if lost&1 != 0 {
+				sub.resend(now, s, seq)
+			}
+		}
+	}
+}
+
 // resend answers a NACK for one packet: with the packet, or else with a keyframe.
 func (sub *Subscriber) resend(now mono.Time, s *slot, seq uint16) {
-	if sub.clogged || !sub.mile.lookups.Take(now, lookupCost, lookupBurst) {
+	if sub.clogged || !sub.access.lookups.Take(now, lookupCost, lookupBurst) {
 		return
 	}
 	sub.noteNACK(now)
 	r, found := sub.out.Find(&s.Stream, seq)
-	if found && (sub.mile.limited || sub.mile.basesOnly() || sub.scheduler.shed > shedding.Delay) && s.hasShed(r.Packet) {
+	if found && (sub.access.limited || sub.access.basesOnly() || sub.scheduler.shed > shedding.Delay) && s.hasShed(r.Packet) {
 		return
 	}
 	if !found || r.Resends >= mostResends {
 		sub.giveUp(now, s, seq)
 		return
 	}
-	if !sub.mile.mayRepair(now, r.Size) {
+	if !sub.access.mayRepair(now, r.Size) {
 		if now.Sub(r.At) > fanout.HistorySpan { // repairs have fallen behind what the history holds
 			sub.giveUp(now, s, seq)
 		}
 		return
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
-	switch m, higher := &sub.mile, r.Packet.Layer != protocol.Low; {
-	case m.estimator.Shared():
-		sub.oweResend(s, seq, now)
-	case m.limited && !higher && m.pacer.Ready(now.Add(repairLead)):
-		m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
-	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && sub.overdue(now):
-		sub.oweResend(s, seq, now)
-	case higher && sub.onTrial(): // it would take a policer's tokens from the next base frames
-		sub.oweResend(s, seq, max(now, sub.tilesAt.Add(sub.scheduler.cadence.hold)))
+	switch a, higher := &sub.access, r.Packet.Layer != protocol.Low; {
+	case a.estimator.Shared() || a.thin() && (len(s.owed) > 0 || !a.pacer.Ready(now)) || higher && sub.late(now):
+		sub.wake(now)
+	case higher && a.guarded(): // it would take a policer's tokens from the next base frames
+		sub.wake(max(now, sub.completeAt.Add(sub.scheduler.cadence.hold)))
 	default:
-		m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
+		a.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
+		return
+	}
+	if len(s.owed) < mostOwed && !slices.Contains(s.owed, seq) {
+		s.owed = append(s.owed, seq)
 	}
 }
 
-// oweResend leaves a resend to the next flush, which is due by an instant.
-func (sub *Subscriber) oweResend(s *slot, seq uint16, due mono.Time) {
-	if len(sub.mile.owed) < mostOwed && !sub.mile.owes(s, seq) {
-		sub.mile.owed = append(sub.mile.owed, owedResend{s, seq})
+// resendOwed sends the first of the resends that have waited for the slot's turn.
+func (s *slot) resendOwed(now mono.Time) {
+	if r, found := s.sub.out.Find(&s.Stream, s.owed[0]); found && !s.hasShed(r.Packet) {
+		s.sub.access.pacer.Spend(now, s.sub.out.Resend(now, &s.Stream, r))
 	}
-	sub.wake(due)
+	s.owed = slices.Delete(s.owed, 0, 1)
 }
 
-func (m *lastMile) owes(s *slot, seq uint16) bool { return slices.Contains(m.owed, owedResend{s, seq}) }
+// mayRepair spends the allowance for resending so many bytes, if there is any.
+func (a *accessLink) mayRepair(now mono.Time, bytes int) bool {
+	rate := a.Used // beside a download a third of the base packets can be lost, and as many of their resends
+	if !a.basesOnly() {
+		rate = rate.Times(repairShare)
+	}
+	return a.repairs.Take(now, max(rate, leastRepairRate).Time(bytes), repairBurst)
+}
 
 // giveUp replaces a packet that cannot be resent with a keyframe, unless one has been sent since.
 func (sub *Subscriber) giveUp(now mono.Time, s *slot, seq uint16) {
@@ -92,40 +107,9 @@ func (sub *Subscriber) giveUp(now mono.Time, s *slot, seq uint16) {
 	}
 }
 
-// resendOwed sends the resends that the pacer has held up for the slots that are due, as far as it now allows.
-func (sub *Subscriber) resendOwed(now mono.Time, due func(*slot) bool) {
-	m := &sub.mile
-	for i := 0; i < len(m.owed) && m.clear(now); {
-		s := m.owed[i].slot
-		if !due(s) {
-			i++
-			continue
-		}
-		if r, found := sub.out.Find(&s.Stream, m.owed[i].seq); found && !s.hasShed(r.Packet) {
-			m.pacer.Spend(now, sub.out.Resend(now, &s.Stream, r))
-		}
-		m.owed = slices.Delete(m.owed, i, i+1)
-	}
-}
-
-// midLargeBase is true of a slot whose resends must pass its frame, which may outlast the history.
-func (s *slot) midLargeBase() bool {
-	return s.MidFrame() && s.Frame.Bytes >= feed.LargeFrame && s.Playing == protocol.Low
-}
-
 // hasShed reports whether a packet is of a layer above any that the slot still plays or waits for.
 func (s *slot) hasShed(packet *media.Packet) bool {
-	return s.source == nil || s.target == media.NoLayer || packet.Layer > s.target && packet.Layer != s.Playing
-}
-
-// requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.
-func (sub *Subscriber) requestKeyframe(now mono.Time, s *slot) {
-	sending := s.Frame != nil && s.Frame.Key()
-	if s.Playing != media.NoLayer && !s.keys.wanted && !sending && now.Sub(s.keys.at) > keyInFlight {
-		s.keys.wanted, s.keys.granted, s.keys.idle = true, false, s.source.MayRest() && now.Sub(s.sentAt) > feed.RestsAfter
-		s.keys.askedAt, s.keys.askedBefore = now, s.keys.askedAt
-		sub.wake(now)
-	}
+	return s.source == nil || s.Target == media.NoLayer || packet.Layer > s.Target && packet.Layer != s.Playing
 }
 
 // noteLoss takes a packet that transport-wide feedback names as lost. The client cannot ask for the end of a frame until
@@ -134,10 +118,10 @@ func (sub *Subscriber) noteLoss(now mono.Time, s *slot, lost fanout.Sent) {
 	if lost.Resends > 0 {
 		sub.lossCredit.confirm(now)
 	}
-	if lost.Padding || !sub.lossCredit.credible(now) || !sub.mile.lookups.Take(now, lookupCost, lookupBurst) {
+	if lost.Padding || !sub.lossCredit.credible(now) || !sub.access.lookups.Take(now, lookupCost, lookupBurst) {
 		return
 	}
-	if seq, last := sub.out.Original(lost); last && !s.hasShed(lost.Packet) && !sub.mile.owes(s, seq) {
+	if seq, last := sub.out.Original(lost); last && !s.hasShed(lost.Packet) && !slices.Contains(s.owed, seq) {
 		sub.resend(now, s, seq)
 	}
 }

@@ -1,16 +1,14 @@
 package subscribe
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/congestion"
+	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/shedding"
-	"trunkline/internal/edge/switching"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -19,7 +17,7 @@ import (
 const (
 	// A review may run reviewSlack late, so that it rides on a send that happens anyway.
 	reviewSlack = 70 * time.Millisecond
-	// calmInterval is the time between reviews while every slot plays what was asked for on an open last mile.
+	// calmInterval is the time between reviews while every slot plays what was asked for on an open access link.
 	calmInterval = 500 * time.Millisecond
 	// The base layer will do once a slot has had nothing to play for blankFor, which is a keyframe's
 	// round trip across the world, or the layer that it plays has paused for pausedFor while
@@ -27,11 +25,6 @@ const (
 	blankFor   = 350 * time.Millisecond
 	pausedFor  = 500 * time.Millisecond
 	baseFrames = 3
-	// A layer that is to be lowered plays on, with what the others leave, while all of them together
-	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
-	overlapRoom = 1.3
-	// A layer that the relay has no CPU for plays on for unaffordedFor at most, which covers the keyframe gate, and only while flushes get as far as it.
-	unaffordedFor = 1400 * time.Millisecond
 )
 
 // nearest is the live layer that is closest to the one asked for, from below if it can be.
@@ -52,14 +45,8 @@ func (s *slot) offered() media.LayerSet {
 	return src.Live & media.UpTo(nearest) &^ src.Withheld
 }
 
-// served returns the offered layers that the relay has the CPU for. The least of them stands in for a base layer that is not sent.
-func (s *slot) served() media.LayerSet {
-	offered := s.offered()
-	if s.afforded == 0 {
-		return 0
-	}
-	return offered&s.afforded | offered&-offered
-}
+// served returns those that the relay has the CPU for too.
+func (s *slot) served() media.LayerSet { return s.Served(s.offered()) }
 
 func (s *slot) cost(layer protocol.Layer) units.Rate {
 	if layer == media.NoLayer {
@@ -68,24 +55,16 @@ func (s *slot) cost(layer protocol.Layer) units.Rate {
 	return s.source.Rates[layer].Times(transport.HeaderShare)
 }
 
-// leastCost is that of a layer as the slot would send it on a limited last mile.
-func (s *slot) leastCost(layer protocol.Layer) units.Rate {
-	if layer != media.NoLayer && (layer > s.target || s.thinned != "") {
-		return cmp.Or(s.thinnedCost(layer), s.cost(layer))
-	}
-	return s.cost(layer)
-}
-
 // review chooses each slot's layer, states the demand for it, and tells the client what is amiss.
 func (sub *Subscriber) review(now mono.Time) {
 	sub.reviewAt = now.Add(notice.ReviewInterval)
 	sub.member.Review(now)
 	sub.allocate(now)
-	sub.mile.hurried = sub.scheduler.shed == shedding.Nothing && (sub.mile.limited || sub.losesOften(now))
-	if muteAt := sub.mile.muteAt(); muteAt > now {
+	sub.access.hurried = sub.scheduler.shed == shedding.Nothing && (sub.access.limited || sub.losesOften(now))
+	if muteAt := sub.access.muteAt(); muteAt > now {
 		sub.reviewAt = min(sub.reviewAt, muteAt)
 	}
-	if !sub.mile.limited && !slices.ContainsFunc(sub.showing, func(s *slot) bool { return !s.settled() }) {
+	if !sub.access.limited && !slices.ContainsFunc(sub.showing, func(s *slot) bool { return !s.settled() }) {
 		sub.reviewAt = now.Add(calmInterval)
 	}
 	var floorLayers media.LayerSet
@@ -93,9 +72,9 @@ func (sub *Subscriber) review(now mono.Time) {
 		floorLayers = media.Only(min(stage.Layer, protocol.High))
 	}
 	for _, s := range sub.showing {
-		lowered := s.target != media.Highest(s.offered())
+		lowered := s.Target != media.Highest(s.offered())
 		if s.stage && lowered && floorLayers != 0 {
-			floorLayers = media.Only(s.target)
+			floorLayers = media.Only(s.Target)
 		}
 		s.noteFreeze(now)
 		due := s.fallbackAt()
@@ -119,13 +98,13 @@ func (sub *Subscriber) review(now mono.Time) {
 
 // settled reports whether the slot plays what was asked for, or all that the relay has the CPU for.
 func (s *slot) settled() bool {
-	return s.Playing == s.target && (s.shortfall.Told().Reason == protocol.Overloaded || s.Playing == s.asked && !s.Thins)
+	return s.Playing == s.Target && (s.shortfall.Told().Reason == protocol.Overloaded || s.Playing == s.asked && !s.Thins)
 }
 
 // fallbackAt is when the base layer will do in place of a target that brings no frames.
 func (s *slot) fallbackAt() mono.Time {
 	switch {
-	case s.target == media.NoLayer || s.target == protocol.Low || !s.offered().Has(protocol.Low):
+	case s.Target == media.NoLayer || s.Target == protocol.Low || !s.offered().Has(protocol.Low):
 		return mono.Never
 	case s.Playing == media.NoLayer:
 		return s.firstFallbackAt()
@@ -140,9 +119,9 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 	if !s.source.Listed {
 		return media.Only(s.asked)
 	}
-	layers := media.Only(s.target) | media.Only(s.Playing)
-	if offered := s.offered(); s.target == media.NoLayer {
-		layers |= offered & -offered // the base layer is still wanted, and starts when the last mile has room
+	layers := media.Only(s.Target) | media.Only(s.Playing)
+	if offered := s.offered(); s.Target == media.NoLayer {
+		layers |= offered & -offered // the base layer is still wanted, and starts when the access link has room
 	}
 	if nearest := s.nearest(); !lowered && nearest != media.NoLayer && s.sub.out.Carries(s.source.Codec) {
 		// A layer that a trunk withholds comes back only while it is wanted.
@@ -151,86 +130,52 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 	return layers
 }
 
-// allocate sets each slot's target to the best layer that its source offers and the last mile carries.
+// allocate has package allocate choose each slot's layer, and follows its choice.
 func (sub *Subscriber) allocate(now mono.Time) {
-	wants, ration := sub.scheduler.wants[:0], sub.ration()
-	higherAt := sub.afford(now, ration)
-	sub.mile.unread = sub.scheduler.shed != shedding.Nothing
-	for rank, s := range sub.showing {
-		offered := s.served()
-		want := congestion.Want{Rank: rank, Wanted: media.Only(media.Highest(offered)), Flowing: media.Only(s.target), Thinned: s.thinned == protocol.LastMileCongested}
-		if !s.stage {
-			want.Rank++
-		}
-		for layer := range protocol.Layer(protocol.LayerCount) {
-			if offered.Has(layer) {
-				want.Rates[layer], want.ThinnedRates[layer] = s.cost(layer), s.stepCost(now, layer)
-			}
-		}
-		wants = append(wants, want)
+	a, scheduler := &sub.access, sub.scheduler
+	a.setBudget(now, scheduler.shed != shedding.Nothing)
+	budget := allocate.Budget{
+		Link: a.budget, Shared: a.estimator.Shared(), Levels: a.seat.levels,
+		CPU: sub.rationOf(scheduler.share), DropsViewers: scheduler.shed >= shedding.SomeViewers, HigherAt: scheduler.higherAt, FlushedAt: scheduler.flushedAt[sub.place],
+	}
+	if a.limited {
+		budget.Limited = a.pace
 	}
 	if sub.out.Listener != nil {
-		sound := congestion.Want{Audio: true, Wanted: media.Only(protocol.Low), Flowing: media.Only(protocol.Low)}
-		sound.Rates[protocol.Low] = sub.out.Listener.Rate()
-		wants = append(wants, sound)
+		budget.Sound = sub.out.Listener.Rate()
 	}
-	sub.scheduler.wants = wants
-	if sub.mile.estimator.Shared() {
-		sub.fitLine(now, wants)
+	// A displaced client's tiles have stood from before the relay gave higher layers up, so each gets a picture before it is stopped.
+	displaced := sub.arrivedAt != 0 && scheduler.higherAt >= sub.arrivedAt && now.Sub(sub.arrivedAt) < basesFirstSpan
+	view, standIn := slices.Grow(scheduler.view[:0], len(sub.showing))[:len(sub.showing)], sub.standIn(now)
+	for rank, s := range sub.showing {
+		s.describe(&view[rank])
+		view[rank].StandsIn, view[rank].Displaced = s == standIn, displaced && s.frameAt == 0
 	}
-	sub.mile.allocate(now, wants)
-	for i, s := range sub.showing {
-		if s.target == media.NoLayer && s.shortfall.Explained() {
+	scheduler.view = view
+	a.follow(now, allocate.Layers(now, view, &budget))
+	for rank, s := range sub.showing {
+		if s.Target == media.NoLayer && s.shortfall.Explained() {
 			s.shedAt = now
 		}
-		if target := media.Highest(wants[i].Granted); target != s.target {
-			s.target, s.changedAt = target, now
-			s.parting = s.afforded == 0 && !s.sentHigher && s.sentAt <= higherAt
-		}
-		s.thinned = ""
-		if wants[i].Thinned {
-			s.thinned = protocol.LastMileCongested
-		} else if s.thinsFor(ration, i) {
-			s.thinned = protocol.Overloaded
-		}
-	}
-	sub.stopOldLayers(now)
-}
-
-// lags reports whether a limited last mile has too little to spare for the slot's frame to leave before it is a freeze.
-func (s *slot) lags(now mono.Time) bool {
-	m := &s.sub.mile
-	return m.limited && s.Frame != nil && now.Sub(s.Frame.Ready)+(m.spare()+s.cost(s.target)).Time(s.Unsent()) > 2*freeze
-}
-
-// stopOldLayers lets an old layer play on until the new one can be decoded, unless it no longer comes or has no room.
-func (sub *Subscriber) stopOldLayers(now mono.Time) {
-	var total units.Rate
-	room := sub.mile.budget.Keep
-	if sub.mile.basesOnly() { // the queue is about to overflow
-		room = 0
-	} else if room < units.Unlimited {
-		room = room.Times(overlapRoom)
-	}
-	for _, s := range sub.showing {
-		total += max(s.leastCost(s.target), s.leastCost(s.Playing))
-		if s.target == media.NoLayer && s.served() != 0 {
-			room = 0
-		}
-	}
-	for _, s := range sub.showing {
-		s.parting = s.parting && now.Sub(s.changedAt) < unaffordedFor
-		if s.parting {
-			continue
-		}
-		unafforded := !s.afforded.Has(s.Playing) && (sub.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor ||
-			sub.scheduler.flushedAt[sub.place].Sub(s.sentAt) > switching.LongestGap)
-		if s.Playing != media.NoLayer && (s.target == media.NoLayer || s.source.Withheld.Has(s.Playing) ||
-			s.Playing > s.target && (total > room || unafforded || s.lags(now))) {
+		if s.Choice = view[rank].Choice; view[rank].Stop {
 			s.stop()
-			if unafforded || s.target != media.NoLayer && total > room { // its base layer comes back before any higher one starts
-				sub.mile.shedAt = now
-			}
+		}
+	}
+}
+
+func (s *slot) describe(p *allocate.Picture) {
+	src := s.source
+	*p = allocate.Picture{
+		Stage: s.stage, Offered: s.offered(), Withheld: src.Withheld, LastSpeaker: src.Key.ID == src.meeting.LastFloor,
+		Playing: s.Playing, SentAt: s.sentAt, SentHigher: s.sentHigher, Choice: s.Choice,
+	}
+	if s.Frame != nil {
+		p.Unsent, p.ReadyAt = s.Unsent(), s.Frame.Ready
+	}
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if p.Offered.Has(layer) || layer == s.Playing {
+			rate, t := s.cost(layer), src.thinning(layer)
+			p.Layers[layer] = allocate.Layer{Rate: rate, Reduced: rate.Times(t.Share), KeyBytes: t.KeyBytes, KeyAt: src.streams[layer].KeyAt()}
 		}
 	}
 }

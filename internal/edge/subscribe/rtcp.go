@@ -1,7 +1,6 @@
 package subscribe
 
 import (
-	"encoding/binary"
 	"time"
 
 	"trunkline/internal/edge/fanout"
@@ -15,55 +14,35 @@ const (
 	rareReportInterval = 5 * time.Second
 )
 
-// ReceiveNACK takes the body of one, about the slot with an SSRC.
-func (sub *Subscriber) ReceiveNACK(now mono.Time, ssrc uint32, body []byte) {
-	for s := sub.slotBySSRC(ssrc); s != nil && len(body) >= 4; body = body[4:] {
-		seq := binary.BigEndian.Uint16(body)
-		for lost := uint32(binary.BigEndian.Uint16(body[2:]))<<1 | 1; lost != 0; lost, seq = lost>>1, seq+1 {
-			if lost&1 != 0 {
-				sub.resend(now, s, seq)
-			}
-		}
-	}
-}
-
-// RequestKeyframe takes a PLI or FIR about the slot with an SSRC.
-func (sub *Subscriber) RequestKeyframe(now mono.Time, ssrc uint32) {
-	if s := sub.slotBySSRC(ssrc); s != nil {
-		sub.requestKeyframe(now, s)
-	}
-}
-
 // ReceiveReference takes the middle 32 bits of a reference time, which the next sender reports echo.
 func (sub *Subscriber) ReceiveReference(now mono.Time, ssrc, time uint32) {
 	sub.out.ReceiveReference(now, ssrc, time)
 }
 
-// MostHistory is how many packets one report of transport-wide feedback can name.
-const MostHistory = fanout.MostHistory
-
 // ReceiveArrivals takes the body of a report of transport-wide feedback.
 func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
 	last, whole := sub.out.ReadFeedback(report, func(packet fanout.Sent, arrived bool) {
-		if s := &sub.slots[packet.Stream]; arrived {
-			s.endChase(packet)
-		} else {
+		if s := &sub.slots[packet.Stream]; !arrived {
 			sub.noteLoss(now, s, packet)
+		} else if s.chases && packet.At >= s.sentAt && packet.Packet == s.tail {
+			s.tail = nil
 		}
 	})
 	if !whole {
 		return
 	}
-	sub.noteReported(now, last)
-	sub.mile.estimator.SetSkew(sub.scheduler.skews[sub.place].most())
-	if sub.mile.estimator.Update(now) || sub.mile.mute {
+	if sub.access.startup.noteReport(now, last) {
+		sub.wake(now)
+	}
+	sub.access.estimator.SetSkew(sub.scheduler.skews[sub.place].most())
+	if sub.access.estimator.Update(now) || sub.access.mute {
 		sub.ReviewSoon(now)
 	}
-	if sub.mile.estimator.Strained(now) || sub.mile.estimator.MeetsTransientQueues() {
+	if sub.access.estimator.Strained(now) || sub.access.estimator.MeetsTransientQueues() {
 		sub.vote()
 	}
-	sub.mile.setPace()
-	sub.wake(sub.mile.estimator.NextProbe())
+	sub.access.setPace()
+	sub.wake(sub.access.estimator.NextProbe())
 }
 
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
@@ -78,7 +57,7 @@ func (sub *Subscriber) sendReports(now mono.Time) {
 		sub.reportAt = now.Add(senderReportInterval)
 	}
 	// Behind a queue that others fill, a round trip is too long to wait before asking for a lost resend again.
-	ntp, echo, reports := sub.scheduler.epoch.NTP(now), !sub.mile.estimator.Climbing(), sub.scheduler.reports[:0]
+	ntp, echo, reports := sub.scheduler.epoch.NTP(now), !sub.access.estimator.Climbing(), sub.scheduler.reports[:0]
 	for _, s := range sub.showing {
 		if s.Begun {
 			reports = s.AppendReport(reports, now, ntp)

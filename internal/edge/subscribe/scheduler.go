@@ -6,8 +6,9 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ratelimit"
-	"trunkline/internal/congestion"
+	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/fanout"
+	"trunkline/internal/edge/pace"
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/edge/transport"
@@ -44,6 +45,8 @@ type Scheduler struct {
 	flushed     []int32         // by the last Poll
 	footprints  []prefetch.List // by place too
 
+	// HurriedUntil is the end of the last change of speaker that reached manyClients.
+	HurriedUntil mono.Time
 	// first are the places of the clients whose stage is about to change. They are served before all others.
 	first  []int32
 	quota  bool // see SetQuota
@@ -52,15 +55,15 @@ type Scheduler struct {
 
 	lateness time.Duration // see TakeLateness
 
-	lines   lines
-	surveys ratelimit.Bucket // of time spent on surveys of new last miles
+	links         sharedLinks
+	policerProbes ratelimit.Bucket // of the time that they take
 
 	// Scratch, for one flush.
 	arena   media.Arena
 	batch   fanout.Batch
 	reports [MaxSlots * transport.SenderReportLen]byte
-	wants   []congestion.Want
-	others  []*slot
+	queue   pace.Queue
+	view    []allocate.Picture
 	picks   []pick
 }
 
@@ -77,7 +80,7 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 	} else {
 		place = int32(len(s.subscribers))
 		s.subscribers, s.wakes = append(s.subscribers, sub), append(s.wakes, mono.Never)
-		s.skews = append(s.skews, skew{})
+		s.skews, s.sendBy = append(s.skews, skew{}), append(s.sendBy, mono.Never)
 		s.footprints, s.flushedAt = append(s.footprints, nil), append(s.flushedAt, 0)
 	}
 	s.flushedAt[place] = now
@@ -122,7 +125,6 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		s.fetchAhead(due[i:])
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.flushedAt[place])))
 		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
-		s.noteBacklog(place)
 		next = min(next, s.wakes[place])
 		if s.urgent { // its tiles may wait on
 			s.lateness = max(s.lateness, now.Sub(s.wakes[place]))
@@ -131,14 +133,46 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 	return next
 }
 
+// SendBy is the latest time for a Poll that keeps each limited access link at its rate, or mono.Never.
+// A driver may put Poll's deadline off until then.
+func (s *Scheduler) SendBy() mono.Time {
+	by := mono.Never
+	for _, l := range s.links.watched {
+		by = min(by, l.bucket.SendBy())
+	}
+	for place, own := range s.sendBy {
+		by = min(by, max(own, s.wakes[place]))
+	}
+	return by
+}
+
+// skewSpan covers a round trip and the wait for a report.
+const skewSpan = 500 * time.Millisecond
+
+// skew is how much later than their recorded time a client's packets have lately left. A Poll reads no clock, and its thread can lose its core.
+type skew struct {
+	latest, before time.Duration // the most in each skewSpan
+	turnAt         mono.Time
+}
+
+func (k *skew) most() time.Duration { return max(k.latest, k.before) }
+
+// Left says that the packets of the last Poll, which was at an instant, have left by now.
+func (s *Scheduler) Left(polledAt, now mono.Time) {
+	for _, place := range s.flushed {
+		k := &s.skews[place]
+		if now >= k.turnAt {
+			*k = skew{before: k.latest, turnAt: now.Add(skewSpan)}
+		}
+		k.latest = max(k.latest, now.Sub(polledAt))
+	}
+}
+
 // timer is a subscriber's place in its Scheduler.
 type timer struct {
 	scheduler *Scheduler
 	place     int32
 	reviewAt  mono.Time
-
-	brief      bool      // of the flush under way
-	caughtUpAt mono.Time // its last flush that left no frame for brevity
 }
 
 func (t *timer) wake(at mono.Time) {
@@ -150,4 +184,54 @@ func (t *timer) wake(at mono.Time) {
 func (t *timer) ReviewSoon(now mono.Time) {
 	t.reviewAt = now
 	t.wake(now)
+}
+
+// usualFlush is about how many packets a flush with tiles sends.
+const usualFlush = 20
+
+// noteFootprint lists the memory that a flush to the client reads. It has left the caches since the last
+// flush, and to wait for it line by line would cost as much as to encrypt the packets.
+func (sub *Subscriber) noteFootprint() {
+	list := &sub.scheduler.footprints[sub.place]
+	*list = (*list)[:0]
+	prefetch.Add(list, &sub.timer)
+	prefetch.Add(list, &sub.handover)
+	prefetch.Add(list, &sub.out)
+	prefetch.Add(list, &sub.access)
+	prefetch.Add(list, &sub.showing)
+	prefetch.Add(list, &sub.arrivedAt)
+	prefetch.Add(list, &sub.preroll.source)
+	prefetch.AddSlice(list, sub.showing)
+	sub.out.Footprint(list)
+	for _, s := range sub.showing {
+		prefetch.Add(list, s)
+		if s.Target != media.NoLayer {
+			prefetch.Add(list, &s.cursor[s.Target])
+			prefetch.Add(list, &s.source.streams[s.Target].prepared)
+			prefetch.Add(list, &s.source.streams[s.Target].Newest)
+		}
+	}
+}
+
+// fetchAhead starts to load what the flushes after the first of places will read.
+func (s *Scheduler) fetchAhead(places []int32) {
+	if len(places) > 2 {
+		prefetch.Slice(s.footprints[places[2]])
+	}
+	if len(places) > 1 {
+		s.footprints[places[1]].Fetch()
+	}
+}
+
+// fetchFrames starts to load the newest frames of each slot, and the records that their packets will take.
+func (sub *Subscriber) fetchFrames() {
+	for _, s := range sub.showing {
+		if s.Playing != media.NoLayer && s.stream().Newest > s.Last {
+			s.source.streams[s.Playing].prepared.Prefetch()
+		}
+	}
+	sub.out.Prefetch()
+	if !sub.out.PausesTWCC {
+		sub.access.estimator.Prefetch(usualFlush)
+	}
 }

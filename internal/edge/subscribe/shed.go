@@ -26,7 +26,7 @@ func (s *Scheduler) Shed(now mono.Time, share shedding.Share) {
 		s.affordAt = now.Add(linksGrace)
 	}
 	for _, sub := range s.subscribers {
-		if sub != nil && sub.ration() != sub.rationOf(before) {
+		if sub != nil && sub.rationOf(share) != sub.rationOf(before) {
 			sub.reviewAt = now
 			s.flushWithin(now, sub.place, s.cadence.stage)
 		}
@@ -81,59 +81,13 @@ func (s *Scheduler) TakeLateness() (lateness time.Duration) {
 	return lateness
 }
 
-func (sub *Subscriber) ration() shedding.Ration { return sub.rationOf(sub.scheduler.share) }
-
-// rationOf leaves a limited last mile no higher layer once anything is given up. Sends are then too uneven to fill it to the brim.
+// rationOf leaves a limited access link no higher layer once anything is given up. Sends are then too uneven to fill it to the brim.
 func (sub *Subscriber) rationOf(share shedding.Share) shedding.Ration {
 	ration := share.Ration(sub.place, len(sub.showing))
-	if sub.mile.limited && share.Step() > shedding.Nothing {
+	if sub.access.limited && share.Step() > shedding.Nothing {
 		ration.Layers &= media.Only(protocol.Low)
 	}
 	return ration
-}
-
-// afford sets the layers that each slot may have, and returns when a higher layer was last sent. Unless the relay is giving viewers up,
-// a stage changes with no freeze: a higher layer plays until it can be replaced, and the last speaker until the next one does.
-// No tile stops beside a higher layer, even another viewer's, but one that is to stop gets only a trickle.
-func (sub *Subscriber) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Time) {
-	lowering, switching := now.Sub(sub.scheduler.higherAt) < freeze, false
-	for _, s := range sub.showing {
-		if s.sentHigher {
-			higherAt = max(higherAt, s.sentAt)
-		}
-		if s.Playing == media.NoLayer {
-			switching = switching || s.stage && (s.afforded == 0 || now.Sub(s.changedAt) <= unaffordedFor)
-		} else if s.Playing > media.Highest(s.offered()&-s.offered()) {
-			lowering = lowering || s.target >= s.Playing || now.Sub(s.changedAt) <= unaffordedFor
-		}
-	}
-	for rank, s := range sub.showing {
-		s.afforded, s.trickles = ration.Layers, false
-		switch {
-		case rank < ration.Pictures:
-		case s.frameAt == 0 && sub.movedBesideHigher(now):
-		case s.Playing == media.NoLayer || sub.scheduler.shed >= shedding.SomeViewers || !lowering && !switching:
-			s.afforded, sub.mile.shedAt = 0, now
-		default:
-			s.trickles = !switching || s.source.Key.ID != sub.meeting.LastFloor
-		}
-	}
-	return higherAt
-}
-
-// movedBesideHigher reports whether the client has just come from another relay, and higher layers have been sent since.
-// Its tiles have stood from before the relay gave those up, so each is given a picture before it is stopped.
-func (sub *Subscriber) movedBesideHigher(now mono.Time) bool {
-	return sub.arrivedAt != 0 && sub.scheduler.higherAt >= sub.arrivedAt && now.Sub(sub.arrivedAt) < basesFirstSpan && sub.scheduler.shed < shedding.SomeViewers
-}
-
-// thinsFor reports whether the slot at a rank is to have a lower frame rate for want of CPU.
-func (s *slot) thinsFor(ration shedding.Ration, rank int) bool {
-	thinned := ration.ThinnedHigher
-	if s.target == protocol.Low {
-		thinned = ration.ThinnedTiles && rank > 0 && rank < ration.Pictures
-	}
-	return thinned && s.target != media.NoLayer && s.thinnedCost(s.target) != 0
 }
 
 // givenUp reports whether the relay has no CPU even for a client's stage and sound.

@@ -1,14 +1,13 @@
 package subscribe
 
 import (
-	"time"
-
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/ratelimit"
+	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/edge/switching"
+	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -30,55 +29,33 @@ type slot struct {
 
 	// tail is the last packet of media, until all its padding has followed it.
 	tail       *media.Packet
-	followedAt mono.Time     // when the last packet of padding did
-	chased     *media.Packet // a resting source's tail after that, until the client knows of it
+	followedAt mono.Time // when the last packet of padding did
+	chases     bool      // that is repeated until the client reports it
+	owed       []uint16  // sequence numbers whose resends wait for the pacer
 
-	choice
+	allocate.Choice
+	request
 	sub       *Subscriber
 	index     int // in source.subscriptions
 	shortfall notice.Shortfall
 	keys      keyRequests
 }
 
-// choice is what the view asks of a slot, and what the last review has granted.
-type choice struct {
+// request is what the view asks of a slot, and what the slot asks of its source.
+type request struct {
 	asked      protocol.Layer
 	stage      bool
-	target     protocol.Layer  // what it should be playing
-	trickles   bool            // it is about to be given up, and gets one frame in each flush
-	parting    bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
-	fallback   bool            // target is slow to come, so the base layer will do meanwhile
-	cameFrozen bool            // its last source's picture stood
-	afforded   media.LayerSet  // what the relay has the CPU for
-	wanted     media.LayerSet  // its part of the source's demand
-	thinned    protocol.Reason // why its target is to have a lower frame rate, if it is
+	fallback   bool           // its Target is slow to come, so the base layer will do meanwhile
+	cameFrozen bool           // its last source's picture stood
+	wanted     media.LayerSet // its part of the source's demand
 
 	assignedAt mono.Time // when it got its source
-	changedAt  mono.Time // when its source or target last changed
 	shedAt     mono.Time // when it last had no target
 	stoodAt    mono.Time // when a review last found its picture frozen, of any source
 }
 
-// keyRequests is a client's own requests for keyframes on one slot.
-type keyRequests struct {
-	wanted, granted      bool
-	idle                 bool      // it asks only because a resting source has sent nothing
-	from                 uint32    // how many packets it had been sent before the last keyframe
-	at                   mono.Time // when it should have had that
-	limit                ratelimit.Bucket
-	askedAt, askedBefore mono.Time // its last two that were heeded
-}
-
-// repeatSpan covers the 3 s after which a browser that still decodes nothing asks again.
-const repeatSpan = 4 * time.Second
-
-// futile reports whether the client has asked again after a keyframe, and so seems to get none whole.
-func (k *keyRequests) futile(now mono.Time) bool {
-	return !k.idle && now.Sub(k.askedAt) < repeatSpan && k.askedAt.Sub(k.askedBefore) < repeatSpan
-}
-
-func newSlot(sub *Subscriber, index uint8, track Track) slot {
-	s := slot{sub: sub, Stream: sub.out.NewStream(index, track, sub.scheduler.random, sub.scheduler.epoch), choice: choice{target: media.NoLayer}}
+func newSlot(sub *Subscriber, index uint8, track fanout.Track) slot {
+	s := slot{sub: sub, Stream: sub.out.NewStream(index, track, sub.scheduler.random, sub.scheduler.epoch), Choice: allocate.Choice{Target: media.NoLayer}}
 	s.Stop()
 	return s
 }
@@ -88,7 +65,7 @@ func (s *slot) take(now mono.Time, src *Source) {
 	s.source, s.index = src, len(src.subscriptions)
 	src.subscriptions = append(src.subscriptions, subscription{slot: s, place: s.sub.place})
 	s.cursor = s.sub.cursors.Of(src.Key.ID)
-	s.assignedAt, s.changedAt, s.frameAt, s.shortfall = now, now, 0, notice.Shortfall{}
+	s.assignedAt, s.ChangedAt, s.frameAt, s.shortfall = now, now, 0, notice.Shortfall{}
 	s.cameFrozen = s.wasFrozen(now)
 	src.Hold()
 }
@@ -99,7 +76,7 @@ func (s *slot) vacate() {
 		return
 	}
 	s.stop()
-	s.target, s.fallback, s.thinned = media.NoLayer, false, ""
+	s.Target, s.fallback, s.Reduced = media.NoLayer, false, ""
 	s.want(0)
 	last := len(src.subscriptions) - 1
 	src.subscriptions[s.index] = src.subscriptions[last]
@@ -107,13 +84,13 @@ func (s *slot) vacate() {
 	src.subscriptions[last] = subscription{}
 	src.subscriptions = src.subscriptions[:last]
 	src.Release()
-	s.source, s.cursor, s.tail, s.chased = nil, nil, nil, nil
+	s.source, s.cursor, s.tail, s.owed = nil, nil, nil, s.owed[:0]
 }
 
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.
 func (s *slot) stop() {
 	s.Stop()
-	s.keys.wanted, s.parting = false, false
+	s.keys.wanted, s.Parting = false, false
 }
 
 // want sets the layers that the slot needs the relay to have, and which of their frames wake it.
@@ -123,15 +100,15 @@ func (s *slot) want(layers media.LayerSet) {
 		s.wanted = layers
 	}
 	subscription := &s.source.subscriptions[s.index]
-	subscription.held = media.Only(s.Playing) | media.Only(s.target)
+	subscription.held = media.Only(s.Playing) | media.Only(s.Target)
 	if s.fallback {
 		subscription.held |= media.Only(protocol.Low)
 	}
-	// A layer that waits to be lowered takes as little of a limited last mile, or of a busy shard's CPU, as it can.
+	// A layer that waits to be lowered takes as little of a limited access link, or of a busy shard's CPU, as it can.
 	s.Thins = s.Playing != media.NoLayer && s.source.thinning(s.Playing).Share != 0 &&
-		(s.Playing >= s.target && s.thinned != "" || s.Playing > s.target && (s.sub.mile.limited || s.sub.cadence.pressed && !s.stage || !s.afforded.Has(s.Playing)))
+		(s.Playing >= s.Target && s.Reduced != "" || s.Playing > s.Target && (s.sub.access.limited || s.sub.scheduler.cadence.busy && !s.stage || !s.Afforded.Has(s.Playing)))
 	subscription.atOnce, subscription.thinned, subscription.hurried = 0, 0, 0
-	if s.sub.mile.hurried {
+	if s.sub.access.hurried {
 		subscription.hurried = subscription.held
 	}
 	if s.Thins {
@@ -144,32 +121,31 @@ func (s *slot) want(layers media.LayerSet) {
 
 // ready reports whether the slot has a packet to send, and begins its next frame if need be.
 func (s *slot) ready(now mono.Time) bool {
-	if s.Frame != nil {
-		if s.Sent > 0 && s.Frame.Key() {
-			s.keys.at = now.Add(now.Sub(s.frameAt) / 4) // its repairs take longer too
-			s.tendSlowKey(now)
-		}
-		return true
+	if s.MidFrame() && s.Frame.Key() {
+		s.keys.at = now.Add(now.Sub(s.frameAt) / 4) // its repairs take longer too
+		s.tendSlowKey(now)
 	}
-	for ; s.beginNext(now); s.Frame = nil {
-		if !s.LeavesOut(s.stream()) {
-			return true
+	for s.Frame == nil && s.beginNext(now) {
+		if s.LeavesOut(s.stream()) {
+			s.Frame = nil
 		}
 	}
-	return false
+	if s.Frame != nil && now.Sub(s.Frame.Ready) > longestBacklog && s.Sent == 0 && !s.Frame.Key() && s.lastOnFullLink() {
+		s.shortfall.NoteBreak(now, s.frameAt, s.sentAt)
+		s.stop()
+		s.sub.reviewAt = now
+	}
+	return s.Frame != nil
 }
 
 func (s *slot) beginNext(now mono.Time) bool {
 	if s.opensWithBase(now) {
 		return s.Frame != nil || s.playOn(now)
 	}
-	if s.target == media.NoLayer && !s.parting {
+	if s.Target == media.NoLayer && !s.Parting {
 		s.stop()
 	}
-	if s.hasHadItsFrame(now) {
-		return false
-	}
-	if s.target != s.Playing && s.target != media.NoLayer && s.start(now, s.target) || s.playOn(now) {
+	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.playOn(now) {
 		s.fallback = false
 		return true
 	}
@@ -204,7 +180,7 @@ func (s *slot) playOn(now mono.Time) bool {
 // leftByStall reports whether a camera's frame has waited out a stall of the relay, and is now older than any that a slot
 // would start at. No pacer holds such a backlog back on a line whose limit has not been found.
 func (s *slot) leftByStall(now mono.Time, frame *media.Frame) bool {
-	return now.Sub(frame.Ready) > feed.CacheSpan && now.Sub(s.sentAt) > feed.CacheSpan && !s.source.MayRest() && !s.sub.mile.limited
+	return now.Sub(frame.Ready) > feed.CacheSpan && now.Sub(s.sentAt) > feed.CacheSpan && !s.source.MayRest() && !s.sub.access.limited
 }
 
 // start switches to a layer if the client can decode it from a frame in the cache.
@@ -235,14 +211,37 @@ func (s *slot) stream() *switching.Stream { return &s.source.streams[s.Playing].
 func (s *slot) commit(now mono.Time) {
 	packets := s.Frame.Packets
 	s.cursor[s.Playing] = cursor.Position{Origin: cursor.OriginOf(packets[len(packets)-1]), At: now}
+	s.Flat = s.source.MayRest()
 	s.NextFrame(now, packets[0], s.Switched)
-	s.Switched, s.parting = false, false
+	s.Switched, s.Parting = false, false
 	if s.Packets() == 0 { // a browser asks only for what is missing after the first packet that it got
 		s.sub.out.Pad(now, &s.Stream, packets[0], 1, false)
 	}
-	s.sub.noteLargeFrame(now, s)
 	if packets[0].Key {
 		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.Packets()
 		s.shortfall.NoteKeyframe(now)
+	}
+}
+
+// addPacket adds the next packet of the slot's frame to the flush's batch, and counts it as sent.
+func (s *slot) addPacket(now mono.Time) {
+	sub, frame := s.sub, s.Frame
+	if s.Sent == 0 {
+		s.commit(now)
+	}
+	bytes := sub.scheduler.batch.Add(&sub.out, &s.Stream, frame, s.Sent, &s.source.streams[s.Playing].prepared)
+	sub.access.pacer.Spend(now, bytes)
+	sub.access.guard.left -= bytes - transport.NetworkHeaders
+	s.tail, s.chases, s.sentAt, s.Sent = frame.Packets[s.Sent], false, now, s.Sent+1
+	if s.Sent < len(frame.Packets) {
+		return
+	}
+	sub.access.pacer.EndFrame()
+	s.Frame, s.finishedAt, s.sentHigher = nil, now, s.Playing != protocol.Low
+	if now.Sub(frame.Ready) < staleAfter || s.stream().Newest <= s.Last {
+		s.timelyAt = now
+	}
+	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
+		sub.scheduler.higherAt = now
 	}
 }

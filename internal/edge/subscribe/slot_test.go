@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/units"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/directory"
+	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/notice"
-	"trunkline/internal/edge/switching"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
@@ -29,7 +28,7 @@ func newSubscriber() *Subscriber {
 	meeting := NewScheduler(request, rand.New(rand.NewPCG(1, 2)), time.Time{}).NewMeeting(dir)
 	outbox := &notice.Outbox{Send: func(*notice.Notice) {}, Cache: notice.Cache{}}
 	sub.Start(now, meeting, dir.Admit(now, directory.Client{Outbox: outbox, View: sub}, nil), nil, Config{
-		Conn: new(transport.Conn), Outbox: outbox, Slots: []Track{{SSRC: 1}, {SSRC: 2}},
+		Conn: new(transport.Conn), Outbox: outbox, Slots: []fanout.Track{{SSRC: 1}, {SSRC: 2}},
 		Formats: transport.Formats{Codecs: []transport.Format{{Codec: media.VP8, PayloadType: 96}}},
 	})
 	sub.SetView(now, protocol.View{Stage: &protocol.Tile{Source: 1, Layer: protocol.High}, Tiles: []protocol.Tile{{Source: 2}}})
@@ -73,17 +72,5 @@ func TestANewcomerStartsAtAnOldKeyframeOnlyIfThatOutweighsAllSince(t *testing.T)
 		if starts := s.entry(now, protocol.Medium) == frames[0]; starts != c.starts {
 			t.Errorf("%+v: starts: %v", c, starts)
 		}
-	}
-}
-
-func TestOnlyAFrameThatIsTooLateAnywayIsPassedByShorterOnes(t *testing.T) {
-	sub := new(Subscriber)
-	sub.mile.pace = 800 * units.Kbps
-	waiting := func(since time.Duration, bytes int) mono.Time {
-		s := slot{sub: sub, finishedAt: now.Add(-since), Reader: switching.Reader{Frame: &media.Frame{Packets: make([]*media.Packet, 1), Bytes: bytes}}}
-		return s.turn(now)
-	}
-	if short := waiting(70*ms, 1000); waiting(80*ms, 10_000) > short || waiting(80*ms, 20_000) < short {
-		t.Error("a keyframe that can still come in time must go first, and one that cannot must not")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/fanout"
 	"trunkline/internal/edge/rewrite"
@@ -48,13 +49,6 @@ func (m *Meeting) Source(id protocol.SourceID) *Source {
 // Forget drops a source whose entry has been dropped.
 func (m *Meeting) Forget(id protocol.SourceID) { delete(m.sources, id) }
 
-// FloorChanged moves the stages that follow the floor.
-func (m *Meeting) FloorChanged(now mono.Time) {
-	for _, sub := range m.subscribers {
-		sub.floorChanged(now)
-	}
-}
-
 // Source is a directory entry, the relay's frames of it, and the slots that show it.
 type Source struct {
 	*directory.Entry
@@ -87,6 +81,14 @@ func (st *stream) lastKey() (place, backlog int) {
 		}
 	}
 	return last - k.frames, k.bytes
+}
+
+// thinning is that of a layer. One that has not reached this relay yet is taken to be like the meeting's others.
+func (src *Source) thinning(layer protocol.Layer) *switching.Thinning {
+	if st := &src.streams[layer]; st.Measured() {
+		return &st.Thinning
+	}
+	return &src.meeting.thinnings[layer]
 }
 
 // subscription is all that a frame needs to know of a slot in order to wake its client.
@@ -126,7 +128,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	for _, subscription := range src.subscriptions {
 		viewers += int(subscription.held >> event.Layer & 1)
 		switch place := subscription.place; {
-		case subscription.thinned&spare != 0 && (!calls || subscription.atOnce&layer == 0 || !scheduler.cadence.pressed):
+		case subscription.thinned&spare != 0 && (!calls || subscription.atOnce&layer == 0 || !scheduler.cadence.busy):
 		case subscription.atOnce&layer != 0 && frame.Key():
 			scheduler.flushFirst(now, place)
 		case subscription.hurried&layer != 0, subscription.atOnce&layer != 0 && calls && now.Sub(scheduler.flushedAt[place]) >= scheduler.cadence.stage/4:
@@ -170,7 +172,7 @@ func (src *Source) prepareFallback(now mono.Time) {
 	var frozen media.LayerSet
 	for layer := protocol.Low + 1; layer < protocol.LayerCount; layer++ {
 		if recent := src.streams[layer].Recent; len(recent) > 0 && src.Wanted.Has(layer) {
-			if last := recent[len(recent)-1].Ready; now.Sub(last) > freeze && src.baseCameSince(last) {
+			if last := recent[len(recent)-1].Ready; now.Sub(last) > allocate.Freeze && src.baseCameSince(last) {
 				frozen |= media.Only(layer)
 			}
 		}
@@ -197,7 +199,7 @@ func (src *Source) baseCameSince(at mono.Time) bool {
 	}
 	count := 0
 	for _, frame := range base {
-		if frame.Ready.Sub(at) >= freeze/2 && !frame.Key() && !codec.IsCopy(frame) {
+		if frame.Ready.Sub(at) >= allocate.Freeze/2 && !frame.Key() && !codec.IsCopy(frame) {
 			count, at = count+1, frame.Ready
 		}
 	}
@@ -209,7 +211,7 @@ func (src *Source) Restart(now mono.Time) {
 	src.streams = [protocol.LayerCount]stream{}
 	for _, subscription := range src.subscriptions {
 		subscription.slot.stop()
-		subscription.slot.changedAt = now
+		subscription.slot.ChangedAt = now
 	}
 	src.ReviewViewers(now)
 }
@@ -231,7 +233,7 @@ func (src *Source) Refit(now mono.Time) {
 // Vouched wakes the viewers that have moved here, and may have been waiting for the source's datings.
 func (src *Source) Vouched(now mono.Time) {
 	for _, subscription := range src.subscriptions {
-		if s := subscription.slot; s.Playing != s.target && s.sub.cursors.Moved() {
+		if s := subscription.slot; s.Playing != s.Target && s.sub.cursors.Moved() {
 			s.sub.wake(now)
 		}
 	}

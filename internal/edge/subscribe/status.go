@@ -36,7 +36,7 @@ func (s *slot) report(now mono.Time) {
 	if s.Playing == s.due() && s.timelyAt >= s.shedAt && now.Sub(s.frameAt) < notice.StalledAfter {
 		restored = s.Playing
 	}
-	thinned := s.thinned != "" && current.Layer == s.target && current.Reason != ""
+	thinned := s.Reduced != "" && current.Layer == s.Target && current.Reason != ""
 	s.shortfall.Report(s.sub.outbox, s.source.Key.ID, current, thinned, restored)
 }
 
@@ -50,7 +50,7 @@ func (s *slot) frozenAt() mono.Time { return max(s.frameAt, s.sub.arrivedAt).Add
 
 func (s *slot) status(now mono.Time) notice.Status {
 	switch src := s.source; {
-	case !src.Listed && now.Sub(s.changedAt) < notice.UnknownAfter && src.ID == 0:
+	case !src.Listed && now.Sub(s.ChangedAt) < notice.UnknownAfter && src.ID == 0:
 		return s.shortfall.Told()
 	case !src.Listed && src.MayBeBeyondCut():
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnreachable}
@@ -69,7 +69,7 @@ func (s *slot) status(now mono.Time) notice.Status {
 // playStatus is that of a source which the client could be sent.
 func (s *slot) playStatus(now mono.Time) notice.Status {
 	src, nearest := s.source, s.nearest()
-	silent := s.target != media.NoLayer && s.sub.conn.Link != nil && now.Sub(s.silentSince()) > s.patience()
+	silent := s.Target != media.NoLayer && s.sub.conn.Link != nil && now.Sub(s.silentSince()) > s.patience()
 	still := silent && src.Kind == media.Screen && s.Playing != media.NoLayer
 	switch {
 	case nearest == media.NoLayer:
@@ -78,18 +78,18 @@ func (s *slot) playStatus(now mono.Time) notice.Status {
 		return notice.Status{Layer: media.NoLayer, Reason: s.causeOfSilence(now)}
 	case s.sub.conn.Link == nil && now.Sub(s.assignedAt) > notice.StalledAfter:
 		return notice.Status{Layer: media.NoLayer, Reason: s.sub.scheduler.causeOfDelay()}
-	case s.target != media.Highest(s.offered()) && s.target == media.Highest(s.served()):
-		return notice.Status{Layer: s.target, Reason: protocol.Overloaded}
-	case s.target != media.Highest(s.offered()) || s.sub.mile.mute:
-		return notice.Status{Layer: s.target, Reason: protocol.LastMileCongested}
-	case s.target != nearest:
-		return notice.Status{Layer: s.target, Reason: protocol.TrunkCongested}
-	case s.target != s.due():
-		return notice.Status{Layer: s.target, Reason: protocol.LayerNotSent}
+	case s.Target != media.Highest(s.offered()) && s.Target == media.Highest(s.served()):
+		return notice.Status{Layer: s.Target, Reason: protocol.Overloaded}
+	case s.Target != media.Highest(s.offered()) || s.sub.access.mute:
+		return notice.Status{Layer: s.Target, Reason: protocol.LastMileCongested}
+	case s.Target != nearest:
+		return notice.Status{Layer: s.Target, Reason: protocol.TrunkCongested}
+	case s.Target != s.due():
+		return notice.Status{Layer: s.Target, Reason: protocol.LayerNotSent}
 	case s.staysLow(now), still && src.Stale.Has(s.Playing):
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceStalled}
-	case s.thinned != "":
-		return notice.Status{Layer: s.target, Reason: s.thinned}
+	case s.Reduced != "":
+		return notice.Status{Layer: s.Target, Reason: s.Reduced}
 	case still && src.Unconfirmed.Has(s.Playing):
 		return notice.Status{Layer: s.Playing, Reason: protocol.SourceUnconfirmed}
 	case still:
@@ -122,7 +122,7 @@ func (s *slot) silentSince() mono.Time {
 
 // staysLow reports whether the slot has played below its target for too long to go untold.
 func (s *slot) staysLow(now mono.Time) bool {
-	return s.Playing < s.target && (s.shortfall.Overdue(now) || s.cameLowered(now))
+	return s.Playing < s.Target && (s.shortfall.Overdue(now) || s.cameLowered(now))
 }
 
 // staysLate reports whether the slot has had only stale frames to send, for as long as a stall takes to be told.
@@ -148,8 +148,8 @@ func (s *slot) patience() time.Duration {
 
 // causeOfSilence blames the source unless the relay has its target to send, and lacks the CPU or the line.
 func (s *slot) causeOfSilence(now mono.Time) protocol.Reason {
-	switch e := &s.sub.mile.estimator; {
-	case !s.source.streams[s.target].Live(now):
+	switch e := &s.sub.access.estimator; {
+	case !s.source.streams[s.Target].Live(now):
 	case s.sub.scheduler.shed > shedding.Nothing:
 		return protocol.Overloaded
 	case e.Shared() || e.Strained(now):
@@ -160,7 +160,7 @@ func (s *slot) causeOfSilence(now mono.Time) protocol.Reason {
 
 // causeOfBreaks blames the source unless the slot waits for a full line.
 func (s *slot) causeOfBreaks() protocol.Reason {
-	if m := &s.sub.mile; m.estimator.Shared() && m.line.grant.BasesOnly() {
+	if m := &s.sub.access; m.estimator.Shared() && m.seat.grant.BasesOnly() {
 		return protocol.LastMileCongested
 	}
 	return protocol.SourceStalled
@@ -177,7 +177,7 @@ func (s *Scheduler) causeOfDelay() protocol.Reason {
 // cameLowered reports whether the client has just moved, and had not been playing the target. Its last relay may have waited to say so too.
 func (s *slot) cameLowered(now mono.Time) bool {
 	arrivedAt := s.sub.arrivedAt
-	return arrivedAt != 0 && now.Sub(arrivedAt) < usualHandshake+notice.StalledAfter && s.target != media.NoLayer && !s.cursor[s.target].Known(now)
+	return arrivedAt != 0 && now.Sub(arrivedAt) < usualHandshake+notice.StalledAfter && s.Target != media.NoLayer && !s.cursor[s.Target].Known(now)
 }
 
 // untoldSince is since when the slot has played below the layer that is due with no notice, or zero.
@@ -196,4 +196,38 @@ func (v *layout) untoldSinceByLayer() (since [protocol.LayerCount]mono.Time) {
 		}
 	}
 	return since
+}
+
+// stoodPicture is one that a client said was standing as it came. Its notice is due as if the client had not moved.
+type stoodPicture struct {
+	source protocol.SourceID
+	due    mono.Time
+}
+
+func (v *layout) takeStood(now mono.Time, stoodMs map[protocol.SourceID]uint32) {
+	for source, ms := range stoodMs {
+		v.stood = append(v.stood, stoodPicture{source, now.Add(notice.StalledAfter - time.Duration(ms)*time.Millisecond)})
+	}
+	slices.SortFunc(v.stood, func(a, b stoodPicture) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.source, b.source)) })
+	if len(v.stood) > 0 { // its view and its handshake may both take long
+		v.timer.ReviewSoon(now)
+	}
+}
+
+// tellStood gives the notices that are due, also while the client's view is still being fetched.
+func (v *layout) tellStood(now mono.Time) {
+	stalled := notice.Status{Layer: media.NoLayer, Reason: protocol.SourceStalled}
+	for ; len(v.stood) > 0 && now >= v.stood[0].due; v.stood = v.stood[1:] {
+		switch id, s := v.stood[0].source, v.slotOf(v.stood[0].source); {
+		case s != nil && s.frameAt == 0 && !s.shortfall.Explained():
+			s.shortfall.Assume(stalled)
+			v.outbox.Tell(id, stalled)
+		case len(v.showing) == 0, s == nil && !v.member.MayKnowSpeaker(v.meeting.Floor): // it still takes that source for its stage
+			v.leaveTold(id)
+			v.outbox.Tell(id, stalled)
+		}
+	}
+	if len(v.stood) > 0 {
+		v.timer.reviewAt = min(v.timer.reviewAt, v.stood[0].due)
+	}
 }

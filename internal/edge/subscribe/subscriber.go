@@ -1,15 +1,8 @@
 // Package subscribe sends clients the video that they watch, and their sound with it.
 //
-// A Subscriber has a layout, which puts its view into slots, and a downlink, which writes its packets.
-// A frame passes these stages. Only the marked ones hold it.
-//
-//  1. Take (source.go). It joins its stream's cache, and the Scheduler gives each viewer of it a time for a flush.
-//     (Held: by the cadence, for a flush that is due anyway.)
-//  2. Review (review.go). Now and then a flush first chooses each slot's layer, by what the source, the last mile and the CPU allow.
-//  3. Pull (serve.go, slot.go). Each slot takes its next frames from the cache. (Held: by the last mile's pacer, or a brief flush.)
-//     The newest are laid out once for all their viewers (shared.go).
-//  4. Batch (batch.go). The flush's packets, and its sound, are ordered and padded into runs of one size.
-//  5. Write (packet.go). Each is numbered, remembered for a resend, and built in the link's buffer, where it is sealed.
+// It keeps each client's view, slots and access link, and leaves the decisions and the writing to allocate, pace and fanout.
+// A new frame gives its viewers a time for a flush (source.go, cadence.go). That reviews the allocation if it is due (review.go),
+// and runs the one loop that sends frames (send.go). docs/architecture.md follows a packet, and a change of speaker, all the way.
 //
 // # Starting a slot
 //
@@ -19,7 +12,6 @@
 //   - The old layer or speaker plays until the new one can be decoded, if the line has room. If the view drops the new
 //     speaker's tile meanwhile, that tile becomes the stage.
 //   - While its layer does not come, the base layer plays. For a camera, that keyframe is asked for 200 ms into the pause.
-//   - A new connection plays a cached base layer until its first report, since a higher one could swamp a thin line.
 //   - A source takes a slot whose section has its codec. Slots get only the header extensions that all of their kind have.
 //   - For a client that names each speaker itself, the speaker is fetched at once, and sent when it asks.
 //
@@ -30,15 +22,6 @@
 // got, and the age of its last keyframe. A stream goes on at once from the client's mark, or else from a keyframe that the
 // answer shows to be newer than the move. The client keeps its old list for 2.5 s, or longer behind a lagging trunk, and a
 // source that is dropped from it needs a newer answer. A slot that has had nothing for 500 ms gets source_stalled.
-//
-// # The last mile
-//
-//   - A line that has shown no limit is still paced, so that keyframes do not overflow a home's queue. A client that has
-//     negotiated feedback and sends none is held to a low rate for a few seconds.
-//   - On a thin line the slot that has stood still longest goes next, and a frame that will be late anyway lets shorter ones pass.
-//   - Tiles are thinned before one is dropped, a stage between two layers, and a layer while it waits to be lowered. Never so
-//     far that it seems frozen. Thinning shrinks no keyframe, so a higher layer is a step only if those cross the line quickly,
-//     or are rare and the slot plays it already.
 //
 // # Repair
 //
@@ -51,10 +34,10 @@
 package subscribe
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/inspect"
-	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/cursor"
@@ -69,15 +52,12 @@ import (
 // MaxSlots is the most sources that one client is sent.
 const MaxSlots = 128
 
-// Track is a video section on which the client receives.
-type Track = fanout.Track
-
 // Config describes a Subscriber.
 type Config struct {
 	Conn   *transport.Conn
 	Outbox *notice.Outbox
 	// Slots are where the client receives, in the Formats. At most MaxSlots are used.
-	Slots   []Track
+	Slots   []fanout.Track
 	Formats transport.Formats
 	// CNAME is what the answer calls the relay's streams.
 	CNAME string
@@ -104,8 +84,13 @@ type Subscriber struct {
 	handover handover
 	clogged  bool
 	reportAt mono.Time
-	tilesAt  mono.Time // when all its tiles were last sent
-	downlink
+	// When a flush last sent all that the pacer and its scope allowed, and last left no frame for the sake of a new stage.
+	completeAt, caughtUpAt mono.Time
+
+	conn       *transport.Conn
+	out        fanout.Writer
+	access     accessLink
+	lossCredit lossCredit
 	layout
 
 	arrivedAt   mono.Time // from another relay; zero for a new client
@@ -113,22 +98,11 @@ type Subscriber struct {
 	troubles    troubles
 }
 
-// downlink numbers a client's packets, writes them to its link, and remembers them for resends. It knows nothing of the view.
-type downlink struct {
-	conn    *transport.Conn
-	cadence *cadence
-	out     fanout.Writer
-	mile    lastMile
-
-	lossCredit lossCredit
-	labels     *media.Arena // for padding
-}
-
 // Start sets up a zero Subscriber, which is told of the meeting through member. Media starts after Connect.
 func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member, sound *audio.Meeting, config Config) {
 	scheduler := m.scheduler
 	sub.timer = timer{scheduler: scheduler, place: scheduler.add(now, sub)}
-	sub.downlink = downlink{conn: config.Conn, cadence: &scheduler.cadence, out: fanout.NewWriter(config.Conn, &sub.mile.estimator, config.Formats, config.CNAME), labels: &scheduler.arena}
+	sub.conn, sub.out = config.Conn, fanout.NewWriter(config.Conn, &sub.access.estimator, config.Formats, config.CNAME)
 	sub.layout = layout{
 		slots: make([]slot, min(len(config.Slots), MaxSlots)),
 		timer: &sub.timer, meeting: m, member: member, cursors: new(cursor.Set), outbox: config.Outbox,
@@ -136,9 +110,9 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	for i := range sub.slots {
 		sub.slots[i] = newSlot(sub, uint8(i), config.Slots[i])
 	}
-	sub.preroll = newSlot(sub, 0, Track{})
+	sub.preroll = newSlot(sub, 0, fanout.Track{})
 	sub.troubles, sub.handover.held = troubles{tell: config.Troubled, guest: config.Guest}, config.Overlap
-	sub.mile.budget, sub.mile.opening.over = congestion.Unconstrained, config.Overlap || !sub.out.HasTWCC()
+	sub.access.budget, sub.access.startup.basesOnly = congestion.Unconstrained, !config.Overlap && sub.out.HasTWCC()
 	m.subscribers = append(m.subscribers, sub)
 	if config.Moved {
 		sub.arrivedAt = now
@@ -161,7 +135,7 @@ func (sub *Subscriber) Connect(now mono.Time) {
 	sub.out.Connect()
 	sub.connectedAt = now
 	for _, s := range sub.showing {
-		s.assignedAt, s.changedAt = min(now, s.assignedAt.Add(usualHandshake)), now
+		s.assignedAt, s.ChangedAt = min(now, s.assignedAt.Add(usualHandshake)), now
 	}
 	sub.ReviewSoon(now)
 }
@@ -169,8 +143,20 @@ func (sub *Subscriber) Connect(now mono.Time) {
 // Close gives up all that the client wants, and its place.
 func (sub *Subscriber) Close() {
 	sub.leave()
-	sub.leaveLine()
+	sub.leaveSharedLink()
 	sub.scheduler.remove(sub.place)
+}
+
+// Clog says that the client's link loses nothing but has a backlog, as TCP does. Frames that have been
+// begun are finished, and nothing else is sent. It may be called from the Link.
+func (sub *Subscriber) Clog() { sub.clogged = true }
+
+// Unclog undoes Clog. Each slot goes on from where it was if the cache still has that, or else from a keyframe.
+func (sub *Subscriber) Unclog(now mono.Time) {
+	if sub.clogged {
+		sub.clogged = false
+		sub.wake(now)
+	}
 }
 
 func (sub *Subscriber) stopListening() {
@@ -187,4 +173,32 @@ func (sub *Subscriber) run(now mono.Time, work func(*Subscriber, mono.Time) mono
 		next = work(sub, now)
 	}
 	return next
+}
+
+// Move takes the client to another room. Its slots keep their numbers, and its view stands.
+func (sub *Subscriber) Move(now mono.Time, m *Meeting, member *directory.Member, sound *audio.Meeting) {
+	for _, s := range sub.showing {
+		s.release() // its status stands for the client
+	}
+	sub.leave()
+	sub.meeting, sub.member, sub.showing, sub.followed = m, member, sub.showing[:0], m.Floor
+	m.subscribers = append(m.subscribers, sub)
+	if sub.cursors.Moved() { // it starts no stream that its home has not dated
+		m.NoteMove(now)
+	}
+	if sub.out.Listener != nil && !sub.handover.given {
+		sub.out.Listener.Enter(sound)
+	}
+	sub.assign(now)
+}
+
+// leave gives up all that the client wants of its room.
+func (sub *Subscriber) leave() {
+	for i := range sub.slots { // a panic may have left one out of showing
+		sub.slots[i].vacate()
+	}
+	sub.preroll.vacate()
+	sub.wantOfFloor(0)
+	sub.stopListening()
+	sub.meeting.subscribers = slices.DeleteFunc(sub.meeting.subscribers, func(other *Subscriber) bool { return other == sub })
 }

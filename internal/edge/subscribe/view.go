@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/directory"
 	"trunkline/internal/edge/notice"
+	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -100,18 +101,18 @@ func (v *layout) floorChanged(now mono.Time) {
 	if m.Floor == v.followed && stage != nil {
 		stage.shortfall.Repeat()
 	}
-	if m.Floor == 0 || m.Floor == v.followed || stage == nil || stage.Playing == media.NoLayer || stage.target == media.NoLayer {
+	if m.Floor == 0 || m.Floor == v.followed || stage == nil || stage.Playing == media.NoLayer || stage.Target == media.NoLayer {
 		v.follow(now)
 		return
 	}
 	v.preroll.take(now, m.Source(m.Floor))
-	v.preroll.stage, v.preroll.target = true, stage.target
+	v.preroll.stage, v.preroll.Target = true, stage.Target
 	v.preroll.shortfall.Inherit(cmp.Or(v.untoldSinceByLayer()[stage.asked], now))
-	if src := v.preroll.source; !src.Listed || src.Unreachable || !(feed.LiveLayers(src.Rates) &^ src.Withheld).Has(stage.target) {
+	if src := v.preroll.source; !src.Listed || src.Unreachable || !(feed.LiveLayers(src.Rates) &^ src.Withheld).Has(stage.Target) {
 		v.follow(now) // there is nothing to wait for, and something to explain
 		return
 	}
-	v.preroll.want(media.Only(stage.target))
+	v.preroll.want(media.Only(stage.Target))
 	v.timer.wake(now)
 }
 
@@ -126,9 +127,9 @@ func (v *layout) checkPreroll(now mono.Time) {
 		preroll.fallback = true
 		preroll.want(preroll.wanted)
 	}
-	if preroll.entry(now, preroll.target) == nil && (!preroll.fallback || preroll.entry(now, protocol.Low) == nil) &&
+	if preroll.entry(now, preroll.Target) == nil && (!preroll.fallback || preroll.entry(now, protocol.Low) == nil) &&
 		now.Sub(since) < prerollFor && !preroll.shortfall.Overdue(now) && src.Listed && !src.Unreachable {
-		src.askKeyframe(now, preroll.target)
+		src.askKeyframe(now, preroll.Target)
 		if preroll.fallback {
 			src.askKeyframe(now, protocol.Low)
 		}
@@ -303,5 +304,38 @@ func (v *layout) wantOfFloor(layers media.LayerSet) {
 	if layers != v.floorLayers {
 		v.meeting.WantOfFloor(v.floorLayers, layers)
 		v.floorLayers = layers
+	}
+}
+
+// OnStage reports whether the stage shows a participant.
+func (v *layout) OnStage(participant string) bool {
+	return len(v.showing) > 0 && v.showing[0].stage && v.showing[0].source.Participant == participant
+}
+
+// Playing returns the layer of a source that plays and the timing of its slot, or media.NoLayer.
+func (v *layout) Playing(id protocol.SourceID) (protocol.Layer, *rewrite.Video) {
+	if s := v.slotOf(id); s != nil {
+		return s.Playing, &s.Video
+	}
+	return media.NoLayer, nil
+}
+
+// Uses reports whether a slot shows a source, or waits to.
+func (v *layout) Uses(id protocol.SourceID) bool {
+	return v.slotOf(id) != nil || v.preroll.source != nil && v.preroll.source.Key.ID == id
+}
+
+// Restate has a source's status told again at the next review, if it has one.
+func (v *layout) Restate(id protocol.SourceID) {
+	if s := v.slotOf(id); s != nil {
+		s.shortfall.Repeat()
+	}
+}
+
+// Vouched tells a source's status again at once: a follower had it before it knew that this is its stage.
+func (v *layout) Vouched(now mono.Time, id protocol.SourceID) {
+	if s := v.slotOf(id); s != nil {
+		s.shortfall.Repeat()
+		v.timer.ReviewSoon(now)
 	}
 }

@@ -164,8 +164,8 @@ func (b *boxProcess) happen() {
 	sendBy := b.logic.SendBy()
 	for i, s := range b.shards {
 		for _, event := range b.events[i] {
-			b.ticks.Hurry(shard.HurriesUntil(now, s, event))
 			s.Handle(now, event)
+			b.ticks.Hurry(s.HurriedUntil())
 		}
 		b.events[i] = b.events[i][:0]
 		deadline = min(deadline, s.Poll(now))

@@ -16,7 +16,6 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/congestion/line"
 	"trunkline/internal/edge"
-	"trunkline/internal/edge/shard"
 	"trunkline/internal/feed"
 	"trunkline/internal/membership"
 	"trunkline/internal/office"
@@ -278,8 +277,8 @@ func (p *process) turn(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	for _, n := range p.events {
-		p.loop.ticks.Hurry(shard.HurriesUntil(now, p.shards[n.tap], n.Event))
 		p.shards[n.tap].Handle(now, n.Event)
+		p.loop.ticks.Hurry(p.shards[n.tap].HurriedUntil())
 	}
 	p.events = p.events[:0]
 	deadline = min(deadline, p.govern(now))

@@ -95,7 +95,7 @@ var mutants = []struct {
 	}},
 	{"a resend needs a report of loss", "rejoin", audit.OrderedOnce, []edit{
 		{"edge/fanout/feedback.go", "return arrived && ", "return r != nil && flags == 0 && number%500 == 499 || arrived && "},
-		{"edge/subscribe/rtcp.go", "s.endChase(packet)", "if seq, _ := sub.out.Original(packet); !packet.Padding { sub.resend(now, s, seq) }"},
+		{"edge/subscribe/rtcp.go", "} else if s.chases", "} else if seq, _ := sub.out.Original(packet); !packet.Padding { sub.resend(now, s, seq) } else if s.chases"},
 	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/publish/gate.go", " || now < g.opensAt", ""},

@@ -1,0 +1,271 @@
+package subscribe
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/congestion"
+	"trunkline/internal/congestion/line"
+	"trunkline/internal/edge/allocate"
+	"trunkline/internal/edge/pace"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// risingSpan is how long a load is new. Transient queues are no news after that, and cost the relays nothing.
+const risingSpan = 5 * time.Second
+
+// On a full link, a tile that has fallen longestBacklog behind skips to the next keyframe.
+const longestBacklog = time.Second
+
+// sharedLinks is a shard's viewers by address. Only the links that are watched cost any work.
+type sharedLinks struct {
+	exchange         line.Exchange // nil if no line is ever rationed
+	all              map[netip.Prefix]*sharedLink
+	watched          []*sharedLink
+	grants           []line.Grant
+	usage            []line.Usage
+	tickedAt, tickAt mono.Time
+}
+
+// sharedLink is a shard's viewers at one address.
+type sharedLink struct {
+	grant      line.Grant
+	members    []*Subscriber // the earliest first
+	voters     []*Subscriber
+	watched    bool
+	asked      bool // the relay wants its usage
+	cutAt      mono.Time
+	load       units.Rate // of all members' levels
+	bucket     pace.Link
+	neighbours congestion.Neighbours
+}
+
+// seat is a viewer's place on a sharedLink.
+type seat struct {
+	*sharedLink
+	levels int        // while it is rationed
+	load   units.Rate // of those
+	voted  bool       // it is among the voters
+}
+
+// ShareLines has the viewers at one address rationed together, by the relay's line.Table.
+func (s *Scheduler) ShareLines(exchange line.Exchange) {
+	s.links = sharedLinks{exchange: exchange, all: map[netip.Prefix]*sharedLink{}}
+}
+
+// SetAddress says where the client's media goes.
+func (sub *Subscriber) SetAddress(now mono.Time, address netip.Addr) {
+	ls, key := &sub.scheduler.links, line.KeyOf(address)
+	if ls.exchange == nil || len(sub.slots) == 0 || !sub.out.HasTWCC() || sub.access.seat.sharedLink != nil && sub.access.seat.grant.Key == key {
+		return
+	}
+	sub.leaveSharedLink()
+	l := ls.all[key]
+	if l == nil {
+		l = &sharedLink{grant: line.Grant{Key: key}}
+		ls.all[key] = l
+		if i := slices.IndexFunc(ls.grants, func(g line.Grant) bool { return g.Key == key }); i >= 0 {
+			l.grant, l.asked = ls.grants[i], true
+			ls.watch(l)
+		}
+	}
+	l.members, sub.access.seat = append(l.members, sub), seat{sharedLink: l}
+	sub.followGrant(now, len(l.members)-1)
+	l.setPace()
+}
+
+func (sub *Subscriber) leaveSharedLink() {
+	l := sub.access.seat.sharedLink
+	if l == nil {
+		return
+	}
+	is := func(other *Subscriber) bool { return other == sub }
+	l.members, l.voters = slices.DeleteFunc(l.members, is), slices.DeleteFunc(l.voters, is)
+	sub.access.pacer.SetParent(nil, 0)
+	l.load, sub.access.seat = l.load-sub.access.seat.load, seat{}
+	if len(l.members) == 0 {
+		delete(sub.scheduler.links.all, l.grant.Key)
+	}
+}
+
+func (ls *sharedLinks) watch(l *sharedLink) {
+	if !l.watched {
+		l.watched, ls.watched = true, append(ls.watched, l)
+	}
+}
+
+// vote follows a report that has left the access link with a sign of a shared line.
+func (sub *Subscriber) vote() {
+	if seat := &sub.access.seat; seat.sharedLink != nil && !seat.voted {
+		seat.voted, seat.voters = true, append(seat.voters, sub)
+		sub.scheduler.links.watch(seat.sharedLink)
+	}
+}
+
+// PollLines serves the viewers that wait for a shared line, and returns when to call it again. Call it after Poll.
+func (s *Scheduler) PollLines(now mono.Time) mono.Time {
+	ls, next := &s.links, mono.Never
+	if now >= ls.tickAt && ls.exchange != nil {
+		ls.tick(now)
+	}
+	pacerOf := func(place int32) *pace.Pacer { return &s.subscribers[place].access.pacer }
+	flush := func(place int32) {
+		sub := s.subscribers[place]
+		sub.wake(sub.run(now, (*Subscriber).flush))
+		next = min(next, s.wakes[place])
+	}
+	for _, l := range ls.watched {
+		due := l.bucket.Serve(now, pacerOf, flush)
+		next = min(next, ls.tickAt, due)
+	}
+	return next
+}
+
+// tick reports the usage of the watched lines, and follows the grants.
+func (ls *sharedLinks) tick(now mono.Time) {
+	span := max(now.Sub(ls.tickedAt), line.Tick/2)
+	ls.usage, ls.tickedAt, ls.tickAt = ls.usage[:0], now, line.NextTick(now)
+	for _, l := range ls.watched {
+		if votes := l.countVotes(now); l.asked || votes.Alarming() {
+			usage := l.measure(now, span)
+			usage.Rising = votes.Rising
+			ls.usage = append(ls.usage, usage)
+		}
+		l.asked = false
+	}
+	ls.grants = ls.exchange(now, ls.usage)
+	for _, grant := range ls.grants {
+		if l := ls.all[grant.Key]; l != nil {
+			l.asked = true
+			l.follow(now, grant)
+			ls.watch(l)
+		}
+	}
+	ls.watched = slices.DeleteFunc(ls.watched, func(l *sharedLink) bool {
+		if !l.asked && l.grant.State.Rationed() {
+			l.follow(now, line.Grant{Key: l.grant.Key})
+		}
+		l.watched = l.asked || len(l.voters) > 0
+		return !l.watched
+	})
+}
+
+// countVotes drops the voters that no longer see a sign, and returns as much of the usage as tells whether it is alarming.
+func (l *sharedLink) countVotes(now mono.Time) line.Usage {
+	votes, queuing := line.Usage{Viewers: len(l.members)}, 0
+	l.voters = slices.DeleteFunc(l.voters, func(sub *Subscriber) bool {
+		e := &sub.access.estimator
+		if e.Strained(now) {
+			votes.Strained++
+		}
+		if e.MeetsTransientQueues() {
+			queuing++
+		}
+		votes.Rising = votes.Rising || e.MeetsTransientQueues() && now.Sub(sub.access.guard.began) < risingSpan && !e.Shared()
+		sub.access.seat.voted = e.Strained(now) || e.MeetsTransientQueues()
+		return !sub.access.seat.voted
+	})
+	votes.Rising = votes.Rising && 3*queuing >= votes.Viewers
+	return votes
+}
+
+func (l *sharedLink) measure(now mono.Time, span time.Duration) line.Usage {
+	usage := line.Usage{Key: l.grant.Key, Cuts: l.grant.Cuts}
+	for _, sub := range l.members {
+		sub.access.estimator.Measure(now, span, &usage)
+		sub.access.estimator.EndTick(l.grant.Calm)
+		for rank, s := range sub.showing {
+			var below units.Rate
+			// A picture that waits for CPU keeps its level, or other relays would send higher layers in its place.
+			for layer, served := protocol.Low, s.served()|s.offered()&media.Only(protocol.Low); layer < protocol.LayerCount; layer++ {
+				if served.Has(layer) {
+					cost := max(below, s.cost(layer))
+					usage.Demand[allocate.Level(rank, layer, served)] += cost - below
+					below = cost
+				}
+			}
+		}
+	}
+	return usage
+}
+
+func (l *sharedLink) follow(now mono.Time, grant line.Grant) {
+	if grant.Cuts != l.grant.Cuts {
+		l.cutAt = now
+	}
+	l.grant = grant
+	for place, sub := range l.members {
+		sub.followGrant(now, place)
+	}
+	l.setPace()
+}
+
+func (l *sharedLink) setPace() {
+	rate := units.Unlimited
+	if l.grant.State.Rationed() {
+		rate = l.grant.ShardPace(len(l.members), l.load)
+	}
+	l.bucket.SetRate(rate)
+}
+
+func (sub *Subscriber) followGrant(now mono.Time, place int) {
+	seat, e := &sub.access.seat, &sub.access.estimator
+	rationed, levels := seat.grant.State.Rationed(), seat.grant.Rungs(place)
+	if rationed != e.Shared() || rationed && levels != seat.levels {
+		sub.ReviewSoon(now)
+	}
+	switch seat.levels = levels; {
+	case rationed && !e.Shared():
+		e.Share(&seat.neighbours)
+	case !rationed && e.Shared():
+		e.Share(nil)
+	case rationed && seat.cutAt == now:
+		e.Restart()
+	}
+	if rationed {
+		sub.access.pacer.SetParent(&seat.bucket, sub.place)
+	} else {
+		sub.access.pacer.SetParent(nil, 0)
+	}
+	if seat.grant.State == line.Shared {
+		e.ConfirmShared()
+	}
+}
+
+// lastOnFullLink reports whether the slot is a tile on a line that has next to nothing to spare, so that it would not catch up.
+func (s *slot) lastOnFullLink() bool {
+	m := &s.sub.access
+	return m.estimator.Shared() && m.seat.grant.BasesOnly() && !s.stage && s.source.Kind == media.Camera
+}
+
+// standIn is the last speaker's tile while the stage has yet to show the next, if the line has room for both; or nil.
+func (sub *Subscriber) standIn(now mono.Time) *slot {
+	if !sub.access.estimator.Shared() || !sub.access.seat.grant.Roomy() {
+		return nil
+	}
+	last := sub.slotOf(sub.meeting.LastFloor)
+	if last == nil || last.Playing != protocol.Low || last == sub.showing[0] {
+		return nil
+	}
+	stage, since := sub.showing[0], now
+	if stage.Target != media.NoLayer {
+		since = stage.ChangedAt
+	}
+	if !stage.stage || now.Sub(since) > prerollFor || stage.finishedAt >= max(stage.assignedAt, since.Add(-allocate.Freeze)) {
+		return nil
+	}
+	return last
+}
+
+// awaitsLink reports whether a follower's stage stays with the last speaker until its turn for the next one's keyframe.
+func (sub *Subscriber) awaitsLink(now mono.Time) bool {
+	preroll := &sub.preroll
+	if !sub.access.estimator.Shared() || !sub.access.seat.grant.Roomy() || now.Sub(preroll.assignedAt) >= prerollFor || preroll.entry(now, preroll.Target) == nil {
+		return false
+	}
+	return !sub.access.pacer.Admit(now, allocate.NewStage)
+}
