@@ -158,7 +158,9 @@ func (sub *Subscriber) allocate(now mono.Time) {
 			s.shedAt = now
 		}
 		if s.Choice = view[rank].Choice; view[rank].Stop {
+			paused := s.Playing == protocol.Low && s.Frame == nil && s.source.Withheld.Has(protocol.Low)
 			s.stop()
+			s.paused = paused
 		}
 	}
 }

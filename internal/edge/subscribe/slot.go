@@ -1,6 +1,8 @@
 package subscribe
 
 import (
+	"slices"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/cursor"
@@ -25,6 +27,7 @@ type slot struct {
 	sentAt     mono.Time // when it last sent a packet of one
 	finishedAt mono.Time // when it last sent the end of one
 	timelyAt   mono.Time // the same, of one that was new enough to pass for live
+	paused     bool      // a trunk has stopped its base layer between two frames, perhaps before any is lost
 	sentHigher bool      // that frame was not of the base layer
 
 	// tail is the last packet of media, until all its padding has followed it.
@@ -90,7 +93,7 @@ func (s *slot) vacate() {
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.
 func (s *slot) stop() {
 	s.Stop()
-	s.keys.wanted, s.Parting = false, false
+	s.keys.wanted, s.Parting, s.paused = false, false, false
 }
 
 // want sets the layers that the slot needs the relay to have, and which of their frames wake it.
@@ -142,8 +145,12 @@ func (s *slot) beginNext(now mono.Time) bool {
 	if s.opensWithBase(now) {
 		return s.Frame != nil || s.playOn(now)
 	}
-	if s.Target == media.NoLayer && !s.Parting {
+	if s.Target == media.NoLayer && s.Playing != media.NoLayer && !s.Parting {
 		s.stop()
+	}
+	if s.paused && s.Target != media.NoLayer && s.Playing == media.NoLayer && !s.sub.handover.given &&
+		slices.ContainsFunc(s.source.streams[protocol.Low].Recent, func(f *media.Frame) bool { return f.Previous == s.Last }) {
+		s.Playing, s.paused, s.sub.reviewAt = protocol.Low, false, now
 	}
 	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.playOn(now) {
 		s.fallback = false
