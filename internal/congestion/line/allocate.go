@@ -71,6 +71,8 @@ func (a *allocator) allocate(now mono.Time, d *decision, u *Usage) {
 		d.level, a.movedAt = keep, now
 	} else if d.level < raise && now.Sub(a.movedAt) >= raiseGap && (before < d.rate.Times(raiseShare-leastRaise) || int(raise) > int(d.level)) {
 		d.level, a.movedAt = raise, now
+	} else if all := a.loadAt(BaseRungs, d.overhead, u.Viewers); before < all && all < d.rate/2 { // most viewers have left
+		d.level, a.movedAt = BaseRungs, now
 	}
 	d.load = a.loadAt(d.level, d.overhead, u.Viewers)
 	if a.steady == 0 || min(before, d.load) < max(before, d.load).Times(raiseShare) { // many slots wait for keyframes
