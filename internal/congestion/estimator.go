@@ -149,10 +149,12 @@ func (e *Estimator) Lost(seq uint16) {
 		return
 	}
 	packet := e.history.at(index)
-	if packet.fate = lost; packet.probe {
+	packet.fate = lost
+	if packet.probe {
 		return
 	}
-	if e.loss.named, e.loss.missed = e.loss.named+1, e.loss.missed+1; e.loss.counts(index) {
+	e.loss.named, e.loss.missed = e.loss.named+1, e.loss.missed+1
+	if e.loss.counts(index) {
 		e.report.lost++
 	}
 }

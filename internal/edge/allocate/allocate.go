@@ -130,7 +130,8 @@ func Layers(now mono.Time, view []Picture, budget *Budget) (r Result) {
 		} else if p.reducedForCPU(rank, budget.CPU) {
 			p.Reduced = protocol.Overloaded
 		}
-		if targets |= media.Only(p.Target); p.Target == protocol.Low && !p.Stage {
+		targets |= media.Only(p.Target)
+		if p.Target == protocol.Low && !p.Stage {
 			r.TileBases += p.Layers[protocol.Low].Rate
 		}
 	}
@@ -244,13 +245,15 @@ func (r *Result) stopOldLayers(now mono.Time, view []Picture, budget *Budget) {
 	}
 	for i := range view {
 		p := &view[i]
-		if total += max(p.leastRate(p.Target), p.leastRate(p.Playing)); p.Target == media.NoLayer && p.Served(p.Offered) != 0 {
+		total += max(p.leastRate(p.Target), p.leastRate(p.Playing))
+		if p.Target == media.NoLayer && p.Served(p.Offered) != 0 {
 			room = 0
 		}
 	}
 	for i := range view {
 		p := &view[i]
-		if p.Stop = false; p.Parting || p.Playing == media.NoLayer {
+		p.Stop = false
+		if p.Parting || p.Playing == media.NoLayer {
 			continue
 		}
 		unafforded := !p.Afforded.Has(p.Playing) && (r.Shed || now.Sub(p.ChangedAt) > unaffordedFor || budget.FlushedAt.Sub(p.SentAt) > switching.LongestGap)

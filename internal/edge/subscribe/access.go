@@ -60,7 +60,8 @@ type accessLink struct {
 // setBudget precedes an allocation.
 func (a *accessLink) setBudget(now mono.Time, unread bool) {
 	a.budget, a.unread = a.estimator.Budget(), unread
-	if a.mute = now >= a.muteAt() && now.Sub(a.muteAt()) < muteSpan; a.mute {
+	a.mute = now >= a.muteAt() && now.Sub(a.muteAt()) < muteSpan
+	if a.mute {
 		a.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
 	}
 	if a.estimator.Shared() && a.seat.grant.BasesOnly() {
@@ -79,7 +80,8 @@ func (a *accessLink) follow(now mono.Time, r allocate.Result) {
 		a.seat.sharedLink.load, a.seat.load = a.seat.sharedLink.load-a.seat.load+r.SharedLoad, r.SharedLoad
 		a.seat.setPace()
 	}
-	if a.guard.observe(now, r.Used); a.guard.left > 0 { // its losses must be reported
+	a.guard.observe(now, r.Used)
+	if a.guard.left > 0 { // its losses must be reported
 		a.pauseFrom = max(a.pauseFrom, now.Add(2*calmInterval))
 	}
 	a.setPace()
@@ -104,7 +106,8 @@ func (a *accessLink) setPace() {
 		}
 	}
 	a.pace = a.estimator.PacingRate()
-	if a.limited = a.pace < max(open, openRate); a.limited {
+	a.limited = a.pace < max(open, openRate)
+	if a.limited {
 		burst = pace.Step
 	} else {
 		a.pace = open

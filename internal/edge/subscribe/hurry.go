@@ -88,7 +88,8 @@ func (sub *Subscriber) restDue(now mono.Time, slots []*slot, oneFrame bool) mono
 	if oneFrame && slices.ContainsFunc(slots, func(s *slot) bool { return s.Playing != media.NoLayer && s.stream().Newest > s.Last }) {
 		return now.Add(frameHold)
 	}
-	if sub.caughtUpAt = now; len(slots) < len(sub.showing) {
+	sub.caughtUpAt = now
+	if len(slots) < len(sub.showing) {
 		return sub.completeAt.Add(sub.scheduler.cadence.hold)
 	}
 	return mono.Never

@@ -53,10 +53,12 @@ func (s *slot) followFrame(now mono.Time) mono.Time {
 		return due
 	}
 	a.pacer.Spend(now, s.sub.out.Pad(now, &s.Stream, s.tail, 1, false))
-	if s.followedAt = now; first && !s.chases && atOnce && a.hurried && a.limited {
+	s.followedAt = now
+	if first && !s.chases && atOnce && a.hurried && a.limited {
 		return now.Add(lossRun)
 	}
-	if s.chases = s.chases || s.source.MayRest(); s.chases {
+	s.chases = s.chases || s.source.MayRest()
+	if s.chases {
 		return now.Add(feed.QuietAfter)
 	}
 	s.tail = nil

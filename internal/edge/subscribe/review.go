@@ -157,7 +157,8 @@ func (sub *Subscriber) allocate(now mono.Time) {
 		if s.Target == media.NoLayer && s.shortfall.Explained() {
 			s.shedAt = now
 		}
-		if s.Choice = view[rank].Choice; view[rank].Stop {
+		s.Choice = view[rank].Choice
+		if view[rank].Stop {
 			paused := s.Playing == protocol.Low && s.Frame == nil && s.source.Withheld.Has(protocol.Low)
 			s.stop()
 			s.paused = paused

@@ -126,11 +126,12 @@ func (sub *Subscriber) sendQueued(now mono.Time) mono.Time {
 		}
 		if len(s.owed) > 0 {
 			s.resendOwed(now)
-		} else if s.addPacket(now); s.Frame != nil && first.Priority != allocate.NewStage {
+		} else if ended := s.addPacket(now); !ended && first.Priority != allocate.NewStage {
 			continue // it keeps its place until its frame ends
 		}
 		if item, ready := r.place(now, s, first.ID); !ready || item != first {
-			if queue.Pop(); ready {
+			queue.Pop()
+			if ready {
 				queue.Push(item)
 			}
 		}

@@ -230,8 +230,8 @@ func (s *slot) commit(now mono.Time) {
 	}
 }
 
-// addPacket adds the next packet of the slot's frame to the flush's batch, and counts it as sent.
-func (s *slot) addPacket(now mono.Time) {
+// addPacket adds the next packet of the slot's frame to the flush's batch, and reports whether that ends the frame.
+func (s *slot) addPacket(now mono.Time) bool {
 	sub, frame := s.sub, s.Frame
 	if s.Sent == 0 {
 		s.commit(now)
@@ -241,7 +241,7 @@ func (s *slot) addPacket(now mono.Time) {
 	sub.access.guard.left -= bytes - transport.NetworkHeaders
 	s.tail, s.chases, s.sentAt, s.Sent = frame.Packets[s.Sent], false, now, s.Sent+1
 	if s.Sent < len(frame.Packets) {
-		return
+		return false
 	}
 	sub.access.pacer.EndFrame()
 	s.Frame, s.finishedAt, s.sentHigher = nil, now, s.Playing != protocol.Low
@@ -251,4 +251,5 @@ func (s *slot) addPacket(now mono.Time) {
 	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
 		sub.scheduler.higherAt = now
 	}
+	return true
 }

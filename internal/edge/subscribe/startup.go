@@ -99,7 +99,8 @@ func (sub *Subscriber) probeAtStartup(now mono.Time) mono.Time {
 	s := sub.paddingSlot()
 	pads := s != nil && s.RTX != 0 && !a.limited
 	if u.bursts < mostBursts && now >= u.burstAt && a.estimator.Heard() {
-		if u.bursts, u.burstAt = u.bursts+1, now.Add(burstGap); pads && a.estimator.BurstRate() == 0 {
+		u.bursts, u.burstAt = u.bursts+1, now.Add(burstGap)
+		if pads && a.estimator.BurstRate() == 0 {
 			sub.pad(now, s, congestion.ProofBytes*3/2, false)
 		}
 	}
@@ -120,11 +121,13 @@ func (sub *Subscriber) makeUpLoad(now mono.Time, padded *slot) mono.Time {
 	}
 	rate, waiting := a.Used, false
 	for _, s := range sub.showing {
-		if waiting = waiting || s.Playing != s.Target; s.playsElsewhere(s.Target) { // the last relay loads the link with it
+		waiting = waiting || s.Playing != s.Target
+		if s.playsElsewhere(s.Target) { // the last relay loads the link with it
 			rate = max(leastLoad, rate-s.cost(s.Target))
 		}
 	}
-	if u.due, u.dueAt = u.due+rate.Bytes(now.Sub(u.dueAt)), now; !waiting { // slots that play send their own share
+	u.due, u.dueAt = u.due+rate.Bytes(now.Sub(u.dueAt)), now
+	if !waiting { // slots that play send their own share
 		return mono.Never
 	}
 	sub.pad(now, padded, min(u.due-sub.out.VideoBytes, a.Used.Bytes(2*loadStep)), false)
