@@ -61,11 +61,11 @@ Changes that act across relays were turned on and off by the clock. A run of a m
 
 | Change | Frozen | Keyframe | Kept |
 |---|---|---|---|
-| **Who goes first gets one frame of each slot** (`subscribe/brief.go`) | −125 | −48 | Yes |
+| **Who goes first gets one frame of each slot** (`subscribe/hurry.go`) | −125 | −48 | Yes |
 | So does any flush that is a frame late | −18 | −12 | Yes |
 | Tiles always go along, not after 34 ms | −8 | +4 | Yes: one wait less. After 85 ms gave +21. |
 | Flushes get 10 ms of a contended turn, like signalling, not 2 | −13, −21 | −3, −9 | Yes. Acknowledgements are 10 to 20 ms later. |
-| **Base keyframes are renewed ahead** (`subscribe/renew.go`) | −33 | +5 | Yes; see below |
+| **Base keyframes are renewed ahead** (`subscribe/hurry.go`) | −33 | +5 | Yes; see below |
 | Each tile keeps its newest frame in reserve | −44 | +8 | No: it moves a player's jitter buffer into the relay, for 2% of CPU and later tiles |
 | A client near a freeze starts no new picture | −22 | +16 | No |
 | A flush that the pacer cut short goes first | +3, +15 | −3, +8 | No |

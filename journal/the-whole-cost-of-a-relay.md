@@ -47,7 +47,7 @@ Two builds ran as two regions of one run, with shedding and further shards off. 
 |---|---|---|
 | A table of rewritten payloads, sealed with no copy | +0.4% | No: the misses moved from the copy to the cipher |
 | That, with the next viewer fetched in pieces between seals | None in a profile | No |
-| **Each new frame laid out once for all its viewers** (`subscribe/shared.go`), padding that fills the cipher's stride, and a cheaper send queue | −0.5%; −1% by profiles | Yes. `TestSharedFramesLeaveAsTheSameBytes` holds it to the plain way. |
+| **Each new frame laid out once for all its viewers** (`fanout/prepared.go`), padding that fills the cipher's stride, and a cheaper send queue | −0.5%; −1% by profiles | Yes. `TestSharedFramesLeaveAsTheSameBytes` holds it to the plain way. |
 | **No empty system calls in a turn, one send of a stage's frame to a leaf, and smaller blocks of packets** | −3.2%; light, −10% | Yes. They were measured together, and with the next row. |
 | A gateway watched every 10 ms, not 3 | Part of the row above | No. `sound.yaml` lost 0.0022 of its sound, where 0.002 is allowed. |
 | A profile-guided build | −0.7% | No |
