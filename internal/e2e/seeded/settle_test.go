@@ -17,6 +17,9 @@ import (
 // settling is how long each stage may take after the last fault. The manual's longest wait is two minutes, for a deleted item.
 const settling = 3 * time.Minute
 
+// holding is how long a hold may stay in force once decisions are back.
+const holding = 5 * time.Second
+
 // settle waits for the cluster to mend itself, and reads all that it has. It tells of a cluster that never does.
 func (w *world) settle() *oracle.Finding {
 	var trouble *oracle.Finding
@@ -33,6 +36,9 @@ func (w *world) settle() *oracle.Finding {
 	}
 	await("the relays are not ready", w.unready)
 	await("no decision is taken", w.decideLast)
+	if slices.ContainsFunc(w.history.Decisions, func(d oracle.Decision) bool { return d.Outcome == oracle.Unknown }) {
+		time.Sleep(holding)
+	}
 	for _, p := range w.people {
 		if p.Client != nil {
 			p.Close()

@@ -56,7 +56,9 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	for _, s := range j.Sightings {
-		if in := generations[s.Text]; len(in) == 1 && !slices.ContainsFunc(j.Posts, func(p Post) bool { return p.Text == s.Text && p.Repeated }) {
+		// A caption is speech, which anybody on its side of a partition gets as it is made.
+		anybodys := slices.ContainsFunc(j.Posts, func(p Post) bool { return p.Text == s.Text && (p.Repeated || p.Kind == "caption" && p.To > s.Token) })
+		if in := generations[s.Text]; len(in) == 1 && !anybodys {
 			claims = append(claims, claim{s.Token, s.Token, in[0], s})
 		}
 	}
