@@ -42,15 +42,7 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	for _, p := range j.Posts {
-		from, to := p.From, p.To
-		if p.Token != 0 {
-			from, to = p.Token, p.Token
-		} else if p.Outcome == Unknown || p.Repeated {
-			to = never
-		}
-		if p.Token == 0 && p.Kind == "caption" { // a relay takes those without knowing of an ending
-			from = 0
-		}
+		from, to := p.span()
 		for _, generation := range generations[p.Text] {
 			claims = append(claims, claim{from, to, generation, p})
 		}
@@ -68,4 +60,19 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	return claims
+}
+
+// span is when the meeting ran to which a post belongs.
+func (p Post) span() (from, to time.Duration) {
+	if p.Token != 0 {
+		return p.Token, p.Token
+	}
+	from, to = p.From, p.To
+	if p.Kind == "caption" { // a relay takes those without knowing of an ending
+		from = 0
+	}
+	if p.Outcome == Unknown || p.Repeated {
+		to = never
+	}
+	return from, to
 }

@@ -19,7 +19,7 @@ func (j *judge) posts() {
 			case j.owes(list, p) && !list.Sheet:
 				j.expect(count > 0, 2, "an acknowledged post is not listed", p, list)
 			}
-			if count > 1 && (!p.Repeated || !j.mayEndWithin(p.From, never)) {
+			if count > 1 && (!p.Repeated || !j.mayEndWithin(p.span())) {
 				j.expect(false, 2, "a post is listed twice", p, list)
 			}
 		}
