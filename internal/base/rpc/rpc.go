@@ -34,6 +34,8 @@ const (
 	AskAgain = 300 * time.Millisecond
 	// KeepFor is how long an answer is kept after it was last asked for.
 	KeepFor = 5 * time.Second
+	// maxDoublings is how often a Patience stretches.
+	maxDoublings = 3
 	// A relay ignores new questions while it is making maxMaking answers, or keeps maxKeptPieces pieces.
 	maxMaking     = 1024
 	maxKeptPieces = 4 * maxPieces
@@ -60,6 +62,8 @@ type Question struct {
 	Text func() []byte
 	// Patience is how long no piece may come. Zero is for ever.
 	Patience time.Duration
+	// Stretches doubles Patience each time that the peer has been silent, until it answers sooner. So a far one is heard at last.
+	Stretches bool
 	// Done is called once, unless the call is cancelled. It may call back.
 	Done func(now mono.Time, answer Packed, err error)
 }
@@ -72,6 +76,8 @@ type Endpoint struct {
 	asking ordered.Map[Call, *asking]
 	kept   map[Call]*kept // nil while it is being made
 	due    mono.Time
+	// doublings has the peers for which a Patience Stretches now.
+	doublings map[cluster.RelayID]int
 
 	making, keptPieces int
 }
@@ -81,6 +87,7 @@ type asking struct {
 	pieces             [][]byte
 	missing, requested int // the first piece that has not come, and the end of the last window
 	retryAt, heardAt   mono.Time
+	doublings          int // of its Patience
 }
 
 type kept struct {
@@ -90,12 +97,15 @@ type kept struct {
 
 // New returns an Endpoint. Each call of asked must lead to one of Answer, at once or later. It may keep the question.
 func New(send func(cluster.RelayID, []byte), asked func(now mono.Time, call Call, question []byte)) *Endpoint {
-	return &Endpoint{send: send, asked: asked, kept: map[Call]*kept{}, due: mono.Never}
+	return &Endpoint{send: send, asked: asked, kept: map[Call]*kept{}, due: mono.Never, doublings: map[cluster.RelayID]int{}}
 }
 
 // Ask starts a call. Its id must not repeat, even after a restart.
 func (e *Endpoint) Ask(now mono.Time, call Call, question Question) {
 	a := &asking{Question: question, heardAt: now}
+	if a.Stretches {
+		a.doublings = e.doublings[call.Peer]
+	}
 	e.asking.Set(call, a)
 	e.request(now, call, a)
 }
@@ -121,7 +131,7 @@ func (a *asking) deadline() mono.Time {
 	if a.Patience == 0 {
 		return a.retryAt
 	}
-	return min(a.retryAt, a.heardAt.Add(a.Patience))
+	return min(a.retryAt, a.heardAt.Add(a.Patience<<a.doublings))
 }
 
 func (e *Endpoint) finish(now mono.Time, call Call, answer Packed, err error) {
@@ -155,6 +165,9 @@ func (e *Endpoint) receivePiece(now mono.Time, call Call, index, count int, data
 	a := e.asking.Get(call)
 	if a == nil {
 		return
+	}
+	if a.Stretches && a.pieces == nil && now.Sub(a.heardAt) < a.Patience {
+		delete(e.doublings, call.Peer)
 	}
 	a.heardAt = now
 	if a.pieces == nil {
@@ -215,7 +228,10 @@ func (e *Endpoint) Advance(now mono.Time) mono.Time {
 		}
 	}
 	for _, call := range overdue {
-		if a := e.asking.Get(call); a != nil && a.Patience > 0 && now.Sub(a.heardAt) >= a.Patience {
+		if a := e.asking.Get(call); a != nil && a.Patience > 0 && now.Sub(a.heardAt) >= a.Patience<<a.doublings {
+			if a.Stretches {
+				e.doublings[call.Peer] = min(a.doublings+1, maxDoublings)
+			}
 			e.finish(now, call, nil, ErrSilent)
 		} else if a != nil {
 			e.request(now, call, a)

@@ -21,7 +21,7 @@ import (
 // any of them may be in force.
 
 const (
-	// patience is how long another relay may be silent.
+	// patience is how long another relay may be silent at first.
 	patience = time.Second
 	// askAgain is how often a voter is asked whose answer does not count yet.
 	askAgain = 200 * time.Millisecond
@@ -151,7 +151,7 @@ func (n *Node) ask(now mono.Time, to cluster.RelayID, incarnation uint64, then f
 	asked := n.log.snapshot.Version
 	question := asked.append(nil).Uint(incarnation)
 	n.endpoint.Ask(now, rpc.Call{Peer: to, ID: n.config.Random.Uint64()}, rpc.Question{
-		Text: func() []byte { return question }, Patience: patience,
+		Text: func() []byte { return question }, Patience: patience, Stretches: true,
 		Done: func(now mono.Time, answer rpc.Packed, _ error) {
 			witness := unpackTestimony(answer)
 			if witness == nil {

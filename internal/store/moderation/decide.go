@@ -117,7 +117,7 @@ func (s *Store) begin(now mono.Time, d *deciding, patience time.Duration) error 
 	if d.replyBy != 0 && d.Sequence == "" {
 		asked.Arrived = now.Add(hostsHurry)
 	}
-	s.decisions.Ask(now, asked, now.Add(patience), func(now mono.Time, a decision.Answer) {
+	answered := func(now mono.Time, a decision.Answer) {
 		if errors.Is(a.Err, decision.ErrIdle) {
 			s.decideAlone(now, d)
 			return
@@ -126,7 +126,12 @@ func (s *Store) begin(now mono.Time, d *deciding, patience time.Duration) error 
 			s.calls = append(s.calls, d.Committed)
 		}
 		s.spread(now, d, a)
-	})
+	}
+	if version := s.ledger.Committed(asked.Write); version != 0 && d.replyBy != 0 { // a far leader could answer no try in time
+		answered(now, decision.Answer{Version: version, Rulings: s.ledger.Standing(asked.Write), JudgedAt: now})
+	} else {
+		s.decisions.Ask(now, asked, now.Add(patience), answered)
+	}
 	return nil
 }
 

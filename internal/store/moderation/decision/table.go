@@ -19,7 +19,7 @@ const (
 	floorLag = time.Second
 	// remembered is how long the log knows that a request was done.
 	remembered = 2 * MaxPatience
-	// pullPatience is how long a voter may be silent.
+	// pullPatience is how long a voter may be silent at first.
 	pullPatience = time.Second
 )
 
@@ -110,7 +110,7 @@ func (n *Node) pull(now mono.Time) {
 	question := pack.Writer{askTable}.Uint64(n.version.Log).Uint(max(1, t.from)).Bool(l != nil).Bytes(n.config.Ledger.Summary(""))
 	t.pulling = true
 	n.endpoint.Ask(now, rpc.Call{Peer: from, ID: n.config.Random.Uint64()}, rpc.Question{
-		Text: func() []byte { return question }, Patience: pullPatience,
+		Text: func() []byte { return question }, Patience: pullPatience, Stretches: true,
 		Done: func(now mono.Time, packed rpc.Packed, _ error) { n.takeTable(now, from, l, packed) },
 	})
 }

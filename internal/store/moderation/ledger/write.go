@@ -143,13 +143,26 @@ func (n *Node) Version(meeting string) Date {
 	return max(n.table.meetings[meeting].newest, n.Reopened(meeting))
 }
 
+// repeats reports whether an earlier try of a write has made a ruling.
+func (w Write) repeats(r Ruling) bool {
+	return w.Stamp.sameCaller(r.Stamp) && w.Stamp.Sequence == r.Stamp.Sequence && w.Yes == r.Yes && (w.Topic == Recording || !differs(w, r))
+}
+
+// Committed is the version with which the log has committed an earlier try of a write, if that stands here, or zero.
+func (n *Node) Committed(w Write) Date {
+	if standing, _ := n.Register(w.Question, w.Aliases); standing.Stamp.Committed && w.repeats(standing) {
+		return standing.At
+	}
+	return 0
+}
+
 // check says why a write may not be made, or gives the version with which it has been made already.
 func (n *Node) check(now mono.Time, w Write) (made Date, err error) {
 	standing, version := n.Register(w.Question, w.Aliases)
 	own, marks := w.Stamp.sameCaller(standing.Stamp), standing.Stamp.marks()
 	replaced := slices.IndexFunc(marks, func(m mark) bool { return m.caller == w.Stamp.Caller && m.sequence == w.Stamp.Sequence })
 	switch {
-	case own && w.Stamp.Sequence == standing.Stamp.Sequence && w.Yes == standing.Yes && (w.Topic == Recording || !differs(w, standing)):
+	case w.repeats(standing):
 		return standing.At, nil
 	case replaced >= 0:
 		return marks[replaced].at, nil
