@@ -45,8 +45,8 @@ func (s *Store) Deciding() decision.Status {
 // Drain has another voter take the lead.
 func (s *Store) Drain() { s.do(func(mono.Time) { s.decisions.Drain() }) }
 
-// HandedOver is ledger.Node's, as of the turn after the last call. A voter hands nothing over.
+// HandedOver is ledger.Node's, as of the turn after the last call. A voter hands nothing over while the log needs it.
 func (s *Store) HandedOver() bool {
-	s.do(func(mono.Time) { s.handedOver.Store(!s.decisions.Status().Votes && s.ledger.HandedOver()) })
+	s.do(func(mono.Time) { s.handedOver.Store(!s.decisions.Status().Needed && s.ledger.HandedOver()) })
 	return s.handedOver.Load()
 }

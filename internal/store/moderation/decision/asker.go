@@ -28,6 +28,7 @@ type asker struct {
 	leader   cluster.RelayID // or zero
 	office   office
 	soughtAt mono.Time
+	heardAt  mono.Time // from any leader
 }
 
 type asking struct {
@@ -146,7 +147,11 @@ func (n *Node) seekLeader(now mono.Time) {
 		return
 	}
 	a.soughtAt = now
-	for _, voter := range n.view.Voters {
+	n.askWhoLeads(n.view.Voters)
+}
+
+func (n *Node) askWhoLeads(voters []cluster.RelayID) {
+	for _, voter := range voters {
 		if n.reaches(voter) {
 			n.send(voter, []byte{kindWho})
 		}
@@ -162,6 +167,7 @@ func (n *Node) sayWhoLeads(to cluster.RelayID) {
 }
 
 func (n *Node) hearOffice(from cluster.RelayID, o office) {
+	n.asker.heardAt = n.now
 	if a := &n.asker; o.after(a.office) || a.leader == 0 || !n.reaches(a.leader) {
 		a.leader, a.office, a.news = from, o, true
 	}

@@ -106,7 +106,7 @@ func (n *Node) changeVoter(now mono.Time, voters, surplus, lacking []cluster.Rel
 // neighbours are the relays with which this one compares its log. A follower has all from its leader.
 func (n *Node) neighbours(now mono.Time) (ids []cluster.RelayID) {
 	voters := n.log.Snapshot().Voters
-	if !n.view.Founds || !n.view.InTouch || n.idle() || n.state.era >= n.view.Era && most(voters, n.isMember) {
+	if !n.view.Founds || !n.view.InTouch || n.idle() || n.state.era >= n.view.Era && most(voters, n.isMember) && !n.awaitsFormerMember() {
 		n.outdatedAt = 0
 	} else if n.outdatedAt == 0 {
 		n.outdatedAt = now
@@ -127,12 +127,21 @@ func (n *Node) neighbours(now mono.Time) (ids []cluster.RelayID) {
 	return slices.DeleteFunc(slices.Compact(ids), func(id cluster.RelayID) bool { return id == n.config.Self || !n.reaches(id) })
 }
 
-// found begins a log if no relay in reach knows of one, or most of its voters are members no more, or an operator has
-// recovered the cluster and no leader has seen that.
+// awaitsFormerMember reports whether the log may have no leader only because a voter has left while it was idle.
+func (n *Node) awaitsFormerMember() bool {
+	absent := slices.DeleteFunc(slices.Clone(n.log.Snapshot().Voters), n.reaches)
+	return n.log.Leader() == 0 && len(absent) > 0 && !slices.ContainsFunc(absent, n.isMember)
+}
+
+// found begins a log if no relay in reach knows of one, or most of its voters are members no more. So it does if no leader
+// is heard of, after an operator has recovered the cluster or any voter has left it.
 func (n *Node) found(now mono.Time) {
+	if n.outdatedAt != 0 {
+		n.askWhoLeads(n.log.Snapshot().Voters)
+	}
 	switch {
 	case n.outdatedAt == 0 || !most(n.view.Voters, n.reaches) || !n.config.Ledger.HasAll():
-	case most(n.log.Snapshot().Voters, n.isMember) && now.Sub(n.outdatedAt) < leaderlessAfter:
+	case most(n.log.Snapshot().Voters, n.isMember) && now.Sub(max(n.outdatedAt, n.asker.heardAt)) < leaderlessAfter:
 	case !slices.ContainsFunc(n.neighbours(now), func(id cluster.RelayID) bool { return !n.log.Agrees(id) }):
 		n.log.Found(now, n.view.Voters, (&state{era: n.view.Era, last: 1}).encode())
 		n.config.Log.Info("founded the log of decisions", "generation", n.log.Snapshot().Generation)
@@ -147,6 +156,8 @@ func (n *Node) Drain() { n.draining, n.lookedAt = true, min(n.lookedAt, 1) }
 // Status is a relay's place in the log.
 type Status struct {
 	Votes, Leads bool
+	// Needed says that it votes, and can wait to be replaced. A log that is idle may never do that.
+	Needed bool
 	// HandsOver says that it drains, and that the others have yet to get a leader who can do without it.
 	HandsOver bool
 	// Behind says that it votes, and its disk lacks rulings that the log no longer has.
@@ -158,6 +169,7 @@ type Status struct {
 // Status is as of the last Advance.
 func (n *Node) Status() Status {
 	s := Status{Votes: slices.Contains(n.log.Snapshot().Voters, n.config.Self), Leads: n.leader != nil}
+	s.Needed = s.Votes && !n.idle()
 	s.HandsOver = n.draining && s.Votes && len(n.log.Snapshot().Voters) > 2 && (s.Leads || n.handedOver && n.log.Leader() == 0)
 	s.Behind = s.Votes && n.state.floor > 0 && !n.complete() && !n.idle()
 	s.Leaderless = n.table.kept && n.lookedAt.Sub(n.ledAt) >= leaderlessAfter
