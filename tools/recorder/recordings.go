@@ -170,7 +170,7 @@ func (r *run) lookFor(relay int, take Take) {
 	if r.pick(2) == 0 {
 		c.Status = r.get(relay, take.path(), new(contents))
 	} else {
-		c.Status, _ = r.request(relay, http.MethodGet, "/v1/recordings/"+take.ID, r.cluster.token(take.Room, "watcher", "audience"), "", "")
+		c.Status, _ = r.request(relay, http.MethodGet, "/v1/recordings/"+take.ID, r.cluster.token(take.Room, "watcher", "host"), "", "") // it need not be published
 		c.How = "a viewer"
 	}
 	c.To = r.now()
