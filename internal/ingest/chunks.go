@@ -22,7 +22,8 @@ type chunkReader struct {
 	from    *bufio.Reader
 	size    uint32
 	streams map[uint32]*chunkStream
-	held    int // bytes of unfinished messages
+	held    int  // bytes of unfinished messages
+	terse   bool // the encoder has been seen not to repeat an extended timestamp
 }
 
 // chunkStream is the last header under one id, and the message so far.
@@ -95,10 +96,8 @@ func (r *chunkReader) header() (*chunkStream, error) {
 		if s.extended {
 			err = binary.Read(r.from, binary.BigEndian, &s.delta)
 		}
-	} else if s.extended { // which the text of 2012 repeats here, and that of 2009 does not
-		if again, _ := r.from.Peek(4); len(again) == 4 && binary.BigEndian.Uint32(again) == s.delta {
-			_, err = r.from.Discard(4)
-		}
+	} else if s.extended {
+		err = r.skipRepeated(s.delta)
 	}
 	if format == 0 {
 		s.timestamp = s.delta
@@ -106,6 +105,20 @@ func (r *chunkReader) header() (*chunkStream, error) {
 		s.timestamp += s.delta
 	}
 	return s, err
+}
+
+// skipRepeated is for an extended timestamp in a later chunk. The text of 2012 has it there, that of 2009 does not, and gortmplib sends zeros.
+func (r *chunkReader) skipRepeated(timestamp uint32) (err error) {
+	again, _ := r.from.Peek(4)
+	if len(again) < 4 {
+		return nil
+	}
+	if next := binary.BigEndian.Uint32(again); next == timestamp || next == 0 && !r.terse {
+		_, err = r.from.Discard(4)
+	} else {
+		r.terse = true
+	}
+	return err
 }
 
 // parts are the messages of an aggregate, which has them as FLV's tags (section 7.1.6).
