@@ -59,8 +59,18 @@ The simulator uses the same judge, which no longer excuses anything for a partit
 Three real relays were upgraded from 0e3df26c, rolled back and upgraded again, under a recorded feed and three removals a second. The recording was whole, and all 121 confirmed removals stood.
 The first try showed that `status` failed between a rollback and the last upgrade: a voter called itself behind a log that was idle.
 
+A check from outside, on real processes, found three faults that no seed had drawn. `far_test.go` and `rollback_test.go` have them.
+
+- **With 1.2 s of round trip to one voter, the log never had a leader.** A voter that starts gave each other 1 s to answer. A longer wait would hold up every fetch from a dead relay, so it doubles for one that was silent.
+  A host's three tries then all ended as unknown, since each needed a commit of its own. A repeat is now answered from the relay's ledger, if the committed ruling has come.
+- **The last new relay of a rollback could not leave.** It waited to be taken out of a log that the others did not run. It no longer waits for an idle log.
+- **A voter that left during a rollback was awaited after the next upgrade,** until `recover`. The log is now founded anew if only former members are absent, and no leader answers for 5 s. Without that last test, a log that worked was replaced under a request.
+
 ## Cost
 
 With three voters, one down and a second restarted, nothing is decided until the first is back. [That had been mended](bug-a-restart-stops-all-rulings.md) for the ledger, but a voter's disk may have been rolled back.
+The third cannot tell that from a commit by the other two that the second has since lost, so no rule is safe. It only matters within 10 s of the first's loss: then there are two voters, and a restart hears the other.
+
+The notes of a recording's history are never removed. There is one for each mute, removal or role that stood during a recording and was replaced.
 
 `merge.go`, `continued.go` and `decideAlone` serve only while a relay of 0e3df26c is a member, and can go with the next release.
