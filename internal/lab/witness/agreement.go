@@ -123,10 +123,11 @@ func (a *agreement) learnPlaces() {
 	}
 	for number, truths := range a.truths {
 		m := &a.cast.Meetings[number]
+		heldUp := a.heldUp(m, truths)
 		for i, t := range truths {
 			for next := m.Items[i].Next; next != cast.Nobody; next = m.Items[next].Next {
 				later := &truths[next]
-				passed := mayPass(m, next, i) && t.post != nil && later.post != nil && (t.post.Acked == 0 || later.post.Acked < t.post.Acked)
+				passed := mayPass(m, next, i) && heldUp[i] && later.post != nil && (t.post.Acked == 0 || later.post.Acked < t.post.Acked)
 				if later.place.ID != 0 && t.place.Compare(later.place) > 0 && !passed {
 					tally.Violate("%s is listed after %s", describeItem(a.cast, m, i), describeItem(a.cast, m, next))
 				}
@@ -136,6 +137,24 @@ func (a *agreement) learnPlaces() {
 			}
 		}
 	}
+}
+
+// heldUp marks the posts that awaited their ack during a fault, and those that queued behind such a one.
+func (a *agreement) heldUp(m *cast.Meeting, truths []truth) []bool {
+	held, busyUntil := make([]bool, len(truths)), map[int]mono.Time{} // by author
+	for i, t := range truths {
+		if item := &m.Items[i]; t.post != nil && !item.Anonymous && item.Kind != protocol.Poll && !isCaption(m, i) {
+			from, until := t.post.Sent, t.post.Acked
+			if until == 0 { // the fault may have begun long before
+				from, until = a.timeline.Launch, mono.Never
+			}
+			held[i] = t.post.Sent < busyUntil[item.Author] || !a.calm(from, until)
+			if held[i] {
+				busyUntil[item.Author] = max(busyUntil[item.Author], t.post.Acked)
+			}
+		}
+	}
+	return held
 }
 
 func isCaption(m *cast.Meeting, item int) bool { return m.Items[item].Kind == protocol.Caption }
