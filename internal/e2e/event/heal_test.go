@@ -52,6 +52,27 @@ func TestNoAnswerAtAHealLacksWhatTheOtherSideAcknowledged(t *testing.T) {
 	}
 }
 
+func TestNoExportAtAHealLacksACaptionFromBeyondThePartition(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.partition(west...)
+		w.api("west-1", "POST /activity", `{"type": "post", "item": {"kind": "caption", "language": "en", "text": "far"}}`, http.StatusOK)
+		time.Sleep(70 * time.Second)
+		w.cut()
+		complete := 0
+		for range 400 {
+			time.Sleep(20 * time.Millisecond)
+			if all := w.exported("east-2", ""); len(all.Unreached) == 0 {
+				if complete++; listed(all.Items) != "far[]" {
+					t.Fatalf("it answers %+v", all)
+				}
+			}
+		}
+		if complete == 0 {
+			t.Error("the partition does not heal")
+		}
+	})
+}
+
 func TestAnExportOfTheLastItemsHasTheRulesThatWereSetSince(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.ask(w.attend("west-1", w.Token("former", token.Audience)), "why")

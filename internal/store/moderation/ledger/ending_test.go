@@ -94,3 +94,23 @@ func TestAnEndingSetsAsideTheRulingsOfAClockThatIsAhead(t *testing.T) {
 		}
 	}
 }
+
+// Both sides of a partition can still end a meeting during an upgrade.
+func TestARepeatedEndingBeginsNoMeetingInWhicheverOrderTheNewsComes(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.wait(10 * time.Second)
+	ended := Question{Meeting: mute.Meeting, Topic: Ended}
+	w.mustWrite(w.relays[5], Write{Question: ended, Yes: true, IfSeen: true, Seen: FirstGeneration})
+	first := w.relays[5].node.Lookup(ended)
+	repeat := first
+	repeat.At += 3000
+	for _, news := range [][]Ruling{{first, repeat}, {repeat, first}} {
+		n := newWorld(t, 1, 1, 3).relays[0].node
+		for _, ruling := range news {
+			n.learn(ruling)
+		}
+		if began, generation := n.Began(mute.Meeting), n.Generation(mute.Meeting); began != uint64(first.At) || generation != uint64(repeat.At) {
+			t.Errorf("the present meeting began at %d, and its generation is %d", began, generation)
+		}
+	}
+}
