@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"testing"
 
+	"trunkline/internal/base/tagged"
 	"trunkline/protocol"
 )
 
@@ -90,6 +91,26 @@ func TestOfTwoErasuresThatRestateDifferentRulesNeitherReplacesTheOther(t *testin
 		b.Apply(first)
 		if b.Erases(both[1-i]) {
 			t.Errorf("erasure %d is replaced", i)
+		}
+	}
+}
+
+func TestAPollWithKeyedVotersIsClosedToTheLastReleaseAlone(t *testing.T) {
+	poll := Post{Item: protocol.Item{Place: protocol.Place{ID: 5, At: 8}, Kind: protocol.Poll, Text: "t", Options: []string{"a", "b"}}}
+	for key, want := range map[KeyID]protocol.ItemState{0: "", 7: protocol.ItemClosed} {
+		poll.Key = key
+		saved := (&Record{At: 8, Posts: []Post{poll}}).Encode()
+		record, earlier := Decode(saved), New()
+		if len(record.Marks) > 0 {
+			t.Errorf("this release reads %+v", record.Marks)
+		}
+		fields, _ := tagged.Parse(saved)
+		for mark := range fields.Messages(5) { // as that release reads them
+			record.Marks = append(record.Marks, decodeMark(&mark))
+		}
+		earlier.Apply(record)
+		if _, mark, _ := earlier.Find(poll.ID); mark.State != want {
+			t.Errorf("with the key %d, it is %q there", key, mark.State)
 		}
 	}
 }

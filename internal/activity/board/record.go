@@ -91,9 +91,12 @@ func (r *Record) Encode() []byte {
 			post = post.Item(13, []byte(option))
 		}
 		w = w.Item(4, post)
+		if p.Kind == protocol.Poll && p.Key != 0 {
+			w = w.Item(5, encodeMark(Mark{Stamp{At: p.At}, p.ID, protocol.ItemClosed}).Bool(tagUnkeyedOnly, true))
+		}
 	}
 	for _, m := range r.Marks {
-		w = w.Item(5, m.encode().Uint64(3, uint64(m.Target)).Text(4, string(m.State)))
+		w = w.Item(5, encodeMark(m))
 	}
 	for _, ruling := range r.Rulings {
 		w = w.Item(6, ruling.encode())
@@ -131,7 +134,9 @@ func Decode(record []byte) *Record {
 		r.Posts = append(r.Posts, decodePost(&p))
 	}
 	for m := range f.Messages(5) {
-		r.Marks = append(r.Marks, decodeMark(&m))
+		if !m.Bool(tagUnkeyedOnly) {
+			r.Marks = append(r.Marks, decodeMark(&m))
+		}
 	}
 	for m := range f.Messages(6) {
 		r.Rulings = append(r.Rulings, decodeRuling(&m))
@@ -140,6 +145,13 @@ func Decode(record []byte) *Record {
 		r.Lost = append(r.Lost, protocol.ItemID(lost.Uint64()))
 	}
 	return r
+}
+
+// tagUnkeyedOnly is on a mark that only release 0e3df26c heeds. After a rollback, that would take a second vote from each keyed voter.
+const tagUnkeyedOnly = 5
+
+func encodeMark(m Mark) tagged.Writer {
+	return m.encode().Uint64(3, uint64(m.Target)).Text(4, string(m.State))
 }
 
 func decodeMark(f *tagged.Fields) Mark {
