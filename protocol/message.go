@@ -181,6 +181,8 @@ type Message struct {
 	Over bool `json:"over,omitempty"`
 	// KeepsLinks tells a host that the Event has not gone live, so an ending would void no token.
 	KeepsLinks bool `json:"keeps_links,omitempty"`
+	// OffAir says that every kind is Muted only until the relay knows that the Event is still live.
+	OffAir bool `json:"off_air,omitempty"`
 
 	// Seated, in a Join, asks for Seats messages, and for a seat while the client is on stage.
 	Seated  bool     `json:"seated,omitempty"`

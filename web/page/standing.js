@@ -11,7 +11,7 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-/** @typedef {{onStage: boolean, held?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
+/** @typedef {{onStage: boolean, held?: boolean, offAir?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
 
 /**
  * @param {Meeting} meeting
@@ -24,6 +24,7 @@ export function standingIn(meeting, wasStaged) {
   return {
     onStage,
     held: meeting.held,
+    offAir: meeting.offAir,
     wasStaged,
     invitedToSpeak: meeting.me?.role === "host" || meeting.me?.role === "speaker",
     forbidden: bannedOf(meeting.role, bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind))),
@@ -44,14 +45,14 @@ export const bannedOf = (role, withheld) => withheld.filter((kind) => role !== "
 export const banWords = (forbidden) => bans.flatMap(([kind, words]) => (forbidden.includes(kind) ? words : [])).join(" ");
 
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, held, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
+export function lastingWords({ onStage, held, offAir, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
     elsewhere.length > 0 && elsewhereWords(elsewhere),
     !onStage && (invitedToSpeak || (wasStaged && !held)) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
     spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),
-    banWords(forbidden),
+    offAir ? "Part of the network is out of reach. You can watch, but not be seen or heard until it is back." : banWords(forbidden),
   ];
   return sentences.filter(Boolean).join(" ");
 }

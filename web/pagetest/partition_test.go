@@ -2,6 +2,7 @@ package pagetest
 
 import (
 	"testing"
+	"time"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
@@ -34,4 +35,29 @@ func TestARelayThatIsOutOfTouchCostsPostsAndVotesOnlyTime(t *testing.T) {
 	}
 	gil.Await("!says('Waiting to be sent') && " + activity + ".items('poll')[0].votes.join() === '0,1'")
 	gil.Await(activity + ".items('chat').map(({ text }) => text).join() === 'One,Two'")
+}
+
+func TestASpeakerWhoJoinsAnEventOutOfTouchWatchesAndThenGoesOnAir(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
+	c.setUp("--open")
+	ada := c.attend(open, "Ada", token.Speaker, "east-1")
+	ada.press("Turn camera on")
+	home, others := c.relayOf(ada).Name, map[string]bool{"east-1": true, "east-2": true, "east-3": true}
+	delete(others, home)
+	for name := range others {
+		c.Process(name).Kill()
+	}
+	time.Sleep(3 * time.Second) // until its relay has seen that
+	bo := c.attend(open, "Bo", token.Speaker, home)
+	bo.stageMoves("Ada")
+	bo.Await("says('You can watch, but not be seen') && !says('A host has') && !says('Backstage')")
+	bo.Screenshot("off-air")
+	ada.Expect(false, "says('Bo')")
+	for name := range others {
+		rig.Must(0, c.Process(name).Start())(t)
+	}
+	bo.Await("!says('You can watch')")
+	bo.press("Turn camera on")
+	ada.stageMoves("Bo")
 }

@@ -139,6 +139,11 @@ export class Meeting extends Emitter {
     return this.role !== "audience" && !this.#directory.standing.muted.some((one) => one === kind || (kind === "screen_sound" && one !== "camera"));
   }
 
+  /** Whether this client may send nothing until its relay is in touch with the others again. */
+  get offAir() {
+    return Boolean(this.#directory.standing.offAir);
+  }
+
   /** Set while the meeting is being recorded. Show that to your user. */
   get recording() {
     return this.#directory.standing.recording;

@@ -136,6 +136,7 @@
  * @property {boolean} [has_backstage]
  * @property {boolean} [over]
  * @property {boolean} [keeps_links]
+ * @property {boolean} [off_air]
  * @property {Recording} [recording]
  * @property {EventDetails} [event]
  * @property {Seat[]} [seats]

@@ -7,11 +7,16 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
 )
 
 func (w *world) goLiveWithAnEvent() {
 	w.api("east-1", "PUT /event", `{}`, http.StatusNoContent)
 	w.api("east-1", "DELETE /backstage", "", http.StatusNoContent)
+}
+
+func (p *person) waitsToSend() bool {
+	return p.Muted(protocol.Microphone) && p.Muted(protocol.Camera) && p.Muted(protocol.Screen)
 }
 
 func TestASpeakerWhoJoinsAnEventBeyondAPartitionIsNeverOnAirInARehearsal(t *testing.T) {
@@ -23,11 +28,12 @@ func TestASpeakerWhoJoinsAnEventBeyondAPartitionIsNeverOnAirInARehearsal(t *test
 		time.Sleep(2 * time.Second)
 		ada := w.join("west-2", "ada", token.Speaker)
 		time.Sleep(70 * time.Second) // until the ruling is no longer pushed
+		w.gotNothing(gil)
 		w.Crash(ada.Relay().Name)
 		time.Sleep(5 * time.Second)
 		w.cut()
 		for range 1000 {
-			if time.Sleep(10 * time.Millisecond); !ada.Backstage() {
+			if time.Sleep(10 * time.Millisecond); !ada.Backstage() && !ada.waitsToSend() {
 				t.Fatal("she is told that she is on air")
 			}
 		}
@@ -46,16 +52,41 @@ func TestOnlyNewSpeakersOfALiveEventWaitForTheHeal(t *testing.T) {
 		w.Crash(ada.Relay().Name)
 		time.Sleep(10 * time.Second)
 		gil, bo, cy := w.join("west-1", "gil", token.Audience), w.join("west-3", "bo", token.Speaker), w.join("east-2", "cy", token.Speaker)
-		if w.plays(gil); ada.Backstage() || !bo.Backstage() || cy.Backstage() {
-			t.Errorf("backstage is %v after a resume, %v for a newcomer there, and %v for one in touch", ada.Backstage(), bo.Backstage(), cy.Backstage())
+		if w.plays(gil); ada.waitsToSend() || !bo.waitsToSend() || cy.waitsToSend() {
+			t.Errorf("waiting is %v after a resume, %v for a newcomer there, and %v for one in touch", ada.waitsToSend(), bo.waitsToSend(), cy.waitsToSend())
 		}
 		ada.Close()
 		cy.Close()
 		w.cut()
-		relaytest.Await(t, "the newcomer to be live", func() bool { return !bo.Backstage() })
+		relaytest.Await(t, "the newcomer to be live", func() bool { return !bo.waitsToSend() })
 		time.Sleep(time.Second)
 		w.ok(bo.TakeFloor(t.Context()))
 		w.plays(gil)
 		w.gotNoRehearsal(gil)
+	})
+}
+
+func TestThoseWhoWaitToGoOnAirWatchAndCaptionTheLiveEvent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.goLiveWithAnEvent()
+		w.join("west-2", "ada", token.Speaker)
+		reader := w.attend("west-2", w.Token("gil", token.Audience))
+		w.partition(west...)
+		w.plays(w.join("west-1", "hana", token.Host), w.join("west-3", "bo", token.Speaker), w.join("west-3", "cy", token.Guest))
+		host := w.attend("west-1", w.Token("hugo", token.Host))
+		must(host.Post(w.within(time.Second), protocol.Item{Kind: protocol.Caption, Language: "en", Text: "Hello"}))
+		outcome := w.askLater(host, "why")
+		if got := listed(reader.Items(protocol.Caption)); got != "Hello[]" {
+			t.Errorf("the audience has the captions %q", got)
+		}
+		for _, source := range reader.Sources() {
+			if source.Participant != "ada" {
+				t.Errorf("%s is on air", source.Participant)
+			}
+		}
+		w.heal()
+		if w.ok(outcome()); listed(reader.Items(protocol.Question)) != "why[0]" {
+			t.Errorf("the audience has the questions %q", listed(reader.Items(protocol.Question)))
+		}
 	})
 }

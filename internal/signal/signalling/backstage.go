@@ -47,13 +47,13 @@ func (s *clientSession) tellOffAir() {
 func describeStanding(kind protocol.Type, standing moderation.Standing) *protocol.Message {
 	return &protocol.Message{
 		Type: kind, Role: standing.Role, Muted: standing.Withheld(), Backstage: standing.Backstage, Event: standing.Event, Recording: standing.Recording,
-		Over: standing.Over, KeepsLinks: standing.KeepsLinks,
+		Over: standing.Over, KeepsLinks: standing.KeepsLinks, OffAir: standing.OffAir,
 	}
 }
 
 func toldAlike(a, b moderation.Standing) bool {
 	return a.Role == b.Role && slices.Equal(a.Withheld(), b.Withheld()) && a.Backstage == b.Backstage && a.Event == b.Event && a.Recording == b.Recording &&
-		a.Over == b.Over && a.KeepsLinks == b.KeepsLinks
+		a.Over == b.Over && a.KeepsLinks == b.KeepsLinks && a.OffAir == b.OffAir
 }
 
 // find looks for people on every relay, for a host.

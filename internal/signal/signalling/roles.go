@@ -267,6 +267,7 @@ func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	}
 	standing, why := c.node.standingUnder(&shown)
 	if why == nil {
+		standing.OffAir = false // which only a join settles
 		ack := describeStanding(protocol.Ack, standing)
 		ack.ID, ack.ICEServers = m.ID, c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())
 		if self, _ := c.node.config.Cluster().Relay(c.node.config.Name); self.TURN() != "" {

@@ -74,7 +74,7 @@ func (s *clientSession) watchSeats() {
 // the incarnation of the one that goes on. A leave also ends the seat of an earlier connection, whose relay may be dead.
 func (s *clientSession) sit() {
 	onStage := s.seating.wanted && s.standing.Role.MaySend()
-	taken := onStage && s.mediaUp && !s.leaving && !s.conn.closed && s.seating.room == s.room()
+	taken := onStage && !s.standing.OffAir && s.mediaUp && !s.leaving && !s.conn.closed && s.seating.room == s.room()
 	if taken != s.seating.taken || onStage && s.leaving && !s.conn.closed {
 		s.seating.taken = taken
 		id := s.identify([]protocol.Publication{{Kind: "seat"}})[0]

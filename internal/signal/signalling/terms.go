@@ -51,6 +51,8 @@ func (s *clientSession) bind() bool {
 	terms := session.Terms{Issued: uint64(entry.Issued), Generation: entry.Generation}
 	if s.standing.Rehearses() {
 		terms.Backstage = s.standing.Backstage
+	} else if s.standing.OffAir {
+		terms.Backstage = unconfirmedMark
 	}
 	return s.record.Bind(terms)
 }

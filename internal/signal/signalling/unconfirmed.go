@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A relay that is out of touch knows only that an event was live. So it keeps a new sender backstage, under a mark that no
-// ruling has. Whichever relay that sender is on takes the mark away once it has the meeting's latest decisions.
+// A relay that is out of touch knows only that an event was live. So it keeps a new sender off air, watching. The resume token
+// has that as a mark that no ruling has, which the sender's relay takes away once it has the meeting's latest decisions.
 
 const (
 	unconfirmedMark = 1
@@ -34,10 +34,12 @@ func (n *Node) newcomersMark(standing moderation.Standing) uint64 {
 // restating is Standing.Restating for any mark.
 func (n *Node) restating(meeting string, standing moderation.Standing, mark uint64) moderation.Standing {
 	if mark != unconfirmedMark {
-		return standing.Restating(mark)
+		standing = standing.Restating(mark)
+		standing.OffAir = standing.OffAir && standing.Backstage == 0
+		return standing
 	}
 	if standing.Backstage == 0 && standing.Role.MaySend() && !n.confirmations.given {
-		standing.Backstage = unconfirmedMark
+		standing.OffAir = true
 		n.confirmations.wanted.Set(meeting, struct{}{})
 	}
 	return standing.Restating(0)
@@ -47,8 +49,8 @@ func (n *Node) restating(meeting string, standing moderation.Standing, mark uint
 func (n *Node) keeping(meeting string, standing, before moderation.Standing) moderation.Standing {
 	mark := uint64(0)
 	switch {
-	case before.Backstage == unconfirmedMark:
-		mark, before.Backstage = unconfirmedMark, 0
+	case before.OffAir:
+		mark = unconfirmedMark
 	case !before.Role.MaySend() && standing.Role.MaySend():
 		mark = n.newcomersMark(standing)
 	}

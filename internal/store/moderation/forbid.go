@@ -49,6 +49,9 @@ func (s Standing) stops(topic ledger.Topic, kind media.Kind) bool {
 
 // Withheld has the kinds that are not forwarded: those that are muted, and a guest's screen.
 func (s Standing) Withheld() []protocol.Kind {
+	if s.OffAir {
+		return []protocol.Kind{protocol.Microphone, protocol.Camera, protocol.Screen}
+	}
 	if (s.Role == protocol.Guest || s.Waits) && !slices.Contains(s.Muted, protocol.Screen) {
 		return append(slices.Clip(s.Muted), protocol.Screen)
 	}

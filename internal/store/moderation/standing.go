@@ -28,8 +28,8 @@ type Standing struct {
 	LoweredUpTo uint64
 	Event       *protocol.Event // shared
 	Recording   protocol.Recording
-	// Over and KeepsLinks are protocol.Message's.
-	Over, KeepsLinks bool
+	// Over, KeepsLinks and OffAir are protocol.Message's. The store never sets the last.
+	Over, KeepsLinks, OffAir bool
 	staging
 	generation, began uint64
 	holding           *holding
