@@ -20,9 +20,10 @@ type deed struct {
 	applied bool
 	// repeated says that it has been sent before, to a relay that may have taken it.
 	repeated bool
-	// waits says that it is to be sent again, and waited that it has ever had to.
+	// waits says that it is to be sent again, and waited that it has ever had to wait: for that, for a relay or for its turn.
 	waits, waited bool
 	withdrawn     bool
+	madeAt        mono.Time
 }
 
 // deeds is the client's part in that activity.
@@ -49,7 +50,7 @@ func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*pr
 		message.Item = new(*message.Item)
 		message.Item.Backstage = true
 	}
-	d := &deed{message: message, done: done}
+	d := &deed{message: message, done: done, madeAt: now}
 	all.open = append(all.open, d)
 	if d.isNamedPost() {
 		c.sendNextPost(now)
@@ -68,6 +69,7 @@ func (c *Client) sendDeed(h *home, d *deed, now mono.Time) {
 	h.request(new(d.message), now)
 	h.requests[len(h.requests)-1].deed = d
 	d.message.ID, d.waits = h.lastID, false
+	d.waited = d.waited || now.Sub(d.madeAt) >= saveRetry
 }
 
 func (c *Client) repeatDeeds(h *home, now mono.Time) {
@@ -116,6 +118,9 @@ func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, 
 	c.sendNextPost(now)
 	if refusal != nil && d.repeated && refusal.Reason == protocol.NoQuorum && !refusal.Applied && d.message.Type != protocol.GetHistory {
 		refusal = &Refusal{Reason: protocol.NoQuorum, Detail: "its relay was lost, and the next cannot act on it yet, so it may or may not hold"}
+	}
+	if refusal != nil && d.repeated && refusal.Reason == protocol.Forbidden && d.message.Type == protocol.Vote {
+		refusal = &Refusal{Reason: refusal.Reason, Detail: refusal.Detail + ", but a relay that was lost may have taken this vote in time, so it may still count"}
 	}
 	if done != nil {
 		done(reply, refusal)

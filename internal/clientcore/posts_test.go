@@ -3,6 +3,7 @@ package clientcore
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"trunkline/protocol"
@@ -197,4 +198,22 @@ func TestAVoteWaitsUntilARelayJudgesIt(t *testing.T) {
 			a.t.Errorf("it has then sent %v, and been told %v", sent, outcomes)
 		}
 	})
+}
+
+func TestAVoteThatALostRelayMayHaveTakenIsNotCalledUncounted(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		simulateAuthor(t, func(a *author) {
+			var told error
+			vote := protocol.Message{Type: protocol.Vote, Interaction: protocol.Interaction{Target: 1, Choice: 1}}
+			a.client.TakePart(vote, a.now, func(_ *protocol.Message, refusal *Refusal) { told = refusal })
+			if moves {
+				a.move()
+			}
+			sent := a.take(protocol.Vote)
+			a.last = sent[len(sent)-1]
+			if a.reply(protocol.Forbidden, false, 0); told == nil || strings.Contains(told.Error(), "may still count") != moves {
+				t.Errorf("after a move (%v) it is told %v", moves, told)
+			}
+		})
+	}
 }

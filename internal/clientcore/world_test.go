@@ -241,7 +241,7 @@ func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 		reason = protocol.NoQuorum
 	}
 	switch {
-	case message.Type == protocol.Post: // the test replies
+	case message.Type == protocol.Post, message.Type == protocol.Vote: // the test replies
 		return
 	case message.Type == protocol.HandOver:
 		reply.Marks = conn.relay.marks

@@ -118,8 +118,13 @@ class Queue {
 export class Tries {
   /** How many relays may have taken it. */
   sends = 0;
-  onsend = () => void this.sends++;
+  /** Whether it has had to: for a repeat, for a relay or for its turn. */
   waited = false;
+  onsend = () => {
+    this.sends++;
+    this.waited ||= performance.now() - this.#madeAt >= repostWait;
+  };
+  #madeAt = performance.now();
   #isPost;
 
   /** @param {Request} request */
@@ -133,11 +138,18 @@ export class Tries {
       try {
         return await send();
       } catch (error) {
-        if (!(error instanceof MeetingError && this.goOnAfter(error))) throw error;
+        if (!(error instanceof MeetingError)) throw error;
+        if (!this.goOnAfter(error)) throw this.#verdict(error);
         if (!isLost(error)) this.sends--;
         this.waited = true;
       }
     }
+  }
+
+  /** @param {MeetingError} error */
+  #verdict(error) {
+    if (this.#isPost || this.sends <= 1 || error.reason !== "forbidden") return error;
+    return new MeetingError(error.reason, `${error.detail}, but a relay that was lost may have taken this vote in time, so it may still count`);
   }
 
   /** All that have waited come at once, so a limit on their rate is no verdict. @param {MeetingError} error */

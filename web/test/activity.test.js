@@ -251,3 +251,30 @@ test("a vote waits in sight with its version, and what waits is given back at an
   await pass(2);
   assert.deepEqual([await outcome, relay.sent.length, activity.waiting], ["meeting_ended", 3, []]);
 });
+
+test("a limit on the rate is no verdict on a post that has queued behind one that waits", async (t) => {
+  const [{ orders, activity, pass }, relay] = [waiter(t), home()];
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  orders.turnTo(relay);
+  const outcomes = ["a", "b"].map((text) => activity.post({ kind: "chat", text }).then(({ id }) => id, ({ reason }) => reason));
+  await settle();
+  for (const reason of ["later", undefined, "rate_limited", undefined]) {
+    await reply(relay, reason);
+    now += 1000;
+    await pass(1);
+  }
+  assert.deepEqual(await Promise.all(outcomes), ["a", "b"]);
+});
+
+test("a vote that a lost relay may have taken is not called uncounted", async (t) => {
+  const [{ orders, activity }, first, second] = [waiter(t), home(), home()];
+  const vote = () => activity.vote("poll", 1).catch(({ detail }) => detail.includes("may still count"));
+  orders.turnTo(first);
+  const moved = vote();
+  orders.turnTo(second);
+  await reply(second, "forbidden");
+  const plain = vote();
+  await reply(second, "forbidden");
+  assert.deepEqual([await moved, await plain], [true, false]);
+});
