@@ -1,7 +1,7 @@
 # A speaker who joins beyond a cut is live
 
-**Fixed in a meeting with an event.** A relay that is out of touch keeps a new sender backstage, under a mark that no ruling has (`signalling/unconfirmed.go`). Whichever relay she is on takes it away only after a linearizable read of the meeting's decisions, since a path alone would put her on air for the heal's first second. Resumes go on. `TestASpeakerWhoJoinsAnEventBeyondAPartitionIsNeverOnAirInARehearsal` showed it.
-The cost is that such a host or speaker sees nothing of the live meeting until the heal. Withholding only her sources would avoid that, but needs a state that no resume token or client has.
+**Fixed in a meeting with an event.** A relay that is out of touch withholds a new sender's sources and seat, under a mark in her resume token (`signalling/unconfirmed.go`). Whichever relay she is on takes it away only after a linearizable read of the meeting's decisions, since a path alone would put her on air for the heal's first second. Resumes go on. `TestASpeakerWhoJoinsAnEventBeyondAPartitionIsNeverOnAirInARehearsal` showed it.
+At first she was kept backstage. She then saw nothing of the live meeting, and her captions and posts went to the crew alone. Now she is told that every kind is muted, which every client already understands.
 
 **Open with no event,** which the fault model allows. A live meeting is cut in two, and a host on one side goes backstage. A speaker then joins on the other side, with a new session.
 

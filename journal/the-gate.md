@@ -45,4 +45,4 @@ None was deleted. `expectPutOff` wants the refusal, and that the relay has writt
 | | `AChangeOfActivityThatAStopCutsShortSaysWhetherItWasMade` | It runs on a pair. The former six relays now test the refusal. |
 | `store/session` | `RelaysThatWereRemovedBeyondACutServeNoOlderView` | The rig tells the relays that they may have been removed. |
 | `web/pagetest` | `WhatIsWrittenOutlastsAReloadInAnOutage`, `ALineForTheStageIsNotMadePublicUnasked` | The page's words. |
-| `lab/witness` | The judge of `messages_survive` | A caption may come before an earlier post of its author that is no caption, and that was acknowledged after it or never. Without that, a captioner who also chats beyond a partition broke it in 6 runs of 6. |
+| `lab/witness` | The judge of `messages_survive` | A caption may come before an earlier post of its author that is no caption, that a fault held up, and that was acknowledged after it or never. Without that, a captioner who also chats beyond a partition broke it in 6 runs of 6. |

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -95,22 +96,35 @@ func TestOfTwoErasuresThatRestateDifferentRulesNeitherReplacesTheOther(t *testin
 	}
 }
 
+// stateInTheLastRelease reads a post's record as release 0e3df26c does.
+func stateInTheLastRelease(t *testing.T, kind protocol.ItemKind, key KeyID) protocol.ItemState {
+	post := Post{Item: protocol.Item{Place: protocol.Place{ID: 5, At: 8}, Kind: kind, Text: "t"}, Key: key}
+	saved := (&Record{At: 8, Posts: []Post{post}}).Encode()
+	record, earlier := Decode(saved), New()
+	if len(record.Marks) > 0 {
+		t.Errorf("this release reads %+v", record.Marks)
+	}
+	fields, _ := tagged.Parse(saved)
+	for mark := range fields.Messages(5) {
+		record.Marks = append(record.Marks, decodeMark(&mark))
+	}
+	earlier.Apply(record)
+	_, mark, _ := earlier.Find(post.ID)
+	return mark.State
+}
+
 func TestAPollWithKeyedVotersIsClosedToTheLastReleaseAlone(t *testing.T) {
-	poll := Post{Item: protocol.Item{Place: protocol.Place{ID: 5, At: 8}, Kind: protocol.Poll, Text: "t", Options: []string{"a", "b"}}}
 	for key, want := range map[KeyID]protocol.ItemState{0: "", 7: protocol.ItemClosed} {
-		poll.Key = key
-		saved := (&Record{At: 8, Posts: []Post{poll}}).Encode()
-		record, earlier := Decode(saved), New()
-		if len(record.Marks) > 0 {
-			t.Errorf("this release reads %+v", record.Marks)
-		}
-		fields, _ := tagged.Parse(saved)
-		for mark := range fields.Messages(5) { // as that release reads them
-			record.Marks = append(record.Marks, decodeMark(&mark))
-		}
-		earlier.Apply(record)
-		if _, mark, _ := earlier.Find(poll.ID); mark.State != want {
-			t.Errorf("with the key %d, it is %q there", key, mark.State)
+		if got := stateInTheLastRelease(t, protocol.Poll, key); got != want {
+			t.Errorf("with the key %d, it is %q there", key, got)
 		}
 	}
+}
+
+func TestAQuestionWithKeyedVotersTakesNoUpvoteInTheLastRelease(t *testing.T) {
+	known.Bug(t, "bug-a-rollback-gives-a-second-upvote", "takes upvotes", func(t *testing.T) {
+		if stateInTheLastRelease(t, protocol.Question, 7) != protocol.ItemClosed {
+			t.Error("it takes upvotes there, under other names")
+		}
+	})
 }
