@@ -96,6 +96,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Other issuers' tokens](tokens-of-other-issuers.md) | A join waits for an unknown key without blocking the loop, and old keys outlast a provider's outage. |
 - [Holds, the three replies, and the tiebreaker](holds.md)
 - [The tests that were rewritten when decisions came to need most voters](tests-of-decisions.md)
+- [An independent reading of the rewritten tests](reading-the-rewritten-tests.md)
 
 ## Clients
 
@@ -552,6 +553,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
 - [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md) **Open**
+- [A rollback gives a second upvote](bug-a-rollback-gives-a-second-upvote.md)
 - [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
 - [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
