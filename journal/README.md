@@ -201,6 +201,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | Page | What it holds |
 |---|---|
 | [The simulator](simulator.md) | Why it is made of the lab's own parts, and the faults that it found. |
+| [One seeded test of whole relays](one-seeded-test.md) | An oracle of five rules that sees only what users do. What it finds, its rates, and what it excuses. |
 | [A steady gate](a-steady-gate.md) | Whole relays on virtual time, costs counted in CPU, a probe for what needs real time, and the faults planted to prove them. |
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
@@ -485,6 +486,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leaver that is back with an empty disk counts as a lost disk](bug-an-empty-rejoin-counts-as-a-lost-disk.md)
 - [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
+- [About a second of speech can be missing from a recording that is `ready`](bug-half-a-second-of-speech-goes-unnamed.md) **Open**
+- [After two faults in a row, a recording can stay `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md) **Open**
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)

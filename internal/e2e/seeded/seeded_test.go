@@ -73,13 +73,17 @@ func report(t *testing.T, p plan, o outcome) {
 	must(0, err)
 }
 
+func load(file string) (p plan) {
+	must(0, json.Unmarshal(must(os.ReadFile(file)), &p))
+	return p
+}
+
 // TestPlan runs a saved plan again. Goroutines keep a run from replaying exactly, so it may need several tries.
 func TestPlan(t *testing.T) {
 	if *planFile == "" {
 		t.Skip("it needs -plan")
 	}
-	var p plan
-	must(0, json.Unmarshal(must(os.ReadFile(*planFile)), &p))
+	p := load(*planFile)
 	var last outcome
 	shows := func(p plan) bool {
 		for range *tries {

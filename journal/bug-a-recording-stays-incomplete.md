@@ -1,0 +1,15 @@
+# After two faults in a row, a recording can stay `incomplete` with no disk lost
+
+**Open.** `TestARecordingIsWholeAfterAPauseAndAPowerCut` shows it.
+
+**Found by** [the seeded test](one-seeded-test.md). Time in which no relay recorded should be `interrupted` once all are back with their disks. It stays in `missing`, so an export needs `--partial`. The answer names too much, and hides nothing.
+
+Two rounds of fixes took it from 15 seeds in about 11,000 to five. Those shrink to, or have, these faults:
+
+| Seed | Faults |
+|---|---|
+| 101510 | The only relay is paused for 5 s as the recording starts, and loses power 2 s after it wakes. |
+| 106586, 105412, 5467 | The region that starts the recording is partitioned or stopped within 0.4 s of the request, and a second fault follows. |
+| 101811 | A partition and a pause, and then two of three relays are killed. |
+
+**Cause.** Not traced. A gap counts as `interrupted` only on the word of copies from before it, and in most of these no recorder had begun.
