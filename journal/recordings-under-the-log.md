@@ -19,6 +19,12 @@ Three of 1,200 seeds left a recording `incomplete` though no disk was lost. Each
 - The first recorders began during a gap, and only older copies could vouch for one. Copies that had no piece yet now can.
 - A relay dropped its copy and restarted, so the copy passed for lost. The ledger now has a note of the drop.
 
+Five of 3,000 more came with the log. A start can be committed seconds after it was asked, when its relay has gone or given up, and nobody then saw to recorders.
+Now a relay with a sender looks at once, the first relay in reach sees to one that nobody has noted, and the time before the first recorder is `interrupted`.
+And what a recorder took down after a stop that it had not heard of stayed stored, though a later mute covered it. All after the end is now erased, but not in an earlier release's recording, whose stop may have been a refused one.
+
+A voice that moved to a relay with no recorder in reach lost a second, since only the loss of a known recorder made its home record. Now its coming does too.
+
 **A wrong guess** was that holders did not clear the bucket after a deletion. The store in memory said that it had deleted the null version, and kept it. A relay now lists again.
 
 ## Tests whose requests are now refused
@@ -36,3 +42,5 @@ Each tries both sides. `notDecided` wants 503 with "nothing was done", and the t
 | `TestStartsOnBothSidesOfACutMakeOneRecording` | It wanted two. |
 | `TestARecordingThatIsStartedBeyondACutFromAnEnding...`, "started again" | The west's start is refused. The east's makes a new recording. |
 | `TestARecordingIsReadyAfterARestartOfItsOnlyRecorder` | Half of a pair cannot start. The other half now crashes just after the start. |
+
+The helper `samples` now gets the index again if a piece has been renamed, as the API tells its readers to. It failed once so, just after `recording.ready` of a recording with a mute to erase.

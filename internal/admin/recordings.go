@@ -109,8 +109,11 @@ func (s *Service) getRecordings(r *http.Request) any {
 }
 
 func (s *Service) getContents(r *http.Request) any {
-	_ = s.hearOfDeletions(r)
-	index, err := s.Recordings.Index(r.Context(), r.PathValue("meeting"), r.PathValue("recording"))
+	meeting, id, behind := r.PathValue("meeting"), r.PathValue("recording"), s.hearOfDeletions(r)
+	index, err := s.Recordings.Index(r.Context(), meeting, id)
+	if errors.Is(err, recording.ErrNotFound) && !s.Moderation.Deleted(meeting, id) { // it may have been started just now
+		err = cmp.Or(behind, err)
+	}
 	if err != nil {
 		return problemOf(err)
 	}

@@ -51,7 +51,7 @@ func TestJustWhatIsNotPlayedIsErasedAndNoMergeBringsItBack(t *testing.T) {
 	c := mutedFrom4To11(voices...)
 	muted, before := c.manifest.Mutes(Ledger{}), c.play(t, Forever)
 	for window := range muted.Defied(c.manifest).All() {
-		c.pieces[window], _ = Erasure{muted, c.manifest.retractions(nil)}.Apply(window, c.pieces[window]) // or play fails
+		c.pieces[window], _ = Erasure{muted, Forever, c.manifest.retractions(nil)}.Apply(window, c.pieces[window]) // or play fails
 		summary, _ := Summarize(window, c.pieces[window])
 		c.manifest.Put(summary)
 	}
@@ -141,7 +141,7 @@ func TestNoMergeBringsBackAnErasedCaption(t *testing.T) {
 	item := protocol.Item{Place: protocol.Place{ID: 7}, Language: "en", Text: "Wrong"}
 	quoting := func() *memoryCopy { return new(memoryCopy).add([]Sample{CaptionOf(item)}) }
 	c := quoting()
-	erasure := c.manifest.Erasure(Info{}, Ledger{Retracted: []protocol.ItemID{item.ID}})
+	erasure := c.manifest.Erasure(Info{}, Forever, Ledger{Retracted: []protocol.ItemID{item.ID}})
 	c.pieces[0], _ = erasure.Apply(0, c.pieces[0]) // or it has no summary
 	summary, _ := Summarize(0, c.pieces[0])
 	c.manifest.Put(summary)

@@ -88,9 +88,16 @@ func TestAStopOnASideWithNoRecorderEndsTheRecordingThere(t *testing.T) {
 				w.locked(func() { w.counts = false })
 				stopped := time.Since(w.contents("east-1").Started).Seconds()
 				w.api(idle[0], request, "", http.StatusAccepted)
-				time.Sleep(30 * time.Second)
+				time.Sleep(8 * time.Second)
+				var before [len(w.played)][]uint32
+				w.locked(func() { before, w.counts = w.played, true })
+				after := w.listen(20 * time.Second)
+				w.locked(func() { w.played, w.counts = before, false })
 				w.cut()
-				time.Sleep(20 * time.Second)
+				time.Sleep(40 * time.Second)
+				if count := w.countOnDisks(after); count > 0 || len(after) == 0 {
+					t.Errorf("the disks have %d of the %d sounds after the stop", count, len(after))
+				}
 				if got := w.contents("east-1"); got.State != recording.Ready || got.Seconds > stopped+7 {
 					t.Errorf("after a stop at %.1f s, the API has %+v", stopped, got.Listing)
 				}

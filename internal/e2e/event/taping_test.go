@@ -3,6 +3,7 @@ package event
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -169,7 +170,12 @@ func (w *taping) fill(relay string) {
 func (w *taping) samples(relay string) (samples []recording.Sample) {
 	library := w.Relays[relay].Recordings()
 	for _, piece := range must(library.Index(w.t.Context(), relaytest.Meeting, w.id)).Pieces {
-		for _, s := range must(recording.Parse(must(library.Piece(w.t.Context(), relaytest.Meeting, w.id, piece.Name)))) {
+		data, err := library.Piece(w.t.Context(), relaytest.Meeting, w.id, piece.Name)
+		if errors.Is(err, recording.ErrChanged) { // as an erasure may have it
+			time.Sleep(time.Second)
+			return w.samples(relay)
+		}
+		for _, s := range must(recording.Parse(must(data, err))) {
 			s.At += piece.Start
 			samples = append(samples, s)
 		}

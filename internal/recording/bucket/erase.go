@@ -28,7 +28,7 @@ func (u *Upload) Erase(ctx context.Context, final bool) error {
 	if err := u.adopt(ctx, &record, &has); err != nil { // or they would go as earlier pieces
 		return err
 	}
-	erasure := has.Erasure(record.Info, ledger)
+	erasure := has.Erasure(record.Info, record.End, ledger)
 	if !final {
 		erasure.Muted = nil
 	}
@@ -62,14 +62,20 @@ func (u *Upload) Erase(ctx context.Context, final bool) error {
 	return err
 }
 
+// beyond reports whether a piece was sent ahead by a recorder that had not heard of the stop.
+func beyond(erasure recording.Erasure, has recording.Manifest, s recording.Summary) bool {
+	listed, _ := has.Find(s.Window)
+	return recording.StartOf(s.Window) >= erasure.End && listed.Hash != s.Hash
+}
+
 func (u *Upload) deletePieces(ctx context.Context, earlier stock, has recording.Manifest, erasure recording.Erasure) error {
 	due := erasure.Due(has)
 	for _, s := range earlier.pieces() {
-		if listed, _ := has.Find(s.Window); listed.Hash == s.Hash || due.Within(recording.Near(s.Window)) == nil {
+		if listed, _ := has.Find(s.Window); listed.Hash == s.Hash || due.Within(recording.Near(s.Window)) == nil && !beyond(erasure, has, s) {
 			continue
 		}
 		piece, err := u.erased(ctx, erasure, s.Window, s.Hash)
-		if piece != nil || errors.Is(err, recording.ErrDamaged) {
+		if piece != nil || errors.Is(err, recording.ErrDamaged) || beyond(erasure, has, s) {
 			err = u.bucket.remove(ctx, u.info, pieceName(s.Window, s.Hash))
 		}
 		if err != nil && !errors.Is(err, recording.ErrChanged) { // or another holder has deleted it

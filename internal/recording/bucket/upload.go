@@ -79,9 +79,10 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 	u.stock = listed
 	listed.verify(&record, &has)
 	ledger := u.Ledger()
-	erasure := has.Erasure(record.Info, ledger)
+	erasure := has.Erasure(record.Info, record.End, ledger)
 	erasure.Muted = has.Mutes(ledger) // more may be proven by the time
-	u.unedited = record.Manifest == manifestName(has) && (record.Manifest != record.Erased || record.Retracted != len(ledger.Retracted)) && erasure.Due(has) != nil
+	due := (record.Manifest != record.Erased || record.Retracted != len(ledger.Retracted)) && erasure.Due(has) != nil
+	u.unedited = record.Manifest == manifestName(has) && (due || slices.ContainsFunc(listed.pieces(), func(s recording.Summary) bool { return beyond(erasure, has, s) }))
 	return record, has, nil
 }
 

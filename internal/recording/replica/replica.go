@@ -68,9 +68,9 @@ type Meta struct {
 // MostBytes allows for the few bytes more that the same samples take with other times.
 func (m *Meta) MostBytes() int64 { return m.Bytes + 128*int64(m.Pieces.Count()) }
 
-// Edition changes with its pieces, with what it lacks, and with the number of its meeting's deleted captions.
+// Edition changes with its pieces, with what it lacks, its end, and with the number of its meeting's deleted captions.
 func (m *Meta) Edition(retracted int) uint64 {
-	return m.Digest + uint64(m.Lacking().Count()) + uint64(retracted)<<32
+	return m.Digest + uint64(m.Lacking().Count()) + uint64(m.End.At) + uint64(retracted)<<32
 }
 
 // Upgrade gives an Account to the Meta of a release that kept none. It takes the copy's word, up to its end or else a time.

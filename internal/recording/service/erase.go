@@ -38,7 +38,7 @@ func (j *job) eraseFromCopy(ctx context.Context, held *replica.Replica) (waits b
 	meta.Missing = meta.Lacking()
 	ledger := j.Moderation.LedgerOf(j.info)
 	waits = own.Pieces.Mutes(ledger).Defied(own.Pieces) != nil && !j.knowsAll(ctx, meta)
-	erasure := own.Pieces.Erasure(meta.Info, j.Moderation.LedgerOf(j.info))
+	erasure := own.Pieces.Erasure(meta.Info, meta.End.Time(), j.Moderation.LedgerOf(j.info))
 	if waits {
 		erasure.Muted = nil
 	}

@@ -50,6 +50,7 @@ type job struct {
 	waiters   []func()
 	recorder  *recorder // the last one, or nil
 	chores    chores
+	belated   bool // it was the first recorder, and began later than any acknowledgement
 	hidden    bool // it is gone for all relays that say, so nobody waits for its copies, though one may stay a while
 	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
 	droppingAt, droppedAt time.Time
@@ -199,7 +200,14 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
 		j.beginCopy()
 		if late := j.Moderation.Date().Sub(j.info.Started); late < absence && !stopgap && len(j.holders(reach)) == 0 && !j.Moderation.Noted(j.info.Meeting, j.info.ID) && reach.missing() < 2 {
-			j.held.Load().Update(func(m *replica.Meta) { m.Cover(recording.Before(late - recording.PieceSpan)) }) // it is the first, so the recording begins here
+			j.belated = late > startWithin && !j.begins()
+			j.held.Load().Update(func(m *replica.Meta) { // it is the first, so the recording begins here
+				if j.belated {
+					m.Close(recording.Before(late - recording.PieceSpan))
+				} else {
+					m.Cover(recording.Before(late - recording.PieceSpan))
+				}
+			})
 		}
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
@@ -215,7 +223,11 @@ func (j *job) isStopgap(reach *reach) (lost bool) {
 		}
 		lost = lost || p.Running > 0 && !reach.has(id)
 	}
-	return lost && j.live.Load() && reach.speaks[j.info.Meeting] && !j.unfit()
+	if !j.live.Load() || !reach.speaks[j.info.Meeting] || j.unfit() {
+		return false
+	}
+	usual := recording.Choose(reach.layout, j.described(), strangersOf(reach.layout.Relays()))
+	return lost || !slices.ContainsFunc(usual, func(relay cluster.Relay) bool { return reach.has(relay.ID) }) // the voice may have come since
 }
 
 func (j *job) beginCopy() {
@@ -313,11 +325,12 @@ func (j *job) await(waiters []func()) {
 	wake(j.woken)
 }
 
-// witness has this side of a cut record for a while, so that some recorder notes when a ruling on a sender was made.
+// witness has this relay see to recorders for a while. Beyond a partition, one then notes when a ruling on a sender was made.
 func (j *job) witness() {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.invitedAt = time.Now()
+	wake(j.woken)
 }
 
 // tellHosts gives the ledger's store the number of copies that are being written. A second counts only if it has the past too.

@@ -162,7 +162,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	}
 	r.first = recording.WindowOf(r.clock() + capture.Tick)
 	r.awaited.Store(int64(r.first))
-	if j.reopened && j.recorder == nil && !j.Restored { // after a restore, the rest may have been recorded
+	if j.recorder == nil && (j.belated || j.reopened && !j.Restored) { // after a restore, the rest may have been recorded
 		r.seams = recording.Window(r.first)
 	}
 	started := mono.Now().Add(min(0, time.UnixMilli(int64(j.version)).Sub(j.Moderation.Date())))

@@ -238,7 +238,7 @@ func (s *Service) allJobs() []*job {
 
 // run passes news of the ledger and the cluster on to the jobs.
 func (s *Service) run() {
-	var before []cluster.Relay
+	before := new(reach)
 	for {
 		s.mu.Lock()
 		news, pace := s.news, time.Hour
@@ -248,14 +248,14 @@ func (s *Service) run() {
 		s.news = map[string][]func(){}
 		s.mu.Unlock()
 		s.look()
-		reached := s.reach.Load().relays
-		changed := !slices.Equal(reached, before)
+		reached, spoke := s.reach.Load(), before.speaks
+		changed := !slices.Equal(reached.relays, before.relays)
 		before = reached
 		for meeting, waiters := range news {
 			s.begin(meeting, waiters)
 		}
 		for _, j := range s.allJobs() {
-			if _, ruled := news[j.info.Meeting]; ruled || changed {
+			if _, ruled := news[j.info.Meeting]; ruled || changed || reached.speaks[j.info.Meeting] && !spoke[j.info.Meeting] {
 				wake(j.woken)
 			}
 			pace = min(pace, steadily)
@@ -278,7 +278,13 @@ func (s *Service) begin(meeting string, waiters []func()) {
 	if ruled.ID != "" {
 		j := s.jobFor(ruled.Info, nil)
 		j.await(waiters)
-		if s.reach.Load().missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting)) > 0 { // as many as all recorders may be
+		if !j.live.Swap(true) {
+			s.look() // for its sources here
+			wake(j.woken)
+		}
+		reach := s.reach.Load()
+		unbegun := reach.leads(s.Self, 1) && !s.Moderation.Noted(meeting, ruled.ID)             // the relay that was asked may have gone
+		if unbegun || reach.missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting)) > 0 { // as many as all recorders may be
 			j.witness()
 		}
 		return

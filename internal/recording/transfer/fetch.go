@@ -74,7 +74,7 @@ func (e *Exchange) open(f *fetch) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if f.opening == nil {
-		return time.Hour
+		return askAgain // it opens anew if the answer is made again
 	} else if wait := askAgain - time.Since(f.movedAt); wait > 0 {
 		return wait
 	}

@@ -70,6 +70,11 @@ func (s *Store) noteOn(meeting, id string) ledger.Ruling {
 // Noted reports whether this cluster has made a recording, in a meeting that the store Knows.
 func (s *Store) Noted(meeting, id string) bool { return s.noteOn(meeting, id).At != 0 }
 
+// NotedAt is when a relay first kept it, or later.
+func (s *Store) NotedAt(info recording.Info) time.Time {
+	return time.UnixMilli(int64(s.noteOn(info.Meeting, info.ID).At))
+}
+
 // NoteRecording says that a relay keeps it. A repeat writes nothing.
 func (s *Store) NoteRecording(info recording.Info) {
 	if note := s.noteOn(info.Meeting, info.ID); note.At == 0 || note.Yes {
