@@ -36,3 +36,15 @@ With two regions, one has three of five voters. A third site of one relay gets a
 The first plan gave that site `transit: false`. But with only the trunk between the two regions down, each would then have a path to its own two voters and the third site's.
 Both would be in touch, and both would take votes, while at most one could reach the leader. So `tiebreaker: true` does carry transit, as the last resort: its trunks cost a minute, more than any trouble elsewhere, and are capped at 5 Mbps.
 Reach stays transitive, and the small relay gets no media while any other way exists.
+
+## Checked on real processes
+
+The recorder ran with 12 viewers and 5 senders on three cores of a crowded machine, once for each scenario. In `holds`, 12 of 12 stops by hosts who were cut off were held at once, and decided after the heal.
+No check of decisions, posts or votes broke there, nor in `api-cuts`, `api-minorities`, `rulings-cut`, `show-cuts`, `show-loners`, `two-tabs` and `erasure` (seed 1), nor in `rulings-crash`, `api-disks`, `api-held-up`, `api-wide`, `pair-api`, `muted-beyond` and `upgrade` (seed 2).
+
+| Seed 2 | What broke | Then |
+|---|---|---|
+| `members-recovered`, `recorders` | The recorder took a recording that was not published for a deleted one. | It now asks as a host. Only `recorders` was run again, and passed. |
+| `recorders` | 18 s were lost, and named, when three disks went within 12 s. | The last release passed. So did a later build, with a fix to the closing of gaps. |
+| `muted-beyond` | Two sounds had one copy 16 s after the stop, and went with that disk, unnamed. | The last release passed. The later build kept them, but its export had one picture more than a playback. That is not traced. |
+| `api-wide` | One picture was back 3.5 s after a heal. | Not traced. |
