@@ -60,6 +60,22 @@ Moving the writer changed none of 44 traces. The loop changes nearly all, so it 
 
 `policers` and `worse-lines` may be a tenth worse, at about two standard errors. That is not traced.
 
+## As processes
+
+`harborline` at 0.5 ran on a 32-core EPYC, old and new in turn. "Alone" is 0e3df26c with only this change, cut to 24 s with no faults, on five seeds.
+"With the rest" is the whole scenario on three seeds, with all other work of that day. No valid run broke a promise.
+
+| Build | Relays' cores | Switch p99, ms | Frozen seconds |
+|---|---|---|---|
+| 0e3df26c, cut | 8.46, 8.21, 8.21, 8.10, 7.96 | 181, 141, 145, 132, 146 | 0.21, 0.11, 0.28, 0.18, 0.22 |
+| Alone | 8.19, 8.38, 8.09, 8.56, 8.08 | 154, 158, 172, 162, 139 | 0.14, 0.12, 0.31, 0.16, 0.28 |
+| 0e3df26c, whole | Void, 8.06, 7.82 | Void, 146, 164 | Void, 1.8, 3.3 |
+| With the rest | 8.55, 8.36, 8.50 | 189, 153, 197 | 2.2, 2.4, 3.3 |
+
+The host withheld 1,763 core-seconds of the void run, 49 of the first with the rest, and under 9 of any other.
+Alone, the medians of CPU and frozen time are no worse. That of the switch is 13 ms longer, within the old range. **With the rest the relays take 4 to 9% more, which is not traced.**
+`BenchmarkFanOut`, which has no cipher or socket, takes 4 to 10% more for each packet. That is about 1% of a relay, and is spent on beginning each frame by the general path.
+
 ## What the new draws found
 
 Two fixed seeds met faults that the old code had too.
@@ -68,6 +84,8 @@ Two fixed seeds met faults that the old code had too.
 - **Viewers that stayed on an emptied shared link** waited out the 2 s between raises with tiles withheld. They now get all base layers once those take under half of the link. Of 60 seeds, 10 broke a promise before either change, and 3 do now.
 
 One of 400 runs of a link that shrinks to 300 kbps stood still for 150 ms just when its test looked. That run was among the test's 40 until the first rule above was dropped, which changed the draws and fixed nothing.
+
+The open bug of shallow queues showed on 2 of 500 seeds before, and on 2 of 1,500 now. Its test would search for ten minutes, so it tries the file's own seed first.
 
 ## Wrong guesses
 

@@ -35,17 +35,18 @@ func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
 	}
 }
 
-// alwaysHolds stops at the first seed that breaks a promise. It has enough of them to show a bug that one in a hundred has.
+// alwaysHolds stops at the first seed that breaks a promise, from the file's own on. It has enough of them to show a bug that one in a hundred has.
 func alwaysHolds(name string) func(*testing.T) {
 	return func(t *testing.T) {
 		s, err := scenario.Load("testdata/" + name + ".yaml")
 		if err != nil {
 			t.Fatal(err)
 		}
-		for s.Seed = 1; s.Seed <= 1000; s.Seed++ {
+		for next := uint64(1); next <= 1001; next++ {
 			if failure := runSeed(s).Failure(); failure != "" {
 				t.Fatalf("seed %d: %s", s.Seed, failure)
 			}
+			s.Seed = next
 		}
 	}
 }

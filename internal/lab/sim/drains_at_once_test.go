@@ -14,7 +14,7 @@ func TestAllListedRelaysDrainAtOnceWithNoLongGap(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for s.Seed = 1; s.Seed <= 150; s.Seed++ { // about one in ten shows it
+		for s.Seed = 65; s.Seed < 65+150; s.Seed++ { // about one in thirty shows it, and the first does
 			if longest := run(s).Clients.DrainGapDisplaced.Max; longest == nil {
 				t.Fatalf("seed %d: a picture never plays again", s.Seed)
 			} else if *longest > 500 {

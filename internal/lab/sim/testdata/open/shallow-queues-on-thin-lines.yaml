@@ -1,6 +1,6 @@
 # Newcomers with sound, on thin and jittery lines whose queues hold only a few packets.
 name: shallow-queues-on-thin-lines
-seed: 58
+seed: 921
 duration: 6s
 regions: {east: 1}
 meetings:
