@@ -13,8 +13,9 @@ const (
 	// chunkTime holds a path to 190 Mbps, since nothing else does inside a region.
 	chunkTime = 48 * time.Microsecond
 	// A round trip in which every chunk has waited mostWait, or one in mostLoss is lost, has had too many in flight.
-	mostWait = 50 * time.Millisecond
-	mostLoss = 5
+	// A window stops doubling at firstWait already. Less than mostWait may be only a crowded machine.
+	mostWait, firstWait = 150 * time.Millisecond, 50 * time.Millisecond
+	mostLoss            = 5
 	// All is asked for again when nothing has come for askAgain, which is above the round trip of most paths, or up to
 	// longestGap on one that is slower. A trunk holds no chunk longer.
 	askAgain, longestGap = 400 * time.Millisecond, 2 * time.Second
@@ -112,14 +113,18 @@ func least(old, fresh time.Duration) time.Duration {
 }
 
 // overshoots reports whether a window that still doubles has met a queue.
-func (p *path) overshoots() bool { return !p.settled && p.trip-p.leastTrip > mostWait }
+func (p *path) overshoots() bool { return !p.settled && p.trip-p.leastTrip > firstWait }
 
 func (p *path) resize() {
 	switch r := p.round; {
-	case mostLoss*r.lost > r.came+r.lost || r.quickest-p.leastTrip > mostWait || p.overshoots():
+	case mostLoss*r.lost > r.came+r.lost:
 		p.window, p.settled = max(leastWindow, p.window*3/4), true
+	case r.quickest-p.leastTrip > mostWait: // so few are no long queue, but on a path that loses them too
+		p.window, p.settled = max(min(p.window, firstWindow), p.window*3/4), true
+	case p.overshoots():
+		p.settled = true
 	case r.full && p.settled:
-		p.window = min(mostWindow, p.window*9/8+1)
+		p.window = min(mostWindow, p.window*7/6+1)
 	}
 	p.round = round{last: p.asked}
 }

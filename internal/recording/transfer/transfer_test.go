@@ -19,6 +19,8 @@ import (
 type line struct {
 	loss     float64
 	byteTime time.Duration
+	// beat, if set, is how often the asker gets to run.
+	beat time.Duration
 
 	mu          sync.Mutex
 	random      *rand.Rand
@@ -37,6 +39,9 @@ func (p *line) connect(serve Serve) *Exchange {
 			p.longestWait = max(p.longestWait, wait)
 			if len(datagram) < 1200 && wait < 2*time.Second && p.random.Float64() >= p.loss {
 				p.free[to], datagram = time.Now().Add(wait), bytes.Clone(datagram)
+				if p.beat > 0 && to == 0 {
+					wait = time.Until(time.Now().Add(wait).Truncate(p.beat).Add(p.beat))
+				}
 				time.AfterFunc(wait+50*time.Millisecond, func() { ends[to].Handle(from, datagram) })
 			}
 		}, serve)
@@ -124,6 +129,23 @@ func TestFetchesThatShareAThinPathGetEachChunkOnce(t *testing.T) {
 		fetches.Wait()
 		if took, least := time.Since(began), size*count*p.byteTime; took > least*11/10 {
 			t.Errorf("they took %v, of which the path needs %v", took, least)
+		}
+	})
+}
+
+func TestACrowdedMachineIsNotTakenForAFullPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 10_000_000
+		p, began := &line{byteTime: 20}, time.Now()
+		asker := p.connect(func(context.Context, cluster.RelayID, []byte) ([]byte, error) { return make([]byte, size), nil })
+		time.AfterFunc(150*time.Millisecond, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.beat = 190 * time.Millisecond
+		})
+		_, _ = asker.Get(t.Context(), 1, nil) // it tries until it has all
+		if took := time.Since(began); took > 8*time.Second {
+			t.Errorf("it took %v", took)
 		}
 	})
 }
