@@ -68,7 +68,7 @@ Each was added after a finding, by the manual or the fault model.
 | A gap of under 0.5 s in a voice, near a fault or on a lossy trunk | Sound is never resent, and the manual gives that bound. |
 | A sound from between a disk's snapshot and its rollback, during another fault | It may have had one copy, and that disk is the same as one that lost power earlier. A wiped disk has no excuse. |
 | What half of the relays or fewer play of a live recording | They cannot know of a stop or a mute. |
-| A live caption beyond a partition, in the meeting that its relay knew | Captions are speech. |
+| A live caption beyond a partition, in the meeting that its relay knew | Captions are speech. That includes one from the second before a viewer's token, whose date has whole seconds. |
 | A recording's captions after the activity is erased | That erasure leaves recordings whole. |
 | A set-up from a host whose meeting has just ended | A set-up outlasts meetings. |
 

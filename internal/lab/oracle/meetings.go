@@ -48,8 +48,10 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	for _, s := range j.Sightings {
-		// A caption is speech, which anybody on its side of a partition gets as it is made.
-		anybodys := slices.ContainsFunc(j.Posts, func(p Post) bool { return p.Text == s.Text && (p.Repeated || p.Kind == "caption" && p.To > s.Token) })
+		// A caption is speech, which anybody on its side of a partition gets as it is made. A token's date has whole seconds.
+		anybodys := slices.ContainsFunc(j.Posts, func(p Post) bool {
+			return p.Text == s.Text && (p.Repeated || p.Kind == "caption" && p.To > s.Token-time.Second)
+		})
 		if in := generations[s.Text]; len(in) == 1 && !anybodys {
 			claims = append(claims, claim{s.Token, s.Token, in[0], s})
 		}
