@@ -89,6 +89,11 @@ func (s *clientSession) takePart(r request) *refusal {
 		return badRequest("join with follows before a %s", r.Type)
 	}
 	who := s.who()
+	if who.Meeting.Generation != max(s.standing.Generation(), s.claimed) { // the store has an ending whose news is still queued
+		if why := barred(s.node.config.Rulings.Standing(s.claims)); why != nil {
+			return why
+		}
+	}
 	s.node.config.Activity.Do(func(now mono.Time, a *activity.Node) { a.Ask(now, who, r.Message, r.due, s.conn.send) })
 	return nil
 }

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/activity"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -42,5 +44,33 @@ func TestAHostsWaitCountsFromWhenItsEndingWasDated(t *testing.T) {
 	host.want(2, "")
 	if wait := host.got[slices.IndexFunc(host.got, func(m *protocol.Message) bool { return m.ID == 2 })].WaitMs; wait != 3750 {
 		t.Errorf("2 s after a date of 0.25 s past the second, the wait is %d ms", wait)
+	}
+}
+
+// endedRulings has had an ending once generation is set.
+type endedRulings struct {
+	Rulings
+	generation uint64
+}
+
+func (r *endedRulings) Standing(claims token.Claims) moderation.Standing {
+	if r.generation == 0 {
+		return moderation.Standing{Role: claims.Role}
+	}
+	return moderation.Standing{Barred: protocol.MeetingEnded}
+}
+
+func TestAPostBetweenAnEndingAndItsNewsGoesToNoMeeting(t *testing.T) {
+	w, tasks := readyWorld(t), 0
+	store := &endedRulings{Rulings: w}
+	w.node.config.Rulings = store
+	w.node.config.Activity = Activity{Do: func(func(mono.Time, *activity.Node)) { tasks++ }, Generation: func(string) uint64 { return store.generation }}
+	ada := w.join(w.token("ada"), "")
+	ada.conn.session.follow(true)
+	store.generation, tasks = 7, 0
+	ada.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.Post, ID: 2}})
+	w.run(0)
+	if ada.want(2, protocol.MeetingEnded); tasks > 0 {
+		t.Error("the activity was given it")
 	}
 }

@@ -35,6 +35,9 @@ type Standing struct {
 	holding           *holding
 }
 
+// Generation is the meeting's, as the token was judged.
+func (s Standing) Generation() uint64 { return s.generation }
+
 // EntryOf is that of a token's holder.
 func EntryOf(claims token.Claims) ledger.Entry {
 	return ledger.Entry{Issued: max(1, ledger.DateOf(claims.Issued)), Generation: claims.Generation}
