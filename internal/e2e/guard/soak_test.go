@@ -24,7 +24,9 @@ const (
 	heapSlack = 2 << 20
 	// diskSlack is for the log's one frame, which holds the relay's age in a varint.
 	diskSlack = 64
-	crashes   = 6
+	// A relay remembers for good that a session has left, by a bit in a block that others share.
+	diskPerSession = 1
+	crashes        = 6
 )
 
 func TestMain(m *testing.M) {
@@ -61,11 +63,12 @@ func TestSoak(t *testing.T) {
 	}
 	stop()
 	crowd.finish()
+	sessions := crowd.counts["attendees"] + crowd.counts["senders"] + crowd.counts["abandoned"]
 
 	var left []string
 	for ended := time.Now(); time.Since(ended) < settleLimit; {
 		time.Sleep(30 * time.Second)
-		if left = leftovers(before, survey(t, fmt.Sprint(time.Since(ended).Round(time.Second), " after"), relays)); left == nil {
+		if left = leftovers(before, survey(t, fmt.Sprint(time.Since(ended).Round(time.Second), " after"), relays), sessions); left == nil {
 			return
 		}
 	}
@@ -83,7 +86,7 @@ func survey(t *testing.T, when string, relays map[string]*relaytest.Process) map
 	return all
 }
 
-func leftovers(before, after map[string]relaytest.Holdings) (left []string) {
+func leftovers(before, after map[string]relaytest.Holdings, sessions int64) (left []string) {
 	for name, now := range after {
 		then := before[name]
 		now.Neighbours, then.Neighbours = 0, 0 // the trunk may have changed hands
@@ -91,7 +94,7 @@ func leftovers(before, after map[string]relaytest.Holdings) (left []string) {
 			"goroutines":  now.Goroutines > then.Goroutines,
 			"descriptors": now.Descriptors > then.Descriptors,
 			"heap":        now.Heap > then.Heap+heapSlack,
-			"disk":        now.Disk > then.Disk+diskSlack,
+			"disk":        now.Disk > then.Disk+diskSlack+diskPerSession*sessions,
 			"demand":      now.Census != then.Census,
 		} {
 			if grown {

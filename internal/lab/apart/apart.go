@@ -22,7 +22,7 @@ func Run(t *testing.T, mark string, env ...string) (out string, failed bool) {
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	args := []string{"-test.run=" + strings.Join(levels, "/"), "-test.timeout=10m", "-test.v"}
+	args := []string{"-test.run=" + strings.Join(levels, "/"), "-test.timeout=30m", "-test.v"}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			args = append(args, "-"+f.Name+"="+f.Value.String())

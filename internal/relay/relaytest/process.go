@@ -122,6 +122,10 @@ func measure(running *relay.Relay, dataDir string) (Holdings, error) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	descriptors, err := os.ReadDir("/dev/fd")
+	descriptors = slices.DeleteFunc(descriptors, func(d os.DirEntry) bool { // there is one for each thread, and Go ends no thread
+		target, _ := os.Readlink("/dev/fd/" + d.Name())
+		return filepath.Base(target) == "schedstat"
+	})
 	files, dirErr := os.ReadDir(dataDir)
 	held := Holdings{
 		Ready: running.Ready(), Goroutines: runtime.NumGoroutine(), Descriptors: len(descriptors),
