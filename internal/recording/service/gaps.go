@@ -19,10 +19,7 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 	live.State = recording.Live
 	usual := len(recording.Choose(reach.layout, live, strangersOf(reach.layout.Relays())))
 	for _, gap := range joint.Lacking() {
-		before := j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli()
-		if (joint.Covers.Has(0) || j.unbegunUntil(reach, gap[1])) && !slices.ContainsFunc(all, func(s source) bool { return s.Meta.Pieces.Within(recording.Windows{{0, gap[1]}}) != nil }) {
-			before = j.info.Started.Add(recording.StartOf(gap[1] + 1)).UnixMilli() // its first recorders may have begun as the gap ended
-		}
+		before := max(j.info.Started.Add(recording.StartOf(max(1, gap[0]-1))).UnixMilli(), j.firstCopiesBy(reach))
 		witnesses, recorders := 0, 1
 		for _, s := range all {
 			if s.Unfit || max(s.Meta.Since, s.Meta.Restored) > before {
@@ -51,10 +48,14 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 	return gaps.Without(joint.Lost)
 }
 
-// unbegunUntil reports whether no relay had a copy until just before a window, as the ledger and every relay's disk show.
-func (j *job) unbegunUntil(reach *reach, window int) bool {
+// firstCopiesBy is when the first copies had been begun, or zero unless every relay's disk shows that there were none before.
+// A start can be committed late, so these are as good witnesses as there are.
+func (j *job) firstCopiesBy(reach *reach) int64 {
 	renewed := func(relay cluster.Relay) bool { return !j.onDiskOf(relay.ID, j.info).Has(0) }
-	return j.Moderation.NotedAt(j.info).Sub(j.info.Started) >= recording.StartOf(window-1) && j.allPresent(reach) && !slices.ContainsFunc(reach.relays, renewed)
+	if !j.allPresent(reach) || slices.ContainsFunc(reach.relays, renewed) {
+		return 0
+	}
+	return j.Moderation.NotedAt(j.info).Add(startWithin).UnixMilli()
 }
 
 // closesGap reports whether this recorder has yet to close a gap from before it began. That needs every copy that there is now.

@@ -80,9 +80,7 @@ func (c *chores) readerOf(id cluster.RelayID, losses int) *reader {
 func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) error {
 	if p.held.Meta().Taken[from.ID] == from.Meta.Digest {
 		r.note(p.held, func(m *replica.Meta) {
-			account := from.Meta.Account
-			account.End = recording.End{}
-			m.Merge(account)
+			m.Merge(from.account())
 			r.hear(m, from, nil)
 		})
 		return nil
@@ -103,10 +101,17 @@ func (j *job) takeFrom(ctx context.Context, p plan, from source, r *reader) erro
 	return j.takePieces(ctx, p, from, r)
 }
 
+// account is what another copy takes of its own. What it only seeks is not lost: the other may have it, or else seeks it too.
+func (s source) account() recording.Account {
+	account := s.Meta.Account
+	account.End, account.Lost = recording.End{}, account.Lost.Without(s.Meta.Short)
+	return account
+}
+
 // vouch takes the other copy's account of the windows whose pieces have been seen.
 func (r *reader) vouch(m *replica.Meta, from source) {
-	account, unseen := from.Meta.Account, from.Meta.Pieces.Without(r.seen).With(r.unseen.Windows())
-	account.End, account.Covers = recording.End{}, account.Covers.Without(unseen)
+	account, unseen := from.account(), from.Meta.Pieces.Without(r.seen).With(r.unseen.Windows())
+	account.Covers = account.Covers.Without(unseen)
 	m.Merge(account)
 	r.hear(m, from, unseen)
 }
