@@ -1,6 +1,6 @@
-# After two faults in a row, a recording can stay `incomplete` with no disk lost
+# After two faults in a row, a recording stayed `incomplete` with no disk lost
 
-**Open.** `TestARecordingIsWholeAfterAPauseAndAPowerCut` shows it.
+**Fixed.** `TestPlansThatOnceFailed` has it.
 
 **Found by** [the seeded test](one-seeded-test.md). Time in which no relay recorded should be `interrupted` once all are back with their disks. It stays in `missing`, so an export needs `--partial`. The answer names too much, and hides nothing.
 
@@ -12,4 +12,7 @@ Two rounds of fixes took it from 15 seeds in about 11,000 to five. Those shrink 
 | 106586, 105412, 5467 | The region that starts the recording is partitioned or stopped within 0.4 s of the request, and a second fault follows. |
 | 101811 | A partition and a pause, and then two of three relays are killed. |
 
-**Cause.** Not traced. A gap counts as `interrupted` only on the word of copies from before it, and in most of these no recorder had begun.
+**Causes.** A gap counted as `interrupted` only on the word of copies from before it, and after a late start there are none. Two special cases for that each missed a sibling.
+Now the first copies vouch for any gap, if the ledger shows that they are the first, and every relay is there with a disk from before the start.
+
+And a window that one copy only sought was passed on as lost. That copy was then dropped, and nothing took the mark back. Others now learn only what it seeks.

@@ -23,6 +23,7 @@ Five of 3,000 more came with the log. A start can be committed seconds after it 
 Now a relay with a sender looks at once, the first relay in reach sees to one that nobody has noted, and the time before the first recorder is `interrupted`.
 And what a recorder took down after a stop that it had not heard of stayed stored, though a later mute covered it. All after the end is now erased, but not in an earlier release's recording, whose stop may have been a refused one.
 
+A mute from before the start counted only from a second after its first note, though a home could hear of it later than of the start. It now counts from zero.
 A voice that moved to a relay with no recorder in reach lost a second, since only the loss of a known recorder made its home record. Now its coming does too.
 
 **A wrong guess** was that holders did not clear the bucket after a deletion. The store in memory said that it had deleted the null version, and kept it. A relay now lists again.

@@ -84,7 +84,11 @@ func (m Manifest) mutesBy(ledger Ledger, choose func(protocol.SourceID, []Matter
 			if who := (subject{r.Source, matter.Topic}); r.Track == Sender && !slices.Contains(matters[who], matter) {
 				matters[who] = append(matters[who], matter)
 			} else if r.Track == Ruling {
-				heard[matter] = append(heard[matter], hearing{r.ruled(), StartOf(piece.Window) + r.From})
+				h := hearing{r.ruled(), StartOf(piece.Window) + r.From}
+				if h.Stops && h.Version < ledger.Start { // its source's home may hear of it only after the start
+					h.at = -rulingSpread
+				}
+				heard[matter] = append(heard[matter], h)
 			}
 		}
 	}

@@ -150,3 +150,12 @@ func TestNoMergeBringsBackAnErasedCaption(t *testing.T) {
 		t.Errorf("it has %+v, and lists %v", c.manifest, listed)
 	}
 }
+
+func TestAMuteFromBeforeTheStartCountsFromThere(t *testing.T) {
+	m := mutedFrom4To11(shot(Stream{Track: Voice, Source: 1}, 0, 4500*ms, 0, AtHome)).manifest
+	for start, want := range map[uint64]Windows{6: nil, 7: {{0, 3}}} {
+		if got := m.Mutes(Ledger{Start: start}).Defied(m); !slices.Equal(got, want) {
+			t.Errorf("with a start at version %d, %v are muted", start, got)
+		}
+	}
+}

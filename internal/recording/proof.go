@@ -18,6 +18,8 @@ type Ledger struct {
 	Retracted []protocol.ItemID
 	// History gives the rulings on some matters, oldest first. None is missing after one that it has.
 	History func([]Matter) []Ruled
+	// Start is above the version of each ruling that was made before the recording, and of no other.
+	Start uint64
 	// Overruled are stops that lost to a ruling from beyond a partition, as they could up to release 0e3df26c.
 	Overruled []Ruled
 	// Lasts is how long a ruling stands at least, unless its meeting ends.

@@ -18,8 +18,3 @@ func TestSpeechIsNamedThatItsRelayTookIntoAPowerCut(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "bug-half-a-second-of-speech-goes-unnamed", "speech is neither played nor named", replay("testdata/open/unnamed-gap.json"))
 }
-
-func TestARecordingIsWholeAfterAPauseAndAPowerCut(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "bug-a-recording-stays-incomplete", "a recording does not finish", replay("testdata/open/stays-incomplete.json"))
-}

@@ -36,9 +36,9 @@ func (j *job) eraseFromCopy(ctx context.Context, held *replica.Replica) (waits b
 		return true, err
 	}
 	meta.Missing = meta.Lacking()
-	ledger := j.Moderation.LedgerOf(j.info)
+	ledger := j.Moderation.LedgerOf(meta.Info)
 	waits = own.Pieces.Mutes(ledger).Defied(own.Pieces) != nil && !j.knowsAll(ctx, meta)
-	erasure := own.Pieces.Erasure(meta.Info, meta.End.Time(), j.Moderation.LedgerOf(j.info))
+	erasure := own.Pieces.Erasure(meta.Info, meta.End.Time(), j.Moderation.LedgerOf(meta.Info))
 	if waits {
 		erasure.Muted = nil
 	}

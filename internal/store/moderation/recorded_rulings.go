@@ -41,7 +41,12 @@ func (s *Store) overruled(meeting string) (stops []recording.Ruled) {
 
 // LedgerOf is right for a meeting that the store Knows. It allows an hour for relays' dates to differ.
 func (s *Store) LedgerOf(info recording.Info) recording.Ledger {
+	var start uint64
+	if info.Private || len(s.notes(begun.of(info.Meeting, info.ID))) > 0 { // versions from before the log of decisions have no order
+		start = uint64(info.Started.UnixMilli())
+	}
 	return recording.Ledger{
+		Start:     start,
 		Retracted: s.RetractedCaptions(info.Meeting), History: func(matters []recording.Matter) []recording.Ruled { return s.History(info.Meeting, matters) },
 		Overruled: s.overruled(info.Meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage), Hosts: s.hostsIn(info),
 	}
