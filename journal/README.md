@@ -488,7 +488,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [About a second of speech can be missing from a recording that is `ready`](bug-half-a-second-of-speech-goes-unnamed.md) **Open**
-- [After two faults in a row, a recording can stay `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md) **Open**
+- [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)
