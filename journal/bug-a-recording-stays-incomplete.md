@@ -16,3 +16,5 @@ Two rounds of fixes took it from 15 seeds in about 11,000 to five. Those shrink 
 Now the first copies vouch for any gap, if the ledger shows that they are the first, and every relay is there with a disk from before the start.
 
 And a window that one copy only sought was passed on as lost. That copy was then dropped, and nothing took the mark back. Others now learn only what it seeks.
+
+In seed 440 the ledger had a stand-in's note of its first piece, in a window that no account covered after a power cut, though the copies had its piece. Such a note no longer counts while every disk is there. A first try also passed over the note of a piece that no disk could save, which a test caught. Why the cover was lost is not traced.

@@ -36,7 +36,13 @@ func (j *job) unattended(reach *reach, all []source, due recording.Windows) (gap
 	if gaps == nil {
 		return nil
 	}
-	takenUp := j.Moderation.TakenUp(j.info)
+	var found recording.Windows
+	for _, s := range all {
+		if j.firstCopiesBy(reach) != 0 { // no disk is lost, so a piece that has been handed on may be the one that was noted
+			found = found.With(s.Meta.Pieces)
+		}
+	}
+	takenUp := j.Moderation.TakenUp(j.info, found)
 	for _, gap := range joint.Lacking() {
 		if whole := (recording.Windows{gap}); whole.Within(takenUp) != nil {
 			gaps = gaps.Without(whole)

@@ -83,7 +83,7 @@ func (r *recorder) ranIn(window int) *[2]time.Duration {
 func (r *recorder) noteStuck() {
 	if window := int(r.awaited.Load()); len(r.pieces) > 0 && r.clock()-recording.StartOf(window) > settle && !r.stuck.Has(window) {
 		r.stuck = recording.Window(window)
-		r.Moderation.NoteTakenUp(r.info, window)
+		r.Moderation.NoteTakenUp(r.info, window, false)
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *recorder) write(ctx context.Context, late bool) {
 			r.awaited.Store(max(r.awaited.Load(), int64(p.window+1)))
 			if late && saved && p.covered && r.held.Save() == nil { // a piece may add nothing, and then only the account shows it
 				late = false
-				r.Moderation.NoteTakenUp(r.info, p.window)
+				r.Moderation.NoteTakenUp(r.info, p.window, true)
 			}
 		}
 	}

@@ -144,15 +144,22 @@ func (s *Store) hostsIn(info recording.Info) (sources []protocol.SourceID) {
 }
 
 // NoteTakenUp says that a recorder which began late has saved its first piece, or that one cannot save a piece.
-func (s *Store) NoteTakenUp(info recording.Info, window int) {
-	s.tryWrite(ledger.Write{Question: takenUp.of(info.Meeting, fmt.Sprint(info.ID, " ", window))})
+func (s *Store) NoteTakenUp(info recording.Info, window int, saved bool) {
+	key := fmt.Sprint(info.ID, " ", window)
+	if !saved { // so that neither replaces the other
+		s.tryWrite(ledger.Write{Question: takenUp.of(info.Meeting, key)})
+		return
+	}
+	s.tryWrite(ledger.Write{Question: takenUp.of(info.Meeting, fmt.Sprintf("%s +%d", info.ID, window))})
 }
 
-// TakenUp has the windows of those pieces.
-func (s *Store) TakenUp(info recording.Info) (windows recording.Windows) {
+// TakenUp has the windows of those pieces, but for the saved ones among some. A plus sign marks those.
+func (s *Store) TakenUp(info recording.Info, found recording.Windows) (windows recording.Windows) {
 	for text := range s.notes(takenUp.of(info.Meeting, info.ID+" ")) {
 		window, _ := strconv.Atoi(text) // only a relay writes it
-		windows = windows.With(recording.Window(window))
+		if !strings.HasPrefix(text, "+") || !found.Has(window) {
+			windows = windows.With(recording.Window(window))
+		}
 	}
 	return windows
 }
