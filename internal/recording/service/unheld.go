@@ -54,8 +54,9 @@ func (s *Service) orphan(start bucket.Record, unheard []string) recording.Info {
 		}
 		return err
 	})
-	info.State, info.Missing = recording.Finishing, nil
-	return info
+	told := info // the task reads the other
+	told.State, told.Missing = recording.Finishing, nil
+	return told
 }
 
 // announceLoss tells the webhook of a recording that has no holder to do that, until it has heard.
