@@ -71,7 +71,7 @@ func (v *viewer) play(frames ...*media.Frame) (bytes int) {
 }
 
 func (v *viewer) add(b *Batch, stream int, frame *media.Frame, ready *Prepared) (bytes int) {
-	v.streams[stream].NextFrame(now, frame.Packets[0], false)
+	v.streams[stream].NextFrame(now, rewrite.StartOf(frame.Packets[0]), false)
 	for i := range frame.Packets {
 		bytes += b.Add(&v.Writer, &v.streams[stream], frame, i, ready)
 	}

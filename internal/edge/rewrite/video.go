@@ -37,20 +37,32 @@ func (v *Video) Clock(now mono.Time) uint32 {
 	return v.Origin + VideoTicks(time.Duration(now))
 }
 
-// NextFrame sets the counters for the frame that starts with first.
+// Start is what NextFrame needs of a frame.
+type Start struct {
+	timestamp          uint32
+	counts, countsFlat bool // towards TL0: as it is, and if it is sent as Flat
+}
+
+// StartOf reads a frame's first packet.
+func StartOf(first *media.Packet) Start {
+	descriptor := DescriptorOf(first)
+	return Start{first.Timestamp, descriptor.CountsTL0(first.Payload), descriptor.Flat().CountsTL0(first.Payload)}
+}
+
+// NextFrame sets the counters for a frame.
 //
 // Timestamps keep the source's spacing, but never get far ahead of the stream's clock. So a replay is
 // squeezed into the moment at which it is sent, and a browser shows its last frame at once.
-func (v *Video) NextFrame(now mono.Time, first *media.Packet, switched bool) {
-	timestamp, clock := first.Timestamp+v.Shift, v.Clock(now)
+func (v *Video) NextFrame(now mono.Time, start Start, switched bool) {
+	timestamp, clock := start.timestamp+v.Shift, v.Clock(now)
 	lead, step := int32(timestamp-clock), int32(timestamp-v.Timestamp)
 	if switched || lead > mostLead || step <= 0 {
 		timestamp = runOn(now, v.datedAt, clock, v.Timestamp+LeastFrameStep)
-		v.Shift = timestamp - first.Timestamp
+		v.Shift = timestamp - start.timestamp
 	}
 	v.Timestamp, v.datedAt, v.Begun = timestamp, now, true
 	v.PictureID++
-	if v.Describe(first).CountsTL0(first.Payload) {
+	if start.counts || v.Flat && start.countsFlat {
 		v.TL0++
 	}
 }

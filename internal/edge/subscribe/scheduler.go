@@ -208,7 +208,7 @@ func (sub *Subscriber) noteFootprint() {
 		if s.Target != media.NoLayer {
 			prefetch.Add(list, &s.cursor[s.Target])
 			prefetch.Add(list, &s.source.streams[s.Target].prepared)
-			prefetch.Add(list, &s.source.streams[s.Target].Newest)
+			s.source.streams[s.Target].Footprint(list)
 		}
 	}
 }
@@ -228,6 +228,7 @@ func (sub *Subscriber) fetchFrames() {
 	for _, s := range sub.showing {
 		if s.Playing != media.NoLayer && s.stream().Newest > s.Last {
 			s.source.streams[s.Playing].prepared.Prefetch()
+			s.stream().Prefetch()
 		}
 	}
 	sub.out.Prefetch()

@@ -206,7 +206,7 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 }
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
-	s.Begin(frame, switched)
+	s.Begin(s.stream(), frame, switched)
 	s.frameAt = now
 	s.shortfall.NoteFrame(now, switched, s.playsDue())
 }
@@ -216,15 +216,14 @@ func (s *slot) stream() *switching.Stream { return &s.source.streams[s.Playing].
 
 // commit is called as a frame's first packet leaves. Until then the frame can be dropped without a trace.
 func (s *slot) commit(now mono.Time) {
-	packets := s.Frame.Packets
-	s.cursor[s.Playing] = cursor.Position{Origin: cursor.OriginOf(packets[len(packets)-1]), At: now}
-	s.Flat = s.source.MayRest()
-	s.NextFrame(now, packets[0], s.Switched)
+	s.cursor[s.Playing] = cursor.Position{Origin: s.Head.Origin, At: now}
+	s.Flat = s.source.streams[s.Playing].mayRest
+	s.NextFrame(now, s.Head.Start, s.Switched)
 	s.Switched, s.Parting = false, false
 	if s.Packets() == 0 { // a browser asks only for what is missing after the first packet that it got
-		s.sub.out.Pad(now, &s.Stream, packets[0], 1, false)
+		s.sub.out.Pad(now, &s.Stream, s.Frame.Packets[0], 1, false)
 	}
-	if packets[0].Key {
+	if s.Head.Key {
 		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.Packets()
 		s.shortfall.NoteKeyframe(now)
 	}

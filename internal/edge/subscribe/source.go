@@ -60,6 +60,7 @@ type Source struct {
 // stream is the relay's cache of one layer.
 type stream struct {
 	prepared fanout.Prepared
+	mayRest  bool // its source's, as of its newest frame
 	switching.Stream
 	askedAt  mono.Time // for a keyframe that has not come
 	called   uint32    // the timestamp of the last frame that called for a flush
@@ -108,6 +109,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 		st.askedAt = 0
 	}
 	scheduler, layer := src.meeting.scheduler, media.Only(event.Layer)
+	st.mayRest = src.MayRest()
 	var spare media.LayerSet
 	if st.Update(event.Recent) {
 		spare = layer
@@ -141,7 +143,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	}
 	if viewers <= 1 {
 		st.prepared = fanout.Prepared{} // or they would pin their packets
-	} else if !frame.Key() && frame.Bytes < feed.LargeFrame && !src.MayRest() {
+	} else if !frame.Key() && frame.Bytes < feed.LargeFrame && !st.mayRest {
 		st.prepared.Add(frame)
 	}
 }
@@ -245,7 +247,8 @@ func (src *Source) DropStale(now mono.Time) {
 		st := &src.streams[layer]
 		behind := func(s subscription) bool { return s.slot.Playing == layer && s.slot.Frame != nil }
 		if len(st.Recent) > 0 && now.Sub(st.Recent[len(st.Recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.subscriptions, behind) {
-			st.Recent, st.prepared = nil, fanout.Prepared{}
+			st.Release()
+			st.prepared = fanout.Prepared{}
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 // Reader is a place in one layer of a source. Call Stop before its first use.
 type Reader struct {
 	Frame    *media.Frame // the one that has been begun, or nil between frames
+	Head     Head         // of Frame
 	Sent     int          // of Frame's packets
 	Last     media.Seq    // the end of the last frame that was begun
 	rejoinAt media.Seq    // a replay has only the lowest temporal layer before this
@@ -40,8 +41,9 @@ func (r *Reader) Stop() {
 }
 
 // Begin makes a frame the present one. switched says that it does not follow the last.
-func (r *Reader) Begin(frame *media.Frame, switched bool) {
-	r.Frame, r.Sent, r.Last, r.Switched = frame, 0, frame.LastSeq(), r.Switched || switched
+func (r *Reader) Begin(st *Stream, frame *media.Frame, switched bool) {
+	described := st.describe(frame)
+	r.Frame, r.Head, r.Sent, r.Last, r.Switched = frame, described.head, 0, described.last, r.Switched || switched
 }
 
 // Next returns the frame to begin after the last, or nil if the cache has lost it. The stream must have a newer one.
