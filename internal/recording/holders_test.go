@@ -21,6 +21,11 @@ func TestCopiesAreInDifferentZonesAndRegions(t *testing.T) {
 	if got := Choose(layout, Info{Region: "home"}, []Candidate{{Relay: layout.Relays()[0]}, {Relay: layout.Relays()[4]}, {Relay: layout.Relays()[8]}}); got[1].Region != 1 {
 		t.Errorf("beside a tie-breaker it chooses %v", got)
 	}
+	for _, left := range []int{0, 4} {
+		if got := Choose(layout, Info{Region: "home"}, []Candidate{{Relay: layout.Relays()[left]}, {Relay: layout.Relays()[8]}}); len(got) != 1 || got[0].Region == 2 {
+			t.Errorf("with one region lost, it chooses %v", got)
+		}
+	}
 	layout.Regions[2].Tiebreaker = false
 	for _, test := range []struct {
 		state                   State
