@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -91,5 +92,62 @@ func TestALogWithALeaderIsNotFoundedAnewForAFormerMember(t *testing.T) {
 	w.run(30 * time.Second)
 	if w.leader().must(mute); w.leader().store.ledger.Mark().Log != before {
 		t.Error("it was founded anew")
+	}
+}
+
+// The relay that may found a log hears of no leader, though there is one. A partition comes between them just as it gives up.
+func TestALogThatIsFoundedForAFormerMemberLacksNoConfirmedDecision(t *testing.T) {
+	t.Parallel()
+	const kindOffice, kindReport = 3, 6
+	for _, why := range []string{"it is paused", "the leader's answers are lost"} {
+		w := newWorld(t, 1, 10)
+		w.voters = []cluster.RelayID{6, 7, 8, 9, 10}
+		w.begin().run(5 * time.Second)
+		founder, leader, unheard := w.relays[0], w.leader(), false
+		w.lose = func(_, to *relay, datagram []byte) bool {
+			return datagram[0] == kindReport && to == leader || unheard && to == founder && datagram[0] == kindOffice
+		}
+		w.run(2 * time.Second)
+		gone := w.relays[5+slices.IndexFunc(w.relays[5:], func(r *relay) bool { return r != leader })]
+		gone.crash()
+		w.revise(w.layout.Only(func(relay cluster.Relay) bool { return relay.ID != gone.ID }))
+		w.voters = w.voters[:5]
+		w.run(10 * time.Second)
+		if unheard = why != "it is paused"; !unheard {
+			w.run(30 * time.Millisecond) // so that no answer waits for it
+			founder.pausedUntil = w.now.Add(5 * time.Second)
+		}
+		w.run(4900 * time.Millisecond)
+		for _, r := range w.relays[5:] {
+			r.side = 1
+		}
+		w.after(time.Second, w.notice)
+		outcomes := make([]*Outcome, 20)
+		for i := range outcomes {
+			request := mute
+			request.Meeting = fmt.Sprint(i)
+			outcomes[i], _ = leader.call(request)
+		}
+		w.run(15 * time.Second)
+		if !slices.ContainsFunc(outcomes, func(o *Outcome) bool { return o.Err == nil }) {
+			t.Fatalf("%s: no mute is confirmed", why)
+		}
+		check := func(refusals ...error) {
+			for i, muted := range outcomes {
+				stale := on(protocol.Unmute, "bo")
+				stale.Meeting, stale.IfSeen = fmt.Sprint(i), true
+				if o := founder.ask(stale); muted.Err == nil && !slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(o.Err, err) }) {
+					t.Errorf("%s: after a confirmed mute, a stale request gets %+v", why, o)
+				}
+			}
+		}
+		check(ErrChanged, ErrUnavailable)
+		for _, r := range w.relays {
+			r.side = 0
+		}
+		w.lose = nil
+		w.notice()
+		w.run(20 * time.Second)
+		check(ErrChanged)
 	}
 }

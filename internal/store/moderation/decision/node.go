@@ -201,6 +201,10 @@ func (n *Node) lookAt() mono.Time {
 }
 
 func (n *Node) look(now mono.Time) {
+	if n.outdatedAt != 0 && now.Sub(n.lookedAt) > 2*idleLook { // it has stood still, so what it has heard or missed shows nothing
+		n.outdatedAt = 0
+		n.log.SetNeighbours(nil)
+	}
 	n.lookedAt, n.view = now, n.config.View()
 	n.follow(now)
 	leader := n.log.Leader()

@@ -119,7 +119,7 @@ func (n *Node) pull(now mono.Time) {
 func (n *Node) giveTable(r *pack.Reader) []byte {
 	log, least, gathers, summary := r.Uint64(), r.Uint(), r.Bool(), r.Bytes()
 	m := n.config.Ledger.Mark()
-	if !r.OK() || (m.Log != log || m.Serial < least) && (!gathers || !n.config.Ledger.HasAll()) {
+	if !r.OK() || (m.Log != log || m.Serial < least) && (!gathers || log != n.version.Log || !n.config.Ledger.HasAll()) { // an earlier log could still add to it
 		return nil
 	}
 	return ledger.AppendRulings(pack.Writer{}.Uint64(m.Log).Uint(m.Serial), n.config.Ledger.Differences("", summary))

@@ -61,7 +61,8 @@ func (n *Node) tend(now mono.Time) {
 	if len(wanted) == 0 {
 		surplus = nil
 	}
-	resigns := n.draining || slices.Contains(surplus, n.config.Self)
+	ceded := !n.view.InTouch && most(wanted, n.reaches) // the side that is in touch cannot reach this leader
+	resigns := n.draining || ceded || slices.Contains(surplus, n.config.Self)
 	if resigns || len(surplus)+len(lacking) > 0 || n.state.floor < n.state.last {
 		for _, id := range without(slices.Concat(voters, lacking), []cluster.RelayID{n.config.Self}) {
 			n.send(id, []byte{kindPoll})
@@ -143,7 +144,12 @@ func (n *Node) found(now mono.Time) {
 	case n.outdatedAt == 0 || !most(n.view.Voters, n.reaches) || !n.config.Ledger.HasAll():
 	case most(n.log.Snapshot().Voters, n.isMember) && now.Sub(max(n.outdatedAt, n.asker.heardAt)) < leaderlessAfter:
 	case !slices.ContainsFunc(n.neighbours(now), func(id cluster.RelayID) bool { return !n.log.Agrees(id) }):
-		n.log.Found(now, n.view.Voters, (&state{era: n.view.Era, last: 1}).encode())
+		voters, first := n.view.Voters, state{era: n.view.Era, last: 1}
+		if old := n.log.Snapshot().Voters; n.state.era >= n.view.Era && most(old, n.isMember) {
+			// The old log may yet have a leader. Its own voters end it by electing one here, and a floor has that gather from them all.
+			voters, first.floor = slices.DeleteFunc(slices.Clone(old), func(id cluster.RelayID) bool { return !n.isMember(id) }), 1
+		}
+		n.log.Found(now, voters, first.encode())
 		n.config.Log.Info("founded the log of decisions", "generation", n.log.Snapshot().Generation)
 		n.follow(now)
 		n.log.SetNeighbours(n.neighbours(now))
