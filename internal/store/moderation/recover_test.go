@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,4 +74,22 @@ func TestARestoreMergesTheLedgers(t *testing.T) {
 			t.Errorf("with the newest on relay %d, a stale request gets %+v", newest+1, o)
 		}
 	}
+}
+
+func TestALeaderThatHasLostMostVotersCountsForNothingAtARecovery(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 5).begin()
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == leader })
+	left := others[0]
+	left.must(mute)
+	for _, r := range others[1:] {
+		r.crash()
+	}
+	if w.run(10 * time.Second); !left.store.Deciding().Leaderless || !leader.store.Deciding().Leaderless {
+		t.Errorf("they say %+v and %+v", left.store.Deciding(), leader.store.Deciding())
+	}
+	w.era++
+	w.revise(w.layout.Only(func(relay cluster.Relay) bool { return relay.ID == leader.ID || relay.ID == left.ID }))
+	left.must(on(protocol.Unmute, "bo"))
 }

@@ -208,7 +208,10 @@ func (n *Node) look(now mono.Time) {
 	n.lookedAt, n.view = now, n.config.View()
 	n.follow(now)
 	leader := n.log.Leader()
-	if leader != 0 && (n.leader == nil || n.leader.decides) || !n.table.kept || n.idle() || n.ledAt == 0 {
+	if !n.view.InTouch { // its log may be replaced meanwhile, and then could not say what became of a request
+		n.asker.leader = 0
+	}
+	if leader != 0 && (n.leader == nil || n.leader.decides) && most(n.log.Snapshot().Voters, n.reaches) || !n.table.kept || n.idle() || n.ledAt == 0 {
 		n.ledAt = now
 	}
 	if leader != 0 && !n.reaches(leader) {
