@@ -48,11 +48,19 @@ func (n *Node) lookAtTouch(layout *cluster.Layout, reachable []cluster.Relay) {
 		}
 	}
 	t.in, t.away = n.config.InTouch(layout, away), away
+	n.streams.SetAway(away)
 	if !t.in || t.doubtedAt == 0 {
 		n.doubt()
 	}
 	if t.in {
 		t.inDate = n.date()
+	}
+}
+
+// lookAgain is for what cannot wait for the next look.
+func (n *Node) lookAgain() {
+	if layout, reachable, _ := n.config.Reach(); layout != nil {
+		n.lookAtTouch(layout, reachable)
 	}
 }
 
@@ -92,9 +100,7 @@ func (r *room) doubts() bool {
 // gate says why the room cannot judge a write now, if it cannot.
 func (r *room) gate() *refusal {
 	if n := r.node; !n.touch.in && n.touch.doubtedAt < n.now { // the partition may have healed since the last look
-		if layout, reachable, _ := n.config.Reach(); layout != nil {
-			n.lookAtTouch(layout, reachable)
-		}
+		n.lookAgain()
 	}
 	switch {
 	case !r.node.touch.in:

@@ -159,6 +159,9 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		n.config.Send(from, answer)
 		return
 	}
+	if n.terminal { // it lists more once a writer is lost
+		n.lookAgain()
+	}
 	heads := n.streams.HeadsFor(head.Topic, from)
 	parts := len(heads)/headsPerAnswer + 1
 	answer = answer.Byte(0).Uint(uint64(parts)) // the byte is unused

@@ -15,6 +15,7 @@ const countAwayEvery = 100 * time.Millisecond
 type absence struct {
 	layout *cluster.Layout
 	away   []cluster.RelayID
+	barred []cluster.RelayID
 }
 
 // ReachesOnLoop reports whether a path leads to a relay. Only a task of the backbone's loop may ask.
@@ -27,6 +28,9 @@ func (b *Backbone) Away() (*cluster.Layout, []cluster.RelayID) {
 	return last.layout, last.away
 }
 
+// Barred lists those of Away that run beyond a region which refuses transit. It is as Away in all else.
+func (b *Backbone) Barred() []cluster.RelayID { return b.absence.Load().barred }
+
 func (b *Backbone) countAway(now mono.Time) {
 	layout, away := b.config.Layout, b.away[:0]
 	for _, region := range layout.Regions {
@@ -37,7 +41,13 @@ func (b *Backbone) countAway(now mono.Time) {
 		}
 	}
 	b.away, b.countAwayAt = away, now.Add(countAwayEvery)
-	if last := b.absence.Load(); last == nil || last.layout != layout || !slices.Equal(last.away, away) {
-		b.absence.Store(&absence{layout, slices.Clone(away)})
+	var barred []cluster.RelayID
+	for _, id := range away {
+		if b.node.Mesh.Barred(id) {
+			barred = append(barred, id)
+		}
+	}
+	if last := b.absence.Load(); last == nil || last.layout != layout || !slices.Equal(last.away, away) || !slices.Equal(last.barred, barred) {
+		b.absence.Store(&absence{layout, slices.Clone(away), barred})
 	}
 }

@@ -54,6 +54,8 @@ type Config struct {
 	ListedAt func(link string) string
 	// Reach gives the layout that the links go by, and the relays to which there is a path. All are nil before there are links.
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
+	// Barred lists the relays that run beyond a region which refuses transit. It may be nil.
+	Barred func() []cluster.RelayID
 	// Refilling reports whether this relay has lost its data, and is yet to get it from others. It may be nil.
 	Refilling func() bool
 	Random    *rand.Rand

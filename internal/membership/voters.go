@@ -36,6 +36,9 @@ func chooseVoters(relays []cluster.Relay, cost func(cluster.Relay) int) (voters 
 
 // tendVoters makes one change towards the best voters. It removes before it adds, since a new voter counts before it has recovered.
 func (n *Node) tendVoters(now mono.Time, layout *cluster.Layout) {
+	if n.config.Barred != nil && len(Ceded(n.layout, n.id, n.config.Barred())) > 0 {
+		return // the other side is in touch by these voters, and this one cannot learn what it takes
+	}
 	l, voters, unsure := n.leader, n.log.Snapshot().Voters, false
 	for _, id := range voters {
 		heard := n.log.HeardAt(id)

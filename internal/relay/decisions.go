@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/base/cluster"
-	"trunkline/internal/membership"
 	"trunkline/internal/store/moderation/decision"
 )
 
@@ -21,7 +20,7 @@ func (r *Relay) decisionView() decision.View {
 	}
 	if b := r.backbone.Load(); b != nil {
 		view.Layout, view.Away = b.Away()
-		view.InTouch = membership.InTouch(view.Layout, view.Voters, view.Away)
+		view.InTouch = r.inTouchWithout(view.Layout, view.Away)
 	}
 	return view
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/membership"
 	"trunkline/internal/sys/mono"
@@ -13,7 +15,14 @@ func (r *Relay) inTouch() bool {
 }
 
 func (r *Relay) inTouchWithout(layout *cluster.Layout, away []cluster.RelayID) bool {
-	return membership.InTouch(layout, r.voters(), away)
+	return membership.InTouch(layout, r.voters(), slices.Concat(away, membership.Ceded(layout, cluster.IDOf(r.name), r.barred())))
+}
+
+func (r *Relay) barred() []cluster.RelayID {
+	if b := r.backbone.Load(); b != nil {
+		return b.Barred()
+	}
+	return nil
 }
 
 func (r *Relay) mayBeRemoved(now mono.Time) bool { return now >= r.members.View().SureUntil }

@@ -74,7 +74,10 @@ func (rt *router) findPaths() {
 	slices.SortFunc(r.stops, func(a, b stop) int { return cmp.Compare(a.ID, b.ID) })
 	slices.Sort(r.bars)
 	r.bars = slices.Compact(r.bars)
-	r.paths = rt.search(usualToll, nil)
+	r.paths, r.ifAll = rt.search(usualToll, nil), atlas{}
+	if slices.ContainsFunc(r.stops, func(s stop) bool { return s.terminal }) {
+		r.ifAll = rt.search(usualToll, func(passage) *inspect.Avoided { return nil })
+	}
 }
 
 // search is Dijkstra's, over the adverts. Every relay of a part gets the same answer,

@@ -29,6 +29,7 @@ type routes struct {
 	local [wire.MaxRelaysPerRegion]*Peer
 	exits [wire.MaxRegions]*Peer // the first link on the way to each trunk, by its far region
 	paths atlas
+	ifAll atlas  // the paths if all regions carried transit, or none if they do
 	stops []stop // the adverts that paths were found from
 	bars  []Lot  // all that they name, in order
 	lossy bool   // some trunk is

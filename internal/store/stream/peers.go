@@ -29,7 +29,8 @@ type place struct {
 	first     cluster.RelayID   // replica of the region
 	savers    []cluster.RelayID // the others to which it commits
 	quorum    int
-	unreached int // members
+	unreached int               // members
+	away      []cluster.RelayID // kept only in a terminal region
 	// failing has the relays whose disks fail or hang, each until it has not said so for silentAfter.
 	failing map[cluster.RelayID]mono.Time
 }
@@ -171,14 +172,32 @@ func (p *place) inRegion(id cluster.RelayID) bool {
 	return p.layout != nil && slices.ContainsFunc(p.layout.Regions[p.region].Relays, func(r cluster.Relay) bool { return r.ID == id })
 }
 
-// passesOn reports whether a stream may go to a relay. A terminal region carries nothing from one trunk to another.
+// SetAway names the members to which there is no path. A terminal region offers its copies of their streams.
+func (n *Node) SetAway(away []cluster.RelayID) {
+	p := &n.place
+	if p.layout == nil || !p.layout.Regions[p.region].Terminal || slices.Equal(p.away, away) {
+		return
+	}
+	var freed []*localCopy
+	for e := n.changes.Front(); e != nil; e = e.Next() {
+		if r := copyIn(e); slices.Contains(away, r.id.Relay) && !slices.Contains(p.away, r.id.Relay) {
+			freed = append(freed, r)
+		}
+	}
+	for _, r := range freed {
+		n.announce(r)
+	}
+	p.away = away
+}
+
+// passesOn reports whether a stream may go to a relay. A terminal region carries nothing from one trunk to another while its writer is in reach.
 func (p *place) passesOn(id ID, to cluster.RelayID) bool {
 	if p.layout == nil || !p.layout.Regions[p.region].Terminal || p.inRegion(to) {
 		return true
 	}
 	writer, isMember := p.layout.Find(id.Relay)
 	reader, _ := p.layout.Find(to)
-	return !isMember || writer.Region == p.region || writer.Region == reader.Region
+	return !isMember || slices.Contains(p.away, id.Relay) || writer.Region == p.region || writer.Region == reader.Region
 }
 
 // answering lists a region's relays that are this one or a peer that is not silent, in order.
