@@ -64,7 +64,8 @@ A check from outside, on real processes, found three faults that no seed had dra
 - **With 1.2 s of round trip to one voter, the log never had a leader.** A voter that starts gave each other 1 s to answer. A longer wait would hold up every fetch from a dead relay, so it doubles for one that was silent.
   A host's three tries then all ended as unknown, since each needed a commit of its own. A repeat is now answered from the relay's ledger, if the committed ruling has come.
 - **The last new relay of a rollback could not leave.** It waited to be taken out of a log that the others did not run. It no longer waits for an idle log.
-- **A voter that left during a rollback was awaited after the next upgrade,** until `recover`. The log is now founded anew if only former members are absent, and no leader answers for 5 s. Without that last test, a log that worked was replaced under a request.
+- **A voter that left during a rollback was awaited after the next upgrade,** until `recover`. The log is now founded anew if only former members are absent, and no leader answers for 5 s. Without that last test, a log that worked was replaced under a request. Silence is no proof, though: a founder that was paused replaced a working log with one of other voters, and in a partition that judged without confirmed mutes. So the new log has the old one's voters, and its leader gathers from all of them once they have joined it.
+- **A follower went on counting a leader that had lost most voters.** So `status` passed just after `recover`, and the next request went to the old office and ended as unknown, in 8 of 210 runs. A relay that is out of touch now forgets the leader.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # An independent reading of the rewritten tests
 
-Somebody who wrote none of them read the changes since 873e9fe6 to tests, judges, the simulator and the recorder. The send path's moved tests were compared only by name. The lists are in [the gate](the-gate.md), [decisions](tests-of-decisions.md) and [recordings](recordings-under-the-log.md).
+Somebody who wrote none of them read the changes since 873e9fe6 to tests, judges, the simulator and the recorder. Another read [the later changes](#the-later-changes). The lists are in [the gate](the-gate.md), [decisions](tests-of-decisions.md) and [recordings](recordings-under-the-log.md).
 
 ## Weaker, and made strict again
 
@@ -32,3 +32,21 @@ Sixty seeds on six whole relays had partitions that moved every 0.1 to 4 s, and 
 
 - In three seeds a vote was refused as too late, and counted. A relay had taken it and was lost, and the next had the closing but not the vote. No relay in reach can know that, so the refusal now says that it may count.
 - Only the first of a person's waiting posts outlasted a limit on their rate. Those behind it had never been refused, so the heal's rush failed them. Now whatever has waited a second for any reason goes on waiting.
+
+## The later changes
+
+| What | Verdict |
+|---|---|
+| The searches that begin at seeds 921 and 65 | As strict. One tries its file's seed and then the same thousand. The other still tries 150, which miss a bug of one in thirty once in 160 times. |
+| The mutants of the send path | They plant the same faults in the moved lines, and must still be caught. Read, and not run. |
+| The unit tests that moved to `fanout` and `allocate` | The same assertions. The late keyframe is a case of `TheOrderOfFrames`. `RememberedFailures…` now compares with a search that remembers nothing. |
+| `StoppingAsTheRelayDies…` | Stricter: all three sources must come, and go. |
+| `AStayEndsWhenItsClientWasLastHeard` | As exact. The reason changed on purpose, and a new test keeps `reconnecting` for a relay that was cut off. |
+| The judge, in b5070dda | Stricter. A post that is never acknowledged is still excused by any fault of its run. |
+| The oracle, in 56bbc56f | The 5 s for holds to end is right. But a caption could reach another meeting's viewer with no fault at all. **Mended:** that needs an earlier fault, or an ending within a second. |
+| The oracle, in fd55f454 | A repeated post with a token is judged more strictly. **Laxer:** a set-up by the host of an ended meeting is allowed at any later time, and not only while news travels. |
+| The oracle, in d521feb6 | Accepted, since a rolled-back only copy is more than one of two. **Laxer than its reason:** any other fault between the snapshot and the rollback excuses its sounds, whether or not it parted the recorders. |
+| The recorder, in 7760e063 | Right: an audience's 404 proved no deletion. |
+| The tests that 856bb8ad deleted | They ran code that is gone. `TheFirstFormatOfTheOutboxOpens`, `EventsGoOnFromAnOutboxOfTheFirstFormat` and `ThePinsLogOfTheLastReleaseMovesIntoTheLedger` hold the stored data. |
+| `ALineThatShrinksSharplyPlaysItsStage` | No worse: 3 of 2,000 fresh draws fail, both now and at 873e9fe6. It is [listed](bug-a-thin-line-settles-late.md). |
+| The soak test, in a38dc7f2 | A byte for each session is the documented bit, and any record that is kept is larger. **Laxer:** it leaves out every `schedstat` descriptor, so a leak of those would pass. A limit of one for each thread would find it. |

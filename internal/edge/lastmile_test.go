@@ -140,6 +140,16 @@ func TestALineThatShrinksSharplyPlaysItsStage(t *testing.T) {
 	}
 }
 
+func TestALineThatShrinksSharplyAlwaysPlaysItsStage(t *testing.T) {
+	known.Bug(t, "bug-a-thin-line-settles-late", "what fits", func(t *testing.T) {
+		for draws := 1918; draws < 1918+4000; draws++ { // about one in a thousand shows it, and the first does
+			if _, squeezed, _ := thinLink(t, draws); !squeezed {
+				t.Fatalf("run %d is not playing what fits, 6 s into the squeeze", draws)
+			}
+		}
+	})
+}
+
 func thinLink(t *testing.T, draws int) (settled, squeezed, recovered bool) {
 	w := newWorld(t)
 	for range draws {

@@ -47,7 +47,7 @@ func TestAVoterThatRefusesTransitCountsForOneSideOfADeadTrunk(t *testing.T) {
 }
 
 func TestTheSideThatAVoterCountsForGetsTheLeadOfDecisions(t *testing.T) {
-	besideATerminal(t, func(t *testing.T, w *world) {
+	besideATerminal(t, func(_ *testing.T, w *world) {
 		for range 3 {
 			w.cut("east-1", "east-2", "east-3")
 			time.Sleep(8 * time.Second)

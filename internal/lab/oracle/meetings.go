@@ -50,7 +50,7 @@ func (j *judge) claims() (claims []claim) {
 	for _, s := range j.Sightings {
 		// A caption is speech, which anybody on its side of a partition gets as it is made. A token's date has whole seconds.
 		anybodys := slices.ContainsFunc(j.Posts, func(p Post) bool {
-			return p.Text == s.Text && (p.Repeated || p.Kind == "caption" && p.To > s.Token-time.Second)
+			return p.Text == s.Text && (p.Repeated || p.To > s.Token-time.Second && j.mayStray(p))
 		})
 		if in := generations[s.Text]; len(in) == 1 && !anybodys {
 			claims = append(claims, claim{s.Token, s.Token, in[0], s})
@@ -62,6 +62,12 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	return claims
+}
+
+// mayStray reports whether a post is a caption whose relay may not have known which meeting ran.
+func (j *judge) mayStray(p Post) bool {
+	begun := func(fault Span) bool { return fault.From <= p.To+news }
+	return p.Kind == "caption" && (slices.ContainsFunc(j.Faults, begun) || j.mayEndWithin(p.From-news, p.To+news))
 }
 
 // span is when the meeting ran to which a post belongs.
