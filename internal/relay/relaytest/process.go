@@ -122,9 +122,14 @@ func measure(running *relay.Relay, dataDir string) (Holdings, error) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	descriptors, err := os.ReadDir("/dev/fd")
-	descriptors = slices.DeleteFunc(descriptors, func(d os.DirEntry) bool { // there is one for each thread, and Go ends no thread
-		target, _ := os.Readlink("/dev/fd/" + d.Name())
-		return filepath.Base(target) == "schedstat"
+	threads, _ := filepath.Glob("/proc/self/task/*") // the pattern is valid
+	owed := len(threads)                             // Go ends no thread, and each may have one descriptor
+	descriptors = slices.DeleteFunc(descriptors, func(d os.DirEntry) bool {
+		if target, _ := os.Readlink("/dev/fd/" + d.Name()); filepath.Base(target) != "schedstat" {
+			return false
+		}
+		owed--
+		return owed >= 0
 	})
 	files, dirErr := os.ReadDir(dataDir)
 	held := Holdings{
