@@ -12,6 +12,7 @@ import (
 )
 
 func TestRecordersBeyondACutDoNotStopTheRecordingOfAFullMeeting(t *testing.T) {
+	t.Parallel()
 	for name, side := range map[string][]string{"half": {"east-1", "east-2", "east-3"}, "one relay": {"east-2"}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, world *world) {

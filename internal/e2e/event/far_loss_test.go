@@ -11,6 +11,7 @@ import (
 )
 
 func TestWhatLostRecordersBeyondACutHadIsNamedIfAnotherRelayThereSurvives(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]bool{"their disks are lost": true, "they only restart": false} {
 		t.Run(name, func(t *testing.T) {
 			inTaping(t, func(t *testing.T, w *taping) {

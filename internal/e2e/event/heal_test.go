@@ -16,6 +16,7 @@ import (
 
 // Each is changed beyond a cut that lasts until rulings are no longer pushed.
 func TestNoAnswerAtAHealLacksWhatTheOtherSideAcknowledged(t *testing.T) {
+	t.Parallel()
 	for path, want := range map[string]string{
 		"/attendees/eve/removed": `"removed":true`, "/backstage": `"backstage":true`, "/activity": "why", "/event": "Results",
 	} {
@@ -120,6 +121,7 @@ func TestASpreadsheetWarnsIfOneRelayIsAwayAndAnotherHasLostItsDisk(t *testing.T)
 }
 
 func TestAnEndingThatIsRepeatedElsewhereDoesNotSplitItsMeeting(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		beyond  []string
 		headers []string

@@ -83,6 +83,7 @@ func (w *world) lesserSide() (bo, viewer *person) {
 }
 
 func TestAHoldStopsASpeakerWithNoGapUntilItIsDecided(t *testing.T) {
+	t.Parallel()
 	stops := map[string]func(*testing.T, *holder) error{
 		"/muted/microphone": func(t *testing.T, h *holder) error { return h.Mute(t.Context(), "bo", protocol.Microphone) },
 		"/role":             func(t *testing.T, h *holder) error { return h.SetRole(t.Context(), "bo", protocol.Audience) },

@@ -65,6 +65,7 @@ func TestAPowerCutOfAllRecordersTakesOnlyAMomentAndIsNamed(t *testing.T) {
 }
 
 func TestAPowerCutOfAllRecordersLosesNothingThatWasPlayed(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "bug-a-power-cut-loses-a-recordings-last-seconds", "on no disk", func(t *testing.T) {
 		inTaping(t, func(t *testing.T, w *taping) {
 			w.start()
@@ -136,6 +137,7 @@ func TestAnIntervalBeforeAPowerCutIsNoGap(t *testing.T) {
 }
 
 func TestARestartWithinOnePieceIsNamed(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*taping){"in order": (*taping).crashAll, "by a power cut": func(w *taping) { w.losePower() }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -176,6 +178,7 @@ func TestRecordersThatRestartInTurnInterruptNothing(t *testing.T) {
 }
 
 func TestRecordersThatRestartInTurnWithinOnePieceInterruptNothing(t *testing.T) {
+	t.Parallel()
 	for name, torn := range map[string]bool{"in order": false, "by a power cut": true} {
 		t.Run(name, func(t *testing.T) {
 			inPair(t, func(t *testing.T, w *taping) {

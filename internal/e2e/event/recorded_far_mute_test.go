@@ -31,6 +31,7 @@ func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
 }
 
 func TestAMuteThatIsUndoneAtAHealTakesNothingFromTheRecording(t *testing.T) {
+	t.Parallel()
 	for name, stopsInTheCut := range map[string]bool{"it goes on": false, "it stops before the heal": true} {
 		t.Run(name, func(t *testing.T) {
 			inTaping(t, func(_ *testing.T, w *taping) {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestASpeakerWhoBecomesAHostIsRecordedThoughSentBack(t *testing.T) {
+	t.Parallel()
 	promote := func(w *taping) { w.ok(w.ada.Renew(w.t.Context(), w.Token("ada", token.Host))) }
 	sendBack := func(w *taping) { w.api("east-1", "PUT /attendees/ada/role/audience", "", http.StatusNoContent) }
 	for name, steps := range map[string][]func(*taping){"before": {sendBack, promote}, "afterwards": {promote, sendBack}} {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestWhatAHostStoppedBeyondACutIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	const voice, camera = recording.Voice, recording.Camera
 	for name, test := range map[string]struct {
 		ruling, undoing string

@@ -78,6 +78,7 @@ func tapeFarFromMostVoters(t *testing.T) (w *taping, idle []string) {
 }
 
 func TestAStopOnASideWithNoRecorderEndsTheRecordingThere(t *testing.T) {
+	t.Parallel()
 	for name, request := range map[string]string{"a stop": "DELETE /recording", "an ending": "DELETE "} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

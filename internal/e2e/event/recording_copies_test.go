@@ -74,6 +74,7 @@ func rot(place int) func(path string) error {
 }
 
 func TestAReaderGetsADamagedPieceFromTheOtherCopy(t *testing.T) {
+	t.Parallel()
 	unreadable := func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) }
 	for name, harm := range map[string]func(string) error{"data": rot(-1), "format": rot(4), "removed": os.Remove, "unreadable": unreadable} {
 		t.Run(name, func(t *testing.T) {

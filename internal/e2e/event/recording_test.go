@@ -88,6 +88,7 @@ func TestAnEventIsRecordedWithoutItsBackstageOrWhatIsMuted(t *testing.T) {
 }
 
 func TestARecordingHasNoGapWhateverBefallsARecorder(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(w *taping, relay string){
 		"crash": func(w *taping, relay string) {
 			w.Crash(relay)

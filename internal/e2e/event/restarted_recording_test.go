@@ -9,6 +9,7 @@ import (
 )
 
 func TestAStartBeyondACutOutlivesAnEarlierDeletion(t *testing.T) {
+	t.Parallel()
 	for name, stopsInTheCut := range map[string]bool{"it goes on": false, "it stops before the heal": true} {
 		t.Run(name, func(t *testing.T) {
 			inTaping(t, func(t *testing.T, w *taping) {

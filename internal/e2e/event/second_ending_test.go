@@ -14,6 +14,7 @@ func (w *world) refusalOf(relay, signed string) protocol.Reason {
 }
 
 func TestASecondEndingOfAMeetingDoesNotEndTheNext(t *testing.T) {
+	t.Parallel()
 	for _, by := range []string{"a host", "If-Match"} {
 		t.Run(by, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {

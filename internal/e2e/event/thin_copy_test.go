@@ -101,6 +101,7 @@ func TestAStarvedCopyIsNotReadyOnceTheGoodOneIsLost(t *testing.T) {
 }
 
 func TestACopyThatAThinTrunkHasStarvedIsNotCounted(t *testing.T) {
+	t.Parallel()
 	for name, stops := range map[string]bool{"live": false, "stopped": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -185,6 +186,7 @@ func TestARecordingWithTwoWholeCopiesBeforeAThinTrunkIsNotAtRisk(t *testing.T) {
 }
 
 func TestARecordingIsAtRiskWhileEachSideOfAThinTrunkHasItsOwnSpeaker(t *testing.T) {
+	t.Parallel()
 	for name, stops := range map[string]bool{"live": false, "stopped": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

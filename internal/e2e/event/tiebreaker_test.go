@@ -60,6 +60,7 @@ func TestStatusNamesTheRegionWhoseLossWouldStopDecisions(t *testing.T) {
 }
 
 func TestWithATiebreakerEitherRegionDecidesAlone(t *testing.T) {
+	t.Parallel()
 	for lost, left := range map[string]string{"east": "west-1", "west": "east-1"} {
 		t.Run(lost, func(t *testing.T) {
 			withTiebreaker(t, func(t *testing.T, w *world) {

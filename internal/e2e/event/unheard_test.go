@@ -80,6 +80,7 @@ func (w *taping) stopInAPartition() {
 }
 
 func TestTheLastSecondsOfARecorderAreNamedOnlyIfItsDiskIsLost(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]bool{"it is lost": true, "it restarts": false} {
 		t.Run(name, func(t *testing.T) {
 			inTaping(t, func(t *testing.T, w *taping) {
