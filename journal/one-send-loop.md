@@ -73,8 +73,34 @@ Moving the writer changed none of 44 traces. The loop changes nearly all, so it 
 | With the rest | 8.55, 8.36, 8.50 | 189, 153, 197 | 2.2, 2.4, 3.3 |
 
 The host withheld 1,763 core-seconds of the void run, 49 of the first with the rest, and under 9 of any other.
-Alone, the medians of CPU and frozen time are no worse. That of the switch is 13 ms longer, within the old range. **With the rest the relays take 4 to 9% more, which is not traced.**
+Alone, the medians of CPU and frozen time are no worse. That of the switch is 13 ms longer, within the old range. **With the rest the relays take 4 to 9% more.**
 `BenchmarkFanOut`, which has no cipher or socket, takes 4 to 10% more for each packet. That is about 1% of a relay, and is spent on beginning each frame by the general path.
+
+### Where the extra CPU goes
+
+`perf record -a -g -F 299` sampled 22 s of that scenario, cut to 26 s with one crash. These are means of four seeds, at be6f28cf. All eight runs were valid, and broke no promise.
+
+| Thousandths of a core | 0e3df26c | New |
+|---|---|---|
+| All relays | 9,009 | 9,381 |
+| Sockets and cipher, whose change is probably the host's noise | 4,210 | 4,272 |
+| The send path, with `switching`, `rewrite` and `codec` | 1,117 | 1,285 |
+| The runtime, outside any function of ours: mostly its scheduler | 797 | 868 |
+| The logs' turns, of which the visits' is most | 90 | 121 |
+| The head count, the log of decisions, and questions from peers | | About 20 more |
+
+So the send path is the largest part, though "alone" had hidden it in noise. Each viewer followed the cache to a frame, its packets and its first payload. A `switching.Stream` now reads the `Head` of its newest frames once.
+**That fix has shown no gain.** Six runs that were to profile it were all void, since the host withheld 455 to 767 core-seconds of each. Two of each build broke promises.
+The whole scenario then ran with it, on a host that was still busy. All six runs were valid, and broke no promise. Each cell has seeds 1 to 3.
+
+| Build | Relays' cores | Switch p99, ms | Frozen seconds | Asked-layer share | Core-seconds withheld |
+|---|---|---|---|---|---|
+| 0e3df26c | 9.77, 9.20, 9.25 | 356, 246, 268 | 11.0, 4.6, 4.9 | 0.9933, 0.9985, 0.9973 | 764, 107, 363 |
+| fc90a3f5 | 10.10, 9.69, 9.76 | 338, 259, 278 | 10.9, 4.6, 5.8 | 0.9941, 0.9982, 0.9976 | 588, 171, 357 |
+
+**The relays still take 3 to 6% more, on every seed.** Switches and freezes followed the host, so these runs cannot tell the builds apart in those.
+What is left to try is the loop's own work for each packet, in `sendQueued`, `place` and `holdsBack`, and the visits' log. A guess is that each paid debt, as a record of its own, wakes every relay.
+Striking debts only with the next sweep would save that, but a crash would repeat the records of 8 s instead of 4, so it was not done.
 
 ## What the new draws found
 
@@ -91,3 +117,4 @@ The open bug of shallow queues showed on 2 of 500 seeds before, and on 2 of 1,50
 
 - That the loops were the bulk of the code.
 - That start-up padding was redundant beside the first flight of base layers and the burst.
+- That the extra CPU lay in the head count, the holds or the second Raft log.
