@@ -158,7 +158,6 @@ func TestASpeakerWhoFailsOverBeyondACutStaysBackstage(t *testing.T) {
 }
 
 func TestASpeakerWhoJoinsBeyondACutIsBackstage(t *testing.T) {
-	t.Parallel()
 	known.Bug(t, "bug-a-speaker-joins-beyond-a-cut", "viewer 0, on west-1, got", func(t *testing.T) {
 		inWorld(t, func(_ *testing.T, w *world) {
 			gil := w.join("west-1", "gil", token.Audience)

@@ -65,7 +65,6 @@ func TestAPowerCutOfAllRecordersTakesOnlyAMomentAndIsNamed(t *testing.T) {
 }
 
 func TestAPowerCutOfAllRecordersLosesNothingThatWasPlayed(t *testing.T) {
-	t.Parallel()
 	known.Bug(t, "bug-a-power-cut-loses-a-recordings-last-seconds", "on no disk", func(t *testing.T) {
 		inTaping(t, func(t *testing.T, w *taping) {
 			w.start()

@@ -1,0 +1,28 @@
+# A quick CI
+
+**Problem.** CI took 1,605 to 2,058 s on 32 cores, and every change paid that. We timed the old script first, on a machine that other work shared (load 45 to 100), so its figures are high.
+
+| Old step | Seconds |
+|---|---|
+| Builds, linters and state machines, side by side | 551 |
+| 95 packages under the race detector, four at a time | 1,154 |
+| Other modules | 80 |
+| The README's command, which ran most tests again | Stopped after 500 |
+| Tests on real time | Not reached. They sum to 360. |
+
+**The floor.** All tests together take about 18,600 core-seconds on a busy 2.8 GHz Xeon. The simulator is a quarter of that, and `e2e/event` under the race detector another. So 32 cores need about 10 minutes, however they are ordered.
+
+**Decision.** Everything starts at once, and `.ci/exec` gives each package a priority. Real relays and browsers get -10, the three packages that can use every core get 19, and the rest 0.
+The README's command is the one plain pass. The race detector runs beside it, on the packages that start goroutines. The tests on real time come last, in four lanes of eight cores, which takes 95 s.
+
+| Tried | Result |
+|---|---|
+| Priorities alone, on a shared machine | 1,314 s, and five tests of real processes failed. Builds and virtual relays wrote so much that a sync took seconds. |
+| Builds and tests' files in memory | Those failures went. But after 520 s, 83% of the machine was idle. |
+| `t.Parallel` in 73 tests whose subtests already had it | 749 s. Each such test had waited for the one before it, and so for its slowest subtest. |
+| Fixed cores for browsers, in place of priorities | Not built. They use under 3 of the 16 cores that they would be given. |
+| The race detector on a rotating quarter of `e2e/event` | Not chosen. It would save about 100 s, but the first whole run found a real race there. |
+
+**Wrong guesses.** That the serial packages of state machines were the long pole: they end in 5 minutes. And that the lowest priority is harmless on virtual time: it starved the real S3 store that those tests start, so that has its own.
+
+**Tests that CI never ran.** The comparison with GCC and the recorded meeting passed as they were. The soak test had gone stale: relays now keep a bit for each session that has left, and a descriptor for each thread. It allows just those, and turns clients over for 35 s, which shows only a large leak. A missing program now fails a test, by `needs.Program`.
