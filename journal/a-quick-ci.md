@@ -19,9 +19,14 @@ The README's command is the one plain pass. The race detector runs beside it, on
 |---|---|
 | Priorities alone, on a shared machine | 1,314 s, and five tests of real processes failed. Builds and virtual relays wrote so much that a sync took seconds. |
 | Builds and tests' files in memory | Those failures went. But after 520 s, 83% of the machine was idle. |
-| `t.Parallel` in 73 tests whose subtests already had it | 749 s. Each such test had waited for the one before it, and so for its slowest subtest. |
+| `t.Parallel` in 73 tests whose subtests already had it | 749 and 765 s. Each such test had waited for the one before it, and so for its slowest subtest. |
 | Fixed cores for browsers, in place of priorities | Not built. They use under 3 of the 16 cores that they would be given. |
 | The race detector on a rotating quarter of `e2e/event` | Not chosen. It would save about 100 s, but the first whole run found a real race there. |
+
+**Taken back.** The simulator's 52 of those. In the second run `TestAnOfficesLineIsUsedAgainAsSoonAsItWidens` once saw a line that carried nothing, though it passes 200 of 200 runs alone.
+So a run can depend on its process's other runs, or on real time, and that is not traced. CI has not been timed since.
+
+**Also seen once,** and in 1 of 186 runs alone: `TestTheSideThatAVoterCountsForGetsTheLeadOfDecisions` gets 504, 8 s after its trunk has died. That is not traced either.
 
 **Wrong guesses.** That the serial packages of state machines were the long pole: they end in 5 minutes. And that the lowest priority is harmless on virtual time: it starved the real S3 store that those tests start, so that has its own.
 

@@ -133,7 +133,6 @@ var mutants = []struct {
 }
 
 func TestTheScenariosOfMutantsPass(t *testing.T) {
-	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.yaml") // the pattern is valid
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -144,7 +143,6 @@ func TestTheScenariosOfMutantsPass(t *testing.T) {
 }
 
 func TestMutantsAreCaught(t *testing.T) {
-	t.Parallel()
 	if testing.Short() {
 		t.Skip("it compiles the product once for each mutant")
 	}
