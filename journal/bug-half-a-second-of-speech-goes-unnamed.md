@@ -15,3 +15,5 @@
 **Not chosen.** Naming every such gap would mark a recording for good at each crash of a speaker's relay.
 
 **Not tried.** Handing the cache to the recorders whenever a path to them comes back, which would mend the second case.
+
+**Perhaps another bug.** Of the fresh seeds 900001 to 904000, one failed: in 901202 a sound that a reader had been given was taken back, and is not named. It is not traced. Its plan is `testdata/open/sound-taken-back.json` in `e2e/seeded`.
