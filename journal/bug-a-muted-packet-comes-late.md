@@ -84,7 +84,7 @@ So the first new packet decides. One that is dated before the stream was last he
 
 This was held to be unknowable: a packet that was held up looks the same as a new one from a sender whose clock ran fast. But that proof assumed that the sender echoes nothing. Most answer an ICE check, and the answer queues behind all that they sent before.
 
-**Fix.** At an unmute, or on going live, a sender that is told of neither gets a check. Its track stays withheld until the answer (`internal/edge/publish/linecheck.go`). Five checks after its first media show whether it answers at all.
+**Fix.** At an unmute, or on going live, a sender that is told of neither gets a check. Its track stays withheld until the answer (`internal/edge/publish/uplinkcheck.go`). Five checks after its first media show whether it answers at all.
 
 **The wrong guess** was that all do. ffmpeg 9.0.2 answers none once it sends. For such an encoder the timestamps are taken as true: the home keeps its quickest packet for the whole session, less 100 ppm for a slow clock, and gives no benefit of the doubt. Keeping it only through the mute would pass a lag that had begun earlier.
 

@@ -30,7 +30,7 @@ A slide whose end comes after the unmute may have been drawn before it.
 
 **Cause.** A gap at the mute cost the kept picture, and no repair was taken after the unmute. So did a mute that fell between two packets of a slide, with no loss at all.
 
-**Fix.** The home asks again for what numbers prove to be older than the mute (`internal/edge/publish/seal.go`): the gaps below the highest packet then, and the rest of that frame.
+**Fix.** The home asks again for what numbers prove to be older than the mute (`internal/edge/publish/muteboundary.go`): the gaps below the highest packet then, and the rest of that frame.
 It asks for that rest one packet at a time, and stops at the marker. A timestamp can only refuse an answer.
 
 **What failed.** A tester of the fix used an encoder with no RTX. A packet that had come in the mute was dropped, and its resend was a replay to SRTP.

@@ -27,7 +27,7 @@ func TestTheAPIDoesWhatAHostCan(t *testing.T) {
 	}
 	sources := func() (text string) {
 		for _, source := range get[admin.Trees](w, "hub-1", meetingPath).Sources {
-			text += fmt.Sprint(source.Participant, " ", source.HasFloor, " ")
+			text += fmt.Sprint(source.Participant, " ", source.IsActiveSpeaker, " ")
 		}
 		return text
 	}

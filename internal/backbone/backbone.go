@@ -3,14 +3,14 @@
 // A media packet passes these stages, all on that loop's goroutine. Only the marked ones hold it.
 //
 //  1. Read. It comes from a shard through Tap.Send, or from the socket. (Held: a busy loop reads once a tick.)
-//  2. Open (link). It is decrypted and delivered once, as is any lost packet that it lets parity rebuild.
+//  2. Open (link). It is decrypted and delivered once, as is any lost packet that it lets FEC rebuild.
 //  3. Translate (mesh). Its tickets are put into this relay's numbers. If it came over a trunk, it gets new ones
 //     for the relays of this region. At its home it gets all of them.
 //  4. Accept (cascade). Unless it has waited too long in all, it enters its stream's cache, in whatever order it came.
 //  5. Deal (cascade). Each branch that wants it gets a copy, with a share of its tickets. The rest stay in the cache,
 //     from which a newcomer's replay takes this same step later.
 //  6. Queue (link). Each copy waits by priority. (Held: by a trunk's pacer, or in a region for other tiles' company.)
-//  7. Send (link). It is numbered, sealed and kept for parity, and leaves with the turn's other packets.
+//  7. Send (link). It is numbered, sealed and kept for FEC, and leaves with the turn's other packets.
 //
 // If the relay has attendees in the meeting, step 4 also leads to:
 //
@@ -292,7 +292,7 @@ func (b *Backbone) takeRefusals(now mono.Time) {
 }
 
 func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
-	_, switched := event.(feed.FloorChanged)
+	_, switched := event.(feed.ActiveSpeakerChanged)
 	b.waking = b.waking || switched
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }

@@ -26,8 +26,8 @@ type deed struct {
 	madeAt        mono.Time
 }
 
-// deeds is the client's part in that activity.
-type deeds struct {
+// pendingPosts is the client's part in that activity.
+type pendingPosts struct {
 	open      []*deed
 	lastTaken protocol.Place // the last named post that some relay has, or may have
 	lastAcked protocol.Place
@@ -41,12 +41,12 @@ type deeds struct {
 // done and withdraw are as for Order. A reaction is not repeated, since it would count twice.
 // A post or a vote waits until a relay can judge it. A named post that a relay may have cannot be withdrawn.
 func (c *Client) TakePart(message protocol.Message, now mono.Time, done func(*protocol.Message, *Refusal)) (withdraw func()) {
-	all := &c.deeds
+	all := &c.pendingPosts
 	if kind := message.Type; all.version != 0 && (kind == protocol.Vote || kind == protocol.SetState || kind == protocol.SetRules) {
 		all.version = 1 + max(all.version, all.told+uint64(max(0, now.Sub(all.toldAt).Milliseconds())))
 		message.Version = all.version
 	}
-	if message.Item != nil && c.wishes.backstage != 0 && (c.wishes.role.MaySend() || message.Item.Kind == protocol.Caption) { // the meeting may be live by the time it arrives
+	if message.Item != nil && c.desiredState.backstage != 0 && (c.desiredState.role.MaySend() || message.Item.Kind == protocol.Caption) { // the meeting may be live by the time it arrives
 		message.Item = new(*message.Item)
 		message.Item.Backstage = true
 	}
@@ -72,9 +72,9 @@ func (c *Client) sendDeed(h *home, d *deed, now mono.Time) {
 	d.waited = d.waited || now.Sub(d.madeAt) >= saveRetry
 }
 
-func (c *Client) repeatDeeds(h *home, now mono.Time) {
+func (c *Client) repeatPendingPosts(h *home, now mono.Time) {
 	var lost []*deed
-	for _, d := range c.deeds.open {
+	for _, d := range c.pendingPosts.open {
 		if d.message.Type == protocol.React && d.message.ID != 0 {
 			lost = append(lost, d)
 		} else if !d.isNamedPost() {
@@ -90,7 +90,7 @@ func (c *Client) repeatDeeds(h *home, now mono.Time) {
 
 // finishDeed takes a reply. A relay saves a connection's named posts and votes in order, so a post's ack stands for those before it.
 func (c *Client) finishDeed(d *deed, reply *protocol.Message, refusal *Refusal, now mono.Time) {
-	all, done := &c.deeds, d.done
+	all, done := &c.pendingPosts, d.done
 	saved := refusal == nil && d.isNamedPost() && reply.Item != nil
 	i := slices.Index(all.open, d)
 	if i < 0 {
@@ -142,23 +142,23 @@ func (c *Client) sendLater(d *deed, now mono.Time) {
 		d.message.ID = 0
 	}
 	if !d.repeated && d.withdrawn {
-		c.deeds.open = slices.DeleteFunc(c.deeds.open, func(other *deed) bool { return other == d })
+		c.pendingPosts.open = slices.DeleteFunc(c.pendingPosts.open, func(other *deed) bool { return other == d })
 	}
-	c.wishes.repostAt = cmp.Or(c.wishes.repostAt, now.Add(saveRetry))
+	c.desiredState.repostAt = cmp.Or(c.desiredState.repostAt, now.Add(saveRetry))
 	c.sendNextPost(now)
 }
 
 // sendWaiting sends again the votes and anonymous questions that wait, once that is due.
 func (c *Client) sendWaiting(now mono.Time) {
-	for _, d := range c.deeds.open {
-		if d.waits && !d.isNamedPost() && c.wishes.repostAt == 0 {
+	for _, d := range c.pendingPosts.open {
+		if d.waits && !d.isNamedPost() && c.desiredState.repostAt == 0 {
 			d.repeated = d.message.ID != 0
 			c.sendDeed(c.home, d, now)
 		}
 	}
 }
 
-func (all *deeds) note(activity *protocol.Activity, now mono.Time) {
+func (all *pendingPosts) note(activity *protocol.Activity, now mono.Time) {
 	if activity != nil {
 		all.version, all.told, all.toldAt = max(all.version, activity.Version), activity.Version, now
 	}

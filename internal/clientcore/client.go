@@ -50,8 +50,8 @@ type Client struct {
 	publications []protocol.Publication
 	places       map[protocol.SourceID]place // of its own sources
 	keyframes    keyframeRequests
-	wishes       wishes
-	deeds        deeds
+	desiredState desiredState
+	pendingPosts pendingPosts
 	gone         goneList
 	stalls       stalls
 	promised     bool // its session has been acknowledged, to it or to an earlier client
@@ -78,7 +78,7 @@ func New(config Config, transport Transport) (*Client, error) {
 	c.sender = send.New(config.Tracks, send.Hooks{Keyframe: c.wantKeyframe, NACKed: config.Hooks.NACKed}, random)
 	c.search.mode = inRounds
 	if config.Resume != "" {
-		c.wishes.inherited, c.wishes.keepsHand, c.promised, c.playout.Inherited = true, true, true, true
+		c.desiredState.inherited, c.desiredState.keepsHand, c.promised, c.playout.Inherited = true, true, true, true
 	}
 	return c, nil
 }
@@ -134,7 +134,7 @@ func (c *Client) Advance(now mono.Time) {
 	}
 	c.advanceHandover(now)
 	c.sender.Advance(now)
-	c.advanceWishes(now)
+	c.advanceDesiredState(now)
 	c.advanceSearch(now)
 	c.advanceSpare(now)
 	c.advanceHoming(now)
@@ -146,7 +146,7 @@ func (c *Client) schedule() {
 	if c.ended {
 		return
 	}
-	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline(), c.spareDeadline(), cmp.Or(c.homingAt, mono.Never))
+	c.due = min(c.sender.Deadline(), c.desiredState.deadline(), c.search.deadline(), c.spareDeadline(), cmp.Or(c.homingAt, mono.Never))
 	if c.home != nil {
 		c.due = min(c.due, c.home.deadline(), c.pathsDeadline(c.home))
 	}

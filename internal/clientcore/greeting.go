@@ -93,7 +93,7 @@ func (c *Client) weighStanding(from attempt, hello *protocol.Message, now mono.T
 	switch {
 	case c.avoids(from.relay, now):
 		return errMediaCut
-	case c.wishes.backstage != 0 && !hello.HasBackstage:
+	case c.desiredState.backstage != 0 && !hello.HasBackstage:
 		return &Refusal{Reason: protocol.Full, Detail: "the relay is of a release that has no backstage"}
 	case hello.Reason != protocol.Stranded && !stalled:
 	case !c.weighLastResort(from):

@@ -11,7 +11,7 @@ import (
 // keepHold takes an order that its relay has answered with a hold.
 func (c *Client) keepHold(held protocol.Message, reply *protocol.Message) {
 	held.Held, held.Version = true, reply.Version
-	c.wishes.orders = append(c.wishes.orders, &order{message: held, done: func(_ *protocol.Message, refusal *Refusal) {
+	c.desiredState.orders = append(c.desiredState.orders, &order{message: held, done: func(_ *protocol.Message, refusal *Refusal) {
 		if refusal != nil && !refusal.Held && c.config.Hooks.Message != nil {
 			what, _ := protocol.HoldOf(&held)
 			c.config.Hooks.Message(&protocol.Message{
@@ -21,7 +21,7 @@ func (c *Client) keepHold(held protocol.Message, reply *protocol.Message) {
 	}})
 }
 
-func (w *wishes) forgetHold(participant string, what protocol.Hold) {
+func (w *desiredState) forgetHold(participant string, what protocol.Hold) {
 	w.orders = slices.DeleteFunc(w.orders, func(o *order) bool {
 		held, _ := protocol.HoldOf(&o.message)
 		return o.message.Held && o.message.Participant == participant && held == what

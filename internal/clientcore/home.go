@@ -133,14 +133,14 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP,
 		Linger: c.config.receives(), Overlap: h.held, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0, SequenceMessages: len(c.config.Tracks) > 0, Heartbeats: len(c.config.Tracks) == 0, StoodMs: c.stoodMs(now),
-		Marks: c.playout.Marks(), LastResort: lastResort, Raised: c.wishes.hand(),
+		Marks: c.playout.Marks(), LastResort: lastResort, Raised: c.desiredState.hand(),
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	if !h.held {
 		join.QuietMs = uint32(min(c.playout.Quiet(now), time.Minute).Milliseconds())
 	}
-	join.Backstage = c.wishes.backstage
-	join.KeepsHand = c.wishes.keepsHand && c.wishes.latest(protocol.SetHand) == nil
+	join.Backstage = c.desiredState.backstage
+	join.KeepsHand = c.desiredState.keepsHand && c.desiredState.latest(protocol.SetHand) == nil
 	join.Follows, join.Program, join.Studio, join.Backup = c.config.Follows, c.config.Program, c.config.Studio, c.config.Backup
 	join.Office = now >= c.directUntil
 	c.gone.state(join, now)
@@ -148,7 +148,7 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 		had := c.places[c.Publication(track.Kind).Source]
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: had.since, Waited: had.waits})
 	}
-	w := &c.wishes
+	w := &c.desiredState
 	if !h.resumes {
 		w.acked = 0
 	} else if !c.config.TokenAlone {
@@ -165,10 +165,10 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 
 // viewForJoin is empty in the resume of a session that is known to have no view. It can be saved anew only if its client says so.
 func (c *Client) viewForJoin() *protocol.View {
-	if w := &c.wishes; w.view == nil && w.above == 0 && c.resume != "" && c.config.Resume == "" {
+	if w := &c.desiredState; w.view == nil && w.above == 0 && c.resume != "" && c.config.Resume == "" {
 		return &protocol.View{}
 	}
-	return c.wishes.view
+	return c.desiredState.view
 }
 
 // place is the date that a source was listed with, or that it waits for room.
@@ -204,15 +204,15 @@ func (h *home) noteStatus(status *protocol.Message) {
 }
 
 func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.Time) {
-	c.wishes.ruledUpTo = max(c.wishes.ruledUpTo, message.Version)
+	c.desiredState.ruledUpTo = max(c.desiredState.ruledUpTo, message.Version)
 	switch message.Type {
 	case protocol.NewVersion:
 		return
 	case protocol.HoldEnded:
-		c.wishes.forgetHold(message.Participant, message.Hold)
+		c.desiredState.forgetHold(message.Participant, message.Hold)
 		return
 	case protocol.NewActivity:
-		c.deeds.note(message.Activity, now)
+		c.pendingPosts.note(message.Activity, now)
 		return
 	case protocol.Answer:
 		h.answeredAt, c.heldOn = now, h.relay.Name
@@ -292,13 +292,13 @@ func refusalOf(message *protocol.Message) *Refusal {
 // refusedByHome ends the client if every relay would say the same, and else tries another.
 func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 	unsaved := refusal.Reason == protocol.Ended || refusal.Reason == protocol.NoQuorum
-	if unsaved && !c.promised && c.home.resumes && c.wishes.leaveBy == 0 {
+	if unsaved && !c.promised && c.home.resumes && c.desiredState.leaveBy == 0 {
 		c.startAfresh(refusal, now)
 		return
 	}
 	switch refusal.Reason {
 	case protocol.Ended:
-		if c.wishes.leaveBy != 0 {
+		if c.desiredState.leaveBy != 0 {
 			c.end(nil)
 		}
 		c.end(fmt.Errorf("the session has ended: %w", refusal))
@@ -311,7 +311,7 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 			c.end(refusal)
 			return
 		}
-		c.wishes.viewApart = !c.home.answered()
+		c.desiredState.viewApart = !c.home.answered()
 		c.loseHome(refusal, now)
 	case protocol.BadToken:
 		c.refusedToken(refusal, now)
@@ -326,7 +326,7 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 // refusedToken tries a token that waits to be renewed. Otherwise a client that has been in asks a second relay,
 // since the first may have a wrong clock or old keys.
 func (c *Client) refusedToken(refusal *Refusal, now mono.Time) {
-	switch renewal := c.wishes.latest(protocol.Renew); {
+	switch renewal := c.desiredState.latest(protocol.Renew); {
 	case renewal != nil && renewal.Token != c.config.Token:
 		c.config.Token = renewal.Token
 	case !c.entered || c.search.badToken != nil:

@@ -12,13 +12,13 @@ import (
 // A request that a relay finds invalid changes nothing, so the client does not state it again, and goes on.
 
 // noteTaken drops the views before one that a relay has found valid.
-func (w *wishes) noteTaken(version uint64) {
+func (w *desiredState) noteTaken(version uint64) {
 	w.earlier = slices.DeleteFunc(w.earlier, func(view *protocol.View) bool { return view.Version < version })
 }
 
 // forgetView drops an invalid view, and returns the version of the one before it. That is stated again if it is now the latest.
 func (c *Client) forgetView(version uint64, now mono.Time) (before uint64) {
-	w := &c.wishes
+	w := &c.desiredState
 	w.earlier = slices.DeleteFunc(w.earlier, func(view *protocol.View) bool { return view.Version == version })
 	for _, view := range w.earlier {
 		if view.Version < version {

@@ -96,7 +96,7 @@ func (c *Client) countPong(h *home, now mono.Time) {
 // judgesMedia is true of a handshake too, until its first datagram, unless it is a first join's last chance.
 // A home stops media as soon as it is asked for what ends the session, whose reply may take seconds.
 func (c *Client) judgesMedia(h *home) bool {
-	return c.wishes.leaveBy == 0 && !h.isEnding() && (h.connected || h.answered() && !h.office && h.link.Heard() == 0 && c.hasChoice())
+	return c.desiredState.leaveBy == 0 && !h.isEnding() && (h.connected || h.answered() && !h.office && h.link.Heard() == 0 && c.hasChoice())
 }
 
 // hasChoice is false of a first join that has no relay left which it has not been to.

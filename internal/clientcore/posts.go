@@ -16,11 +16,13 @@ func (d *deed) isNamedPost() bool {
 }
 
 // LastPost is the last named post that was acknowledged, or zero.
-func (c *Client) LastPost() protocol.Place { return cmp.Or(c.deeds.lastAcked, c.config.LastPost) }
+func (c *Client) LastPost() protocol.Place {
+	return cmp.Or(c.pendingPosts.lastAcked, c.config.LastPost)
+}
 
 // predecessors gives the next named post's After and Acked.
 func (c *Client) predecessors() (after, acked *protocol.Place) {
-	switch last, taken := c.LastPost(), c.deeds.lastTaken; {
+	switch last, taken := c.LastPost(), c.pendingPosts.lastTaken; {
 	case taken.ID != 0 && taken.ID != last.ID:
 		return &taken, &last
 	case last.ID != 0:
@@ -36,8 +38,8 @@ func (c *Client) sendNextPost(now mono.Time) {
 	}
 	c.sendWaiting(now)
 	var next *deed
-	pauses := c.wishes.repostAt != 0
-	for _, d := range c.deeds.open {
+	pauses := c.desiredState.repostAt != 0
+	for _, d := range c.pendingPosts.open {
 		switch {
 		case !d.isNamedPost() || d.sentTo == c.home && d.applied:
 		case d.sentTo == c.home:
@@ -61,13 +63,13 @@ func (c *Client) sendNextPost(now mono.Time) {
 // settlePost takes the reply that has judged a named post.
 func (c *Client) settlePost(d *deed, reply *protocol.Message) {
 	d.applied = reply.Type == protocol.Ack || reply.Applied
-	if reply.Item == nil || !d.applied && !d.repeated || d.waited && reply.Item.At < c.deeds.lastAcked.At { // a caption has passed it
+	if reply.Item == nil || !d.applied && !d.repeated || d.waited && reply.Item.At < c.pendingPosts.lastAcked.At { // a caption has passed it
 		return
 	}
 	if reply.Type == protocol.Ack {
-		c.deeds.lastAcked = reply.Item.Place
+		c.pendingPosts.lastAcked = reply.Item.Place
 	}
-	if last := c.deeds.lastTaken; d.done != nil || last.ID == 0 || last.ID == reply.Item.ID { // the repeat of an earlier one is not the last
-		c.deeds.lastTaken = reply.Item.Place
+	if last := c.pendingPosts.lastTaken; d.done != nil || last.ID == 0 || last.ID == reply.Item.ID { // the repeat of an earlier one is not the last
+		c.pendingPosts.lastTaken = reply.Item.Place
 	}
 }

@@ -22,8 +22,8 @@ const (
 
 var errLeaveUnsaved = errors.New("no relay acknowledged the leave, so the session lasts until it expires")
 
-// wishes are the requests that outlive a connection.
-type wishes struct {
+// desiredState are the requests that outlive a connection.
+type desiredState struct {
 	view *protocol.View // the latest; it is never changed in place
 	// earlier are those to fall back on if it is invalid, back to the last that a relay has taken.
 	earlier []*protocol.View
@@ -65,14 +65,14 @@ type request struct {
 	at          mono.Time
 }
 
-func (w *wishes) version() uint64 {
+func (w *desiredState) version() uint64 {
 	if w.view == nil {
 		return 0
 	}
 	return w.view.Version
 }
 
-func (w *wishes) renumber(above uint64) {
+func (w *desiredState) renumber(above uint64) {
 	if w.view != nil {
 		renumbered := *w.view
 		renumbered.Version = max(above, w.view.Version) + 1
@@ -80,7 +80,7 @@ func (w *wishes) renumber(above uint64) {
 	}
 }
 
-func (w *wishes) deadline() mono.Time {
+func (w *desiredState) deadline() mono.Time {
 	deadline := mono.Never
 	for _, at := range [...]mono.Time{w.restateAt, w.repostAt, w.leaveBy} {
 		if at != 0 {
@@ -133,25 +133,25 @@ func (c *Client) takeReply(h *home, reply *protocol.Message, now mono.Time) {
 
 // SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.
 func (c *Client) SetView(view protocol.View, now mono.Time) uint64 {
-	view.Version = max(c.wishes.version(), c.wishes.above) + 1
-	if c.wishes.view != nil {
-		c.wishes.earlier = append(c.wishes.earlier, c.wishes.view)
+	view.Version = max(c.desiredState.version(), c.desiredState.above) + 1
+	if c.desiredState.view != nil {
+		c.desiredState.earlier = append(c.desiredState.earlier, c.desiredState.view)
 	}
-	c.wishes.view, c.wishes.restateAt = &view, 0
+	c.desiredState.view, c.desiredState.restateAt = &view, 0
 	c.stalls.follow(&view, now)
 	c.sendView(now)
 	return view.Version
 }
 
 func (c *Client) sendView(now mono.Time) {
-	if w := &c.wishes; c.home.answered() && w.view != nil && !w.inherited && w.leaveBy == 0 {
+	if w := &c.desiredState; c.home.answered() && w.view != nil && !w.inherited && w.leaveBy == 0 {
 		c.home.request(&protocol.Message{Type: protocol.SetView, View: w.view}, now)
 	}
 }
 
 // TakeFloor gives the floor to this client.
 func (c *Client) TakeFloor(now mono.Time) {
-	c.wishes.floorAskedAt = now
+	c.desiredState.floorAskedAt = now
 	if c.home.answered() && c.home.connected {
 		c.sendTakeFloor(now)
 	}
@@ -169,7 +169,7 @@ func (c *Client) floorKind() protocol.Kind {
 func (c *Client) sendTakeFloor(now mono.Time) {
 	message := &protocol.Message{Type: protocol.TakeFloor}
 	kind := c.floorKind()
-	if w := &c.wishes; w.floorAskedAt == 0 {
+	if w := &c.desiredState; w.floorAskedAt == 0 {
 		kind, message.AgoMs = w.floorHeld, uint32(now.Sub(w.floorSince).Milliseconds()+1)
 		message.AfterMs, message.Claim = uint32(max(1, now.Sub(c.home.answeredAt).Milliseconds())), w.floorClaim
 	}
@@ -181,7 +181,7 @@ func (c *Client) sendTakeFloor(now mono.Time) {
 
 // Recall asks for the view that a majority has on disk.
 func (c *Client) Recall(now mono.Time) {
-	c.wishes.recall = true
+	c.desiredState.recall = true
 	if c.home.answered() {
 		c.home.request(&protocol.Message{Type: protocol.Recall}, now)
 	}
@@ -192,18 +192,18 @@ func (c *Client) Leave(now mono.Time) {
 	if c.home == nil && c.resume == "" {
 		c.end(nil)
 	}
-	if c.ended || c.wishes.leaveBy != 0 {
+	if c.ended || c.desiredState.leaveBy != 0 {
 		return
 	}
-	c.wishes.leaveBy = now.Add(leavePatience)
+	c.desiredState.leaveBy = now.Add(leavePatience)
 	if c.home.answered() {
 		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 	c.schedule()
 }
 
-func (c *Client) advanceWishes(now mono.Time) {
-	w := &c.wishes
+func (c *Client) advanceDesiredState(now mono.Time) {
+	w := &c.desiredState
 	if w.restateAt != 0 && now >= w.restateAt {
 		w.restateAt = 0
 		c.sendView(now)
@@ -219,7 +219,7 @@ func (c *Client) advanceWishes(now mono.Time) {
 
 // restateAfterAnswer sends what was asked for while there was no relay to tell.
 func (c *Client) restateAfterAnswer(h *home, now mono.Time) {
-	w := &c.wishes
+	w := &c.desiredState
 	if w.version() > h.viewAtJoin {
 		c.sendView(now)
 	}
@@ -229,7 +229,7 @@ func (c *Client) restateAfterAnswer(h *home, now mono.Time) {
 	for _, o := range w.orders {
 		h.sendOrder(o, now)
 	}
-	c.repeatDeeds(h, now)
+	c.repeatPendingPosts(h, now)
 	if w.leaveBy != 0 {
 		h.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
@@ -238,7 +238,7 @@ func (c *Client) restateAfterAnswer(h *home, now mono.Time) {
 // restateFloor runs when media is up. By then the new home has said who speaks. If that is this client, its
 // claim has survived, and a fresh one could undo another that is on its way.
 func (c *Client) restateFloor(h *home, now mono.Time) {
-	w := &c.wishes
+	w := &c.desiredState
 	if w.floorAskedAt != 0 && now.Sub(w.floorAskedAt) > floorPatience {
 		w.floorAskedAt = 0
 		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{Reason: protocol.TimedOut, Detail: "no relay could be reached in time"}})
@@ -249,7 +249,7 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 }
 
 func (c *Client) noteFloor(h *home, floor *protocol.Message, now mono.Time) {
-	w, speaker := &c.wishes, floor.Source
+	w, speaker := &c.desiredState, floor.Source
 	w.floorKnownTo = nil
 	if own := slices.IndexFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }); speaker != 0 && own >= 0 {
 		if w.floorSince == 0 || w.floorClaim != 0 {
@@ -271,7 +271,7 @@ func (h *home) awaits(id uint64) int {
 
 // noteAck takes note of what a relay has promised of the session, on whichever connection.
 func (c *Client) noteAck(sent request, ack *protocol.Message) {
-	w := &c.wishes
+	w := &c.desiredState
 	w.acked, c.promised = max(w.acked, sent.version), c.promised || sent.kind == protocol.Join
 	if ack.View != nil {
 		w.acked = max(w.acked, ack.View.Version)
@@ -283,7 +283,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	if index < 0 {
 		return
 	}
-	w, sent := &c.wishes, h.requests[index]
+	w, sent := &c.desiredState, h.requests[index]
 	reply := Reply{Request: sent.kind, Version: sent.version, Held: message.View}
 	h.requests = slices.Delete(h.requests, index, index+1)
 	var reason protocol.Reason
@@ -352,7 +352,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 		}
 		return
 	}
-	w := &c.wishes
+	w := &c.desiredState
 	switch held := reply.Held; {
 	case unsaved:
 		w.saved = 0

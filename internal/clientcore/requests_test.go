@@ -190,7 +190,7 @@ func TestAResumeRestatesThatItsOwnSessionHasNoView(t *testing.T) {
 	for _, earlier := range []string{"", "earlier"} {
 		simulate(t, twoRegions, Config{Resume: earlier}, func(w *world) {
 			w.wantHome(soon, "east-1")
-			w.client.wishes.view = nil // as if no relay had told it
+			w.client.desiredState.view = nil // as if no relay had told it
 			w.crash("east-1")
 			w.wantHome(soon, "east")
 			if view := w.take(protocol.Join)[1].View; (view != nil) != (earlier == "") || view != nil && view.Version != 0 {

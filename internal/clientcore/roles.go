@@ -35,19 +35,19 @@ func (o *order) replaces(other *order) bool {
 // Order sends a SetHand, a Renew or a host's request. done is given the reply, and nil for an acknowledgement. It is
 // not called if the client ends first. After withdraw, the order goes to no further relay.
 func (c *Client) Order(message protocol.Message, now mono.Time, done func(*protocol.Message, *Refusal)) (withdraw func()) {
-	if w := &c.wishes; message.Type != protocol.SetHand && message.Type != protocol.Renew {
+	if w := &c.desiredState; message.Type != protocol.SetHand && message.Type != protocol.Renew {
 		w.sequence++
 		message.Version, message.Sequence = w.ruledUpTo, fmt.Sprintf("%x:%d", c.config.Seed, w.sequence)
 	}
 	what, _ := protocol.HoldOf(&message)
-	c.wishes.forgetHold(message.Participant, what)
+	c.desiredState.forgetHold(message.Participant, what)
 	o := &order{message: message, done: done}
-	c.wishes.orders = append(c.wishes.orders, o)
+	c.desiredState.orders = append(c.desiredState.orders, o)
 	if c.home.answered() {
 		c.home.sendOrder(o, now)
 	}
 	return func() {
-		c.wishes.orders = slices.DeleteFunc(c.wishes.orders, func(other *order) bool { return other == o })
+		c.desiredState.orders = slices.DeleteFunc(c.desiredState.orders, func(other *order) bool { return other == o })
 	}
 }
 
@@ -67,7 +67,7 @@ func (h *home) isEnding() bool {
 // finishOrder takes a reply. Replies come in any order, so one that took effect also settles the orders that it replaces:
 // sent to the next home, they would undo it.
 func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal, now mono.Time) {
-	w := &c.wishes
+	w := &c.desiredState
 	var settled, waiting []*order
 	last := slices.Index(w.orders, o)
 	overruled := slices.ContainsFunc(w.orders[last+1:], o.replaces)
@@ -107,7 +107,7 @@ func (o *order) mayBeDone(refusal *Refusal) bool {
 }
 
 // latest is the last order of a type that has no reply, or nil.
-func (w *wishes) latest(kind protocol.Type) *protocol.Message {
+func (w *desiredState) latest(kind protocol.Type) *protocol.Message {
 	for _, o := range slices.Backward(w.orders) {
 		if o.message.Type == kind {
 			return &o.message
@@ -117,7 +117,7 @@ func (w *wishes) latest(kind protocol.Type) *protocol.Message {
 }
 
 // hand reports whether the client wants its hand up.
-func (w *wishes) hand() bool {
+func (w *desiredState) hand() bool {
 	if asked := w.latest(protocol.SetHand); asked != nil {
 		return asked.Raised
 	}
@@ -127,7 +127,7 @@ func (w *wishes) hand() bool {
 // noteStanding lowers the hand of a client that has been brought on stage. Its relay does so only if it saw that happen.
 // It also ends a claim to the floor for a source that may not be sent, since no `floor` need follow.
 func (c *Client) noteStanding(standing *protocol.Message, now mono.Time) {
-	w, role := &c.wishes, standing.Role
+	w, role := &c.desiredState, standing.Role
 	if !role.MaySend() || slices.Contains(standing.Muted, w.floorHeld) {
 		w.floorSince = 0
 	}

@@ -133,7 +133,7 @@ func (w *wait) outlived(playedAt mono.Time) *protocol.Message {
 // noteStatuses takes a message of the home. A new home ends what the last one said of sources outside the view.
 func (c *Client) noteStatuses(message *protocol.Message, now mono.Time) {
 	s := &c.stalls
-	s.note(message, c.wishes.view, now)
+	s.note(message, c.desiredState.view, now)
 	if message.Type != protocol.Answer {
 		return
 	}
@@ -146,7 +146,7 @@ func (c *Client) noteStatuses(message *protocol.Message, now mono.Time) {
 
 // stoodMs is for a Join. The next relay would otherwise count each wait from then.
 func (c *Client) stoodMs(now mono.Time) map[protocol.SourceID]uint32 {
-	c.stalls.follow(c.wishes.view, now)
+	c.stalls.follow(c.desiredState.view, now)
 	all := map[protocol.SourceID]uint32{}
 	for _, w := range c.stalls.waits[:min(len(c.stalls.waits), c.config.Slots)] {
 		w.since = max(w.since, c.playout.PlayedAt(w.Source))
@@ -158,7 +158,7 @@ func (c *Client) stoodMs(now mono.Time) map[protocol.SourceID]uint32 {
 }
 
 func (c *Client) watchesStalls() bool {
-	return c.config.Hooks.OwnStatus != nil && c.wishes.view != nil && c.established
+	return c.config.Hooks.OwnStatus != nil && c.desiredState.view != nil && c.established
 }
 
 func (c *Client) advanceStalls(now mono.Time) {
@@ -167,7 +167,7 @@ func (c *Client) advanceStalls(now mono.Time) {
 		return
 	}
 	s.checkAt = now.Add(stallCheck)
-	s.follow(c.wishes.view, now)
+	s.follow(c.desiredState.view, now)
 	for i := 0; i < len(s.waits) && !c.ended; i++ {
 		w, playedAt := &s.waits[i], c.playout.PlayedAt(s.waits[i].Source)
 		if status := cmp.Or(w.review(playedAt, now), w.outlived(playedAt)); status != nil {

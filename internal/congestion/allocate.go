@@ -46,7 +46,7 @@ type Want struct {
 	// Rates is each layer's cost on this link, headers and repair included, averaged over a
 	// second or more. Zero means that the source does not send that layer. The lowest with a rate is its base.
 	Rates [protocol.LayerCount]units.Rate
-	// ThinnedRates is, on a last mile, each layer's cost at a lower frame rate, or zero where it has none.
+	// ThinnedRates is, on an access link, each layer's cost at a lower frame rate, or zero where it has none.
 	ThinnedRates [protocol.LayerCount]units.Rate
 	Wanted       media.LayerSet
 	Flowing      media.LayerSet // what the link carries now
@@ -192,7 +192,7 @@ func (a *allocation) grant(s step) bool {
 	return true
 }
 
-// stackSteps is how many steps fit without allocating: every last mile's, and most trunks'.
+// stackSteps is how many steps fit without allocating: every access link's, and most trunks'.
 const stackSteps = 128
 
 // step lifts one source by one layer, or to a layer's full frame rate.

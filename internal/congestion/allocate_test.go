@@ -84,7 +84,7 @@ func TestAllocationsKeepTheRules(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 3000 {
 		mode, wants := Mode(round%2), randomWants(random, 1+random.IntN(12))
-		if round%4 == 1 { // a last mile
+		if round%4 == 1 { // an access link
 			addThinnedRates(wants)
 		}
 		keep := units.Rate(random.Int64N(int64(8 * units.Mbps)))

@@ -54,7 +54,7 @@ func (e *Estimator) readBurst(now mono.Time) {
 	if last <= b.first {
 		return
 	}
-	if b.first >= h.oldest && !e.trunk.surveyed {
+	if b.first >= h.oldest && !e.trunk.probedAtStartup {
 		t := e.readTrain(b.first, last, last)
 		if last < b.last && t.span < deepQueue {
 			return
@@ -70,11 +70,11 @@ func (e *Estimator) readBurst(now mono.Time) {
 		}
 	}
 	b.last = 0
-	e.heedBursts(now)
+	e.onBursts(now)
 }
 
-// heedBursts takes a bottleneck that bursts have shown for the capacity, once keyframes could overflow it.
-func (e *Estimator) heedBursts(now mono.Time) {
+// onBursts takes a bottleneck that bursts have shown for the capacity, once keyframes could overflow it.
+func (e *Estimator) onBursts(now mono.Time) {
 	if b := &e.bursts; b.spread && e.capacity == 0 && b.proved < e.needed() {
 		b.spread = false
 		e.setCapacity(now, b.proved)
@@ -90,14 +90,14 @@ func (e *Estimator) BurstRate() units.Rate { return e.bursts.proved }
 // send times, which are early when the sender is short of CPU.
 func (e *Estimator) Fast() bool { return e.bursts.fast }
 
-// Bottleneck reports whether a queue has spread bursts out to less than thinRate, or evenly.
+// Bottleneck reports whether a queue has spread bursts out to less than lowBandwidthRate, or evenly.
 func (e *Estimator) Bottleneck() bool {
-	return e.bursts.spread && e.bursts.proved < thinRate || e.evenlySpaced()
+	return e.bursts.spread && e.bursts.proved < lowBandwidthRate || e.evenlySpaced()
 }
 
 // evenlySpaced reports whether bursts arrive at less than fastLink, and more evenly than jitter leaves them. Others may
 // share that queue, which the padding that finds a policer would overflow.
 func (e *Estimator) evenlySpaced() bool {
 	s := &e.spacing
-	return s.pairs >= 2*fewPairs && s.widest <= evenGaps && max(e.bursts.proved, s.usual.rate()) < fastLink && !e.trunk.surveyed
+	return s.pairs >= 2*fewPairs && s.widest <= evenGaps && max(e.bursts.proved, s.usual.rate()) < fastLink && !e.trunk.probedAtStartup
 }

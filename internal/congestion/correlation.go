@@ -32,7 +32,7 @@ func (e *Estimator) mayHideDownload() bool {
 	return (e.had[onProbation] || e.had[competing]) && e.holds < deepQueue
 }
 
-func (e *Estimator) heedCorrelation(now mono.Time, r report) {
+func (e *Estimator) onCorrelation(now mono.Time, r report) {
 	c := &e.correlation
 	if c.reports == 0 {
 		c.mean = r.fastest.delay

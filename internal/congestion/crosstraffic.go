@@ -57,9 +57,9 @@ func (c *crossTraffic) add(now mono.Time, delay, jitter, skew micros) bool {
 	return false
 }
 
-// heedClimb takes a stair of a delay that has climbed. It yields before the queue is full, if our own packets do not fill it.
+// onClimb takes a stair of a delay that has climbed. It yields before the queue is full, if our own packets do not fill it.
 // Jitter reaches twice its mean, and can leave the least delay that high for a window.
-func (e *Estimator) heedClimb(now mono.Time) {
+func (e *Estimator) onClimb(now mono.Time) {
 	c, height := &e.crossTraffic, standingQueue
 	c.climbingUntil = now.Add(crossTrafficMemory)
 	switch {

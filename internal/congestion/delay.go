@@ -14,9 +14,9 @@ const (
 	sureExcess = 5
 	// slowFor is how long the sum must have stayed above zero.
 	slowFor = 200 * millisecond
-	// Keyframes seldom overflow a trunk of thinRate, or a viewer's link of headroom times its load and at least a quarter of that.
-	thinRate = 20 * units.Mbps
-	headroom = 2
+	// Keyframes seldom overflow a trunk of lowBandwidthRate, or a viewer's link of headroom times its load and at least a quarter of that.
+	lowBandwidthRate = 20 * units.Mbps
+	headroom         = 2
 )
 
 // delay is a CUSUM test of whether packets take longer than a rate explains.
@@ -63,14 +63,14 @@ func (e *Estimator) needed() units.Rate {
 	switch {
 	case e.capacity != 0:
 		return e.capacity
-	case e.trunk.surveyed:
-		return thinRate
+	case e.trunk.probedAtStartup:
+		return lowBandwidthRate
 	}
-	return min(max(headroom*e.demand.Used, thinRate/4), thinRate)
+	return min(max(headroom*e.demand.Used, lowBandwidthRate/4), lowBandwidthRate)
 }
 
-// heedDelay doubts a link whose packets have been slow for long enough.
-func (e *Estimator) heedDelay(now mono.Time) {
+// onDelay doubts a link whose packets have been slow for long enough.
+func (e *Estimator) onDelay(now mono.Time) {
 	d := &e.delay
 	d.perKilobyte = microsOf(e.needed().Time(1 << 10))
 	if d.excess < sureExcess*e.jitter.noise() || d.last-d.since < slowFor || !e.mayDoubt(now) {

@@ -1,11 +1,11 @@
-// Package congestion decides what a trunk or a last mile carries. An [Estimator] finds the link's
+// Package congestion decides what a trunk or an access link carries. An [Estimator] finds the link's
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
 // A link is unconstrained until it shows a limit. The estimate is always a rate that the link has carried.
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On a last mile whose queue others fill, it leaves room for base layers only (crosstraffic.go, overflow.go, correlation.go, falsealarm.go).
+//     On an access link whose queue others fill, it leaves room for base layers only (crosstraffic.go, overflow.go, correlation.go, falsealarm.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 //
@@ -172,13 +172,13 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if e.Shared() {
 		e.noteSigns(report)
 	} else if report.lost > 0 || e.sharing.strain > 0 {
-		e.heedStrain(now, report)
+		e.onStrain(now, report)
 	}
 	if e.state == shared {
 		e.updated = now
 		return false
 	}
-	e.queue.nearlyFull = !e.trunk.surveyed && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
+	e.queue.nearlyFull = !e.trunk.probedAtStartup && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
 	e.updated = now
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
@@ -188,19 +188,19 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.expireSearch(now)
 	e.readProbe(now)
 	e.readBurst(now)
-	if !e.trunk.surveyed || e.HasCrossTraffic() { // only a queue that overflows begins to hold a whole region to base layers
+	if !e.trunk.probedAtStartup || e.HasCrossTraffic() { // only a queue that overflows begins to hold a whole region to base layers
 		if e.crossTraffic.add(now, report.fastest.delay, e.delayNoise(), e.skew) {
-			e.heedClimb(now)
+			e.onClimb(now)
 		}
-		e.heedOverflow(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
-		e.heedCorrelation(now, report)
-		e.heedFalseAlarm(now, report)
+		e.onOverflow(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
+		e.onCorrelation(now, report)
+		e.onFalseAlarm(now, report)
 		e.keepBases(report.fastestIndex)
 	}
-	e.heedQueue(now, queued)
-	e.heedLoss(now, report)
-	e.heedDelay(now)
-	e.followSurvey(now)
+	e.onQueue(now, queued)
+	e.onLoss(now, report)
+	e.onDelay(now)
+	e.followStartupProbe(now)
 	return e.Budget() != before
 }
 
@@ -235,7 +235,7 @@ func (e *Estimator) Budget() Budget {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.basesOnly() || e.hasRival() || e.updated < e.trunk.survey.basesUntil {
+	if e.basesOnly() || e.hasRival() || e.updated < e.trunk.startupProbe.basesUntil {
 		budget.Reserve = 1
 	}
 	return budget
@@ -244,7 +244,7 @@ func (e *Estimator) Budget() Budget {
 // SetDemand passes on the result of Allocate.
 func (e *Estimator) SetDemand(demand Demand) {
 	e.demand = demand
-	e.heedBursts(e.updated)
+	e.onBursts(e.updated)
 	e.trunk.followLoad(e.updated, demand.Used)
 }
 

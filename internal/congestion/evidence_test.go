@@ -169,10 +169,10 @@ func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 
 func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
 	s := script{now: simZero}
-	s.Survey()
+	s.ProbeAtStartup()
 	s.beat(0)
 	s.send(func(i, _ int) (time.Duration, bool) { return time.Duration(6+2*i) * ms, i < 4 })
-	if s.Legacy().Measured {
+	if s.InheritedEstimate().Measured {
 		t.Errorf("four packets gave an estimate of %v", s.capacity)
 	}
 }

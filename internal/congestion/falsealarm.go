@@ -20,8 +20,8 @@ type falseAlarm struct {
 	since  mono.Time // when losses left zero
 }
 
-// heedFalseAlarm rules out cross traffic that the reports do not bear out.
-func (e *Estimator) heedFalseAlarm(now mono.Time, report report) {
+// onFalseAlarm rules out cross traffic that the reports do not bear out.
+func (e *Estimator) onFalseAlarm(now mono.Time, report report) {
 	r, lost := &e.falseAlarm, float64(max(0, report.lost))
 	if !e.HasCrossTraffic() {
 		r.losses = 0

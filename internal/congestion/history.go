@@ -44,7 +44,7 @@ func (r *record) came() bool { return r.fate == arrived || r.fate == overtaken }
 
 const (
 	minHistory = 64
-	// restedHistory holds what a last mile is usually sent between two rests. Its survey has needed ten times as much.
+	// restedHistory holds what an access link is usually sent between two rests. Its survey has needed ten times as much.
 	restedHistory = 256
 	// Packets are forgotten so many at a time, which saves waiting for memory at each one.
 	forgetBlock = 16

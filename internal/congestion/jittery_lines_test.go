@@ -74,7 +74,7 @@ func TestALineProvesItsRoomAfterAProbation(t *testing.T) {
 func TestALineProvesItsRoomIfOnlyABurstHasMeasuredIt(t *testing.T) {
 	provesItsRoom(t, func(s *script) {
 		s.bursts.spread, s.bursts.proved = true, s.needed()-1
-		s.heedBursts(s.now)
+		s.onBursts(s.now)
 		s.Estimator.suspect(s.now, crossTrafficMemory)
 	})
 }

@@ -18,7 +18,7 @@ var (
 	firstLine = flag.Uint64("first-line", 0, "the seed of the first of them")
 )
 
-// drawLine is a last mile of 0.8 to 30 Mbps that has room for its base layers.
+// drawLine is an access link of 0.8 to 30 Mbps that has room for its base layers.
 func drawLine(random *rand.Rand) setup {
 	within := func(most time.Duration) time.Duration { return time.Duration(random.Float64() * float64(most)) }
 	s := home()

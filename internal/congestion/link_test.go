@@ -161,7 +161,7 @@ func simulate(s setup, seed uint64) *simulation {
 		sim.control = &sim.estimator
 	}
 	if s.mode == Trunk {
-		sim.estimator.Survey()
+		sim.estimator.ProbeAtStartup()
 	}
 	sim.run()
 	return sim
@@ -194,7 +194,7 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
-		m.surveying = elapsed < longestSurvey && s.estimator.updated < s.estimator.trunk.survey.basesUntil
+		m.surveying = elapsed < longestSurvey && s.estimator.updated < s.estimator.trunk.startupProbe.basesUntil
 		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}
 }

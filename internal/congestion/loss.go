@@ -14,7 +14,7 @@ const (
 	// That takes lossRuns more runs of them than are excused, over at least lossSpan.
 	lossRuns = 4
 	lossSpan = 60 * millisecond
-	// On a last mile so do cutPackets at the end of a burst, since a policer may drop nothing else until the next keyframe.
+	// On an access link so do cutPackets at the end of a burst, since a policer may drop nothing else until the next keyframe.
 	cutPackets = 6
 	// On a trunk that usually loses under cleanLoss, cleanLosses do that are heavyLoss of one report.
 	cleanLoss, cleanLosses = 0.005, 2
@@ -27,7 +27,7 @@ const (
 	leastExcuse  = 0.02
 	excuseMemory = time.Minute
 
-	// lossMemory is the time constant of the smoothed loss; on a thin link it is lossPackets packets.
+	// lossMemory is the time constant of the smoothed loss; on a low-bandwidth link it is lossPackets packets.
 	lossMemory  = 2 * time.Second
 	lossPackets = 200
 	// longestBurst is the most that one run of lost packets adds to that. A longer one is an outage.
@@ -160,15 +160,15 @@ func (e *Estimator) dropsAbruptly(r report) bool {
 		max(e.loss.usual, e.trunk.random.share) < cleanLoss && r.fastest.delay-e.baseline.delay < shallowQueue
 }
 
-// heedLoss doubts a link that loses more than is excused. One that stands by, or has cross traffic, would measure what others leave over.
-func (e *Estimator) heedLoss(now mono.Time, report report) {
+// onLoss doubts a link that loses more than is excused. One that stands by, or has cross traffic, would measure what others leave over.
+func (e *Estimator) onLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
 	if report.lost > 0 || l.runs > 0 {
 		l.count(h, max(l.excused(now), randomMargin*e.trunk.random.runs()), e.trunk.random.weight, 2*enough)
 	}
 	l.next = max(l.next, h.newest+1)
-	if e.trunk.surveyed {
+	if e.trunk.probedAtStartup {
 		l.cut = e.dropsAbruptly(report)
 	}
 	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap

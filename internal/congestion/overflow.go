@@ -8,7 +8,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A last mile overflows when it drops packets that ours alone would have left room for. That may be a line that has become thinner,
+// An access link overflows when it drops packets that ours alone would have left room for. That may be a line that has become thinner,
 // or a very shallow queue. So it is put on probation: it carries base layers only, and any further sign shows cross traffic.
 const (
 	probation = 3 * time.Second
@@ -35,8 +35,8 @@ type overflow struct {
 	newUntil   mono.Time
 }
 
-// heedOverflow takes the least wait of a report.
-func (e *Estimator) heedOverflow(now mono.Time, least micros, lostAny bool) {
+// onOverflow takes the least wait of a report.
+func (e *Estimator) onOverflow(now mono.Time, least micros, lostAny bool) {
 	s, h := &e.overflow, &e.history
 	first := max(s.next, h.oldest)
 	s.next, s.newUntil = max(s.next, h.newest+1), cmp.Or(s.newUntil, now.Add(newFor))

@@ -87,7 +87,7 @@ func (e *Estimator) NextProbe() mono.Time { return min(e.nextAllowedTrain(), e.n
 
 // nextAllowedTrain keeps a viewer's trains within their allowance, since its reports say when one is due and how large.
 func (e *Estimator) nextAllowedTrain() mono.Time {
-	if e.trunk.surveyed || e.prober.sending() {
+	if e.trunk.probedAtStartup || e.prober.sending() {
 		return e.nextTrain()
 	}
 	return max(e.nextTrain(), e.allowedAt.Add(-trainSavings))
@@ -157,11 +157,11 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	t := e.readTrain(p.first, p.end, last)
-	if s := &e.trunk.survey; s.basesUntil == mono.Never && e.history.delivery(p.first, last).loss >= heavyLoss {
+	if s := &e.trunk.startupProbe; s.basesUntil == mono.Never && e.history.delivery(p.first, last).loss >= heavyLoss {
 		s.dropped = true
 	}
 	switch {
-	case t.shared && !e.trunk.surveyed:
+	case t.shared && !e.trunk.probedAtStartup:
 		e.yield(now)
 	case e.search.cause != noDoubt:
 		e.settle(now, &t)

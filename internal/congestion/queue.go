@@ -25,12 +25,12 @@ type queue struct {
 	drain float64    // share of the capacity that is left free; zero when there is no such queue
 	wait  micros     // the latest that was seen
 	found units.Rate // the capacity when it first stood
-	// nearlyFull says that a last mile's shallow queue is filling. It would overflow before it had stood for a window.
+	// nearlyFull says that an access link's shallow queue is filling. It would overflow before it had stood for a window.
 	nearlyFull bool
 }
 
-// heedQueue takes whether all packets of a report have waited.
-func (e *Estimator) heedQueue(now mono.Time, queued bool) {
+// onQueue takes whether all packets of a report have waited.
+func (e *Estimator) onQueue(now mono.Time, queued bool) {
 	q := &e.queue
 	if q.drain > 0 && e.queueAhead(now) < shallowQueue {
 		q.drain = 0
@@ -53,7 +53,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
-	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && (!e.trunk.surveyed || e.capacity != 0):
+	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && (!e.trunk.probedAtStartup || e.capacity != 0):
 		e.yield(now)
 	case q.drain == 0 && !e.HasCrossTraffic():
 		e.baseline.reset(now, w.least)

@@ -48,7 +48,7 @@ func (e *Estimator) trainGap() time.Duration {
 		}
 	case b.known:
 		longest = min(2*maxProbeGap+5*e.capacity.Time(p.size), maxBucketGap)
-	case !e.trunk.surveyed: // one viewer waits for it, and not a region
+	case !e.trunk.probedAtStartup: // one viewer waits for it, and not a region
 		gap, longest = 2*gap, 2*longest
 	case p.gap != 0:
 		longest *= 2
@@ -115,10 +115,10 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	}
 }
 
-// trim corrects a last mile's estimate that is a little high, which a policer or a shallow queue does not forgive.
+// trim corrects an access link's estimate that is a little high, which a policer or a shallow queue does not forgive.
 func (e *Estimator) trim(t *train, before units.Rate) {
 	switch pairs := e.spacing.usual.rate(); {
-	case e.trunk.surveyed:
+	case e.trunk.probedAtStartup:
 	case t.outcome == overflowed && !e.HasCrossTraffic() && t.least < before.Times(1/apart): // one reading may be a tenth too high
 		e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
 	case t.outcome == spread && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart):

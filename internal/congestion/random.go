@@ -37,7 +37,7 @@ func (e *Estimator) noteRandomLoss(first, end int64) {
 		first++
 	}
 	middle := (first + end) / 2
-	if start := e.history.delivery(first, middle); e.trunk.surveyed && start.holes >= tailHoles && start.loss >= leastRandom {
+	if start := e.history.delivery(first, middle); e.trunk.probedAtStartup && start.holes >= tailHoles && start.loss >= leastRandom {
 		lost := start.loss * float64(middle-first+1)
 		e.trunk.random = randomLoss{min(start.loss, e.history.delivery(first, end).loss), float64(start.holes) / lost}
 	}

@@ -122,11 +122,11 @@ func (e *Estimator) clears(t *train) bool {
 	case slowPackets:
 		return t.least >= e.needed().Times(apart)
 	case unmeasured:
-		return t.least >= thinRate
+		return t.least >= lowBandwidthRate
 	case maybePoliced:
 		return !t.cut || e.search.guess >= mostPoliced/2
 	case manyLosses: // its tail must have been well above the load, and above the pace of keyframes if its head had no room
-		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), thinRate/2)))
+		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), lowBandwidthRate/2)))
 	}
 	return true
 }
@@ -164,10 +164,10 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 		e.loss.acquit(now, &e.history)
 	case maybePoliced:
 		e.trunk.proved = max(e.trunk.proved, t.least)
-		e.deepenSurvey(now, t)
+		e.deepenStartupProbe(now, t)
 	case unmeasured:
 		e.trunk.proved = t.least // a policer has let that through on its tokens
-		e.surveyBucket(now, usualBucket)
+		e.startupProbeBucket(now, usualBucket)
 	}
 	if e.capacity != 0 && e.demand.Next != 0 && t.least > e.capacity.Times(1/apart) { // it may have room for more
 		e.prober.dueAt = now
@@ -177,7 +177,7 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 // adopt takes the capacity that a search has found.
 func (e *Estimator) adopt(now mono.Time, t *train) {
 	before := e.capacity
-	if t.outcome == spread && before == 0 && !e.trunk.surveyed && t.least > e.needed() {
+	if t.outcome == spread && before == 0 && !e.trunk.probedAtStartup && t.least > e.needed() {
 		e.acquit(now, t)
 		e.bursts.prove(t)
 		return

@@ -4,12 +4,12 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/sys/mono"
 )
 
 const (
-	// A last mile is strained when it has lost strainLosses more than leastExcuse of its media, and goes on
+	// An access link is strained when it has lost strainLosses more than leastExcuse of its media, and goes on
 	// losing for strainSpan, in which an estimator finds a limit of its own. That counts for strainMemory.
 	strainLosses = 6
 	strainSpan   = 400 * time.Millisecond
@@ -18,14 +18,14 @@ const (
 	ownTicks = 10
 	// The heads of its trains are then at most mostSharedHead bytes, which the others' queue has room for.
 	mostSharedHead = 64 << 10
-	// A download seldom leaves a shared line's queue empty, so its least delay is remembered sharedBaseline longer.
+	// A download seldom leaves a shared link's queue empty, so its least delay is remembered sharedBaseline longer.
 	sharedBaseline = 10 * time.Second
 )
 
 // Neighbours is what the estimators behind one shared link have in common.
 type Neighbours struct{ last *sharing } // that has sent a packet
 
-// sharing is a last mile's part in a line that others may share.
+// sharing is an access link's part in a line that others may share.
 type sharing struct {
 	with *Neighbours // while the line is rationed
 	own  *findings   // while that is only a test
@@ -58,10 +58,10 @@ type tickCounts struct {
 	sent, delivered int // bytes
 	arrived, lost   int
 	wait            micros // the least
-	pairs           line.Pairs
+	pairs           sharedlink.Pairs
 }
 
-// findings is what a last mile had found by itself before its line was tested.
+// findings is what an access link had found by itself before its line was tested.
 type findings struct {
 	verdict
 	budget   Budget
@@ -70,10 +70,10 @@ type findings struct {
 	bucket   bucket
 }
 
-// ConfirmShared says that the line has passed its test, so that the last mile's own findings were its neighbours' doing.
+// ConfirmShared says that the line has passed its test, so that the access link's own findings were its neighbours' doing.
 func (e *Estimator) ConfirmShared() { e.sharing.own = nil }
 
-// Share has the last mile paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
+// Share has the access link paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
 func (e *Estimator) Share(with *Neighbours) {
 	own := e.sharing.own
 	e.sharing = sharing{with: with, from: e.history.next}
@@ -93,15 +93,15 @@ func (e *Estimator) Share(with *Neighbours) {
 	e.begin(shared)
 }
 
-// Shared reports whether the last mile is paced with its neighbours.
+// Shared reports whether the access link is paced with its neighbours.
 func (e *Estimator) Shared() bool { return e.sharing.with != nil }
 
-// Strained reports whether the last mile keeps losing media though its layers are lowered, and is not thin enough to explain that.
+// Strained reports whether the access link keeps losing media though its layers are lowered, and is not thin enough to explain that.
 func (e *Estimator) Strained(now mono.Time) bool {
 	return e.sharing.strainAt != 0 && now.Sub(e.sharing.strainAt) < strainMemory
 }
 
-func (e *Estimator) heedStrain(now mono.Time, r report) {
+func (e *Estimator) onStrain(now mono.Time, r report) {
 	s := &e.sharing
 	if s.strain == 0 {
 		s.strainFrom = now
@@ -156,8 +156,8 @@ func (e *Estimator) Restart() {
 	e.waits.take()
 }
 
-// Measure adds what has happened in the span since its last call. A last mile that is not Shared keeps no count, and adds its latest window.
-func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
+// Measure adds what has happened in the span since its last call. An access link that is not Shared keeps no count, and adds its latest window.
+func (e *Estimator) Measure(now mono.Time, span time.Duration, u *sharedlink.Usage) {
 	u.Viewers++
 	u.Signs.Add(e.waits.take())
 	if e.Shared() {
@@ -178,15 +178,15 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 	if e.Strained(now) {
 		u.Strained++
 		if pairs := e.spacing.lineRate(); pairs != 0 {
-			u.PairTime += pairs.Time(line.PairBytes)
+			u.PairTime += pairs.Time(sharedlink.PairBytes)
 		}
 	}
 	if h := &e.history; e.updated != 0 && h.newest >= h.oldest {
 		w := h.window()
 		spaced, lost := h.spaced(0, w.delivered.rate())
 		u.Delivered += rateOf(w.delivered.bytes, max(w.delivered.time, int64(windowSpan)))
-		u.Signs.Add(line.Signs{Heard: 1, Lossy: min(w.lost, 1), Loss: float64(w.lost) / float64(max(1, w.offered.count)), Spaced: spaced, SpacedLost: lost})
-		var pairs line.Pairs
+		u.Signs.Add(sharedlink.Signs{Heard: 1, Lossy: min(w.lost, 1), Loss: float64(w.lost) / float64(max(1, w.offered.count)), Spaced: spaced, SpacedLost: lost})
+		var pairs sharedlink.Pairs
 		for i := h.newest - int64(w.offered.count) + 1; i <= h.newest; i++ {
 			notePair(&pairs, h.at(i-1), h.at(i))
 		}
@@ -194,18 +194,18 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 	}
 }
 
-func notePair(pairs *line.Pairs, before, packet *record) {
+func notePair(pairs *sharedlink.Pairs, before, packet *record) {
 	if paired(before, packet) {
 		pairs.Note(int(packet.bytes), (packet.arrival - before.arrival).duration())
 	}
 }
 
-func (e *Estimator) signs() (signs line.Signs) {
+func (e *Estimator) signs() (signs sharedlink.Signs) {
 	t := &e.sharing.tick
 	if t.arrived == 0 {
 		return signs
 	}
-	signs = line.Signs{Heard: 1, Lossy: min(t.lost, 1), Wait: t.wait.duration(), Loss: float64(t.lost) / float64(t.lost+t.arrived)}
+	signs = sharedlink.Signs{Heard: 1, Lossy: min(t.lost, 1), Wait: t.wait.duration(), Loss: float64(t.lost) / float64(t.lost+t.arrived)}
 	if t.wait >= shallowClimb+e.jitter.mean/2 {
 		signs.Queued = 1
 	}

@@ -3,7 +3,7 @@ package congestion
 import "trunkline/internal/base/units"
 
 // A download makes delays zigzag as jitter does, above all in slow start. But it cannot get between packets that left together.
-// Such pairs cross a shared line evenly and at its whole rate, and a jittery one in clumps.
+// Such pairs cross a shared link evenly and at its whole rate, and a jittery one in clumps.
 const (
 	// The usual spacing is a mean over about manyPairs. A line that has become slower shows in the latest fewPairs.
 	manyPairs = 64

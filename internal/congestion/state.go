@@ -11,7 +11,7 @@ import (
 //	alone ── suspect ──> onProbation ── yield ──> competing ── ruleOut ──> ruledOut
 //
 // Yield leads to competing from the other two as well. Each of the last three lapses to alone unless a sign renews it,
-// and carries only base layers meanwhile. Package line puts a last mile into shared, and takes it out.
+// and carries only base layers meanwhile. Package line puts an access link into shared, and takes it out.
 type state uint8
 
 const (
@@ -65,7 +65,7 @@ func (e *Estimator) lapse(now mono.Time) {
 	}
 	unproved := e.state == competing || e.state == onProbation && (e.capacity == 0 || e.bursts.guessed)
 	e.state = alone
-	if e.trunk.surveyed {
+	if e.trunk.probedAtStartup {
 		e.crossTraffic = crossTraffic{}
 	} else if unproved && e.demand.Used != 0 {
 		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))

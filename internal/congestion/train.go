@@ -57,7 +57,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 		e.readTail(&t, first, end, last)
 		if head.spaced && head.least.Times(apart*apart) > t.most {
 			t.shared = t.outcome == overflowed && (t.waited >= shallowQueue && head.steps >= leastSteps || e.Climbing()) ||
-				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.surveyed && e.othersQueued()
+				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.probedAtStartup && e.othersQueued()
 		}
 	case t.outcome == spread:
 	case h.delivery(first, last).unheard:

@@ -27,15 +27,15 @@ const (
 
 // trunkCare is the extra care for a link that many people depend on.
 type trunkCare struct {
-	surveyed   bool
-	survey     survey
-	inUse      bool       // since Survey it has been given a demand, so no longer stands by for another link
-	proved     units.Rate // by a long train, on a link that has shown no limit
-	random     randomLoss
-	load       units.Rate // as of loadAt
-	loadAt     mono.Time
-	largeAt    mono.Time // when a large packet was last sent
-	rivalUntil mono.Time // zero unless the link may be shared
+	probedAtStartup bool
+	startupProbe    startupProbe
+	inUse           bool       // since Survey it has been given a demand, so no longer stands by for another link
+	proved          units.Rate // by a long train, on a link that has shown no limit
+	random          randomLoss
+	load            units.Rate // as of loadAt
+	loadAt          mono.Time
+	largeAt         mono.Time // when a large packet was last sent
+	rivalUntil      mono.Time // zero unless the link may be shared
 }
 
 // Checking reports whether the link is being measured, so that SuspectBucket has to wait.
@@ -53,11 +53,11 @@ func (e *Estimator) SuspectBucket(now mono.Time, rate units.Rate) {
 
 // nextSounding is when a large packet of padding is due, or mono.Never.
 func (e *Estimator) nextSounding() mono.Time {
-	if !e.trunk.surveyed || e.search.cause != noDoubt {
+	if !e.trunk.probedAtStartup || e.search.cause != noDoubt {
 		return mono.Never
 	}
 	gap := soundEvery
-	if e.capacity != 0 { // they take no more of a thin link than trains do
+	if e.capacity != 0 { // they take no more of a low-bandwidth link than trains do
 		gap = max(gap, e.capacity.Times(probeShare).Time(maxProbeBytes))
 	}
 	return e.trunk.largeAt.Add(gap)
@@ -65,7 +65,7 @@ func (e *Estimator) nextSounding() mono.Time {
 
 // followLoad takes the load of the latest allocation.
 func (t *trunkCare) followLoad(now mono.Time, used units.Rate) {
-	t.inUse = t.surveyed
+	t.inUse = t.probedAtStartup
 	if t.inUse {
 		most := max(t.load, wideRate, t.proved.Times(1/wideRoom)).Times(1 + loadGrowth*min(max(0, now.Sub(t.loadAt)), time.Second).Seconds())
 		t.load, t.loadAt = min(used, most), now

@@ -1,13 +1,13 @@
 package congestion
 
-import "trunkline/internal/congestion/line"
+import "trunkline/internal/congestion/sharedlink"
 
 // A frame leaves for all its viewers at once. On a line that they share, their packets wait for each other long before it
 // is full, and the queue is gone again by the next frame. A download's queue stands, and jitter shows in pairs too.
 const (
 	// briefWait is more than the viewers on a rationed line wait for each other.
 	briefWait = 3 * millisecond
-	// A last mile meets transient queues if one has ended before leastTransient of about its last waitMemory bursts.
+	// An access link meets transient queues if one has ended before leastTransient of about its last waitMemory bursts.
 	leastTransient = 0.08
 	waitMemory     = 48
 )
@@ -19,8 +19,8 @@ type waits struct {
 	bursts, waited uint8   // since the last take, up to waitMemory
 }
 
-func (w *waits) take() line.Signs {
-	signs := line.Signs{Bursts: int(w.bursts), Waited: int(w.waited)}
+func (w *waits) take() sharedlink.Signs {
+	signs := sharedlink.Signs{Bursts: int(w.bursts), Waited: int(w.waited)}
 	w.bursts, w.waited = 0, 0
 	return signs
 }

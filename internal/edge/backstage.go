@@ -18,9 +18,9 @@ import (
 
 // curtain holds back what the cascade says of a room, while any of the shard's clients there is held.
 type curtain struct {
-	held    int
-	sources ordered.Map[protocol.SourceID, feed.SourceChanged]
-	floor   feed.FloorChanged
+	held          int
+	sources       ordered.Map[protocol.SourceID, feed.SourceChanged]
+	activeSpeaker feed.ActiveSpeakerChanged
 }
 
 // holdsBack reports whether an event is kept from the clients.
@@ -42,9 +42,9 @@ func (s *Shard) holdsBack(event feed.Event) bool {
 			c.sources.Delete(e.ID)
 			return true
 		}
-	case feed.FloorChanged:
+	case feed.ActiveSpeakerChanged:
 		if c := drawn(e.Meeting); c != nil {
-			c.floor = e
+			c.activeSpeaker = e
 			return true
 		}
 	case feed.CountChanged: // everybody is counted in the audience's room
@@ -57,8 +57,8 @@ func (s *Shard) holdsBack(event feed.Event) bool {
 // hold counts a held client in. The first draws the curtain.
 func (m *meeting) hold(now mono.Time) {
 	if dir := m.directory; m.curtain.held == 0 {
-		m.curtain.floor = feed.FloorChanged{Meeting: dir.Name, Source: dir.Floor, Pinned: dir.Pinned}
-		m.shard.Handle(now, feed.FloorChanged{Meeting: dir.Name})
+		m.curtain.activeSpeaker = feed.ActiveSpeakerChanged{Meeting: dir.Name, Source: dir.ActiveSpeaker, Pinned: dir.Pinned}
+		m.shard.Handle(now, feed.ActiveSpeakerChanged{Meeting: dir.Name})
 		for _, entry := range slices.Clone(dir.Listed) {
 			m.curtain.sources.Set(entry.ID, entry.SourceChanged)
 			entry.Omit(now)
@@ -68,9 +68,9 @@ func (m *meeting) hold(now mono.Time) {
 	m.curtain.held++
 }
 
-// floor is the speaker, also behind the curtain.
-func (m *meeting) floor() protocol.SourceID {
-	return cmp.Or(m.curtain.floor.Source, m.directory.Floor)
+// activeSpeaker is the speaker, also behind the curtain.
+func (m *meeting) activeSpeaker() protocol.SourceID {
+	return cmp.Or(m.curtain.activeSpeaker.Source, m.directory.ActiveSpeaker)
 }
 
 // dated gives publications the dates that they are listed with, also behind the curtain.
@@ -97,7 +97,7 @@ func (m *meeting) release(now mono.Time) {
 	for _, source := range kept.sources.All() {
 		m.changeSource(now, source)
 	}
-	m.shard.Handle(now, kept.floor)
+	m.shard.Handle(now, kept.activeSpeaker)
 }
 
 // staging is a client's phase, and what that holds in the audience's room.
@@ -158,7 +158,7 @@ func (c *Client) enter(now mono.Time, room *meeting, publications []protocol.Pub
 	c.outbox.Send(notice.New(protocol.Message{Type: protocol.Floor}))
 	c.meeting, c.member = room, room.directory.AdmitFrom(now, member)
 	if c.publisher != nil {
-		c.publisher.Move(now, room.directory, left.dated(publications), left.floor())
+		c.publisher.Move(now, room.directory, left.dated(publications), left.activeSpeaker())
 	}
 	c.subscriber.Move(now, room.video, c.member, room.sound)
 	member.GiveUpPins()

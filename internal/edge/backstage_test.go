@@ -86,7 +86,7 @@ func TestASpeakerTakesFloorAndDateBackstageWhoeverIsMovedFirst(t *testing.T) {
 		listed := w.directory[1]
 		listed.Since = 1234
 		w.shard.Handle(w.now, listed)
-		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+		w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1})
 
 		var since uint64
 		claimed := false

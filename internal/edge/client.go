@@ -150,7 +150,7 @@ func (c *Client) Inspect(now mono.Time) inspect.Reception {
 // FindPin gives the pin on a camera or a screen, or for zero none, in the order asked. done is not called if the client goes first.
 func (c *Client) FindPin(now, asked mono.Time, id protocol.SourceID, done func(PinOutcome)) {
 	if c.attached() && c.member.FindPin(now, asked, id, done) {
-		c.subscriber.ReviewSoon(now)
+		c.subscriber.ReallocateSoon(now)
 	}
 }
 

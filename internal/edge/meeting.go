@@ -65,7 +65,7 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 		entry.Restart()
 		video.Restart(now)
 	} else if change.Layers {
-		video.ReviewViewers(now)
+		video.ReallocateViewers(now)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestADatingCoversNoSoundOfAnEarlierIncarnation(t *testing.T) {
 	}
 	p.change(101, func(e *feed.SourceChanged) { e.Incarnation++ })
 	vouched := feed.Vouched{Source: media.KeyOf(room, 101), Asked: p.now}
-	vouched.Datings[protocol.Low][1] = feed.Dating{From: 1, After: p.now}
+	vouched.Datings[protocol.Low][1] = feed.Watermark{From: 1, After: p.now}
 	p.shard.Handle(p.now, vouched)
 	if p.run(200 * time.Millisecond); len(listener.heard) > 0 {
 		t.Errorf("it was sent %d packets of sound from before its move", len(listener.heard))

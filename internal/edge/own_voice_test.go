@@ -35,7 +35,7 @@ func TestAVoiceTakesTheFloorFromItsOwnSubject(t *testing.T) {
 		p.run(packetTime)
 	}
 	for name, c := range map[string]struct {
-		first  []func(*party) // what becomes of the device that has the floor
+		first  []func(*party) // what becomes of the device that is the active speaker
 		level  media.Level    // of that
 		floors []protocol.SourceID
 	}{
@@ -89,7 +89,7 @@ func TestOfTwoWhoBeginTogetherOneClaimsTheFloor(t *testing.T) {
 	}
 }
 
-// Its longest packets and a near last mile take the rest of that time.
+// Its longest packets and a near access link take the rest of that time.
 func TestOfTwoWhoBeginTogetherTheLouderHasTheFloorInHalfASecond(t *testing.T) {
 	p := newParty(t, 2, 0)
 	p.shard.Handle(p.now, feed.Farthest{Meeting: room, RoundTrip: time.Second})

@@ -43,12 +43,12 @@ type randomViewer struct {
 	number   uint16
 	told     map[protocol.SourceID]protocol.Reason
 
-	busyUntil mono.Time
-	view      protocol.View
-	floor     protocol.SourceID
-	had       map[streamID]randomPosition
-	seen      map[[2]uint32]bool // by source and origin
-	playedAt  map[protocol.SourceID]mono.Time
+	busyUntil     mono.Time
+	view          protocol.View
+	activeSpeaker protocol.SourceID
+	had           map[streamID]randomPosition
+	seen          map[[2]uint32]bool // by source and origin
+	playedAt      map[protocol.SourceID]mono.Time
 }
 
 func (w *randomWorld) addViewer() {
@@ -91,7 +91,7 @@ func (v *randomViewer) attach(session Session) {
 		case n.Type == protocol.Status:
 			told[n.Source] = n.Reason
 		case n.Type == protocol.Floor && (c == nil || c == v.client):
-			v.floor = n.Source
+			v.activeSpeaker = n.Source
 		default:
 			return
 		}
@@ -115,7 +115,7 @@ func (v *randomViewer) attach(session Session) {
 // forgetStatuses ends those of the sources that have left the view.
 func (v *randomViewer) forgetStatuses() {
 	maps.DeleteFunc(v.told, func(id protocol.SourceID, _ protocol.Reason) bool {
-		onStage := v.view.Stage != nil && cmp.Or(v.view.Stage.Source, v.floor) == id
+		onStage := v.view.Stage != nil && cmp.Or(v.view.Stage.Source, v.activeSpeaker) == id
 		return !onStage && !slices.ContainsFunc(v.view.Tiles, func(tile protocol.Tile) bool { return tile.Source == id })
 	})
 }

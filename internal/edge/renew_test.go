@@ -20,7 +20,7 @@ func TestALargeMeetingsNewTilesStartFromTheCacheWhileItsSpeakerKeepsChanging(t *
 		waits := 0
 		for change := range protocol.SourceID(12) {
 			speaker, tile, at := 1+change%2, 3+change%2, w.now
-			w.shard.Handle(at, feed.FloorChanged{Meeting: room, Source: speaker})
+			w.shard.Handle(at, feed.ActiveSpeakerChanged{Meeting: room, Source: speaker})
 			v.watch(speaker, tile)
 			w.run(2100 * ms)
 			if change > 1 && v.frames(tile, at)[0].captured >= at {

@@ -50,7 +50,7 @@ func TestNothingFromBeforeAMoveIsSentHoweverLateItComes(t *testing.T) {
 func (w *world) vouchSince(id protocol.SourceID, since mono.Time) {
 	event := feed.Vouched{Source: media.KeyOf(room, id), Asked: w.now}
 	for layer := range event.Datings {
-		event.Datings[layer][0] = feed.Dating{After: since}
+		event.Datings[layer][0] = feed.Watermark{After: since}
 	}
 	w.shard.Handle(w.now, event)
 }
@@ -139,11 +139,11 @@ func checkListsAfterAMove(t *testing.T, session Session) {
 	}
 	reach(1, true)
 	reach(2, true)
-	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1})
 	v := w.addViewer(session, netem.Shape{})
 	w.change(1, func(e *feed.SourceChanged) { e.Name = "news that may be old" })
-	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1, Pinned: true})
-	expect := func(after time.Duration, floor protocol.SourceID, want ...protocol.SourceID) {
+	w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1, Pinned: true})
+	expect := func(after time.Duration, activeSpeaker protocol.SourceID, want ...protocol.SourceID) {
 		t.Helper()
 		w.run(after)
 		listed, speaker := map[protocol.SourceID]bool{2: true}, protocol.SourceID(2) // from its last relay
@@ -158,8 +158,8 @@ func checkListsAfterAMove(t *testing.T, session Session) {
 				speaker = notice.Source
 			}
 		}
-		if ids := slices.Sorted(maps.Keys(listed)); !slices.Equal(ids, want) || speaker != floor {
-			t.Errorf("listed %v with %d speaking, want %v with %d", ids, speaker, want, floor)
+		if ids := slices.Sorted(maps.Keys(listed)); !slices.Equal(ids, want) || speaker != activeSpeaker {
+			t.Errorf("listed %v with %d speaking, want %v with %d", ids, speaker, want, activeSpeaker)
 		}
 	}
 	expect(2*time.Second, 2, 2, 3) // it keeps a sender that may be failing over
@@ -173,7 +173,7 @@ func TestASenderThatHasMovedHearsAtOnceWhoSpeaks(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
 	w.run(100 * ms)
-	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1})
 	w.homesSilent = true
 	if told := w.addCamera(2, 2).notices; !slices.ContainsFunc(told, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Source == 1 }) {
 		t.Errorf("it would take the floor back, having been told only %+v", told)
@@ -184,7 +184,7 @@ func TestAFollowerThatHasMovedGetsItsStatusAfterTheFloor(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
 	w.run(100 * ms)
-	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1})
 	w.change(1, func(e *feed.SourceChanged) { e.Withheld = media.Only(protocol.High) })
 	w.homesSilent = true
 	v := w.addResumed()
@@ -192,8 +192,8 @@ func TestAFollowerThatHasMovedGetsItsStatusAfterTheFloor(t *testing.T) {
 	w.run(200 * ms)
 	w.answerQuestions()
 	w.run(200 * ms)
-	floor := slices.IndexFunc(v.notices, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Source == 1 })
-	if floor < 0 || !slices.ContainsFunc(v.notices[floor:], func(m protocol.Message) bool { return m.Reason == protocol.TrunkCongested }) {
+	activeSpeaker := slices.IndexFunc(v.notices, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Source == 1 })
+	if activeSpeaker < 0 || !slices.ContainsFunc(v.notices[activeSpeaker:], func(m protocol.Message) bool { return m.Reason == protocol.TrunkCongested }) {
 		t.Errorf("it was told %+v", v.notices)
 	}
 }

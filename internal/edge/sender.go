@@ -58,10 +58,10 @@ func (c *Client) NextSequence(now mono.Time, mid string, next map[string]uint16)
 	}
 }
 
-// ExpectFloor says that TakeFloor is likely to follow.
-func (c *Client) ExpectFloor(id protocol.SourceID) {
+// ExpectSpeaker says that TakeFloor is likely to follow.
+func (c *Client) ExpectSpeaker(id protocol.SourceID) {
 	if c.publisher != nil {
-		c.publisher.ExpectFloor(id)
+		c.publisher.ExpectSpeaker(id)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/base/units"
-	sharedline "trunkline/internal/congestion/line"
+	sharedline "trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"

@@ -15,7 +15,7 @@ import (
 	"trunkline/protocol"
 )
 
-// offer is a packet of media as it enters a last mile.
+// offer is a packet of media as it enters an access link.
 type offer struct {
 	streamID
 	at         mono.Time

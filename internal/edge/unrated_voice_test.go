@@ -95,7 +95,7 @@ func talkOverASpotlight(t *testing.T, packet string, want protocol.SourceID) {
 		t.Fatal(err)
 	}
 	p := newParty(t, 3, 1)
-	p.shard.Handle(p.now, feed.FloorChanged{Meeting: room, Source: 1, Pinned: true})
+	p.shard.Handle(p.now, feed.ActiveSpeakerChanged{Meeting: room, Source: 1, Pinned: true})
 	p.people[2].stages(1)
 	p.people[1].level = 25
 	p.hearsAllOf(func() {

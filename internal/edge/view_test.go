@@ -46,7 +46,7 @@ func TestExplicitSwitch(t *testing.T) {
 	v := w.addViewer(viewerSession(3), netem.Shape{})
 	v.watch(1, 1, 2, 3)
 	w.run(2 * time.Second)
-	if w.watch.FloorLayers != media.Only(protocol.High) || w.wanted[1] != media.Only(protocol.High) || w.wanted[4] != 0 {
+	if w.watch.SpeakerLayers != media.Only(protocol.High) || w.wanted[1] != media.Only(protocol.High) || w.wanted[4] != 0 {
 		t.Fatalf("watch %+v, wants %v", w.watch, w.wanted)
 	}
 
@@ -70,7 +70,7 @@ func TestExplicitSwitch(t *testing.T) {
 		speaker.client.TakeFloor(0, 0)
 		w.run(time.Second)
 	}
-	if w.watch.FloorLayers != 0 || len(v.frames(4, 0)) != 0 {
+	if w.watch.SpeakerLayers != 0 || len(v.frames(4, 0)) != 0 {
 		t.Errorf("watch %+v, and %d frames that nobody asked for", w.watch, len(v.frames(4, 0)))
 	}
 	for _, c := range w.cameras {

@@ -23,7 +23,7 @@ import (
 	"trunkline/protocol"
 )
 
-// viewer is a client behind a last mile. It holds every packet against the edge's promises.
+// viewer is a client behind an access link. It holds every packet against the edge's promises.
 type viewer struct {
 	*world
 	client   *Client

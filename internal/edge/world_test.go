@@ -172,7 +172,7 @@ func (w *world) handle(request feed.Request) {
 			w.shard.Handle(w.now, feed.SourceGone{Meeting: room, ID: r.Source.ID})
 		}
 	case feed.TakeFloor:
-		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: r.Source.ID, Claim: r.Claim})
+		w.shard.Handle(w.now, feed.ActiveSpeakerChanged{Meeting: room, Source: r.Source.ID, Claim: r.Claim})
 	case *media.Packet:
 		w.newest[streamID{r.Source.ID, r.Layer}] = r.Seq
 		if w.lagging {
@@ -188,7 +188,7 @@ func (w *world) answerQuestions() {
 	for _, key := range w.questions {
 		event := feed.Vouched{Source: key, Asked: w.now, Cut: w.cut}
 		for layer := range protocol.Layer(protocol.LayerCount) {
-			event.Datings[layer][1] = feed.Dating{From: w.newest[streamID{key.ID, layer}] + 1, After: w.now}
+			event.Datings[layer][1] = feed.Watermark{From: w.newest[streamID{key.ID, layer}] + 1, After: w.now}
 		}
 		if !w.directory[key.ID].Unreachable {
 			w.shard.Handle(w.now, event)

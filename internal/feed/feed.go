@@ -13,7 +13,7 @@ import (
 )
 
 // KeyframeInterval is the least time between two keyframe requests to one layer of a sender:
-// a second, and a margin for the jitter of the sender's last mile.
+// a second, and a margin for the jitter of the sender's access link.
 const KeyframeInterval = 1080 * time.Millisecond
 
 // OverlapSpan is how long a client that moves relies on its last relay: a wait at the gate, and a keyframe's round trip.
@@ -26,11 +26,11 @@ const CacheSpan = 1300 * time.Millisecond
 // FrameSpan is how long whole frames are kept. It gives a replay from the oldest keyframe time to catch up.
 const FrameSpan = CacheSpan + 600*time.Millisecond
 
-// Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, SenderHeard, Publish, Unpublish, ExpectFloor, TakeFloor,
+// Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, SenderHeard, Publish, Unpublish, ExpectSpeaker, TakeFloor,
 // Afford, or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
 
-// Event is what a shard gets: SourceChanged, SourceGone, FloorChanged, CountChanged,
+// Event is what a shard gets: SourceChanged, SourceGone, ActiveSpeakerChanged, CountChanged,
 // KeyframeWanted, SenderDoubted, Vouched, Farthest, Displaced or *Frames.
 type Event any
 
@@ -49,9 +49,9 @@ type Watch struct {
 	Resumed, Dropped int
 	// Silent is how many of the Clients have sent nothing of late.
 	Silent int
-	// FloorLayers are wanted of whoever has the floor. They flow, starting with a keyframe,
+	// SpeakerLayers are wanted of whoever is the active speaker. They flow, starting with a keyframe,
 	// with no further request.
-	FloorLayers media.LayerSet
+	SpeakerLayers media.LayerSet
 }
 
 // Open is false of the Watch that ends a watch, and all its Wants.
@@ -124,15 +124,15 @@ type Unpublish struct {
 	Ended bool
 }
 
-// ExpectFloor says that a TakeFloor for a source is likely to follow, so that its keyframes can be made meanwhile.
-type ExpectFloor struct{ Source media.SourceKey }
+// ExpectSpeaker says that a TakeFloor for a source is likely to follow, so that its keyframes can be made meanwhile.
+type ExpectSpeaker struct{ Source media.SourceKey }
 
 // TakeFloor gives the floor to a source that this shard publishes.
 type TakeFloor struct {
 	Source media.SourceKey
 	// Ago, unless zero, says that this only restates a claim of that age, which must not undo a later one.
 	Ago time.Duration
-	// Claim, unless zero, is the version of the claim that it restates, from a FloorChanged.
+	// Claim, unless zero, is the version of the claim that it restates, from a ActiveSpeakerChanged.
 	Claim uint64
 	// Asked, unless zero, is when the relay read the request. It must not undo one that has been made since.
 	Asked mono.Time
@@ -159,8 +159,8 @@ type SourceGone struct {
 	Ended bool
 }
 
-// FloorChanged tells who speaks. Source is zero when nobody does.
-type FloorChanged struct {
+// ActiveSpeakerChanged tells who speaks. Source is zero when nobody does.
+type ActiveSpeakerChanged struct {
 	Meeting string
 	Source  protocol.SourceID
 	Pinned  bool

@@ -54,11 +54,11 @@ func (v *Programme) liveliness(now mono.Time) liveliness {
 
 // Yields reports whether its voice, src, stands by for another of the same participant. Of two that are as lively,
 // that is heard which goes with the picture on the stage.
-func (v *Programme) Yields(now mono.Time, src *Source, theirs *Programme, other *Source, floor protocol.SourceID) bool {
+func (v *Programme) Yields(now mono.Time, src *Source, theirs *Programme, other *Source, activeSpeaker protocol.SourceID) bool {
 	if !src.Voice.Programme || !other.Voice.Programme || other.Participant != src.Participant {
 		return false
 	}
-	onStage := func(voice *Source) bool { return floor != 0 && voice.Voice.Camera == floor }
+	onStage := func(voice *Source) bool { return activeSpeaker != 0 && voice.Voice.Camera == activeSpeaker }
 	own, rival := v.liveliness(now), theirs.liveliness(now)
 	return rival > own || rival == own && own != dead && !onStage(src) && (onStage(other) || other.ID < src.ID)
 }

@@ -25,19 +25,19 @@ type tap interface {
 }
 
 type meeting struct {
-	watch     feed.Watch // as last asked
-	wants     ordered.Map[protocol.SourceID, media.LayerSet]
-	taps      ordered.Map[tap, *interest]
-	sources   ordered.Map[protocol.SourceID, *source]
-	floor     feed.FloorChanged
-	count     feed.CountChanged
-	farthest  feed.Farthest
-	keptUntil mono.Time
+	watch         feed.Watch // as last asked
+	wants         ordered.Map[protocol.SourceID, media.LayerSet]
+	taps          ordered.Map[tap, *interest]
+	sources       ordered.Map[protocol.SourceID, *source]
+	activeSpeaker feed.ActiveSpeakerChanged
+	count         feed.CountChanged
+	farthest      feed.Farthest
+	keptUntil     mono.Time
 }
 
 type interest struct {
-	floor media.LayerSet
-	wants ordered.Map[protocol.SourceID, media.LayerSet]
+	activeSpeaker media.LayerSet
+	wants         ordered.Map[protocol.SourceID, media.LayerSet]
 }
 
 type source struct {
@@ -80,10 +80,10 @@ func (f *fanout) watch(now mono.Time, from tap, watch feed.Watch) {
 	}
 	switch had := m.taps.Get(from); {
 	case watch.Open() && had == nil:
-		m.taps.Set(from, &interest{floor: watch.FloorLayers})
+		m.taps.Set(from, &interest{activeSpeaker: watch.SpeakerLayers})
 		m.greet(now, from)
 	case watch.Open():
-		had.floor = watch.FloorLayers
+		had.activeSpeaker = watch.SpeakerLayers
 	case had != nil:
 		m.taps.Delete(from)
 		m.keptUntil = now.Add(f.linger)
@@ -93,7 +93,7 @@ func (f *fanout) watch(now mono.Time, from tap, watch feed.Watch) {
 	}
 	merged := feed.Watch{Meeting: watch.Meeting, Relayed: m.taps.Len() > 0 || now < m.keptUntil}
 	for _, each := range m.taps.All() {
-		merged.FloorLayers |= each.floor
+		merged.SpeakerLayers |= each.activeSpeaker
 	}
 	if merged != m.watch {
 		m.watch = merged
@@ -127,8 +127,8 @@ func (m *meeting) greet(now mono.Time, to tap) {
 			}
 		}
 	}
-	if m.floor.Source != 0 {
-		to.handle(now, m.floor)
+	if m.activeSpeaker.Source != 0 {
+		to.handle(now, m.activeSpeaker)
 	}
 	if m.count.Count != 0 {
 		to.handle(now, m.count)
@@ -159,8 +159,8 @@ func (f *fanout) handle(now mono.Time, event feed.Event) {
 	case feed.SourceGone:
 		m.sources.Delete(e.ID)
 		delete(f.sources, media.KeyOf(e.Meeting, e.ID))
-	case feed.FloorChanged:
-		m.floor = e
+	case feed.ActiveSpeakerChanged:
+		m.activeSpeaker = e
 	case feed.CountChanged:
 		m.count = e
 	case feed.Farthest:
@@ -182,7 +182,7 @@ func (f *fanout) meetingOf(event feed.Event) string {
 		return e.Meeting
 	case feed.SourceGone:
 		return e.Meeting
-	case feed.FloorChanged:
+	case feed.ActiveSpeakerChanged:
 		return e.Meeting
 	case feed.CountChanged:
 		return e.Meeting

@@ -34,9 +34,9 @@ type feeder struct {
 
 type fedMeeting struct {
 	demand
-	access           access
-	floor, lastFloor protocol.SourceID
-	switchedAt       mono.Time
+	access                     access
+	activeSpeaker, lastSpeaker protocol.SourceID
+	switchedAt                 mono.Time
 }
 
 type fedSource struct {
@@ -49,7 +49,7 @@ type fedSource struct {
 	allowed, flowing media.LayerSet
 	streams          [protocol.LayerCount]fedStream
 
-	// askedAt is when an AskHome came that has no answer yet. With skew added, a time here is no later than the same by the box's clock.
+	// askedAt is when an AskHome came that has no answer yet. With skew added, a time here is no later than the same by the office relay's clock.
 	askedAt mono.Time
 	skew    time.Duration
 }
@@ -83,7 +83,7 @@ func (f *feeder) setDemand(now mono.Time, d *demand) {
 		f.meetings.Set(d.Meeting, m)
 	}
 	before := m.Wants
-	m.demand, m.Floor = *d, d.Floor&media.AllLayers
+	m.demand, m.ActiveSpeaker = *d, d.ActiveSpeaker&media.AllLayers
 	m.bound(f.fanout)
 	f.review(now, m)
 	f.restate(now, m, before)
@@ -92,7 +92,7 @@ func (f *feeder) setDemand(now mono.Time, d *demand) {
 	}
 }
 
-// review starts a meeting afresh if the box may now have more of it, or less.
+// review starts a meeting afresh if the office relay may now have more of it, or less.
 func (f *feeder) review(now mono.Time, m *fedMeeting) {
 	allowed := f.access(now, m.Meeting)
 	if m.Ended {
@@ -110,18 +110,18 @@ func (f *feeder) review(now mono.Time, m *fedMeeting) {
 			f.sources.Delete(key)
 		}
 	}
-	m.access, m.floor = allowed, 0
+	m.access, m.activeSpeaker = allowed, 0
 	f.restate(now, m, nil)
 }
 
-// restate passes a meeting's demand on, as far as the box may have it.
+// restate passes a meeting's demand on, as far as the office relay may have it.
 func (f *feeder) restate(now mono.Time, m *fedMeeting, before []want) {
 	f.changed = true
 	if m.access != fullAccess {
 		f.fanout.ask(now, f, feed.Watch{Meeting: m.Meeting, Relayed: m.access == countOnly})
 		return
 	}
-	f.fanout.ask(now, f, feed.Watch{Meeting: m.Meeting, Relayed: true, FloorLayers: m.Floor})
+	f.fanout.ask(now, f, feed.Watch{Meeting: m.Meeting, Relayed: true, SpeakerLayers: m.ActiveSpeaker})
 	for _, w := range slices.Concat(before, m.Wants) {
 		layers := m.wantOf(w.Source).Layers & media.AllLayers
 		f.fanout.ask(now, f, feed.Want{Meeting: m.Meeting, Source: w.Source, Layers: layers})
@@ -171,18 +171,18 @@ func (f *feeder) handle(now mono.Time, event feed.Event) {
 	case feed.Farthest:
 		e.RoundTrip += f.link.RTT()
 		f.send(message{Farthest: &e, lazy: true})
-	case feed.FloorChanged:
-		if e.Source != m.floor {
-			m.floor, m.lastFloor, m.switchedAt, f.changed = e.Source, m.floor, now, true
+	case feed.ActiveSpeakerChanged:
+		if e.Source != m.activeSpeaker {
+			m.activeSpeaker, m.lastSpeaker, m.switchedAt, f.changed = e.Source, m.activeSpeaker, now, true
 		}
-		f.send(message{Floor: &e})
+		f.send(message{ActiveSpeaker: &e})
 	case feed.SourceChanged:
 		f.list(m, e)
 	case feed.SourceGone:
 		f.sources.Delete(media.KeyOf(e.Meeting, e.ID))
 		f.send(message{Gone: &e})
 	case feed.Vouched:
-		f.vouch(e)
+		f.confirmLiveness(e)
 	}
 }
 
@@ -205,7 +205,7 @@ func (f *feeder) list(m *fedMeeting, e feed.SourceChanged) {
 	f.announce(s)
 }
 
-// announce tells the box how a source stands, if that has changed.
+// announce tells the office relay how a source stands, if that has changed.
 func (f *feeder) announce(s *fedSource) {
 	fresh := s.SourceChanged
 	fresh.Withheld |= withBase(s.named()) &^ s.allowed & feed.LiveLayers(s.Rates)
@@ -215,7 +215,7 @@ func (f *feeder) announce(s *fedSource) {
 	}
 }
 
-func (f *feeder) vouch(e feed.Vouched) {
+func (f *feeder) confirmLiveness(e feed.Vouched) {
 	s := f.sources.Get(e.Source)
 	if s == nil || s.askedAt == 0 {
 		return
@@ -225,21 +225,23 @@ func (f *feeder) vouch(e feed.Vouched) {
 	}
 	e.Asked = e.Asked.Add(s.skew)
 	for layer := range e.Datings {
-		for i, dating := range e.Datings[layer] {
-			if dating.After != 0 {
-				e.Datings[layer][i].After = dating.After.Add(s.skew)
+		for i, watermark := range e.Datings[layer] {
+			if watermark.After != 0 {
+				e.Datings[layer][i].After = watermark.After.Add(s.skew)
 			}
 		}
 	}
 	f.send(message{Vouched: &e})
 }
 
-func (s *fedSource) hasFloor() bool { return s.meeting.floor == s.ID && s.Kind != media.Microphone }
+func (s *fedSource) isActiveSpeaker() bool {
+	return s.meeting.activeSpeaker == s.ID && s.Kind != media.Microphone
+}
 
 // named is the layers that somebody in the office watches.
 func (s *fedSource) named() media.LayerSet {
-	if s.hasFloor() {
-		return s.wanted | s.meeting.Floor
+	if s.isActiveSpeaker() {
+		return s.wanted | s.meeting.ActiveSpeaker
 	}
 	return s.wanted
 }
@@ -247,8 +249,8 @@ func (s *fedSource) named() media.LayerSet {
 // carried is the layers that are to cross now.
 func (s *fedSource) carried(now mono.Time) media.LayerSet {
 	layers, m := s.named(), s.meeting
-	if m.lastFloor == s.ID && now.Sub(m.switchedAt) < cascade.FloorLinger {
-		layers |= m.Floor
+	if m.lastSpeaker == s.ID && now.Sub(m.switchedAt) < cascade.SpeakerLinger {
+		layers |= m.ActiveSpeaker
 	}
 	return withBase(layers) & s.allowed
 }
@@ -289,7 +291,7 @@ func (f *feeder) allocate() {
 			Meeting: uint32(s.key.Meeting), Rank: 1, Audio: s.Kind == media.Microphone, Rates: s.Rates,
 			Wanted: withBase(s.named()) &^ s.Withheld, Flowing: s.flowing,
 		}
-		if s.hasFloor() {
+		if s.isActiveSpeaker() {
 			w.Rank = 0
 		}
 		f.wants = append(f.wants, w)
@@ -314,7 +316,7 @@ func (f *feeder) carries(header *wire.MediaHeader) bool {
 	return s != nil && s.allowed.Has(header.Layer)
 }
 
-// media drops what a box sends.
+// media drops what an office relay sends.
 func (f *feeder) media(mono.Time, *wire.MediaHeader, []byte) {}
 
 func (f *feeder) end(now mono.Time) {

@@ -13,7 +13,7 @@ import (
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
 )
@@ -21,14 +21,14 @@ import (
 const (
 	// mostBoxes is how many of one office a relay keeps links with.
 	mostBoxes = 32
-	// A box takes no new viewer beyond mostLoad.
+	// An office relay takes no new viewer beyond mostLoad.
 	mostLoad = 0.95
 )
 
-// Lines is the relay's line.Table.
+// Lines is the relay's sharedlink.Table.
 type Lines interface {
 	Expect(now mono.Time, key netip.Prefix, capacity units.Rate)
-	Ration(now mono.Time, key netip.Prefix) units.Rate
+	Budget(now mono.Time, key netip.Prefix) units.Rate
 	Yield(now mono.Time, key netip.Prefix)
 }
 
@@ -64,7 +64,7 @@ type site struct {
 	cluster.Office
 	keys  []cluster.Key
 	boxes []*remote
-	line  congestion.Legacy // by their word
+	line  congestion.InheritedEstimate // by their word
 	// admitted counts this relay's viewers there.
 	admitted ordered.Map[grant, int]
 }
@@ -122,7 +122,7 @@ func (h *Hub) tellStanding(s *site) {
 	}
 }
 
-// Receive takes a packet that may be from a box, and may change it.
+// Receive takes a packet that may be from an office relay, and may change it.
 func (h *Hub) Receive(now, arrived mono.Time, route Route, packet []byte) {
 	if !h.deliver(now, arrived, route, packet) {
 		return
@@ -155,11 +155,11 @@ func (h *Hub) HandleFeed(now mono.Time, event feed.Event) { h.fanout.handle(now,
 func (h *Hub) Linked() bool { return h.peers.Len() > 0 }
 
 // expectViewers has an office's line rationed, if its last box is going, and the line has shown a limit or is narrow for what was served.
-// The box's last report may be from before most of its viewers came.
+// The office relay's last report may be from before most of its viewers came.
 func (h *Hub) expectViewers(now mono.Time, going *remote) {
 	capacity := going.site.line.Capacity
 	if capacity > 0 && (!going.site.line.Open || 2*going.report.Served > int64(capacity)) && !slices.ContainsFunc(going.site.boxes, (*remote).takesViewers) {
-		h.config.Lines.Expect(now, line.KeyOf(going.route.Remote()), capacity)
+		h.config.Lines.Expect(now, sharedlink.KeyOf(going.route.Remote()), capacity)
 	}
 }
 

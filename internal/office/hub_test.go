@@ -16,7 +16,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/base/wire"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/feed"
@@ -27,17 +27,17 @@ import (
 
 var officeAddress = netip.MustParseAddr("192.0.2.9")
 
-// pair is a hub and a box with no shards, so a test can have that ask for anything.
+// pair is a hub and an office relay with no shards, so a test can have that ask for anything.
 type pair struct {
 	now      mono.Time
 	hub      *Hub
-	box      *Box
+	box      *OfficeRelay
 	tap      *Tap
 	underWay []func()
 	media    int            // packets so far
-	claims   netip.Addr     // as the source of the box's packets
+	claims   netip.Addr     // as the source of the office relay's packets
 	requests []feed.Request // of the hub's feed
-	events   []feed.Event   // of the box's tap
+	events   []feed.Event   // of the office relay's tap
 }
 
 type wireRoute struct {
@@ -63,14 +63,14 @@ func (r wireRoute) Send(packet []byte) {
 // newPair has a cascade in which each meeting has seven clients, and a camera that has just sent a keyframe.
 func newPair() *pair {
 	p, log, keys, listed := &pair{now: mono.Time(time.Hour)}, slog.New(slog.DiscardHandler), []cluster.Key{{1}}, cluster.Office{Name: "branch"}
-	p.hub = NewHub(HubConfig{Random: rand.NewChaCha8([32]byte{1}), Count: func(feed.Request) {}, Log: log, Lines: line.NewTable(line.Config{}), Feed: func(r feed.Request) {
+	p.hub = NewHub(HubConfig{Random: rand.NewChaCha8([32]byte{1}), Count: func(feed.Request) {}, Log: log, Lines: sharedlink.NewTable(sharedlink.Config{}), Feed: func(r feed.Request) {
 		p.requests = append(p.requests, r)
 		if watch, ok := r.(feed.Watch); ok && watch.Open() {
 			p.underWay = append(p.underWay, func() { p.greet(watch.Meeting) })
 		}
 	}})
 	p.hub.Reload(p.now, keys, []cluster.Office{listed})
-	p.box = NewBox(BoxConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{pair: p, up: true} }})
+	p.box = NewOfficeRelay(OfficeRelayConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{pair: p, up: true} }})
 	p.box.SetReport(Report{Media: make([]netip.AddrPort, 1)}, false)
 	p.box.SetRoster(Roster{Office: listed.Name, Keys: linkKeys(keys, listed), Relays: []Relay{{Name: "east-1", Media: make([]netip.AddrPort, 1)}}})
 	p.tap = p.box.Tap(func(event feed.Event) { p.events = append(p.events, event) })
@@ -83,7 +83,7 @@ func (p *pair) greet(meeting string) {
 	packet := &media.Packet{Header: media.Header{Source: key, Seq: media.FirstCycle, First: true, Last: true, Key: true}, Payload: []byte{1}}
 	p.hub.HandleFeed(p.now, feed.SourceChanged{Source: feed.Source{Meeting: meeting, ID: 1, Rates: [protocol.LayerCount]units.Rate{units.Kbps}}})
 	p.hub.HandleFeed(p.now, &feed.Frames{Source: key, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: p.now}}})
-	p.hub.HandleFeed(p.now, feed.FloorChanged{Meeting: meeting, Source: 1})
+	p.hub.HandleFeed(p.now, feed.ActiveSpeakerChanged{Meeting: meeting, Source: 1})
 	p.hub.HandleFeed(p.now, feed.CountChanged{Meeting: meeting, Count: 7})
 }
 

@@ -15,7 +15,7 @@ import (
 // gatherSpan is how long a new parent has to list the sources that the last one did. It may be new to the meeting itself.
 const gatherSpan = 3 * time.Second
 
-// intake is a box's end of the feed. It outlasts any parent, so a change of parent is at most a pause to the shards.
+// intake is an office relay's end of the feed. It outlasts any parent, so a change of parent is at most a pause to the shards.
 type intake struct {
 	parent   *peer // nil while there is none
 	fanout   *fanout
@@ -27,12 +27,12 @@ type intake struct {
 }
 
 type takenMeeting struct {
-	name        string
-	changed     bool // its demand has
-	crowded     bool // its last demand may have lost wants of unlisted sources
-	lastFloor   protocol.SourceID
-	gatherUntil mono.Time         // zero unless the parent is new
-	floor       feed.FloorChanged // by that parent's word
+	name          string
+	changed       bool // its demand has
+	crowded       bool // its last demand may have lost wants of unlisted sources
+	lastSpeaker   protocol.SourceID
+	gatherUntil   mono.Time                 // zero unless the parent is new
+	activeSpeaker feed.ActiveSpeakerChanged // by that parent's word
 	// gone has the sources that were seen to end. A parent that lags could list them again.
 	gone map[protocol.SourceID]uint32
 }
@@ -91,7 +91,7 @@ func (in *intake) adopt(now mono.Time, parent *peer) {
 }
 
 func (in *intake) gather(now mono.Time, m *takenMeeting) {
-	m.gatherUntil, m.floor, m.changed, in.changed = now.Add(gatherSpan), feed.FloorChanged{Meeting: m.name}, true, true
+	m.gatherUntil, m.activeSpeaker, m.changed, in.changed = now.Add(gatherSpan), feed.ActiveSpeakerChanged{Meeting: m.name}, true, true
 	for _, s := range in.sources.All() {
 		s.unconfirmed = s.unconfirmed || s.meeting == m
 	}
@@ -106,14 +106,14 @@ func (in *intake) receive(now mono.Time, m *message) {
 			s.Incarnation = m.Gone.Incarnation
 			in.remove(now, s, m.Gone.Ended)
 		}
-	case m.Floor != nil:
-		in.setFloor(now, *m.Floor)
+	case m.ActiveSpeaker != nil:
+		in.setSpeaker(now, *m.ActiveSpeaker)
 	case m.Count != nil:
 		in.fanout.handle(now, *m.Count)
 	case m.Farthest != nil:
 		in.fanout.handle(now, *m.Farthest)
 	case m.Vouched != nil:
-		in.vouch(now, *m.Vouched)
+		in.confirmLiveness(now, *m.Vouched)
 	case in.meetings.Get(m.Reset) != nil:
 		in.gather(now, in.meetings.Get(m.Reset))
 	}
@@ -160,7 +160,7 @@ func (in *intake) remove(now mono.Time, s *takenSource, ended bool) {
 	in.fanout.handle(now, feed.SourceGone{Meeting: s.Meeting, ID: s.ID, Incarnation: s.Incarnation, Ended: ended})
 }
 
-func (in *intake) vouch(now mono.Time, e feed.Vouched) {
+func (in *intake) confirmLiveness(now mono.Time, e feed.Vouched) {
 	s := in.sources.Get(e.Source)
 	if s == nil || s.unconfirmed {
 		return
@@ -175,19 +175,19 @@ func (in *intake) vouch(now mono.Time, e feed.Vouched) {
 	in.fanout.handle(now, e)
 }
 
-// setFloor passes over the earlier claims that a parent hears of while it gathers the meeting.
-func (in *intake) setFloor(now mono.Time, e feed.FloorChanged) {
+// setSpeaker passes over the earlier claims that a parent hears of while it gathers the meeting.
+func (in *intake) setSpeaker(now mono.Time, e feed.ActiveSpeakerChanged) {
 	m := in.meetings.Get(e.Meeting)
 	if m == nil {
 		return
 	}
-	held := in.fanout.meetings.Get(e.Meeting).floor
-	m.floor = e
+	held := in.fanout.meetings.Get(e.Meeting).activeSpeaker
+	m.activeSpeaker = e
 	if m.gatherUntil != 0 && e.Claim < held.Claim {
 		return
 	}
 	if e.Source != held.Source {
-		m.lastFloor = held.Source
+		m.lastSpeaker = held.Source
 	}
 	in.fanout.handle(now, e)
 }
@@ -205,7 +205,7 @@ func (in *intake) tend(now mono.Time) {
 	for _, m := range in.meetings.All() {
 		if m.gatherUntil != 0 && now >= m.gatherUntil {
 			m.gatherUntil = 0
-			in.setFloor(now, m.floor)
+			in.setSpeaker(now, m.activeSpeaker)
 		}
 	}
 	for _, s := range in.sources.All() {
@@ -249,16 +249,16 @@ func (in *intake) flush(now mono.Time) {
 // So these cross the line while their requests do.
 func (in *intake) demandOf(now mono.Time, m *takenMeeting) *demand {
 	asked := in.fanout.meetings.Get(m.name)
-	named := asked.wants.Get(asked.floor.Source) | asked.wants.Get(m.lastFloor)
-	d := &demand{Meeting: m.name, Floor: asked.watch.FloorLayers | named&^media.Only(protocol.Low)}
+	named := asked.wants.Get(asked.activeSpeaker.Source) | asked.wants.Get(m.lastSpeaker)
+	d := &demand{Meeting: m.name, ActiveSpeaker: asked.watch.SpeakerLayers | named&^media.Only(protocol.Low)}
 	for id, layers := range asked.wants.All() {
 		d.Wants = append(d.Wants, want{Source: id, Layers: layers})
 	}
 	if m.gatherUntil == 0 {
 		return d
 	}
-	if asked.wants.Get(asked.floor.Source) == 0 {
-		d.Wants = append(d.Wants, want{Source: asked.floor.Source})
+	if asked.wants.Get(asked.activeSpeaker.Source) == 0 {
+		d.Wants = append(d.Wants, want{Source: asked.activeSpeaker.Source})
 	}
 	for i, w := range d.Wants {
 		if s := in.sources.Get(media.KeyOf(m.name, w.Source)); s != nil && s.unconfirmed {

@@ -24,31 +24,31 @@ import (
 // message has one of its fields, beside Viewer. An end skips those that it does not know. The names of the fields,
 // and of those within them, are the format: testdata/messages-1.json holds them still.
 type message struct {
-	// From a box.
+	// From an office relay.
 	Report  *Report
 	Show    []byte // its parent's nonce, which passes are to sign
 	Feed    *bool  // whether the other end is its parent
 	Demand  *demand
 	Need    *feed.WantKeyframe
-	AskHome *feed.AskHome // Since is when it was sent, by the box's clock
+	AskHome *feed.AskHome // Since is when it was sent, by the office relay's clock
 
-	// To a box.
-	Standing *standing
-	Refresh  bool // the roster may have changed
-	Nonce    []byte
-	Reset    string // a meeting of which all that has been said may be out of date
-	Source   *feed.SourceChanged
-	Gone     *feed.SourceGone
-	Floor    *feed.FloorChanged
-	Count    *feed.CountChanged
-	Farthest *feed.Farthest
-	Vouched  *feed.Vouched // by the box's clock
+	// To an office relay.
+	Standing      *standing
+	Refresh       bool // the roster may have changed
+	Nonce         []byte
+	Reset         string // a meeting of which all that has been said may be out of date
+	Source        *feed.SourceChanged
+	Gone          *feed.SourceGone
+	ActiveSpeaker *feed.ActiveSpeakerChanged `json:"Floor"`
+	Count         *feed.CountChanged
+	Farthest      *feed.Farthest
+	Vouched       *feed.Vouched // by the office relay's clock
 
-	// From a relay to a box, and from there to its parent.
+	// From a relay to an office relay, and from there to its parent.
 	Pass *pass
 
 	// Line goes with a Nonce, a Show, a Standing and a Feed. It is what the latest parent has measured of the office's line.
-	Line congestion.Legacy
+	Line congestion.InheritedEstimate
 
 	// The rest is about a viewer, by the number that its relay has given it.
 	Viewer   uint32
@@ -71,7 +71,7 @@ type message struct {
 	lazy bool // it may wait for a heartbeat
 }
 
-// Report is what a box says of itself.
+// Report is what an office relay says of itself.
 type Report struct {
 	Host, Version string
 	Fingerprint   rtc.Fingerprint
@@ -83,24 +83,24 @@ type Report struct {
 
 // standing is what a possible parent says of itself.
 type standing struct {
-	// Fit says that a relay reaches the cluster, or that a box has a relay as its parent.
+	// Fit says that a relay reaches the cluster, or that an office relay has a relay as its parent.
 	Fit      bool
-	Parent   string // of such a box
+	Parent   string // of such an office relay
 	Siblings []sibling
 }
 
-// sibling is another box of the same office.
+// sibling is another relay of the same office.
 type sibling struct {
 	ID    uint32
 	Media []netip.AddrPort
 }
 
-// demand is all that a box wants of one meeting.
+// demand is all that an office relay wants of one meeting.
 type demand struct {
-	Meeting string
-	Ended   bool
-	Floor   media.LayerSet
-	Wants   []want
+	Meeting       string
+	Ended         bool
+	ActiveSpeaker media.LayerSet `json:"Floor"`
+	Wants         []want
 }
 
 type want struct {

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/signal/signalling"
 )
 
@@ -18,7 +18,7 @@ func (h *Hub) indexNetworks() *networks {
 	index := &networks{boxes: map[netip.Prefix][]*remote{}}
 	for _, s := range h.sites.All() {
 		for _, box := range s.boxes {
-			for _, network := range append(slices.Clip(s.Networks), line.KeyOf(box.route.Remote())) {
+			for _, network := range append(slices.Clip(s.Networks), sharedlink.KeyOf(box.route.Remote())) {
 				index.boxes[network] = append(index.boxes[network], box)
 				if network.IsValid() && !slices.Contains(index.lengths, network.Bits()) {
 					index.lengths = append(index.lengths, network.Bits())

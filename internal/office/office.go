@@ -2,15 +2,15 @@
 // media. A [Hub] runs on each relay of the cluster. Both are state machines: packages box and parent drive them, and so
 // does the simulator.
 //
-// A box dials a link to each near relay. A viewer's WebSocket, token and session stay on whichever relay it has joined,
-// which attaches it to the box over that link. Only one of the links carries media: that of the box's parent.
+// An office relay dials a link to each near relay. A viewer's WebSocket, token and session stay on whichever relay it has joined,
+// which attaches it to the office relay over that link. Only one of the links carries media: that of the office relay's parent.
 //
-//   - A box is in no layout, and its links carry no datagrams. So it never votes, keeps a session or carries transit.
+//   - An office relay is in no layout, and its links carry no datagrams. So it never votes, keeps a session or carries transit.
 //   - Its link keys follow from the cluster's and from its credential, and open nothing else.
 //   - No media goes up. Senders, hosts and those who rehearse are served by the region, so no box sees a backstage.
 //   - A parent sends a meeting only against a fresh pass, from a relay that has a viewer of it in that office. See pass.go.
-//   - Of what a box says, only lists of sources, floors, counts and statuses reach a client, and only one of its own.
-//   - A box has one parent at a time, and tells the next how far it has each stream. Of an office's boxes that
+//   - Of what an office relay says, only lists of sources, floors, counts and statuses reach a client, and only one of its own.
+//   - An office relay has one parent at a time, and tells the next how far it has each stream. Of an office's boxes that
 //     reach each other, one has a relay as its parent, and is the parent of the rest. So a packet crosses the line once.
 package office
 
@@ -50,7 +50,7 @@ type Roster struct {
 	Relays []Relay       `json:"relays"`
 }
 
-// Relay is one that a box is to dial.
+// Relay is one that an office relay is to dial.
 type Relay struct {
 	Name string `json:"name"`
 	// Distance is the rank of its region. The office's own is zero.

@@ -11,7 +11,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A parent takes no box's word for who watches. It draws a nonce every nonceEvery, which the box shows to the other relays.
+// A parent takes no box's word for who watches. It draws a nonce every nonceEvery, which the office relay shows to the other relays.
 // Each signs it for the meetings in which it has viewers in that office, under a key that no box has. Such a pass
 // holds until passLife after the draw. So no clocks need agree, and no relay need reach another.
 const (
@@ -19,7 +19,7 @@ const (
 	passLife   = 5 * time.Second
 )
 
-// access is how much of a meeting a box may have.
+// access is how much of a meeting an office relay may have.
 type access uint8
 
 const (

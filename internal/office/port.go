@@ -15,7 +15,7 @@ import (
 // mostHalves bounds the handshakes that have been begun and not finished.
 const mostHalves = 4096
 
-// port holds one process's links. In a handshake a box goes by a number that it has drawn, and whoever
+// port holds one process's links. In a handshake an office relay goes by a number that it has drawn, and whoever
 // it dials by the id of the office's name, so that one finds the key.
 type port struct {
 	random  *rand.ChaCha8
@@ -25,7 +25,7 @@ type port struct {
 	codec   codec
 }
 
-// caller has the address too, so that a handshake proves it. Viewers are sent to a box by its address.
+// caller has the address too, so that a handshake proves it. Viewers are sent to an office relay by its address.
 type caller struct {
 	id      cluster.RelayID
 	address netip.Addr

@@ -9,19 +9,19 @@ import (
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 )
 
-// mostCandidates is how many addresses a box may have viewers try.
+// mostCandidates is how many addresses an office relay may have viewers try.
 const mostCandidates = 8
 
-// A link finds its line's limit by overflowing it with padding, which would drop the packets of viewers who have yet to move to the box.
+// A link finds its line's limit by overflowing it with padding, which would drop the packets of viewers who have yet to move to the office relay.
 // So it goes by their ration, and sends no probe until they have left the line, or for moveSpan.
 const moveSpan = 10 * time.Second
 
-// remote is a box, as a relay knows it. It implements signalling.Office.
+// remote is an office relay, as a relay knows it. It implements signalling.Office.
 type remote struct {
 	feeder
 	hub    *Hub
@@ -86,10 +86,10 @@ func (r *remote) receive(now mono.Time, m *message) {
 }
 
 // takeLine starts the link from what is known of the office's line.
-func (r *remote) takeLine(now mono.Time, known congestion.Legacy) {
+func (r *remote) takeLine(now mono.Time, known congestion.InheritedEstimate) {
 	if ration := r.ration(now); ration != 0 {
 		r.movedBy = now.Add(moveSpan)
-		known = cmp.Or(known, congestion.Legacy{Measured: true, Capacity: ration})
+		known = cmp.Or(known, congestion.InheritedEstimate{Measured: true, Capacity: ration})
 	}
 	if known.Measured {
 		r.link.Succeed(now, known)
@@ -97,13 +97,13 @@ func (r *remote) takeLine(now mono.Time, known congestion.Legacy) {
 }
 
 func (r *remote) ration(now mono.Time) units.Rate {
-	return r.hub.config.Lines.Ration(now, line.KeyOf(r.route.Remote()))
+	return r.hub.config.Lines.Budget(now, sharedlink.KeyOf(r.route.Remote()))
 }
 
 func (r *remote) takeReport(now mono.Time, fresh *Report) {
 	before := r.report
 	if before == nil && !slices.ContainsFunc(r.site.boxes, (*remote).takesViewers) {
-		r.hub.config.Lines.Yield(now, line.KeyOf(r.route.Remote()))
+		r.hub.config.Lines.Yield(now, sharedlink.KeyOf(r.route.Remote()))
 	}
 	r.report, fresh.Media = fresh, fresh.Media[:min(len(fresh.Media), mostCandidates)]
 	if before == nil {

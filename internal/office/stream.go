@@ -16,7 +16,7 @@ import (
 // and how old one may be to count as that. It then takes any in the cache, or asks this often.
 const freshSpan = 250 * time.Millisecond
 
-// fedStream is how far a box has been sent one layer. Its Seqs only rise, so none crosses twice.
+// fedStream is how far an office relay has been sent one layer. Its Seqs only rise, so none crosses twice.
 type fedStream struct {
 	sent         media.Seq
 	shed         bool      // so the last packets may never have left
@@ -25,7 +25,7 @@ type fedStream struct {
 	askedAt      mono.Time
 	keyframe     media.Seq // the last that was sent
 	keyframeAt   mono.Time
-	need         *feed.WantKeyframe // the box's, until it is seen to
+	need         *feed.WantKeyframe // the office relay's, until it is seen to
 }
 
 // tendStream starts a stream from the cache, or asks for its keyframe.
@@ -57,7 +57,7 @@ func (f *feeder) tendStream(now mono.Time, s *fedSource, layer protocol.Layer) {
 	}
 }
 
-// forward sends the frames of a cache that the box lacks and can decode.
+// forward sends the frames of a cache that the office relay lacks and can decode.
 func (f *feeder) forward(now mono.Time, s *fedSource, frames *feed.Frames) {
 	if !s.carried(now).Has(frames.Layer) {
 		return
@@ -74,7 +74,7 @@ func (f *feeder) forward(now mono.Time, s *fedSource, frames *feed.Frames) {
 	}
 	for _, frame := range recent {
 		st.shed, st.waitingSince = false, 0
-		f.sendFrame(now, st, frame, wire.Trail{Floor: s.hasFloor(), Replay: now.Sub(frame.Ready) > freshSpan})
+		f.sendFrame(now, st, frame, wire.Trail{ActiveSpeaker: s.isActiveSpeaker(), Replay: now.Sub(frame.Ready) > freshSpan})
 	}
 }
 
@@ -98,7 +98,7 @@ func (st *fedStream) decodable(now mono.Time, frames []*media.Frame) []*media.Fr
 	return nil
 }
 
-// sendFrame puts the sender's padding back, since the box could not tell that from a loss.
+// sendFrame puts the sender's padding back, since the office relay could not tell that from a loss.
 func (f *feeder) sendFrame(now mono.Time, st *fedStream, frame *media.Frame, trail wire.Trail) {
 	if frame.Key() {
 		st.keyframe, st.keyframeAt = frame.FirstSeq(), now

@@ -22,8 +22,8 @@ const farTicks, streamTicks = 5, 10
 // upstream is a relay or another box that this box dials.
 type upstream struct {
 	Relay
-	box     *Box
-	sibling uint32 // its number, if it is a box
+	box     *OfficeRelay
+	sibling uint32 // its number, if it is an office relay
 	met     bool   // it has answered, now or before
 
 	half  *link.Half // while it is being dialled
@@ -106,7 +106,7 @@ func (u *upstream) receive(now mono.Time, m *message) {
 	}
 }
 
-func (b *Box) meet(s sibling) {
+func (b *OfficeRelay) meet(s sibling) {
 	i := slices.IndexFunc(b.upstreams, func(u *upstream) bool { return u.sibling == s.ID })
 	if i < 0 {
 		i, b.upstreams = len(b.upstreams), append(b.upstreams, &upstream{box: b, sibling: s.ID})

@@ -17,22 +17,22 @@ import (
 	"trunkline/protocol"
 )
 
-// viewer is a client of this relay whose media is on a box. It implements signalling.Media.
+// viewer is a client of this relay whose media is on an office relay. It implements signalling.Media.
 type viewer struct {
 	shard.Attachment
 	box      *remote
 	id       uint32
 	detached bool
 
-	listed bool              // it has had a full list of sources
-	floor  feed.FloorChanged // as it was last told
-	ahead  bool              // of its box
+	listed        bool                      // it has had a full list of sources
+	activeSpeaker feed.ActiveSpeakerChanged // as it was last told
+	ahead         bool                      // of its box
 
 	handOvers   []func([]protocol.Mark)
 	inspections []func(inspect.Reception)
 }
 
-// audience is this relay's viewers of one meeting, in all offices. They are counted here, and not by a box's word.
+// audience is this relay's viewers of one meeting, in all offices. They are counted here, and not by an office relay's word.
 type audience struct {
 	watch   feed.Watch
 	heads   feed.Heads
@@ -136,7 +136,7 @@ func (v *viewer) receive(m *message) {
 	}
 }
 
-// notify passes a box's notice on, with only the fields that a shard sets.
+// notify passes an office relay's notice on, with only the fields that a shard sets.
 func (r *remote) notify(m *protocol.Message, viewers []uint32) {
 	if m.Type != protocol.Sources && m.Type != protocol.Floor && m.Type != protocol.Count && m.Type != protocol.Status {
 		return
@@ -154,29 +154,29 @@ func (r *remote) notify(m *protocol.Message, viewers []uint32) {
 
 // HandleCount takes an event of the tap of that name. Viewers hear of a new speaker from here, two crossings of the line before their box could tell them.
 func (h *Hub) HandleCount(event feed.Event) {
-	floor, ok := event.(feed.FloorChanged)
-	if !ok || floor.Source == 0 || h.audiences.Get(floor.Meeting) == nil {
+	activeSpeaker, ok := event.(feed.ActiveSpeakerChanged)
+	if !ok || activeSpeaker.Source == 0 || h.audiences.Get(activeSpeaker.Meeting) == nil {
 		return
 	}
-	n := notice.New(protocol.Message{Type: protocol.Floor, Source: floor.Source, Pinned: floor.Pinned, Claim: floor.Claim})
-	for v := range h.audiences.Get(floor.Meeting).viewers.All() {
-		if v.listed && v.Phase == media.Live && v.floor.Claim != 0 && floor.Claim > v.floor.Claim && floor.Source != v.floor.Source {
+	n := notice.New(protocol.Message{Type: protocol.Floor, Source: activeSpeaker.Source, Pinned: activeSpeaker.Pinned, Claim: activeSpeaker.Claim})
+	for v := range h.audiences.Get(activeSpeaker.Meeting).viewers.All() {
+		if v.listed && v.Phase == media.Live && v.activeSpeaker.Claim != 0 && activeSpeaker.Claim > v.activeSpeaker.Claim && activeSpeaker.Source != v.activeSpeaker.Source {
 			v.notify(n)
 			v.ahead = true
 		}
 	}
 }
 
-// notify leaves out the floors that the box tells of while it catches up with this relay's word.
+// notify leaves out the floors that the office relay tells of while it catches up with this relay's word.
 func (v *viewer) notify(n *edge.Notice) {
 	v.listed = v.listed || n.Full
 	if n.Type == protocol.Floor {
-		told := feed.FloorChanged{Source: n.Source, Pinned: n.Pinned, Claim: n.Claim}
-		v.ahead = v.ahead && n.Source != 0 && n.Claim < v.floor.Claim
-		if v.ahead || told == v.floor && n.Source != 0 {
+		told := feed.ActiveSpeakerChanged{Source: n.Source, Pinned: n.Pinned, Claim: n.Claim}
+		v.ahead = v.ahead && n.Source != 0 && n.Claim < v.activeSpeaker.Claim
+		if v.ahead || told == v.activeSpeaker && n.Source != 0 {
 			return
 		}
-		v.floor = told
+		v.activeSpeaker = told
 	}
 	v.Notify(n)
 }
@@ -201,7 +201,7 @@ func (v *viewer) SetPhase(phase media.Phase, _ []protocol.Publication) {
 	}
 }
 
-// FindPin is for one who has become a host. A box has no say in a ruling.
+// FindPin is for one who has become a host. An office relay has no say in a ruling.
 func (v *viewer) FindPin(mono.Time, protocol.SourceID, func(edge.PinOutcome)) {
 	v.lose("a host is not served by an office's relay: resume, and repeat the request")
 }
@@ -218,7 +218,7 @@ func (v *viewer) Inspect(ctx context.Context) (inspect.Reception, error) {
 func (v *viewer) Barrier(done func())                                           { done() }
 func (v *viewer) Packets() protocol.Packets                                     { return protocol.Packets{} }
 func (v *viewer) Publish([]protocol.Publication)                                {}
-func (v *viewer) ExpectFloor(protocol.SourceID)                                 {}
+func (v *viewer) ExpectSpeaker(protocol.SourceID)                               {}
 func (v *viewer) TakeFloor(mono.Time, protocol.SourceID, time.Duration, uint64) {}
 func (v *viewer) KeyframeTaken(_, _ string)                                     {}
 func (v *viewer) NextSequence(string, map[string]uint16)                        {}

@@ -6,31 +6,31 @@ import (
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/units"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/sys/mono"
 )
 
-// lines is the relay's line.Table, which its shards and its backbone use from their own goroutines.
+// lines is the relay's sharedlink.Table, which its shards and its backbone use from their own goroutines.
 type lines struct {
 	mu     sync.Mutex
-	table  *line.Table
+	table  *sharedlink.Table
 	shards int
 }
 
 func (r *Relay) newLines() *lines {
-	return &lines{table: line.NewTable(line.Config{
+	return &lines{table: sharedlink.NewTable(sharedlink.Config{
 		Self: cluster.IDOf(r.name), Send: r.sender(lineChannel),
 		Layout: func() *cluster.Layout { return r.cluster.Load().Layout },
 	})}
 }
 
 // open returns a new shard's way to the table.
-func (l *lines) open() line.Exchange {
+func (l *lines) open() sharedlink.Exchange {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shards++
 	shard := l.shards
-	return func(now mono.Time, usage []line.Usage) []line.Grant {
+	return func(now mono.Time, usage []sharedlink.Usage) []sharedlink.Grant {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		return l.table.Exchange(now, shard, usage)
@@ -43,10 +43,10 @@ func (l *lines) Yield(now mono.Time, key netip.Prefix) {
 	l.table.Yield(now, key)
 }
 
-func (l *lines) Ration(now mono.Time, key netip.Prefix) units.Rate {
+func (l *lines) Budget(now mono.Time, key netip.Prefix) units.Rate {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.table.Ration(now, key)
+	return l.table.Budget(now, key)
 }
 
 func (l *lines) Expect(now mono.Time, key netip.Prefix, capacity units.Rate) {

@@ -8,8 +8,8 @@ import (
 	"trunkline/protocol"
 )
 
-// FloorLinger is how long the last speaker's layers flow on.
-const FloorLinger = floorLinger
+// SpeakerLinger is how long the last speaker's layers flow on.
+const SpeakerLinger = speakerLinger
 
 // Cache restores the order of one incarnation's packets as a Node does, for a relay that is outside the mesh.
 type Cache struct {

@@ -72,7 +72,7 @@ func TestAnotherPairTakesATrunkOver(t *testing.T) {
 	}
 }
 
-// The tickets that went into the cut are lost, so that takes one keyframe for each layer. The way back takes none.
+// The tickets that went into the partition are lost, so that takes one keyframe for each layer. The way back takes none.
 func TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone(t *testing.T) {
 	w := newWorld(t, []int{2, 2, 2, 2, 2}, "ab", "bc", "cd", "de", "ea")
 	home := w.relays["a0"]
@@ -101,15 +101,15 @@ func TestTheFloorBringsAKeyframeWithNoRoundTrip(t *testing.T) {
 	w.shape("bc", 0, 0)
 	home, far := w.relays["a0"], w.relays["c1"]
 	home.publish(1, 1)
-	far.send(feed.Watch{Meeting: meeting, Clients: 1, FloorLayers: media.Only(protocol.High)})
+	far.send(feed.Watch{Meeting: meeting, Clients: 1, SpeakerLayers: media.Only(protocol.High)})
 	w.run(3 * time.Second)
 	if len(w.crossed) > 0 {
 		t.Fatal("media crossed before anybody had the floor")
 	}
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 1)})
 	w.run(100 * time.Millisecond)
-	if far.floor != 1 || len(far.frames[protocol.High]) == 0 {
-		t.Fatalf("after a frame's time and the way there: floor %d, %d frames", far.floor, len(far.frames[protocol.High]))
+	if far.activeSpeaker != 1 || len(far.frames[protocol.High]) == 0 {
+		t.Fatalf("after a frame's time and the way there: floor %d, %d frames", far.activeSpeaker, len(far.frames[protocol.High]))
 	}
 }
 

@@ -20,7 +20,7 @@ func (a *arbiter) claimVersion(m *meeting, dated mono.Time) uint64 {
 
 // claimAgeMs is zero unless the entry has the newest claim.
 func (e *entry) claimAgeMs(now mono.Time) uint64 {
-	if m := e.meeting; m.claim == (choice{e.floorAt, e.ID}) {
+	if m := e.meeting; m.claim == (choice{e.speakerAt, e.ID}) {
 		return uint64(max(0, now.Sub(m.claimedBy).Milliseconds()))
 	}
 	return 0
@@ -29,19 +29,19 @@ func (e *entry) claimAgeMs(now mono.Time) uint64 {
 // noteClaimAge takes the age that an entry gave. If its claim has displaced a later one that was made here, that is made again.
 func (a *arbiter) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced choice) {
 	m := fresh.meeting
-	if ageMs == 0 || m.claim != (choice{fresh.floorAt, fresh.ID}) {
+	if ageMs == 0 || m.claim != (choice{fresh.speakerAt, fresh.ID}) {
 		return
 	}
 	if made := now.Add(-time.Duration(ageMs) * time.Millisecond); made < m.claimedBy {
 		m.claimedBy = made
 		for _, w := range m.watches {
 			if w.Records { // it dates pictures by the claim
-				a.emit(w.tap, m.floorEvent())
+				a.emit(w.tap, m.speakerEvent())
 			}
 		}
 	}
 	if own, rival := m.ownClaim, m.claim; displaced == own.choice && displaced != rival && m.claimedBy < own.asked {
-		a.claimFloor(now, own.asked, media.KeyOf(m.name, own.source))
+		a.claimSpeaker(now, own.asked, media.KeyOf(m.name, own.source))
 		if m.claim != rival {
 			m.ownClaim.choice = m.claim
 		}

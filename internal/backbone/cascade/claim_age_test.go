@@ -40,7 +40,7 @@ func TestARestatedClaimUndoesNoLaterOneThoughAClockIsWrong(t *testing.T) {
 			w.relays["b0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
 			w.run(lead)
 			w.relays["a1"].send(adasCamera(2), feed.TakeFloor{Source: media.KeyOf(meeting, 2), Ago: 1900*time.Millisecond + lead})
-			w.expectFloor(3, time.Second, "a1", "b0")
+			w.expectSpeaker(3, time.Second, "a1", "b0")
 		})
 	}
 }
@@ -50,7 +50,7 @@ func TestARestatedClaimBeatsAnEarlierOneThoughAClockIsWrong(t *testing.T) {
 		w.relays["b0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
 		w.run(2 * time.Second)
 		w.relays["a1"].send(adasCamera(2), feed.TakeFloor{Source: media.KeyOf(meeting, 2), Ago: time.Second})
-		w.expectFloor(2, time.Second, "a1", "b0")
+		w.expectSpeaker(2, time.Second, "a1", "b0")
 	})
 }
 
@@ -60,7 +60,7 @@ func TestARecorderThatComesLateLearnsWhenTheFloorWasTaken(t *testing.T) {
 	taken, late := w.now, w.relays["b0"]
 	w.run(5 * time.Second)
 	late.send(feed.Watch{Meeting: meeting, Records: true})
-	if w.run(time.Second); late.floorSince.Sub(taken).Abs() > 50*time.Millisecond {
-		t.Errorf("it dates the claim %v late", late.floorSince.Sub(taken))
+	if w.run(time.Second); late.speakerSince.Sub(taken).Abs() > 50*time.Millisecond {
+		t.Errorf("it dates the claim %v late", late.speakerSince.Sub(taken))
 	}
 }

@@ -64,34 +64,34 @@ type arrival struct {
 type relay struct {
 	cluster.Relay
 	*cascade.Node
-	world        *world
-	log          strings.Builder
-	down         bool
-	dead         bool // it is down, and its kernel says so
-	stoppedUntil mono.Time
-	due          mono.Time
-	behind       time.Duration // how long media is said to have lain unread
-	sources      map[protocol.SourceID]feed.SourceChanged
-	floor        protocol.SourceID
-	claim        uint64
-	floorSince   mono.Time
-	pinned       bool
-	sound        []*media.Frame
-	recent       []*media.Frame // in the last Frames
-	count        int
-	wakeUps      int // that it has been sent
-	vouched      []feed.Vouched
-	cut          bool
-	gone         feed.SourceGone // the last
-	displaced    []string
-	farthest     time.Duration
-	frames       [protocol.LayerCount][]*media.Frame
-	asked        [protocol.LayerCount]int // keyframes
-	key          [protocol.LayerCount]bool
-	gated        bool           // its sender is not asked for keyframes
-	paused       media.LayerSet // its sender leaves these out
-	repeats      bool           // all that it sends is a resting picture
-	control      int            // bytes that it has sent and been sent, but for media, parity and probes
+	world         *world
+	log           strings.Builder
+	down          bool
+	dead          bool // it is down, and its kernel says so
+	stoppedUntil  mono.Time
+	due           mono.Time
+	behind        time.Duration // how long media is said to have lain unread
+	sources       map[protocol.SourceID]feed.SourceChanged
+	activeSpeaker protocol.SourceID
+	claim         uint64
+	speakerSince  mono.Time
+	pinned        bool
+	sound         []*media.Frame
+	recent        []*media.Frame // in the last Frames
+	count         int
+	wakeUps       int // that it has been sent
+	vouched       []feed.Vouched
+	cut           bool
+	gone          feed.SourceGone // the last
+	displaced     []string
+	farthest      time.Duration
+	frames        [protocol.LayerCount][]*media.Frame
+	asked         [protocol.LayerCount]int // keyframes
+	key           [protocol.LayerCount]bool
+	gated         bool           // its sender is not asked for keyframes
+	paused        media.LayerSet // its sender leaves these out
+	repeats       bool           // all that it sends is a resting picture
+	control       int            // bytes that it has sent and been sent, but for media, FEC and probes
 }
 
 // newWorld takes the regions' sizes, and trunks such as "ab", each of 30 ms. Every test ends by checking for copies.
@@ -196,7 +196,7 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	if kind == wire.WakeUp {
 		w.relays[to.Name].wakeUps++
 	}
-	if late := w.late[[2]string{r.Name, to.Name}]; late > 0 && (kind == wire.Media || kind == wire.Parity) {
+	if late := w.late[[2]string{r.Name, to.Name}]; late > 0 && (kind == wire.Media || kind == wire.FEC) {
 		packet = slices.Clone(packet)
 		w.at(w.now.Add(late), func() { r.put(to, packet) })
 	} else {
@@ -238,7 +238,7 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 				w.at(far.stoppedUntil, arrive)
 			} else if far != nil && !far.down {
 				arrived := fate.At
-				if kind := wire.Type(packet[0] & 7); kind == wire.Media || kind == wire.Parity {
+				if kind := wire.Type(packet[0] & 7); kind == wire.Media || kind == wire.FEC {
 					arrived = arrived.Add(-far.behind)
 				}
 				far.Mesh.Receive(w.now, arrived, packet)
@@ -261,8 +261,8 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 	case feed.SourceGone:
 		delete(r.sources, e.ID)
 		r.gone = e
-	case feed.FloorChanged:
-		r.floor, r.pinned, r.claim, r.floorSince = e.Source, e.Pinned, e.Claim, e.Since
+	case feed.ActiveSpeakerChanged:
+		r.activeSpeaker, r.pinned, r.claim, r.speakerSince = e.Source, e.Pinned, e.Claim, e.Since
 	case feed.CountChanged:
 		r.count = e.Count
 	case feed.Farthest:

@@ -192,7 +192,7 @@ func (hc *headCounter) reported(m *meeting, kind entryKind) listing {
 // report writes a count with any claim that no source carries, unless the directory says that already.
 func (hc *headCounter) report(now mono.Time, m *meeting, kind entryKind, count census) {
 	key, reported := keyOf(kind, hc.Mesh.Self()), hc.reported(m, kind)
-	fresh := listing{census: count, vacated: m.vacated(), standsIn: m.floor == 0 && m.claimStandsIn(), mislaid: m.mislaid()}
+	fresh := listing{census: count, vacated: m.vacated(), standsIn: m.activeSpeaker == 0 && m.claimStandsIn(), mislaid: m.mislaid()}
 	switch {
 	case count.clients == 0 && reported.clients > 0:
 		hc.directory.originate(now, m, key, listing{state: ended, census: count})

@@ -19,15 +19,15 @@ const (
 	// wantLinger keeps the base layer flowing after the taps drop a source, in case it is wanted again at
 	// once. Higher layers cost too much: one that is wanted again goes on from the parent's cache.
 	wantLinger = 200 * time.Millisecond
-	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
-	floorLinger = 150 * time.Millisecond
+	// speakerLinger keeps the last speaker flowing until the next one's keyframe has arrived.
+	speakerLinger = 150 * time.Millisecond
 )
 
 // demand is what one side of a link wants of a source. Any layer implies the base layer.
 type demand struct {
-	layers media.LayerSet
-	floor  media.LayerSet // also wanted while the source has the floor
-	claims mesh.Tickets   // the regions and relays that want them
+	layers        media.LayerSet
+	activeSpeaker media.LayerSet // also wanted while the source is the active speaker
+	claims        mesh.Tickets   // the regions and relays that want them
 	// aside is the source's home, if the demand does not go the way of the directory. Then it names the meeting too.
 	aside cluster.RelayID
 	// leaving says that another parent has been asked. The demand lingers, but will soon bring nothing.
@@ -35,20 +35,20 @@ type demand struct {
 }
 
 func (d demand) plus(other demand) demand {
-	return demand{layers: d.layers | other.layers, floor: d.floor | other.floor, claims: d.claims.Or(other.claims)}
+	return demand{layers: d.layers | other.layers, activeSpeaker: d.activeSpeaker | other.activeSpeaker, claims: d.claims.Or(other.claims)}
 }
 
 // named is the layers that somebody watches.
-func (d demand) named(hasFloor bool) media.LayerSet {
-	if hasFloor {
-		return d.layers | d.floor
+func (d demand) named(isActiveSpeaker bool) media.LayerSet {
+	if isActiveSpeaker {
+		return d.layers | d.activeSpeaker
 	}
 	return d.layers
 }
 
 // carried is the layers that are to flow.
-func (d demand) carried(hasFloor bool) media.LayerSet {
-	layers := d.named(hasFloor)
+func (d demand) carried(isActiveSpeaker bool) media.LayerSet {
+	layers := d.named(isActiveSpeaker)
 	if layers != 0 {
 		layers |= media.Only(protocol.Low)
 	}
@@ -61,7 +61,7 @@ func (s *source) local() (local demand) {
 		local.layers |= w.layers
 	}
 	if s.entry != nil && s.entry.Kind != media.Microphone {
-		local.floor = s.entry.meeting.floorLayers()
+		local.activeSpeaker = s.entry.meeting.speakerLayers()
 	}
 	return local
 }
@@ -109,7 +109,7 @@ func (fw *forwarder) setWant(now mono.Time, s *source, tap Tap, layers media.Lay
 }
 
 func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
-	key, wanted := readKey(f), demand{layers: readLayers(f, demandLayers), floor: readLayers(f, demandFloor)}
+	key, wanted := readKey(f), demand{layers: readLayers(f, demandLayers), activeSpeaker: readLayers(f, demandSpeaker)}
 	if wanted != (demand{}) {
 		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
 		wanted.claims = from.Claims(behind).And(fw.Mesh.Issue()).Or(from.Ticket())
@@ -143,7 +143,7 @@ func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fie
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
 func (fw *forwarder) reconcile(now mono.Time, s *source) {
 	fw.turn(now, s)
-	before := s.asked.carried(s.hasFloor())
+	before := s.asked.carried(s.isActiveSpeaker())
 	wanted, formerly := s.combined(s.parent), s.combined(s.former)
 	if s.parent != nil && s.meeting != "" && s.parent.Peer != fw.Mesh.NextHop(s.home()) {
 		wanted.aside = s.home().ID
@@ -151,7 +151,7 @@ func (fw *forwarder) reconcile(now mono.Time, s *source) {
 	formerly.aside, formerly.leaving = s.formerAsked.aside, s.parent != nil && s.former != nil && s.former.OnTrunk()
 	s.ask(s.parent, &s.asked, wanted)
 	s.ask(s.former, &s.formerAsked, formerly)
-	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
+	for layer, started := protocol.Low, s.asked.carried(s.isActiveSpeaker())&^before; layer < protocol.LayerCount; layer++ {
 		if st := &s.streams[layer]; started.Has(layer) {
 			st.resume(now, s.bridged(now, st))
 			st.need.opening = s.isMicrophone() && s.entry.meeting.recorded()
@@ -172,20 +172,20 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 	if to != nil && to.OnTrunk() {
 		wanted.claims.Relays = 0
 	}
-	if wanted.layers|wanted.floor == 0 {
+	if wanted.layers|wanted.activeSpeaker == 0 {
 		wanted.aside, wanted.leaving = 0, false
 	}
 	if to == nil || wanted == *asked {
 		return
 	}
-	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor)).
+	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandSpeaker, uint64(wanted.activeSpeaker)).
 		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays).Bool(demandLeaving, wanted.leaving)
 	if wanted.aside != 0 {
 		message = message.Uint32(demandHome, uint32(wanted.aside)).Text(demandMeeting, s.meeting)
 	} else if home := s.home(); *asked == (demand{}) && home != nil {
 		message = message.Uint32(demandHome, uint32(home.ID))
 	}
-	gains := wanted.layers&^asked.layers != 0 || wanted.floor&^asked.floor != 0
+	gains := wanted.layers&^asked.layers != 0 || wanted.activeSpeaker&^asked.activeSpeaker != 0
 	dropsHigh := (asked.layers &^ wanted.layers).Has(protocol.High)
 	to.Link.SendMessage(message, link.Urgency(gains || dropsHigh))
 	*asked = wanted
@@ -248,7 +248,7 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]
 		st.expire(now)
-		if !s.isMicrophone() && st.stuck(now, patience) && s.local().named(s.hasFloor()).Has(layer) {
+		if !s.isMicrophone() && st.stuck(now, patience) && s.local().named(s.isActiveSpeaker()).Has(layer) {
 			n.needKeyframe(now, s, layer, 0)
 		}
 	}

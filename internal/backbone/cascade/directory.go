@@ -26,12 +26,12 @@ const ResumeWithin = entryLife
 // directory keeps each meeting's entries, and shares them with the relays that want them.
 type directory struct {
 	*tables
-	observer observer
-	started  uint64    // as a version
-	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
-	flooding bool
-	bearings bearings
-	reach    reach
+	observer         observer
+	started          uint64    // as a version
+	partitionedSince mono.Time // when this relay was first seen to lack a link within its part, or zero
+	flooding         bool
+	bearings         bearings
+	reach            reach
 }
 
 // observer acts on a directory's news.
@@ -75,10 +75,10 @@ const (
 // listing is what an entry says.
 type listing struct {
 	feed.Source
-	state   state
-	floorAt uint64 // the version of its newest claim to the floor
-	yields  bool   // an encoder that is silent, or whose home drains
-	ahead   bool   // it takes the speaker's tree
+	state     state
+	speakerAt uint64 // the version of its newest claim to the floor
+	yields    bool   // an encoder that is silent, or whose home drains
+	ahead     bool   // it takes the speaker's tree
 	// standsIn says that its claim, or a count's vacated one, is an encoder's, which no pin has called for.
 	standsIn bool
 	census
@@ -167,7 +167,7 @@ func (d *directory) publish(now mono.Time, tap Tap, described feed.Source) {
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
-		fresh.floorAt, fresh.standsIn, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.standsIn, old.yields, old.ahead, old.Since
+		fresh.speakerAt, fresh.standsIn, fresh.yields, fresh.ahead, fresh.Since = old.speakerAt, old.standsIn, old.yields, old.ahead, old.Since
 	} else {
 		var newest uint64
 		for _, other := range m.entries.All() {

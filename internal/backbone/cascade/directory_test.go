@@ -7,8 +7,8 @@ import (
 )
 
 func TestOnlyASmallChangeOfRatesIsDrift(t *testing.T) {
-	with := func(high units.Rate, floorAt uint64) (l listing) {
-		l.Rates[0], l.Rates[2], l.floorAt = 150*units.Kbps, high, floorAt
+	with := func(high units.Rate, speakerAt uint64) (l listing) {
+		l.Rates[0], l.Rates[2], l.speakerAt = 150*units.Kbps, high, speakerAt
 		return l
 	}
 	for next, want := range map[listing]bool{

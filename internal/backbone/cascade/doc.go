@@ -9,7 +9,7 @@
 // when to give up on a link or a repair, so one that is too short costs only keyframes.
 //
 //   - A packet crosses a trunk once, and never loops: it enters a region only with that region's one ticket (tickets.go).
-//   - Parity is no way round that: a trunk earns each byte of it beforehand, by media that it has carried or lost.
+//   - FEC is no way round that: a trunk earns each byte of it beforehand, by media that it has carried or lost.
 //   - A client that stays gets no packet twice: its relay keeps its place in each stream, until all frames up to there
 //     are too old to start from.
 //   - Nor does a client that has moved: it names its last packet of each stream. Any other stream starts at a packet that

@@ -10,8 +10,8 @@ import (
 // old entry would outrun the news, and list the source where it was not. So the relay passes the
 // entry on only once it has heard it again, or the news has had time to come.
 const (
-	// longCut is more than a trunk takes to change hands, which must not hold any entry up.
-	longCut = 2 * time.Second
+	// longPartition is more than a trunk takes to change hands, which must not hold any entry up.
+	longPartition = 2 * time.Second
 	// newsSpan is how long an entry takes to come once its home is in reach again.
 	newsSpan = time.Second
 )
@@ -28,7 +28,7 @@ func (d *doubt) noteReach(now mono.Time, reachable bool) {
 	case !reachable && d.since == 0:
 		d.since = now
 	case reachable && d.since != 0:
-		if now.Sub(d.since) >= longCut {
+		if now.Sub(d.since) >= longPartition {
 			d.until = now.Add(newsSpan)
 		}
 		d.since = 0
@@ -38,8 +38,8 @@ func (d *doubt) noteReach(now mono.Time, reachable bool) {
 // holdsBack reports whether a neighbour must wait for an entry. A far region may believe in a way to
 // the home that this relay knows to be cut.
 func (d *directory) holdsBack(now mono.Time, e *entry, to *neighbour) bool {
-	cutOff := e.doubt.since != 0 && now.Sub(e.doubt.since) >= longCut
-	return e.doubt.until != 0 || cutOff && to.OnTrunk() && e.home.Region != d.Mesh.Self().Region
+	isolated := e.doubt.since != 0 && now.Sub(e.doubt.since) >= longPartition
+	return e.doubt.until != 0 || isolated && to.OnTrunk() && e.home.Region != d.Mesh.Self().Region
 }
 
 // trust lets an entry that was held back go on.

@@ -8,7 +8,7 @@ import (
 	"trunkline/protocol"
 )
 
-// An encoder cannot ask for the floor, so its home asks for it: when nobody has the floor, or another
+// An encoder cannot ask for the floor, so its home asks for it: when nobody is the active speaker, or another
 // encoder has it and cannot use it. That makes every further encoder in a meeting a backup.
 // A holder that is out of reach may be dead or only cut off, so such a claim stands only if the holder's home lets it.
 const (
@@ -30,22 +30,22 @@ func (a *arbiter) tendEncoder(now mono.Time, e *entry) {
 		says.yields = yields
 		a.directory.originate(now, e.meeting, e.key, says)
 	}
-	if !e.yields && now.Sub(e.born) >= newsLag && a.floorIsFreeFor(now, e) {
-		a.claimFloor(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
+	if !e.yields && now.Sub(e.born) >= newsLag && a.speakerIsFreeFor(now, e) {
+		a.claimSpeaker(now, now.Add(-newsLag), e.source.key) // so a person's claim that is on its way here wins
 	}
 }
 
-func (a *arbiter) floorIsFreeFor(now mono.Time, e *entry) bool {
+func (a *arbiter) speakerIsFreeFor(now mono.Time, e *entry) bool {
 	m := e.meeting
 	holder := m.holder()
 	switch {
-	case m.floor == 0 || holder == nil:
+	case m.activeSpeaker == 0 || holder == nil:
 		return true
 	case holder == e || !holder.Encoder:
 		return false
 	}
 	unreachable := holder.doubt.since != 0 && now.Sub(holder.doubt.since) >= newsLag
-	restarted := holder.Participant == e.Participant && e.outranks(holder) && e.floorAt == 0
+	restarted := holder.Participant == e.Participant && e.outranks(holder) && e.speakerAt == 0
 	return holder.yields || holder.state == lost || unreachable || restarted
 }
 
@@ -64,10 +64,10 @@ func (m *meeting) noteStandIn(e *entry) {
 
 func (m *meeting) claimStandsIn() bool { return m.claim.at != 0 && m.claim == m.standIn }
 
-// defendFloor gives the floor back to the source that had it, if this is its home and an encoder stands in for it needlessly.
+// defendSpeaker gives the floor back to the source that had it, if this is its home and an encoder stands in for it needlessly.
 // The new claim is only just above the encoder's, so a person's that was made since still wins.
-func (a *arbiter) defendFloor(now mono.Time, m *meeting, had protocol.SourceID) {
-	if m.floor == had || !m.claimStandsIn() {
+func (a *arbiter) defendSpeaker(now mono.Time, m *meeting, had protocol.SourceID) {
+	if m.activeSpeaker == had || !m.claimStandsIn() {
 		return
 	}
 	own, holder := a.ownEntry(media.KeyOf(m.name, had)), m.holder()

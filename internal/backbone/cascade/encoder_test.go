@@ -16,11 +16,11 @@ func (r *relay) encode(id protocol.SourceID, participant string) {
 	r.publishAs(feed.Source{Meeting: meeting, ID: id, Incarnation: 1, Participant: participant, Encoder: true})
 }
 
-func (w *world) expectFloor(id protocol.SourceID, after time.Duration, relays ...string) {
+func (w *world) expectSpeaker(id protocol.SourceID, after time.Duration, relays ...string) {
 	w.t.Helper()
 	w.run(after)
 	for _, name := range relays {
-		if got := w.relays[name].floor; got != id {
+		if got := w.relays[name].activeSpeaker; got != id {
 			w.t.Fatalf("after %v the floor on %s is with %d, want %d", after, name, got, id)
 		}
 	}
@@ -31,9 +31,9 @@ func newStudio(t *testing.T) *world {
 	w := newWorld(t, []int{2, 2}, "ab")
 	w.relays["b1"].send(feed.Watch{Meeting: meeting, Clients: 1})
 	w.relays["a0"].encode(mainFeed, "studio")
-	w.expectFloor(mainFeed, time.Second, "a0", "b1")
+	w.expectSpeaker(mainFeed, time.Second, "a0", "b1")
 	w.relays["b0"].encode(backupFeed, "backup")
-	w.expectFloor(mainFeed, 5*time.Second, "a0", "b0", "b1")
+	w.expectSpeaker(mainFeed, 5*time.Second, "a0", "b0", "b1")
 	return w
 }
 
@@ -53,9 +53,9 @@ func TestABackupEncoderGetsTheFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newStudio(t)
 			test.fault(w.relays["a0"])
-			w.expectFloor(backupFeed, test.within, "b0", "b1")
+			w.expectSpeaker(backupFeed, test.within, "b0", "b1")
 			w.relays["a0"].paused = 0
-			w.expectFloor(backupFeed, 5*time.Second, "b0", "b1")
+			w.expectSpeaker(backupFeed, 5*time.Second, "b0", "b1")
 		})
 	}
 }
@@ -63,17 +63,17 @@ func TestABackupEncoderGetsTheFloor(t *testing.T) {
 func TestARestartedEncoderTakesTheFloorFromItsLastSession(t *testing.T) {
 	w := newStudio(t)
 	w.relays["a1"].encode(14, "studio")
-	w.expectFloor(14, time.Second, "a0", "a1", "b1")
-	w.expectFloor(14, 3*time.Second, "a0", "a1", "b1")
+	w.expectSpeaker(14, time.Second, "a0", "a1", "b1")
+	w.expectSpeaker(14, 3*time.Second, "a0", "a1", "b1")
 }
 
 func TestAnEncoderLeavesAPersonTheFloor(t *testing.T) {
 	w := newStudio(t)
 	w.relays["a1"].publish(person, 1)
 	w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
-	w.expectFloor(person, 2*time.Second, "a0", "b0")
+	w.expectSpeaker(person, 2*time.Second, "a0", "b0")
 	w.relays["a1"].down = true
-	w.expectFloor(person, 3*time.Second, "a0", "b0")
+	w.expectSpeaker(person, 3*time.Second, "a0", "b0")
 }
 
 func TestAPersonsClaimBeatsAnEncodersThatCrossesIt(t *testing.T) {
@@ -83,7 +83,7 @@ func TestAPersonsClaimBeatsAnEncodersThatCrossesIt(t *testing.T) {
 		w.relays["a0"].send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, mainFeed), Incarnation: 1, Ended: true})
 		w.run(wait)
 		w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
-		w.expectFloor(person, time.Second, "a1", "b0", "b1")
+		w.expectSpeaker(person, time.Second, "a1", "b0", "b1")
 	}
 }
 
@@ -94,17 +94,17 @@ func TestABackupOnTheOnlySurvivorGetsTheFloor(t *testing.T) {
 	w.relays["a1"].encode(backupFeed, "studio")
 	w.run(time.Second)
 	w.relays["a0"].encode(mainFeed, "studio")
-	w.expectFloor(mainFeed, time.Second, "a0", "a1")
+	w.expectSpeaker(mainFeed, time.Second, "a0", "a1")
 	w.relays["a0"].down = true
-	w.expectFloor(backupFeed, 1800*time.Millisecond, "a1")
+	w.expectSpeaker(backupFeed, 1800*time.Millisecond, "a1")
 }
 
 func TestABackupThatWasCutOffGivesTheFloorBack(t *testing.T) {
 	w := newStudio(t)
 	w.separate(inRegionB)
-	w.expectFloor(backupFeed, 5*time.Second, "b0", "b1")
+	w.expectSpeaker(backupFeed, 5*time.Second, "b0", "b1")
 	w.cut = nil
-	w.expectFloor(mainFeed, 4*time.Second, "a0", "b0", "b1")
+	w.expectSpeaker(mainFeed, 4*time.Second, "a0", "b0", "b1")
 }
 
 func TestAnEncoderBeyondACutLeavesAPersonTheFloor(t *testing.T) {
@@ -118,9 +118,9 @@ func TestAnEncoderBeyondACutLeavesAPersonTheFloor(t *testing.T) {
 		w.run(time.Second)
 		w.separate(inRegionB)
 		w.relays["b0"].encode(mainFeed, "studio")
-		w.expectFloor(mainFeed, 25*time.Second, "b0")
+		w.expectSpeaker(mainFeed, 25*time.Second, "b0")
 		w.cut = nil
-		w.expectFloor(person, 5*time.Second, "a1", "b0")
+		w.expectSpeaker(person, 5*time.Second, "a1", "b0")
 	}
 }
 
@@ -130,9 +130,9 @@ func TestEncodersThatBeginTogetherSettleOnOne(t *testing.T) {
 		w.relays["a0"].encode(mainFeed, "studio")
 		w.relays["b0"].encode(backupFeed, second)
 		w.run(2 * time.Second)
-		floor, claim := w.relays["a0"].floor, w.relays["a0"].claim
-		if w.expectFloor(floor, 3*time.Second, "a0", "b0"); floor == 0 || w.relays["a0"].claim != claim {
-			t.Errorf("beside %q the floor is with %d, and has been claimed again", second, floor)
+		activeSpeaker, claim := w.relays["a0"].activeSpeaker, w.relays["a0"].claim
+		if w.expectSpeaker(activeSpeaker, 3*time.Second, "a0", "b0"); activeSpeaker == 0 || w.relays["a0"].claim != claim {
+			t.Errorf("beside %q the floor is with %d, and has been claimed again", second, activeSpeaker)
 		}
 	}
 }
@@ -141,9 +141,9 @@ func TestAPinnedEncoderHasItsBackup(t *testing.T) {
 	w := newStudio(t)
 	w.relays["a1"].encode(14, "studio")
 	w.pin(media.PinOf(mainFeed, protocol.Camera, "studio", 0))
-	w.expectFloor(mainFeed, 2*time.Second, "a1", "b1")
+	w.expectSpeaker(mainFeed, 2*time.Second, "a1", "b1")
 	w.relays["a0"].paused = media.AllLayers
-	w.expectFloor(14, 2*time.Second, "a1", "b1")
+	w.expectSpeaker(14, 2*time.Second, "a1", "b1")
 }
 
 // Going live publishes both anew in another room, in any order, with the dates that they had.
@@ -154,7 +154,7 @@ func TestTheLaterEncoderKeepsTheFloorInAnotherRoom(t *testing.T) {
 	w.run(50 * time.Millisecond)
 	w.relays["a1"].publishAs(feed.Source{Meeting: meeting, ID: backupFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 1000})
 	for range 300 {
-		w.expectFloor(mainFeed, 10*time.Millisecond, "a0")
+		w.expectSpeaker(mainFeed, 10*time.Millisecond, "a0")
 	}
 }
 
@@ -166,11 +166,11 @@ func TestAnEncoderThatEndsBeyondACutLeavesAPersonTheFloor(t *testing.T) {
 		w.relays["b0"].encode(mainFeed, "studio")
 		w.run(time.Second)
 		w.separate(inRegionB)
-		w.expectFloor(mainFeed, 25*time.Second, "b0")
+		w.expectSpeaker(mainFeed, 25*time.Second, "b0")
 		w.relays["b0"].send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, mainFeed), Incarnation: 1, Ended: true})
 		w.run(untilTheHeal)
 		w.cut = nil
-		w.expectFloor(person, 5*time.Second, "a1", "b0")
+		w.expectSpeaker(person, 5*time.Second, "a1", "b0")
 	}
 }
 
@@ -181,12 +181,12 @@ func TestAnEncoderThatIsListedAgainIsNotSilentAtOnce(t *testing.T) {
 	later := feed.Source{Meeting: meeting, ID: mainFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 2000}
 	w.relays["a1"].publishAs(feed.Source{Meeting: meeting, ID: backupFeed, Incarnation: 1, Participant: "studio", Encoder: true, Since: 1000})
 	home.publishAs(later)
-	w.expectFloor(mainFeed, 3*time.Second, "a0", "a1")
+	w.expectSpeaker(mainFeed, 3*time.Second, "a0", "a1")
 	home.paused = media.AllLayers
 	home.send(feed.Unpublish{Meeting: meeting, Source: key, Incarnation: 1, Ended: true})
-	w.expectFloor(backupFeed, 3*time.Second, "a0", "a1")
+	w.expectSpeaker(backupFeed, 3*time.Second, "a0", "a1")
 	home.send(feed.Publish{Source: later}, feed.TakeFloor{Source: key})
-	w.expectFloor(mainFeed, time.Second, "a0", "a1")
+	w.expectSpeaker(mainFeed, time.Second, "a0", "a1")
 	home.paused = 0
-	w.expectFloor(mainFeed, 3*time.Second, "a0", "a1")
+	w.expectSpeaker(mainFeed, 3*time.Second, "a0", "a1")
 }

@@ -16,7 +16,7 @@ func audienceOf(t *testing.T, clients int) (w *world, home *relay, far []*relay)
 	home, far = w.relays["a0"], []*relay{w.relays["b0"], w.relays["b1"]}
 	home.publish(1, 1)
 	for _, r := range far {
-		r.send(feed.Watch{Meeting: meeting, Clients: clients, FloorLayers: media.Only(protocol.High) | media.Only(protocol.Medium)})
+		r.send(feed.Watch{Meeting: meeting, Clients: clients, SpeakerLayers: media.Only(protocol.High) | media.Only(protocol.Medium)})
 	}
 	w.run(6 * time.Second)
 	return w, home, far
@@ -41,11 +41,11 @@ func TestOnlyALargeMeetingsFramesRingAndOnlyWhereTheyGoOn(t *testing.T) {
 func TestAKeyframeThatIsMadeAheadOfAClaimServesIt(t *testing.T) {
 	for _, confirmedIn := range []time.Duration{0, 40 * time.Millisecond, 400 * time.Millisecond} {
 		w, home, far := audienceOf(t, 1)
-		home.send(feed.ExpectFloor{Source: media.KeyOf(meeting, 1)})
+		home.send(feed.ExpectSpeaker{Source: media.KeyOf(meeting, 1)})
 		if home.asked != [protocol.LayerCount]int{0, 1, 1} {
 			t.Fatal("the sender was asked for", home.asked)
 		}
-		if w.run(confirmedIn); far[0].floor != 0 {
+		if w.run(confirmedIn); far[0].activeSpeaker != 0 {
 			t.Error("a claim took effect unconfirmed")
 		}
 		home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 1)})

@@ -49,7 +49,7 @@ type earlyPacket struct {
 func (fw *forwarder) ingest(now mono.Time, packet *media.Packet) {
 	if e := fw.ownEntry(packet.Source); e != nil && e.Incarnation == packet.Incarnation && len(packet.Payload) <= media.MaxPayload {
 		s := e.source
-		trail := wire.Trail{Floor: s.hasFloor() || now < max(s.floorUntil, s.expectedUntil), Late: max(0, now.Sub(packet.Arrived))}
+		trail := wire.Trail{ActiveSpeaker: s.isActiveSpeaker() || now < max(s.speakerUntil, s.expectedUntil), Late: max(0, now.Sub(packet.Arrived))}
 		fw.accept(now, s, cached{Packet: packet, trail: trail, tickets: fw.Mesh.Issue(), at: now})
 	}
 }
@@ -92,7 +92,7 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 		if m := &b.marks[c.Layer]; !c.trail.Replay && m.from == 0 {
 			m.from = c.Seq
 		}
-		if !c.trail.Replay && (st.newest-c.Seq >= overtakenBy || c.Seq < st.newest && (c.trail.Floor || c.Layer == protocol.High)) {
+		if !c.trail.Replay && (st.newest-c.Seq >= overtakenBy || c.Seq < st.newest && (c.trail.ActiveSpeaker || c.Layer == protocol.High)) {
 			b.peer.Link.Hurry()
 		}
 	}
@@ -113,7 +113,7 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 
 // takes reports whether a packet that has just come is of use to a branch, and may go there.
 func (b *branch) takes(c *cached) bool {
-	return b.marks[c.Layer].wants(c) && (b.carried(c.trail.Floor) & b.passes()).Has(c.Layer) && c.tickets.Has(b.peer.Ticket())
+	return b.marks[c.Layer].wants(c) && (b.carried(c.trail.ActiveSpeaker) & b.passes()).Has(c.Layer) && c.tickets.Has(b.peer.Ticket())
 }
 
 // wants takes all from the mark on, whatever the branch is said to have: a position leaves out what came before the

@@ -29,7 +29,7 @@ var goldenMessages = []struct {
 	{
 		"a screen's entry", "", []string{"110a016d15a7b8241c18808080808080800220c8013801400162270d070000001003180120012a03616461320341646138094028480150015804606468c80170ac02"},
 		func(r *relay) any {
-			return [...]any{r.sources[7].Source, r.floor, r.EntryOf(media.KeyOf(meeting, 7), r.world.now)}
+			return [...]any{r.sources[7].Source, r.activeSpeaker, r.EntryOf(media.KeyOf(meeting, 7), r.world.now)}
 		},
 		[...]any{feed.Source{
 			Meeting: meeting, ID: 7, Incarnation: 3, Kind: media.Screen, Codec: media.H264, Participant: "ada", Name: "Ada",
@@ -55,17 +55,17 @@ var goldenMessages = []struct {
 	{
 		"demand", "", []string{goldenDemand},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0 leaving:false} towards b0",
+		"{layers:2 activeSpeaker:4 claims:{Regions:2 Relays:6} aside:0 leaving:false} towards b0",
 	},
 	{
 		"demand that takes a detour", "", []string{goldenDemand + "42016d"},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:2368480847 leaving:false} towards b0",
+		"{layers:2 activeSpeaker:4 claims:{Regions:2 Relays:6} aside:2368480847 leaving:false} towards b0",
 	},
 	{
 		"demand that is leaving", "", []string{goldenDemand + "4801"},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0 leaving:true} towards b0",
+		"{layers:2 activeSpeaker:4 claims:{Regions:2 Relays:6} aside:0 leaving:true} towards b0",
 	},
 	{
 		"withheld layers", "a1", []string{"1308f48e0315010000001804"},
@@ -95,7 +95,7 @@ var goldenMessages = []struct {
 	{
 		"an answer", "a1", []string{"160908f48e0315010000001d14b7241b25c06ac1d630013a0808f0a204100218283a003a00"},
 		func(r *relay) any { return r.vouched[0].Datings[protocol.Low] },
-		[2]feed.Dating{{From: 69998, After: 3602960e6}, {From: 70001, After: 3603e9}},
+		[2]feed.Watermark{{From: 69998, After: 3602960e6}, {From: 70001, After: 3603e9}},
 	},
 }
 

@@ -20,7 +20,7 @@ func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 		way.Avoided = to.Cause()
 		for _, s := range n.sources.All() {
 			if b := s.branch(to); b != nil && to != s.parent {
-				wanted := b.carried(s.hasFloor()) & s.sending() &^ s.withheld
+				wanted := b.carried(s.isActiveSpeaker()) & s.sending() &^ s.withheld
 				way.Carried.Add(wanted & b.passes())
 				way.Shed.Add(wanted &^ b.passes())
 			}
@@ -51,7 +51,7 @@ func (n *Node) Presences() (presences []inspect.Presence) {
 			if e.source != nil && e.state != ended && e.home == n.Mesh.Self() {
 				presence.Sources = append(presence.Sources, inspect.Source{
 					ID: e.ID, Incarnation: e.Incarnation, Kind: e.Kind.Name(), Participant: e.Participant, Name: e.Name,
-					Home: e.home.Name, Layers: inspect.Layers(e.source.sending()), HasFloor: m.floor == e.ID, Lost: e.state == lost, Since: e.Since,
+					Home: e.home.Name, Layers: inspect.Layers(e.source.sending()), IsActiveSpeaker: m.activeSpeaker == e.ID, Lost: e.state == lost, Since: e.Since,
 				})
 			}
 		}
@@ -78,7 +78,7 @@ func (n *Node) Hops(name string) (hops []inspect.Hop) {
 		if s == nil || s.parent == nil {
 			continue
 		}
-		if wanted := s.asked.carried(s.hasFloor()) & s.sending(); wanted != 0 {
+		if wanted := s.asked.carried(s.isActiveSpeaker()) & s.sending(); wanted != 0 {
 			r := route{s.tree, e.home}
 			if _, known := avoided[r]; !known {
 				avoided[r] = n.Mesh.Avoids(r.tree, r.home)

@@ -98,7 +98,7 @@ func (s *source) lacksStandIn() bool {
 	base := &s.streams[protocol.Low]
 	for layer := protocol.Low + 1; layer < protocol.LayerCount; layer++ {
 		st := &s.streams[layer]
-		if st.cache.Len() > 0 && base.newestAt.Sub(st.newestAt) > repairWait && s.local().named(s.hasFloor()).Has(layer) {
+		if st.cache.Len() > 0 && base.newestAt.Sub(st.newestAt) > repairWait && s.local().named(s.isActiveSpeaker()).Has(layer) {
 			return len(base.recent) == 0 || base.recent[len(base.recent)-1].Ready <= st.newestAt
 		}
 	}
@@ -137,7 +137,7 @@ func (fw *forwarder) serveNeeds(now mono.Time, s *source, layer protocol.Layer) 
 	}
 	for _, b := range s.branches {
 		m := &b.marks[layer]
-		if !(b.carried(s.hasFloor()) & b.passes()).Has(layer) {
+		if !(b.carried(s.isActiveSpeaker()) & b.passes()).Has(layer) {
 			if s.entry == nil {
 				continue // its trunk has yet to decide
 			}
@@ -230,7 +230,7 @@ func (fw *forwarder) replay(now mono.Time, s *source, layer protocol.Layer, b *b
 
 func (fw *forwarder) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 	trail := c.trail
-	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
+	trail.Replay, trail.ActiveSpeaker = true, trail.ActiveSpeaker || s.isActiveSpeaker()
 	if b.marks[c.Layer].opening {
 		trail.Late += now.Sub(c.at)
 	}

@@ -14,10 +14,10 @@ func TestARequestThatWaitedInsideARelayUndoesNoLaterClaim(t *testing.T) {
 	slow.camera(meeting, 1, 1)
 	other.camera(meeting, 2, 1)
 	w.run(time.Second)
-	expect := func(what string, floor int) {
+	expect := func(what string, activeSpeaker int) {
 		t.Helper()
-		if w.run(time.Second); int(slow.floor) != floor || int(other.floor) != floor {
-			t.Errorf("after %s the floor is with %d on a0 and %d on b0, not %d", what, slow.floor, other.floor, floor)
+		if w.run(time.Second); int(slow.activeSpeaker) != activeSpeaker || int(other.activeSpeaker) != activeSpeaker {
+			t.Errorf("after %s the floor is with %d on a0 and %d on b0, not %d", what, slow.activeSpeaker, other.activeSpeaker, activeSpeaker)
 		}
 	}
 	old := feed.TakeFloor{Source: media.KeyOf(meeting, 1), Asked: w.now}
@@ -40,7 +40,7 @@ func TestClaimsThatWaitedTogetherTakeEffectInTheirOrder(t *testing.T) {
 	slow.camera(meeting, 3, 1)
 	w.run(time.Second)
 	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Asked: asked}, feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
-	w.expectFloor(2, time.Second, "a0")
+	w.expectSpeaker(2, time.Second, "a0")
 }
 
 func TestAnOldClaimLosesToALaterOneOfTheSamePerson(t *testing.T) {
@@ -52,7 +52,7 @@ func TestAnOldClaimLosesToALaterOneOfTheSamePerson(t *testing.T) {
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
 	w.run(300 * time.Millisecond)
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Ago: 550 * time.Millisecond})
-	w.expectFloor(2, time.Second, "a0")
+	w.expectSpeaker(2, time.Second, "a0")
 }
 
 func TestALateClaimBeatsOneThatWasKnownBeforeItWhateverItsClock(t *testing.T) {
@@ -64,11 +64,11 @@ func TestALateClaimBeatsOneThatWasKnownBeforeItWhateverItsClock(t *testing.T) {
 	fast.camera(meeting, 3, 1)
 	w.run(3 * time.Second)
 	fast.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
-	w.expectFloor(3, time.Second, "a0", "b0")
+	w.expectSpeaker(3, time.Second, "a0", "b0")
 	asked := w.now
 	w.run(time.Second)
 	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
-	w.expectFloor(2, time.Second, "a0", "b0")
+	w.expectSpeaker(2, time.Second, "a0", "b0")
 }
 
 // A claim is acknowledged when it is read. After a resume it then waits for its source's first packet.
@@ -86,7 +86,7 @@ func TestAClaimThatWaitedBrieflyUndoesNoLaterOne(t *testing.T) {
 				other.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: w.now})
 				w.run(wait)
 				home.send(first)
-				w.expectFloor(2, time.Second, "a0", rivalsHome)
+				w.expectSpeaker(2, time.Second, "a0", rivalsHome)
 			})
 		}
 	}

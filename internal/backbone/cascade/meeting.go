@@ -31,16 +31,16 @@ type meeting struct {
 	orphaned      mesh.RegionSet // see wantAWhile
 	orphanedUntil mono.Time
 
-	floor   protocol.SourceID
-	claim   choice // the newest; a source that had the floor before never gets it back unasked
-	standIn choice // the last of those claims that stood in: see listing.standsIn
-	heads   headCount
-	moves   moves
-	sweptAt mono.Time // its entries were last renewed or expired
+	activeSpeaker protocol.SourceID
+	claim         choice // the newest; a source that was the active speaker before never gets it back unasked
+	standIn       choice // the last of those claims that stood in: see listing.standsIn
+	heads         headCount
+	moves         moves
+	sweptAt       mono.Time // its entries were last renewed or expired
 
-	claimedBy   mono.Time   // when claim had been made, at the latest
-	ownClaim    askedChoice // of those made here, the last to be asked for
-	floorPinned bool        // as the taps were told
+	claimedBy     mono.Time   // when claim had been made, at the latest
+	ownClaim      askedChoice // of those made here, the last to be asked for
+	speakerPinned bool        // as the taps were told
 }
 
 type watch struct {
@@ -48,9 +48,9 @@ type watch struct {
 	feed.Watch
 }
 
-func (m *meeting) floorLayers() (layers media.LayerSet) {
+func (m *meeting) speakerLayers() (layers media.LayerSet) {
 	for _, w := range m.watches {
-		layers |= w.FloorLayers
+		layers |= w.SpeakerLayers
 	}
 	return layers
 }
@@ -73,7 +73,7 @@ func (m *meeting) recorded() bool {
 
 func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	m := n.meeting(request.Meeting)
-	before, had := m.floorLayers(), m.attended()
+	before, had := m.speakerLayers(), m.attended()
 	i := slices.IndexFunc(m.watches, func(w watch) bool { return w.tap == tap })
 	var last feed.Watch
 	if i >= 0 {
@@ -110,7 +110,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	if request.Open() {
 		n.emit(tap, n.farthest(m))
 	}
-	if m.floorLayers() != before {
+	if m.speakerLayers() != before {
 		for _, e := range m.entries.All() {
 			if e.source != nil {
 				n.touch(e.source)
@@ -124,10 +124,10 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
 		if m.regions != mesh.AllRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
-			spoke := e.ID == m.floor
+			spoke := e.ID == m.activeSpeaker
 			n.dropEntry(now, e)
 			if spoke {
-				n.rejudgeFloor(now, m) // the others may never have heard of its claim
+				n.rejudgeSpeaker(now, m) // the others may never have heard of its claim
 			}
 		}
 	}
@@ -147,8 +147,8 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 			}
 		}
 	}
-	if m.floor != 0 {
-		n.emit(tap, m.floorEvent())
+	if m.activeSpeaker != 0 {
+		n.emit(tap, m.speakerEvent())
 	}
 	if m.heads.total != 0 {
 		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.heads.total})

@@ -71,7 +71,7 @@ const (
 	listingCodec
 	listingParticipant
 	listingName
-	listingFloorAt
+	listingSpeakerAt
 	listingAgeMs
 	listingEncoder
 	listingYields
@@ -105,7 +105,7 @@ const (
 
 const (
 	demandLayers = afterKey + iota
-	demandFloor
+	demandSpeaker
 	demandHome
 	demandRegions
 	demandRelays

@@ -98,8 +98,8 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 		n.publish(now, tap, r.Source)
 	case feed.Unpublish:
 		n.unpublish(now, r)
-	case feed.ExpectFloor:
-		n.expectFloor(now, r.Source)
+	case feed.ExpectSpeaker:
+		n.expectSpeaker(now, r.Source)
 	case feed.TakeFloor:
 		n.takeFloor(now, r)
 	case feed.Afford:
@@ -168,7 +168,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 		n.notePresence(e)
 		n.noteSender(e)
 		n.relist(now, e.source)
-		n.judgeFloor(now, m, e)
+		n.judgeSpeaker(now, m, e)
 	case listenerEntry:
 		if e.home != n.Mesh.Self() {
 			n.OnListener(m.name, e.home.ID, e.state == live)

@@ -24,11 +24,11 @@ func TestABackupEncoderGetsTheFloorFromARestartedRelay(t *testing.T) {
 					w, name := newWorld(t, regions, "ab"), fmt.Sprint("a", home)
 					w.relays["b1"].send(feed.Watch{Meeting: meeting, Clients: 1})
 					w.relays[name].encode(mainFeed, "studio")
-					w.expectFloor(mainFeed, time.Second, "b1")
+					w.expectSpeaker(mainFeed, time.Second, "b1")
 					w.relays["b0"].encode(backupFeed, "backup")
-					w.expectFloor(mainFeed, 2*time.Second, "b0", "b1")
+					w.expectSpeaker(mainFeed, 2*time.Second, "b0", "b1")
 					w.crashFor(name, down)
-					w.expectFloor(backupFeed, 2*time.Second-down, "b0", "b1")
+					w.expectSpeaker(backupFeed, 2*time.Second-down, "b0", "b1")
 					if !w.relays["b1"].sources[mainFeed].Unreachable {
 						t.Error("the first encoder is listed as in reach")
 					}
@@ -44,9 +44,9 @@ func TestAPinOnARestartedRelaysSourceHoldsNobodyBack(t *testing.T) {
 	w.relays["b1"].publish(person, 1)
 	w.run(time.Second)
 	w.crashFor("a0", 3*time.Second)
-	w.expectFloor(backupFeed, 2*time.Second, "b0", "b1")
+	w.expectSpeaker(backupFeed, 2*time.Second, "b0", "b1")
 	w.relays["b1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, person)})
-	w.expectFloor(person, time.Second, "b0", "b1")
+	w.expectSpeaker(person, time.Second, "b0", "b1")
 }
 
 func TestAHomeThatOnlyPausedKeepsItsSources(t *testing.T) {

@@ -62,29 +62,29 @@ func (a *arbiter) pinnedAgainst(e *entry) bool {
 	return pinned != nil && pinned != e && !a.senderAbsent(pinned)
 }
 
-// holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere. It tells the taps if the floor's pin has come or gone.
+// holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere. It tells the taps if the active speaker's pin has come or gone.
 func (a *arbiter) holdPin(now mono.Time, m *meeting) {
-	if e := a.pinned(m); e != nil && e.ID != m.floor {
-		a.claimFloor(now, now, media.KeyOf(m.name, e.ID))
+	if e := a.pinned(m); e != nil && e.ID != m.activeSpeaker {
+		a.claimSpeaker(now, now, media.KeyOf(m.name, e.ID))
 	}
-	if m.floorPinned != a.floorIsPinned(m) {
-		a.tellFloor(m)
+	if m.speakerPinned != a.speakerIsPinned(m) {
+		a.tellSpeaker(m)
 	}
 }
 
-func (a *arbiter) floorIsPinned(m *meeting) bool {
+func (a *arbiter) speakerIsPinned(m *meeting) bool {
 	e := a.pinned(m)
-	return e != nil && e.ID == m.floor
+	return e != nil && e.ID == m.activeSpeaker
 }
 
-func (a *arbiter) tellFloor(m *meeting) {
-	m.floorPinned = a.floorIsPinned(m)
-	a.tell(m, m.floorEvent())
+func (a *arbiter) tellSpeaker(m *meeting) {
+	m.speakerPinned = a.speakerIsPinned(m)
+	a.tell(m, m.speakerEvent())
 }
 
-func (m *meeting) floorEvent() feed.FloorChanged {
-	if m.floor == 0 {
-		return feed.FloorChanged{Meeting: m.name}
+func (m *meeting) speakerEvent() feed.ActiveSpeakerChanged {
+	if m.activeSpeaker == 0 {
+		return feed.ActiveSpeakerChanged{Meeting: m.name}
 	}
-	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floorPinned, Claim: m.claim.at, Since: m.claimedBy}
+	return feed.ActiveSpeakerChanged{Meeting: m.name, Source: m.activeSpeaker, Pinned: m.speakerPinned, Claim: m.claim.at, Since: m.claimedBy}
 }

@@ -45,7 +45,7 @@ func newPinnedAda(t *testing.T) *world {
 func (w *world) expectPinned(source protocol.SourceID, relays ...string) {
 	w.t.Helper()
 	w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
-	w.expectFloor(source, 3*time.Second, relays...)
+	w.expectSpeaker(source, 3*time.Second, relays...)
 	for _, name := range relays {
 		if !w.relays[name].pinned {
 			w.t.Fatalf("on %s the floor is not pinned", name)
@@ -57,7 +57,7 @@ func (w *world) expectFree() {
 	w.t.Helper()
 	w.run(time.Second)
 	w.relays["a1"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
-	if w.expectFloor(3, time.Second, "a1"); w.relays["a1"].pinned {
+	if w.expectSpeaker(3, time.Second, "a1"); w.relays["a1"].pinned {
 		w.t.Fatal("the floor is pinned")
 	}
 }

@@ -58,7 +58,7 @@ func TestANeighbourWithNoLinkToASendersNewHomeGetsItsOpeningKeyframe(t *testing.
 	for _, cut := range []map[[2]string]bool{{{"a1", "a2"}: true}, {{"a2", "a1"}: true}, {{"a1", "a2"}: true, {"a2", "a1"}: true}} {
 		for before := time.Duration(0); before <= 600*time.Millisecond; before += 100 * time.Millisecond {
 			w := newWorld(t, []int{3})
-			old, home, cutOff := w.relays["a0"], w.relays["a1"], w.relays["a2"]
+			old, home, isolated := w.relays["a0"], w.relays["a1"], w.relays["a2"]
 			old.publish(1, 1)
 			w.watchEverywhere()
 			w.run(3 * time.Second)
@@ -72,9 +72,9 @@ func TestANeighbourWithNoLinkToASendersNewHomeGetsItsOpeningKeyframe(t *testing.
 			home.publish(1, 2)
 			for range 10 {
 				w.run(100 * time.Millisecond)
-				cutOff.send(feed.WantKeyframe{Source: firstSource, Incarnation: 2})
+				isolated.send(feed.WantKeyframe{Source: firstSource, Incarnation: 2})
 			}
-			if gap := cutOff.longestGap(protocol.Low, moved); gap > 800*time.Millisecond-before {
+			if gap := isolated.longestGap(protocol.Low, moved); gap > 800*time.Millisecond-before {
 				t.Errorf("with %v cut %v before the move, it had no frame for %v", cut, before, gap)
 			}
 		}

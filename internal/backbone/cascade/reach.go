@@ -8,13 +8,13 @@ import (
 // reach is whether sources may be live that this relay cannot have heard of.
 type reach struct {
 	cut   bool
-	until mono.Time // when their entries will have come, if the cut has just healed
+	until mono.Time // when their entries will have come, if the partition has just healed
 }
 
 // tendReach tells every tap of a change in that.
 func (d *directory) tendReach(now mono.Time) {
 	r := &d.reach
-	if d.Mesh.MayBeCut() {
+	if d.Mesh.MayBePartitioned() {
 		r.until = now.Add(newsSpan + d.Mesh.Farthest())
 	}
 	if cut := now < r.until; cut != r.cut {

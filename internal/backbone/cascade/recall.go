@@ -7,7 +7,7 @@ import (
 	"trunkline/protocol"
 )
 
-// recallVoices gives a new recorder the cached sound of this relay's own senders, which a cut may have kept from the others.
+// recallVoices gives a new recorder the cached sound of this relay's own senders, which a partition may have kept from the others.
 func (n *Node) recallVoices(tap Tap, m *meeting) {
 	for _, e := range m.entries.All() {
 		s := e.source

@@ -17,11 +17,11 @@ func TestARestatedClaimDoesNotUndoALaterOne(t *testing.T) {
 			w.relays["b0"].publish(2, 1)
 			w.run(time.Second)
 			w.relays["a0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 1), Ago: 500 * time.Millisecond})
-			w.expectFloor(1, 2*time.Second, "a0", "b0")
+			w.expectSpeaker(1, 2*time.Second, "a0", "b0")
 			w.relays["b0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
 			w.run(lead)
 			w.relays["a0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 1), Ago: 2*time.Second + lead})
-			w.expectFloor(2, time.Second, "a0", "b0")
+			w.expectSpeaker(2, time.Second, "a0", "b0")
 		})
 	}
 }
@@ -33,7 +33,7 @@ func adaSpeaks(w *world) uint64 {
 	return w.relays["a0"].claim
 }
 
-// adaRestates on her next relay. She has only just heard that she had the floor.
+// adaRestates on her next relay. She has only just heard that she was the active speaker.
 func adaRestates(r *relay, version uint64) {
 	r.send(oneClient, adasCamera(2), feed.TakeFloor{Source: media.KeyOf(meeting, 2), Ago: time.Millisecond, Claim: version})
 }
@@ -48,7 +48,7 @@ func TestAFloorThatWasHeardOfLateUndoesNoLaterClaim(t *testing.T) {
 				w.relays["a0"].down = true
 				w.run(lead)
 				adaRestates(w.relays[next], version)
-				w.expectFloor(3, 3*time.Second, "a1", next, "b0")
+				w.expectSpeaker(3, 3*time.Second, "a1", next, "b0")
 			})
 		}
 	}
@@ -64,7 +64,7 @@ func TestAFloorThatIsRestatedByItsVersionBeatsAnEarlierClaim(t *testing.T) {
 				w.relays["a0"].down = true
 				w.run(away)
 				adaRestates(w.relays[next], version)
-				w.expectFloor(2, 3*time.Second, "a1", next, "b0")
+				w.expectSpeaker(2, 3*time.Second, "a1", next, "b0")
 			})
 		}
 	}
@@ -77,17 +77,17 @@ func TestAClaimThatWasLostWithItsRelayIsRestatedByItsVersion(t *testing.T) {
 		w.cut = map[[2]string]bool{{"a0", "a1"}: true, {"a0", "a2"}: true, {"a0", "b0"}: true}
 		version := adaSpeaks(w)
 		w.relays["a0"].down = true
-		w.expectFloor(3, time.Second, "a1")
+		w.expectSpeaker(3, time.Second, "a1")
 		adaRestates(w.relays["a1"], version)
-		w.expectFloor(2, 3*time.Second, "a1", "b0")
+		w.expectSpeaker(2, 3*time.Second, "a1", "b0")
 	})
 }
 
 func TestAVersionThatIsTooHighLocksNobodyOutOfTheFloor(t *testing.T) {
 	forEachWrongClock(t, func(_ *testing.T, w *world) {
 		adaRestates(w.relays["a1"], math.MaxUint64)
-		w.expectFloor(2, time.Second, "a1", "b0")
+		w.expectSpeaker(2, time.Second, "a1", "b0")
 		w.relays["b0"].send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
-		w.expectFloor(3, time.Second, "a1", "b0")
+		w.expectSpeaker(3, time.Second, "a1", "b0")
 	})
 }

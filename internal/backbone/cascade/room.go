@@ -42,11 +42,11 @@ type room struct {
 
 // load is what one source asks of a trunk.
 type load struct {
-	lot     mesh.Lot
-	meeting uint16
-	base    units.Rate
-	full    units.Rate // without the floor
-	floor   units.Rate // more with it
+	lot           mesh.Lot
+	meeting       uint16
+	base          units.Rate
+	full          units.Rate // without the floor
+	activeSpeaker units.Rate // more with it
 }
 
 // lotOf keeps a meeting's sources together, so that few meetings need room for a speaker on two ways.
@@ -77,10 +77,10 @@ func accumulate(loads []load) {
 	for i := range loads {
 		l := &loads[i]
 		if l.meeting != last.meeting {
-			last.floor = 0
+			last.activeSpeaker = 0
 		}
-		l.floor = max(l.floor, last.floor)
-		l.base, l.full = last.base+l.base, last.full+l.full+l.floor-last.floor
+		l.activeSpeaker = max(l.activeSpeaker, last.activeSpeaker)
+		l.base, l.full = last.base+l.base, last.full+l.full+l.activeSpeaker-last.activeSpeaker
 		last = *l
 	}
 }
@@ -120,7 +120,7 @@ func (fw *forwarder) loads(now mono.Time, to *neighbour) (loads []load) {
 				r.barred[key] = d
 				fw.follow(now, s, s.entry.home)
 			} else if s.entry.meeting.wanting(s.entry.home.Region).has(to) {
-				d = demand{layers: media.Only(protocol.Low), floor: media.Only(protocol.High)}
+				d = demand{layers: media.Only(protocol.Low), activeSpeaker: media.Only(protocol.High)}
 			}
 		}
 		if d == (demand{}) {

@@ -289,7 +289,7 @@ func TestARelayThatDropsADoubtfulSpeakerGivesTheFloorToTheLastThatItKnows(t *tes
 	}
 	later.down = true
 	w.run(time.Second)
-	if gateway.send(feed.Watch{Meeting: meeting, Clients: 1}); gateway.floor != 1 {
-		t.Errorf("its floor is with source %d", gateway.floor)
+	if gateway.send(feed.Watch{Meeting: meeting, Clients: 1}); gateway.activeSpeaker != 1 {
+		t.Errorf("its floor is with source %d", gateway.activeSpeaker)
 	}
 }

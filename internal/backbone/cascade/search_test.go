@@ -415,7 +415,7 @@ func BenchmarkSearch(b *testing.B) {
 	}
 }
 
-// healAmongMeetings cuts the first regions off, among 5,000 meetings. It returns how long after the cut's end a picture crosses again.
+// healAmongMeetings cuts the first regions off, among 5,000 meetings. It returns how long after the partition's end a picture crosses again.
 func healAmongMeetings(w *world, regions int) time.Duration {
 	viewer := w.inland(3)[0]
 	w.inland(0)[0].publish(1, 1)

@@ -13,18 +13,18 @@ import (
 	"trunkline/protocol"
 )
 
-// cutAfter outlasts the time between the first and the last relay of a region noticing a crash.
-const cutAfter = link.LocalHeartbeat * 5 / 4
+// partitionedAfter outlasts the time between the first and the last relay of a region noticing a crash.
+const partitionedAfter = link.LocalHeartbeat * 5 / 4
 
 // tendFlooding floods this relay's entries while it lacks a link to some relay of its part.
 func (d *directory) tendFlooding(now mono.Time) {
 	if d.Mesh.HearsItsPart() {
-		d.cutSince = 0
-	} else if d.cutSince == 0 {
-		d.cutSince = now
+		d.partitionedSince = 0
+	} else if d.partitionedSince == 0 {
+		d.partitionedSince = now
 	}
 	was := d.flooding
-	d.flooding = d.cutSince != 0 && now.Sub(d.cutSince) >= cutAfter
+	d.flooding = d.partitionedSince != 0 && now.Sub(d.partitionedSince) >= partitionedAfter
 	if was == d.flooding {
 		return
 	}
@@ -126,7 +126,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
-		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
+		Uint(listingSpeakerAt, e.speakerAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
 		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
 		Uint(listingUnconfirmed, uint64(e.Unconfirmed)).Uint(listingRank, e.Studio.Rank).Bool(listingStandsBy, e.Studio.Yields).
@@ -149,7 +149,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)
 	e.Absent, e.Stale = readLayers(&f, listingAbsent)&^media.Only(protocol.Low), readLayers(&f, listingStale)
 	e.Unconfirmed, e.Studio = readLayers(&f, listingUnconfirmed), feed.Studio{Rank: f.Uint(listingRank), Yields: f.Bool(listingStandsBy)}
-	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
+	e.speakerAt, e.born = f.Uint(listingSpeakerAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
 	for layer := range e.Rates {
 		e.Rates[layer] = units.Rate(uint32(f.Uint(listingRate + tagged.Tag(layer))))
 	}
@@ -195,9 +195,9 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	}
 	fresh.meeting = n.meeting(name)
 	n.find(fresh.meeting, 1<<fresh.home.Region)
-	claim, floor := fresh.meeting.claim, fresh.meeting.floor
+	claim, activeSpeaker := fresh.meeting.claim, fresh.meeting.activeSpeaker
 	n.update(now, &fresh)
 	n.noteClaimAge(now, &fresh, claimAgeMs, claim)
 	n.adoptVacated(now, fresh.meeting, &fresh)
-	n.defendFloor(now, fresh.meeting, floor)
+	n.defendSpeaker(now, fresh.meeting, activeSpeaker)
 }

@@ -23,9 +23,9 @@ func (fw *forwarder) allocate(to *neighbour) {
 		}
 		want := congestion.Want{
 			Meeting: uint32(s.key.Meeting), Rank: 1, Audio: s.entry.Kind == media.Microphone, Rates: s.entry.Rates,
-			Wanted: b.carried(s.hasFloor()) &^ (s.withheld | to.unaffordable), Flowing: b.flowing, Leaving: b.leaving,
+			Wanted: b.carried(s.isActiveSpeaker()) &^ (s.withheld | to.unaffordable), Flowing: b.flowing, Leaving: b.leaving,
 		}
-		if s.hasFloor() {
+		if s.isActiveSpeaker() {
 			want.Rank = 0
 		}
 		if s.entry.state != live || s.parent == to {
@@ -71,7 +71,7 @@ func (b *branch) passes() media.LayerSet { return b.allowed &^ b.peer.unaffordab
 
 // withheldFrom is the live layers that a branch will not get for want of capacity or CPU, here or further up.
 func (s *source) withheldFrom(b *branch) media.LayerSet {
-	shed := b.carried(s.hasFloor()) &^ b.passes()
+	shed := b.carried(s.isActiveSpeaker()) &^ b.passes()
 	if s.entry == nil || s.entry.state != live {
 		return 0
 	}

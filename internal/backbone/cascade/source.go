@@ -35,8 +35,8 @@ type source struct {
 	incarnation   uint32
 	streams       [protocol.LayerCount]stream
 	early         []earlyPacket
-	floorUntil    mono.Time
-	expectedUntil mono.Time          // see expectFloor
+	speakerUntil  mono.Time
+	expectedUntil mono.Time          // see expectSpeaker
 	announced     feed.SourceChanged // to the taps; zero for nothing
 }
 
@@ -59,7 +59,9 @@ type branch struct {
 	marks       [protocol.LayerCount]mark
 }
 
-func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
+func (s *source) isActiveSpeaker() bool {
+	return s.entry != nil && s.entry.meeting.activeSpeaker == s.key.ID
+}
 
 // home is where demand is to go, or nil if the source does not send.
 func (s *source) home() *mesh.Relay {
@@ -81,7 +83,7 @@ func (s *source) branch(peer *neighbour) *branch {
 	return nil
 }
 
-// reallocate has each thin trunk that carries the source choose its layers again.
+// reallocate has each low-bandwidth trunk that carries the source choose its layers again.
 func (s *source) reallocate() {
 	for _, b := range s.branches {
 		b.peer.reallocate = b.peer.reallocate || !b.peer.roomy

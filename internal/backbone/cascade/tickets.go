@@ -13,7 +13,7 @@ import (
 //   - The home makes one for each other region, once: its cache takes no Seq twice.
 //   - The relay at which the packet starts, or enters a region, makes one for each other relay there.
 //   - send moves tickets from the cached copy to the new one, and spends the neighbour's own. A transfer moves more of them there later.
-//   - A link delivers what it is given at most once, also when parity rebuilds it.
+//   - A link delivers what it is given at most once, also when FEC rebuilds it.
 //
 // So each ticket exists once and is spent once, and a packet is sent to no region or relay twice, nor back to one
 // that had it. That needs no clock and no right route. A ticket that is lost with a link or a relay is never made

@@ -90,7 +90,7 @@ func (fw *forwarder) receiveTransfer(now mono.Time, from *neighbour, f *tagged.F
 	st.transfers = append(slices.Delete(st.transfers, 0, max(0, len(st.transfers)+1-maxTransfers)), t)
 	for _, b := range s.branches {
 		b.transferred = b.transferred.Without(t.tickets)
-		if from := b.marks[layer].from; from != 0 && (b.carried(s.hasFloor()) & b.passes()).Has(protocol.Layer(layer)) {
+		if from := b.marks[layer].from; from != 0 && (b.carried(s.isActiveSpeaker()) & b.passes()).Has(protocol.Layer(layer)) {
 			fw.replay(now, s, protocol.Layer(layer), b, max(from, t.first))
 		}
 	}

@@ -58,10 +58,10 @@ func (fw *forwarder) treeOf(s *source) *mesh.Tree {
 	return fw.Mesh.Tree(lotOf(s.key), s.entry != nil && s.entry.ahead)
 }
 
-// tendAhead has a home say whether its source takes the speaker's tree. A relay that only carries it cannot know who has the floor.
+// tendAhead has a home say whether its source takes the speaker's tree. A relay that only carries it cannot know who is the active speaker.
 func (fw *forwarder) tendAhead(now mono.Time, e *entry) {
 	s, says := e.source, e.listing
-	says.ahead = (s.hasFloor() || now < s.floorUntil) && fw.Mesh.Tree(lotOf(s.key), true) != fw.Mesh.Tree(lotOf(s.key), false)
+	says.ahead = (s.isActiveSpeaker() || now < s.speakerUntil) && fw.Mesh.Tree(lotOf(s.key), true) != fw.Mesh.Tree(lotOf(s.key), false)
 	if says.ahead != e.ahead {
 		fw.directory.originate(now, e.meeting, e.key, says)
 	}

@@ -24,8 +24,8 @@ func TestALateRelayAgreesThatNobodyHasTheFloor(t *testing.T) {
 
 	late.send(feed.Watch{Meeting: meeting, Clients: 1})
 	w.run(time.Minute)
-	if late.floor != home.floor || late.floor != other.floor {
-		t.Errorf("after a minute the floor is with %d on a0, %d on a1 and %d on b0", home.floor, other.floor, late.floor)
+	if late.activeSpeaker != home.activeSpeaker || late.activeSpeaker != other.activeSpeaker {
+		t.Errorf("after a minute the floor is with %d on a0, %d on a1 and %d on b0", home.activeSpeaker, other.activeSpeaker, late.activeSpeaker)
 	}
 }
 
@@ -42,8 +42,8 @@ func TestAClaimBeatsAVacatedOneFromAClockThatIsAhead(t *testing.T) {
 	late.camera(meeting, 3, 1)
 	w.run(time.Second)
 	late.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
-	if w.run(time.Second); stays.floor != 3 || ahead.floor != 3 || late.floor != 3 {
-		t.Errorf("the floor is with %d on a0, %d on a1 and %d on b0", stays.floor, ahead.floor, late.floor)
+	if w.run(time.Second); stays.activeSpeaker != 3 || ahead.activeSpeaker != 3 || late.activeSpeaker != 3 {
+		t.Errorf("the floor is with %d on a0, %d on a1 and %d on b0", stays.activeSpeaker, ahead.activeSpeaker, late.activeSpeaker)
 	}
 }
 
@@ -59,8 +59,8 @@ func TestTheLoserOfATieDoesNotInheritTheFloor(t *testing.T) {
 	winner.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 3), Incarnation: 1, Ended: true})
 	w.run(time.Second)
 	loser.send(feed.Publish{Source: feed.Source{Meeting: meeting, ID: 2, Incarnation: 1, Turns: 1}})
-	if w.run(time.Second); loser.floor != 0 || winner.floor != 0 {
-		t.Errorf("the floor is with %d on a0 and %d on b0", loser.floor, winner.floor)
+	if w.run(time.Second); loser.activeSpeaker != 0 || winner.activeSpeaker != 0 {
+		t.Errorf("the floor is with %d on a0 and %d on b0", loser.activeSpeaker, winner.activeSpeaker)
 	}
 }
 
@@ -72,12 +72,12 @@ func TestASpeakerThatHasExpiredBehindACutHasTheFloorAgain(t *testing.T) {
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
 	w.run(time.Second)
 	w.shape("ab", 0, 1)
-	if w.run(30 * time.Second); far.floor != 0 {
+	if w.run(30 * time.Second); far.activeSpeaker != 0 {
 		t.Fatal("the speaker has not expired")
 	}
 	w.shape("ab", 0, 0)
-	if w.run(10 * time.Second); home.floor != 2 || far.floor != 2 {
-		t.Errorf("the floor is with %d on a0 and %d on b0", home.floor, far.floor)
+	if w.run(10 * time.Second); home.activeSpeaker != 2 || far.activeSpeaker != 2 {
+		t.Errorf("the floor is with %d on a0 and %d on b0", home.activeSpeaker, far.activeSpeaker)
 	}
 }
 
@@ -87,13 +87,13 @@ func TestASpeakerWhoseCameraEndsAndReturnsInACutHasTheFloorNowhere(t *testing.T)
 		home := w.relays["a0"]
 		w.watchEverywhere()
 		home.send(adasCamera(1), feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
-		w.expectFloor(2, 3*time.Second, "a0", "b1")
+		w.expectSpeaker(2, 3*time.Second, "a0", "b1")
 		w.shape("ab", 0, 1)
 		w.run(time.Second)
 		home.send(adaStops(true), adasCamera(1))
 		w.run(rest)
 		w.shape("ab", 0, 0)
-		w.expectFloor(0, 4*time.Second, "a0", "a1", "b0", "b1")
+		w.expectSpeaker(0, 4*time.Second, "a0", "a1", "b0", "b1")
 	}
 }
 
@@ -108,5 +108,5 @@ func TestASpeakerWhoResumesWhereNobodyKnewOfTheClaimKeepsTheFloorEverywhere(t *t
 	next := w.inland(1)[len(w.inland(1))-1]
 	w.relays["b0"].down = true
 	next.camera(meeting, 2, 2)
-	w.expectFloor(2, 5*time.Second, "a0", next.Name)
+	w.expectSpeaker(2, 5*time.Second, "a0", next.Name)
 }

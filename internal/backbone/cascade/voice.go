@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// soundWait is how long a missing packet holds a voice up. It covers a trunk's parity, and not a round trip.
+	// soundWait is how long a missing packet holds a voice up. It covers a trunk's FEC, and not a round trip.
 	soundWait = 35 * time.Millisecond
 	// soundStale is the age at which a packet is no longer worth playing.
 	soundStale = 2*tick + soundWait

@@ -95,12 +95,12 @@ func TestOnlyARecorderIsReplayedSoundAndOnlyTheStartOfAVoice(t *testing.T) {
 
 func TestAPinHoldsEverywhereAndOutlivesTheHostsRelay(t *testing.T) {
 	w := newWorld(t, []int{2, 3, 2}, "ab", "bc")
-	expect := func(when string, floor protocol.SourceID, pinned bool) {
+	expect := func(when string, activeSpeaker protocol.SourceID, pinned bool) {
 		t.Helper()
 		w.run(time.Second)
 		for name, r := range w.relays {
-			if !r.down && (r.floor != floor || r.pinned != pinned) {
-				t.Fatalf("%s, %s has the floor at %d, pinned %t", when, name, r.floor, r.pinned)
+			if !r.down && (r.activeSpeaker != activeSpeaker || r.pinned != pinned) {
+				t.Fatalf("%s, %s has the floor at %d, pinned %t", when, name, r.activeSpeaker, r.pinned)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
 	// A trunk that is thin, or whose voices take over voiceShare, is scant with less than scantRoom times its voices and base layers.
-	// Voices then go without parity and repair of their own, which cost half as much again, and a base layer starts as soon as it fits.
+	// Voices then go without FEC and repair of their own, which cost half as much again, and a base layer starts as soon as it fits.
 	scantRoom, voiceShare = 1.5, 0.1
 	// It then stays up to scantKeep times that, or mostOverKeep more, since its own first keyframe raises its measured rate.
 	scantKeep, mostOverKeep = 1.1, 100 * units.Kbps
@@ -109,14 +109,14 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 		if step == -1 || !r.OK() {
 			l.budgetNew = l.estimator.Update(now) || l.budgetNew
 			l.guard.observe(int(counter-first), l.estimator.Loss())
-			l.ration.recount()
+			l.controlBudget.recount()
 			l.setPace()
 			l.pacer.SetQueue(l.estimator.Queue())
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
 		l.room.count(counter, step == 1)
-		if l.ration.report(counter, step == 1) {
+		if l.controlBudget.report(counter, step == 1) {
 			l.noteFate(now, step == 1)
 		}
 		if step == 1 {
@@ -147,10 +147,10 @@ func (l *Link) BudgetChanged() bool { return l.budgetNew }
 // It reports whether the trunk has so much room to spare that a new stream may start unasked.
 // away is the payload that goes another way for want of room, so that the trunk goes on looking for more.
 func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
-	l.estimator.Survey()
+	l.estimator.ProbeAtStartup()
 	cost, budget := l.overhead(), l.budget()
 	bases, voices := baseRates(wants)
-	l.guard.scant = budget.Keep < bases.Times(scantRoom) && (l.outbox.thin || budget.Keep.Times(voiceShare) < voices)
+	l.guard.scant = budget.Keep < bases.Times(scantRoom) && (l.outbox.lowBandwidth || budget.Keep.Times(voiceShare) < voices)
 	if l.guard.scant {
 		over := min(scantKeep, 1+float64(mostOverKeep)/float64(budget.Keep))
 		budget = congestion.Budget{Raise: budget.Keep, Keep: budget.Keep.Times(over), Reserve: 1 - (1-budget.Reserve)/over}
@@ -203,11 +203,11 @@ func (l *Link) blind() bool {
 }
 
 // Retire ends a trunk link's probes, and returns what it has found for the next link to Succeed it with.
-func (l *Link) Retire() congestion.Legacy {
+func (l *Link) Retire() congestion.InheritedEstimate {
 	l.retired = true
-	l.ration.retire()
+	l.controlBudget.retire()
 	l.SetOverlap(true)
-	return l.estimator.Legacy()
+	return l.estimator.InheritedEstimate()
 }
 
 // SetOverlap says whether the trunk has both a retired link and its successor. Each then takes half of any limit.
@@ -225,8 +225,8 @@ func (l *Link) setPace() {
 }
 
 // Succeed starts a trunk's link from what the one before it has measured.
-func (l *Link) Succeed(now mono.Time, legacy congestion.Legacy) {
-	l.estimator.Succeed(now, legacy)
+func (l *Link) Succeed(now mono.Time, inherited congestion.InheritedEstimate) {
+	l.estimator.Succeed(now, inherited)
 	l.setPace()
 }
 
@@ -237,7 +237,9 @@ func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
 func (l *Link) Wide() bool { return l.estimator.Wide() }
 
 // Limit is what a trunk's link knows of its limit, given what it last returned; see congestion.Estimator.Limit.
-func (l *Link) Limit(told congestion.Legacy) congestion.Legacy { return l.estimator.Limit(told) }
+func (l *Link) Limit(told congestion.InheritedEstimate) congestion.InheritedEstimate {
+	return l.estimator.Limit(told)
+}
 
 // Inherit tells a trunk's link that the one before it was Wide, so that it takes the load at once.
 func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }

@@ -29,15 +29,15 @@ const (
 )
 
 const (
-	// A trunk's heartbeats also carry the feedback for its estimate. On a thin trunk, a link with no media beats as a local one does.
+	// A trunk's heartbeats also carry the feedback for its estimate. On a low-bandwidth trunk, a link with no media beats as a local one does.
 	trunkHeartbeat = 50 * time.Millisecond
 	// LocalHeartbeat is the longest silence of a healthy link inside a region.
 	LocalHeartbeat = 100 * time.Millisecond
 	// After suspectAfter of silence a link pings every pingEvery, so that a few lost heartbeats do not end it.
 	suspectAfter = 170 * time.Millisecond
 	pingEvery    = 25 * time.Millisecond
-	// thinGap is the least time between two control packets on a thin trunk.
-	thinGap = 40 * time.Millisecond
+	// lowBandwidthGap is the least time between two control packets on a low-bandwidth trunk.
+	lowBandwidthGap = 40 * time.Millisecond
 	// ackDelay lets one packet acknowledge several messages.
 	ackDelay = 10 * time.Millisecond
 	// The least round trip is taken over one to two of these, so that a queue does not count as distance.
@@ -81,9 +81,9 @@ func (p *pulse) measure(now mono.Time, sample time.Duration) {
 // Watch has heartbeats leave this often while media comes, so that a closed port is soon found. Zero ends that.
 func (l *Link) Watch(every time.Duration) { l.pulse.watch = every }
 
-// SetThin says whether a trunk has so little room that control would crowd its base layers out. Loss then
+// SetLowBandwidth says whether a trunk has so little room that control would crowd its base layers out. Loss then
 // brings no flurry of pings and answers, and messages are not repeated ahead of loss.
-func (l *Link) SetThin(thin bool) { l.outbox.thin = thin }
+func (l *Link) SetLowBandwidth(lowBandwidth bool) { l.outbox.lowBandwidth = lowBandwidth }
 
 func (l *Link) controlBy(at mono.Time) {
 	l.pulse.next = min(l.pulse.next, at)
@@ -108,8 +108,8 @@ func (l *Link) controlDue() mono.Time {
 	if l.heard != 0 {
 		due = min(due, max(l.heard.Add(l.suspectAfter()), l.pulse.last.Add(pingEvery)))
 	}
-	if l.outbox.thin {
-		due = max(due, l.pulse.last.Add(thinGap))
+	if l.outbox.lowBandwidth {
+		due = max(due, l.pulse.last.Add(lowBandwidthGap))
 	}
 	return due
 }
@@ -133,7 +133,7 @@ func (l *Link) sendControl(now mono.Time) {
 
 	// All of a relay's links beat together, so that it wakes once for them.
 	beat := mono.Time(LocalHeartbeat)
-	if standsBy := l.outbox.thin && now.Sub(l.pulse.mediaAt) > time.Second; l.rests(now) {
+	if standsBy := l.outbox.lowBandwidth && now.Sub(l.pulse.mediaAt) > time.Second; l.rests(now) {
 		beat = mono.Time(l.stretch(LocalHeartbeat))
 	} else if l.trunk && !standsBy {
 		beat = mono.Time(trunkHeartbeat)

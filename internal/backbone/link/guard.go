@@ -8,7 +8,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// The guard decides how much parity a trunk sends ahead of any loss. Every row covers all recent
+// The guard decides how much FEC a trunk sends ahead of any loss. Every row covers all recent
 // packets, so rows sent for one stream protect the others too. It earns an allowance from the media
 // that it sends, and spends it on the speaker's keyframes first, then on the speaker's other frames
 // and on audio, then on the rest. All of it scales with the measured loss.
@@ -36,7 +36,7 @@ const (
 	backgroundRun = 6
 	idleWait      = 8 * time.Millisecond
 
-	// Parity starts at a loss of faintLoss, and is at full strength from fullLoss.
+	// FEC starts at a loss of faintLoss, and is at full strength from fullLoss.
 	faintLoss = 0.001
 	fullLoss  = 0.003
 	// Beyond heavyLoss the allowance grows with the loss.
@@ -69,7 +69,7 @@ type guard struct {
 func newGuard() guard { return guard{loss: fullLoss, blocks: 1, allowance: maxAllowance / 2} }
 
 // observe takes the estimator's figure for the random loss, after a report on so many packets. That
-// figure has a short memory, and bursts on a thin trunk are many seconds apart.
+// figure has a short memory, and bursts on a low-bandwidth trunk are many seconds apart.
 func (g *guard) observe(packets int, loss float64) {
 	for g.seen += packets; g.seen >= lossBlock; g.seen -= lossBlock {
 		g.blocks = min(g.blocks+1, lossBlocks)
@@ -102,7 +102,7 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	if g.bare == 1 {
 		g.bareSince = now
 	}
-	if !header.Floor && header.Kind != media.Microphone {
+	if !header.ActiveSpeaker && header.Kind != media.Microphone {
 		return
 	}
 	if header.Key && header.Kind != media.Microphone {

@@ -16,7 +16,7 @@ const (
 	// That policer has guardIntervalRoom times the base layers' rate, or leastGuardIntervalRate.
 	guardIntervalRoom      = 1.8
 	leastGuardIntervalRate = 700 * units.Kbps
-	// No packet waits longer for that. It is less than parityWait.
+	// No packet waits longer for that. It is less than fecWait.
 	mostGuardInterval = 90 * time.Millisecond
 	// Silence is saved up for guardIntervalSavings, and is kept until guardIntervalSpan after the last packet of a higher layer.
 	guardIntervalSavings = 250 * time.Millisecond

@@ -8,7 +8,7 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/backbone/parity"
+	"trunkline/internal/backbone/fec"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/wire"
@@ -62,20 +62,20 @@ type Link struct {
 	now     mono.Time // of the Receive in progress
 	header  wire.MediaHeader
 
-	pulse    pulse
-	mind     mind
-	sampler  sampler
-	outbox   outbox
-	inbox    inbox
-	arrivals arrivals
+	pulse     pulse
+	keepAlive keepAlive
+	sampler   sampler
+	outbox    outbox
+	inbox     inbox
+	arrivals  arrivals
 
 	queue         queue // of media
 	repairs       queue
 	bulk          bulk
 	sent          history
 	guard         guard
-	ration        ration
-	decoder       parity.Decoder
+	controlBudget controlBudget
+	decoder       fec.Decoder
 	losses        []loss
 	estimator     *congestion.Estimator // on trunks
 	pacer         congestion.Pacer
@@ -91,11 +91,11 @@ type Link struct {
 	sightedAt     mono.Time // when the reports were last up to date
 }
 
-// New starts a link. A trunk's link controls congestion and sends parity ahead of loss.
+// New starts a link. A trunk's link controls congestion and sends FEC ahead of loss.
 func New(now mono.Time, secrets *Secrets, trunk bool, handler Handler, scratch *Scratch) *Link {
 	l := &Link{
 		handler: handler, scratch: scratch, sealer: newSealer(secrets), trunk: trunk,
-		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(), ration: newRation(trunk),
+		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(), controlBudget: newControlBudget(trunk),
 	}
 	l.outbox.window = localWindow
 	if trunk {
@@ -123,12 +123,12 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	switch prefix.Type {
 	case wire.Media:
 		readable = wire.MediaStart + wire.MediaHeaderSize
-	case wire.Parity:
-		readable += wire.ParityHeaderSize
+	case wire.FEC:
+		readable += wire.FECHeaderSize
 	default:
 	}
 	ended := !l.Alive(now)
-	if ended && (!l.Lingers(now) || prefix.Type != wire.Media && prefix.Type != wire.Parity) {
+	if ended && (!l.Lingers(now) || prefix.Type != wire.Media && prefix.Type != wire.FEC) {
 		return
 	}
 	body, counter, ok := l.sealer.open(prefix, packet, readable)
@@ -141,7 +141,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 		l.expires = 0
 	}
 	l.stir(now, prefix.Type)
-	l.mind.hear(arrived)
+	l.keepAlive.hear(arrived)
 	l.sampler.count(counter)
 	l.release(now)
 	if first {
@@ -157,8 +157,8 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	case wire.Media:
 		l.pulse.mediaAt = now
 		l.receiveMedia(now, packet[wire.PrefixSize:readable], body)
-	case wire.Parity:
-		l.receiveParity(now, packet[wire.PrefixSize:readable], body)
+	case wire.FEC:
+		l.receiveFEC(now, packet[wire.PrefixSize:readable], body)
 	case wire.Datagram:
 		l.handler.Datagram(now, body)
 	default:
@@ -215,9 +215,9 @@ func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 	counter := l.sealer.next
 	packet := l.sealer.seal(readable, secret)
 	l.stir(now, l.sealer.prefix.Type)
-	charged := l.ration.charge(l.sealer.prefix.Type, len(packet))
+	charged := l.controlBudget.charge(l.sealer.prefix.Type, len(packet))
 	if l.trunk {
-		l.ration.await(counter, charged)
+		l.controlBudget.await(counter, charged)
 		l.guardInterval.spend(now, len(packet)+ipOverhead)
 		l.estimator.Sent(now, uint16(counter), len(packet)+ipOverhead)
 		l.pacer.Spend(now, len(packet)+ipOverhead)

@@ -68,7 +68,7 @@ func TestParityFollowsTheLoss(t *testing.T) {
 		stream(p, 8*time.Second)
 		p.a.bytes = [8]int{}
 		stream(p, 5*time.Second)
-		if share := float64(p.a.bytes[wire.Parity]) / float64(p.a.bytes[wire.Media]); share < limits[0] || share > limits[1] {
+		if share := float64(p.a.bytes[wire.FEC]) / float64(p.a.bytes[wire.Media]); share < limits[0] || share > limits[1] {
 			t.Errorf("at a loss of %v, parity is %.3f of media", loss, share)
 		}
 	}
@@ -154,7 +154,7 @@ func TestHandshakeNeedsTheKeyAndAFreshNonce(t *testing.T) {
 func FuzzBodies(f *testing.F) {
 	f.Add(byte(wire.Control), []byte(tagged.Writer(nil).Uint32(controlStamp, 1).Uint32(controlEcho, 1).Uint(controlNextSeq, 9).
 		Bytes(controlArrivals, []byte{0, 0, 2, 1}).Bytes(controlLosses, []byte{1, 0, 0, 0}).Bytes(controlChunk, []byte{1, 'x'})))
-	f.Add(byte(wire.Parity), []byte{0, 0, 2, 1, 7, 7, 7})
+	f.Add(byte(wire.FEC), []byte{0, 0, 2, 1, 7, 7, 7})
 	f.Add(byte(wire.Media), make([]byte, 40))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		if _, err := ParseHello(body, []cluster.Key{testKey}); err == nil {
@@ -164,7 +164,7 @@ func FuzzBodies(f *testing.F) {
 		p.b.SendMedia(p.now, &wire.MediaHeader{}, nil)
 		p.run(time.Millisecond)
 		body = body[:min(len(body), maxBody)]
-		readable := min(len(body), map[wire.Type]int{wire.Media: 2 + wire.MediaHeaderSize, wire.Parity: wire.ParityHeaderSize}[wire.Type(kind&7)])
+		readable := min(len(body), map[wire.Type]int{wire.Media: 2 + wire.MediaHeaderSize, wire.FEC: wire.FECHeaderSize}[wire.Type(kind&7)])
 		p.a.transmit(p.now, append(p.a.begin(wire.Type(kind&7)), body[:readable]...), body[readable:])
 		p.run(200 * time.Millisecond)
 		if p.b.largest > wire.MaxDatagram {

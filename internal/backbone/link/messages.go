@@ -70,21 +70,21 @@ func (l *Link) Delivered() int64 { return l.outbox.acked }
 func (l *Link) Backlogged() bool { return l.outbox.end()-l.outbox.sent > localWindow/4 }
 
 type outbox struct {
-	window    int64
-	rate      units.Rate // of a trunk's messages
-	spent     int        // of the burst, as of spentAt
-	spentAt   mono.Time
-	thin      bool // see SetThin
-	unacked   []byte
-	acked     int64 // the offset of unacked in the stream
-	sent      int64
-	urgentEnd int64
-	repeats   int
-	repeatAt  mono.Time
-	resendAt  mono.Time
-	paidUntil mono.Time // when the repeats so far have been earned
-	overdrawn bool
-	sendings  []sending // oldest first
+	window       int64
+	rate         units.Rate // of a trunk's messages
+	spent        int        // of the burst, as of spentAt
+	spentAt      mono.Time
+	lowBandwidth bool // see SetLowBandwidth
+	unacked      []byte
+	acked        int64 // the offset of unacked in the stream
+	sent         int64
+	urgentEnd    int64
+	repeats      int
+	repeatAt     mono.Time
+	resendAt     mono.Time
+	paidUntil    mono.Time // when the repeats so far have been earned
+	overdrawn    bool
+	sendings     []sending // oldest first
 }
 
 // sending says when the bytes up to an offset were sent.
@@ -104,7 +104,7 @@ func (o *outbox) sendFrom() mono.Time {
 }
 
 func (o *outbox) repeating() bool {
-	return o.acked < o.urgentEnd && !o.overdrawn && !o.thin && (len(o.unacked) <= maxRepeated || o.repeats > 0)
+	return o.acked < o.urgentEnd && !o.overdrawn && !o.lowBandwidth && (len(o.unacked) <= maxRepeated || o.repeats > 0)
 }
 
 // due is when the outbox needs a control packet of its own.

@@ -18,7 +18,7 @@ func TestANewSpeakersKeyframeWaitsForNoBasePacket(t *testing.T) {
 	p.a.sendRun(100, 7, protocol.Low, false)
 	p.run(time.Millisecond)
 	p.a.SendMedia(p.now, &wire.MediaHeader{
-		Header: media.Header{Source: media.KeyOf("m", 2), Seq: 200, Layer: protocol.High, First: true, Key: true, Last: true}, Trail: wire.Trail{Floor: true},
+		Header: media.Header{Source: media.KeyOf("m", 2), Seq: 200, Layer: protocol.High, First: true, Key: true, Last: true}, Trail: wire.Trail{ActiveSpeaker: true},
 	}, make([]byte, 1000))
 	if p.run(wideTrunk.Delay + time.Millisecond); p.b.arrived[200] == nil || p.b.arrived[106] != nil {
 		t.Errorf("the speaker came at %v, and the tile at %v", p.b.arrived[200], p.b.arrived[106])

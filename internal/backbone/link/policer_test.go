@@ -55,7 +55,7 @@ func TestReplaysDoNotOverflowALoadedTrunk(t *testing.T) {
 	measured.a.grants(100)
 	next := newPair(t, wideTrunk, 2, true)
 	next.run(time.Second)
-	next.a.Succeed(next.now, measured.a.Limit(congestion.Legacy{}))
+	next.a.Succeed(next.now, measured.a.Limit(congestion.InheritedEstimate{}))
 	for name, p := range map[string]*pair{"measured": measured, "next": next} {
 		p.a.sendRun(0, packets, protocol.Low, true)
 		// Repairs would take a round trip more.
@@ -68,10 +68,10 @@ func TestReplaysDoNotOverflowALoadedTrunk(t *testing.T) {
 func TestParityYieldsToBaseLayersThatWait(t *testing.T) {
 	p := measuredPair(t, netem.Shape{Capacity: 300 * units.Kbps, Queue: 200 * time.Millisecond, Delay: wideTrunk.Delay}, 1)
 	for seq := range media.Seq(14) {
-		header := wire.MediaHeader{Header: media.Header{Seq: seq, Key: true, Last: true}, Trail: wire.Trail{Floor: true}}
+		header := wire.MediaHeader{Header: media.Header{Seq: seq, Key: true, Last: true}, Trail: wire.Trail{ActiveSpeaker: true}}
 		p.a.SendMedia(p.now, &header, make([]byte, 1000))
 	}
-	if p.run(time.Second); len(p.b.arrived) != 14 || p.a.bytes[wire.Parity] > 3500 {
-		t.Errorf("%d of 14 packets arrived, beside %d bytes of parity", len(p.b.arrived), p.a.bytes[wire.Parity])
+	if p.run(time.Second); len(p.b.arrived) != 14 || p.a.bytes[wire.FEC] > 3500 {
+		t.Errorf("%d of 14 packets arrived, beside %d bytes of parity", len(p.b.arrived), p.a.bytes[wire.FEC])
 	}
 }

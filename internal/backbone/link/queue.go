@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/backbone/parity"
+	"trunkline/internal/backbone/fec"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/window"
@@ -28,15 +28,15 @@ const (
 const (
 	// A packet that has waited this long is no use to anybody.
 	maxQueueWait = 700 * time.Millisecond
-	// A base layer's packet waits longer. Its loss would draw a keyframe, which can take a thin trunk half a second and so cause the next loss.
+	// A base layer's packet waits longer. Its loss would draw a keyframe, which can take a low-bandwidth trunk half a second and so cause the next loss.
 	maxBaseWait = 1200 * time.Millisecond
 	// A base layer's replay yields only to live packets that came within replayYields of it. On a full trunk it would
 	// otherwise wait until it is dropped, and its stream's live packets would cross for nothing.
 	replayYields = 250 * time.Millisecond
 	// The peer asks again for a repair that has waited this long, so rows would pile up and starve what is live.
 	repairWait = 150 * time.Millisecond
-	// While live base layers wait this long, parity ahead of loss would only hold them up.
-	parityWait = 100 * time.Millisecond
+	// While live base layers wait this long, FEC ahead of loss would only hold them up.
+	fecWait = 100 * time.Millisecond
 	// Inside a region the tiles' packets wait this long at most, for others to leave with. A send costs more than
 	// all else that is done with a packet.
 	tileBeat = mono.Time(16 * time.Millisecond)
@@ -54,7 +54,7 @@ func classOf(header *wire.MediaHeader) class {
 		return classBaseReplay
 	case header.Layer == protocol.Low:
 		return classBase
-	case header.Floor:
+	case header.ActiveSpeaker:
 		return classSpeaker
 	}
 	return classOther
@@ -67,7 +67,7 @@ func (c class) maxWait() time.Duration {
 	return maxQueueWait
 }
 
-// queued is a media packet, or else a row of parity over repair.
+// queued is a media packet, or else a row of FEC over repair.
 type queued struct {
 	header  wire.MediaHeader
 	payload []byte
@@ -92,7 +92,7 @@ func (q *queue) replayIsOverdue() bool {
 // its class once the ration allows it, and holds none up until then.
 func (l *Link) next(from class) *window.Window[queued] {
 	for c := from; c < classCount; c++ {
-		if rows := &l.repairs[c]; rows.Len() > 0 && l.ration.allows(l.sent.rowCost(rows.At(rows.First()).repair)) {
+		if rows := &l.repairs[c]; rows.Len() > 0 && l.controlBudget.allows(l.sent.rowCost(rows.At(rows.First()).repair)) {
 			return rows
 		}
 		if c == classBase && l.queue.replayIsOverdue() {
@@ -124,7 +124,7 @@ func isUrgent(header *wire.MediaHeader) bool {
 	if header.Key || header.Replay || header.Kind != media.Camera {
 		return true // a keyframe that waited could reach a relay after a client that has had it, and be taken for new
 	}
-	return (header.Floor || header.Layer == protocol.High) && (header.Last || header.Regions != 0)
+	return (header.ActiveSpeaker || header.Layer == protocol.High) && (header.Last || header.Regions != 0)
 }
 
 // Hurry sends the media that is queued without waiting for company.
@@ -164,11 +164,11 @@ func (l *Link) flushMedia(now mono.Time) {
 			line = l.next(classSpeaker)
 		}
 		if l.guard.wantsRow(now) {
-			l.guard.spend(l.sendParity(now, l.sent.recent(now), repairReserve))
+			l.guard.spend(l.sendFEC(now, l.sent.recent(now), repairReserve))
 			continue
 		}
 		if l.guard.wantsSoundRow() {
-			l.guard.spendOnSound(l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, repairReserve))
+			l.guard.spendOnSound(l.sendFEC(now, run{l.sent.End() - 2, l.sent.End()}, repairReserve))
 			continue
 		}
 		if line == nil {
@@ -182,14 +182,14 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.budgetNew = true
 		}
 		waited := now.Sub(item.at)
-		if waited > parityWait && item.repair == (run{}) && classOf(&item.header) <= classBase {
+		if waited > fecWait && item.repair == (run{}) && classOf(&item.header) <= classBase {
 			l.guard.forgo()
 		}
 		switch {
 		case waited > classOf(&item.header).maxWait() || l.header.Late > wire.MaxLate:
 		case item.repair != run{} && waited > repairWait:
 		case item.repair != run{}:
-			l.sendParity(now, item.repair, 0)
+			l.sendFEC(now, item.repair, 0)
 		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
 			if c := classOf(&item.header); c >= classSpeaker {
@@ -213,12 +213,12 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	seq := l.sent.End()
 	packet := header.Append(append(l.begin(wire.Media), byte(seq>>8), byte(seq)))
 	*l.sent.Cover(seq) = sentPacket{
-		Symbol:  parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
+		Symbol:  fec.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
 		at:      now,
 		counter: l.sealer.next,
 	}
 	if l.trunk {
-		oldest := l.sent.At(seq - parity.MaxRun)
+		oldest := l.sent.At(seq - fec.MaxRun)
 		l.pulse.mediaAt, l.guard.dense = now, oldest != nil && now.Sub(oldest.at) < denseSpan
 		l.guard.protect(now, header, l.transmit(now, packet, payload))
 		return

@@ -5,26 +5,26 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/parity"
+	"trunkline/internal/backbone/fec"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/window"
 	"trunkline/internal/base/wire"
 	"trunkline/internal/sys/mono"
 )
 
-// A loss that parity has not mended is reported, and answered with fresh parity. A report may be
+// A loss that FEC has not mended is reported, and answered with fresh FEC. A report may be
 // premature or repeated at no risk, since no answer is ever a copy.
 const (
 	// repairSpan is how long a loss is worth repairing. The decoder remembers for longer.
 	repairSpan  = time.Second
 	decoderSpan = repairSpan * 5 / 4
-	// On a trunk the first report waits for overtaken packets, and for the parity that is on its way.
+	// On a trunk the first report waits for overtaken packets, and for the FEC that is on its way.
 	trunkAskDelay = 15 * time.Millisecond
 	localAskDelay = time.Millisecond
-	// Parity seldom mends longBurst packets in a row in that time, so they are reported at once.
+	// FEC seldom mends longBurst packets in a row in that time, so they are reported at once.
 	longBurst = 3
 	askSlack  = 25 * time.Millisecond
-	// No parity goes ahead inside a region, so a loss is reported localAsks times in a round trip. Should the path
+	// No FEC goes ahead inside a region, so a loss is reported localAsks times in a round trip. Should the path
 	// become slow, a second round trip is too late.
 	localAsks = 4
 	maxLosses = 2048
@@ -39,7 +39,7 @@ const (
 )
 
 type sentPacket struct {
-	parity.Symbol
+	fec.Symbol
 	at      mono.Time
 	counter int64
 	shed    bool // its stream has been, since
@@ -60,26 +60,26 @@ func (h *history) expire(now mono.Time) {
 }
 
 func (h *history) recent(now mono.Time) run {
-	first := max(h.First(), h.End()-parity.MaxRun)
+	first := max(h.First(), h.End()-fec.MaxRun)
 	for first < h.End()-2 && now.Sub(h.At(first).at) > recentSpan {
 		first++
 	}
 	return run{first, h.End()}
 }
 
-// sendParity returns the size of the row. That is zero if there is none, or if it would leave less than reserve of the ration.
-func (l *Link) sendParity(now mono.Time, over run, reserve int) int {
+// sendFEC returns the size of the row. That is zero if there is none, or if it would leave less than reserve of the ration.
+func (l *Link) sendFEC(now mono.Time, over run, reserve int) int {
 	cost := l.sent.rowCost(over)
-	if cost == 0 || !l.ration.allows(cost+reserve) {
+	if cost == 0 || !l.controlBudget.allows(cost+reserve) {
 		return 0
 	}
-	l.sent.row = (l.sent.row + 1) % parity.MaxRun
+	l.sent.row = (l.sent.row + 1) % fec.MaxRun
 	sum := l.scratch.body[:0]
 	for seq := over.first; seq < over.end; seq++ {
-		sum = parity.Add(sum, l.sent.row, seq, &l.sent.At(seq).Symbol)
+		sum = fec.Add(sum, l.sent.row, seq, &l.sent.At(seq).Symbol)
 	}
-	header := wire.ParityHeader{First: uint16(over.first), Count: uint8(over.end - over.first), Row: l.sent.row}
-	return l.transmit(now, header.Append(l.begin(wire.Parity)), sum)
+	header := wire.FECHeader{First: uint16(over.first), Count: uint8(over.end - over.first), Row: l.sent.row}
+	return l.transmit(now, header.Append(l.begin(wire.FEC)), sum)
 }
 
 // loss is a packet that this end awaits.
@@ -111,7 +111,7 @@ func (l *Link) receiveMedia(now mono.Time, readable, payload []byte) {
 	}
 	seq := window.Nearest(l.decoder.End(), uint32(binary.BigEndian.Uint16(readable)), 16)
 	l.expect(now, seq)
-	symbol := parity.Symbol{Header: [wire.MediaHeaderSize]byte(readable[2:]), Payload: l.scratch.arena.Bytes(len(payload))}
+	symbol := fec.Symbol{Header: [wire.MediaHeaderSize]byte(readable[2:]), Payload: l.scratch.arena.Bytes(len(payload))}
 	copy(symbol.Payload, payload)
 	l.decoder.Packet(now, seq, symbol, l.deliver)
 	if l.arrivals.times.Len() >= earlyReport {
@@ -119,15 +119,15 @@ func (l *Link) receiveMedia(now mono.Time, readable, payload []byte) {
 	}
 }
 
-func (l *Link) receiveParity(now mono.Time, readable, sum []byte) {
-	if header, err := wire.ParseParityHeader(readable); err == nil {
+func (l *Link) receiveFEC(now mono.Time, readable, sum []byte) {
+	if header, err := wire.ParseFECHeader(readable); err == nil {
 		first := window.Nearest(l.decoder.End(), uint32(header.First), 16)
 		l.expect(now, first+int64(header.Count))
-		l.decoder.Parity(now, first, int(header.Count), header.Row, sum, l.deliver)
+		l.decoder.FEC(now, first, int(header.Count), header.Row, sum, l.deliver)
 	}
 }
 
-func (l *Link) deliver(symbol *parity.Symbol) {
+func (l *Link) deliver(symbol *fec.Symbol) {
 	var err error
 	l.header, err = wire.ParseMediaHeader(symbol.Header[:])
 	if err == nil {

@@ -12,11 +12,11 @@ import (
 	"trunkline/protocol"
 )
 
-var thinTrunk = netem.Shape{Capacity: 2 * units.Mbps, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}
+var lowBandwidthTrunk = netem.Shape{Capacity: 2 * units.Mbps, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}
 
 func measuredPair(t *testing.T, shape netem.Shape, seed uint64) *pair {
 	p := newPair(t, shape, seed, true)
-	p.a.estimator.Survey()
+	p.a.estimator.ProbeAtStartup()
 	p.run(2 * time.Second)
 	return p
 }
@@ -41,7 +41,7 @@ func (e *end) sendRun(first, count media.Seq, layer protocol.Layer, replay bool)
 }
 
 func TestABacklogShedsNoBaseLayer(t *testing.T) {
-	p := measuredPair(t, thinTrunk, 1)
+	p := measuredPair(t, lowBandwidthTrunk, 1)
 	_, before := p.a.grants(3)
 	for round := range media.Seq(4) {
 		p.a.sendRun(150*round, 150, protocol.High, true)
@@ -54,11 +54,11 @@ func TestABacklogShedsNoBaseLayer(t *testing.T) {
 }
 
 func TestAReplayHoldsUpNoLiveBaseLayer(t *testing.T) {
-	p := measuredPair(t, thinTrunk, 1)
+	p := measuredPair(t, lowBandwidthTrunk, 1)
 	sent := p.now
 	p.a.sendRun(1, 100, protocol.Low, true)
 	p.a.sendRun(1000, 1, protocol.Low, false)
-	if p.run(time.Second); len(p.b.arrived) != 101 || p.b.arrived[1000][0].Sub(sent) > 4*thinTrunk.Delay {
+	if p.run(time.Second); len(p.b.arrived) != 101 || p.b.arrived[1000][0].Sub(sent) > 4*lowBandwidthTrunk.Delay {
 		t.Errorf("%d packets arrived, the live one at %v of %v", len(p.b.arrived), p.b.arrived[1000], sent)
 	}
 }
@@ -79,22 +79,22 @@ func TestALongerRouteLowersNoIdleTrunk(t *testing.T) {
 }
 
 func TestARivalHalvesOnlyAThinTrunk(t *testing.T) {
-	thin, wide := measuredPair(t, thinTrunk, 1).a, measuredPair(t, netem.Shape{Delay: thinTrunk.Delay}, 1).a
-	thin.SetRival(true)
+	lowBandwidth, wide := measuredPair(t, lowBandwidthTrunk, 1).a, measuredPair(t, netem.Shape{Delay: lowBandwidthTrunk.Delay}, 1).a
+	lowBandwidth.SetRival(true)
 	wide.SetRival(true)
 	if _, higher := wide.grants(2); higher != 2 {
 		t.Errorf("a wide trunk carries %d of 2 higher layers", higher)
 	}
-	if base, higher := thin.grants(2); base != 2 || higher != 0 || thin.estimator.PacingRate() > thinTrunk.Capacity/2 {
-		t.Errorf("a thin trunk carries %d base and %d higher layers at %v", base, higher, thin.estimator.PacingRate())
+	if base, higher := lowBandwidth.grants(2); base != 2 || higher != 0 || lowBandwidth.estimator.PacingRate() > lowBandwidthTrunk.Capacity/2 {
+		t.Errorf("a thin trunk carries %d base and %d higher layers at %v", base, higher, lowBandwidth.estimator.PacingRate())
 	}
-	if base, _ := thin.grants(9); base != 9 || thin.estimator.PacingRate() < 9*160*units.Kbps {
-		t.Errorf("it carries %d of 9 base layers at %v", base, thin.estimator.PacingRate())
+	if base, _ := lowBandwidth.grants(9); base != 9 || lowBandwidth.estimator.PacingRate() < 9*160*units.Kbps {
+		t.Errorf("it carries %d of 9 base layers at %v", base, lowBandwidth.estimator.PacingRate())
 	}
 	for _, want := range []int{0, 2} { // the other link takes a while to close
-		thin.pair.run(300 * time.Millisecond)
-		thin.SetRival(false)
-		if _, higher := thin.grants(2); higher != want {
+		lowBandwidth.pair.run(300 * time.Millisecond)
+		lowBandwidth.SetRival(false)
+		if _, higher := lowBandwidth.grants(2); higher != want {
 			t.Errorf("it carries %d higher layers after its rival, not %d", higher, want)
 		}
 	}
@@ -106,7 +106,7 @@ func (p *pair) reshape(shape netem.Shape) {
 }
 
 func TestAnIdleTrunkLearnsThatItsSqueezeIsOver(t *testing.T) {
-	shape := thinTrunk
+	shape := lowBandwidthTrunk
 	shape.Capacity = 400 * units.Kbps
 	p := measuredPair(t, shape, 1)
 	p.a.grants(0)
@@ -137,7 +137,7 @@ func TestJitterHidesNoSqueezeUnderALightLoad(t *testing.T) {
 }
 
 func TestALinkThatStandsByOverflowsAShallowQueueOnce(t *testing.T) {
-	p := measuredPair(t, netem.Shape{Capacity: 3 * units.Mbps, Queue: 10 * time.Millisecond, Delay: thinTrunk.Delay}, 1)
+	p := measuredPair(t, netem.Shape{Capacity: 3 * units.Mbps, Queue: 10 * time.Millisecond, Delay: lowBandwidthTrunk.Delay}, 1)
 	if trains := p.a.bytes[wire.Probe] / (24 * 1000); trains != 1 || p.a.estimator.PacingRate() > 3*units.Mbps {
 		t.Errorf("%d trains gave a pace of %v", trains, p.a.estimator.PacingRate())
 	}

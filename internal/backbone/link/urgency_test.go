@@ -29,7 +29,7 @@ func TestAFlurryOfUrgentMessagesIsNotMultiplied(t *testing.T) {
 func TestABurstOfLossCostsOnlyOneRoundTrip(t *testing.T) {
 	shape := netem.Shape{Delay: 60 * time.Millisecond}
 	p := newPair(t, shape, 1, true)
-	last := stream(p, 8*time.Second) // after which the trunk sends no parity ahead
+	last := stream(p, 8*time.Second) // after which the trunk sends no FEC ahead
 	send := func(seq media.Seq) {
 		p.a.SendMedia(p.now, &wire.MediaHeader{Header: media.Header{Seq: seq}}, make([]byte, 100))
 		p.run(time.Microsecond)

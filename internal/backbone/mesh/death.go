@@ -62,7 +62,7 @@ func (h *health) watchGateways(now mono.Time) {
 		if slices.ContainsFunc(h.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
 			peer.Link.Watch(every)
 		}
-		peer.Link.Mind(now, h.inherits(peer) && h.statusOf(peer.Relay).busy)
+		peer.Link.SetKeepAlive(now, h.inherits(peer) && h.statusOf(peer.Relay).busy)
 	}
 }
 

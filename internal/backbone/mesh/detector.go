@@ -72,10 +72,10 @@ type verdict struct {
 // The election, the adverts and the relay's standing go by its verdict alone.
 type detector struct {
 	verdict
-	stutter stutter
-	silence silence
-	arrears arrears
-	survey  survey
+	stutter      stutter
+	silence      silence
+	socketDelay  socketDelay
+	startupProbe startupProbe
 
 	accused      places // the gateways that this relay has found stopped
 	accusedUntil mono.Time
@@ -92,8 +92,8 @@ func (h *health) detect(now mono.Time, gap time.Duration) {
 	h.stretchLinks(now, now) // new links too
 	d.stutter.follow(now, gap, h.peers)
 	d.silence.follow(now, gap, h.peers)
-	d.arrears.lasting(now, d.stutter.halts)
-	h.surveyLinks(now)
+	d.socketDelay.lasting(now, d.stutter.halts)
+	h.startupProbeLinks(now)
 	if found := d.findFaults(now, len(h.roster.byID) > 1); found != d.faults {
 		changed := found ^ d.faults
 		d.faults, h.changed = found, h.changed || changed.any(yieldsTrunks|repelsTrees)
@@ -109,12 +109,12 @@ func (d *detector) findFaults(now mono.Time, others bool) (found faults) {
 		}
 	}
 	add(justWoken, d.stutter.wokeAt != 0 && now.Sub(d.stutter.wokeAt) < meetCluster)
-	add(badLAN, d.survey.lan.bad)
-	add(readsLate, now < d.arrears.until)
-	add(greyTrunks, d.survey.probation.fault != 0 && !d.survey.replaced)
+	add(badLAN, d.startupProbe.lan.bad)
+	add(readsLate, now < d.socketDelay.until)
+	add(greyTrunks, d.startupProbe.probation.fault != 0 && !d.startupProbe.replaced)
 	add(stutters, d.stutter.since != 0)
 	add(deaf, d.silence.deaf)
-	add(greyLinks, d.survey.replaced)
+	add(greyLinks, d.startupProbe.replaced)
 	add(stuttersAlone, others && d.stutter.alone(now))
 	return found
 }
@@ -138,9 +138,9 @@ func (d *detector) evidence(fault faults) string {
 	case readsLate:
 		return "packets wait for over " + longestQueue.String() + " in its link socket"
 	case badLAN:
-		return "all its links inside the region are bad: " + d.survey.lan.links.String()
+		return "all its links inside the region are bad: " + d.startupProbe.lan.links.String()
 	default:
-		return "its links are much worse than its neighbours': " + d.survey.probation.links.String()
+		return "its links are much worse than its neighbours': " + d.startupProbe.probation.links.String()
 	}
 }
 

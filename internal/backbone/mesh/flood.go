@@ -80,7 +80,7 @@ type crossing struct {
 	wide              bool   // see link.Link.Wide; its legacy says nothing
 	retired           bool
 	turns             uint64 // see Peer.turns
-	legacy            congestion.Legacy
+	inherited         congestion.InheritedEstimate
 }
 
 func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
@@ -129,17 +129,17 @@ func (v *view) doubt(relay *Relay) {
 }
 
 func (h *health) ownStatus() status {
-	own := status{draining: h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
+	own := status{draining: h.Draining(), grey: h.detector.startupProbe.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
 	for _, peer := range h.peers {
 		if peer.greeted {
 			theirs := &peer.theirs
 			if peer.carrying && peer.OnTrunk() {
-				peer.legacy = peer.Link.Limit(peer.legacy)
+				peer.inherited = peer.Link.Limit(peer.inherited)
 			}
 			own.crossings = append(own.crossings, crossing{
 				far: peer.Relay, farPart: theirs.part, farReach: theirs.reach, farUnlinked: theirs.unlinked, farYields: theirs.yields, farDraining: theirs.draining,
 				offered: peer.mine.offer, accepted: theirs.offer, others: theirs.others, spurned: theirs.spurns, joins: peer.joins,
-				wide: peer.Link.Wide() && !peer.legacy.Open, retired: peer.mine.retired, legacy: peer.legacy, turns: peer.turns(),
+				wide: peer.Link.Wide() && !peer.inherited.Open, retired: peer.mine.retired, inherited: peer.inherited, turns: peer.turns(),
 			})
 		} else if peer.carrying {
 			own.hears |= peer.only()

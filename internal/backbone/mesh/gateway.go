@@ -27,9 +27,9 @@ import (
 // A link that becomes active within inheritSpan of a wide one, or of one with a known limit, need not measure the trunk first.
 const inheritSpan = time.Second
 
-// On a trunk of less than thinRate all links spare their control packets, and dials are fewer. That outlasts the
-// link that has measured it by thinSpan, since such a trunk loses links.
-const thinRate, thinSpan = 1000 * units.Kbps, 5 * time.Second
+// On a trunk of less than lowBandwidthRate all links spare their control packets, and dials are fewer. That outlasts the
+// link that has measured it by lowBandwidthSpan, since such a trunk loses links.
+const lowBandwidthRate, lowBandwidthSpan = 1000 * units.Kbps, 5 * time.Second
 
 // gateways chooses the pair of relays that carries each trunk, and those that stand by.
 type gateways struct {
@@ -45,29 +45,29 @@ type gateways struct {
 
 type trunk struct {
 	election
-	turn       uint64            // of this relay's zone
-	far        int               // the other region
-	chosen     *Peer             // this relay's link, if it is in the best pair
-	lastEnd    *Relay            // this side's end of the active link, or of the last
-	goneAt     mono.Time         // when either was last known to have died, or the far one to have stopped
-	lostAt     mono.Time         // when a gateway last fell silent
-	farWholeAt mono.Time         // when every link last said that the far part is its whole region
-	spurns     bool              // the far side last said that it favours another part
-	spurnsNow  bool              // a live link says so
-	mergeEnds  mono.Time         // a little after a part at either end last grew
-	hopeUntil  mono.Time         // see noteHope
-	wideAt     mono.Time         // when an active link was last reported to be wide
-	limit      congestion.Legacy // as an active link last reported it, at limitAt
-	limitAt    mono.Time
-	thinUntil  mono.Time         // see thinRate
-	legacy     congestion.Legacy // of a link that has retired, while that lives
-	dialled    int
-	dialledAt  mono.Time
-	shortAt    mono.Time // since when this relay has been a candidate, or zero
-	cost       cost
-	reached    places    // the greatest far part that this part has links with
-	unlinked   RegionSet // the neighbours of that part's region which it has no link with
-	reachedAt  mono.Time
+	turn              uint64                       // of this relay's zone
+	far               int                          // the other region
+	chosen            *Peer                        // this relay's link, if it is in the best pair
+	lastEnd           *Relay                       // this side's end of the active link, or of the last
+	goneAt            mono.Time                    // when either was last known to have died, or the far one to have stopped
+	lostAt            mono.Time                    // when a gateway last fell silent
+	farWholeAt        mono.Time                    // when every link last said that the far part is its whole region
+	spurns            bool                         // the far side last said that it favours another part
+	spurnsNow         bool                         // a live link says so
+	mergeEnds         mono.Time                    // a little after a part at either end last grew
+	hopeUntil         mono.Time                    // see noteHope
+	wideAt            mono.Time                    // when an active link was last reported to be wide
+	limit             congestion.InheritedEstimate // as an active link last reported it, at limitAt
+	limitAt           mono.Time
+	lowBandwidthUntil mono.Time                    // see lowBandwidthRate
+	inherited         congestion.InheritedEstimate // of a link that has retired, while that lives
+	dialled           int
+	dialledAt         mono.Time
+	shortAt           mono.Time // since when this relay has been a candidate, or zero
+	cost              cost
+	reached           places    // the greatest far part that this part has links with
+	unlinked          RegionSet // the neighbours of that part's region which it has no link with
+	reachedAt         mono.Time
 }
 
 // rank orders the relays at both ends of a trunk.
@@ -119,9 +119,9 @@ func (gw *gateways) elect(now mono.Time, t *trunk, outranked bool) {
 		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
-		peer.Link.SetOverlap(t.legacy.Measured)
+		peer.Link.SetOverlap(t.inherited.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
-		peer.Link.SetThin(now < t.thinUntil)
+		peer.Link.SetLowBandwidth(now < t.lowBandwidthUntil)
 		mine := greeting{claimant: claimant{gw.part, gw.reach}, holds: true, draining: gw.health.Draining(), yields: outranked, unheard: gw.part&^gw.self.only()&^heard | gw.health.detector.suspects}
 		mine.turn = t.turn
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !gw.mustWait(now, peer))
@@ -149,7 +149,7 @@ func (gw *gateways) elect(now mono.Time, t *trunk, outranked bool) {
 func (gw *gateways) gatherPairs(now mono.Time, t *trunk) {
 	wasUp, previous := len(t.pairs) > 0, t.gateway
 	before := slices.Clone(t.pairs)
-	t.pairs, t.gateway, t.legacy = t.pairs[:0], nil, congestion.Legacy{}
+	t.pairs, t.gateway, t.inherited = t.pairs[:0], nil, congestion.InheritedEstimate{}
 	for near := range gw.roster.each(gw.self.Region, gw.part) {
 		status := gw.health.statusOf(near)
 		for _, c := range status.crossings {
@@ -157,7 +157,7 @@ func (gw *gateways) gatherPairs(now mono.Time, t *trunk) {
 				continue
 			}
 			if c.retired {
-				t.legacy = c.legacy
+				t.inherited = c.inherited
 				continue
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
@@ -192,14 +192,14 @@ func (v *view) noteActive(now mono.Time, t *trunk) {
 		if p.weight() == 0 {
 			continue
 		}
-		if p.legacy.Capacity != 0 {
-			t.limit, t.limitAt, t.thinUntil = p.legacy, now, 0
-			if p.legacy.Capacity < thinRate {
-				t.thinUntil = now.Add(thinSpan)
+		if p.inherited.Capacity != 0 {
+			t.limit, t.limitAt, t.lowBandwidthUntil = p.inherited, now, 0
+			if p.inherited.Capacity < lowBandwidthRate {
+				t.lowBandwidthUntil = now.Add(lowBandwidthSpan)
 			}
 		}
 		if p.wide {
-			t.wideAt, t.limitAt, t.thinUntil = now, 0, 0
+			t.wideAt, t.limitAt, t.lowBandwidthUntil = now, 0, 0
 		}
 		if t.gateway != v.self {
 			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far

@@ -59,7 +59,7 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		expect(a1.report.version, uint64(77))
 		expect(a1.report.status, status{hears: 1, knows: 5, draining: true, crossings: []crossing{{
 			far: b0, farPart: 3, farReach: 5, farDraining: true, offered: true, accepted: true, others: claimant{4, 6}, spurned: true, joins: 4,
-			wide: true, retired: true, legacy: congestion.Legacy{Measured: true, Capacity: 2e6, Queue: 50 * time.Millisecond},
+			wide: true, retired: true, inherited: congestion.InheritedEstimate{Measured: true, Capacity: 2e6, Queue: 50 * time.Millisecond},
 		}}})
 		feed(near, "010da7b8241c104e1a082a041d24ba3a3001")
 		expect(a1.report.status, status{accused: 4, busy: true})

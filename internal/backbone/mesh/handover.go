@@ -41,7 +41,7 @@ func (gw *gateways) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 
 func (lk *linker) retire(now mono.Time, peer *Peer) {
 	peer.mine.retired, peer.carrying, lk.changed = true, false, true
-	peer.legacy, peer.stepEnds = peer.Link.Retire(), now.Add(peer.partingStep())
+	peer.inherited, peer.stepEnds = peer.Link.Retire(), now.Add(peer.partingStep())
 	lk.sendGreeting(peer)
 	lk.config.Log.Info("trunk handed over", "peer", peer.Name)
 	lk.upper.PeerRetired(now, peer)

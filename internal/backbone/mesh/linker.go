@@ -38,8 +38,8 @@ func (lk *linker) open(relay *Relay) {
 func (lk *linker) carry(now mono.Time, peer *Peer) {
 	peer.carrying, lk.changed = true, true
 	if peer.trunk != nil {
-		if peer.trunk.legacy.Measured {
-			peer.Link.Succeed(now, peer.trunk.legacy)
+		if peer.trunk.inherited.Measured {
+			peer.Link.Succeed(now, peer.trunk.inherited)
 		} else if now.Sub(peer.trunk.wideAt) < inheritSpan {
 			peer.Link.Inherit(now)
 		}
@@ -106,7 +106,7 @@ func (lk *linker) activate(now mono.Time, peer *Peer) {
 		return
 	}
 	if peer.theirs.offer {
-		if t := peer.trunk; t != nil && !t.legacy.Measured && t.limitAt != 0 && now.Sub(t.limitAt) < inheritSpan {
+		if t := peer.trunk; t != nil && !t.inherited.Measured && t.limitAt != 0 && now.Sub(t.limitAt) < inheritSpan {
 			peer.Link.Succeed(now, t.limit)
 		}
 		lk.carry(now, peer)
@@ -118,7 +118,7 @@ func (lk *linker) activate(now mono.Time, peer *Peer) {
 // withdraw takes an offer back. A part that is spurned is told so first, or it would keep its other trunks until it had dialled again.
 func (lk *linker) withdraw(now mono.Time, peer *Peer, spurned bool) {
 	if spurned {
-		peer.Link.SetThin(false)
+		peer.Link.SetLowBandwidth(false)
 		peer.Link.Flush(now)
 	}
 	lk.hangUp(now, peer)

@@ -125,7 +125,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 	default:
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			m.unread = max(0, now.Sub(arrived))
-			m.detector.arrears.longest = max(m.detector.arrears.longest, m.unread, 1)
+			m.detector.socketDelay.longest = max(m.detector.socketDelay.longest, m.unread, 1)
 			peer.readOn(now)
 			peer.Link.Receive(now, arrived, prefix, packet)
 			if peer.Link.LastHeard() == now {

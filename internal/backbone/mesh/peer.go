@@ -51,9 +51,9 @@ type Peer struct {
 	held         [][]byte  // the Upper layer's messages that have come ahead of this end's offer
 	doubtedAt    mono.Time // since when both ends have lacked some of their neighbours; see mustWait
 	heldUntil    mono.Time
-	joins        uint64            // see crossing
-	legacy       congestion.Legacy // once it has retired
-	stepEnds     mono.Time         // of a handover, or zero
+	joins        uint64                       // see crossing
+	inherited    congestion.InheritedEstimate // once it has retired
+	stepEnds     mono.Time                    // of a handover, or zero
 }
 
 // OnTrunk reports whether the neighbour is in another region.
@@ -90,7 +90,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 		return
 	}
 	if t == nil {
-		m.detector.survey.dialledAt = now
+		m.detector.startupProbe.dialledAt = now
 	}
 	half := m.half(relay)
 	reply, secrets := hello.Respond(half)

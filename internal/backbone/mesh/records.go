@@ -73,8 +73,8 @@ func (v *view) writeStatus(own status) []byte {
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
 			Bytes(farOthersPart, v.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
 			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide).Bool(farRetired, c.retired).
-			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)).
-			Bool(farOpen, c.legacy.Open).Bytes(farUnlinked, v.roster.writeRegions(c.farUnlinked)).Bool(farYields, c.farYields).Uint(farTurns, c.turns))
+			Bool(farMeasured, c.inherited.Measured).Uint(farCapacity, uint64(c.inherited.Capacity)).Uint(farQueue, uint64(c.inherited.Queue/time.Microsecond)).
+			Bool(farOpen, c.inherited.Open).Bytes(farUnlinked, v.roster.writeRegions(c.farUnlinked)).Bool(farYields, c.farYields).Uint(farTurns, c.turns))
 	}
 	return w
 }
@@ -90,7 +90,7 @@ func (v *view) readStatus(region int, f *tagged.Fields) status {
 				farYields: c.Bool(farYields), farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
 				others:  claimant{v.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
 				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired), turns: c.Uint(farTurns),
-				legacy: congestion.Legacy{
+				inherited: congestion.InheritedEstimate{
 					Measured: c.Bool(farMeasured), Capacity: units.Rate(min(c.Uint(farCapacity), uint64(units.Unlimited))),
 					Queue: microseconds(&c, farQueue), Open: c.Bool(farOpen),
 				},

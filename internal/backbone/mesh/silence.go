@@ -9,7 +9,7 @@ import (
 )
 
 // A long lease bears with one end's waits for a core. When all neighbours fall silent together on a relay that is itself
-// running, the likelier cause is a cut. It then sends its clients away as soon as short leases would have it, and keeps its links.
+// running, the likelier cause is a partition. It then sends its clients away as soon as short leases would have it, and keeps its links.
 
 // deafAfter is when a relay with short leases says that it is cut off.
 const deafAfter = link.Lease + strandedAfter

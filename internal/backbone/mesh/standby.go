@@ -15,8 +15,8 @@ const (
 	spareLife = time.Second
 	// firstDial is how long the best relays have to fill a standby's place, before the others try.
 	firstDial = time.Second
-	// thinDialGap spaces the dials for a standby on a thin trunk.
-	thinDialGap = time.Second
+	// lowBandwidthDialGap spaces the dials for a standby on a low-bandwidth trunk.
+	lowBandwidthDialGap = time.Second
 )
 
 // isCandidate reports whether this relay is among the best of its part that can reach the far side.
@@ -69,7 +69,7 @@ func (gw *gateways) tendStandbys(now mono.Time, t *trunk) {
 		t.dialled = 0
 		return
 	}
-	if now < t.thinUntil && t.gateway != nil && now.Sub(t.dialledAt) < thinDialGap {
+	if now < t.lowBandwidthUntil && t.gateway != nil && now.Sub(t.dialledAt) < lowBandwidthDialGap {
 		return
 	}
 	gw.linker.open(wanted[t.dialled%len(wanted)])

@@ -88,8 +88,8 @@ func (t *trunk) noteHope(now mono.Time, usable bool) {
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
 func (st *standing) Apart() bool { return !st.greatest }
 
-// MayBeCut reports whether some relay is out of reach, and not known to be dead.
-func (st *standing) MayBeCut() bool { return st.cut }
+// MayBePartitioned reports whether some relay is out of reach, and not known to be dead.
+func (st *standing) MayBePartitioned() bool { return st.cut }
 
 // LastLoss is when a relay last went out of reach, or zero.
 func (st *standing) LastLoss() mono.Time { return st.shrankAt }

@@ -81,7 +81,7 @@ func (p *Peer) silent(now mono.Time) bool { return now.Sub(p.Link.LastHeard()) >
 func (p *Peer) Suspected() bool { return !p.OnTrunk() && p.mesh.detector.suspects.has(p.Relay) }
 
 // mayBeReplaced reports whether this relay sees what would let an heir take a trunk from it: the far end is silent, and the heir is too or
-// has accused it. If that was a cut and it ends, this end would send beside the next link until it heard of that.
+// has accused it. If that was a partition and it ends, this end would send beside the next link until it heard of that.
 func (h *health) mayBeReplaced(now mono.Time, far *Peer) bool {
 	return far.OnTrunk() && far.carrying && far.silent(now) && slices.ContainsFunc(far.trunk.pairs, func(p pair) bool {
 		heir := h.peerOf(p.near)
@@ -100,6 +100,6 @@ func (gw *gateways) leaveSuspect(now mono.Time, t *trunk) {
 		old.Link.Dismiss()
 		gw.linker.retire(now, old)
 		gw.linker.disown(now, old)
-		t.goneAt, old.legacy = now, congestion.Legacy{} // the next link need not share the trunk with it
+		t.goneAt, old.inherited = now, congestion.InheritedEstimate{} // the next link need not share the trunk with it
 	}
 }

@@ -119,14 +119,14 @@ type Presence struct {
 
 // Source is one camera, microphone or screen.
 type Source struct {
-	ID          protocol.SourceID `json:"id"`
-	Incarnation uint32            `json:"incarnation"`
-	Kind        protocol.Kind     `json:"kind"`
-	Participant string            `json:"participant"`
-	Name        string            `json:"name,omitempty"`
-	Home        string            `json:"home"`
-	Layers      []protocol.Layer  `json:"layers"`
-	HasFloor    bool              `json:"has_floor"`
+	ID              protocol.SourceID `json:"id"`
+	Incarnation     uint32            `json:"incarnation"`
+	Kind            protocol.Kind     `json:"kind"`
+	Participant     string            `json:"participant"`
+	Name            string            `json:"name,omitempty"`
+	Home            string            `json:"home"`
+	Layers          []protocol.Layer  `json:"layers"`
+	IsActiveSpeaker bool              `json:"has_floor"`
 	// Lost says that its sender's connection is gone, and that it may yet resume.
 	Lost bool `json:"lost"`
 	// Since is when it began to be sent, in Unix milliseconds.

@@ -32,12 +32,12 @@ func VersionOf(packet []byte) int { return int(packet[0] >> 5) }
 
 // Sizes, in bytes.
 const (
-	PrefixSize       = 6
-	MediaHeaderSize  = 21
-	MediaStart       = PrefixSize + 2 // where the media header begins
-	ParityHeaderSize = 4
-	TagSize          = 12
-	DetourSize       = 8
+	PrefixSize      = 6
+	MediaHeaderSize = 21
+	MediaStart      = PrefixSize + 2 // where the media header begins
+	FECHeaderSize   = 4
+	TagSize         = 12
+	DetourSize      = 8
 	// MaxDatagram fits a 1,280-byte IPv6 path.
 	MaxDatagram = 1232
 )
@@ -68,7 +68,7 @@ const (
 	Hello    Type = iota // the handshake
 	Control              // heartbeats, feedback, routing, demand
 	Media                // one packet of one stream
-	Parity               // a combination of two or more media packets; never of only one
+	FEC                  // a combination of two or more media packets; never of only one
 	Probe                // padding, to measure capacity
 	Datagram             // sessions being saved, from any relay to any other
 	WakeUp               // wakes a relay for the urgent packets before it; it says nothing, and is not sealed
@@ -125,10 +125,10 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 
 // Trail is what differs between the copies of a packet.
 type Trail struct {
-	Regions uint32 // a bit for each region that only this copy may enter, as the sending relay numbers them
-	Detour  bool   // it has tickets for relays of this region too, after its payload
-	Floor   bool   // its source had the floor
-	Replay  bool   // it comes from a cache
+	Regions       uint32 // a bit for each region that only this copy may enter, as the sending relay numbers them
+	Detour        bool   // it has tickets for relays of this region too, after its payload
+	ActiveSpeaker bool   // its source was the active speaker
+	Replay        bool   // it comes from a cache
 	// Late is how long it has waited in sockets and queues. Each relay adds its share, by its own clock.
 	Late time.Duration
 }
@@ -144,7 +144,7 @@ func (h *MediaHeader) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(b, h.Source.Meeting)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Source.ID))
 	flags := byte(h.Codec) << 5
-	for i, set := range [...]bool{h.Replay, h.Floor, h.Key, h.Last, h.First} {
+	for i, set := range [...]bool{h.Replay, h.ActiveSpeaker, h.Key, h.Last, h.First} {
 		if set {
 			flags |= 1 << i
 		}
@@ -183,31 +183,31 @@ func ParseMediaHeader(b []byte) (MediaHeader, error) {
 			Timestamp:   binary.BigEndian.Uint32(b[13:]),
 		},
 		Trail: Trail{
-			Floor:   flags&2 != 0,
-			Replay:  flags&1 != 0,
-			Regions: trail >> 8,
-			Detour:  trail&128 != 0,
-			Late:    time.Duration(trail&127) * lateUnit,
+			ActiveSpeaker: flags&2 != 0,
+			Replay:        flags&1 != 0,
+			Regions:       trail >> 8,
+			Detour:        trail&128 != 0,
+			Late:          time.Duration(trail&127) * lateUnit,
 		},
 	}, nil
 }
 
-// ParityHeader says which media packets a Parity packet combines.
-type ParityHeader struct {
+// FECHeader says which media packets an FEC packet combines.
+type FECHeader struct {
 	First uint16 // link seq
 	Count uint8
 	Row   uint8 // picks the coefficients
 }
 
 // Append appends h to b.
-func (h ParityHeader) Append(b []byte) []byte {
+func (h FECHeader) Append(b []byte) []byte {
 	return append(b, byte(h.First>>8), byte(h.First), h.Count, h.Row)
 }
 
-// ParseParityHeader reads the header at the start of b, which in a Parity packet is packet[PrefixSize:].
-func ParseParityHeader(b []byte) (ParityHeader, error) {
-	if len(b) < ParityHeaderSize {
-		return ParityHeader{}, ErrShort
+// ParseFECHeader reads the header at the start of b, which in an FEC packet is packet[PrefixSize:].
+func ParseFECHeader(b []byte) (FECHeader, error) {
+	if len(b) < FECHeaderSize {
+		return FECHeader{}, ErrShort
 	}
-	return ParityHeader{First: binary.BigEndian.Uint16(b), Count: b[2], Row: b[3]}, nil
+	return FECHeader{First: binary.BigEndian.Uint16(b), Count: b[2], Row: b[3]}, nil
 }

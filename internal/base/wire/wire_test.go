@@ -21,7 +21,7 @@ func FuzzHeaders(f *testing.F) {
 		if header, err := ParseMediaHeader(packet); err == nil {
 			same(header.Append(nil))
 		}
-		if header, err := ParseParityHeader(packet); err == nil {
+		if header, err := ParseFECHeader(packet); err == nil {
 			same(header.Append(nil))
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/edge/switching"
 	"trunkline/internal/sys/mono"
@@ -40,7 +40,7 @@ type Budget struct {
 	Shared bool
 	Levels int
 
-	CPU          shedding.Ration
+	CPU          shedding.Budget
 	DropsViewers bool      // the relay has no CPU for some viewers at all
 	HigherAt     mono.Time // when it last sent anybody a higher layer
 	FlushedAt    mono.Time // when it last flushed this viewer
@@ -197,9 +197,9 @@ func (r *Result) want(now mono.Time, p *Picture, rank int, budget *Budget) conge
 // Level is a layer's place in the order in which a shared link is given out: each picture's base layer, and then the higher layers.
 func Level(rank int, layer protocol.Layer, served media.LayerSet) int {
 	if served&media.UpTo(layer) == media.Only(layer) {
-		return min(rank, line.BaseRungs-1)
+		return min(rank, sharedlink.BaseLevels-1)
 	}
-	return line.BaseRungs + 2*min(rank, 1) + int(layer-protocol.Medium)
+	return sharedlink.BaseLevels + 2*min(rank, 1) + int(layer-protocol.Medium)
 }
 
 // Within returns those of a picture's layers whose Level is below levels.
@@ -217,7 +217,7 @@ func (p *Picture) layer(layer protocol.Layer) Layer {
 	return p.Layers[layer]
 }
 
-func (p *Picture) reducedForCPU(rank int, cpu shedding.Ration) bool {
+func (p *Picture) reducedForCPU(rank int, cpu shedding.Budget) bool {
 	reduced := cpu.ThinnedHigher
 	if p.Target == protocol.Low {
 		reduced = cpu.ThinnedTiles && rank > 0 && rank < cpu.Pictures

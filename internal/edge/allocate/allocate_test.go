@@ -11,7 +11,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -36,7 +36,7 @@ func newView(tiles int) []Picture {
 }
 
 func budgetOf(rate units.Rate) Budget {
-	return Budget{Link: congestion.Budget{Keep: rate, Raise: rate}, CPU: shedding.All.Ration(0, 100)}
+	return Budget{Link: congestion.Budget{Keep: rate, Raise: rate}, CPU: shedding.All.Budget(0, 100)}
 }
 
 // targets has a letter for each picture's layer, in lower case if its frame rate is reduced.
@@ -66,9 +66,9 @@ func TestEachBudgetGivesBaseLayersFirst(t *testing.T) {
 		{"the last tile stops", 130, nil, "ll-"},
 		{"slow keyframes make a lower layer better", 1200, func(_ *Budget, v []Picture) { v[0].Layers[protocol.High].KeyBytes = 50_000 }, "MLL"},
 		{"CPU for base layers", 2000, func(b *Budget, _ []Picture) { b.CPU.Layers = media.Only(protocol.Low) }, "LLL"},
-		{"CPU for two pictures", 2000, func(b *Budget, _ []Picture) { b.CPU = shedding.Ration{Layers: media.Only(protocol.Low), Pictures: 2} }, "LL-"},
+		{"CPU for two pictures", 2000, func(b *Budget, _ []Picture) { b.CPU = shedding.Budget{Layers: media.Only(protocol.Low), Pictures: 2} }, "LL-"},
 		{"a shared link's first level", 2000, func(b *Budget, _ []Picture) { b.Shared, b.Levels = true, 1 }, "L--"},
-		{"its first higher layer", 2000, func(b *Budget, _ []Picture) { b.Shared, b.Levels = true, line.BaseRungs+1 }, "MLL"},
+		{"its first higher layer", 2000, func(b *Budget, _ []Picture) { b.Shared, b.Levels = true, sharedlink.BaseLevels+1 }, "MLL"},
 	} {
 		view, budget := newView(2), budgetOf(c.kbps*units.Kbps)
 		if c.edit != nil {
@@ -107,7 +107,7 @@ func TestALoweredLayerPlaysOnOnlyWhileThereIsNearlyRoom(t *testing.T) {
 func TestATileWithNoCPUTricklesWhileAnybodyGetsAHigherLayer(t *testing.T) {
 	for ago, want := range map[time.Duration]string{100 * ms: "LL", time.Second: "L-"} {
 		view, budget := newView(1), budgetOf(units.Unlimited)
-		budget.CPU, budget.HigherAt = shedding.Ration{Layers: media.Only(protocol.Low), Pictures: 1}, now.Add(-ago)
+		budget.CPU, budget.HigherAt = shedding.Budget{Layers: media.Only(protocol.Low), Pictures: 1}, now.Add(-ago)
 		view[0].Playing, view[1].Playing = protocol.Low, protocol.Low
 		if Layers(now, view, &budget); targets(view) != want || view[1].Trickles != (want == "LL") {
 			t.Errorf("%v after a higher layer: %s, %+v", ago, targets(view), view[1].Choice)

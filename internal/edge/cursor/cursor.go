@@ -133,10 +133,10 @@ func (s *Set) Marked(now mono.Time, id protocol.SourceID, layer protocol.Layer) 
 }
 
 // MayHaveHad reports whether another relay may have sent the client a packet of a stream for which it has no position.
-func (s *Set) MayHaveHad(now mono.Time, datings []feed.Dating, seq media.Seq) bool {
+func (s *Set) MayHaveHad(now mono.Time, datings []feed.Watermark, seq media.Seq) bool {
 	until := s.movedAt.Add(-s.quiet)
 	if s.complete && now.Sub(s.movedAt) < Span {
 		until = min(until, s.movedAt.Add(-marksCover))
 	}
-	return s.movedAt != 0 && !slices.ContainsFunc(datings, func(d feed.Dating) bool { return d.After != 0 && d.After >= until && seq >= d.From })
+	return s.movedAt != 0 && !slices.ContainsFunc(datings, func(d feed.Watermark) bool { return d.After != 0 && d.After >= until && seq >= d.From })
 }

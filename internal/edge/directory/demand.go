@@ -48,9 +48,9 @@ func (counts *layerCounts) union() (layers media.LayerSet) {
 	return layers
 }
 
-// WantOfFloor changes the layers that one client will need of the next speaker.
-func (m *Meeting) WantOfFloor(before, after media.LayerSet) {
-	m.floorWants.move(before, after)
+// WantOfSpeaker changes the layers that one client will need of the next speaker.
+func (m *Meeting) WantOfSpeaker(before, after media.LayerSet) {
+	m.speakerWants.move(before, after)
 	m.markChanged()
 }
 
@@ -63,7 +63,7 @@ func (m *Meeting) markChanged() {
 
 func (m *Meeting) tellWatch() {
 	m.changed = false
-	watch := m.heads.In(feed.Watch{Meeting: m.Name, Resumed: m.resumed, Dropped: m.dropped, Silent: m.silent, FloorLayers: m.floorWants.union()})
+	watch := m.heads.In(feed.Watch{Meeting: m.Name, Resumed: m.resumed, Dropped: m.dropped, Silent: m.silent, SpeakerLayers: m.speakerWants.union()})
 	if watch != m.watch {
 		m.watch = watch
 		m.demand.request(watch)

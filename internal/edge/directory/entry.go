@@ -20,7 +20,7 @@ type Entry struct {
 	// Wanted are the layers that the cascade was last asked for.
 	Wanted media.LayerSet
 	// Datings are the home's latest for each layer of this incarnation.
-	Datings [protocol.LayerCount][]feed.Dating
+	Datings [protocol.LayerCount][]feed.Watermark
 
 	meeting  *Meeting
 	vouching vouching
@@ -31,12 +31,12 @@ type Entry struct {
 
 // Restart forgets what was known of an incarnation that has ended.
 func (e *Entry) Restart() {
-	e.Datings, e.vouching.askedFor = [protocol.LayerCount][]feed.Dating{}, 0
+	e.Datings, e.vouching.askedFor = [protocol.LayerCount][]feed.Watermark{}, 0
 	e.markChanged()
 }
 
-// MayBeBeyondCut reports whether a source that is not Listed may be live all the same: it was never heard of, or expired out of reach.
-func (e *Entry) MayBeBeyondCut() bool { return e.meeting.Cut && (e.ID == 0 || e.Unreachable) }
+// MayBeBeyondPartition reports whether a source that is not Listed may be live all the same: it was never heard of, or expired out of reach.
+func (e *Entry) MayBeBeyondPartition() bool { return e.meeting.Cut && (e.ID == 0 || e.Unreachable) }
 
 // Hold keeps the entry until Release, though it may not be listed.
 func (e *Entry) Hold() { e.holders++ }

@@ -32,9 +32,9 @@ type Meeting struct {
 	Farthest time.Duration
 	Cut      bool
 
-	Floor, LastFloor protocol.SourceID
-	FloorSince       mono.Time
-	Pinned           bool
+	ActiveSpeaker, LastSpeaker protocol.SourceID
+	SpeakerSince               mono.Time
+	Pinned                     bool
 
 	demand  *Demand
 	forget  func(protocol.SourceID)
@@ -45,16 +45,16 @@ type Meeting struct {
 	openedAt mono.Time // when its first client came
 	movedAt  mono.Time // the latest of its clients' moves
 
-	floorWants layerCounts
-	watch      feed.Watch // as last told
-	changed    bool
+	speakerWants layerCounts
+	watch        feed.Watch // as last told
+	changed      bool
 
 	resumed, dropped, silent int // as in feed.Watch
 
 	toldCount   int
 	toldCountAt mono.Time
 	// What a newcomer is told. directory is nil when it needs encoding again.
-	directory, floorNotice, countNotice *notice.Notice
+	directory, speakerNotice, countNotice *notice.Notice
 }
 
 // NewMeeting returns one with no members. forget is told of each entry that is dropped, being neither listed nor held.
@@ -103,22 +103,22 @@ func (m *Meeting) tellAll(notice *notice.Notice) {
 	}
 }
 
-// ChangeFloor tells the members, and reports whether the floor has gone to another source.
-func (m *Meeting) ChangeFloor(now mono.Time, e feed.FloorChanged) bool {
+// ChangeActiveSpeaker tells the members, and reports whether the floor has gone to another source.
+func (m *Meeting) ChangeActiveSpeaker(now mono.Time, e feed.ActiveSpeakerChanged) bool {
 	id, pinned := e.Source, e.Pinned
-	if id != m.Floor || pinned != m.Pinned {
-		m.floorNotice, m.Pinned = notice.New(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned, Claim: e.Claim}), pinned
+	if id != m.ActiveSpeaker || pinned != m.Pinned {
+		m.speakerNotice, m.Pinned = notice.New(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned, Claim: e.Claim}), pinned
 		for _, mb := range m.members {
 			if mb.MayKnowSpeaker(id) {
-				mb.Outbox.Send(m.floorNotice)
+				mb.Outbox.Send(m.speakerNotice)
 				mb.unnamed = 0
 			}
 		}
 	}
-	if id == m.Floor {
+	if id == m.ActiveSpeaker {
 		return false
 	}
-	m.Floor, m.LastFloor, m.FloorSince = id, m.Floor, now
+	m.ActiveSpeaker, m.LastSpeaker, m.SpeakerSince = id, m.ActiveSpeaker, now
 	return true
 }
 

@@ -80,8 +80,8 @@ func (m *Meeting) add(now mono.Time, mb *Member) {
 	m.members = append(m.members, mb)
 	m.heads.Count(mb.Head, +1)
 	m.tellWatch() // at once, since a Publish must follow its Watch
-	if m.floorNotice != nil && mb.MayKnowSpeaker(m.Floor) {
-		mb.Outbox.Send(m.floorNotice)
+	if m.speakerNotice != nil && mb.MayKnowSpeaker(m.ActiveSpeaker) {
+		mb.Outbox.Send(m.speakerNotice)
 	}
 	if m.countNotice != nil {
 		mb.Outbox.Send(m.countNotice)
@@ -118,9 +118,9 @@ const gatherFor = 2500 * time.Millisecond
 func (mb *Member) tellWholeList(now mono.Time) bool {
 	defer mb.tendPins(now)
 	m := mb.meeting
-	if m.floorNotice == nil && now.Sub(mb.ArrivedAt) >= notice.UnknownAfter { // or it would go on believing its last relay
-		m.floorNotice = notice.New(protocol.Message{Type: protocol.Floor})
-		m.tellAll(m.floorNotice)
+	if m.speakerNotice == nil && now.Sub(mb.ArrivedAt) >= notice.UnknownAfter { // or it would go on believing its last relay
+		m.speakerNotice = notice.New(protocol.Message{Type: protocol.Floor})
+		m.tellAll(m.speakerNotice)
 	}
 	if mb.View.Follows() && now.Sub(mb.ArrivedAt) >= notice.StalledAfter { // its stage has left the last speaker that it knows
 		mb.tellOfNobody()
@@ -142,10 +142,10 @@ func (mb *Member) tellWholeList(now mono.Time) bool {
 	return true
 }
 
-// tellOfNobody says that nobody has the floor, if the client may not be told who has.
+// tellOfNobody says that nobody is the active speaker, if the client may not be told who has.
 func (mb *Member) tellOfNobody() {
-	if floor := mb.meeting.Floor; floor != mb.unnamed && !mb.MayKnowSpeaker(floor) {
-		mb.unnamed = floor
+	if activeSpeaker := mb.meeting.ActiveSpeaker; activeSpeaker != mb.unnamed && !mb.MayKnowSpeaker(activeSpeaker) {
+		mb.unnamed = activeSpeaker
 		mb.Outbox.Send(notice.New(protocol.Message{Type: protocol.Floor}))
 	}
 }

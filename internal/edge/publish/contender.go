@@ -20,7 +20,7 @@ type contender struct {
 	began    uint64
 }
 
-// contenders returns how loudly the floor's holder speaks, and all who could claim it, with the track's own voice first.
+// contenders returns how loudly the active speaker's holder speaks, and all who could claim it, with the track's own voice first.
 func (t *track) contenders(holder *directory.Entry) (holders uint8, all []contender) {
 	all = []contender{{id: t.source.ID, loudness: t.source.Voice.Loudness}}
 	for _, e := range t.pub.Meeting.Listed {

@@ -6,11 +6,11 @@ import (
 	"trunkline/protocol"
 )
 
-// ExpectFloor says that TakeFloor is likely to follow for a source.
-func (pub *Publisher) ExpectFloor(id protocol.SourceID) {
+// ExpectSpeaker says that TakeFloor is likely to follow for a source.
+func (pub *Publisher) ExpectSpeaker(id protocol.SourceID) {
 	for _, t := range pub.tracks {
 		if t.announced && (t.source.ID == id || id == 0 && t.source.Kind == media.Camera) {
-			pub.pool.request(feed.ExpectFloor{Source: t.key})
+			pub.pool.request(feed.ExpectSpeaker{Source: t.key})
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (pub *Publisher) noteNumber(number uint16) bool {
 
 // serve sends the feedback that is due, and returns when more will be.
 func (pub *Publisher) serve(now mono.Time) mono.Time {
-	next := min(pub.checkLine(now), pub.reviewStandby(now))
+	next := min(pub.checkUplink(now), pub.reviewStandby(now))
 	if pub.skipped > 0 && !pub.guesses.Take(now, guessCost, guessBurst) {
 		pub.skipped = 0
 	}
@@ -92,7 +92,7 @@ func (u *uplink) requestRepairs(now mono.Time) mono.Time {
 	due, next := u.losses.due(now, u.awaitsFrom(now), space[:0])
 	// What was lost may be the end of a frame, which would show only with the layer's next. A sender ignores numbers that it has not used.
 	for beyond := range max(min(t.pub.skipped, mostGuessed), u.beyond) {
-		if !u.seal.holds || beyond == 0 && u.seal.cutAt(u.losses.highest+1) >= 0 {
+		if !u.muteBoundary.holds || beyond == 0 && u.muteBoundary.cutAt(u.losses.highest+1) >= 0 {
 			due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
 		}
 	}

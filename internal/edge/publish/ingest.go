@@ -224,7 +224,7 @@ func (u *uplink) ingest(now mono.Time, packet *rtp.Packet, format media.Codec, r
 		t.pub.noteTally(u, packet, info.Key)
 		t.pub.noteNewest(now, u, packet, payload != nil)
 	}
-	if u.passSeal(now, seq, packet.Marker) {
+	if u.passMuteBoundary(now, seq, packet.Marker) {
 		t.pub.wake(now)
 	}
 	t.pub.skipped -= max(0, len(u.losses.missing)-awaited)

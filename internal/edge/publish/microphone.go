@@ -35,7 +35,7 @@ const (
 	shortestSound = 2500 * time.Microsecond
 	soundBurst    = time.Second
 
-	// Trunks and last miles keep room for a voice in steps of voiceStep, until it has been silent for voiceRest.
+	// Trunks and access links keep room for a voice in steps of voiceStep, until it has been silent for voiceRest.
 	voiceStep    = 32 * units.Kbps
 	voiceHeaders = 28 * units.Kbps // 70 bytes, 50 times a second
 	restingRate  = units.Kbps
@@ -139,7 +139,7 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 	m.held = m.held[:0]
 	m.meter.add(now, len(opus), false)
 	t.pub.wake(m.tend(now))
-	m.claimFloor(now)
+	m.claimSpeaker(now)
 }
 
 // tend publishes what has changed about a voice, and returns when silence would change more.

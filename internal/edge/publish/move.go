@@ -13,8 +13,8 @@ import (
 )
 
 // Move ends the client's sources, and publishes these in another room. They start there as after a mute, so with no packet from before.
-// One that had the floor takes it along.
-func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications []protocol.Publication, floor protocol.SourceID) {
+// One that was the active speaker takes it along.
+func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications []protocol.Publication, activeSpeaker protocol.SourceID) {
 	publications = slices.Clone(publications)
 	_, backstage := media.MeetingOf(room.Name)
 	for _, t := range pub.tracks {
@@ -32,8 +32,8 @@ func (pub *Publisher) Move(now mono.Time, room *directory.Meeting, publications 
 	pub.gatheredAt = now.Add(gatherSpan)
 	pub.Meeting, pub.Resumed = room, pub.Resumed && !slices.ContainsFunc(pub.tracks, func(t *track) bool { return t.hasSent })
 	pub.Publish(publications)
-	if floor != 0 {
-		pub.TakeFloor(now, floor, 0, 0)
+	if activeSpeaker != 0 {
+		pub.TakeFloor(now, activeSpeaker, 0, 0)
 	}
 }
 

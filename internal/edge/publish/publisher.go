@@ -100,7 +100,7 @@ type Publisher struct {
 	numberings map[protocol.SourceID]*numbering
 	gatheredAt mono.Time // when all that were in its last room, or on its last relay, are listed here
 
-	check   lineCheck
+	check   uplinkCheck
 	standby standby
 
 	sends   bool // it has sent any media, even in a mute

@@ -61,14 +61,14 @@ func (u *uplink) recallCounted(now mono.Time, count uint32) {
 	if surplus > 0 || came > 0 {
 		u.tries = unseenTries
 	}
-	if count != 0 && count == u.seal.count {
-		u.seal.holds = false
+	if count != 0 && count == u.muteBoundary.count {
+		u.muteBoundary.holds = false
 	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
-	if u.tries == 0 && !u.seal.holds && u.unseen > 0 {
+	if u.tries == 0 && !u.muteBoundary.holds && u.unseen > 0 {
 		u.unseen, u.dismissed = 0, true
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)

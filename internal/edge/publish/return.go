@@ -26,7 +26,7 @@ func (t *track) shelve(u *uplink) *uplink {
 	}
 	old := *u
 	old.shelved, old.framesThen = nil, 0
-	old.sealOff()
+	old.markMuteBoundary()
 	if !old.hasKeptAll() && (len(old.kept) == 0 || !old.awaitsRepair()) {
 		return nil
 	}
@@ -35,7 +35,7 @@ func (t *track) shelve(u *uplink) *uplink {
 
 // noteWithheld takes a packet that came while its track was not published.
 func (t *track) noteWithheld(now mono.Time, u *uplink, packet *rtp.Packet, format media.Codec) {
-	if u.shelved != nil && !u.past.has(packet.SequenceNumber) && !u.shelved.seal.cutsFrame(packet.Timestamp) {
+	if u.shelved != nil && !u.past.has(packet.SequenceNumber) && !u.shelved.muteBoundary.cutsFrame(packet.Timestamp) {
 		u.shelved = nil
 	}
 	if t.pub.Encoder && u.shelved == nil && len(packet.Payload) > 0 {
@@ -93,7 +93,7 @@ func (t *track) reopen(now mono.Time) {
 // madeUnseen reports whether a packet's timestamp dates it in a mute or a room that its track has left.
 func (u *uplink) madeUnseen(now mono.Time, packet *rtp.Packet, resent bool) bool {
 	timestamp := packet.Timestamp
-	if u.seal.last != 0 && int32(timestamp-u.seal.timestamp) <= 0 { // a repair, which the seal judges
+	if u.muteBoundary.last != 0 && int32(timestamp-u.muteBoundary.timestamp) <= 0 { // a repair, which the seal judges
 		return false
 	}
 	if !resent && len(packet.Payload) > 0 {

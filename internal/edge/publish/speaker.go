@@ -29,9 +29,9 @@ const (
 	// Neither is awaited for longer than lets a speaker have the floor in half a second.
 	usualPacket    = 20 * time.Millisecond
 	longestRivalry = 160 * time.Millisecond
-	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
+	// The floor stays for speakerHold at least. While its holder speaks, it goes only to somebody who
 	// has been talkOverBy louder for talkOverFor.
-	floorHold   = 1500 * time.Millisecond
+	speakerHold = 1500 * time.Millisecond
 	talkOverBy  = 6
 	talkOverFor = time.Second
 	// failoverTime is how long a sender may take to resume elsewhere.
@@ -84,12 +84,12 @@ func (s *speech) loudness(now mono.Time) uint8 {
 	return s.stated
 }
 
-// claimFloor takes the floor for a speaking microphone's camera, if its turn has come. It judges by the
+// claimSpeaker takes the floor for a speaking microphone's camera, if its turn has come. It judges by the
 // directory, which is the same on every relay, and so needs nobody else's audio.
-func (m *microphone) claimFloor(now mono.Time) {
+func (m *microphone) claimSpeaker(now mono.Time) {
 	t := m.track
 	meeting, own, s := t.pub.Meeting, &t.source.Voice, &m.speech
-	holder := meeting.Find(meeting.Floor)
+	holder := meeting.Find(meeting.ActiveSpeaker)
 	if holder != nil && !holder.Listed {
 		holder = nil
 	}
@@ -108,7 +108,7 @@ func (m *microphone) claimFloor(now mono.Time) {
 	if s.louderSince == 0 {
 		s.louderSince = now
 	}
-	held := holder != nil && now.Sub(meeting.FloorSince) < floorHold
+	held := holder != nil && now.Sub(meeting.SpeakerSince) < speakerHold
 	way := meeting.Farthest / 2
 	if len(all) > 1 {
 		way = meeting.Farthest
@@ -117,7 +117,7 @@ func (m *microphone) claimFloor(now mono.Time) {
 	if holders != 0 {
 		needed = talkOverFor
 	}
-	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
+	if !held && now.Sub(s.claimedAt) >= speakerHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
 		t.pub.TakeFloor(0, own.Camera, 0, 0)
 	}

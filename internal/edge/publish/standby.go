@@ -81,7 +81,7 @@ func (pub *Publisher) reviewStandby(now mono.Time) mono.Time {
 			pub.pool.request(feed.Publish{Source: t.source})
 		}
 	}
-	if holder := pub.Meeting.Find(pub.Meeting.Floor); !s.Yields && holder != nil && pub.isSibling(holder) && now.Sub(s.claimedAt) >= reviewEvery {
+	if holder := pub.Meeting.Find(pub.Meeting.ActiveSpeaker); !s.Yields && holder != nil && pub.isSibling(holder) && now.Sub(s.claimedAt) >= reviewEvery {
 		s.claimedAt = now
 		pub.TakeFloor(0, 0, claimLag, 0)
 	}

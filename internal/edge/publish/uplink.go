@@ -41,8 +41,8 @@ type uplink struct {
 	octets octetTally
 
 	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
-	shelved *uplink
-	seal    seal
+	shelved      *uplink
+	muteBoundary muteBoundary
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/schedule"
@@ -61,7 +61,7 @@ type Config struct {
 	// ShardClients, unless zero, is how many clients fill a shard. Fewer cost more wakes, and get a keyframe sooner.
 	ShardClients int
 	// Lines, if set, gives each shard its edge.Config.Lines.
-	Lines func() line.Exchange
+	Lines func() sharedlink.Exchange
 	// MaxSources is edge.Config's.
 	MaxSources int
 	// OnQuota, if set, is told how many cores a relay that is short of CPU can use: infinity while that is unknown, and zero if it is not short.

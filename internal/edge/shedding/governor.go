@@ -73,7 +73,7 @@ type Governor struct {
 // Share is how much to send now.
 func (g *Governor) Share() Share {
 	switch {
-	case g.stutters: // its sends come in bursts that a last mile may not carry
+	case g.stutters: // its sends come in bursts that an access link may not carry
 		return min(g.dealt(), baseLayers)
 	case g.Contended():
 		return min(g.dealt(), allLayers)

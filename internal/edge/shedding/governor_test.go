@@ -217,7 +217,7 @@ func TestALongBurstOnAQuietMachineCostsNothing(t *testing.T) {
 
 func TestViewersLoseLittleByLittle(t *testing.T) {
 	const viewers, pictures = 200, 9
-	worth := func(r Ration) (worth int) {
+	worth := func(r Budget) (worth int) {
 		if r.Pictures < pictures {
 			return r.Pictures
 		}
@@ -232,7 +232,7 @@ func TestViewersLoseLittleByLittle(t *testing.T) {
 	for share := All; share > nobody; share -= 0.01 {
 		var losers int
 		for viewer := range int32(viewers) {
-			before, after := worth(share.Ration(viewer, pictures)), worth((share-0.01).Ration(viewer, pictures))
+			before, after := worth(share.Budget(viewer, pictures)), worth((share-0.01).Budget(viewer, pictures))
 			if after > before {
 				t.Fatalf("viewer %d gets more below %.2f", viewer, share)
 			} else if after < before {
@@ -243,7 +243,7 @@ func TestViewersLoseLittleByLittle(t *testing.T) {
 			t.Errorf("%d viewers lose something just below %.2f", losers, share)
 		}
 	}
-	if stages.Ration(7, pictures).Pictures != 1 || nobody.Ration(0, pictures).Pictures != 0 {
+	if stages.Budget(7, pictures).Pictures != 1 || nobody.Budget(0, pictures).Pictures != 0 {
 		t.Error("the shares do not leave what they are named for")
 	}
 }

@@ -58,8 +58,8 @@ func (s Share) Step() Step {
 	return MostViewers
 }
 
-// Ration is what one viewer may be sent.
-type Ration struct {
+// Budget is what one viewer may be sent.
+type Budget struct {
 	// Layers holds for its first Pictures sources. The rest get nothing, and with none at all it gets no sound either.
 	Layers   media.LayerSet
 	Pictures int
@@ -67,16 +67,16 @@ type Ration struct {
 	ThinnedHigher, ThinnedTiles bool
 }
 
-// Ration deals a viewer its part, out of so many pictures. Viewers are numbered from zero, and a greater share never gives one less.
-func (s Share) Ration(viewer int32, pictures int) Ration {
-	ration := Ration{Layers: media.AllLayers, Pictures: max(pictures, 1)}
+// Budget deals a viewer its part, out of so many pictures. Viewers are numbered from zero, and a greater share never gives one less.
+func (s Share) Budget(viewer int32, pictures int) Budget {
+	ration := Budget{Layers: media.AllLayers, Pictures: max(pictures, 1)}
 	if s.Step() <= Delay {
 		return ration
 	}
 	_, luck := math.Modf(float64(viewer) * math.Phi) // evenly spread, however many there are
 	lacks := func(lower, upper Share) bool { return float64((s-lower)/(upper-lower)) <= luck }
 	if lacks(nobody, stages) {
-		return Ration{}
+		return Budget{}
 	}
 	ration.ThinnedHigher = lacks(thinnedHigher, allLayers) && !lacks(mediumLayers, thinnedHigher)
 	if lacks(baseLayers, mediumLayers) {

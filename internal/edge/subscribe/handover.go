@@ -54,7 +54,7 @@ func (sub *Subscriber) TakeOver(now mono.Time, marks []protocol.Mark) {
 	for _, s := range sub.showing {
 		s.assignedAt, s.ChangedAt = now, now
 	}
-	sub.ReviewSoon(now)
+	sub.ReallocateSoon(now)
 }
 
 // stillHeld starts a client without marks if they are overdue.
@@ -109,7 +109,7 @@ func (v *layout) fetchForFrozenStage(now mono.Time) {
 	if !v.tracking || len(v.showing) == 0 || !v.showing[0].wasFrozen(now) {
 		return
 	}
-	if speaker := m.Find(m.Floor); speaker != nil && speaker.Listed {
-		m.Source(m.Floor).askKeyframe(now, protocol.Low)
+	if speaker := m.Find(m.ActiveSpeaker); speaker != nil && speaker.Listed {
+		m.Source(m.ActiveSpeaker).askKeyframe(now, protocol.Low)
 	}
 }

@@ -27,13 +27,13 @@ const (
 // SetQuota says whether a CPU quota holds the relay back. Its lateness is then no passing burst, so it neither leaves frames for later nor renews keyframes.
 func (s *Scheduler) SetQuota(quota bool) { s.quota = quota }
 
-// FloorChanged moves the stages that follow the active speaker.
-func (m *Meeting) FloorChanged(now mono.Time) {
+// ActiveSpeakerChanged moves the stages that follow the active speaker.
+func (m *Meeting) ActiveSpeakerChanged(now mono.Time) {
 	if len(m.subscribers) >= manyClients {
 		m.scheduler.HurriedUntil = now.Add(hurrySpan)
 	}
 	for _, sub := range m.subscribers {
-		sub.floorChanged(now)
+		sub.activeSpeakerChanged(now)
 	}
 }
 
@@ -77,7 +77,7 @@ func (sub *Subscriber) scope(now mono.Time, r *round) []*slot {
 	case r.Limited || !s.urgent && !behind:
 	case !s.cadence.short:
 		r.oneFrame = !s.quota && now.Sub(sub.caughtUpAt) < oneFrameFor
-	case s.urgent && !r.Guarded && now.Sub(sub.completeAt) < stageOnlyFor && len(sub.showing) > 0 && sub.showing[0].stage && sub.rationOf(s.share).Pictures > 1:
+	case s.urgent && !r.Guarded && now.Sub(sub.completeAt) < stageOnlyFor && len(sub.showing) > 0 && sub.showing[0].stage && sub.budgetOf(s.share).Pictures > 1:
 		return sub.showing[:1]
 	}
 	return sub.showing
@@ -111,7 +111,7 @@ const (
 
 // noteTileStart follows the start of a base layer.
 func (m *Meeting) noteTileStart(now mono.Time) {
-	if m.LastFloor != 0 && now.Sub(m.FloorSince) < feed.KeyframeInterval && m.Count() >= largeMeeting {
+	if m.LastSpeaker != 0 && now.Sub(m.SpeakerSince) < feed.KeyframeInterval && m.Count() >= largeMeeting {
 		m.renewUntil = now.Add(renewFor)
 	}
 }

@@ -65,7 +65,7 @@ func (sub *Subscriber) askKeyframes(now mono.Time) {
 		return
 	}
 	if gathered := sub.arrivedAt.Add(waveSpan); sub.arrivedAt != 0 && now < gathered {
-		sub.reviewAt = min(sub.reviewAt, gathered)
+		sub.reallocateAt = min(sub.reallocateAt, gathered)
 		return
 	}
 	for _, s := range sub.showing {
@@ -92,7 +92,7 @@ func (sub *Subscriber) askKeyframes(now mono.Time) {
 	}
 }
 
-// A slide's keyframe can take seconds on a thin line, and is stale when it is whole. If the next one has come meanwhile,
+// A slide's keyframe can take seconds on a low-bandwidth link, and is stale when it is whole. If the next one has come meanwhile,
 // the viewer would wait as long again for a live picture. So the slot either changes to that one early, or goes on
 // with the frames between the two, which the cache has dropped by then.
 

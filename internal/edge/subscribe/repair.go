@@ -67,7 +67,7 @@ func (sub *Subscriber) resend(now mono.Time, s *slot, seq uint16) {
 		}
 		return
 	}
-	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
+	// Many at once would overflow a low-bandwidth link again, and a higher layer may not pass slots that are kept waiting.
 	switch a, higher := &sub.access, r.Packet.Layer != protocol.Low; {
 	case a.estimator.Shared() || a.thin() && (len(s.owed) > 0 || !a.pacer.Ready(now)) || higher && sub.late(now):
 		sub.wake(now)

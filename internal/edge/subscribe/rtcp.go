@@ -36,7 +36,7 @@ func (sub *Subscriber) ReceiveArrivals(now mono.Time, report []byte) {
 	}
 	sub.access.estimator.SetSkew(sub.scheduler.skews[sub.place].most())
 	if sub.access.estimator.Update(now) || sub.access.mute {
-		sub.ReviewSoon(now)
+		sub.ReallocateSoon(now)
 	}
 	if sub.access.estimator.Strained(now) || sub.access.estimator.MeetsTransientQueues() {
 		sub.vote()

@@ -170,9 +170,9 @@ func (s *Scheduler) Left(polledAt, now mono.Time) {
 
 // timer is a subscriber's place in its Scheduler.
 type timer struct {
-	scheduler *Scheduler
-	place     int32
-	reviewAt  mono.Time
+	scheduler    *Scheduler
+	place        int32
+	reallocateAt mono.Time
 }
 
 func (t *timer) wake(at mono.Time) {
@@ -180,9 +180,9 @@ func (t *timer) wake(at mono.Time) {
 	*wake = min(*wake, at)
 }
 
-// ReviewSoon has the next Poll choose the client's layers again.
-func (t *timer) ReviewSoon(now mono.Time) {
-	t.reviewAt = now
+// ReallocateSoon has the next Poll choose the client's layers again.
+func (t *timer) ReallocateSoon(now mono.Time) {
+	t.reallocateAt = now
 	t.wake(now)
 }
 

@@ -60,25 +60,25 @@ func (sub *Subscriber) sendVideo(now mono.Time) mono.Time {
 	if sub.preroll.source != nil && !sub.awaitsLink(now) {
 		sub.checkPreroll(now)
 	}
-	if now >= sub.reviewAt {
-		sub.review(now)
+	if now >= sub.reallocateAt {
+		sub.reallocate(now)
 	}
 	switch {
 	case sub.clogged && !slices.ContainsFunc(sub.showing, (*slot).MidFrame), sub.handover.held && sub.stillHeld(now):
-		return sub.reviewAt // and it asks for no keyframe, which would burden all other viewers
+		return sub.reallocateAt // and it asks for no keyframe, which would burden all other viewers
 	case sub.conn.Link == nil:
 		sub.askKeyframes(now)
-		return sub.reviewAt
+		return sub.reallocateAt
 	}
 	sub.out.PausesTWCC = sub.mayPauseTWCC(now)
 	sub.access.endBasesOnly(now)
 	next := sub.sendQueued(now)
 	sub.sendBatch(now)
-	if now >= sub.reviewAt { // a slot has started or stopped
-		sub.review(now)
+	if now >= sub.reallocateAt { // a slot has started or stopped
+		sub.reallocate(now)
 	}
 	sub.askKeyframes(now)
-	next = min(next, sub.sendPadding(now), sub.reviewAt.Add(reviewSlack))
+	next = min(next, sub.sendPadding(now), sub.reallocateAt.Add(reallocateSlack))
 	if now >= sub.reportAt {
 		sub.sendReports(now)
 	}
@@ -102,7 +102,7 @@ func (sub *Subscriber) sendQueued(now mono.Time) mono.Time {
 	a, scheduler, queue := &sub.access, sub.scheduler, &sub.scheduler.queue
 	r := round{Link: a.state(sub.late(now)), standIn: sub.standIn(now), next: mono.Never}
 	r.StagesPlayOn = r.StagesPlayOn || r.standIn != nil
-	r.stalled = r.Limited && now.Sub(scheduler.flushedAt[sub.place]) > notice.ReviewInterval+reviewSlack
+	r.stalled = r.Limited && now.Sub(scheduler.flushedAt[sub.place]) > notice.ReviewInterval+reallocateSlack
 	slots := sub.scope(now, &r)
 	*queue = (*queue)[:0]
 	for rank, s := range slots {
@@ -137,7 +137,7 @@ func (sub *Subscriber) sendQueued(now mono.Time) mono.Time {
 		}
 	}
 	if r.standIn != nil && sub.standIn(now) == nil {
-		sub.reviewAt = now
+		sub.reallocateAt = now
 	}
 	scheduler.sendBy[sub.place] = a.pacer.SetBacklog(r.backlog && a.thin())
 	if r.backlog {

@@ -8,7 +8,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/pace"
 	"trunkline/internal/sys/mono"
@@ -23,17 +23,17 @@ const longestBacklog = time.Second
 
 // sharedLinks is a shard's viewers by address. Only the links that are watched cost any work.
 type sharedLinks struct {
-	exchange         line.Exchange // nil if no line is ever rationed
+	exchange         sharedlink.Exchange // nil if no line is ever rationed
 	all              map[netip.Prefix]*sharedLink
 	watched          []*sharedLink
-	grants           []line.Grant
-	usage            []line.Usage
+	grants           []sharedlink.Grant
+	usage            []sharedlink.Usage
 	tickedAt, tickAt mono.Time
 }
 
 // sharedLink is a shard's viewers at one address.
 type sharedLink struct {
-	grant      line.Grant
+	grant      sharedlink.Grant
 	members    []*Subscriber // the earliest first
 	voters     []*Subscriber
 	watched    bool
@@ -52,23 +52,23 @@ type seat struct {
 	voted  bool       // it is among the voters
 }
 
-// ShareLines has the viewers at one address rationed together, by the relay's line.Table.
-func (s *Scheduler) ShareLines(exchange line.Exchange) {
+// ShareLines has the viewers at one address rationed together, by the relay's sharedlink.Table.
+func (s *Scheduler) ShareLines(exchange sharedlink.Exchange) {
 	s.links = sharedLinks{exchange: exchange, all: map[netip.Prefix]*sharedLink{}}
 }
 
 // SetAddress says where the client's media goes.
 func (sub *Subscriber) SetAddress(now mono.Time, address netip.Addr) {
-	ls, key := &sub.scheduler.links, line.KeyOf(address)
+	ls, key := &sub.scheduler.links, sharedlink.KeyOf(address)
 	if ls.exchange == nil || len(sub.slots) == 0 || !sub.out.HasTWCC() || sub.access.seat.sharedLink != nil && sub.access.seat.grant.Key == key {
 		return
 	}
 	sub.leaveSharedLink()
 	l := ls.all[key]
 	if l == nil {
-		l = &sharedLink{grant: line.Grant{Key: key}}
+		l = &sharedLink{grant: sharedlink.Grant{Key: key}}
 		ls.all[key] = l
-		if i := slices.IndexFunc(ls.grants, func(g line.Grant) bool { return g.Key == key }); i >= 0 {
+		if i := slices.IndexFunc(ls.grants, func(g sharedlink.Grant) bool { return g.Key == key }); i >= 0 {
 			l.grant, l.asked = ls.grants[i], true
 			ls.watch(l)
 		}
@@ -98,7 +98,7 @@ func (ls *sharedLinks) watch(l *sharedLink) {
 	}
 }
 
-// vote follows a report that has left the access link with a sign of a shared line.
+// vote follows a report that has left the access link with a sign of a shared link.
 func (sub *Subscriber) vote() {
 	if seat := &sub.access.seat; seat.sharedLink != nil && !seat.voted {
 		seat.voted, seat.voters = true, append(seat.voters, sub)
@@ -106,7 +106,7 @@ func (sub *Subscriber) vote() {
 	}
 }
 
-// PollLines serves the viewers that wait for a shared line, and returns when to call it again. Call it after Poll.
+// PollLines serves the viewers that wait for a shared link, and returns when to call it again. Call it after Poll.
 func (s *Scheduler) PollLines(now mono.Time) mono.Time {
 	ls, next := &s.links, mono.Never
 	if now >= ls.tickAt && ls.exchange != nil {
@@ -127,8 +127,8 @@ func (s *Scheduler) PollLines(now mono.Time) mono.Time {
 
 // tick reports the usage of the watched lines, and follows the grants.
 func (ls *sharedLinks) tick(now mono.Time) {
-	span := max(now.Sub(ls.tickedAt), line.Tick/2)
-	ls.usage, ls.tickedAt, ls.tickAt = ls.usage[:0], now, line.NextTick(now)
+	span := max(now.Sub(ls.tickedAt), sharedlink.Tick/2)
+	ls.usage, ls.tickedAt, ls.tickAt = ls.usage[:0], now, sharedlink.NextTick(now)
 	for _, l := range ls.watched {
 		if votes := l.countVotes(now); l.asked || votes.Alarming() {
 			usage := l.measure(now, span)
@@ -146,8 +146,8 @@ func (ls *sharedLinks) tick(now mono.Time) {
 		}
 	}
 	ls.watched = slices.DeleteFunc(ls.watched, func(l *sharedLink) bool {
-		if !l.asked && l.grant.State.Rationed() {
-			l.follow(now, line.Grant{Key: l.grant.Key})
+		if !l.asked && l.grant.State.Budgeted() {
+			l.follow(now, sharedlink.Grant{Key: l.grant.Key})
 		}
 		l.watched = l.asked || len(l.voters) > 0
 		return !l.watched
@@ -155,8 +155,8 @@ func (ls *sharedLinks) tick(now mono.Time) {
 }
 
 // countVotes drops the voters that no longer see a sign, and returns as much of the usage as tells whether it is alarming.
-func (l *sharedLink) countVotes(now mono.Time) line.Usage {
-	votes, queuing := line.Usage{Viewers: len(l.members)}, 0
+func (l *sharedLink) countVotes(now mono.Time) sharedlink.Usage {
+	votes, queuing := sharedlink.Usage{Viewers: len(l.members)}, 0
 	l.voters = slices.DeleteFunc(l.voters, func(sub *Subscriber) bool {
 		e := &sub.access.estimator
 		if e.Strained(now) {
@@ -173,8 +173,8 @@ func (l *sharedLink) countVotes(now mono.Time) line.Usage {
 	return votes
 }
 
-func (l *sharedLink) measure(now mono.Time, span time.Duration) line.Usage {
-	usage := line.Usage{Key: l.grant.Key, Cuts: l.grant.Cuts}
+func (l *sharedLink) measure(now mono.Time, span time.Duration) sharedlink.Usage {
+	usage := sharedlink.Usage{Key: l.grant.Key, Cuts: l.grant.Cuts}
 	for _, sub := range l.members {
 		sub.access.estimator.Measure(now, span, &usage)
 		sub.access.estimator.EndTick(l.grant.Calm)
@@ -193,7 +193,7 @@ func (l *sharedLink) measure(now mono.Time, span time.Duration) line.Usage {
 	return usage
 }
 
-func (l *sharedLink) follow(now mono.Time, grant line.Grant) {
+func (l *sharedLink) follow(now mono.Time, grant sharedlink.Grant) {
 	if grant.Cuts != l.grant.Cuts {
 		l.cutAt = now
 	}
@@ -206,7 +206,7 @@ func (l *sharedLink) follow(now mono.Time, grant line.Grant) {
 
 func (l *sharedLink) setPace() {
 	rate := units.Unlimited
-	if l.grant.State.Rationed() {
+	if l.grant.State.Budgeted() {
 		rate = l.grant.ShardPace(len(l.members), l.load)
 	}
 	l.bucket.SetRate(rate)
@@ -214,24 +214,24 @@ func (l *sharedLink) setPace() {
 
 func (sub *Subscriber) followGrant(now mono.Time, place int) {
 	seat, e := &sub.access.seat, &sub.access.estimator
-	rationed, levels := seat.grant.State.Rationed(), seat.grant.Rungs(place)
-	if rationed != e.Shared() || rationed && levels != seat.levels {
-		sub.ReviewSoon(now)
+	budgeted, levels := seat.grant.State.Budgeted(), seat.grant.Levels(place)
+	if budgeted != e.Shared() || budgeted && levels != seat.levels {
+		sub.ReallocateSoon(now)
 	}
 	switch seat.levels = levels; {
-	case rationed && !e.Shared():
+	case budgeted && !e.Shared():
 		e.Share(&seat.neighbours)
-	case !rationed && e.Shared():
+	case !budgeted && e.Shared():
 		e.Share(nil)
-	case rationed && seat.cutAt == now:
+	case budgeted && seat.cutAt == now:
 		e.Restart()
 	}
-	if rationed {
+	if budgeted {
 		sub.access.pacer.SetParent(&seat.bucket, sub.place)
 	} else {
 		sub.access.pacer.SetParent(nil, 0)
 	}
-	if seat.grant.State == line.Shared {
+	if seat.grant.State == sharedlink.Shared {
 		e.ConfirmShared()
 	}
 }
@@ -247,7 +247,7 @@ func (sub *Subscriber) standIn(now mono.Time) *slot {
 	if !sub.access.estimator.Shared() || !sub.access.seat.grant.Roomy() {
 		return nil
 	}
-	last := sub.slotOf(sub.meeting.LastFloor)
+	last := sub.slotOf(sub.meeting.LastSpeaker)
 	if last == nil || last.Playing != protocol.Low || last == sub.showing[0] {
 		return nil
 	}

@@ -26,8 +26,8 @@ func (s *Scheduler) Shed(now mono.Time, share shedding.Share) {
 		s.affordAt = now.Add(linksGrace)
 	}
 	for _, sub := range s.subscribers {
-		if sub != nil && sub.rationOf(share) != sub.rationOf(before) {
-			sub.reviewAt = now
+		if sub != nil && sub.budgetOf(share) != sub.budgetOf(before) {
+			sub.reallocateAt = now
 			s.flushWithin(now, sub.place, s.cadence.stage)
 		}
 	}
@@ -50,10 +50,10 @@ func (sub *Subscriber) explain(now mono.Time) mono.Time {
 	if sub.out.Listener != nil && !sub.handover.given {
 		sub.out.Listener.TellGivenUp(sub.scheduler.givenUp(sub.place))
 	}
-	if sub.reviewAt == 0 || now.Sub(sub.reviewAt) <= reviewSlack {
+	if sub.reallocateAt == 0 || now.Sub(sub.reallocateAt) <= reallocateSlack {
 		return mono.Never
 	}
-	sub.review(now)
+	sub.reallocate(now)
 	return now
 }
 
@@ -81,9 +81,9 @@ func (s *Scheduler) TakeLateness() (lateness time.Duration) {
 	return lateness
 }
 
-// rationOf leaves a limited access link no higher layer once anything is given up. Sends are then too uneven to fill it to the brim.
-func (sub *Subscriber) rationOf(share shedding.Share) shedding.Ration {
-	ration := share.Ration(sub.place, len(sub.showing))
+// budgetOf leaves a limited access link no higher layer once anything is given up. Sends are then too uneven to fill it to the brim.
+func (sub *Subscriber) budgetOf(share shedding.Share) shedding.Budget {
+	ration := share.Budget(sub.place, len(sub.showing))
 	if sub.access.limited && share.Step() > shedding.Nothing {
 		ration.Layers &= media.Only(protocol.Low)
 	}
@@ -92,5 +92,5 @@ func (sub *Subscriber) rationOf(share shedding.Share) shedding.Ration {
 
 // givenUp reports whether the relay has no CPU even for a client's stage and sound.
 func (s *Scheduler) givenUp(place int32) bool {
-	return s.shed >= shedding.SomeViewers && s.share.Ration(place, 1).Pictures == 0
+	return s.shed >= shedding.SomeViewers && s.share.Budget(place, 1).Pictures == 0
 }

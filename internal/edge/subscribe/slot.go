@@ -136,7 +136,7 @@ func (s *slot) ready(now mono.Time) bool {
 	if s.Frame != nil && now.Sub(s.Frame.Ready) > longestBacklog && s.Sent == 0 && !s.Frame.Key() && s.lastOnFullLink() {
 		s.shortfall.NoteBreak(now, s.frameAt, s.sentAt)
 		s.stop()
-		s.sub.reviewAt = now
+		s.sub.reallocateAt = now
 	}
 	return s.Frame != nil
 }
@@ -150,7 +150,7 @@ func (s *slot) beginNext(now mono.Time) bool {
 	}
 	if s.paused && s.Target != media.NoLayer && s.Playing == media.NoLayer && !s.sub.handover.given &&
 		slices.ContainsFunc(s.source.streams[protocol.Low].Recent, func(f *media.Frame) bool { return f.Previous == s.Last }) {
-		s.Playing, s.paused, s.sub.reviewAt = protocol.Low, false, now
+		s.Playing, s.paused, s.sub.reallocateAt = protocol.Low, false, now
 	}
 	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.playOn(now) {
 		s.fallback = false
@@ -173,7 +173,7 @@ func (s *slot) playOn(now mono.Time) bool {
 	}
 	if frame == nil { // it has fallen so far behind that the cache has moved on
 		s.stop()
-		s.sub.ReviewSoon(now)
+		s.sub.ReallocateSoon(now)
 		return false
 	}
 	if s.sub.handover.given && frame.Key() {
@@ -201,7 +201,7 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	if layer == protocol.Low {
 		s.source.meeting.noteTileStart(now)
 	}
-	s.sub.reviewAt = now // to let go of the old layer, and to say that all is well again
+	s.sub.reallocateAt = now // to let go of the old layer, and to say that all is well again
 	return true
 }
 

@@ -184,7 +184,7 @@ func (src *Source) prepareFallback(now mono.Time) {
 	}
 	for _, subscription := range src.subscriptions {
 		if s := subscription.slot; subscription.held&frozen != 0 && !s.fallback && media.Only(s.Playing)&frozen != 0 {
-			s.sub.reviewAt = min(s.sub.reviewAt, s.fallbackAt())
+			s.sub.reallocateAt = min(s.sub.reallocateAt, s.fallbackAt())
 			if s.entry(now, protocol.Low) == nil {
 				src.askKeyframe(now, protocol.Low)
 			}
@@ -215,13 +215,13 @@ func (src *Source) Restart(now mono.Time) {
 		subscription.slot.stop()
 		subscription.slot.ChangedAt = now
 	}
-	src.ReviewViewers(now)
+	src.ReallocateViewers(now)
 }
 
-// ReviewViewers has the layers of all who watch the source chosen again.
-func (src *Source) ReviewViewers(now mono.Time) {
+// ReallocateViewers has the layers of all who watch the source chosen again.
+func (src *Source) ReallocateViewers(now mono.Time) {
 	for _, subscription := range src.subscriptions {
-		subscription.slot.sub.ReviewSoon(now)
+		subscription.slot.sub.ReallocateSoon(now)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // Start-up probing finds a new access link's limit before that costs base layers their packets:
 //
-//  1. The first flight is the base layers, since a newcomer's keyframes and replays are several times what a thin link's
+//  1. The first flight is the base layers, since a newcomer's keyframes and replays are several times what a low-bandwidth link's
 //     queue holds. Higher layers follow once the client has reported it.
 //  2. Padding makes up the view's rate while slots wait for keyframes, for long enough that a bottleneck shows.
 //  3. If no keyframe has done so, a burst of padding shows how keyframes must be paced. Until a burst has been reported,

@@ -52,7 +52,7 @@ func (s *slot) status(now mono.Time) notice.Status {
 	switch src := s.source; {
 	case !src.Listed && now.Sub(s.ChangedAt) < notice.UnknownAfter && src.ID == 0:
 		return s.shortfall.Told()
-	case !src.Listed && src.MayBeBeyondCut():
+	case !src.Listed && src.MayBeBeyondPartition():
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnreachable}
 	case !src.Listed:
 		return notice.Status{Layer: media.NoLayer, Reason: protocol.SourceUnknown}
@@ -210,7 +210,7 @@ func (v *layout) takeStood(now mono.Time, stoodMs map[protocol.SourceID]uint32) 
 	}
 	slices.SortFunc(v.stood, func(a, b stoodPicture) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.source, b.source)) })
 	if len(v.stood) > 0 { // its view and its handshake may both take long
-		v.timer.ReviewSoon(now)
+		v.timer.ReallocateSoon(now)
 	}
 }
 
@@ -222,12 +222,12 @@ func (v *layout) tellStood(now mono.Time) {
 		case s != nil && s.frameAt == 0 && !s.shortfall.Explained():
 			s.shortfall.Assume(stalled)
 			v.outbox.Tell(id, stalled)
-		case len(v.showing) == 0, s == nil && !v.member.MayKnowSpeaker(v.meeting.Floor): // it still takes that source for its stage
+		case len(v.showing) == 0, s == nil && !v.member.MayKnowSpeaker(v.meeting.ActiveSpeaker): // it still takes that source for its stage
 			v.leaveTold(id)
 			v.outbox.Tell(id, stalled)
 		}
 	}
 	if len(v.stood) > 0 {
-		v.timer.reviewAt = min(v.timer.reviewAt, v.stood[0].due)
+		v.timer.reallocateAt = min(v.timer.reallocateAt, v.stood[0].due)
 	}
 }

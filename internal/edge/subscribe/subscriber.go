@@ -137,7 +137,7 @@ func (sub *Subscriber) Connect(now mono.Time) {
 	for _, s := range sub.showing {
 		s.assignedAt, s.ChangedAt = min(now, s.assignedAt.Add(usualHandshake)), now
 	}
-	sub.ReviewSoon(now)
+	sub.ReallocateSoon(now)
 }
 
 // Close gives up all that the client wants, and its place.
@@ -181,7 +181,7 @@ func (sub *Subscriber) Move(now mono.Time, m *Meeting, member *directory.Member,
 		s.release() // its status stands for the client
 	}
 	sub.leave()
-	sub.meeting, sub.member, sub.showing, sub.followed = m, member, sub.showing[:0], m.Floor
+	sub.meeting, sub.member, sub.showing, sub.followed = m, member, sub.showing[:0], m.ActiveSpeaker
 	m.subscribers = append(m.subscribers, sub)
 	if sub.cursors.Moved() { // it starts no stream that its home has not dated
 		m.NoteMove(now)
@@ -198,7 +198,7 @@ func (sub *Subscriber) leave() {
 		sub.slots[i].vacate()
 	}
 	sub.preroll.vacate()
-	sub.wantOfFloor(0)
+	sub.wantOfSpeaker(0)
 	sub.stopListening()
 	sub.meeting.subscribers = slices.DeleteFunc(sub.meeting.subscribers, func(other *Subscriber) bool { return other == sub })
 }

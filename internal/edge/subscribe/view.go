@@ -22,10 +22,10 @@ type layout struct {
 	preroll slot
 	slots   []slot
 
-	view        protocol.View
-	followed    protocol.SourceID // who is on a follower's stage
-	floorLayers media.LayerSet
-	tracking    bool // its explicit stage has been keeping up with the floor
+	view          protocol.View
+	followed      protocol.SourceID // who is on a follower's stage
+	speakerLayers media.LayerSet
+	tracking      bool // its explicit stage has been keeping up with the floor
 
 	// Sources that have a status and no slot.
 	unslotted []protocol.SourceID
@@ -55,13 +55,13 @@ func (v *layout) SetView(now mono.Time, view protocol.View) {
 		return
 	}
 	if !v.Follows() {
-		v.followed = v.meeting.Floor
-	} else if s := v.slotOf(v.followed); s != nil && v.followed != v.meeting.Floor {
+		v.followed = v.meeting.ActiveSpeaker
+	} else if s := v.slotOf(v.followed); s != nil && v.followed != v.meeting.ActiveSpeaker {
 		s.shortfall.Repeat()
 	}
 	v.view = view
 	if stage := view.Stage; stage != nil {
-		v.tracking = stage.Source == v.meeting.Floor || v.tracking && stage.Source == v.meeting.LastFloor
+		v.tracking = stage.Source == v.meeting.ActiveSpeaker || v.tracking && stage.Source == v.meeting.LastSpeaker
 	}
 	if !v.Follows() {
 		v.preroll.vacate()
@@ -89,23 +89,23 @@ func (v *layout) dropsNewSpeaker() bool {
 	return tile != nil && tile.Playing != media.NoLayer && !slices.ContainsFunc(v.view.Tiles, func(t protocol.Tile) bool { return t.Source == src.Key.ID })
 }
 
-func (v *layout) floorChanged(now mono.Time) {
+func (v *layout) activeSpeakerChanged(now mono.Time) {
 	m := v.meeting
 	if !v.Follows() {
-		v.tracking = v.view.Stage != nil && (v.view.Stage.Source == m.Floor || v.tracking && v.view.Stage.Source == m.LastFloor)
+		v.tracking = v.view.Stage != nil && (v.view.Stage.Source == m.ActiveSpeaker || v.tracking && v.view.Stage.Source == m.LastSpeaker)
 		v.fetchForFrozenStage(now)
 		return
 	}
 	v.preroll.vacate()
 	stage := v.slotOf(v.followed)
-	if m.Floor == v.followed && stage != nil {
+	if m.ActiveSpeaker == v.followed && stage != nil {
 		stage.shortfall.Repeat()
 	}
-	if m.Floor == 0 || m.Floor == v.followed || stage == nil || stage.Playing == media.NoLayer || stage.Target == media.NoLayer {
+	if m.ActiveSpeaker == 0 || m.ActiveSpeaker == v.followed || stage == nil || stage.Playing == media.NoLayer || stage.Target == media.NoLayer {
 		v.follow(now)
 		return
 	}
-	v.preroll.take(now, m.Source(m.Floor))
+	v.preroll.take(now, m.Source(m.ActiveSpeaker))
 	v.preroll.stage, v.preroll.Target = true, stage.Target
 	v.preroll.shortfall.Inherit(cmp.Or(v.untoldSinceByLayer()[stage.asked], now))
 	if src := v.preroll.source; !src.Listed || src.Unreachable || !(feed.LiveLayers(src.Rates) &^ src.Withheld).Has(stage.Target) {
@@ -149,7 +149,7 @@ func (v *layout) endPreroll(now mono.Time) {
 
 func (v *layout) follow(now mono.Time) {
 	v.preroll.vacate()
-	v.followed = v.meeting.Floor
+	v.followed = v.meeting.ActiveSpeaker
 	v.assign(now)
 }
 
@@ -236,7 +236,7 @@ func (v *layout) assign(now mono.Time) {
 	}
 	v.refuseSurplus(surplus)
 	v.cursors.Forget(now, v.Uses)
-	v.timer.ReviewSoon(now)
+	v.timer.ReallocateSoon(now)
 }
 
 // fits is false of a source whose codec only the client's other slots have. Nil is one that is not listed.
@@ -299,11 +299,11 @@ func (v *layout) leaveTold(id protocol.SourceID) {
 	}
 }
 
-// wantOfFloor sets the layers that the client will need of the next speaker.
-func (v *layout) wantOfFloor(layers media.LayerSet) {
-	if layers != v.floorLayers {
-		v.meeting.WantOfFloor(v.floorLayers, layers)
-		v.floorLayers = layers
+// wantOfSpeaker sets the layers that the client will need of the next speaker.
+func (v *layout) wantOfSpeaker(layers media.LayerSet) {
+	if layers != v.speakerLayers {
+		v.meeting.WantOfSpeaker(v.speakerLayers, layers)
+		v.speakerLayers = layers
 	}
 }
 
@@ -336,6 +336,6 @@ func (v *layout) Restate(id protocol.SourceID) {
 func (v *layout) Vouched(now mono.Time, id protocol.SourceID) {
 	if s := v.slotOf(id); s != nil {
 		s.shortfall.Repeat()
-		v.timer.ReviewSoon(now)
+		v.timer.ReallocateSoon(now)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	RTXPrefix = 2
 	// NetworkHeaders is what IPv4 and UDP add to a packet.
 	NetworkHeaders = 28
-	// HeaderShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
+	// HeaderShare is what headers add to a layer's payload on an access link: about 70 bytes a packet.
 	HeaderShare = 1.08
 )
 

@@ -77,7 +77,7 @@ func (m *member) play(now mono.Time) {
 			now = now.Add(m.down.shape.Delay)
 		}
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
-			runs := m.loop.reader.ReadRuns(c.socket)
+			runs := m.loop.reader.ReadGRO(c.socket)
 			if len(runs) > 0 && !warm {
 				warm = true
 				m.warmMedia()
@@ -104,7 +104,7 @@ func (m *member) play(now mono.Time) {
 }
 
 // offerRun offers datagrams that the relay sent at one instant. On a plain line, the first brings the member's clock there for all.
-func (m *member) offerRun(c *call, run *udp.Run, now mono.Time) {
+func (m *member) offerRun(c *call, run *udp.Segments, now mono.Time) {
 	at := audit.FromMono(run.At)
 	together := m.down.plain && c.connected && c.flow == nil && at.Add(c.mediaDetour) <= now
 	m.offer(c, at, run.Next(), now)

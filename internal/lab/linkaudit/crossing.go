@@ -61,9 +61,9 @@ func (c *Crossing) Read(packet []byte) {
 		header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
 		c.Header = header.Header
 		c.LinkSeq = binary.BigEndian.Uint16(packet[wire.PrefixSize:])
-	case wire.Parity:
+	case wire.FEC:
 		c.Class = Parity
-		header, err := wire.ParseParityHeader(packet[wire.PrefixSize:])
+		header, err := wire.ParseFECHeader(packet[wire.PrefixSize:])
 		c.LinkSeq, c.Combined = header.First, header.Count
 		if err != nil || header.Count < 2 {
 			c.Class = SingleParity

@@ -33,7 +33,7 @@ func (p *process) emit(tap cascade.Tap, event feed.Event) {
 	if tap == visitorTap {
 		return
 	}
-	_, switched := event.(feed.FloorChanged)
+	_, switched := event.(feed.ActiveSpeakerChanged)
 	p.loop.waking = p.loop.waking || switched
 	if tap == feedTap {
 		p.hub.HandleFeed(p.now(), event)

@@ -30,11 +30,11 @@ type rulingsDisk struct {
 type moderated struct {
 	*moderation.Store
 	current, attending bool
-	floor              feed.FloorChanged
+	floor              feed.ActiveSpeakerChanged
 }
 
 func (m *moderated) see(event feed.Event) {
-	if floor, is := event.(feed.FloorChanged); is {
+	if floor, is := event.(feed.ActiveSpeakerChanged); is {
 		m.floor = floor
 	}
 }

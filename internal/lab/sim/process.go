@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/congestion/line"
+	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge"
 	"trunkline/internal/feed"
 	"trunkline/internal/membership"
@@ -61,7 +61,7 @@ type process struct {
 
 	cascade    *cascade.Node
 	shards     [shards]*edge.Shard
-	lines      *line.Table
+	lines      *sharedlink.Table
 	sessions   *session.Store
 	saving     *quorum.Commit
 	signalling *signalling.Node
@@ -118,10 +118,12 @@ func newProcess(h *host) *process {
 		Undeliverable: func(to cluster.RelayID) { p.sessions.HandleUndeliverable(to) },
 		Transmit:      p.transmit,
 	}, p.emit)
-	p.lines = line.NewTable(line.Config{Self: h.ID, Layout: func() *cluster.Layout { return p.cluster.Layout }, Send: p.sender(lineChannel)})
+	p.lines = sharedlink.NewTable(sharedlink.Config{Self: h.ID, Layout: func() *cluster.Layout { return p.cluster.Layout }, Send: p.sender(lineChannel)})
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
-			Lines:  func(now mono.Time, usage []line.Usage) []line.Grant { return p.lines.Exchange(now, int(tap), usage) },
+			Lines: func(now mono.Time, usage []sharedlink.Usage) []sharedlink.Grant {
+				return p.lines.Exchange(now, int(tap), usage)
+			},
 			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap: tap, Request: r}) },
 		})
 	}

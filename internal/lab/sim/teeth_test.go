@@ -86,7 +86,7 @@ var mutants = []struct {
 		{"backbone/mesh/linker.go", "lk.upper.PeerUp(now, peer)", "lk.upper.PeerUp(now, peer); if !peer.OnTrunk() && lk.deafUntil == 0 && now.Sub(lk.awake) > 6e9 { lk.deafUntil = now.Add(5e9) }"},
 	}},
 	{"parity is rationed, and does not follow every packet", "rejoin", audit.OneCopy, []edit{
-		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
+		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendFEC(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
 	}},
 	{"packets leave in the order of their numbers", "rejoin", audit.OrderedOnce, []edit{
 		{"edge/fanout/writer.go", "type Writer struct {", "type Writer struct { held []byte; heldHeader int"},

@@ -15,7 +15,7 @@ import (
 // credentialPrefix has the format's version.
 const credentialPrefix = "tloffice1_"
 
-// Credential is all that a box needs. The cluster file lists only its Digest, and dropping that revokes it.
+// Credential is all that an office relay needs. The cluster file lists only its Digest, and dropping that revokes it.
 type Credential struct {
 	Secret string `json:"secret"`
 	// URLs are of some relays, which name the rest.

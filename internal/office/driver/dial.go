@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A box that has a parent is told when to fetch the roster. It does so every rosterEvery too, and while it has none, every retryEvery.
+	// An office relay that has a parent is told when to fetch the roster. It does so every rosterEvery too, and while it has none, every retryEvery.
 	rosterEvery, retryEvery = time.Minute, 2 * time.Second
 	dialTimeout             = 3 * time.Second
 	mostRosterBytes         = 1 << 20
@@ -28,8 +28,8 @@ const (
 // ErrRefused says that a relay does not list a credential.
 var ErrRefused = errors.New("the cluster file lists no office with this credential: it is revoked, or the relays have not reloaded the file")
 
-// followRoster returns once ctx ends, or the box is closed.
-func (b *Box) followRoster(ctx context.Context) error {
+// followRoster returns once ctx ends, or the office relay is closed.
+func (b *OfficeRelay) followRoster(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(b.running, cancel)()
 	defer cancel()
@@ -60,7 +60,7 @@ func (b *Box) followRoster(ctx context.Context) error {
 }
 
 // takeRoster returns where to fetch the next.
-func (b *Box) takeRoster(roster office.Roster) (urls []string) {
+func (b *OfficeRelay) takeRoster(roster office.Roster) (urls []string) {
 	b.report()
 	b.post(func(mono.Time) { b.logic.SetRoster(roster) })
 	for _, relay := range roster.Relays {
@@ -71,14 +71,14 @@ func (b *Box) takeRoster(roster office.Roster) (urls []string) {
 	return slices.Concat(b.config.Credential.URLs, urls)
 }
 
-func (b *Box) refreshFrom(url string) {
+func (b *OfficeRelay) refreshFrom(url string) {
 	select {
 	case b.refresh <- url:
 	default:
 	}
 }
 
-func (b *Box) fetchFromAny(ctx context.Context, urls []string) (office.Roster, error) {
+func (b *OfficeRelay) fetchFromAny(ctx context.Context, urls []string) (office.Roster, error) {
 	var failures error
 	for _, url := range slices.DeleteFunc(urls, func(url string) bool { return url == "" }) {
 		roster, err := b.fetch(ctx, url)
@@ -90,7 +90,7 @@ func (b *Box) fetchFromAny(ctx context.Context, urls []string) (office.Roster, e
 	return office.Roster{}, failures
 }
 
-func (b *Box) fetch(ctx context.Context, url string) (roster office.Roster, err error) {
+func (b *OfficeRelay) fetch(ctx context.Context, url string) (roster office.Roster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -117,12 +117,12 @@ func (b *Box) fetch(ctx context.Context, url string) (roster office.Roster, err 
 	return roster, nil
 }
 
-func (b *Box) authorisation() http.Header {
+func (b *OfficeRelay) authorisation() http.Header {
 	return http.Header{"Authorization": {"Bearer " + b.config.Credential.Secret}}
 }
 
 // stream dials a relay's WebSocket, unless that is open. What is sent meanwhile waits.
-func (b *Box) stream(url string) office.Route {
+func (b *OfficeRelay) stream(url string) office.Route {
 	if route := b.streams[url]; route != nil {
 		return route
 	}

@@ -163,12 +163,12 @@ func serveRoster(w http.ResponseWriter, _ *http.Request, c *config.Cluster, aske
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(roster) // the box asks again
+	_ = json.NewEncoder(w).Encode(roster) // the office relay asks again
 }
 
 func (h *Hub) serveLink(w http.ResponseWriter, r *http.Request, _ *config.Cluster, _ cluster.Office) {
 	if socket, err := websocket.Accept(w, r, nil); err == nil {
-		peer, _ := netip.ParseAddrPort(r.RemoteAddr) // a box gets the viewers at its address, so no header may name that
+		peer, _ := netip.ParseAddrPort(r.RemoteAddr) // an office relay gets the viewers at its address, so no header may name that
 		newStreamRoute(peer.Addr().Unmap()).serve(h.running, socket, &h.task)
 	}
 }

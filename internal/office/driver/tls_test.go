@@ -14,7 +14,7 @@ import (
 	"trunkline/protocol"
 )
 
-// Nothing answers at the relay's advertised media address, so the viewer can play only through the box's WebSocket.
+// Nothing answers at the relay's advertised media address, so the viewer can play only through the office relay's WebSocket.
 func TestABoxDialsOutWhereOnlyTLSPasses(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
@@ -29,7 +29,7 @@ func TestABoxDialsOutWhereOnlyTLSPasses(t *testing.T) {
 		})
 		credential := c.AddOffice("branch", "east")
 		c.StartAll()
-		box := c.StartBox(driver.BoxConfig{Credential: credential, Client: secure})
+		box := c.StartOfficeRelay(driver.OfficeRelayConfig{Credential: credential, Client: secure})
 		speaker, err := relaytest.Speak(relaytest.Context(t), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("ada", token.Speaker)})
 		ok(t, err)
 		defer speaker.Close()

@@ -42,12 +42,12 @@ type Capture struct {
 	request func(...feed.Request)
 	emit    func(at mono.Time, sample recording.Sample)
 
-	sources  ordered.Map[protocol.SourceID, *source]
-	floor    feed.FloorChanged
-	chapters chapters
-	speaker  turn
-	clients  int
-	stage    stage
+	sources       ordered.Map[protocol.SourceID, *source]
+	activeSpeaker feed.ActiveSpeakerChanged
+	chapters      chapters
+	speaker       turn
+	clients       int
+	stage         stage
 
 	began, calledAt, stalledUntil mono.Time
 }
@@ -86,7 +86,7 @@ func (st *stream) date(timestamp uint32, s recording.Sample) mono.Time {
 
 // New starts to watch a meeting. emit owns its sample, whose At is not set. A stream's dates never fall.
 func New(now mono.Time, meeting string, request func(...feed.Request), emit func(mono.Time, recording.Sample)) *Capture {
-	request(feed.Watch{Meeting: meeting, Records: true, FloorLayers: media.Only(protocol.High)})
+	request(feed.Watch{Meeting: meeting, Records: true, SpeakerLayers: media.Only(protocol.High)})
 	return &Capture{meeting: meeting, request: request, emit: emit, began: now, calledAt: now}
 }
 
@@ -159,9 +159,9 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 			}
 			c.request(feed.Want{Meeting: c.meeting, Source: e.ID})
 		}
-	case feed.FloorChanged:
+	case feed.ActiveSpeakerChanged:
 		if e.Meeting == c.meeting {
-			c.floor = e
+			c.activeSpeaker = e
 		}
 	case feed.CountChanged:
 		if e.Meeting == c.meeting {
@@ -239,7 +239,7 @@ func soundOf(src *source, packet *media.Packet) recording.Sample {
 // standsBy reports whether a voice is a backup encoder's, whose programme is being heard from another.
 func (c *Capture) standsBy(now mono.Time, src *source) bool {
 	for _, other := range c.sources.All() {
-		if !other.Unreachable && src.programme.Yields(now, &src.Source, &other.programme, &other.Source, c.floor.Source) {
+		if !other.Unreachable && src.programme.Yields(now, &src.Source, &other.programme, &other.Source, c.activeSpeaker.Source) {
 			return true
 		}
 	}

@@ -51,8 +51,8 @@ func (t *tap) list(src feed.Source, withheld media.LayerSet) {
 	t.events = append(t.events, feed.SourceChanged{Source: src, Withheld: withheld})
 }
 
-func (t *tap) floor(id protocol.SourceID) {
-	t.events = append(t.events, feed.FloorChanged{Meeting: meeting, Source: id})
+func (t *tap) activeSpeaker(id protocol.SourceID) {
+	t.events = append(t.events, feed.ActiveSpeakerChanged{Meeting: meeting, Source: id})
 }
 
 func (t *tap) send(id protocol.SourceID, header media.Header, payloads ...[]byte) {
@@ -97,7 +97,7 @@ func TestSoundStaysWithThePictureFor90Minutes(t *testing.T) {
 			return uint32(4e9 + uint64(at.Seconds()*rate*(1+drift)))
 		}
 		tap.list(feed.Source{ID: 1, Kind: media.Camera}, 0)
-		tap.floor(1)
+		tap.activeSpeaker(1)
 		var sound, picture time.Duration // when the next were captured
 		for at := time.Duration(0); at < 90*time.Minute; at += 10 * ms {
 			if at%(30*time.Second) == 0 { // as the home restates a tie that has drifted by 10 ms
@@ -153,7 +153,7 @@ func TestTheStageFollowsTheFloorAScreenAndTheLayersThatCome(t *testing.T) {
 	tap.list(camera(1), 0)
 	tap.list(camera(2), 0)
 	play([2]int{1, 0}, [2]int{1, 2}, [2]int{2, 0}) // nobody has the floor
-	tap.floor(2)
+	tap.activeSpeaker(2)
 	play([2]int{2, 0}, [2]int{2, 2})
 	tap.list(camera(2), media.Only(protocol.High))
 	play([2]int{2, 0}, [2]int{2, 1})
@@ -186,7 +186,7 @@ func TestARecorderThatStartsDatesNoPictureBeforeItsSourceHadTheFloor(t *testing.
 	tap := newTap(func(at mono.Time, _ recording.Sample) { first = min(first, at) })
 	tap.list(feed.Source{ID: 1}, 0)
 	since := tap.now.Add(-200 * ms)
-	tap.events = append(tap.events, feed.FloorChanged{Meeting: meeting, Source: 1, Since: since})
+	tap.events = append(tap.events, feed.ActiveSpeakerChanged{Meeting: meeting, Source: 1, Since: since})
 	for i := range uint32(20) { // a second of the cache
 		tap.send(1, media.Header{Key: i == 0, Timestamp: i * 4500}, []byte{0x10, 1})
 	}

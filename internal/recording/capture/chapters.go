@@ -14,16 +14,16 @@ const leastTurn = 2 * time.Second
 
 // chapters follows whose turn it is. The floor says so at once, but only a picture can have that.
 type chapters struct {
-	floor protocol.SourceID // the last that had it
-	turn                    // of the open chapter
+	activeSpeaker protocol.SourceID // the last that had it
+	turn                            // of the open chapter
 }
 
 // markChapter starts one if the floor has gone to another source, or another voice has taken over.
 func (c *Capture) markChapter(now mono.Time) {
 	open := &c.chapters
-	if src := c.sources.Get(c.floor.Source); src != nil && src.ID != open.floor {
-		open.floor, c.speaker = src.ID, turn{participant: src.Participant}
-		c.openChapter(now, src, uint32(c.floor.Claim))
+	if src := c.sources.Get(c.activeSpeaker.Source); src != nil && src.ID != open.activeSpeaker {
+		open.activeSpeaker, c.speaker = src.ID, turn{participant: src.Participant}
+		c.openChapter(now, src, uint32(c.activeSpeaker.Claim))
 	}
 	if rival := c.rivalOf(open.participant); open.overtaken(now, rival, leastTurn) {
 		c.openChapter(open.since, rival, uint32(rival.layers[protocol.Low].last))

@@ -39,7 +39,7 @@ func newStudio() *studio {
 	s.list(feed.Source{ID: 1}, 0)
 	s.list(feed.Source{ID: 2}, 0)
 	s.list(feed.Source{ID: 3, Kind: media.Microphone}, 0)
-	s.floor(1)
+	s.activeSpeaker(1)
 	s.play(3*time.Second, 1)
 	return s
 }
@@ -92,15 +92,15 @@ func TestWhatComesLateIsNotDatedLate(t *testing.T) {
 		"a keyframe from between two turns": func(s *studio) {
 			s.play(Tick, 1, 2)
 			s.play(1500*ms, 1)
-			s.floor(2)
+			s.activeSpeaker(2)
 		},
 		"a replay that breaks off": func(s *studio) {
-			s.floor(2)
+			s.activeSpeaker(2)
 			s.burst(2, 1300*ms, 900*ms)
 			s.play(800 * ms)
 		},
 		"a replay that catches up slowly": func(s *studio) {
-			s.floor(2)
+			s.activeSpeaker(2)
 			for age := 600 * ms; age > 0; age -= frameSpan / 2 {
 				s.frame(2, age, age == 600*ms)
 				s.pass(frameSpan / 2)
@@ -108,7 +108,7 @@ func TestWhatComesLateIsNotDatedLate(t *testing.T) {
 		},
 		"the backlog of a pause": func(s *studio) {
 			s.now = s.now.Add(5 * time.Second)
-			s.floor(2)
+			s.activeSpeaker(2)
 			for id := range protocol.SourceID(3) {
 				s.burst(id+1, 5*time.Second, 4600*ms)
 			}
@@ -129,7 +129,7 @@ func TestWhatComesLateIsNotDatedLate(t *testing.T) {
 func TestAFarSpeakerIsDatedAsAtHomeAndFollowsANearOne(t *testing.T) {
 	s := newStudio()
 	s.delays = map[protocol.SourceID]time.Duration{2: 240 * ms, 3: 240 * ms}
-	s.floor(2)
+	s.activeSpeaker(2)
 	s.play(2*time.Second, 1, 2, 3)
 	if got := s.shown(t, 2); got < 2*time.Second-240*ms-Tick {
 		t.Errorf("it has %v of the speaker", got)
@@ -139,11 +139,11 @@ func TestAFarSpeakerIsDatedAsAtHomeAndFollowsANearOne(t *testing.T) {
 func TestAShortTurnIsTakenWhileABetterLayerIsAwaited(t *testing.T) {
 	s := newStudio()
 	s.list(feed.Source{ID: 2, Rates: [3]units.Rate{1, 1, 1}}, 0)
-	s.floor(2)
+	s.activeSpeaker(2)
 	s.play(time.Second)
 	s.play(240*ms, 2)
 	s.list(feed.Source{ID: 4}, 0)
-	s.floor(4)
+	s.activeSpeaker(4)
 	s.play(time.Second, 4)
 	if got := s.shown(t, 2); got != 240*ms {
 		t.Errorf("it has %v of the turn", got)
@@ -155,7 +155,7 @@ func TestNoFrameOfAFormerSpeakerIsKept(t *testing.T) {
 	s := newStudio()
 	last := weak.Make(s.recent[[2]int{1, 0}][0])
 	clear(s.recent)
-	s.floor(2)
+	s.activeSpeaker(2)
 	s.play(time.Second, 2)
 	runtime.GC()
 	if last.Value() != nil {

@@ -93,7 +93,7 @@ func TestASpeakerWithNoCameraHasAChapter(t *testing.T) {
 		tap.wait(time.Duration(seconds) * time.Second)
 	}
 	tap.list(feed.Source{ID: 1, Participant: "Sam"}, 0)
-	tap.floor(1)
+	tap.activeSpeaker(1)
 	speak(4, "Sam")
 	speak(1, "Nora")
 	speak(5, "Sam", "Nora")

@@ -50,7 +50,7 @@ func misdated(habits [2]habit, reportEvery time.Duration) (wrong [2]time.Duratio
 	}
 	tap.list(feed.Source{ID: 1, Kind: media.Microphone, Voice: feed.Voice{Camera: 2}}, 0)
 	tap.list(feed.Source{ID: 2}, 0)
-	tap.floor(2)
+	tap.activeSpeaker(2)
 	var next [2]time.Duration
 	for at := time.Duration(0); at < 30*time.Second; at += 10 * ms {
 		if reportEvery > 0 && at%reportEvery == 0 {

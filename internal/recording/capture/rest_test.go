@@ -23,11 +23,11 @@ func afterACamera(second feed.Source, ticks int, part func(tap *tap, tick int)) 
 	second.ID = 2
 	tap.list(feed.Source{ID: 1}, 0)
 	tap.list(second, 0)
-	tap.floor(1)
+	tap.activeSpeaker(1)
 	for tick := -20; tick < ticks; tick++ {
 		if tick == 0 {
 			changed = tap.now
-			tap.floor(2)
+			tap.activeSpeaker(2)
 		}
 		if tick >= 0 {
 			part(tap, tick)

@@ -35,11 +35,11 @@ func TestASpeakerWhoReturnsShowsNothingOfTheirLastTurn(t *testing.T) {
 		for id := range protocol.SourceID(2) {
 			tap.list(feed.Source{ID: id + 1, Rates: [3]units.Rate{1, 1, 1}}, 0)
 		}
-		tap.floor(2)
+		tap.activeSpeaker(2)
 		play(1, leftOver, 1)
 		play(2, protocol.High, 100)
 		clear(tap.recent) // as the cascade has by now
-		tap.floor(1)
+		tap.activeSpeaker(1)
 		for range 5 {
 			tap.pass(Tick)
 		}

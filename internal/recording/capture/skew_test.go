@@ -24,7 +24,7 @@ func TestSoundRejoinsThePictureAfterALateStart(t *testing.T) {
 		})
 		tap.list(feed.Source{ID: 1, Kind: media.Camera}, 0)
 		tap.list(feed.Source{ID: 2, Kind: media.Microphone, Voice: feed.Voice{Camera: 1}}, 0)
-		tap.floor(1)
+		tap.activeSpeaker(1)
 		var sound, picture time.Duration
 		for at := time.Duration(0); at < 10*time.Second; at += 20 * ms {
 			for ; sound+late.sound <= at || sound <= at && at >= time.Second; sound += 20 * ms {

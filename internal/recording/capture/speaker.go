@@ -75,7 +75,7 @@ func (c *Capture) unseenVoice(participant string) (voice *source) {
 
 // named gives the voice whose name has the stage in place of a camera, or nil. A studio's feed and a spotlight keep it.
 func (c *Capture) named(picture *source) *source {
-	if picture != nil && (picture.Kind == media.Screen || picture.ID == c.floor.Source && (c.floor.Pinned || picture.Encoder)) {
+	if picture != nil && (picture.Kind == media.Screen || picture.ID == c.activeSpeaker.Source && (c.activeSpeaker.Pinned || picture.Encoder)) {
 		return nil
 	}
 	return c.unseenVoice(c.speaker.participant)

@@ -34,7 +34,7 @@ func TestASpeakerWithNoCameraIsNamedInPlaceOfASilentOne(t *testing.T) {
 		}
 	}
 	tap.list(feed.Source{ID: 1, Participant: "ada"}, 0)
-	tap.floor(1)
+	tap.activeSpeaker(1)
 	speak(2, "ada", 30)
 	speak(3, "bea", 40)
 	expect(20, "1") // both speak
@@ -45,7 +45,7 @@ func TestASpeakerWithNoCameraIsNamedInPlaceOfASilentOne(t *testing.T) {
 	expect(20)
 	speak(2, "ada", 30)
 	expect(6, "1")
-	tap.events = append(tap.events, feed.FloorChanged{Meeting: meeting, Source: 1, Pinned: true})
+	tap.events = append(tap.events, feed.ActiveSpeakerChanged{Meeting: meeting, Source: 1, Pinned: true})
 	speak(2, "ada", 0)
 	speak(3, "bea", 40)
 	expect(20, "1")

@@ -52,8 +52,8 @@ func (c *Capture) onStage() *source {
 			camera = src
 		}
 	}
-	if floor := c.sources.Get(cmp.Or(c.floor.Source, c.chapters.floor)); floor != nil && floor.Kind != media.Microphone {
-		camera = floor
+	if activeSpeaker := c.sources.Get(cmp.Or(c.activeSpeaker.Source, c.chapters.activeSpeaker)); activeSpeaker != nil && activeSpeaker.Kind != media.Microphone {
+		camera = activeSpeaker
 	} else if last := c.stage.target; last != nil && c.sources.Get(last.ID) == last {
 		camera = last
 	}
@@ -84,8 +84,8 @@ func (c *Capture) direct(now mono.Time) {
 	if target == nil {
 		return
 	}
-	if target.ID == c.floor.Source {
-		s.claimedAt = min(now, c.floor.Since).Add(-target.delay)
+	if target.ID == c.activeSpeaker.Source {
+		s.claimedAt = min(now, c.activeSpeaker.Since).Add(-target.delay)
 	}
 	live, best := feed.LiveLayers(target.Rates)|media.Only(protocol.Low), target.best()
 	if wanted := media.Only(media.Highest(live)) | media.Only(best); wanted != s.wanted {

@@ -65,7 +65,7 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	switch {
 	case err != nil:
 	case meta.State == recording.Live:
-		j.heedStoredStop(ctx, meta.End.Of)
+		j.onStoredStop(ctx, meta.End.Of)
 		if due := slices.DeleteFunc(own.Pieces, func(s recording.Summary) bool { return recording.StartOf(s.Window) > p.until-settle }); len(due) > 0 {
 			err = cmp.Or(c.upload.Describe(ctx, meta.Info, j.marks()[0]), c.upload.Ahead(ctx, due))
 		}
@@ -78,8 +78,8 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	return none, err
 }
 
-// heedStoredStop ends a recording that the bucket says has stopped. A backup from before that brings it back live.
-func (j *job) heedStoredStop(ctx context.Context, version uint64) {
+// onStoredStop ends a recording that the bucket says has stopped. A backup from before that brings it back live.
+func (j *job) onStoredStop(ctx context.Context, version uint64) {
 	if time.Since(j.chores.lookedAt) < rarely {
 		return
 	}

@@ -22,17 +22,17 @@ func (c *Cluster) AddOffice(name, region string) driver.Credential {
 	return credential
 }
 
-// Box is an office relay that runs until the test ends.
+// OfficeRelay is an office relay that runs until the test ends.
 type Box struct {
-	*driver.Box
+	*driver.OfficeRelay
 	Drain func()
 	Ended <-chan error // from its Run
 
 	cluster *Cluster
 }
 
-// StartBox does not wait for its links. It fills in what the description lacks.
-func (c *Cluster) StartBox(described driver.BoxConfig) *Box {
+// StartOfficeRelay does not wait for its links. It fills in what the description lacks.
+func (c *Cluster) StartOfficeRelay(described driver.OfficeRelayConfig) *Box {
 	described.Name, described.Host, described.Log = "cupboard", Host(c.t), slog.New(slog.NewTextHandler(c.t.Output(), nil))
 	if !described.Listen.IsValid() {
 		described.Listen = freeAddress(c.t).AddrPort
@@ -40,7 +40,7 @@ func (c *Cluster) StartBox(described driver.BoxConfig) *Box {
 	if described.Client == nil {
 		described.Client = http.DefaultClient
 	}
-	started, err := driver.StartBox(described)
+	started, err := driver.StartOfficeRelay(described)
 	c.must(err)
 	ctx, drain := context.WithCancel(context.Background())
 	ended := make(chan error, 1)

@@ -132,7 +132,7 @@ type Media interface {
 	Publish([]protocol.Publication)
 	SetPhase(media.Phase, []protocol.Publication)
 	Barrier(done func())
-	ExpectFloor(protocol.SourceID)
+	ExpectSpeaker(protocol.SourceID)
 	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64)
 	KeyframeTaken(mid, rid string)
 	NextSequence(mid string, next map[string]uint16)

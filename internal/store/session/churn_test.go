@@ -48,7 +48,7 @@ func (c *churn) pick(most int, from []*virtualRelay) (picked []*virtualRelay, id
 
 func (c *churn) any() *virtualRelay { return c.staying()[c.dice.IntN(len(c.staying()))] }
 
-// cutOff cuts up to two relays off, half of the time, and returns what heals that.
+// isolated cuts up to two relays off, half of the time, and returns what heals that.
 func (c *churn) cutOff() func() {
 	if c.dice.IntN(2) == 0 {
 		return func() {}

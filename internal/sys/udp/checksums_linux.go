@@ -119,6 +119,6 @@ func bareDevices() (bare []int, err error) {
 }
 
 // mustLeaveSingly reports whether a run has several packets for one of the destinations.
-func (r *run) mustLeaveSingly(bare destinations) bool {
+func (r *gsoBatch) mustLeaveSingly(bare destinations) bool {
 	return r.end-r.start > r.segment && bare.contains(r.path.Remote.Addr().Unmap())
 }

@@ -83,15 +83,15 @@ func (r *Reader) Read(s *Socket) []Packet {
 	return r.packets
 }
 
-// ReadRuns is Read, with each packet as a run.
-func (r *Reader) ReadRuns(s *Socket) []Run { return appendSingly(nil, r.Read(s)) }
+// ReadGRO is Read, with each packet as a run.
+func (r *Reader) ReadGRO(s *Socket) []Segments { return appendSingly(nil, r.Read(s)) }
 
 // More reports whether the last Read filled its batch, so that the socket may hold more.
 func (r *Reader) More() bool { return r.more }
 
 type sender struct{}
 
-func (sender) send(s *Socket, buffer []byte, runs []run) {
+func (sender) send(s *Socket, buffer []byte, runs []gsoBatch) {
 	for _, r := range runs {
 		if unix.Sendto(s.fd, buffer[r.start:r.end], unix.MSG_DONTWAIT, s.sockaddr(r.path.Remote)) != nil {
 			s.unsent.Add(1)

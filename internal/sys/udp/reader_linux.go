@@ -11,11 +11,11 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// maxRun is the most that GRO delivers at once.
-const maxRun = 1 << 16
+// maxGRO is the most that GRO delivers at once.
+const maxGRO = 1 << 16
 
-// runStride is no power of two, or the starts of all the buffers would compete for the same few cache lines.
-const runStride = maxRun + 5<<10
+// groStride is no power of two, or the starts of all the buffers would compete for the same few cache lines.
+const groStride = maxGRO + 5<<10
 
 // Reader reads batches from sockets into its own buffers. One goroutine owns it.
 type Reader struct {
@@ -23,7 +23,7 @@ type Reader struct {
 	envelopes []envelope
 	buffer    []byte
 	packets   []Packet
-	runs      []Run
+	batches   []Segments
 	filled    int
 }
 
@@ -33,12 +33,12 @@ func NewReader(batch int) *Reader {
 	r := &Reader{
 		headers:   make([]mmsghdr, batch),
 		envelopes: make([]envelope, batch),
-		buffer:    make([]byte, batch*runStride),
+		buffer:    make([]byte, batch*groStride),
 	}
 	for i := range r.headers {
 		header, e := &r.headers[i], &r.envelopes[i]
-		e.iovec.Base = &r.buffer[i*runStride]
-		e.iovec.SetLen(maxRun)
+		e.iovec.Base = &r.buffer[i*groStride]
+		e.iovec.SetLen(maxGRO)
 		header.Name, header.Iov, header.Control = &e.name[0], &e.iovec, &e.control[0]
 		header.SetIovlen(1)
 		header.reset()
@@ -60,19 +60,19 @@ func (r *Reader) Read(s *Socket) []Packet {
 		r.filled = len(r.packets)
 		return r.packets
 	}
-	for _, run := range r.ReadRuns(s) {
-		for len(run.Data) > 0 {
-			r.packets = append(r.packets, Packet{run.Path, run.Next(), run.At})
+	for _, gsoBatch := range r.ReadGRO(s) {
+		for len(gsoBatch.Data) > 0 {
+			r.packets = append(r.packets, Packet{gsoBatch.Path, gsoBatch.Next(), gsoBatch.At})
 		}
 	}
 	return r.packets
 }
 
-// ReadRuns is Read for a caller that can do some of its work once for each run.
-func (r *Reader) ReadRuns(s *Socket) []Run {
-	r.runs, r.filled = r.runs[:0], 0
+// ReadGRO is Read for a caller that can do some of its work once for each run.
+func (r *Reader) ReadGRO(s *Socket) []Segments {
+	r.batches, r.filled = r.batches[:0], 0
 	if s.port != nil {
-		return appendSingly(r.runs, r.Read(s))
+		return appendSingly(r.batches, r.Read(s))
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
 		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), unix.MSG_DONTWAIT, 0, 0)
@@ -87,7 +87,7 @@ func (r *Reader) ReadRuns(s *Socket) []Run {
 	now := mono.Of(wall)
 	for i := range r.filled {
 		header, e := &r.headers[i], &r.envelopes[i]
-		data := r.buffer[i*runStride:][:header.length]
+		data := r.buffer[i*groStride:][:header.length]
 		info := parseControl(e.control[:header.Controllen])
 		header.reset()
 		packet := Packet{Path: Path{Remote: e.peer(), Local: info.local}, Data: data, At: now}
@@ -98,10 +98,10 @@ func (r *Reader) ReadRuns(s *Socket) []Run {
 			info.segment = len(data)
 		}
 		if len(data) > 0 && info.segment <= MaxPacket {
-			r.runs = append(r.runs, Run{packet, info.segment})
+			r.batches = append(r.batches, Segments{packet, info.segment})
 		}
 	}
-	return r.runs
+	return r.batches
 }
 
 // More reports whether the last Read filled its batch, so that the socket may hold more.

@@ -43,24 +43,24 @@ type Packet struct {
 	At mono.Time
 }
 
-// Run is datagrams that came together. All but the last are Segment bytes long.
-type Run struct {
+// Segments is datagrams that came together. All but the last are Segment bytes long.
+type Segments struct {
 	Packet
 	Segment int
 }
 
 // Next takes the first datagram off a run that has some Data left.
-func (r *Run) Next() (datagram []byte) {
+func (r *Segments) Next() (datagram []byte) {
 	size := min(r.Segment, len(r.Data))
 	datagram, r.Data = r.Data[:size:size], r.Data[size:]
 	return datagram
 }
 
-func appendSingly(runs []Run, packets []Packet) []Run {
+func appendSingly(batches []Segments, packets []Packet) []Segments {
 	for _, packet := range packets {
-		runs = append(runs, Run{packet, len(packet.Data)})
+		batches = append(batches, Segments{packet, len(packet.Data)})
 	}
-	return runs
+	return batches
 }
 
 // Options configure a Socket. The zero value is a good default.

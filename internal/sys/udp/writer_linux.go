@@ -12,35 +12,35 @@ const mostStaleErrors = 2
 
 // sender holds the kernel's view of a Writer's runs.
 type sender struct {
-	headers   [writerRuns]mmsghdr
-	envelopes [writerRuns]envelope
+	headers   [writerBatches]mmsghdr
+	envelopes [writerBatches]envelope
 }
 
-func (b *sender) send(s *Socket, buffer []byte, runs []run) {
+func (b *sender) send(s *Socket, buffer []byte, batches []gsoBatch) {
 	bare, first := bareDestinations(), 0
-	for i := 0; i < len(runs) && len(bare.routed) > 0; i++ {
-		if runs[i].mustLeaveSingly(bare) {
-			b.sendRuns(s, buffer, runs[first:i])
-			b.sendPlainly(0, s, buffer, runs[i])
+	for i := 0; i < len(batches) && len(bare.routed) > 0; i++ {
+		if batches[i].mustLeaveSingly(bare) {
+			b.sendGSO(s, buffer, batches[first:i])
+			b.sendPlainly(0, s, buffer, batches[i])
 			first = i + 1
 		}
 	}
-	b.sendRuns(s, buffer, runs[first:])
+	b.sendGSO(s, buffer, batches[first:])
 }
 
-func (b *sender) sendRuns(s *Socket, buffer []byte, runs []run) {
-	for i := range runs {
-		b.prepare(i, s, buffer, &runs[i])
+func (b *sender) sendGSO(s *Socket, buffer []byte, batches []gsoBatch) {
+	for i := range batches {
+		b.prepare(i, s, buffer, &batches[i])
 	}
-	for next := 0; next < len(runs); {
-		sent, errno := b.sendmmsg(s, next, len(runs))
+	for next := 0; next < len(batches); {
+		sent, errno := b.sendmmsg(s, next, len(batches))
 		if errno == 0 {
 			next += sent
 			continue
 		}
-		switch failed := &runs[next]; {
+		switch failed := &batches[next]; {
 		case errno == unix.EAGAIN: // the socket is full, and no fresh one can be had
-			for _, r := range runs[next:] {
+			for _, r := range batches[next:] {
 				s.unsent.Add(uint64((r.end - r.start + r.segment - 1) / r.segment))
 			}
 			return
@@ -65,10 +65,10 @@ func (s *Socket) noteOffloadFailure(cause error, segment int) {
 }
 
 // sendPlainly sends a run packet by packet through header i, and reports whether all of it left.
-func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
+func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r gsoBatch) bool {
 	all := true
 	for start := r.start; start < r.end; start += r.segment {
-		b.prepare(i, s, buffer, &run{path: r.path, start: start, end: min(start+r.segment, r.end), segment: r.segment})
+		b.prepare(i, s, buffer, &gsoBatch{path: r.path, start: start, end: min(start+r.segment, r.end), segment: r.segment})
 		if _, errno := b.sendmmsg(s, i, i+1); errno != 0 {
 			s.unsent.Add(1)
 			all = false
@@ -98,7 +98,7 @@ func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
 	}
 }
 
-func (b *sender) prepare(i int, s *Socket, buffer []byte, r *run) {
+func (b *sender) prepare(i int, s *Socket, buffer []byte, r *gsoBatch) {
 	header, e := &b.headers[i], &b.envelopes[i]
 	e.iovec.Base = &buffer[r.start]
 	e.iovec.SetLen(r.end - r.start)

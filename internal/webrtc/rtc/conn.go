@@ -19,7 +19,7 @@ const ConnectTimeout = 10 * time.Second
 // ErrTimeout is a Conn's error when it did not connect in time.
 var ErrTimeout = errors.New("the media connection timed out: UDP to the relay may be blocked")
 
-// ErrClosedByPeer is the error of a Conn with HeedClose whose peer has ended DTLS.
+// ErrClosedByPeer is the error of a Conn with OnPeerClose whose peer has ended DTLS.
 var ErrClosedByPeer = errors.New("the client has closed its media connection")
 
 // Kind says what Receive made of a packet.
@@ -43,8 +43,8 @@ type Config struct {
 	// Wake asks the owner to call Poll soon. It is called from the handshake's goroutines, possibly
 	// just after Close, and must not block.
 	Wake func()
-	// HeedClose keeps DTLS's keys after the handshake, to read the peer's close_notify.
-	HeedClose bool
+	// OnPeerClose keeps DTLS's keys after the handshake, to read the peer's close_notify.
+	OnPeerClose bool
 }
 
 // Conn is one end of a WebRTC transport. One goroutine owns it. It has goroutines of its own only
@@ -58,7 +58,7 @@ type Conn struct {
 	config    Config
 	handshake *handshake
 	farewell  atomic.Pointer[[]byte] // a sealed close_notify, which the handshake leaves behind
-	alerts    *alertReader           // nil without HeedClose
+	alerts    *alertReader           // nil without OnPeerClose
 	checked   []udp.Path             // oldest first
 	checks    checker
 	seen      seenChecks
@@ -208,7 +208,7 @@ func (c *Conn) collectHandshake() {
 		c.fail(err)
 	case context != nil && c.srtp == nil:
 		c.srtp, c.checks.hello = context, nil
-		if c.config.HeedClose {
+		if c.config.OnPeerClose {
 			c.alerts = &alertReader{state: state, wake: c.config.Wake}
 		}
 		if c.session.DTLSClient { // it sends no last flight that could be lost

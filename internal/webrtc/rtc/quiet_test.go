@@ -15,7 +15,7 @@ func TestOnlyAnAuthenticCloseEndsAConn(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client, relay := negotiate(t, strings.NewReplacer("actpass", setup))
 				w := newWire(t, client, relay)
-				w.relay.config.HeedClose = true
+				w.relay.config.OnPeerClose = true
 				must(w.connect())
 				w.expect(t, w.client, toRelay, w.media(w.relay), RTP) // which has the client seal its close_notify
 				if afterMedia {
