@@ -39,6 +39,7 @@ func (a *alertReader) read(h *handshake) {
 		return
 	}
 	defer conn.Close()
+	_ = conn.Handshake() // an alert that waits can fail it, and Read then gives io.EOF all the same
 	_ = conn.SetReadDeadline(time.Now().Add(alertPatience))
 	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
 		a.closed.Store(true)

@@ -59,6 +59,7 @@ type Conn struct {
 	handshake *handshake
 	farewell  atomic.Pointer[[]byte] // a sealed close_notify, which the handshake leaves behind
 	alerts    *alertReader           // nil without OnPeerClose
+	early     []byte                 // the last alert that came before alerts had its keys
 	checked   []udp.Path             // oldest first
 	checks    checker
 	seen      seenChecks
@@ -113,6 +114,9 @@ func (c *Conn) Receive(now mono.Time, path udp.Path, packet []byte) (Kind, []byt
 		c.alerts.deliver(packet)
 		return Control, nil
 	case packet[0] >= 20 && packet[0] < 64 && c.handshake != nil:
+		if c.config.OnPeerClose && protocol.ContentType(packet[0]) == protocol.ContentTypeAlert {
+			c.early = slices.Clone(packet) // the handshake may have ended, and would then keep it to itself
+		}
 		c.handshake.deliver(packet)
 		return Control, nil
 	}
@@ -210,6 +214,9 @@ func (c *Conn) collectHandshake() {
 		c.srtp, c.checks.hello = context, nil
 		if c.config.OnPeerClose {
 			c.alerts = &alertReader{state: state, wake: c.config.Wake}
+		}
+		if c.early != nil {
+			c.alerts.deliver(c.early)
 		}
 		if c.session.DTLSClient { // it sends no last flight that could be lost
 			c.dropHandshake()

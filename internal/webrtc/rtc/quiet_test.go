@@ -43,3 +43,47 @@ func TestOnlyAnAuthenticCloseEndsAConn(t *testing.T) {
 		}
 	}
 }
+
+func TestACloseRightBehindTheLastFlightEndsAConn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, relay := negotiate(t, strings.NewReplacer("actpass", "passive"))
+		w := newWire(t, client, relay)
+		w.relay.config.OnPeerClose = true
+		for !w.client.Ready() {
+			w.step()
+		}
+		for _, packet := range w.up {
+			w.relay.Receive(w.now, w.from, packet)
+		}
+		w.up = nil
+		w.client.dropHandshake()
+		synctest.Wait() // the relay's handshake has ended, but no Poll has taken its keys
+		w.client.NotifyClose()
+		w.step()
+		if err := w.relay.Err(); !errors.Is(err, ErrClosedByPeer) {
+			t.Errorf("a close_notify gave %v", err)
+		}
+	})
+}
+
+// The alert waits as DTLS is restored, so their goroutines race.
+func TestACloseIsReadHoweverItsReaderIsScheduled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, relay := negotiate(t, strings.NewReplacer())
+		w := newWire(t, client, relay)
+		w.relay.config.OnPeerClose = true
+		must(w.connect())
+		w.step()
+		readers := make([]alertReader, 10000)
+		for i := range readers {
+			readers[i].state, readers[i].wake = w.relay.alerts.state, func() {}
+			readers[i].deliver(*w.client.farewell.Load())
+		}
+		synctest.Wait()
+		for i := range readers {
+			if !readers[i].closed.Load() {
+				t.Fatalf("reader %d missed the close_notify", i)
+			}
+		}
+	})
+}
