@@ -43,6 +43,7 @@ type Config struct {
 	Scenario  *scenario.Scenario // with its seed and audience applied
 	URLs      []string           // of the relays' WebSockets, in the order of Scenario.Relays
 	Key       cluster.Key        // to issue tokens with
+	Date      time.Time          // of those tokens, if the relays do not go by the real clock
 	NoGRO     bool               // clients get every packet by itself, as a browser does
 	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
 	Hosts     []netip.AddrPort   // where each host of the Placement has its mediaproxy.Proxy

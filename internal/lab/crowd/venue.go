@@ -20,12 +20,13 @@ type venue struct {
 	relays  map[string]int // by URL
 	senders map[string]int // by name
 	queues  map[*cast.Office]*queue
-	// opened dates its tokens. In the simulator a later reading of the real clock could be ahead of the relays'.
-	opened time.Time
 }
 
 func newVenue(config Config, c *cast.Cast) *venue {
-	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}, queues: map[*cast.Office]*queue{}, opened: time.Now()}
+	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}, queues: map[*cast.Office]*queue{}}
+	if v.Date.IsZero() {
+		v.Date = time.Now()
+	}
 	for relay, url := range config.URLs {
 		v.relays[url] = relay
 	}
@@ -78,7 +79,7 @@ func (v *venue) isOutside(media netip.AddrPort) bool {
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,
-		Issued: v.opened, Expires: time.Now().Add(v.Scenario.Duration + tokenMargin),
+		Issued: v.Date, Expires: v.Date.Add(v.Scenario.Duration + tokenMargin),
 	})
 }
 

@@ -159,7 +159,7 @@ func (c *conn) log(way string, m *protocol.Message) {
 	}
 	brief := *m
 	brief.Token, brief.Offer, brief.SDP = "", "", ""
-	brief.Resume, _, _ = strings.Cut(m.Resume, "~") // the rest has the real date
+	brief.Resume, _, _ = strings.Cut(m.Resume, "~") // the rest is long
 	h.logf("%s %s %s %s", h.Name, way, cmp.Or(c.name, "a newcomer"), signalling.Encode(&brief))
 }
 

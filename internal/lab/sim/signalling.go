@@ -43,7 +43,7 @@ func (p *process) startSignalling(random *rand.Rand) {
 			p.wakeSoon()
 		},
 		Activity: p.activityPort(), Offices: p.startHub(),
-		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
+		Post: p.post, Date: func(mono.Time) time.Time { return date.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
 	})
 	p.signalling.SetRulingsCurrent(p.now())
 }

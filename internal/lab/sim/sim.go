@@ -53,7 +53,6 @@ type world struct {
 	scenario *scenario.Scenario
 	layout   *cluster.Layout
 	cluster  *config.Cluster
-	began    time.Time // the real date, by which the crowd issues its tokens
 	random   *rand.Rand
 	now      mono.Time
 	agenda   agenda.Agenda[event]
@@ -88,7 +87,6 @@ func Run(s *scenario.Scenario, options Options) (result *Result) {
 		result = &w.result
 	}()
 	w.cluster = &config.Cluster{Layout: w.layout, Limits: config.Limits{MaxAttendees: s.MaxAttendees}.WithDefaults()}
-	w.began = time.Now()
 	var urls []string
 	for index, relay := range s.Relays() {
 		h := &host{world: w, Relay: relayOf(relay), index: index}
@@ -102,7 +100,7 @@ func Run(s *scenario.Scenario, options Options) (result *Result) {
 	if w.Webhooks {
 		w.application = newApplication(w)
 	}
-	w.crowd = crowd.NewVirtual(crowd.Config{Scenario: s, URLs: urls, Boxes: w.addBoxes()}, w)
+	w.crowd = crowd.NewVirtual(crowd.Config{Scenario: s, URLs: urls, Date: date, Boxes: w.addBoxes()}, w)
 	if err := w.play(); err != nil {
 		w.violate(KeepsRunning, "%v", err)
 	}
