@@ -23,6 +23,7 @@ meetings:
 `
 
 func TestAStreamCatchesUpBesideAMeeting(t *testing.T) {
+	t.Parallel()
 	for trunk, within := range map[string]time.Duration{
 		"delay: 40ms": 2 * time.Second, "delay: 75ms, capacity: 50Mbps": 2 * time.Second, "delay: 40ms, capacity: 20Mbps, loss: 1%, jitter: 2ms": 2 * time.Second,
 		"delay: 40ms, capacity: 4Mbps": 12 * time.Second, "delay: 40ms, capacity: 1200kbps": 60 * time.Second,

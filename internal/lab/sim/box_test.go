@@ -16,6 +16,7 @@ events: [%s]`, relays, events)
 }
 
 func TestAnOfficesRelaysTakeOneCopyThroughFaults(t *testing.T) {
+	t.Parallel()
 	for name, events := range map[string]string{
 		"each box crashes": "{at: 1s, crash: branch-box-1, restart_after: 2s}, {at: 7s, crash: branch-box-2, silent: true}",
 		"each box stops":   "{at: 1s, drain: branch-box-1, restart_after: 3s}, {at: 7s, pause: branch-box-2, for: 1s}",

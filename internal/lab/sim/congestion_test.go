@@ -39,6 +39,7 @@ func runFault(t *testing.T, name string, edit func(*scenario.Scenario)) (*sim.Re
 }
 
 func TestFullQualityIsBackWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"squeeze-below-base", "squeeze-swings"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

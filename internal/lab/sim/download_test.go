@@ -25,6 +25,7 @@ func failures(t *testing.T, name string, seeds uint64) (failed int) {
 
 // Each seed has 8 or 24 lines with a download. Taking its zigzag for jitter failed a fifth of the first file's seeds, and most of the second's.
 func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
+	t.Parallel()
 	for name, most := range map[string]int{"regressions/base_last/download-fills-a-shallow-queue": 0, "open/download-at-a-join": 5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -17,6 +17,7 @@ import (
 const drainGapMs = 300
 
 func TestThoseWhoLeaveADrainingRelayKeepTheirPictures(t *testing.T) {
+	t.Parallel()
 	last := uint64(6)
 	if *wide {
 		last = 24
@@ -58,6 +59,7 @@ func restartInTurn(t *testing.T, seed uint64) audit.Summary {
 }
 
 func TestARelayThatADrainWillCutOffSaysSoBeforeItEnds(t *testing.T) {
+	t.Parallel()
 	for cluster, want := range map[string]bool{
 		"regions: {a: 1, b: 1, c: 2}\ntrunks: [{between: [a, b], delay: 20ms}, {between: [b, c], delay: 20ms}]": true,
 		"regions: {a: 1, b: 1}\ntrunks: [{between: [a, b], delay: 20ms}]":                                       false,
@@ -80,6 +82,7 @@ events: [{at: 1500ms, drain: b-1}]`))
 
 // Its clients have the most time to move again if they are told while the draining relay still plays.
 func TestARelayThatADrainWillCutOffWaitsForNoTrunk(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Parse("drain", []byte(`
 regions: {a: 1, b: 1, c: 2}
 trunks: [{between: [a, b], delay: 80ms}, {between: [b, c], delay: 80ms}]

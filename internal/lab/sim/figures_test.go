@@ -19,6 +19,7 @@ var (
 // TestFigures runs a scenario file once for each seed, and writes the fields of a lab report that
 // come from clients and links.
 func TestFigures(t *testing.T) {
+	t.Parallel()
 	if *file == "" || *seeds == "" || *reports == "" {
 		t.Skip("it needs -scenario, -seeds and -reports")
 	}

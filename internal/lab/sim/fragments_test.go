@@ -45,6 +45,7 @@ events:
 const fragmentSeeds = 3
 
 func TestPartitionsThroughSeveralRegions(t *testing.T) {
+	t.Parallel()
 	for name, f := range map[string]fragments{
 		"the far part has given way, and its old advert stands": {"a: 3, b: 2, c: 2", "a-b:75 b-c:75", "b-2 c-2 > a-2 b-1 c-1"},
 		"no far side has links with both parts":                 {"a: 3, b: 1, c: 2, d: 2", "a-b:10 b-c:40 c-d:40 a-d:10", "a-3 b-1 c-2 d-1 | a-1 c-1 d-2"},
@@ -80,6 +81,7 @@ func (f fragments) afterHealing(t *testing.T) (logs []string) {
 }
 
 func TestHealingMakesNoNewLinkWhereOneCarries(t *testing.T) {
+	t.Parallel()
 	for _, log := range (fragments{"a: 1, b: 3, c: 2", "a-b:75 b-c:75", "a-1 b-1 c-1 | b-2 b-3 c-2"}).afterHealing(t) {
 		if taken := strings.Count(log, "trunk taken"); taken > 0 {
 			t.Errorf("%d ends of trunks were taken", taken)
@@ -88,6 +90,7 @@ func TestHealingMakesNoNewLinkWhereOneCarries(t *testing.T) {
 }
 
 func TestHealingKeepsTheLinkOfTheGreaterSide(t *testing.T) {
+	t.Parallel()
 	for lesser, greater := range map[string]string{"a-1 b-1": "a-2 a-3 b-2 b-3", "a-2 b-2": "a-1 a-3 b-1 b-3", "a-3 b-3": "a-1 a-2 b-1 b-2"} {
 		for _, log := range (fragments{"a: 3, b: 3", "a-b:40", lesser + " | " + greater}).afterHealing(t) {
 			losers := regexp.MustCompile(`(\S+) msg="link lost"`).FindAllStringSubmatch(log, -1)
@@ -99,6 +102,7 @@ func TestHealingKeepsTheLinkOfTheGreaterSide(t *testing.T) {
 }
 
 func TestATrunkThatComesBackIsTakenOnce(t *testing.T) {
+	t.Parallel()
 	for _, trunk := range []string{"a-b:25", "a-b:60", "a-b:75"} {
 		for _, log := range (fragments{"a: 5, b: 2", trunk, "a | b"}).afterHealing(t) {
 			if taken := strings.Count(log, "trunk taken"); taken != 2 {
@@ -110,6 +114,7 @@ func TestATrunkThatComesBackIsTakenOnce(t *testing.T) {
 
 // The far gateway dies or falls silent, and the near one before it has told its region so. That is no partition to wait out.
 func TestFaultsAtBothEndsInTurnHoldNoLinkBack(t *testing.T) {
+	t.Parallel()
 	for events, when := range map[string]string{
 		"{at: 1s, crash: b-1}, {at: 1400ms, crash: a-1}":                           `1\.[4-9]|2\.[012]`,
 		"{at: 1s, pause: b-1, for: 2500ms}, {at: 1400ms, pause: a-1, for: 2500ms}": `1\.9|2\.[012]`,

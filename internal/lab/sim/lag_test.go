@@ -41,10 +41,12 @@ func lagging(t *testing.T, seed uint64) *scenario.Scenario {
 
 // TestLagCostsTimeButNoRightAnswer holds the promises that have no deadline. It takes -seeds.
 func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
+	t.Parallel()
 	sweep(t, "lag", func(uint64, *sim.Result) {})
 }
 
 func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{64, 129, 277, 307, 344, 351, 1000031, 1000648} {
 		if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
 			t.Errorf("seed %d: %v", seed, tally.Examples)
@@ -53,12 +55,14 @@ func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
 }
 
 func TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime(t *testing.T) {
+	t.Parallel()
 	if tally := runSeed(lagging(t, 541)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
 		t.Error(tally.Examples)
 	}
 }
 
 func TestEveryLackHasANoticeThroughSeveralMoves(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "bug-notices-missed-through-several-moves", "no notice", func(t *testing.T) {
 		for _, seed := range []uint64{1000106, 1000433, 1000466, 1000618, 1000732, 1000340, 1200038, 1200116, 9100005, 9100084, 9100155} {
 			if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {

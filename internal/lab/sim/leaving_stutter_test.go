@@ -38,6 +38,7 @@ events: `+events))
 }
 
 func TestClientsAndTrunksLeaveAStutteringRelayUntilItIsSteady(t *testing.T) {
+	t.Parallel()
 	handovers := 0
 	for _, relay := range []string{"a-1", "a-2"} { // one of them is the gateway
 		log := stutterStory(t, "[{at: 2s, stutter: "+relay+", stop: 300ms, run: 10ms, for: 8s}]")
@@ -58,6 +59,7 @@ func TestClientsAndTrunksLeaveAStutteringRelayUntilItIsSteady(t *testing.T) {
 }
 
 func TestNobodyIsSentAwayInVain(t *testing.T) {
+	t.Parallel()
 	var everywhere []string
 	for _, relay := range []string{"a-1", "a-2", "b-1", "b-2"} {
 		for _, at := range []string{"2s", "2.27s", "2.54s"} {

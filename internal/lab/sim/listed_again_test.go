@@ -36,6 +36,7 @@ events:
 
 // It reads the signalling, since the audit goes by the sender and not by the source's id.
 func TestASourceThatHasEndedIsNotListedAgain(t *testing.T) {
+	t.Parallel()
 	text := listedAgainScenario
 	for step := 1; step <= 24; step++ {
 		text += fmt.Sprintf("  - {at: %dms, trunk: [west, north], set: {delay: %dms}}\n", 400*step, 200*step)

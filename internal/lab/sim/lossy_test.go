@@ -25,6 +25,7 @@ meetings:
 `
 
 func TestSpeechSurvivesLossOnEitherLine(t *testing.T) {
+	t.Parallel()
 	for _, loss := range [][2]int{{4, 0}, {0, 4}} {
 		s, err := scenario.Parse("lossy", fmt.Appendf(nil, lossyLines, loss[0], loss[1]))
 		if err != nil {

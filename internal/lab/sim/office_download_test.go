@@ -25,6 +25,7 @@ func runOfficeBesideADownload(t *testing.T, seed uint64) *sim.Result {
 var neverTold = regexp.MustCompile(`it showed [^,]* with no notice$`)
 
 func TestATileThatIsLateOnAFullLineGetsANotice(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(8)
 	if *wide {
 		seeds *= 4

@@ -28,6 +28,7 @@ meetings: [{name: m, %s, senders: {east: 7}, audio: {}, speaker: {every: 4s}, vi
 }
 
 func TestViewersFillALineWithoutOverflowingIt(t *testing.T) {
+	t.Parallel()
 	for name, line := range map[string]string{
 		"a short queue": "capacity: 40Mbps, delay: 8ms, queue: 50ms",
 		"a long queue":  "capacity: 14Mbps, delay: 15ms, queue: 300ms",
@@ -53,6 +54,7 @@ func TestALineTakesTheViewersOfADeadOfficeRelayAndGivesThemBack(t *testing.T) {
 
 // The narrower line holds the load, so only the keyframes of a new speaker would show it by losses.
 func TestKeyframesOverflowNoLineThatHasNarrowed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()

@@ -61,6 +61,7 @@ func brokenBy(bugs []openBug, run string) (promises []string) {
 
 // TestOpenBugs fails once a bug no longer shows, so that its row cannot outlive it.
 func TestOpenBugs(t *testing.T) {
+	t.Parallel()
 	bugs := openBugs(t)
 	for _, bug := range bugs {
 		t.Run(bug.page+"/"+bug.run, func(t *testing.T) {

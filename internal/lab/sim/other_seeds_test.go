@@ -10,6 +10,7 @@ import (
 
 // A scenario that passes only on its own seed shows no fix. Each of these failed on some of the seeds that it is run with.
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
+	t.Parallel()
 	for name, seeds := range map[string]uint64{
 		"base_last/an-office-relay-dies-as-its-viewers-join":                12,
 		"base_last/a-trunk-returns-far-from-its-senders-602341":             40,

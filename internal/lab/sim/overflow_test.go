@@ -33,6 +33,7 @@ events:
 
 // TestFullSocketsCostTimeButNoRightAnswer drops packets to clients before the audit has seen them. It takes -seeds.
 func TestFullSocketsCostTimeButNoRightAnswer(t *testing.T) {
+	t.Parallel()
 	sweep(t, "overflows", func(uint64, *sim.Result) {})
 }
 
@@ -51,6 +52,7 @@ func overflowing(t *testing.T, seed uint64) *sim.Result {
 }
 
 func TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{225, 254, 377} {
 		if wrong := wrongAnswers(overflowing(t, seed), audit.OrderedOnce); wrong != "" {
 			t.Errorf("seed %d: %s", seed, wrong)

@@ -13,6 +13,7 @@ import (
 // TestRegressions runs the scenarios that once failed. Each is in a folder named after what it broke:
 // a promise, or second_arrivals.
 func TestRegressions(t *testing.T) {
+	t.Parallel()
 	paths, _ := filepath.Glob("testdata/regressions/*/*.yaml") // the pattern is valid
 	if len(paths) == 0 {
 		t.Fatal("there are none")

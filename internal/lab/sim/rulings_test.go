@@ -12,6 +12,7 @@ func moderated(t *testing.T, seed uint64) *sim.Result {
 }
 
 func TestRulingsHoldWhateverTheFaultsAndClocks(t *testing.T) {
+	t.Parallel()
 	sweep(t, "moderated", func(seed uint64, result *sim.Result) {
 		if result.Promises[sim.RulingsHold].Checked == 0 {
 			t.Errorf("seed %d checked nothing", seed)
@@ -20,6 +21,7 @@ func TestRulingsHoldWhateverTheFaultsAndClocks(t *testing.T) {
 }
 
 func TestAModeratedRunReplays(t *testing.T) {
+	t.Parallel()
 	if first, again := moderated(t, 3), moderated(t, 3); first.Trace != again.Trace {
 		t.Errorf("the traces are %x and %x", first.Trace, again.Trace)
 	}

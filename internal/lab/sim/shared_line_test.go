@@ -25,6 +25,7 @@ func runLines(t *testing.T, format string, args ...any) *sim.Result {
 }
 
 func TestViewersShareAnOfficesLine(t *testing.T) {
+	t.Parallel()
 	const mbps = 10
 	for name, c := range map[string]struct {
 		line, events           string
@@ -50,6 +51,7 @@ events: [%s]`, mbps, c.line, c.events).Clients.Offices[0]
 }
 
 func TestSeparateBadLinesAtOneAddressAreNotRationed(t *testing.T) {
+	t.Parallel()
 	for name, access := range map[string]string{
 		"random loss": "capacity: 1500kbps, loss: 10%, queue: 60ms",
 		"policers":    "capacity: 1500kbps, policer: 30kB",

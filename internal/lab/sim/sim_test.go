@@ -105,6 +105,7 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 
 // TestSeeds runs the modes that it has flags for. With -seeds it runs those seeds once, as the flags say.
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	if *seeds != "" {
 		sweepWithTotals(t, "plain")
 		return
@@ -129,6 +130,7 @@ func sweepWithTotals(t *testing.T, name string) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	seen := map[uint64]bool{}
 	for seed := range uint64(4) {
 		first, again := run(invented(t, seed, invent.Size{})), run(invented(t, seed, invent.Size{}))
@@ -143,6 +145,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestScenario(t *testing.T) {
+	t.Parallel()
 	if *file == "" {
 		t.Skip("no -scenario is given")
 	}

@@ -8,6 +8,7 @@ import (
 
 // A keyframe of 200 kB takes 1.7 s on these viewers' lines. A second try would break resume_3s.
 func TestALargeKeyframeReachesNewcomersOnSlowLines(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Load("testdata/slides.yaml")
 	if err != nil {
 		t.Fatal(err)

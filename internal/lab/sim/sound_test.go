@@ -8,6 +8,7 @@ import (
 )
 
 func TestSoundKeepsThePromises(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Load("../../../scenarios/sound.yaml")
 	if err != nil {
 		t.Fatal(err)

@@ -54,6 +54,7 @@ func split(t *testing.T, seed uint64) *scenario.Scenario {
 
 // TestSplits sweeps partitions that cut through many regions at once, which TestSeeds seldom draws.
 func TestSplits(t *testing.T) {
+	t.Parallel()
 	var runs atomic.Uint64
 	sweep(t, "splits", func(uint64, *sim.Result) { runs.Add(1) })
 	if t.Logf("%d partitions", runs.Load()); runs.Load() == 0 {

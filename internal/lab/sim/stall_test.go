@@ -16,6 +16,7 @@ import (
 // TestStallsCostTimeButNoRightAnswer stops every relay now and then, for any time and at any step, on top of
 // a seed's faults. It takes -seeds.
 func TestStallsCostTimeButNoRightAnswer(t *testing.T) {
+	t.Parallel()
 	var hops atomic.Int64
 	sweep(t, "stalls", func(_ uint64, result *sim.Result) { hops.Add(result.Promises[sim.EntersOnce].Checked) })
 	wantHops(t, hops.Load())
@@ -23,6 +24,7 @@ func TestStallsCostTimeButNoRightAnswer(t *testing.T) {
 
 // TestStallsMakeNoCopy is the part of that which no constant of the backbone can change.
 func TestStallsMakeNoCopy(t *testing.T) {
+	t.Parallel()
 	if *seeds == "" {
 		t.Skip("TestNoTimeoutIsTooShortForOneCopy runs it")
 	}
@@ -94,6 +96,7 @@ func TestNoTimeoutIsTooShortForOneCopy(t *testing.T) {
 }
 
 func TestASourceWhoseJoinWasNeverSavedEndsOnlyOnce(t *testing.T) {
+	t.Parallel()
 	stalls := modes["stalls"]
 	if broken := stalls.broken(stalls.run(t, 570127), nil); len(broken) > 0 {
 		t.Errorf("it breaks %v", broken)

@@ -11,12 +11,14 @@ import (
 
 // Changes wait for their cell, so all are saved in time only if the outage ends.
 func TestALargeOutageRefusesNobodyAndSavesEveryChangeAtItsEnd(t *testing.T) {
+	t.Parallel()
 	for _, lasts := range []time.Duration{0, 7 * time.Second} {
 		runLargeOutages(t, lasts, lasts > 0)
 	}
 }
 
 func TestALargeOutageThatLastsSavesEveryChange(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "bug-a-dead-cell-refuses-every-change", "changes were refused", func(t *testing.T) { runLargeOutages(t, 0, true) })
 }
 

@@ -40,7 +40,11 @@ func shortStops(t *testing.T, seed uint64) *sim.Result {
 }
 
 func TestAStandstillOfTheWholeCluster(t *testing.T) {
+	t.Parallel()
 	sweep(t, "standstill", func(uint64, *sim.Result) {})
 }
 
-func TestShortStops(t *testing.T) { sweep(t, "stops", func(uint64, *sim.Result) {}) }
+func TestShortStops(t *testing.T) {
+	t.Parallel()
+	sweep(t, "stops", func(uint64, *sim.Result) {})
+}

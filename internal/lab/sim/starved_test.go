@@ -16,5 +16,6 @@ func starved(t *testing.T, seed uint64) *sim.Result {
 
 // TestTooLittleCPUCostsTimeButNoRightAnswer holds the promises that have no deadline. It takes -seeds.
 func TestTooLittleCPUCostsTimeButNoRightAnswer(t *testing.T) {
+	t.Parallel()
 	sweep(t, "starved", func(uint64, *sim.Result) {})
 }

@@ -19,6 +19,7 @@ func runWithEvent(t *testing.T, event string) *sim.Result {
 }
 
 func TestAStutterStallsARelayForAsLongAsItLasts(t *testing.T) {
+	t.Parallel()
 	// Each stop is 100 to 400 ms, and a gap counts from 200 ms.
 	frozen := func(lasts string) float64 {
 		return runWithEvent(t, "{at: 1s, stutter: a-1, stop: 400ms, run: 40ms, for: "+lasts+"}").Clients.FrozenSeconds

@@ -37,6 +37,7 @@ func outage(t *testing.T, cluster string, regions []string, hit int) string {
 }
 
 func TestSurvivorsDoNotCountTheDeadAsAnotherSide(t *testing.T) {
+	t.Parallel()
 	const chain = `regions: {a: 5, b: 5, c: 5, d: 5}
 trunks: [{between: [a, b], delay: 20ms}, {between: [b, c], delay: 20ms}, {between: [c, d], delay: 20ms}]`
 	for name, c := range map[string]struct {

@@ -133,6 +133,7 @@ var mutants = []struct {
 }
 
 func TestTheScenariosOfMutantsPass(t *testing.T) {
+	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.yaml") // the pattern is valid
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -143,6 +144,7 @@ func TestTheScenariosOfMutantsPass(t *testing.T) {
 }
 
 func TestMutantsAreCaught(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it compiles the product once for each mutant")
 	}

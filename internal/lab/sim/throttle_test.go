@@ -10,6 +10,7 @@ import (
 )
 
 func TestRelaysShedAsFarAsTheirThrottleAsksAndRecover(t *testing.T) {
+	t.Parallel()
 	for share, want := range map[string]struct{ lowers, dropsTiles bool }{"300%": {false, false}, "45%": {true, true}} {
 		t.Run(share, func(t *testing.T) {
 			t.Parallel()

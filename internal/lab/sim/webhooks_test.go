@@ -20,6 +20,7 @@ func withWebhooks(t *testing.T, seed uint64) *sim.Result {
 }
 
 func TestWebhooksReportWhatHappened(t *testing.T) {
+	t.Parallel()
 	sweep(t, "webhooks", func(seed uint64, result *sim.Result) {
 		if result.Promises[sim.Reported].Checked == 0 {
 			t.Errorf("seed %d checked nothing", seed)
