@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/visits"
 	"trunkline/internal/webhook"
 )
@@ -37,7 +38,7 @@ const readyPoll = 250 * time.Millisecond
 
 func (r *Relay) reportReady(ctx context.Context) {
 	for !r.Ready() {
-		if !wait(ctx, readyPoll) {
+		if !mono.Sleep(ctx, readyPoll) {
 			return
 		}
 	}

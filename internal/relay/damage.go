@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/disklog"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )
 
@@ -140,7 +141,7 @@ func othersAreWhole(relays []admin.Relay, name string) bool {
 
 // watchAside sees when an operator has deleted the logs that were set aside.
 func (r *Relay) watchAside(ctx context.Context) {
-	for len(*r.damage.aside.Load()) > 0 && wait(ctx, time.Second) {
+	for len(*r.damage.aside.Load()) > 0 && mono.Sleep(ctx, time.Second) {
 		r.damage.aside.Store(new(disklog.Aside(r.self.DataDir)))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/moderation/decision"
+	"trunkline/internal/sys/mono"
 )
 
 // handOverTimeout is how long a draining relay waits for another voter to take the lead of decisions: two far round trips and an election.
@@ -31,6 +32,6 @@ func (r *Relay) handLeadOver() {
 	defer cancel()
 	r.moderation.Drain()
 	for r.moderation.Deciding().HandsOver && ctx.Err() == nil {
-		wait(ctx, 10*time.Millisecond)
+		mono.Sleep(ctx, 10*time.Millisecond)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/membership"
 	members "trunkline/internal/membership/service"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )
 
@@ -82,7 +83,7 @@ func (r *Relay) admit(ctx context.Context, host schedule.Host) (config.Relay, er
 		return self, err
 	}
 	defer stop()
-	if unsure && !wait(ctx, members.FoundAfter) {
+	if unsure && !mono.Sleep(ctx, members.FoundAfter) {
 		return self, ctx.Err()
 	}
 	return self, r.members.Join(ctx, r.clusterAt(c.URLs()))

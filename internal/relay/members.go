@@ -15,6 +15,7 @@ import (
 	members "trunkline/internal/membership/service"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 )
 
@@ -155,17 +156,7 @@ func (r *Relay) followMembers(ctx context.Context) {
 		} else if layout := r.cluster.Load().Layout; layout.Roster != 0 {
 			r.log.Info("the cluster's members have changed", "relays", len(layout.Relays()), "active", len(cluster.ActiveOf(layout.Relays())))
 		}
-		wait(ctx, relayoutEvery)
-	}
-}
-
-// wait reports false if ctx ends first.
-func wait(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(span):
-		return true
+		mono.Sleep(ctx, relayoutEvery)
 	}
 }
 
@@ -173,7 +164,7 @@ func wait(ctx context.Context, span time.Duration) bool {
 // It also reaches the relays with which it can get no link, since one of the two has moved or has too old a roster.
 func (r *Relay) stayAMember(ctx context.Context) {
 	askedAt := time.Now()
-	for pause := relayoutEvery; wait(ctx, pause) && !r.stopping.Load(); pause = min(2*pause, rejoinEvery) {
+	for pause := relayoutEvery; mono.Sleep(ctx, pause) && !r.stopping.Load(); pause = min(2*pause, rejoinEvery) {
 		c := r.cluster.Load()
 		missing := r.urlsOutOfReach(c, func(a, b cluster.Relay) bool { return a.ID == b.ID })
 		if len(missing) == 0 && r.members.View().Admitted && time.Since(askedAt) < confirmEvery {
@@ -223,7 +214,7 @@ func (r *Relay) tellFounders(ctx context.Context) {
 				r.chores.Go(func() { r.members.Tell(ctx, to) })
 			}
 		}
-		if !wait(ctx, theyWait/tellsPerWait) || r.stopping.Load() {
+		if !mono.Sleep(ctx, theyWait/tellsPerWait) || r.stopping.Load() {
 			return
 		}
 	}
@@ -252,7 +243,7 @@ func (r *Relay) whereFoundersMayBe(c *config.Cluster) (lists [][]string, theyWai
 // followSettings is SIGHUP for a relay that has no file.
 func (r *Relay) followSettings(ctx context.Context) {
 	r.joiner.keepSponsors(r.cluster.Load().URLs())
-	for wait(ctx, settingsEvery) {
+	for mono.Sleep(ctx, settingsEvery) {
 		old := r.cluster.Load()
 		r.joiner.keepSponsors(old.URLs())
 		source := r.clusterAt(old.URLs()).ChangedSettings(ctx, old.Source)

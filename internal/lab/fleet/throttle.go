@@ -39,7 +39,7 @@ func (r *Relay) used() reading {
 
 // trackNeeds keeps each relay's recent readings until ctx ends, so that a throttle can start at any time.
 func (f *Fleet) trackNeeds(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, scenario.QuotaPeriod) {
+	for ; ctx.Err() == nil; mono.Sleep(ctx, scenario.QuotaPeriod) {
 		for _, r := range f.Relays {
 			r.mutex.Lock()
 			now := r.read()
@@ -83,7 +83,7 @@ func (r *Relay) Throttle(ctx context.Context, share, phase float64) {
 		r.mutex.Lock()
 		r.stops = append(r.stops, audit.Span{From: from, To: max(from, periodEnd)})
 		r.mutex.Unlock()
-		sleep(ctx, periodEnd.Sub(from))
+		mono.Sleep(ctx, periodEnd.Sub(from))
 	}
 	release()
 }
@@ -95,7 +95,7 @@ func (r *Relay) exhausts(ctx context.Context, allowed time.Duration, periodEnd m
 			return true
 		}
 		soonest := (allowed - now.cpu) / time.Duration(r.fleet.options.Threads)
-		sleep(ctx, min(max(soonest, leastPoll), periodEnd.Sub(now.at)))
+		mono.Sleep(ctx, min(max(soonest, leastPoll), periodEnd.Sub(now.at)))
 	}
 	return false
 }
@@ -105,11 +105,4 @@ func (r *Relay) Stops() []audit.Span {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.stops)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
 )
 
 const (
@@ -35,7 +36,7 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 			unread.CompareAndSwap(false, err != nil && ctx.Err() == nil)
 			return piece, err
 		}
-		if err := watched.Write(ctx, path); err == nil || !unread.Load() || try == mostTries || pause(ctx) != nil {
+		if err := watched.Write(ctx, path); err == nil || !unread.Load() || try == mostTries || !mono.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
@@ -43,7 +44,7 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 
 func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.Context) (*recording.Index, error)) (err error) {
 	var missing recording.Windows
-	for deadline := time.Now().Add(mendWithin); err == nil; err = pause(ctx) {
+	for deadline := time.Now().Add(mendWithin); ctx.Err() == nil; mono.Sleep(ctx, time.Second) {
 		j.Index, err = index(ctx)
 		if err != nil {
 			return err
@@ -61,14 +62,6 @@ func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.C
 		default:
 			return fmt.Errorf("%s, %w", listing.Lack(), ErrPartial)
 		}
-	}
-	return err
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Second):
 	}
 	return ctx.Err()
 }

@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/custody"
+	"trunkline/internal/sys/mono"
 )
 
 // noBucket is the name of a relay's bucket if it has none.
@@ -85,7 +86,7 @@ func (s *Service) greet(id cluster.RelayID) {
 			delete(s.awaited, id)
 		}
 		s.mu.Unlock()
-		if over || !sleep(s.stopping, pace) {
+		if over || !mono.Sleep(s.stopping, pace) {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/mono"
 )
 
 // viewLife is how long a relay keeps the manifest of a recording that is being read.
@@ -93,7 +94,7 @@ func (s *Service) viewOf(ctx context.Context, meeting, id string, age time.Durat
 	for began := time.Now(); ; {
 		v, err := s.tryView(ctx, meeting, id, age)
 		unreached := errors.Is(err, errUnreached) || errors.Is(err, context.Canceled)
-		if !unreached || time.Since(began) > patience || !sleep(ctx, briskly) {
+		if !unreached || time.Since(began) > patience || !mono.Sleep(ctx, briskly) {
 			return v, err
 		}
 	}

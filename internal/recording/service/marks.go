@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/sys/durable"
+	"trunkline/internal/sys/mono"
 )
 
 // A recording in the bucket is this cluster's if the ledger has noted it, or it has the mark of one of the cluster's keys,
@@ -67,7 +68,7 @@ func (s *Service) recallMarks() []string {
 func (s *Service) followKeys() {
 	seen := s.recallMarks()
 	var saved, kept []string
-	for s.Bucket != nil && sleep(s.stopping, steadily) {
+	for s.Bucket != nil && mono.Sleep(s.stopping, steadily) {
 		marks := s.marks()
 		seen = slices.Compact(slices.Sorted(slices.Values(append(seen, marks...))))
 		if len(seen) == 1 || slices.Equal(marks, saved) {

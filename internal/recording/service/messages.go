@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/base/pack"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/mono"
 )
 
 // patience is how long a relay gets to answer. It allows a few tries across the world.
@@ -139,7 +140,7 @@ func (s *Service) fetch(ctx context.Context, from cluster.RelayID, r request) ([
 	defer cancel()
 	go func() {
 		defer cancel()
-		for sleep(ctx, patience) {
+		for mono.Sleep(ctx, patience) {
 			if _, err := s.ask(ctx, from, question{}); err != nil { // a piece may wait long behind media, but not for a relay that has gone
 				return
 			}
@@ -152,7 +153,7 @@ func (s *Service) fetch(ctx context.Context, from cluster.RelayID, r request) ([
 func (s *Service) whileInReach(ctx context.Context, id cluster.RelayID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for sleep(ctx, briskly) {
+		for mono.Sleep(ctx, briskly) {
 			s.look()
 			if !s.reach.Load().has(id) {
 				cancel()
@@ -160,15 +161,6 @@ func (s *Service) whileInReach(ctx context.Context, id cluster.RelayID) (context
 		}
 	}()
 	return ctx, cancel
-}
-
-// sleep reports false if ctx has ended.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(span):
-	}
-	return ctx.Err() == nil
 }
 
 func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, asked request) (replica.Changes, error) {

@@ -203,7 +203,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	leave := r.followCaptions(generation)
 	var empty time.Duration
 	for running := true; running; {
-		running = sleep(ctx, capture.Tick)
+		running = mono.Sleep(ctx, capture.Tick)
 		r.Service.mu.Lock()
 		now, events := mono.Now(), r.events
 		r.events = make([]feed.Event, 0, len(events))
@@ -236,7 +236,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	if stop := mono.Now(); r.ended.Load() {
 		r.ticks = append(r.ticks, tick{at: stop.Add(lateness), informed: true})
 		r.flush(recording.Forever)
-		sleep(r.stopping, captionWait)
+		mono.Sleep(r.stopping, captionWait)
 		r.takeCaptions(stop)
 	} else {
 		r.seams = r.seams.With(recording.Window(recording.WindowOf(r.timeOf(r.tickedAt))))

@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/mono"
 )
 
 // A relay reads its copies through at scrubRate bytes a second, and then rests.
@@ -18,7 +19,7 @@ const (
 
 // scrub finds the pieces that have rotted while another copy still has them. Its first pass reads only their heads.
 func (s *Service) scrub() {
-	for through := false; s.stopping.Err() == nil; through = sleep(s.stopping, scrubRest) {
+	for through := false; s.stopping.Err() == nil; through = mono.Sleep(s.stopping, scrubRest) {
 		for _, j := range s.allJobs() {
 			if held := j.held.Load(); held != nil && s.stopping.Err() == nil {
 				j.check(held, through)
@@ -31,7 +32,7 @@ func (j *job) check(held *replica.Replica, through bool) {
 	own, _ := held.Changes(replica.Cursor{}) // the copy notes what it has lost
 	wake(j.woken)
 	for _, piece := range own.Pieces {
-		if !through || j.held.Load() != held || !sleep(j.stopping, time.Duration(piece.Bytes)*time.Second/scrubRate) {
+		if !through || j.held.Load() != held || !mono.Sleep(j.stopping, time.Duration(piece.Bytes)*time.Second/scrubRate) {
 			break
 		}
 		if _, err := held.Piece(piece.Window); err != nil {
@@ -61,14 +62,14 @@ func (s *Service) Purge(ctx context.Context, meeting, id string) error {
 
 // purgeUploads is for a holder, whose last puts the store may carry out after they were given up.
 func (s *Service) purgeUploads(info recording.Info) {
-	for wait := time.Duration(0); wait < 2*shift && sleep(s.stopping, wait); wait = 4*wait + steadily {
+	for wait := time.Duration(0); wait < 2*shift && mono.Sleep(s.stopping, wait); wait = 4*wait + steadily {
 		_ = s.Purge(s.stopping, info.Meeting, info.ID) // or the next sweep does, and warns
 	}
 }
 
 // sweep has one relay clear the bucket of what has gone, every hour.
 func (s *Service) sweep() {
-	for wait := time.Minute; s.Bucket != nil && sleep(s.stopping, wait); wait = time.Hour {
+	for wait := time.Minute; s.Bucket != nil && mono.Sleep(s.stopping, wait); wait = time.Hour {
 		s.look()
 		reach := s.reach.Load()
 		if !reach.leads(s.Self, 1) {

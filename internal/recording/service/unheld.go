@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/mono"
 )
 
 // A recording of which no relay has a copy has no job. Whichever relay finds something left to do for it does that.
@@ -32,7 +33,7 @@ func (s *Service) tend(key string, info recording.Info, work func(context.Contex
 	s.running.Go(func() {
 		if err := work(s.stopping); err != nil && s.stopping.Err() == nil {
 			s.Log.Warn("a recording that only the bucket has was not brought up to date", "meeting", info.Meeting, "recording", info.ID, "error", err)
-			sleep(s.stopping, lingerFor)
+			mono.Sleep(s.stopping, lingerFor)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -67,7 +68,7 @@ func (s *Service) announceLoss(info recording.Info) {
 	s.tend("announce", info, func(ctx context.Context) error {
 		s.Log.Error("a recording has lost every copy", "meeting", info.Meeting, "recording", info.ID, "missing", info.Missing.Gaps())
 		for !s.Announce(ctx, info) {
-			if _, told := s.Moderation.Loss(info); told || !sleep(ctx, steadily) {
+			if _, told := s.Moderation.Loss(info); told || !mono.Sleep(ctx, steadily) {
 				return nil
 			}
 		}
@@ -108,7 +109,7 @@ func (s *Service) Review(meeting string) {
 	s.reviews[meeting] = true
 	s.running.Go(func() {
 		for _, wait := range []time.Duration{lingerFor, absence} { // an upload may be under way
-			if !sleep(s.stopping, wait) {
+			if !mono.Sleep(s.stopping, wait) {
 				return
 			}
 			s.mu.Lock()
@@ -146,7 +147,7 @@ func (s *Service) eraseUnheld(ctx context.Context, info recording.Info) (done bo
 	for try := 1; ; try++ {
 		_, unread := upload.Done(ctx, nil, recording.Account{})
 		err = cmp.Or(unread, s.eraseFromBucket(ctx, upload, replica.Meta{Info: info}))
-		if err == nil || try == mostTries || !sleep(ctx, steadily) {
+		if err == nil || try == mostTries || !mono.Sleep(ctx, steadily) {
 			return err == nil && !upload.Unedited(), err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/mono"
 )
 
 // batch has some pieces, by window.
@@ -142,7 +143,7 @@ func (r *recorder) save(ctx context.Context, p *piece) bool {
 		if tries == 0 {
 			r.Log.Error("a recording cannot be saved on this disk", "meeting", r.info.Meeting, "recording", r.info.ID, "error", err)
 		}
-		if !sleep(ctx, steadily) {
+		if !mono.Sleep(ctx, steadily) {
 			return false
 		}
 	}

@@ -1,7 +1,8 @@
-// Package mono is the time that state machines are given. Only drivers call Now.
+// Package mono is the time that state machines are given. Only drivers call Now and Sleep.
 package mono
 
 import (
+	"context"
 	"math"
 	"time"
 )
@@ -17,6 +18,15 @@ var origin = time.Now().Add(-time.Hour)
 
 // Now reads this process's monotonic clock.
 func Now() Time { return Time(time.Since(origin)) }
+
+// Sleep waits for d, or until ctx ends, and reports whether ctx still runs.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
 
 // Add returns the instant d after t.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }

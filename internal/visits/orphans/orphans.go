@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/store/stream"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/visits"
 	"trunkline/internal/visits/visitlog"
 	"trunkline/internal/visits/visitreport"
@@ -38,7 +39,7 @@ type Config struct {
 // Adopt runs until ctx ends.
 func Adopt(ctx context.Context, c Config) {
 	var goneAt map[stream.ID]time.Time
-	for sleep(ctx, lookEvery) {
+	for mono.Sleep(ctx, lookEvery) {
 		goneAt = c.look(ctx, goneAt)
 	}
 }
@@ -89,16 +90,7 @@ func (c *Config) adopt(ctx context.Context, d visitlog.Debtor) {
 	for _, record := range records {
 		c.Write(record)
 	}
-	if sleep(ctx, visitlog.PaidAfter) {
+	if mono.Sleep(ctx, visitlog.PaidAfter) {
 		c.Log.Settle(d)
-	}
-}
-
-func sleep(ctx context.Context, span time.Duration) (whole bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(span):
-		return true
 	}
 }
