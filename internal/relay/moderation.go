@@ -12,7 +12,7 @@ func (r *Relay) openModeration(c *config.Cluster, self config.Relay) (*moderatio
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log, Joined: r.joinedLate(), View: r.decisionView,
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel), SendDecisions: r.sender(decisionChannel),
 		Listen: r.hosted, Recorded: r.recorded, Region: regionOf(c, self.Name),
-		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // no client comes before the backbone
+		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // no client or recorder comes before the backbone
 		Issuers: func() (names []string) {
 			for _, issuer := range r.cluster.Load().Issuers {
 				names = append(names, issuer.Issuer)

@@ -6,7 +6,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A meeting's pin is kept in the ledger, which tells each relay that has a client there. The floor still moves only by
+// A meeting's pin is kept in the ledger, which tells each relay that has a client or a recorder there. The floor still moves only by
 // claims: the pinned source's home makes one, and the others make none.
 
 // pin is the zero pin in a meeting that has none.

@@ -198,6 +198,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.pending = append(r.pending, dated{at, s})
 	})
 	c.Start = started
+	defer r.Moderation.FollowPin(meeting)()
 	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)

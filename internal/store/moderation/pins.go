@@ -11,13 +11,32 @@ func pinOf(meeting string) ledger.Question {
 	return ledger.Question{Meeting: meeting, Topic: ledger.Pinned}
 }
 
+// FollowPin has Config.Pinned told of a meeting that may have no client here, until stop is called.
+func (s *Store) FollowPin(meeting string) (stop func()) {
+	count := func(change int) {
+		s.do(func(now mono.Time) {
+			s.pinFollowers[meeting] += change
+			if s.pinFollowers[meeting] == 0 {
+				delete(s.pinFollowers, meeting)
+			}
+			s.tellPin(now, meeting)
+		})
+	}
+	count(+1)
+	return func() { count(-1) }
+}
+
+func (s *Store) followsPin(meeting string) bool {
+	return s.ledger.Users(meeting) > 0 || s.pinFollowers[meeting] > 0
+}
+
 // tellPin keeps Config.Pinned up to date for a meeting. The caller holds the lock.
 func (s *Store) tellPin(now mono.Time, meeting string) {
 	if s.config.Pinned == nil {
 		return
 	}
 	reading := s.read(now, pinOf(meeting))
-	if !reading.Stands || s.ledger.Users(meeting) == 0 {
+	if !reading.Stands || !s.followsPin(meeting) {
 		reading = Reading{}
 	}
 	s.config.Pinned(meeting, reading.Version, reading.Pin)

@@ -52,7 +52,7 @@ type Config struct {
 	Forbid func(meeting, participant string, stops func(kind media.Kind, host bool) bool)
 	// Ended, if set, is told of each ending of a meeting, and its date. It must not block.
 	Ended func(meeting string, unixMs uint64)
-	// Pinned, if set, is told of the pin of each meeting that has a client here, and gets version zero when there is none. It must not block.
+	// Pinned, if set, is told of the pin of each meeting that has a client or a recorder here, and gets version zero when there is none. It must not block.
 	Pinned func(meeting string, version uint64, pin media.Pin)
 	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, of a ruling on a sender, and of a
 	// recorded meeting's first client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
@@ -122,6 +122,8 @@ type Store struct {
 	events    parsed[protocol.Event]
 	lists     parsed[access.List]
 	copies    map[string]*int // by recording
+
+	pinFollowers map[string]int // by meeting
 }
 
 // wait is a task that is due at an instant, or sooner once the store knows a meeting.
@@ -138,7 +140,7 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 		config.View = func() decision.View { return decision.View{} }
 	}
 	s = &Store{replacing: map[string]bool{}, config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
-	s.events, s.lists = parsed[protocol.Event]{}, parsed[access.List]{}
+	s.events, s.lists, s.pinFollowers = parsed[protocol.Event]{}, parsed[access.List]{}, map[string]int{}
 	s.noteIssuers()
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.board = attendance.New(attendance.Config{
@@ -177,7 +179,7 @@ func (s *Store) changed(r ledger.Ruling) {
 		s.tellRecorders(r.Meeting)
 	}
 	s.board.Touch(r.Meeting)
-	if r.Participant == "" && s.ledger.Users(r.Meeting) > 0 {
+	if r.Participant == "" && s.followsPin(r.Meeting) {
 		s.tellPin(s.driver.Now(), r.Meeting)
 	}
 	if r.Topic == ledger.Ended {
