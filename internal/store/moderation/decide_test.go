@@ -349,9 +349,17 @@ func TestAHostOfAnEndedMeetingDecidesNothing(t *testing.T) {
 	w := newWorld(t, 1, 3).begin()
 	late, again := on(protocol.Mute, "bo"), on(protocol.EndMeeting, "")
 	late.Entry.Generation, again.Entry.Generation = ledger.FirstGeneration, ledger.FirstGeneration
+	setUp := Request{Message: &protocol.Message{Type: protocol.SetEvent, Event: &protocol.Event{Title: "early"}}, Entry: late.Entry}
+	w.relays[0].must(setUp)
 	generation := w.relays[0].must(again)
-	if o := w.relays[1].ask(late); !errors.Is(o.Err, ErrEnded) {
-		t.Errorf("a mute gets %v", o.Err)
+	setUp.Event.Title = "late"
+	for _, request := range []Request{late, setUp} {
+		if o := w.relays[1].ask(request); !errors.Is(o.Err, ErrEnded) {
+			t.Errorf("%s gets %v", request.Type, o.Err)
+		}
+	}
+	if text, _, _ := w.relays[0].store.Document("m", protocol.SetEvent); !bytes.Contains(text, []byte("early")) {
+		t.Errorf("the set-up is %q", text)
 	}
 	if w.relays[1].must(again) != generation || w.relays[2].read(again).Version != generation {
 		t.Error("a second ending has ended the next meeting")

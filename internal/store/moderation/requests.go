@@ -58,9 +58,7 @@ func (r Request) write() (ledger.Write, error) {
 	if err := cmp.Or(err, badSequence); err != nil {
 		return w, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if !r.setsUp() && w.Topic != ledger.RecordingDeleted { // those outlast the meeting
-		w.Stamp.Entry = r.Entry
-	}
+	w.Stamp.Entry = r.Entry
 	switch {
 	case r.Type == protocol.SetRole && r.Role == protocol.Guest:
 		w.Value = ledger.GuestNamed(r.Name)

@@ -28,9 +28,11 @@ var (
 
 func (r *Ruling) namesDocument() bool { return r.Topic == Event || r.Topic == Access }
 
+func (t Topic) outlastsMeetings() bool { return t == Event || t == Access || t == RecordingDeleted }
+
 // lasting says that a ruling is a document's, has some of one, or deletes a recording.
 func (r *Ruling) lasting() bool {
-	return r.namesDocument() || r.Topic == RecordingDeleted || r.Topic == Part && r.Value != ""
+	return r.Topic.outlastsMeetings() || r.Topic == Part && r.Value != ""
 }
 
 // partsOf takes a document's value: a name, a space and a count. A control character keeps each key from being a participant's.

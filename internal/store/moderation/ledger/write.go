@@ -204,6 +204,9 @@ func differs(w Write, r Ruling) bool {
 
 func (n *Node) stamp(w Write, over Date) Stamp {
 	stamp := Stamp{Caller: w.Stamp.Caller, Sequence: w.Stamp.Sequence, IfSeen: w.IfSeen && !w.Logged, Over: over, Entry: w.Stamp.Entry, Committed: w.Logged}
+	if w.Topic.outlastsMeetings() {
+		stamp.Entry = Entry{}
+	}
 	if !n.Over(w.Meeting, stamp.Entry) {
 		stamp.Known = uint64(n.Lookup(Question{Meeting: w.Meeting, Topic: Ended}).At)
 	}
