@@ -80,7 +80,7 @@ type Note struct {
 
 // Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
-	index, muted, lastKey := new(Index), m.Mutes(ledger), -1
+	index, muted, lastKey := new(Index), m.withheld(ledger), -1
 	retracted := m.retractions(ledger.Retracted)
 	edits, keyed := m.edits(muted, retracted)
 	for i, s := range m {

@@ -71,6 +71,35 @@ func (m Manifest) Mutes(ledger Ledger) Mutes {
 	return m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings })
 }
 
+// withheld is Mutes for a reader. Where the copy may lack a ruling's first note, as just after a heal, its date stands in for that.
+// Clocks differ, so a date erases nothing.
+func (m Manifest) withheld(ledger Ledger) Mutes {
+	if ledger.Start == 0 || ledger.Lacks == nil {
+		return m.Mutes(ledger)
+	}
+	var senders []Matter
+	for _, piece := range m {
+		for _, r := range piece.Runs {
+			if r.Track == Sender {
+				senders = append(senders, Matter{r.Text, uint8(r.Incarnation)})
+			}
+		}
+	}
+	dated := map[Matter][]hearing{}
+	for _, r := range ledger.historyOf(senders) {
+		at := time.UnixMilli(int64(r.Version)).Sub(time.UnixMilli(int64(ledger.Start)))
+		if at >= 0 && slices.ContainsFunc(ledger.Lacks, func(g Gap) bool { return g.From <= (at+rulingSpread).Seconds() && (g.To == 0 || at.Seconds() < g.To) }) {
+			dated[r.Matter] = append(dated[r.Matter], hearing{r, at})
+		}
+	}
+	return m.mutesBy(ledger, func(_ protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
+		for _, matter := range matters {
+			hearings = append(hearings, dated[matter]...)
+		}
+		return hearings
+	})
+}
+
 // mutesBy takes a way to choose among the hearings on a source's matters of one topic.
 func (m Manifest) mutesBy(ledger Ledger, choose func(protocol.SourceID, []Matter, []hearing) []hearing) Mutes {
 	type subject struct {

@@ -31,6 +31,25 @@ func TestAMuteLastsFromItsFirstHearingToThatOfALaterRuling(t *testing.T) {
 	}
 }
 
+func TestACopyThatLacksTheNoteOfAMuteGoesByItsDate(t *testing.T) {
+	matter := Matter{"ada", 3}
+	c := new(memoryCopy).add([]Sample{matter.Sample(1)}, shot(Stream{Track: Voice, Source: 1}, 0, 20*time.Second, 0, AtHome))
+	ledger := Ledger{Start: 1000, History: func([]Matter) []Ruled { return []Ruled{{matter, 5000, true}, {matter, 12000, false}} }}
+	for _, gap := range []Gap{{From: 2, To: 12}, {From: 4}} {
+		ledger.Lacks = []Gap{gap}
+		if got := c.manifest.withheld(ledger); !reflect.DeepEqual(got, Mutes{1: {{4 * time.Second, 11 * time.Second}}}) {
+			t.Errorf("lacking %v, it withholds %v", gap, got)
+		}
+	}
+	if proven := c.manifest.ProvenMutes(Info{}, ledger); len(proven) > 0 {
+		t.Errorf("it would erase %v", proven)
+	}
+	ledger.Lacks = []Gap{{From: 14, To: 16}}
+	if got := c.manifest.withheld(ledger); len(got) > 0 {
+		t.Errorf("with every note of that time, it withholds %v", got)
+	}
+}
+
 func mutedFrom4To11(voice ...[]Sample) *memoryCopy {
 	matter := Matter{"ada", 3}
 	notes := []Sample{matter.Sample(1), Ruled{matter, 6, true}.Sample(1), Ruled{matter, 7, false}.Sample(1)}

@@ -20,6 +20,8 @@ type Ledger struct {
 	History func([]Matter) []Ruled
 	// Start is above the version of each ruling that was made before the recording, and of no other.
 	Start uint64
+	// Lacks are the stretches for which the copy may not have every recorder's notes.
+	Lacks []Gap
 	// Overruled are stops that lost to a ruling from beyond a partition, as they could up to release 0e3df26c.
 	Overruled []Ruled
 	// Lasts is how long a ruling stands at least, unless its meeting ends.
@@ -27,6 +29,15 @@ type Ledger struct {
 	// SparesHosts is the topic from which a note can exempt a source. Hosts are those sources, if the recorders have listed them.
 	SparesHosts uint8
 	Hosts       []protocol.SourceID
+}
+
+// Lacks has the stretches of which another relay may have more.
+func (i Info) Lacks() []Gap {
+	gaps := i.Missing.Gaps()
+	for _, unheard := range i.Unheard {
+		gaps = append(gaps, unheard.Gap)
+	}
+	return gaps
 }
 
 func (l *Ledger) historyOf(matters []Matter) []Ruled {
