@@ -9,11 +9,24 @@ import (
 
 // drawStorm gives most clusters one partition that is long enough for things to happen on both sides.
 func (d *draft) drawStorm() {
-	if len(d.names) > 1 && d.chance(0.6) {
+	if len(d.names) > 1 && (d.chance(0.6) || d.uneven && d.chance(0.5)) {
 		d.storm = step{At: d.between(opening, closing/3), Do: one(d, "partition", "partition", "partition", "unheard", "deaf"), Side: d.side(d.relay())}
 		d.storm.For = d.between(5*time.Second, closing-d.storm.At)
+		if d.uneven {
+			d.storm.Do, d.storm.Side = d.twoEnds()
+		}
 		d.Steps = append(d.Steps, d.storm)
 	}
+}
+
+// twoEnds gives a fault in which two relays, or two regions, lose only each other.
+func (d *draft) twoEnds() (do string, side []string) {
+	if regions := d.relays(); len(regions) > 2 && (d.NoTransit != nil && d.chance(0.7) || d.chance(0.3)) {
+		order := d.Perm(len(regions))
+		return "one trunk", slices.Concat(regions[order[0]], regions[order[1]])
+	}
+	order := d.Perm(len(d.names))
+	return "one link", []string{d.names[order[0]], d.names[order[1]]}
 }
 
 // drawFaults keeps to the fault model: any number of crashes, pauses and partitions, but only one disk lost or rolled back,
@@ -55,6 +68,9 @@ func (d *draft) drawFaults() {
 				s.Do = one(d, "kill", "power", "pause")
 			}
 		}
+		if d.uneven && s.Do == "partition" && d.chance(0.7) {
+			s.Do, s.Side = d.twoEnds()
+		}
 		d.Steps = append(d.Steps, s)
 	})
 }
@@ -94,24 +110,28 @@ const recovery = 3 * time.Second
 // snapshot is the time to which a disk is rolled back.
 func (s step) snapshot() time.Duration { return s.At * time.Duration(s.Pick) / 1000 }
 
-// faultSpans gives oracle.History's. A sound can have one copy only while another fault keeps it from the other recorders.
-func (p plan) faultSpans() (faults, unprovable []oracle.Span) {
-	rollBack := slices.IndexFunc(p.Steps, func(s step) bool { return s.Do == "roll back" })
-	for i, s := range p.Steps {
-		if s.Side == nil {
-			continue
-		}
-		span := oracle.Span{From: s.At, To: s.At + s.For + recovery}
-		faults = append(faults, span)
-		if rollBack >= 0 && i != rollBack {
-			span = oracle.Span{From: max(span.From, p.Steps[rollBack].snapshot()), To: min(span.To, p.Steps[rollBack].At)}
-			if span.From < span.To {
-				unprovable = append(unprovable, span)
-			}
+func (p plan) faultSpans() (faults []oracle.Span) {
+	for _, s := range p.Steps {
+		if s.Side != nil {
+			faults = append(faults, oracle.Span{From: s.At, To: s.At + s.For + recovery})
 		}
 	}
-	if p.Loss > 0 && len(p.Regions) > 1 {
-		faults = append(faults, oracle.Span{To: forever})
+	return faults
+}
+
+// parts reports whether a fault of the network hits what one relay sends to another.
+func (s step) parts(from, to string) bool {
+	leaves, enters := slices.Contains(s.Side, from), slices.Contains(s.Side, to)
+	switch s.Do {
+	case "unheard":
+		return leaves && !enters
+	case "deaf":
+		return !leaves && enters
+	case "one link":
+		return leaves && enters && from != to
+	case "one trunk":
+		return leaves && enters && regionOf(from) != regionOf(to)
+	default:
+		return leaves != enters
 	}
-	return faults, unprovable
 }

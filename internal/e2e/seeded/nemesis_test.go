@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"testing/synctest"
 	"time"
 
@@ -17,8 +18,8 @@ type nemesis struct {
 	*world
 	machines map[string]*relaytest.Machine
 	agenda   []event
-	// obstacles give the loss that each fault adds from one relay to another.
-	obstacles map[*step]func(from, to string) float64
+	// obstacles give the loss that each fault adds between the relays that it parts.
+	obstacles map[*step]float64
 	// struck has the fault that keeps a relay down or paused.
 	struck map[string]*step
 }
@@ -32,18 +33,11 @@ func (n *nemesis) at(at time.Duration, do func()) { n.agenda = append(n.agenda, 
 
 // add reports false for a step that is no fault.
 func (n *nemesis) add(s *step) bool {
-	in := func(name string) bool { return slices.Contains(s.Side, name) }
 	switch s.Do {
-	case "partition":
-		n.obstruct(s, 1, func(from, to string) bool { return in(from) != in(to) })
+	case "partition", "unheard", "deaf", "one link", "one trunk":
+		n.obstruct(s, 1)
 	case "lossy":
-		n.obstruct(s, 0.3, func(from, to string) bool { return in(from) != in(to) })
-	case "unheard":
-		n.obstruct(s, 1, func(from, to string) bool { return in(from) && !in(to) })
-	case "deaf":
-		n.obstruct(s, 1, func(from, to string) bool { return !in(from) && in(to) })
-	case "one link":
-		n.obstruct(s, 1, func(from, to string) bool { return in(from) && in(to) })
+		n.obstruct(s, 0.3)
 	case "bucket":
 		n.at(s.At, func() { n.bucket.outages.Add(1) })
 		n.at(s.At+s.For, func() { n.bucket.outages.Add(-1) })
@@ -57,14 +51,9 @@ func (n *nemesis) add(s *step) bool {
 	return true
 }
 
-func (n *nemesis) obstruct(s *step, loss float64, hits func(from, to string) bool) {
+func (n *nemesis) obstruct(s *step, loss float64) {
 	n.at(s.At, func() {
-		n.obstacles[s] = func(from, to string) float64 {
-			if hits(from, to) {
-				return loss
-			}
-			return 0
-		}
+		n.obstacles[s] = loss
 		n.setPaths()
 	})
 	n.at(s.At+s.For, func() {
@@ -81,8 +70,10 @@ func (n *nemesis) setPaths() {
 				if !slices.Contains(region, to) {
 					path = memnet.Path{Delay: n.plan.Delay, Jitter: n.plan.Delay / 20, Loss: n.plan.Loss}
 				}
-				for _, obstacle := range n.obstacles {
-					path.Loss = max(path.Loss, obstacle(from, to))
+				for s, loss := range n.obstacles {
+					if s.parts(from, to) {
+						path.Loss = max(path.Loss, loss)
+					}
 				}
 				if s := n.struck[to]; s != nil && s.Do == "power" { // so its ports refuse nothing
 					path.Loss = 1
@@ -96,11 +87,13 @@ func (n *nemesis) setPaths() {
 // strike spares a relay that is down or paused already.
 func (n *nemesis) strike(s *step, name string) {
 	var earlier simdisk.Image
+	var kept map[string]bool // the texts in that, if there is one
 	if s.Do == "roll back" {
 		n.at(s.snapshot(), func() {
 			synctest.Wait()
 			if n.struck[name] == nil {
 				earlier = must(n.machines[name].Disk.Snapshot())
+				kept, _ = n.textsAt(name)
 			}
 		})
 	}
@@ -109,6 +102,9 @@ func (n *nemesis) strike(s *step, name string) {
 		if n.struck[name] == nil {
 			n.struck[name] = s
 			n.setPaths()
+			if kept != nil {
+				n.noteOnlyCopies(name, kept)
+			}
 			revive = n.stop(s.Do, name, earlier)
 		}
 	})
@@ -119,6 +115,31 @@ func (n *nemesis) strike(s *step, name string) {
 			revive()
 		}
 	})
+}
+
+// textsAt gives those that are on a relay's disk, and those that are on another or in the bucket.
+func (n *nemesis) textsAt(name string) (here, elsewhere map[string]bool) {
+	here, elsewhere = map[string]bool{}, map[string]bool{}
+	for _, remnant := range n.remnants() {
+		for _, text := range remnant.Texts {
+			if strings.HasPrefix(remnant.Path, name+"/") {
+				here[text] = true
+			} else {
+				elsewhere[text] = true
+			}
+		}
+	}
+	return here, elsewhere
+}
+
+func (n *nemesis) noteOnlyCopies(name string, kept map[string]bool) {
+	synctest.Wait()
+	here, elsewhere := n.textsAt(name)
+	for text := range here {
+		if !kept[text] && !elsewhere[text] {
+			note(n.world, &n.history.OnlyCopies, text)
+		}
+	}
 }
 
 func (n *nemesis) stop(how, name string, earlier simdisk.Image) (revive func()) {

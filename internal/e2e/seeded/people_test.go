@@ -49,6 +49,7 @@ func (w *world) enter(s step) *person {
 		return p
 	}
 	described, role, issued := client.Config{Relays: []string{w.URL(s.Relay)}, Slots: 1}, token.Audience, w.now()
+	dated := time.Now().Truncate(time.Second).Sub(w.began)
 	switch s.Who[0] {
 	case 'h':
 		role = token.Host
@@ -60,7 +61,7 @@ func (w *world) enter(s step) *person {
 		described.OnConnection = func(protocol.Relay, error) { p.moves.Add(1) }
 		described.OnActivity = func(news client.News) {
 			for _, item := range news.Fresh {
-				note(w, &w.history.Sightings, oracle.Sighting{By: s.Who, Text: item.Text, Token: issued, At: w.now()})
+				note(w, &w.history.Sightings, oracle.Sighting{By: s.Who, Text: item.Text, Token: issued, Dated: dated, At: w.now()})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/lab/oracle"
@@ -15,6 +16,9 @@ type plan struct {
 	Seed uint64
 	// Regions has the number of relays in each.
 	Regions []int
+	// NoTransit has the regions that carry nothing from one trunk to another. Ring leaves four regions with four trunks.
+	NoTransit []int `json:",omitempty"`
+	Ring      bool  `json:",omitempty"`
 	// Delay and Loss are each trunk's, one way. Sync is the longest that a log's takes.
 	Delay, Sync time.Duration
 	Loss        float64
@@ -58,13 +62,27 @@ func (s step) String() string {
 
 func (p plan) String() string {
 	text := fmt.Sprintf("seed %d: regions of %v, trunks of %v and %g loss, syncs of up to %v, bucket %t", p.Seed, p.Regions, p.Delay, p.Loss, p.Sync, p.Bucket)
+	text += fmt.Sprintf(", a chain and the trunks %v, no transit in %v", p.shortcuts(), p.NoTransit)
 	for _, s := range p.Steps {
 		text += "\n" + s.String()
 	}
 	return text
 }
 
-var regionNames = []string{"east", "west", "south"}
+var regionNames = []string{"east", "west", "south", "north"}
+
+func regionOf(relay string) string { return relay[:strings.IndexByte(relay, '-')] }
+
+// shortcuts has the trunks other than those which chain the regions.
+func (p plan) shortcuts() [][2]int {
+	switch count := len(p.Regions); {
+	case count == 4 && !p.Ring:
+		return [][2]int{{3, 0}, {2, 0}, {3, 1}}
+	case p.Ring, count == 3 && (p.Seed%2 == 0 || p.NoTransit != nil):
+		return [][2]int{{count - 1, 0}}
+	}
+	return nil
+}
 
 // relays has the names of each region's.
 func (p plan) relays() (regions [][]string) {
@@ -88,6 +106,7 @@ type draft struct {
 	cast     []step // the joins of those who come back after an ending
 	requests []step // at which faults may be aimed
 	storm    step   // a long fault, at which requests are aimed
+	uneven   bool   // a relay may reach two that do not reach each other
 }
 
 func one[T any](d *draft, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -98,12 +117,18 @@ func (d *draft) between(least, most time.Duration) time.Duration {
 	return (least + time.Duration(d.Int64N(int64(most-least)))).Truncate(time.Millisecond)
 }
 
-func (d *draft) relay() string { return one(d, d.names...) }
+// relay is mostly an end of an uneven storm, which the others hardly feel.
+func (d *draft) relay() string {
+	if d.uneven && d.storm.Side != nil && d.chance(0.5) {
+		return one(d, d.storm.Side...)
+	}
+	return one(d, d.names...)
+}
 
 // across gives a relay that is mostly on the storm's other side.
 func (d *draft) across(relay string) string {
 	others := slices.DeleteFunc(slices.Clone(d.names), func(name string) bool {
-		return slices.Contains(d.storm.Side, name) == slices.Contains(d.storm.Side, relay)
+		return !d.storm.parts(name, relay) && !d.storm.parts(relay, name)
 	})
 	if len(others) == 0 || d.chance(0.25) {
 		return d.relay()
@@ -137,9 +162,27 @@ func (d *draft) admit(who, relay string) {
 	}
 }
 
+// drawUneven has half of its clusters refuse transit in some regions, which leaves no way round a lost trunk.
+func (d *draft) drawUneven() {
+	if d.chance(0.5) {
+		d.Regions = one(d, [][]int{{3}, {3}, {4}, {5}, {2, 1}, {1, 1, 1}, {3, 3}, {2, 2, 2}}...)
+		return
+	}
+	d.Regions = one(d, [][]int{{1, 1, 1}, {1, 1, 1}, {2, 2, 2}, {3, 2, 1}, {1, 1, 1, 1}, {2, 1, 1, 1}, {1, 2, 1, 2}}...)
+	count := len(d.Regions)
+	d.NoTransit = d.Perm(count)[:one(d, 1, 2, 2, count-1, count)]
+	if d.Ring = count == 4 && d.chance(0.3); d.Ring {
+		first := d.IntN(count)
+		d.NoTransit = []int{first, (first + 1) % count}
+	}
+}
+
 func draw(seed uint64) plan {
 	d := &draft{plan: plan{Seed: seed}, Rand: rand.New(rand.NewPCG(seed, 0))}
 	d.Regions = one(d, [][]int{{1}, {2}, {1, 1}, {3}, {3}, {2, 1}, {1, 1, 1}, {1, 1, 1}, {3, 3}, {3, 3}, {2, 2, 2}, {3, 2, 1}}...)
+	if d.uneven = rand.New(rand.NewPCG(seed, 1)).IntN(4) == 0; d.uneven {
+		d.drawUneven()
+	}
 	d.Delay, d.Sync, d.Loss = d.between(5*time.Millisecond, 100*time.Millisecond), time.Duration(one(d, 1, 5, 20, 100))*time.Millisecond, one(d, 0, 0, 0.002, 0.01)
 	d.names = slices.Concat(d.relays()...)
 	d.drawStorm()

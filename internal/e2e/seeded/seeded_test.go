@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"trunkline/internal/lab/apart"
+	"trunkline/internal/lab/needs"
 	"trunkline/internal/lab/oracle"
 	"trunkline/internal/relay/relaytest"
 )
@@ -29,7 +30,7 @@ const alone = "TRUNKLINE_SEED"
 
 func TestSeeds(t *testing.T) {
 	first, last := uint64(1), uint64(24)
-	if os.Getenv("TRUNKLINE_WIDE") != "" {
+	if needs.Wide() {
 		last = 500
 	}
 	if *seeds != "" {

@@ -154,9 +154,8 @@ func (w *world) readAll() (wrong string) {
 	return wrong
 }
 
-// search reads the disks and the bucket, and reports whether they have anything that was erased.
-func (w *world) search() (found bool) {
-	var remains []oracle.Remnant
+// remnants reads the disks and the bucket.
+func (w *world) remnants() (remains []oracle.Remnant) {
 	take := func(name string, data []byte) {
 		remains = append(remains, oracle.Remnant{Path: name, Texts: slices.Compact(texts.FindAllString(string(data), -1))})
 	}
@@ -170,6 +169,12 @@ func (w *world) search() (found bool) {
 			return nil
 		})
 	}
+	return remains
+}
+
+// search reports whether they have anything that was erased.
+func (w *world) search() (found bool) {
+	remains := w.remnants()
 	w.locked(func() {
 		w.history.Remains = remains
 		found = oracle.Unerased(&w.history)

@@ -92,7 +92,7 @@ type outcome struct {
 // enact must be called in relaytest.Virtual.
 func enact(t *testing.T, p plan) (o outcome) {
 	w, n := start(t, p)
-	w.history.Faults, w.history.Unprovable = p.faultSpans()
+	w.history.Faults, w.history.Lossy = p.faultSpans(), p.Loss > 0 && len(p.Regions) > 1
 	var users sync.WaitGroup
 	for _, s := range p.Steps {
 		if !n.add(&s) {
@@ -133,14 +133,17 @@ func start(t *testing.T, p plan) (*world, *nemesis) {
 	}
 	w.Log = w
 	w.Amend(func(f *config.File) {
-		if len(regions) == 3 && p.Seed%2 == 0 { // or they form a chain
-			f.Trunks = append(f.Trunks, config.Trunk{Between: [2]string{regionNames[2], regionNames[0]}})
+		for _, ends := range p.shortcuts() {
+			f.Trunks = append(f.Trunks, config.Trunk{Between: [2]string{regionNames[ends[0]], regionNames[ends[1]]}})
+		}
+		for _, region := range p.NoTransit {
+			f.Regions[region].Transit = new(false)
 		}
 		if p.Bucket {
 			f.Recordings.S3 = w.bucket.serve(t, slog.New(slog.NewTextHandler(w, nil)))
 		}
 	})
-	n := &nemesis{world: w, machines: w.UseMachines(p.Sync), obstacles: map[*step]func(from, to string) float64{}, struck: map[string]*step{}}
+	n := &nemesis{world: w, machines: w.UseMachines(p.Sync), obstacles: map[*step]float64{}, struck: map[string]*step{}}
 	n.setPaths()
 	w.StartAll()
 	relaytest.Await(t, "the status to pass", func() bool { return w.trouble() == "" })

@@ -20,11 +20,11 @@ type History struct {
 	Playbacks []Playback
 	// Remains are what the disks and the bucket held once all had settled.
 	Remains []Remnant
-	// Faults has when packets could be lost.
+	// Faults has when relays were down or apart, or recovering from that. Lossy says that packets could be lost at any time.
 	Faults []Span
-	// Unprovable has when one disk may have had the only copy of a sound, and was then rolled back unseen. The fault model
-	// leaves that out: such a disk is, byte for byte, one that had lost power before the sound was made.
-	Unprovable []Span
+	Lossy  bool
+	// OnlyCopies has the texts that were on one disk and nowhere else, when that was rolled back unseen to before them.
+	OnlyCopies []string
 }
 
 // Span is a stretch of time.
@@ -187,8 +187,9 @@ type Item struct {
 
 // Sighting is an item that a client was shown.
 type Sighting struct {
-	By, Text  string
-	Token, At time.Duration
+	By, Text string
+	// Token is when the client's was issued, and Dated is what that says, in whole seconds.
+	Token, Dated, At time.Duration
 }
 
 // View saves the view of a Version in a Session, or if it Resumes, is told which one was saved.

@@ -42,15 +42,15 @@ func (j *judge) claims() (claims []claim) {
 		}
 	}
 	for _, p := range j.Posts {
-		from, to := p.span()
+		from, to := j.span(p)
 		for _, generation := range generations[p.Text] {
 			claims = append(claims, claim{from, to, generation, p})
 		}
 	}
 	for _, s := range j.Sightings {
-		// A caption is speech, which anybody on its side of a partition gets as it is made. A token's date has whole seconds.
+		// A caption is speech, which anybody on its side of a partition gets from their token's date on.
 		anybodys := slices.ContainsFunc(j.Posts, func(p Post) bool {
-			return p.Text == s.Text && (p.Repeated || p.To > s.Token-time.Second && j.mayStray(p))
+			return p.Text == s.Text && (p.Repeated && j.mayEndWithin(j.span(p)) || p.Kind == "caption" && p.To >= s.Dated && j.mayMissEnding(s.At, s.At))
 		})
 		if in := generations[s.Text]; len(in) == 1 && !anybodys {
 			claims = append(claims, claim{s.Token, s.Token, in[0], s})
@@ -64,19 +64,19 @@ func (j *judge) claims() (claims []claim) {
 	return claims
 }
 
-// mayStray reports whether a post is a caption whose relay may not have known which meeting ran.
-func (j *judge) mayStray(p Post) bool {
-	begun := func(fault Span) bool { return fault.From <= p.To+news }
-	return p.Kind == "caption" && (slices.ContainsFunc(j.Faults, begun) || j.mayEndWithin(p.From-news, p.To+news))
+// mayMissEnding reports whether a relay can have been unsure which meeting ran, at some time of a span.
+func (j *judge) mayMissEnding(from, to time.Duration) bool {
+	meets := func(fault Span) bool { return fault.From <= to && from <= fault.To }
+	return slices.ContainsFunc(j.Faults, meets) || j.mayEndWithin(from-news, to+news)
 }
 
 // span is when the meeting ran to which a post belongs.
-func (p Post) span() (from, to time.Duration) {
+func (j *judge) span(p Post) (from, to time.Duration) {
 	if p.Token != 0 {
 		return p.Token, p.Token
 	}
 	from, to = p.From, p.To
-	if p.Kind == "caption" { // a relay takes those without knowing of an ending
+	if p.Kind == "caption" && j.mayMissEnding(from, to) { // a relay takes those without knowing of an ending
 		from = 0
 	}
 	if p.Outcome == Unknown || p.Repeated {

@@ -42,7 +42,7 @@ func (m model) decide(s state, d Decision) (next []state) {
 	if d.Token != 0 && d.Token <= s.endedTo && d.Register == Ending {
 		next = append(next, s) // the host's meeting is over already
 	}
-	if d.Token != 0 && d.Token < s.endedFrom && d.Register != Event { // which belongs to no one meeting
+	if d.Token != 0 && d.Token < s.endedFrom {
 		return next
 	}
 	if d.Register != m.register { // an ending, whose versions are another register's

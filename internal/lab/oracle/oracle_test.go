@@ -69,6 +69,27 @@ func rightHistory() *History {
 func (h *History) drop(from, to int) {
 	h.Playbacks[1].Sounds = slices.Delete(h.Playbacks[1].Sounds, from, to)
 }
+func (h *History) rollBack(from, to int) {
+	h.OnlyCopies = slices.Clone(h.Playbacks[1].Sounds[from:to])
+	h.drop(from, to)
+}
+
+// caption is made at 60 s, in the second meeting, and is listed in the first.
+func (h *History) caption() {
+	h.Posts = append(h.Posts, Post{Call: done(60), Kind: "caption", Text: "late"})
+	h.Lists = append(h.Lists, List{Call: done(62), Items: []Item{{"late", 1, nil}}, Partial: true})
+	h.Remains[0].Texts = append(h.Remains[0].Texts, "late")
+}
+
+// strayCaption is also shown in the second.
+func (h *History) strayCaption(dated, at time.Duration) {
+	h.caption()
+	h.Faults = fault(39, 65)
+	h.Sightings = append(h.Sightings, Sighting{Text: "late", Token: (dated*2 + 1) * time.Second / 2, Dated: dated * time.Second, At: at * time.Second})
+}
+
+func fault(from, to time.Duration) []Span { return []Span{{from * time.Second, to * time.Second}} }
+
 func (h *History) play(text string) { h.Playbacks[1].Sounds = append(h.Playbacks[1].Sounds, text) }
 func (h *History) muted() *Sound    { return &h.Sounds[len(h.Sounds)-1] }
 func (h *History) list(item Item)   { h.Lists[2].Items = append(h.Lists[2].Items, item) }
@@ -78,10 +99,11 @@ func TestWhatIsRightHasNoFinding(t *testing.T) {
 		"as it is":                     func(*History) {},
 		"a gap is named":               func(h *History) { h.drop(60, 90); h.Playbacks[1].Lacks = []Span{{12 * time.Second, 16 * time.Second}} },
 		"a fault takes a sound":        func(h *History) { h.drop(60, 61); h.Faults = []Span{{13 * time.Second, 14 * time.Second}} },
-		"its only copy is rolled back": func(h *History) { h.drop(60, 90); h.Unprovable = []Span{{12 * time.Second, 16 * time.Second}} },
+		"its only copy is rolled back": func(h *History) { h.rollBack(60, 90); h.Faults = fault(12, 16) },
 		"a minority plays on":          func(h *History) { h.Playbacks[0].Minority, h.Playbacks[0].Sounds = true, []string{h.muted().Text} },
 		"a mute has not reached all":   func(h *History) { h.Decisions[5].Everywhere, h.muted().HeardOn = false, "west-1" },
 		"an unknown request is lost":   func(h *History) { h.Readings[1].Value = "first" },
+		"a caption misses an ending":   func(h *History) { h.strayCaption(61, 62) },
 		"a host ends its meeting too": func(h *History) {
 			h.Decisions = append(h.Decisions, Decision{Call: Call{Token: 1, From: 40e9, To: 42e9, Outcome: Done}, Register: Ending})
 		},
@@ -113,6 +135,9 @@ func TestEachRuleCanFail(t *testing.T) {
 		{1, "no order explains the register muted", func(h *History) {
 			h.Decisions = append(h.Decisions, Decision{Call: Call{Token: 1, From: 60e9, To: 61e9, Outcome: Done}, Register: Muted("sam")})
 		}},
+		{1, "no order explains the register event", func(h *History) {
+			h.Decisions = append(h.Decisions, Decision{Call: Call{Token: 1, From: 60e9, To: 61e9, Outcome: Done}, Register: Event})
+		}},
 		{1, "somebody is heard whom every relay has stopped", func(h *History) { h.muted().HeardOn = "east-1" }},
 		{1, "the audience hears the backstage", func(h *History) { h.Sounds[0].Backstage = true }},
 		{2, "a refused post is listed", func(h *History) { h.list(Item{"refused", 1, nil}) }},
@@ -120,6 +145,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		{2, "an erased post is listed", func(h *History) { h.Changes = append(h.Changes, Change{Call: done(30), Deletes: true}) }},
 		{2, "an acknowledged post is not listed", func(h *History) { h.Lists[0].Partial = false }},
 		{2, "a post is listed twice", func(h *History) { h.list(Item{"next", 9, nil}) }},
+		{2, "a post is listed twice", func(h *History) { h.Posts[0].Repeated = true; h.list(Item{"poll", 1, nil}) }},
+		{2, "an ending does not part two meetings", func(h *History) { h.caption(); h.Faults, h.Lossy = fault(39, 50), true }},
+		{2, "an ending does not part two meetings", func(h *History) { h.strayCaption(62, 63) }},
+		{2, "an ending does not part two meetings", func(h *History) { h.strayCaption(61, 70) }},
 		{2, "a closed poll takes a vote", func(h *History) { h.Votes[2].Outcome = Done }},
 		{2, "a poll does not have a voter's last choice", func(h *History) { h.Lists[2].Items[0].Votes = []int{1, 0} }},
 		{2, "a poll does not have a voter's last choice", func(h *History) { h.Lists[2].Items[0].Votes = []int{0, 2} }},
@@ -129,6 +158,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{2, "a resume has an earlier view", func(h *History) { h.Views[2].Version = 1 }},
 		{2, "a saved session has ended", func(h *History) { h.Views[2].Outcome, h.Views[2].Ended = Unknown, true }},
 		{3, "speech is neither played nor named as lacking", func(h *History) { h.drop(60, 69) }},
+		{3, "speech is neither played nor named as lacking", func(h *History) { h.rollBack(60, 90) }},
+		{3, "speech is neither played nor named as lacking", func(h *History) { h.rollBack(80, 90); h.drop(60, 80); h.Faults = fault(12, 16) }},
 		{3, "a sound is lost with no fault", func(h *History) { h.drop(60, 61) }},
 		{3, "a sound is taken back", func(h *History) { h.drop(10, 11) }},
 		{3, "a muted sound is played", func(h *History) { h.play(h.muted().Text) }},

@@ -19,7 +19,7 @@ func (j *judge) posts() {
 			case j.owes(list, p) && !list.Sheet:
 				j.expect(count > 0, 2, "an acknowledged post is not listed", p, list)
 			}
-			if count > 1 && (!p.Repeated || !j.mayEndWithin(p.span())) {
+			if count > 1 && (!p.Repeated || !j.mayEndWithin(j.span(p)) || list.repeatsInOneMeeting(p.Text)) {
 				j.expect(false, 2, "a post is listed twice", p, list)
 			}
 		}
@@ -33,6 +33,16 @@ func (l List) count(text string) (count int) {
 		}
 	}
 	return count
+}
+
+func (l List) repeatsInOneMeeting(text string) bool {
+	in := map[uint64]bool{}
+	for _, item := range l.Items {
+		if item.Text == text {
+			in[item.Generation] = true
+		}
+	}
+	return !l.Sheet && len(in) < l.count(text)
 }
 
 // owes reports whether a list must have a post.

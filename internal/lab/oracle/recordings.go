@@ -33,7 +33,7 @@ func (j *judge) recordings() {
 				if earlier == nil {
 					given[[2]string{p.ID, s.Text}] = &p
 				}
-			case !p.over(), within(j.Unprovable, s.At):
+			case !p.over(), j.unprovable(s):
 			case earlier != nil && earlier.To < p.From && !j.maySilence(s):
 				j.expect(within(p.Lacks, s.At), 3, "a sound is taken back", s, earlier, p)
 			case j.belongs(s, p) && !within(p.Lacks, s.At):
@@ -42,6 +42,12 @@ func (j *judge) recordings() {
 			}
 		}
 	}
+}
+
+// unprovable reports whether a fault kept a sound to one copy, which a rollback then took. The fault model leaves that out:
+// such a disk is, byte for byte, one that had lost power before the sound was made.
+func (j *judge) unprovable(s Sound) bool {
+	return slices.Contains(j.OnlyCopies, s.Text) && within(j.Faults, s.At)
 }
 
 // tail is the manual's bound on the speech that a fault may take with no word.
@@ -55,7 +61,7 @@ func (j *judge) mayLack(p Playback, gap []Sound) {
 		rule, kind = 5, "a recording lacks speech that comes later, and does not say so"
 	}
 	j.expect(time.Duration(len(gap))*SoundSpan < tail, rule, kind, first, last, p)
-	j.expect(within(j.Faults, last.At), 3, "a sound is lost with no fault", last, p)
+	j.expect(j.Lossy || within(j.Faults, last.At), 3, "a sound is lost with no fault", last, p)
 }
 
 func (j *judge) mayPlay(p Playback, s Sound, times int) {
