@@ -7,8 +7,10 @@ import (
 	"time"
 )
 
+func seconds(count int) time.Duration { return time.Duration(count) * time.Second }
+
 func call(from, to int, outcome Outcome) Call {
-	return Call{From: time.Duration(from) * time.Second, To: time.Duration(to) * time.Second, Outcome: outcome}
+	return Call{From: seconds(from), To: seconds(to), Outcome: outcome}
 }
 
 func done(at int) Call { return call(at, at+1, Done) }
@@ -82,13 +84,13 @@ func (h *History) caption() {
 }
 
 // strayCaption is also shown in the second.
-func (h *History) strayCaption(dated, at time.Duration) {
+func (h *History) strayCaption(dated, at int) {
 	h.caption()
 	h.Faults = fault(39, 65)
-	h.Sightings = append(h.Sightings, Sighting{Text: "late", Token: (dated*2 + 1) * time.Second / 2, Dated: dated * time.Second, At: at * time.Second})
+	h.Sightings = append(h.Sightings, Sighting{Text: "late", Token: seconds(dated) + time.Second/2, Dated: seconds(dated), At: seconds(at)})
 }
 
-func fault(from, to time.Duration) []Span { return []Span{{from * time.Second, to * time.Second}} }
+func fault(from, to int) []Span { return []Span{{seconds(from), seconds(to)}} }
 
 func (h *History) play(text string) { h.Playbacks[1].Sounds = append(h.Playbacks[1].Sounds, text) }
 func (h *History) muted() *Sound    { return &h.Sounds[len(h.Sounds)-1] }
