@@ -41,6 +41,9 @@ type Config struct {
 	Backup bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
+	// HTTPS has media come on the WebSocket, for a network that passes nothing else. Such a client has no Tracks.
+	// It is off because a lost packet then holds up all behind it.
+	HTTPS bool
 
 	// View is what to watch from the start. Its Version is ignored.
 	View *protocol.View
@@ -133,7 +136,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Backup: c.Backup, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Backup: c.Backup, Slots: c.Slots, HTTPS: c.HTTPS, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

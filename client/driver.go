@@ -17,6 +17,7 @@ import (
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/icetcp"
+	"trunkline/internal/webrtc/tunnel"
 	"trunkline/protocol"
 )
 
@@ -49,13 +50,22 @@ type driver struct {
 }
 
 type connection struct {
-	unsent chan *protocol.Message
+	unsent chan outgoing
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	peer   netip.Addr     // of the WebSocket, from before its first message
 	stream *icetcp.Stream // nil until OpenStream has connected
 	socket *udp.Socket    // nil until OpenMedia
 	path   udp.Path
+	// tunnelled says that its media goes on the WebSocket. queued has a place for each such message that waits for the driver.
+	tunnelled bool
+	queued    chan struct{}
+}
+
+// outgoing is a message, or else media.
+type outgoing struct {
+	message *protocol.Message
+	media   []byte
 }
 
 func newDriver(host schedule.Host, httpClient *http.Client, afterTurn func(mono.Time)) *driver {
@@ -129,7 +139,7 @@ func (d *driver) readMedia(id clientcore.ConnID) {
 // Dial implements clientcore.Transport.
 func (d *driver) Dial(id clientcore.ConnID, relay protocol.Relay) {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	conn := &connection{unsent: make(chan *protocol.Message, maxUnsent), ctx: ctx, cancel: cancel}
+	conn := &connection{unsent: make(chan outgoing, maxUnsent), queued: make(chan struct{}, maxQueuedMessages), ctx: ctx, cancel: cancel}
 	d.connections[id] = conn
 	go func() {
 		cancel(d.signal(ctx, id, conn, relay.URL))
@@ -151,9 +161,13 @@ func (d *driver) signal(ctx context.Context, id clientcore.ConnID, conn *connect
 	socket.SetReadLimit(maxMessage)
 	go func() { conn.cancel(writeMessages(ctx, socket, conn.unsent)) }()
 	for {
-		_, text, err := socket.Read(ctx)
+		kind, text, err := socket.Read(ctx)
 		if err != nil {
 			return err
+		}
+		if kind == websocket.MessageBinary {
+			d.readTunnel(ctx, id, conn, text)
+			continue
 		}
 		message := new(protocol.Message)
 		if err := json.Unmarshal(text, message); err != nil {
@@ -165,11 +179,15 @@ func (d *driver) signal(ctx context.Context, id clientcore.ConnID, conn *connect
 
 // writeMessages returns only an error that is not the socket's. After a failed write the reader
 // still gets what the relay said last, such as why it closed.
-func writeMessages(ctx context.Context, socket *websocket.Conn, unsent <-chan *protocol.Message) error {
+func writeMessages(ctx context.Context, socket *websocket.Conn, unsent <-chan outgoing) error {
 	for {
 		select {
-		case message := <-unsent:
-			text, err := json.Marshal(message)
+		case next := <-unsent:
+			if next.message == nil {
+				_ = socket.Write(ctx, websocket.MessageBinary, next.media)
+				continue
+			}
+			text, err := json.Marshal(next.message)
 			if err != nil {
 				return err
 			}
@@ -182,11 +200,14 @@ func writeMessages(ctx context.Context, socket *websocket.Conn, unsent <-chan *p
 
 // SendMessage implements clientcore.Transport.
 func (d *driver) SendMessage(id clientcore.ConnID, message *protocol.Message) {
-	conn := d.connections[id]
+	d.connections[id].send(outgoing{message: message})
+}
+
+func (c *connection) send(next outgoing) {
 	select {
-	case conn.unsent <- message:
+	case c.unsent <- next:
 	default:
-		conn.cancel(errors.New("the relay has stopped reading"))
+		c.cancel(errors.New("the relay has stopped reading"))
 	}
 }
 
@@ -216,6 +237,8 @@ func (d *driver) SendDatagram(id clientcore.ConnID, packet []byte) {
 		d.writer.Send(conn.socket, conn.path, packet)
 	} else if conn.stream != nil && !conn.stream.Clogged() { // a full line drops packets, as it does over UDP
 		conn.stream.Send(packet)
+	} else if conn.tunnelled {
+		conn.send(outgoing{media: tunnel.Append(nil, packet)})
 	}
 }
 

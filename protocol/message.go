@@ -212,6 +212,10 @@ type Message struct {
 	// Packets, in a Pong, lets a client that cannot send ICE checks notice that its media is cut.
 	Packets Packets `json:"packets,omitzero"`
 
+	// HTTPS is in a Join, in place of an offer. HasHTTPS, in a Hello, says that the relay takes it.
+	HTTPS    *HTTPS `json:"https,omitempty"`
+	HasHTTPS bool   `json:"has_https,omitempty"`
+
 	Interaction
 	Holding
 

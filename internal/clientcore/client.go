@@ -110,7 +110,7 @@ func (c *Config) check() error {
 			return fmt.Errorf("the %s has a codec for another kind of media", track.Kind)
 		}
 	}
-	return nil
+	return c.checkHTTPS()
 }
 
 // Deadline is when Advance is next needed.

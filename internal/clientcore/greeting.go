@@ -95,6 +95,8 @@ func (c *Client) weighStanding(from attempt, hello *protocol.Message, now mono.T
 		return errMediaCut
 	case c.desiredState.backstage != 0 && !hello.HasBackstage:
 		return &Refusal{Reason: protocol.Full, Detail: "the relay is of a release that has no backstage"}
+	case c.config.HTTPS && !hello.HasHTTPS && hello.Relay != nil:
+		return errNoHTTPS
 	case hello.Reason != protocol.Stranded && !stalled:
 	case !c.weighLastResort(from):
 		return errNoBetter

@@ -143,6 +143,9 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	join.KeepsHand = c.desiredState.keepsHand && c.desiredState.latest(protocol.SetHand) == nil
 	join.Follows, join.Program, join.Studio, join.Backup = c.config.Follows, c.config.Program, c.config.Studio, c.config.Backup
 	join.Office = now >= c.directUntil
+	if c.config.HTTPS {
+		join.HTTPS, join.Offer = c.config.https(), ""
+	}
 	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {
 		had := c.places[c.Publication(track.Kind).Source]

@@ -81,18 +81,11 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 		c.resume = answer.Resume
 	}
 	c.publications, h.incarnation = answer.Publish, answer.Incarnation
-	session, err := h.offer.Accept(answer.SDP)
-	if err != nil {
+	if err := c.openLink(h, answer, now); err != nil {
 		c.loseHome(err, now)
 		return
 	}
-	h.offer, h.session, h.office = nil, session, answer.Office
-	c.openRoute(h, session, now)
-	h.link = c.config.newLink(session, rtc.Config{
-		Identity: c.identity,
-		Send:     func(_ udp.Path, packet []byte) { h.sendDatagram(packet) },
-		Wake:     c.transport.Wake,
-	})
+	h.offer = nil
 	h.checkAt, h.unanswered = now, 1
 	if !c.entered { // in a rush of joins, most need no ping
 		h.paths.pingAt = now
@@ -102,6 +95,24 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 		c.restateAfterAnswer(h, now)
 		c.advanceHandover(now)
 	}
+}
+
+func (c *Client) openLink(h *home, answer *protocol.Message, now mono.Time) error {
+	if c.config.HTTPS {
+		return c.openTunnel(h)
+	}
+	session, err := h.offer.Accept(answer.SDP)
+	if err != nil {
+		return err
+	}
+	h.session, h.office = session, answer.Office
+	c.openRoute(h, session, now)
+	h.link = c.config.newLink(session, rtc.Config{
+		Identity: c.identity,
+		Send:     func(_ udp.Path, packet []byte) { h.sendDatagram(packet) },
+		Wake:     c.transport.Wake,
+	})
+	return nil
 }
 
 func (c *Client) pollLink(h *home, now mono.Time) {

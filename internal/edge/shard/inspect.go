@@ -24,7 +24,9 @@ func read[T any](ctx context.Context, l *loop, function func(mono.Time) T) (resu
 func (c *Client) Inspect(ctx context.Context) (inspect.Reception, error) {
 	return read(ctx, c.loop, func(now mono.Time) inspect.Reception {
 		reception := c.edge.Inspect(now)
-		if reception.Connected {
+		if reception.Connected && c.tunnel != nil {
+			reception.Silent = int(now.Sub(c.tunnel.heard).Seconds())
+		} else if reception.Connected {
 			reception.Silent = int(now.Sub(c.conn.Heard()).Seconds())
 		}
 		return reception

@@ -38,7 +38,9 @@ func (r *reading) add(op ws.OpCode, payload []byte) error {
 	case ws.OpPing, ws.OpPong:
 		r.frames = append(r.frames, frame{op: op, payload: bytes.Clone(payload)})
 	default:
-		r.frames = append(r.frames, frame{op: op, Input: signalling.Decode(payload)})
+		if op != ws.OpBinary || !r.socket.passToTunnel(r.at, payload) {
+			r.frames = append(r.frames, frame{op: op, Input: signalling.Decode(payload)})
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
+	"trunkline/internal/webrtc/tunnel"
 	"trunkline/protocol"
 )
 
@@ -46,6 +48,14 @@ func (c *Conn) officeFor(standing moderation.Standing) Office {
 
 // answer chooses where a join's media goes.
 func (c *Conn) answer(join *protocol.Message, standing moderation.Standing, offer string) (*rtc.Session, string, error) {
+	if join.HTTPS != nil {
+		c.office, c.triesOffice = nil, false
+		if offer != "" || join.Deflated != nil || len(join.Publish) > 0 {
+			return nil, "", errors.New("a join with https has no offer, and publishes nothing")
+		}
+		agreed, err := tunnel.Session(*join.HTTPS)
+		return agreed, "", err
+	}
 	c.triesOffice = join.Office && len(join.Publish) == 0
 	c.office = c.officeFor(standing)
 	if c.office != nil {

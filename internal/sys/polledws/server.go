@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -137,6 +138,22 @@ func (c *ServerConn) Read(b *Buffers, handle func(ws.OpCode, []byte) error) (int
 // Queue adds a frame to the next Flush.
 func (c *ServerConn) Queue(op ws.OpCode, payload []byte) {
 	_ = ws.WriteFrame(&c.out, ws.NewFrame(op, true, payload)) // a Buffer takes everything
+}
+
+var scratch = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Write is Queue and Flush for a large frame, of which it keeps only what the kernel has no room for.
+func (c *ServerConn) Write(op ws.OpCode, payload []byte) error {
+	out := scratch.Get().(*bytes.Buffer)
+	defer scratch.Put(out)
+	out.Reset()
+	_, _ = c.out.WriteTo(out)
+	_ = ws.WriteFrame(out, ws.NewFrame(op, true, payload)) // a Buffer takes everything
+	if err := c.Flush(); err != nil {
+		return err
+	}
+	_, err := c.wire.Write(out.Bytes())
+	return err
 }
 
 // Backlog is how many bytes the kernel has not taken yet, queued ones included.

@@ -36,6 +36,8 @@ type Session struct {
 	Candidates, TCPCandidates []netip.AddrPort
 	// Slots carry media from the relay, and Uplinks carry it to the relay. Both are in the offer's order.
 	Slots, Uplinks []Section
+	// Tunnelled says that it was made by package tunnel, and has only slots.
+	Tunnelled bool `json:"-"`
 }
 
 // Credentials are one end's ICE user name and password.
