@@ -4,7 +4,7 @@
 
 **Cause.** A recorder took any lateness under 4 s for delay, and stepped 20 ms in 5 s. The picture took its dates from the sound.
 
-**Fix.** When a stream's lateness leaps by over 100 ms, its samples wait for up to a second (`internal/recording/capture/leap.go`). A line's backlog catches up, and a queue grows. Lateness that does neither is a stall, and the clock steps over it before any sample is dated.
+**Fix.** When a stream's lateness rises by over 40 ms, to over 100 ms, its samples wait for up to a second (`internal/recording/capture/leap.go`). A line's backlog catches up, and a queue grows. Lateness that rises in level stairs is of stalls, and the clock steps over each before any sample is dated.
 For 10 s after a step, and while no sound comes, a picture keeps its last distance from the voice. The tie from the sender's reports may then be of the other side of the stall, and with a stall under a second it passed for true.
 
 | Not chosen | Why |
@@ -15,8 +15,22 @@ For 10 s after a step, and while no sound comes, a picture keeps its last distan
 
 **What failed.** A line whose delay leaps and then stands looks just like a stall. When that delay ended, the clock stepped back, and as much speech was piled on one date, where the release had kept it all. So a voice that has stepped no longer overlaps itself: it catches up in its pauses, and lags its picture until then.
 
+**Repeated stalls.** The first fix watched only leaps of over 100 ms, and made one step for a whole watch. Six stalls of 60 ms left 20 s early, and what came between two close stalls kept its early date.
+Jitter can make a queue look like stairs, so the least rise is a trade. These are runs of 100 in which any sound is misdated by over 100 ms, under 40 ms of jitter:
+
+| Least rise | 6 stalls of 60 ms | Of 80 ms | A queue that grows by 20% | By 30% |
+|---|---|---|---|---|
+| The first fix | 100 | 100 | 0 | 0 |
+| 30 ms | 5 | 1 | 14 | 15 |
+| **40 ms** | 25 | 0 | 0 | 6 |
+
+Queues are far more common, so 40 ms it is. With pictures counted, 2 of 200 runs of stalls from 80 ms up are wrong (200 before), and 6 of 200 queues (43 before).
+A usual lateness that crept up by a tenth of the time took a third of the 20% queues for stalls. It is now the least of the last 100 ms.
+To step over any lateness that outlasts 5 s was not chosen: an encoder on TCP can be behind for a minute, and its music would get holes.
+
 **Cost.** Such samples are stored up to a second later.
 
-**Open.** What comes between two stalls within a second keeps its early date. Stalls of under 100 ms look like jitter, and are left to the small steps, so six of 60 ms left sound and picture early for the test's remaining 20 s. Nothing is lost. `TestManyShortStallsPutNothingOutOfStep` is marked.
+**Open.** Stalls of 40 ms or less, and some of 60 ms, arrive just as a growing queue does. The voice is early until its first pause after the next review, or else gains 20 ms in 5 s. Nothing is lost. `TestStallsAsShortAsJitterPutNothingOutOfStep` is marked.
+Only the sender's reports could prove such a stall. The home would have to pass on how their timestamps have moved against their own dates.
 
-**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestALinesDelayIsNotTakenForAStallOfTimestamps` guards it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`.
+**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestRepeatedStallsAreToldFromAGrowingQueue` and `TestALinesDelayIsNotTakenForAStallOfTimestamps` guard it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`.

@@ -11,6 +11,7 @@ package capture
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
@@ -93,7 +94,7 @@ func New(now mono.Time, meeting string, request func(...feed.Request), emit func
 // Close ends the watch.
 func (c *Capture) Close() {
 	for _, src := range c.sources.All() {
-		c.emitSound(c.calledAt, src)
+		c.flushSound(c.calledAt, src)
 	}
 	c.open(c.calledAt, 0)
 	c.request(feed.Watch{Meeting: c.meeting})
@@ -123,9 +124,7 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 		c.handle(now, event, delays)
 	}
 	for _, src := range c.sources.All() {
-		if !src.layers[protocol.Low].clock.doubts(now.Add(-src.delay)) {
-			c.emitSound(now, src)
-		}
+		c.emitSure(now, src, now.Add(-src.delay))
 	}
 	c.forget(now)
 	c.direct(now)
@@ -152,7 +151,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 		}
 	case feed.SourceGone:
 		if src := c.sources.Get(e.ID); src != nil && e.Meeting == c.meeting {
-			c.emitSound(now, src)
+			c.flushSound(now, src)
 			c.sources.Delete(e.ID)
 			if s := &c.stage; e.ID == s.shown.Source || s.source != nil && e.ID == s.source.ID {
 				s.goneAt = now.Add(-Tick)
@@ -176,7 +175,7 @@ func (c *Capture) list(e feed.SourceChanged) {
 		old.SourceChanged = e
 		return
 	} else if old != nil {
-		c.emitSound(c.calledAt, old)
+		c.flushSound(c.calledAt, old)
 		src.layers[protocol.Low].lastAt = old.layers[protocol.Low].lastAt
 	}
 	for i := range src.layers {
@@ -204,28 +203,36 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	st.first = cmp.Or(st.first, packet.Seq)
 	src.programme.Note(now, sound.Opus)
 	arrived := frame.Ready.Add(-src.delay)
-	if !st.clock.doubts(arrived) {
-		c.emitSound(now, src)
-	}
+	c.emitSure(now, src, arrived)
 	st.last, st.recent = packet.Seq, append(st.recent, frame)
-	if st.clock.follow(packet.Timestamp, arrived, sound.Opens, frame.Ready < c.stalledUntil) != 0 && !st.clock.doubts(arrived) {
-		c.emitSound(now, src)
-	}
+	st.clock.follow(packet.Timestamp, arrived, sound.Opens, frame.Ready < c.stalledUntil)
+	c.emitSure(now, src, arrived)
 }
 
-// emitSound dates the sound that has waited for that.
-func (c *Capture) emitSound(now mono.Time, src *source) {
+// emitSure dates the sound that need wait no longer, as of a time at its home.
+func (c *Capture) emitSure(now mono.Time, src *source, asOf mono.Time) {
 	st := &src.layers[protocol.Low]
-	if src.Kind != media.Microphone || st.clock.at == 0 || st.recent == nil {
+	st.clock.review(asOf)
+	c.emitSound(now, src, st.clock.sure(st.recent))
+}
+
+func (c *Capture) flushSound(now mono.Time, src *source) {
+	c.emitSound(now, src, len(src.layers[protocol.Low].recent))
+}
+
+// emitSound dates the first of the packets that have waited for that.
+func (c *Capture) emitSound(now mono.Time, src *source, count int) {
+	st := &src.layers[protocol.Low]
+	if src.Kind != media.Microphone || st.clock.at == 0 || count == 0 {
 		return
 	}
 	if !c.standsBy(now, src) {
-		for _, frame := range st.recent {
+		for _, frame := range st.recent[:count] {
 			sample := soundOf(src, frame.Packets[0])
 			c.emit(st.date(frame.Packets[0].Timestamp, sample), sample)
 		}
 	}
-	st.recent = nil
+	st.recent = slices.Delete(st.recent, 0, count)
 }
 
 func soundOf(src *source, packet *media.Packet) recording.Sample {

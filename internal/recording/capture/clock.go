@@ -1,8 +1,10 @@
 package capture
 
 import (
+	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 )
 
@@ -33,10 +35,21 @@ type clock struct {
 	setAt, fedAt mono.Time
 	leap         leap
 	stoodAt      mono.Time // when it last stepped over a stall of its timestamps
+	pauses       []pause   // those stalls
 }
 
 func (c *clock) dateOf(timestamp uint32) mono.Time {
-	return c.at.Add(time.Duration(int64(int32(timestamp-c.timestamp)) * int64(time.Second) / c.rate))
+	ticks := time.Duration(int64(int32(timestamp-c.timestamp)) * int64(time.Second) / c.rate)
+	return c.at.Add(ticks + c.stoodAfter(c.timestamp) - c.stoodAfter(timestamp))
+}
+
+func (c *clock) stoodAfter(timestamp uint32) (stood time.Duration) {
+	for _, p := range c.pauses {
+		if int32(timestamp-p.before) < 0 {
+			stood += p.stood
+		}
+	}
+	return stood
 }
 
 // offset is how long after their dates the quickest samples have lately arrived.
@@ -51,18 +64,31 @@ func (c *clock) lapsed(now mono.Time) bool { return c.at == 0 || now.Sub(c.at) >
 // settled reports whether its stream has come for a while without catching up.
 func (c *clock) settled() bool { return c.fedAt.Sub(c.setAt) >= Tick }
 
-// doubts reports whether its last samples have no sure date yet, as of a time at its stream's home. It steps if they prove to follow a stall.
-func (c *clock) doubts(now mono.Time) bool {
-	if stood := c.leap.end(now); stood > 0 {
-		c.at, c.stoodAt, c.least, c.drift = c.at.Add(stood), now, min(c.least, c.leap.usual), min(c.drift, c.leap.usual)
-		c.leap.last -= stood
+// review steps over the stalls that have shown by a time at its stream's home.
+func (c *clock) review(now mono.Time) {
+	if pauses := c.leap.end(now); pauses != nil {
+		c.pauses, c.stoodAt, c.least, c.drift = pauses, now, min(c.least, c.leap.usual), min(c.drift, c.leap.usual)
+		for _, p := range pauses {
+			c.at = c.at.Add(p.stood)
+		}
+	} else if now.Sub(c.stoodAt) > reportWithin {
+		c.pauses = nil
 	}
-	return c.leap.at != 0
+}
+
+// sure counts the first of some frames whose dates are not in doubt.
+func (c *clock) sure(frames []*media.Frame) int {
+	if watched := c.leap.watched; watched != nil {
+		if i := slices.IndexFunc(frames, func(f *media.Frame) bool { return int32(f.Packets[0].Timestamp-watched[0].timestamp) >= 0 }); i >= 0 {
+			return i
+		}
+	}
+	return len(frames)
 }
 
 // steady reports whether what its sender last reported of it can be taken to hold.
 func (c *clock) steady() bool {
-	return c.leap.at == 0 && (c.stoodAt == 0 || c.fedAt.Sub(c.stoodAt) > reportWithin)
+	return c.leap.watched == nil && (c.stoodAt == 0 || c.fedAt.Sub(c.stoodAt) > reportWithin)
 }
 
 // stands reports whether a picture is only repeated, under its old timestamp.
@@ -79,13 +105,13 @@ func (c *clock) followPicture(timestamp uint32, arrived mono.Time, stalled bool)
 }
 
 // follow dates the next sample. mayStep says that a small step would not be noticed, and stalled that this relay may have held the sample up.
-// Such a sample starts no clock, and has the date zero if none runs.
-func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled bool) mono.Time {
+// Such a sample starts no clock.
+func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled bool) {
 	if c.at == 0 && stalled {
-		return 0
+		return
 	}
 	if !stalled {
-		c.doubts(arrived)
+		c.review(arrived)
 	}
 	at := c.dateOf(timestamp)
 	late := arrived.Sub(at)
@@ -95,12 +121,12 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 		if stood {
 			c.stoodAt = arrived
 		}
-		return arrived
+		return
 	}
 	var step time.Duration
 	c.least = min(c.least, late)
 	if !stalled {
-		c.leap.note(arrived, late)
+		c.leap.note(arrival{timestamp, arrived, late})
 	}
 	if arrived.Sub(c.reviewedAt) >= reviewEvery && !stalled {
 		c.drift, c.least, c.reviewedAt = c.least, late, arrived
@@ -114,5 +140,4 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 	at, c.least, c.drift = at.Add(step), c.least-step, c.drift-step
 	c.timestamp, c.at, c.fedAt = timestamp, at, arrived
 	c.leap.shift(step)
-	return at
 }

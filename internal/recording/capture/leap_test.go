@@ -25,18 +25,24 @@ func punctual(time.Duration) (bool, time.Duration, time.Duration) { return true,
 // stalls stands still for a span, so many times, with 300 ms between.
 func stalls(span time.Duration, times int) habit {
 	return func(at time.Duration) (sent bool, behind, delay time.Duration) {
+		sent = true
 		for i := range times {
-			behind += min(max(at-faultAt-time.Duration(i)*(span+300*ms), 0), span)
+			since := at - faultAt - time.Duration(i)*(span+300*ms)
+			sent, behind = sent && (since < 0 || since >= span), behind+min(max(since, 0), span)
 		}
-		return behind%span == 0, behind, 0
+		return sent, behind, 0
 	}
 }
 
 // misdated records 30 s of a sender that reports at an interval, if that is not zero. It gives the spans of sound and
 // of pictures that have not got the date of their capture.
-func misdated(habits [2]habit, reportEvery time.Duration) (wrong [2]time.Duration) {
+func misdated(habits [2]habit, reportEvery time.Duration) [2]time.Duration {
+	return misdatedWith(1, habits, reportEvery)
+}
+
+func misdatedWith(seed uint64, habits [2]habit, reportEvery time.Duration) (wrong [2]time.Duration) {
 	steps, rates := [2]time.Duration{20 * ms, 40 * ms}, [2]int64{48, 90}
-	random := rand.New(rand.NewPCG(1, 2))
+	random := rand.New(rand.NewPCG(seed, 2))
 	var began mono.Time
 	tap := newTap(func(at mono.Time, s recording.Sample) {
 		if i := s.Source - 1; s.Data != nil && (at.Sub(began)-time.Duration(binary.BigEndian.Uint64(s.Data))).Abs() <= 100*ms {
@@ -94,19 +100,53 @@ func TestAStallOfASendersTimestampsPutsNothingOutOfStep(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatIsSaidBetweenTwoCloseStallsIsMisdated(t *testing.T) {
+func TestWhatIsSaidBetweenTwoCloseStallsKeepsItsDate(t *testing.T) {
 	t.Parallel()
-	if wrong := misdated([2]habit{stalls(time.Second, 2), punctual}, time.Second); wrong[0] > 320*ms || wrong[1] > 0 {
+	if wrong := misdated([2]habit{stalls(time.Second, 2), punctual}, time.Second); wrong != [2]time.Duration{} {
 		t.Errorf("%v of sound and pictures are misdated", wrong)
 	}
 }
 
 func TestManyShortStallsPutNothingOutOfStep(t *testing.T) {
+	t.Parallel()
+	if wrong := misdated([2]habit{stalls(60*ms, 6), punctual}, time.Second); wrong != [2]time.Duration{} {
+		t.Errorf("%v of sound and pictures are misdated", wrong)
+	}
+}
+
+func TestStallsAsShortAsJitterPutNothingOutOfStep(t *testing.T) {
 	known.Bug(t, "bug-a-stall-of-timestamps", "are misdated", func(t *testing.T) {
-		if wrong := misdated([2]habit{stalls(60*ms, 6), punctual}, time.Second); wrong != [2]time.Duration{} {
+		if wrong := misdated([2]habit{stalls(40*ms, 6), punctual}, time.Second); wrong != [2]time.Duration{} {
 			t.Errorf("%v of sound and pictures are misdated", wrong)
 		}
 	})
+}
+
+// Jitter can make either look like the other, so it counts the runs in which anything is misdated.
+func TestRepeatedStallsAreToldFromAGrowingQueue(t *testing.T) {
+	t.Parallel()
+	habits := map[string][]habit{}
+	for _, span := range []time.Duration{80 * ms, 120 * ms, 400 * ms, time.Second} {
+		habits["stalls"] = append(habits["stalls"], stalls(span, 6), stalls(span, 13))
+	}
+	for _, percent := range []time.Duration{2, 5, 10, 15, 20, 30, 50, 100} {
+		habits["queues"] = append(habits["queues"], func(at time.Duration) (bool, time.Duration, time.Duration) {
+			since := at - faultAt
+			return true, 0, max(0, min(since*percent/100, time.Second, 10*time.Second-since/2))
+		})
+	}
+	for name, habits := range habits {
+		runs, failed := 25*len(habits), 0
+		for run := range runs {
+			if h := habits[run%len(habits)]; misdatedWith(uint64(run), [2]habit{h, h}, time.Second) != [2]time.Duration{} {
+				failed++
+			}
+		}
+		t.Logf("%s: %d of %d runs", name, failed, runs)
+		if failed > runs/10 {
+			t.Errorf("too many %s are misdated", name)
+		}
+	}
 }
 
 func TestALinesDelayIsNotTakenForAStallOfTimestamps(t *testing.T) {

@@ -51,7 +51,7 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 	switch {
 	case s.opening != nil:
 		s.opening = append(s.opening, fresh...)
-	case s.doubted != nil || src.Kind == media.Camera && st.clock.doubts(st.clock.fedAt):
+	case len(s.doubted) > 0 || src.Kind == media.Camera && st.clock.sure(fresh) < len(fresh):
 		s.doubted = append(s.doubted, fresh...)
 	default:
 		c.take(now, layer, fresh)
@@ -93,12 +93,14 @@ func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
 // frames come, so it waits for the clock to settle. The base layer fills any gap before the keyframe.
 func (c *Capture) open(now mono.Time, wait time.Duration) {
 	s := &c.stage
-	if s.doubted != nil {
-		clock := &s.source.layers[s.layer].clock
-		if !clock.doubts(now.Add(-s.source.delay)) || wait == 0 || now.Sub(s.doubted[0].Ready) > leapSpan {
-			c.take(now, s.layer, s.doubted)
-			s.doubted = nil
+	if len(s.doubted) > 0 {
+		clock, count := &s.source.layers[s.layer].clock, len(s.doubted)
+		clock.review(now.Add(-s.source.delay))
+		if wait > 0 {
+			count = clock.sure(s.doubted)
 		}
+		c.take(now, s.layer, s.doubted[:count])
+		s.doubted = slices.Delete(s.doubted, 0, count)
 	}
 	if s.opening == nil {
 		return
