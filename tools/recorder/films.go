@@ -50,7 +50,8 @@ func pictures(samples []Got) (ids []sampleID) {
 	return ids
 }
 
-// judgeFilms wants an export to have the pictures that are played, in their order.
+// judgeFilms wants an export to have just the pictures of one playback, in their order. The final one may be of another copy.
+// Each copy has its recorder's own dates, so those two may differ in where a shot ends, and in nothing else.
 func (c *checker) judgeFilms(p Playback) {
 	for _, f := range c.Films {
 		if f.ID != p.ID || f.Earlier {
@@ -59,8 +60,34 @@ func (c *checker) judgeFilms(p Playback) {
 		got, want := pictures(f.Samples), pictures(p.Samples)
 		c.Checked["exports"] += len(want)
 		c.counts["exported sounds that are not mixed"] += len(f.Samples) - len(got)
-		if len(want) == 0 || !slices.Equal(got, want) {
+		played := slices.ContainsFunc(c.Playbacks, func(other Playback) bool {
+			return other.ID == f.ID && !other.Earlier && slices.Equal(got, pictures(other.Samples))
+		})
+		if len(want) == 0 || !played || !slices.Equal(cutLike(f.Samples, want), cutLike(p.Samples, got)) {
 			c.violate("exports", f.From, "the export's %d pictures are not the %d of %s", len(got), len(want), p)
 		}
 	}
+}
+
+// cutLike gives some pictures without those by which a shot outlasts another copy's, if that is by at most longestGap.
+func cutLike(samples []Got, other []sampleID) (ids []sampleID) {
+	has := map[sampleID]bool{}
+	for _, id := range other {
+		has[id] = true
+	}
+	all := slices.DeleteFunc(slices.Clone(samples), func(g Got) bool { return g.Layer == voice })
+	follows := func(i int) bool {
+		return i < len(all) && all[i].Sender == all[i-1].Sender && all[i].Layer == all[i-1].Layer && all[i].Frame == all[i-1].Frame+1
+	}
+	for i := 0; i < len(all); i++ {
+		ids = append(ids, all[i].id())
+		end := i + 1
+		for has[all[i].id()] && follows(end) && !has[all[end].id()] && all[end].Captured-all[i].Captured <= longestGap {
+			end++
+		}
+		if !follows(end) {
+			i = end - 1
+		}
+	}
+	return ids
 }

@@ -64,7 +64,7 @@ func mutedBeyond(r *run) {
 	camera.leave()
 	talker.leave()
 	host.leave()
-	r.together(r.all(), func(int) { r.playBack(*take, false) })
+	r.playEveryCopy(*take)
 	r.film(*take)
 	for _, relay := range r.all() {
 		r.cluster.upgrade(relay)
@@ -72,5 +72,6 @@ func mutedBeyond(r *run) {
 	first := r.recorder(0)
 	r.each(func() { r.crashed(0, append([]int{first}, r.except([]int{first})...), second, "empty") })
 	r.playBack(*take, true)
+	r.playEveryCopy(*take)
 	r.film(*take)
 }

@@ -133,11 +133,18 @@ func (r *run) tape(relay int, room string, number int, during func(Take)) *Take 
 }
 
 // playBack reads a recording whole, once it is ready. If it is not after 40 s, it is read as it is.
-func (r *run) playBack(take Take, final bool) {
+func (r *run) playBack(take Take, final bool) { r.playBackOn(r.anyRelay, take, final) }
+
+// playEveryCopy reads it on every relay.
+func (r *run) playEveryCopy(take Take) {
+	r.together(r.all(), func(relay int) { r.playBackOn(func() int { return relay }, take, false) })
+}
+
+func (r *run) playBackOn(relay func() int, take Take, final bool) {
 	got := ""
 	for until := r.now() + 40*second; got != "200 ready" && r.now() < until+20*second; sleep(r.ctx, 500*ms) {
 		var index contents
-		p := Playback{Span: Span{From: r.now()}, Relay: r.anyRelay(), ID: take.ID, Final: final, Earlier: r.cluster.mixed()}
+		p := Playback{Span: Span{From: r.now()}, Relay: relay(), ID: take.ID, Final: final, Earlier: r.cluster.mixed()}
 		got = fmt.Sprint(r.get(p.Relay, take.path(), &index), " ", index.State)
 		if got == "200 finishing" && r.now() > until {
 			r.expect("recordings", "the state of "+take.ID+" after 40 s", "200 ready", got)

@@ -94,6 +94,9 @@ var tapedPlants = []plant{
 		final.Samples = slices.Delete(final.Samples, i, i+1)
 	})},
 	{"exports", "it lacks the last pictures", always(func(r *Record) { r.Films[0].Samples = r.Films[0].Samples[:100] })},
+	{"exports", "it lacks the last picture", always(func(r *Record) { r.Films[0].Samples = withoutPictures(r.taped(), -1, 1) })},
+	{"exports", "it is of a copy that lacks a picture", always(func(r *Record) { r.exportCopy(withoutPictures(r.taped(), 50, 1)) })},
+	{"exports", "it is of a copy that ends a second early", always(func(r *Record) { r.exportCopy(withoutPictures(r.taped(), -30, 30)) })},
 	{"feeds", "it stands for 4 s", always(func(r *Record) { r.Feeds[0].Frames = r.Feeds[0].Frames[1:] })},
 	{"watching", "a removed person watches", always(func(r *Record) { r.Probes = []Probe{{Promise: "watching", Want: "false", Got: "true"}} })},
 	{"offices", "a speaker is sent to the office", always(func(r *Record) { r.People[0].Conns[0].Office = true })},
@@ -104,4 +107,15 @@ var tapedPlants = []plant{
 	{"attendees", "it has somebody twice", always(func(r *Record) { r.Attendance[0].People = append(r.Attendance[0].People, "viewer-4") })},
 	{"attendees", "a page skips somebody", always(func(r *Record) { r.Rolls[0].Pages[1] = r.Rolls[0].Pages[1][1:] })},
 	{"attendees", "somebody is on two pages", always(func(r *Record) { r.Rolls[0].Pages[0] = append(r.Rolls[0].Pages[0], "viewer-4") })},
+}
+
+// withoutPictures counts from the end if from is negative.
+func withoutPictures(samples []Got, from, count int) []Got {
+	ids := pictures(samples)
+	from = (from + len(ids)) % len(ids)
+	return slices.DeleteFunc(slices.Clone(samples), func(g Got) bool { return slices.Contains(ids[from:from+count], g.id()) })
+}
+
+func (r *Record) exportCopy(samples []Got) {
+	r.Playbacks[0].Samples, r.Films[0].Samples = samples, samples
 }
