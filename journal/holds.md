@@ -46,5 +46,5 @@ No check of decisions, posts or votes broke there, nor in `api-cuts`, `api-minor
 |---|---|---|
 | `members-recovered`, `recorders` | The recorder took a recording that was not published for a deleted one. | It now asks as a host. Only `recorders` was run again, and passed. |
 | `recorders` | 18 s were lost, and named, when three disks went within 12 s. | The last release passed. So did a later build, with a fix to the closing of gaps. |
-| `muted-beyond` | Two sounds had one copy 16 s after the stop, and went with that disk, unnamed. | The last release passed. The later build kept them, but its export had one picture more than a playback. That is not traced. |
+| `muted-beyond` | Two sounds had one copy 16 s after the stop, and went with that disk, unnamed. | The last release passed. The later build kept them, but its export had one picture more than a playback, [which was of another copy](bug-an-export-is-compared-with-another-copy.md). |
 | `api-wide` | One picture was back 3.5 s after a heal. | Not traced. |

@@ -129,10 +129,10 @@ func TestRepeatedStallsAreToldFromAGrowingQueue(t *testing.T) {
 	for _, span := range []time.Duration{80 * ms, 120 * ms, 400 * ms, time.Second} {
 		habits["stalls"] = append(habits["stalls"], stalls(span, 6), stalls(span, 13))
 	}
-	for _, percent := range []time.Duration{2, 5, 10, 15, 20, 30, 50, 100} {
+	for _, percent := range []int{2, 5, 10, 15, 20, 30, 50, 100} {
 		habits["queues"] = append(habits["queues"], func(at time.Duration) (bool, time.Duration, time.Duration) {
 			since := at - faultAt
-			return true, 0, max(0, min(since*percent/100, time.Second, 10*time.Second-since/2))
+			return true, 0, max(0, min(since*time.Duration(percent)/100, time.Second, 10*time.Second-since/2))
 		})
 	}
 	for name, habits := range habits {
