@@ -53,6 +53,12 @@ Faults were also planted in the code that has the log:
 In some 17,000 seeds of that code, no decision was out of order, and no acknowledged post, vote or view was lost. The finds were at the edges: a read with no commit before it, an erasure at a relay that had missed an ending, a post that crossed an ending into the next meeting, a recording that was `ready` while a far recorder had more, a start that committed late, a mute from just before a start, speech after a stop that stayed in a piece, and [a recording that stayed `incomplete`](bug-a-recording-stays-incomplete.md).
 One stays open: [a short gap that is not named](bug-half-a-second-of-speech-goes-unnamed.md).
 
+## Uneven partitions
+
+In a quarter of the seeds a relay may reach two that do not reach each other: two relays, or two regions, lose only each other. Half of those clusters have three or four regions, some or all of which refuse transit. Requests are aimed at the two ends. A second stream of random numbers chooses those seeds, so the others kept their plans, and seed numbers above may now draw another.
+
+With `membership.Ceded` disabled, a closed poll takes a vote in 10 of the 84 seeds up to 7,000 that have a closing, a vote and such a trunk. The first is 656.
+
 ## What failed
 
 - **Requests and faults at even odds found little.** 576 seeds broke rule 1 in 4% of runs, and showed none of the three other bugs. Most seeds now have one long partition, with rival requests on its two sides: 12% broke rule 1. The returning relay's old ruling showed only once reads were repeated as faults end.
@@ -66,11 +72,11 @@ Each was added after a finding, by the manual or the fault model.
 | Excused | Why |
 |---|---|
 | A gap of under 0.5 s in a voice, near a fault or on a lossy trunk | Sound is never resent, and the manual gives that bound. |
-| A sound from between a disk's snapshot and its rollback, during another fault | It may have had one copy, and that disk is the same as one that lost power earlier. A wiped disk has no excuse. |
+| A sound from during a fault, which a search found on one disk alone just before that was rolled back | It had one copy, and that disk is the same as one that lost power earlier. A wiped disk has no excuse. |
 | What half of the relays or fewer play of a live recording | They cannot know of a stop or a mute. |
-| A live caption beyond a partition, in the meeting that its relay knew | Captions are speech. That includes one from the second before a viewer's token, whose date has whole seconds. |
+| A caption in the meeting that its relay knew, during a fault or within a second of an ending | Captions are speech. A viewer there gets them from their token's date, which has whole seconds. |
 | A recording's captions after the activity is erased | That erasure leaves recordings whole. |
-| A set-up from a host whose meeting has just ended | A set-up outlasts meetings. |
+| A repeated post, once in each of two meetings | A request with no reply may still take effect. |
 
 ## Cost and limits
 

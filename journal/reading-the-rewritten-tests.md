@@ -50,3 +50,15 @@ Sixty seeds on six whole relays had partitions that moved every 0.1 to 4 s, and 
 | The tests that 856bb8ad deleted | They ran code that is gone. `TheFirstFormatOfTheOutboxOpens`, `EventsGoOnFromAnOutboxOfTheFirstFormat` and `ThePinsLogOfTheLastReleaseMovesIntoTheLedger` hold the stored data. |
 | `ALineThatShrinksSharplyPlaysItsStage` | No worse: 3 of 2,000 fresh draws fail, both now and at 873e9fe6. It is [listed](bug-a-thin-line-settles-late.md). |
 | The soak test, in a38dc7f2 | A byte for each session is the documented bit, and any record that is kept is larger. **Laxer:** it leaves out every `schedstat` descriptor, so a leak of those would pass. A limit of one for each thread would find it. |
+
+## A third reading
+
+| What | Verdict |
+|---|---|
+| A set-up by the host of an ended meeting | The manual refuses every such request, so the excuse hid a bug. It is gone, and the leader refuses a set-up too. |
+| A rolled-back sound | The disks are now searched just before the rollback. Only a sound that is on that one alone, and not in its snapshot, is excused. |
+| A caption from the second before a token, in 40464378 | Kept, but from the token's own date, and not for a whole second. |
+| A caption that strays, in 88533ec4 | **Was laxer than its reason:** any earlier fault excused it, and so did a lossy trunk. The fault must now last until the caption is shown. |
+| A repeated caption that comes twice, in fd55f454 | **Was laxer:** the API's caption could be in any earlier meeting with no fault, and both could be in one meeting. Neither can now. A repeated post is shown to another meeting only across an ending. |
+| The soak test, in fc90a3f5 | Stricter than a38dc7f2. It excuses no more `schedstat` descriptors than there are threads. |
+| `lab/apart`'s limit of 30 minutes, from 10 | It ends a hang, which still fails, and no check depends on it. |

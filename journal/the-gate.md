@@ -20,7 +20,7 @@
 - A room first caught up only when somebody posted. So the first post after each start paid a round trip, and a partition within the first minute refused it at once. A room with members now catches up by itself.
 - A relay that woke in a partition took itself to be in touch for a moment, and then dated the partition from that moment. Tokens from during its pause saw the old lists. The date now moves only for a room that has caught up.
 - An erasure seemed safe on either side, since it only takes away. The seeded test showed a relay confirm one without the next meeting, whose posts are dated ahead with its ending. It is now refused out of touch, and first fetches every generation.
-- Reach was taken to be transitive. A voter in a region with `transit: false` counted for both ends of a dead trunk, and a closed poll took a vote. The adverts show who runs beyond such a region, so the side whose name comes later now cedes its votes, gives up the lead of decisions, and replaces no voter. If the first side is then lost, that region offers its copies, or the other could not catch up. Keeping voters out of such regions was not chosen: a mesh may have no others, and three regions would no longer outlast one. Pairs of relays that lose only each other were not tried.
+- Reach was taken to be transitive. A voter in a region with `transit: false` counted for both ends of a dead trunk, and a closed poll took a vote. The adverts show who runs beyond such a region, so the side whose name comes later now cedes its votes, gives up the lead of decisions, and replaces no voter. If the first side is then lost, that region offers its copies, or the other could not catch up. Keeping voters out of such regions was not chosen: a mesh may have no others, and three regions would no longer outlast one. [The seeded test](one-seeded-test.md#uneven-partitions) tries that with several such regions, and pairs of relays that lose only each other.
 
 **What it costs.** An audience beyond a partition has no chat, questions or votes until the heal. A cluster whose file lists relays that have never started takes posts only once most of its first voters run.
 
