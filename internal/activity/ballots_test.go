@@ -51,3 +51,22 @@ func TestARelayOfTheLastReleaseGivesNobodyASecondVote(t *testing.T) {
 		t.Errorf("the totals are %v", ann.items[id].Votes)
 	}
 }
+
+// The last release may approve a question and take votes on it, unless a key has closed it there.
+func TestAPendingQuestionGetsItsKeyFromItsApproval(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	chair, bo := w.hosts[0].open("ann", protocol.Host), w.hosts[0].open("bo", protocol.Audience)
+	chair.expect("", setRules(protocol.Rules{Approval: true}))
+	id := bo.expect("", question("why?")).ID
+	chair.expect(protocol.Forbidden, vote(id, 1, 0))
+	if keys := w.hosts[0].node.rooms.Get(allHands.topic()).board.Keys(); len(keys) > 0 {
+		t.Errorf("it names the keys %v", keys)
+	}
+	chair.expect("", setState(id, protocol.ItemOpen))
+	w.restartAll()
+	bo = w.hosts[1].open("bo", protocol.Audience)
+	bo.expect("", vote(id, 1, 0))
+	if w.run(settle); bo.mine[id] != 1 || w.disksWith(string(pack.Writer{}.Uint64(hash(allHands.topic(), "bo")))) > 0 {
+		t.Errorf("his choices are %v, or a disk has a hash of his name", bo.mine)
+	}
+}

@@ -163,7 +163,7 @@ func (r *room) post(q *request) *refusal {
 // dated gives an anonymous question nothing that would tie it to its author's other posts, or to this relay.
 func (r *room) dated(q *request, item protocol.Item) board.Post {
 	p := board.Post{Item: item}
-	if p.Choices() > 0 {
+	if p.Choices() > 0 && p.State != protocol.ItemPending {
 		p.Key = r.node.keyForVotes()
 	}
 	if item.Anonymous {
@@ -234,7 +234,7 @@ func (r *room) vote(q *request) *refusal {
 	case !held:
 		return refuse(protocol.Forbidden, "that %s takes no more votes, since the cluster's key has changed", p.Kind)
 	case repeat:
-	case p.State == protocol.ItemClosed || p.State == protocol.ItemDeleted:
+	case p.State == protocol.ItemClosed || p.State == protocol.ItemDeleted || p.State == protocol.ItemPending:
 		return refuse(protocol.Forbidden, "that %s is %s", p.Kind, p.State)
 	case why != nil:
 		return why
@@ -277,7 +277,10 @@ func (r *room) setState(q *request) *refusal {
 	if why := r.hasRoom(useHosting); why != nil {
 		return why
 	}
-	r.write(q, &board.Record{At: stamp.At, Marks: []board.Mark{{Stamp: stamp, Target: q.Target, State: q.State}}})
+	if p.State == protocol.ItemPending {
+		p.Key = cmp.Or(p.Key, r.node.keyForVotes())
+	}
+	r.write(q, &board.Record{At: stamp.At, Marks: []board.Mark{{Stamp: stamp, Target: q.Target, State: q.State, Key: p.Key}}})
 	if tell := r.node.config.CaptionDeleted; tell != nil && p.Kind == protocol.Caption && q.State == protocol.ItemDeleted {
 		tell(q.who.Meeting.Name, q.Target)
 	}

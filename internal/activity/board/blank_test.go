@@ -11,7 +11,7 @@ import (
 func TestAPostThatIsFetchedWhileItIsBlankedShowsWholeOrNotAtAll(t *testing.T) {
 	poll := Post{Item: protocol.Item{Place: protocol.Place{ID: 1, At: 5}, Kind: protocol.Poll, Text: "Which?", Options: []string{"yes", "no"}}}
 	line := Post{Item: protocol.Item{Place: protocol.Place{ID: 2, At: 6}, Kind: protocol.Chat, Text: "next"}, After: poll.Place}
-	mark := &Record{At: 7, Marks: []Mark{{Stamp{7, 7}, poll.ID, protocol.ItemDeleted}}}
+	mark := &Record{At: 7, Marks: []Mark{{Stamp{7, 7}, poll.ID, protocol.ItemDeleted, 0}}}
 	before, deleted := (&Record{At: 6, Posts: []Post{poll, line}}).Encode(), Deletions{}
 	after := slices.Clone(before)
 	if deleted.Note(mark.Encode()); !deleted.Blank(after) || deleted.Blank(after) {

@@ -115,9 +115,7 @@ func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted || 
 func (b *Board) post(p Post) {
 	e := b.entry(p.ID)
 	b.earliest = min(cmp.Or(b.earliest, p.At), p.At)
-	if p.Key != 0 && !slices.Contains(b.keys, p.Key) {
-		b.keys = append(b.keys, p.Key)
-	}
+	p.Key = b.nameKey(e, p.Key)
 	if !e.posted() {
 		e.Post, e.blanked, b.held = p, p.blank(), append(b.held, e)
 		if !e.deleted() {
@@ -134,7 +132,6 @@ func (b *Board) post(p Post) {
 		}
 		return
 	}
-	e.Key = max(e.Key, p.Key)
 	if p.blank() {
 		return
 	}
@@ -143,6 +140,15 @@ func (b *Board) post(p Post) {
 		e.At, e.Name, e.State, e.Backstage, b.lists[e.Kind].unsorted = at, name, state, backstage, true
 		b.touch(e)
 	}
+}
+
+// nameKey returns the key that stands for an item.
+func (b *Board) nameKey(e *entry, key KeyID) KeyID {
+	if key != 0 && !slices.Contains(b.keys, key) {
+		b.keys = append(b.keys, key)
+	}
+	e.Key = max(e.Key, key)
+	return e.Key
 }
 
 func (b *Board) touch(e *entry) {
@@ -177,6 +183,7 @@ func (m Mark) replaces(old Mark) bool {
 
 func (b *Board) setMark(m Mark) {
 	e := b.entry(m.Target)
+	b.nameKey(e, m.Key)
 	if !m.replaces(e.mark) {
 		return
 	}

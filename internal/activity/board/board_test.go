@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"trunkline/internal/base/tagged"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -25,7 +24,7 @@ func randomRecord(random *rand.Rand) *Record {
 		}
 		r.Posts = []Post{{Item: item}}
 	case 3:
-		r.Marks = []Mark{{stamp, id, []protocol.ItemState{"open", "open", "answered", "answered", "deleted"}[random.IntN(5)]}}
+		r.Marks = []Mark{{stamp, id, []protocol.ItemState{"open", "open", "answered", "answered", "deleted"}[random.IntN(5)], 0}}
 	case 4:
 		r.Rulings = []Ruling{Ruling{}.Amended(Amendment{protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, &protocol.Rules{Approval: flip()}}, stamp)}
 	default:
@@ -62,7 +61,7 @@ func TestTheFirstFormatOpens(t *testing.T) {
 			Options: []string{"a", "b"}, Language: "en", Backstage: true, State: protocol.ItemPending,
 		}, protocol.Place{ID: 4, At: 3}, false, 0, 0}},
 		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2}, {Stamp{9, 9}, 5, 3, 0}},
-		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed}},
+		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed, 0}},
 		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},
 	}
 	saved, _ := hex.DecodeString("080910021a1e020000000000000005000000000000000102028000000000000000030000" +
@@ -96,35 +95,56 @@ func TestOfTwoErasuresThatRestateDifferentRulesNeitherReplacesTheOther(t *testin
 	}
 }
 
-// stateInTheLastRelease reads a post's record as release 0e3df26c does.
-func stateInTheLastRelease(t *testing.T, kind protocol.ItemKind, key KeyID) protocol.ItemState {
-	post := Post{Item: protocol.Item{Place: protocol.Place{ID: 5, At: 8}, Kind: kind, Text: "t"}, Key: key}
-	saved := (&Record{At: 8, Posts: []Post{post}}).Encode()
-	record, earlier := Decode(saved), New()
-	if len(record.Marks) > 0 {
-		t.Errorf("this release reads %+v", record.Marks)
+// stateInTheLastRelease folds records as release 0e3df26c does, which knows of no seal.
+func stateInTheLastRelease(records ...*Record) protocol.ItemState {
+	earlier := New()
+	for _, record := range records {
+		fields, _ := tagged.Parse(record.Encode())
+		for f := range fields.Messages(5) {
+			earlier.setMark(Mark{Stamp: stampOf(&f), Target: protocol.ItemID(f.Uint64(3)), State: protocol.ItemState(f.Text(4))})
+		}
 	}
-	fields, _ := tagged.Parse(saved)
-	for mark := range fields.Messages(5) {
-		record.Marks = append(record.Marks, decodeMark(&mark))
-	}
-	earlier.Apply(record)
-	_, mark, _ := earlier.Find(post.ID)
+	_, mark, _ := earlier.Find(5)
 	return mark.State
 }
 
-func TestAPollWithKeyedVotersIsClosedToTheLastReleaseAlone(t *testing.T) {
-	for key, want := range map[KeyID]protocol.ItemState{0: "", 7: protocol.ItemClosed} {
-		if got := stateInTheLastRelease(t, protocol.Poll, key); got != want {
-			t.Errorf("with the key %d, it is %q there", key, got)
-		}
+func stateInThisRelease(records ...*Record) protocol.ItemState {
+	b := New()
+	for _, record := range records {
+		b.Apply(Decode(record.Encode()))
 	}
+	_, mark, _ := b.Find(5)
+	return mark.State
 }
 
-func TestAQuestionWithKeyedVotersTakesNoUpvoteInTheLastRelease(t *testing.T) {
-	known.Bug(t, "bug-a-rollback-gives-a-second-upvote", "takes upvotes", func(t *testing.T) {
-		if stateInTheLastRelease(t, protocol.Question, 7) != protocol.ItemClosed {
-			t.Error("it takes upvotes there, under other names")
+func posted(kind protocol.ItemKind, key KeyID) *Record {
+	return &Record{At: 8, Posts: []Post{{Item: protocol.Item{Place: protocol.Place{ID: 5, At: 8}, Kind: kind, Text: "t"}, Key: key}}}
+}
+
+func marked(stamp Stamp, state protocol.ItemState, key KeyID) *Record {
+	return &Record{At: stamp.At, Marks: []Mark{{stamp, 5, state, key}}}
+}
+
+func TestAnItemWithKeyedVotersIsClosedToTheLastReleaseAlone(t *testing.T) {
+	const open, answered, closed, deleted = protocol.ItemOpen, protocol.ItemAnswered, protocol.ItemClosed, protocol.ItemDeleted
+	poll, question, later := posted(protocol.Poll, 7), posted(protocol.Question, 7), Stamp{9, 9}
+	for name, c := range map[string]struct {
+		records     []*Record
+		here, there protocol.ItemState
+	}{
+		"no key":          {[]*Record{posted(protocol.Poll, 0), marked(later, open, 0)}, open, open},
+		"a poll":          {[]*Record{poll}, "", closed},
+		"a question":      {[]*Record{question}, "", closed},
+		"approved here":   {[]*Record{posted(protocol.Question, 0), marked(later, open, 7)}, open, closed},
+		"opened here":     {[]*Record{poll, marked(later, open, 7)}, open, closed},
+		"opened there":    {[]*Record{poll, marked(later, open, 0)}, open, closed},
+		"answered there":  {[]*Record{question, marked(later, answered, 0)}, answered, closed},
+		"deleted":         {[]*Record{question, marked(later, deleted, 7)}, deleted, deleted},
+		"closed there":    {[]*Record{poll, marked(later, open, 7), marked(Stamp{sealVersion, 9}, closed, 0)}, closed, closed},
+		"and then opened": {[]*Record{poll, marked(Stamp{sealVersion, 8}, closed, 0), marked(later, open, 7)}, open, closed},
+	} {
+		if here, there := stateInThisRelease(c.records...), stateInTheLastRelease(c.records...); here != c.here || there != c.there {
+			t.Errorf("%s: it is %q here and %q there", name, here, there)
 		}
-	})
+	}
 }

@@ -2,6 +2,7 @@ package board
 
 import (
 	"cmp"
+	"math"
 
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
@@ -29,7 +30,7 @@ type Post struct {
 	Overtakes bool
 	// Born is the generation in which it was first written, if it has been carried to a later one.
 	Born uint64
-	// Key is the one under which its voters are named, or zero.
+	// Key is the one under which its voters are named, or zero. A question that is pending gets it from its approval.
 	Key KeyID
 }
 
@@ -46,6 +47,7 @@ type Mark struct {
 	Stamp
 	Target protocol.ItemID
 	State  protocol.ItemState
+	Key    KeyID // the item's
 }
 
 // Record is what one relay has written in one batch.
@@ -90,13 +92,10 @@ func (r *Record) Encode() []byte {
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
-		w = w.Item(4, post)
-		if p.Kind == protocol.Poll && p.Key != 0 {
-			w = w.Item(5, encodeMark(Mark{Stamp{At: p.At}, p.ID, protocol.ItemClosed}).Bool(tagUnkeyedOnly, true))
-		}
+		w = sealed(w.Item(4, post), p.ID, p.Key, p.At)
 	}
 	for _, m := range r.Marks {
-		w = w.Item(5, encodeMark(m))
+		w = sealed(w.Item(5, encodeMark(m)), m.Target, m.Key, m.At)
 	}
 	for _, ruling := range r.Rulings {
 		w = w.Item(6, ruling.encode())
@@ -134,7 +133,7 @@ func Decode(record []byte) *Record {
 		r.Posts = append(r.Posts, decodePost(&p))
 	}
 	for m := range f.Messages(5) {
-		if !m.Bool(tagUnkeyedOnly) {
+		if !m.Bool(tagSeal) {
 			r.Marks = append(r.Marks, decodeMark(&m))
 		}
 	}
@@ -147,15 +146,28 @@ func Decode(record []byte) *Record {
 	return r
 }
 
-// tagUnkeyedOnly is on a mark that only release 0e3df26c heeds. After a rollback, that would take a second vote from each keyed voter.
-const tagUnkeyedOnly = 5
+// A seal is a closing that only release 0e3df26c heeds, and that no later mark outranks there.
+// That release cannot recognize keyed voters, so after a rollback it would take a second vote from each.
+const tagSeal, sealVersion = 5, math.MaxUint64
+
+// sealed adds a seal to a record that names an item's key.
+func sealed(w tagged.Writer, item protocol.ItemID, key KeyID, at uint64) tagged.Writer {
+	if key == 0 {
+		return w
+	}
+	return w.Item(5, encodeMark(Mark{Stamp: Stamp{sealVersion, at}, Target: item, State: protocol.ItemClosed}).Bool(tagSeal, true))
+}
 
 func encodeMark(m Mark) tagged.Writer {
-	return m.encode().Uint64(3, uint64(m.Target)).Text(4, string(m.State))
+	return m.encode().Uint64(3, uint64(m.Target)).Text(4, string(m.State)).Uint64(6, uint64(m.Key))
 }
 
 func decodeMark(f *tagged.Fields) Mark {
-	return Mark{stampOf(f), protocol.ItemID(f.Uint64(3)), protocol.ItemState(f.Text(4))}
+	m := Mark{stampOf(f), protocol.ItemID(f.Uint64(3)), protocol.ItemState(f.Text(4)), KeyID(f.Uint64(6))}
+	if m.Version == sealVersion { // that release has copied a seal's stamp for a host's closing, which a host may undo
+		m.Stamp = Stamp{m.At, m.At + 1}
+	}
+	return m
 }
 
 func decodePost(f *tagged.Fields) Post {
