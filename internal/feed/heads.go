@@ -3,18 +3,14 @@ package feed
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"maps"
-	"slices"
+	"sort"
+	"strings"
 )
 
-const (
-	// mostOnRoll keeps a Roll to a third of a datagram.
-	mostOnRoll = 100
-	personSize = 4
-)
+const personSize = 4
 
 // Roll names the people behind some clients, so that somebody with two connections is counted once, on whichever relays.
-// It is their hashes, in order. Beyond mostOnRoll people it is empty, and each client counts.
+// It is their hashes, in order.
 type Roll string
 
 // Len is how many people it names.
@@ -22,22 +18,30 @@ func (r Roll) Len() int { return len(r) / personSize }
 
 // Union names those of both.
 func (r Roll) Union(other Roll) Roll {
-	var people []uint32
-	for _, roll := range []Roll{r, other} {
-		for i := range roll.Len() {
-			people = append(people, binary.BigEndian.Uint32([]byte(roll[i*personSize:][:personSize])))
+	if r == "" || other == "" {
+		return r + other
+	}
+	var union strings.Builder
+	union.Grow(len(r) + len(other))
+	for r.Len() > 0 && other.Len() > 0 {
+		a, b := r[:personSize], other[:personSize]
+		union.WriteString(string(min(a, b)))
+		if a <= b {
+			r = r[personSize:]
+		}
+		if b <= a {
+			other = other[personSize:]
 		}
 	}
-	slices.Sort(people)
-	return rollOf(slices.Compact(people))
+	union.WriteString(string(r))
+	union.WriteString(string(other))
+	return Roll(union.String())
 }
 
-func rollOf(sorted []uint32) Roll {
-	if len(sorted) > mostOnRoll {
-		return ""
-	}
-	roll, _ := binary.Append(nil, binary.BigEndian, sorted) // it takes such a slice
-	return Roll(roll)
+// split returns the people before one, and those after.
+func (r Roll) split(person Roll) (before, after Roll) {
+	at := personSize * sort.Search(r.Len(), func(i int) bool { return r[i*personSize:] >= person })
+	return r[:at], Roll(strings.TrimPrefix(string(r[at:]), string(person)))
 }
 
 // Head is whom a client stands for.
@@ -50,7 +54,8 @@ type Head struct {
 // Heads counts the clients of a Watch.
 type Heads struct {
 	clients, programs int
-	people            map[uint32]int // their connections
+	connections       map[Roll]int // by person
+	roll              Roll
 }
 
 // Count adds a client, or with -1 takes it away.
@@ -60,21 +65,21 @@ func (h *Heads) Count(head Head, change int) {
 		h.programs += change
 		return
 	}
-	if h.people == nil {
-		h.people = map[uint32]int{}
+	if h.connections == nil {
+		h.connections = map[Roll]int{}
 	}
-	person := crc32.ChecksumIEEE([]byte(head.Participant))
-	h.people[person] += change
-	if h.people[person] == 0 {
-		delete(h.people, person)
+	person := Roll(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(head.Participant))))
+	h.connections[person] += change
+	before, after := h.roll.split(person)
+	if h.connections[person] == 0 {
+		delete(h.connections, person)
+		person = ""
 	}
+	h.roll = before + person + after
 }
 
 // In returns a watch with these clients.
 func (h *Heads) In(w Watch) Watch {
-	w.Clients, w.Programs, w.Roll = h.clients, h.programs, ""
-	if len(h.people) <= mostOnRoll {
-		w.Roll = rollOf(slices.Sorted(maps.Keys(h.people)))
-	}
+	w.Clients, w.Programs, w.Roll = h.clients, h.programs, h.roll
 	return w
 }

@@ -17,16 +17,17 @@ const (
 
 // census is a number of clients, and how far moves may have made it wrong.
 type census struct {
-	clients  int
-	programs int // of those, how many are no people
-	roll     feed.Roll
-	unsure   int // of those, how many another relay's report may have too
-	away     int // how many more have gone without leaving, and may be in no report
-	told     int // in a tally: the whole meeting's count, as its writer tells it
+	clients int
+	surplus int // of those, how many are programs or, in a sum, second devices
+	roll    feed.Roll
+	unsure  int // of those, how many another relay's report may have too
+	away    int // how many more have gone without leaving, and may be in no report
+	told    int // in a tally: the whole meeting's count, as its writer tells it
+	repeats int // in a tally: as its writer's last roll call found
 }
 
-// people counts each client but the programs, unless the roll tells better.
-func (c census) people() int { return cmp.Or(c.roll.Len(), c.clients-c.programs) }
+// people counts each client but the surplus, unless the roll tells better.
+func (c census) people() int { return cmp.Or(c.roll.Len(), c.clients-c.surplus) }
 
 func (c census) lacksRoll() bool { return c.roll == "" && c.people() > 0 }
 
@@ -36,7 +37,7 @@ func (c *census) add(other census) {
 	} else {
 		c.roll = c.roll.Union(other.roll)
 	}
-	c.programs += other.programs
+	c.surplus += other.surplus
 	c.clients, c.unsure, c.away = c.clients+other.clients, c.unsure+other.unsure, min(c.away+other.away, anyNumber)
 }
 
@@ -85,7 +86,7 @@ func (m *meeting) census(now mono.Time) (own census) {
 		own.add(round)
 	}
 	for _, w := range m.watches {
-		own.add(census{clients: w.Clients, programs: w.Programs, roll: w.Roll})
+		own.add(census{clients: w.Clients, surplus: w.Programs, roll: w.Roll})
 		if m.moves.apartAt != 0 && now.Sub(m.moves.apartAt) < movingSpan {
 			own.unsure += w.Silent
 		}

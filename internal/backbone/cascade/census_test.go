@@ -133,7 +133,7 @@ func TestTheHeadCountFallsByThoseWhoNeverResume(t *testing.T) {
 }
 
 func TestTheHeadCountIsOfPeople(t *testing.T) {
-	for _, others := range []int{0, 90, 400} {
+	for _, others := range []int{0, 90, 400, 1500} {
 		w := newWorld(t, []int{3, 2}, "ab")
 		relays := w.layout.Relays()
 		for i, member := range relays {
@@ -150,15 +150,98 @@ func TestTheHeadCountIsOfPeople(t *testing.T) {
 			}
 			w.relays[member.Name].send(heads.In(feed.Watch{Meeting: meeting}))
 		}
-		w.run(12 * time.Second)
+		w.run(12*time.Second + time.Duration(others/100)*2*time.Second) // a roll call
 		want := others + 1
-		if others > 100 { // each connection counts
-			want = others + 8
-		}
 		for name, r := range w.relays {
 			if r.count != want {
 				t.Errorf("%s counts %d people, not %d", name, r.count, want)
 			}
 		}
 	}
+}
+
+// gathering is a large meeting of named people.
+type gathering struct {
+	*world
+	heads map[string]*feed.Heads
+	moved map[string]feed.Watch
+}
+
+// newGathering has 3,000 people on four of five relays. Some have a second device in their region, and some in the other.
+func newGathering(w *world) *gathering {
+	g := &gathering{w, map[string]*feed.Heads{}, map[string]feed.Watch{}}
+	g.count("a0", 0, 750, +1)
+	g.count("a1", 750, 1500, +1)
+	g.count("b0", 1500, 2250, +1)
+	g.count("b1", 2250, 3000, +1)
+	g.count("a1", 0, 40, +1)
+	g.count("b0", 20, 90, +1)
+	g.run(rollCall + 12*time.Second)
+	g.expect(3000)
+	return g
+}
+
+const rollCall = 32 * time.Second
+
+func (g *gathering) count(relay string, from, to, change int) {
+	if g.heads[relay] == nil {
+		g.heads[relay] = new(feed.Heads)
+	}
+	for person := from; person < to; person++ {
+		g.heads[relay].Count(feed.Head{Participant: fmt.Sprint("person-", person)}, change)
+	}
+	watch := g.moved[relay]
+	watch.Meeting = meeting
+	g.relays[relay].send(g.heads[relay].In(watch))
+}
+
+func (g *gathering) expect(people int) {
+	g.t.Helper()
+	for name := range g.heads {
+		if count := g.relays[name].count; count != people {
+			g.t.Fatalf("%s counts %d people, not %d", name, count, people)
+		}
+	}
+}
+
+func (g *gathering) holds(people int, span time.Duration) {
+	g.t.Helper()
+	for end := g.now.Add(span); g.now < end; g.run(200 * time.Millisecond) {
+		g.expect(people)
+	}
+}
+
+func TestSecondDevicesComeAndGoInALargeMeeting(t *testing.T) {
+	g := newGathering(newWorld(t, []int{3, 2}, "ab"))
+	g.count("a2", 100, 200, +1) // on a relay that is new to the meeting
+	g.run(4 * time.Second)
+	g.holds(3000, 2*rollCall)
+	g.count("b0", 20, 90, -1)
+	g.run(rollCall + 12*time.Second)
+	g.holds(3000, rollCall)
+	g.count("b0", 1500, 1600, -1)
+	g.run(8 * time.Second)
+	g.holds(2900, rollCall)
+}
+
+func TestThoseWhoMoveDuringARollCallAreNoSecondDevices(t *testing.T) {
+	g := newGathering(newWorld(t, []int{3, 2}, "ab"))
+	for moved := 10; moved <= 160; moved += 10 { // in each round between two
+		g.moved["b1"] = feed.Watch{Resumed: moved}
+		g.count("b1", 990+moved, 1000+moved, +1)
+		g.holds(3000, 2*time.Second)
+		g.moved["a1"] = feed.Watch{Dropped: moved}
+		g.count("a1", 990+moved, 1000+moved, -1)
+		g.holds(3000, rollCall)
+	}
+}
+
+func TestARollCallNeedsNoClocksThatAgree(t *testing.T) {
+	w := newWorld(t, []int{3, 2}, "ab")
+	w.ahead = map[string]time.Duration{"a2": time.Second, "b0": 5 * time.Second, "b1": 4300 * time.Millisecond}
+	for _, member := range w.layout.Relays() {
+		w.start(member)
+	}
+	w.run(2 * time.Second)
+	newGathering(w).holds(3000, rollCall)
 }

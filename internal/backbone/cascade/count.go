@@ -51,6 +51,7 @@ type headCount struct {
 	toldAt    mono.Time
 	region    int   // its people at the start of this round
 	snapshots []int // oldest first
+	rollCall  rollCall
 }
 
 // keptSnapshots reach further back than any one move is felt.
@@ -72,7 +73,8 @@ func (hc *headCounter) tendCount(now mono.Time, m *meeting) {
 		return
 	}
 	h.lookedAt = now
-	region, all := hc.sumCounts(now, m, hc.reported(m, presenceEntry).census)
+	region, all, tallies := hc.sumCounts(now, m, hc.reported(m, presenceEntry).census)
+	h.rollCall.hear(now, tallies)
 	if (reached(tallyStep) || m.clients() == 0 || region.isUrgent(hc.reported(m, tallyEntry).census)) && hc.reportsRegion(m) {
 		hc.writeTally(now, m, region)
 	}
@@ -80,19 +82,24 @@ func (hc *headCounter) tendCount(now mono.Time, m *meeting) {
 		h.region = region.people()
 	}
 	if reached(snapshotStep) {
+		h.rollCall.take(now, region, tallies, all.repeats)
 		h.snapshots = append(h.snapshots[max(0, len(h.snapshots)+1-keptSnapshots):], all.people()-region.people()+h.region)
 	}
-	_, all = hc.sumCounts(now, m, m.census(now))
+	_, all, _ = hc.sumCounts(now, m, m.census(now))
 	if total := h.estimate(now, all); total != h.total && now.Sub(h.toldAt) >= countEvery {
 		h.total, h.toldAt = total, now
 		hc.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
 	}
 }
 
-// stepsSince tells which steps of a meeting's rounds have come since a time. Meetings take turns, so that reports come in no burst.
+// clock is the time by which a meeting's rounds go. Meetings take turns, so that reports come in no burst.
+func (hc *headCounter) clock(now mono.Time, meeting string) time.Duration {
+	return time.Duration(hc.Mesh.Version(now, 0)+uint64(media.KeyOf(meeting, 0).Meeting)) * time.Millisecond
+}
+
+// stepsSince tells which steps of a meeting's rounds have come since a time.
 func (hc *headCounter) stepsSince(now, since mono.Time, meeting string) func(step time.Duration) bool {
-	clock := hc.Mesh.Version(now, 0) + uint64(media.KeyOf(meeting, 0).Meeting)
-	into := time.Duration(clock%uint64(countEvery.Milliseconds())) * time.Millisecond
+	into := hc.clock(now, meeting) % countEvery
 	passed := time.Duration(hc.Mesh.Version(now, 0)-hc.Mesh.Version(since, 0)) * time.Millisecond
 	return func(step time.Duration) bool { return since == 0 || (into+countEvery-step)%countEvery < passed }
 }
@@ -119,28 +126,36 @@ func (h *headCount) awaits(now mono.Time, all census) bool {
 	return h.lossAt != 0 && now.Sub(h.lossAt) < firstResume || all.unsure > 0 && now.Sub(max(h.lossAt, h.since)) < ResumeWithin
 }
 
-// sumCounts adds up the reports of this region, and then those of all.
-func (hc *headCounter) sumCounts(now mono.Time, m *meeting, own census) (region, all census) {
+// sumCounts adds up the reports of this region, and then those of all. It also gives the other regions' tallies.
+func (hc *headCounter) sumCounts(now mono.Time, m *meeting, own census) (region, all census, tallies []*entry) {
 	self := hc.Mesh.Self()
 	region = own
 	for key, e := range m.entries.All() {
 		if e.census == (census{}) || e.home == self {
 			continue
 		}
-		all.told = max(all.told, e.census.told)
+		all.told, all.repeats = max(all.told, e.census.told), max(all.repeats, e.repeats)
 		switch hc.noteReachOfCount(now, e); {
 		case e.lostAt != 0:
 		case key.kind == presenceEntry:
 			region.add(e.census)
 		case e.home.Region != self.Region:
 			all.add(e.census)
+			tallies = append(tallies, e)
 		}
 	}
+	region.surplus = region.clients - region.people()
 	all.add(region)
+	if repeats, fresh := m.heads.rollCall.result(now); fresh {
+		all.repeats = repeats
+	}
+	if all.lacksRoll() {
+		all.surplus += min(all.repeats, all.people()-region.people())
+	}
 	if m.heads.awaits(now, all) {
 		region.away, all.away = anyNumber, anyNumber
 	}
-	return region, all
+	return region, all, tallies
 }
 
 // noteReachOfCount sets a report aside once it has ended with clients away, or its home has restarted, or has been out of reach
@@ -177,6 +192,10 @@ func (hc *headCounter) writeTally(now mono.Time, m *meeting, region census) {
 		region = census{away: min(region.clients+region.away, anyNumber)}
 	} else if !m.heads.isNew(now) {
 		region.told = m.heads.total
+	}
+	region.repeats, _ = m.heads.rollCall.result(now)
+	if (hc.clock(now, m.name)-tallyStep)%rollCallEvery(region.people()) >= countEvery {
+		region.roll = ""
 	}
 	hc.report(now, m, tallyEntry, region)
 }

@@ -60,8 +60,9 @@ const (
 	entryMislaidAt
 	entryMislaidSource
 	entryVacatedStandsIn
-	entryPrograms
+	entrySurplus
 	entryRoll
+	entryRepeats
 )
 
 const (

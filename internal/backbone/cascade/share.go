@@ -121,7 +121,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		return w.Uint(entryClients, uint64(e.clients)).
 			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).
 			Uint(entryUnsure, uint64(e.unsure)).Uint(entryAway, uint64(e.away)).Uint(entryTold, uint64(e.census.told)).
-			Uint(entryPrograms, uint64(e.programs)).Text(entryRoll, string(e.roll)).
+			Uint(entrySurplus, uint64(e.surplus)).Text(entryRoll, string(e.roll)).Uint(entryRepeats, uint64(e.repeats)).
 			Uint(entryMislaidAt, e.mislaid.at).Uint32(entryMislaidSource, uint32(e.mislaid.source)).Bool(entryVacatedStandsIn, e.standsIn)
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
@@ -164,8 +164,9 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	}
 	fresh.state, fresh.key.kind = state(f.Uint(entryState)), entryKind(f.Uint(entryKindOf))
 	fresh.census = census{
-		clients: int(uint32(f.Uint(entryClients))), programs: int(uint32(f.Uint(entryPrograms))), roll: feed.Roll(f.Text(entryRoll)),
-		unsure: int(uint32(f.Uint(entryUnsure))), away: int(uint32(f.Uint(entryAway))), told: int(uint32(f.Uint(entryTold))),
+		clients: int(uint32(f.Uint(entryClients))), surplus: int(uint32(f.Uint(entrySurplus))), roll: feed.Roll(f.Text(entryRoll)),
+		repeats: int(uint32(f.Uint(entryRepeats))),
+		unsure:  int(uint32(f.Uint(entryUnsure))), away: int(uint32(f.Uint(entryAway))), told: int(uint32(f.Uint(entryTold))),
 	}
 	fresh.vacated = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}
 	fresh.standsIn = f.Bool(entryVacatedStandsIn)
