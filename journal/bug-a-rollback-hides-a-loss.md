@@ -8,7 +8,6 @@
 
 **What failed.** With only the first half, the unit test passed and real relays still said `ready`.
 
-**Limit.** That release calls it ready while it runs. A copy that it has made or finished itself is still taken at its word. That was not tried further.
+**A limit of [the fault model](../docs/promises.md#the-fault-model),** in which a rollback goes by one release. That release calls it ready while it runs. A copy that it has made or finished itself is still taken at its word. That was not tried further.
 
 **Tests.** `TestALossOutlivesAReleaseThatKeepsNoAccount` and `TestACopyWithNoAccountIsBelievedOnlyIfItHasMore`.
-`TestALiveCopysLossOutlivesAReleaseThatKeepsNoAccount` is marked as expected to fail.

@@ -49,7 +49,17 @@ Two devices may be on two relays, so a report also carries a **roll**: the 32-bi
 | Count subjects on each relay | Misses the usual case, since placement spreads newcomers. |
 | Tabs tell each other by a browser lock | Misses a second device, and lets the audience hide. |
 | A sample of the 64 lowest hashes | Works at any size, but with 5% second devices its error is near 3%, about the bias that it removes (calculated). |
-| **The whole roll, up to 100 people** | Chosen. It is exact where people can count for themselves, costs at most 400 bytes a report, and nothing in a large meeting. |
+| The whole roll, up to 100 people | Chosen first. Beyond that, each device counted. |
+| The whole roll in every report | 24 kbps on a trunk for each region of 1,500 whose people come and go (calculated). |
+| One page of the roll in each round | No burst, but all regions must be on one page at once, and those who move cannot be told from second devices. |
+| **Whole rolls within a region, and roll calls between regions** | Chosen. |
+
+Most second devices are in their owner's region, and those never count. A tally has its roll in one round of each power of two that keeps it to 200 bytes a second: 6 kB each 32 s for 1,500 people. The largest region's rounds are thus everybody's.
+Each relay then finds how many people are in several regions, and subtracts that until the next roll call (`cascade/rollcall.go`). One that is new to the meeting takes the number from the tallies. Those who are `unsure` change it no more than they change the count.
+
+**Cost.** A second device in another region counts until the next roll call, and is subtracted as long after it has gone. A roll call of 12,000 puts up to 42 kB on a trunk at once. About one such meeting in 60 has two people with one hash, who count as one (all calculated).
+
+**A wrong guess.** The first version needed all rolls in one round, and so clocks within 0.6 s. Rolls are now kept for 6 s.
 
 A report with people and no roll voids the union, so the result does not depend on the order of adding, and a relay of the earlier release gives the old count.
 

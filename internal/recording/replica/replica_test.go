@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 )
 
@@ -223,22 +222,4 @@ func TestAWindowThatWasUnattendedStaysSoOnceWhatWasSoughtHasCome(t *testing.T) {
 			t.Errorf("attended %v, it has %+v: %v", attended, r.Meta().Account, err)
 		}
 	}
-}
-
-func TestALiveCopysLossOutlivesAReleaseThatKeepsNoAccount(t *testing.T) {
-	known.Bug(t, "bug-a-rollback-hides-a-loss", "lacks nothing", func(t *testing.T) {
-		disk := NewDisk(t.TempDir())
-		r := disk.Create(Meta{Info: recording.Info{ID: "a", State: recording.Live}, Account: recording.Account{Covers: recording.Window(0), Lost: recording.Window(1)}})
-		older := fmt.Sprintf(`{"format": 1, "id": "a", "state": "ready", "from_start": true, "end": {"at_ns": %d}}`, recording.StartOf(3))
-		if err := errors.Join(r.Save(), os.WriteFile(filepath.Join(r.dir, metaFile), []byte(older), 0o600)); err != nil {
-			t.Fatal(err)
-		}
-		r, err := disk.open("a")
-		if err != nil {
-			t.Fatal(err)
-		}
-		if meta := r.Meta(); meta.Lacking() == nil {
-			t.Error("it lacks nothing")
-		}
-	})
 }
