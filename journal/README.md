@@ -557,8 +557,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A report's CSV left out a region, with no word](bug-a-reports-spreadsheet-hides-a-cut.md)
 - [A restart forgets that a stream was erased](bug-a-restart-forgets-a-trim.md)
 - [A retirement was on one disk only](bug-a-retirement-on-one-disk.md)
-- [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md) **Open**
-- [A rollback gives a second upvote](bug-a-rollback-gives-a-second-upvote.md)
+- [A rollback by two releases made an incomplete recording ready](bug-a-rollback-hides-a-loss.md)
+- [A rollback gave a second vote](bug-a-rollback-gives-a-second-upvote.md)
 - [A rolling restart began a recording's five empty minutes again](bug-a-restart-begins-the-empty-minutes-again.md)
 - [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
