@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/lab/known"
@@ -8,19 +9,16 @@ import (
 )
 
 // failures counts the seeds, from 1 on, on which a file under testdata breaks a promise.
-func failures(t *testing.T, name string, seeds uint64) (failed int) {
+func failures(t *testing.T, name string, seeds uint64) int {
 	t.Helper()
-	s, err := scenario.Load("testdata/" + name + ".yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
+	var failed atomic.Int32
+	eachSeedOf(t, name, seeds, func(s *scenario.Scenario) {
 		if failure := runSeed(s).Failure(); failure != "" {
 			t.Logf("seed %d: %s", s.Seed, failure)
-			failed++
+			failed.Add(1)
 		}
-	}
-	return failed
+	})
+	return int(failed.Load())
 }
 
 // Each seed has 8 or 24 lines with a download. Taking its zigzag for jitter failed a fifth of the first file's seeds, and most of the second's.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
 
@@ -105,22 +105,45 @@ func sweep(t *testing.T, name string, note func(uint64, *sim.Result)) {
 	case *wide:
 		last = m.wide
 	}
-	var taken atomic.Uint64
+	eachSeed(first, last, func(seed uint64) {
+		result := m.run(t, seed)
+		if result == nil {
+			return
+		}
+		note(seed, result)
+		run := fmt.Sprint(name, "/", seed)
+		if broken := m.broken(result, brokenBy(bugs, run)); len(broken) > 0 {
+			t.Errorf("seed %d fails; replay it with %s -seeds %d -relays %d -story\n%s", seed, m.flags(), seed, *relays, rows(run, result, broken))
+		}
+	})
+}
+
+// cores bounds the runs of all sweeps together, and so their memory.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// eachSeed calls run from several goroutines, and waits for them.
+func eachSeed(first, last uint64, run func(seed uint64)) {
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	for seed := first; seed <= last; seed++ {
+		cores <- struct{}{}
 		workers.Go(func() {
-			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
-				result := m.run(t, seed)
-				if result == nil {
-					continue
-				}
-				note(seed, result)
-				run := fmt.Sprint(name, "/", seed)
-				if broken := m.broken(result, brokenBy(bugs, run)); len(broken) > 0 {
-					t.Errorf("seed %d fails; replay it with %s -seeds %d -relays %d -story\n%s", seed, m.flags(), seed, *relays, rows(run, result, broken))
-				}
-			}
+			defer func() { <-cores }()
+			run(seed)
 		})
 	}
 	workers.Wait()
+}
+
+// eachSeedOf calls run as eachSeed does, with a file under testdata on the seeds from 1 on.
+func eachSeedOf(t *testing.T, name string, seeds uint64, run func(*scenario.Scenario)) {
+	t.Helper()
+	eachSeed(1, seeds, func(seed uint64) {
+		s, err := scenario.Load("testdata/" + name + ".yaml")
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		s.Seed = seed
+		run(s)
+	})
 }

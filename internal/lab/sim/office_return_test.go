@@ -12,15 +12,11 @@ const officeRelayReturns = "open/an-office-relay-returns-to-a-full-line"
 
 func TestAnOfficeRelayThatReturnsOverflowsNoBasePackets(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Load("testdata/" + officeRelayReturns + ".yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for s.Seed = 1; s.Seed <= 16; s.Seed++ {
+	eachSeedOf(t, officeRelayReturns, 16, func(s *scenario.Scenario) {
 		if failure := runSeed(s).Failure(); strings.Contains(failure, "overflowed") {
 			t.Errorf("seed %d: %s", s.Seed, failure)
 		}
-	}
+	})
 }
 
 func TestAMoveToAnOfficeRelayNeverBreaksAPromise(t *testing.T) {

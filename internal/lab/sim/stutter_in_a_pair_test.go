@@ -10,11 +10,7 @@ import (
 
 func TestARelayThatStuttersNeverOutranksItsOnlyNeighbour(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Load("testdata/one-of-two-stutters.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for s.Seed = 1; s.Seed <= 40; s.Seed++ {
+	eachSeedOf(t, "one-of-two-stutters", 40, func(s *scenario.Scenario) {
 		var story strings.Builder
 		sim.Run(s, sim.Options{Packed: s.Seed%2 == 0, Log: &story})
 		if !strings.Contains(story.String(), `south-2 msg="trunk taken"`) {
@@ -23,5 +19,5 @@ func TestARelayThatStuttersNeverOutranksItsOnlyNeighbour(t *testing.T) {
 		if strings.Contains(story.String(), `south-2 msg="the region is split`) {
 			t.Errorf("seed %d: the sound relay gave way", s.Seed)
 		}
-	}
+	})
 }
