@@ -18,17 +18,28 @@ func Inside(t *testing.T, mark string) bool { return os.Getenv(mark) == t.Name()
 // variable, and env has further ones. The package's own flags are passed on.
 func Run(t *testing.T, mark string, env ...string) (out string, failed bool) {
 	t.Helper()
+	return run(t, []string{os.Args[0]}, mark, env)
+}
+
+// RunNicely is Run for a test on virtual time, which leaves the CPU to those on real time.
+func RunNicely(t *testing.T, mark string, env ...string) (out string, failed bool) {
+	t.Helper()
+	return run(t, []string{"nice", os.Args[0]}, mark, env)
+}
+
+func run(t *testing.T, command []string, mark string, env []string) (out string, failed bool) {
+	t.Helper()
 	levels := strings.Split(t.Name(), "/")
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	args := []string{"-test.run=" + strings.Join(levels, "/"), "-test.timeout=30m", "-test.v"}
+	command = append(command, "-test.run="+strings.Join(levels, "/"), "-test.timeout=30m", "-test.v")
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
-			args = append(args, "-"+f.Name+"="+f.Value.String())
+			command = append(command, "-"+f.Name+"="+f.Value.String())
 		}
 	})
-	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
 	cmd.Env = slices.Concat(os.Environ(), env, []string{mark + "=" + t.Name()})
 	output, err := cmd.CombinedOutput()
 	if !strings.Contains(string(output), "=== RUN   "+t.Name()+"\n") {

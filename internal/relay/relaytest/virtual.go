@@ -40,7 +40,7 @@ func init() {
 func Virtual(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	if race && !apart.Inside(t, oneThread) {
-		out, failed := apart.Run(t, oneThread, "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
+		out, failed := apart.RunNicely(t, oneThread, "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
 		t.Log(out)
 		if failed {
 			t.FailNow()
