@@ -23,8 +23,26 @@ The README's command is the one plain pass. The race detector runs beside it, on
 | Fixed cores for browsers, in place of priorities | Not built. They use under 3 of the 16 cores that they would be given. |
 | The race detector on a rotating quarter of `e2e/event` | Not chosen. It would save about 100 s, but the first whole run found a real race there. |
 
-**Taken back.** The simulator's 52 of those. In the second run `TestAnOfficesLineIsUsedAgainAsSoonAsItWidens` once saw a line that carried nothing, though it passes 200 of 200 runs alone.
-So a run can depend on its process's other runs, or on real time, and that is not traced. CI has not been timed since.
+**Rare failures.** Three whole runs in a row each failed another test.
+
+| Failure | Cause | Proof |
+|---|---|---|
+| A simulated office's line "carried 0.0" | The simulator's relays and its crowd each read the real date. Each sweep started a run for every core, so hundreds ran at the lowest priority, and over 5 s could pass between the two readings. Every token was then from the future. Both now have a fixed date, and all sweeps share one run a core. | Setting the first reading back gives the same message. We had first suspected pooled buffers. |
+| A WHEP player's close went unnoticed | Two races in the relay. An alert that came before the handshake's keys were collected went to the finished handshake. And pion reports an alert that already waits, as a connection is restored, as a failed handshake. | On four full cores 6 of 30 runs failed before, and none after. Each race has its own test. |
+
+Under the race detector, `ingest`'s virtual relays had the priority of its real ones, and so outranked the real relays of most other packages. They now give way.
+
+**Where the CPU goes.** The profiles of the simulator and of `e2e/event` are flat.
+
+| Tried | Result |
+|---|---|
+| `GOGC=400` for the simulator | 9% less on 30 seeds, for twice the memory. 1000 gains no more. |
+| `GOGC=400` for the compiler | Nothing |
+| No optimizer in the builds for each system | 31% less on one package with all that it imports |
+| `store/session` under the race detector with few seeds | Still 390 core-seconds, for state machines on one goroutine. Only the files that open real stores run there now, in 4 s. |
+| Less instrumentation in `e2e/event` | Not built. Over half of its time is the detector's own, but a driver's race shows in the logic that it calls. |
+
+The soak's 415 s are mostly a wait for sessions' records to expire, beside everything else.
 
 **Also seen once,** and in 1 of 186 runs alone: `TestTheSideThatAVoterCountsForGetsTheLeadOfDecisions` gets 504, 8 s after its trunk has died. That is not traced either.
 
