@@ -52,6 +52,7 @@ type state struct {
 	unreached []string
 	backstage bool
 	event     *protocol.Event
+	scene     *protocol.Scene
 	recording protocol.Recording
 }
 

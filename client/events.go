@@ -88,7 +88,7 @@ func (c *Client) onMessage(message *protocol.Message) {
 		c.state.floor = message.Source
 		c.forgetUnwatched()
 	case protocol.Standing:
-		c.state.role, c.state.muted = message.Role, message.Muted
+		c.state.role, c.state.muted, c.state.scene = message.Role, message.Muted, message.Scene
 		c.state.backstage, c.state.event, c.state.recording = message.Backstage != 0, message.Event, message.Recording
 		if message.Role != protocol.Host {
 			c.state.hands, c.state.handCount = nil, 0

@@ -177,6 +177,8 @@ type Message struct {
 	// HasBackstage, in a Hello, says that the relay heeds that. A client that is backstage joins no other.
 	HasBackstage bool   `json:"has_backstage,omitempty"`
 	Event        *Event `json:"event,omitempty"`
+	// Scene, in a Standing, is what a host has put on air. The audience is not told while it waits.
+	Scene *Scene `json:"scene,omitempty"`
 	// Over, beside an Event, says that it has been held, and that no next time is set.
 	Over bool `json:"over,omitempty"`
 	// KeepsLinks tells a host that the Event has not gone live, so an ending would void no token.

@@ -11,4 +11,6 @@ type Seat struct {
 	Name        string `json:"name,omitempty"`
 	// Spotlit says that a host's pin is on this person, who has the floor only while their camera is on.
 	Spotlit bool `json:"spotlit,omitempty"`
+	// OffAir says that the scene leaves this person out. Only the crew are told of such a seat.
+	OffAir bool `json:"off_air,omitempty"`
 }

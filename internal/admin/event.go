@@ -103,6 +103,7 @@ func (d document) put(s *Service, r *http.Request) any {
 	return fresh(func(s *Service, _ *http.Request, change moderation.Request) any {
 		change.Message = &protocol.Message{Type: d.kind}
 		change.Event, _ = body.(*protocol.Event)
+		change.Scene, _ = body.(*protocol.Scene)
 		change.Document, _ = json.Marshal(body) // it has just been read
 		reply, _ := s.rule("set the "+d.name, change)
 		return reply

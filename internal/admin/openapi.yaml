@@ -228,6 +228,34 @@ paths:
         "204": {$ref: "#/components/responses/InForce"}
         "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/scene:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getScene
+      summary: What a host has put on air, if anything has been chosen
+      responses:
+        "200":
+          description: The latest decision
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/OnAir"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setScene
+      summary: Keep all but a scene from the audience. It replaces any pin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Scene"}}}}
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: clearScene
+      summary: Put everybody who is on stage on air, with no pin
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/pin/{source}:
     parameters:
       - {$ref: "#/components/parameters/meeting"}
@@ -587,6 +615,14 @@ components:
         open: {type: boolean, description: The meeting begins live. Otherwise it begins backstage}
         record: {type: boolean, description: Going live starts a recording}
         publish: {type: boolean, description: Each recording begins as published}
+    Scene:
+      type: object
+      required: [layout]
+      properties:
+        layout: {type: string, enum: [speaker, panel, screen, clip]}
+        people: {type: array, maxItems: 12, items: {type: string}, description: Whose cameras and microphones are on air. Only a speaker scene has more than four}
+        from: {type: string, description: Who sends the screen or the clip}
+    OnAir: {type: object, properties: {scene: {$ref: "#/components/schemas/Scene"}, unreached: {type: array, items: {type: string}}}}
     Recorded: {type: object, required: [recording], properties: {recording: {type: boolean}, id: {type: string}}}
     Recordings:
       type: object

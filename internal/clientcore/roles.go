@@ -22,7 +22,7 @@ const maxSends = 3
 // opposites has, for each request that undoes another, that other.
 var opposites = map[protocol.Type]protocol.Type{
 	protocol.Unmute: protocol.Mute, protocol.Readmit: protocol.Remove, protocol.UnpinFloor: protocol.PinFloor,
-	protocol.GoLive: protocol.GoBackstage, protocol.StopRecording: protocol.StartRecording,
+	protocol.GoLive: protocol.GoBackstage, protocol.StopRecording: protocol.StartRecording, protocol.ClearScene: protocol.SetScene,
 }
 
 // replaces reports whether two orders decide the same thing.

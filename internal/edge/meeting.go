@@ -58,6 +58,9 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 		m.shard.sources[entry.Key] = source{video, m.sound.List(entry)}
 	}
 	m.shard.sources[entry.Key].sound.NoteReach(now)
+	if change.Airing {
+		m.video.Recast(now)
+	}
 	if change.Codec {
 		video.Refit(now)
 	}

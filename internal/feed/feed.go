@@ -30,7 +30,7 @@ const FrameSpan = CacheSpan + 600*time.Millisecond
 // Afford, or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
 
-// Event is what a shard gets: SourceChanged, SourceGone, ActiveSpeakerChanged, CountChanged,
+// Event is what a shard gets: SourceChanged, SourceGone, ActiveSpeakerChanged, SceneChanged, CountChanged,
 // KeyframeWanted, SenderDoubted, Vouched, Farthest, Displaced or *Frames.
 type Event any
 
@@ -148,6 +148,8 @@ type SourceChanged struct {
 	Withheld media.LayerSet
 	// Unreachable says that there is no path to the sender just now.
 	Unreachable bool
+	// OffAir says that a scene leaves it out, so it is only for the crew.
+	OffAir bool
 }
 
 // SourceGone tells that a source has ended or expired. A later incarnation may still follow.

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/inspect"
+	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
@@ -149,7 +150,11 @@ func (h *Hub) Receive(now, arrived mono.Time, route Route, packet []byte) {
 }
 
 // HandleFeed takes an event of the tap of that name.
-func (h *Hub) HandleFeed(now mono.Time, event feed.Event) { h.fanout.handle(now, event) }
+func (h *Hub) HandleFeed(now mono.Time, event feed.Event) {
+	if e, is := event.(feed.SourceChanged); !is || !e.OffAir || h.fanout.sources[media.KeyOf(e.Meeting, e.ID)] != nil {
+		h.fanout.handle(now, feed.ForAudience(event)) // an office relay has only the audience
+	}
+}
 
 // Linked implements signalling.Offices.
 func (h *Hub) Linked() bool { return h.peers.Len() > 0 }

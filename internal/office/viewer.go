@@ -216,6 +216,7 @@ func (v *viewer) Inspect(ctx context.Context) (inspect.Reception, error) {
 // The rest matter only to one who sends.
 
 func (v *viewer) Barrier(done func())                                           { done() }
+func (v *viewer) SetCrew(bool)                                                  {}
 func (v *viewer) Packets() protocol.Packets                                     { return protocol.Packets{} }
 func (v *viewer) Publish([]protocol.Publication)                                {}
 func (v *viewer) ExpectSpeaker(protocol.SourceID)                               {}

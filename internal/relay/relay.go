@@ -242,7 +242,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	}
 	r.startReplay(self)
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
-	r.offices = driver.NewHub(driver.HubConfig{Name: r.name, Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Lines: r.lines, Use: r.moderation.Use, Log: r.log})
+	r.offices = driver.NewHub(driver.HubConfig{Name: r.name, Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Lines: r.lines, Use: r.moderation.Feed, Log: r.log})
 	started, err := server.Start(signalling.Config{
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
 		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,

@@ -1,9 +1,10 @@
+import { isMain, shotsOf } from "../src/index.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { keyOf, pageSize, pinOf, seatsOf, stageOf, tileWidth } from "./seats.js";
 import { Tile } from "./tile.js";
 
-/** @import { Meeting } from "../src/index.js" */
+/** @import { Meeting, Shot } from "../src/index.js" */
 /** @import { Seat } from "./seats.js" */
 
 /** The most tiles on a page. With the stage, they fill the library's ten slots. */
@@ -20,6 +21,8 @@ export class Gallery {
   #stage;
   /** @type {Map<string, Tile>} */
   #tiles = new Map();
+  /** The stage's other pictures, by their seats. @type {Map<string, Tile>} */
+  #faces = new Map();
   #page = 0;
   /** The last other person who had the floor, and the last of all. */
   #speaker = "";
@@ -58,31 +61,41 @@ export class Gallery {
 
   /** @param {boolean} asAudience Whether the stage is to be the audience's. */
   draw(asAudience) {
-    const { backstage } = this.#meeting;
+    const { backstage, scene, role, me } = this.#meeting;
     this.#noteSpeaker();
     this.#noteFailure();
     const seats = (this.seats = this.#listSeats());
-    const staged = asAudience || !memory.even || seats.length === 0;
-    const onStage = !staged || (asAudience && backstage) ? undefined : asAudience ? this.#audienceStage() : stageOf(seats, memory.pin, this.#speaker);
+    const obeys = scene && (asAudience || role === "audience");
+    const staged = obeys || asAudience || !memory.even || seats.length === 0;
+    // Somebody whose screen showed their own screen would send a hall of mirrors.
+    const mirrors = scene?.layout === "screen" && scene.from === me?.participant;
+    if (scene && staged && !(asAudience && backstage) && (obeys || !mirrors)) return this.#drawScene(asAudience);
+
+    const pin = scene ? { key: "" } : memory.pin;
+    const onStage = !staged || (asAudience && backstage) ? undefined : asAudience ? this.#audienceStage() : stageOf(seats, pin, this.#speaker);
     // A stage that changes with each speaker leaves the tiles alone, unless that would only show someone twice.
-    const crowded = seats.length > 2 && !onStage?.screen && onStage?.key !== memory.pin.key;
-    const beside = seats.filter((seat) => crowded || seat !== onStage).sort((a, b) => Number(b.screen ?? false) - Number(a.screen ?? false));
+    const crowded = seats.length > 2 && !onStage?.screen && onStage?.key !== pin.key;
+    const shots = onStage?.screen && onStage.video ? this.#shotsOf(undefined, ({ kind, id }) => kind !== "screen" || id === onStage.video?.id) : [];
+    const presenter = shots[1] && this.#seatOf(shots[1], false);
+    const beside = seats.filter((seat) => (crowded || seat !== onStage) && seat !== presenter).sort((a, b) => Number(b.screen ?? false) - Number(a.screen ?? false));
     byId("pictures").classList.toggle("slide", Boolean(onStage?.screen));
     byId("stage").hidden = !staged;
-    byId("gallery").hidden = beside.length === 0;
-    this.#drawStage(onStage);
-    this.#drawPage(beside);
+    byId("gallery").hidden = beside.length === 0 && !presenter;
+    // A presenter's face stays with their slides: first on each page of tiles, or where there are none, on the stage.
+    this.#compose(presenter && byId("gallery").clientWidth === 0 ? shots : [], asAudience);
+    this.#drawStage(onStage, onStage?.key === pin.key);
+    this.#drawPage(beside, presenter);
   }
 
   /** @param {string[]} participants */
   markSpeaking(participants) {
-    for (const { root, seat } of [this.#stage, ...this.#tiles.values()]) {
+    for (const { root, seat } of [this.#stage, ...this.#faces.values(), ...this.#tiles.values()]) {
       root.classList.toggle("speaking", Boolean(seat && !seat.screen && !seat.own && participants.includes(seat.participant)));
     }
   }
 
   close() {
-    for (const tile of [this.#stage, ...this.#tiles.values()]) tile.close();
+    for (const tile of [this.#stage, ...this.#faces.values(), ...this.#tiles.values()]) tile.close();
     this.#meeting.hide(this.#lookout);
   }
 
@@ -141,10 +154,63 @@ export class Gallery {
     ];
   }
 
-  /** @param {Seat | undefined} seat */
-  #drawStage(seat) {
+  /** @type {(scene: Meeting["scene"], counts: (source: import("../src/index.js").Source) => boolean) => Shot[]} */
+  #shotsOf = (scene, counts) => shotsOf(scene, this.#usableSources().filter(counts), this.#meeting.floor?.id ?? 0);
+
+  /**
+   * @param {Shot} shot
+   * @param {boolean} asAudience Whether the person's own picture is to come back through the relay.
+   */
+  #seatOf({ source = 0, participant }, asAudience) {
+    const { sources, floor } = this.#meeting;
+    const key = keyOf(sources.get(source) ?? { kind: "camera", participant });
+    const known = this.seats.find((seat) => seat.key === key || (!asAudience && seat.key === "own" && keyOf({ kind: "camera", participant: seat.participant }) === key));
+    return known ?? seatsOf(this.#usableSources(), [], floor).find((seat) => seat.key === key);
+  }
+
+  /** The audience has the scene alone. Those on stage have all the others beside it. @param {boolean} asAudience */
+  #drawScene(asAudience) {
+    const shots = this.#shotsOf(this.#meeting.scene, () => true);
+    const shown = shots.map((shot) => this.#seatOf(shot, asAudience));
+    const beside = this.#meeting.role === "audience" ? [] : this.seats.filter((seat) => !shown.includes(seat));
+    byId("pictures").classList.toggle("slide", Boolean(shown[0]?.screen));
+    byId("stage").hidden = false;
+    byId("gallery").hidden = beside.length === 0;
+    this.#compose(shots.length > 1 ? shots : [], asAudience);
+    this.#drawStage(shots[0] && isMain(shots[0]) ? shown[0] : undefined, false);
+    this.#drawPage(beside);
+  }
+
+  /**
+   * Gives each shot its place, and draws all but the main one. With none, the stage has one picture.
+   * @param {Shot[]} shots
+   * @param {boolean} asAudience
+   */
+  #compose(shots, asAudience) {
+    const stage = byId("stage");
+    const before = this.#faces;
+    this.#faces = new Map();
+    const roots = shots.map((shot) => {
+      const seat = this.#seatOf(shot, asAudience);
+      const tile = isMain(shot) || !seat ? this.#stage : (before.get(seat.key) ?? new Tile(this.#meeting, this.#togglePin));
+      for (const name of /** @type {const} */ (["x", "y", "size"])) tile.root.style.setProperty(`--${name}`, String(shot[name]));
+      tile.root.classList.toggle("main", isMain(shot));
+      tile.root.classList.toggle("panelist", !shots.some(isMain));
+      if (seat && tile !== this.#stage) {
+        this.#faces.set(seat.key, tile);
+        tile.draw(seat, seat.video && { source: seat.video.id }, false);
+      }
+      return tile.root;
+    });
+    for (const [key, tile] of before) if (!this.#faces.has(key)) tile.close();
+    stage.classList.toggle("composed", shots.length > 0);
+    stage.style.setProperty("--shots", String(shots.length));
+    setChildren(stage, shots.length > 0 ? roots : [this.#stage.root]);
+  }
+
+  /** @param {Seat | undefined} seat @param {boolean} pinned */
+  #drawStage(seat, pinned) {
     const meeting = this.#meeting;
-    const pinned = seat?.key === memory.pin.key;
     const source = seat?.video?.id;
     // Following the floor saves a round trip at each switch. The last speaker stays until the next one plays.
     const follows = source && source === meeting.floor?.id && !pinned;
@@ -153,20 +219,22 @@ export class Gallery {
     this.#stage.draw(shown, follows ? {} : source ? { source, stage: true } : undefined, pinned);
   }
 
-  /** @param {Seat[]} seats */
-  #drawPage(seats) {
+  /** @param {Seat[]} seats @param {Seat} [first] It is on every page. */
+  #drawPage(seats, first) {
     const parent = byId("tiles");
     const box = { width: parent.clientWidth, height: parent.clientHeight };
     const focused = parent.contains(document.activeElement);
     const size = pageSize(mostTiles, Math.min(narrowest, box.width), box);
-    const pages = Math.max(1, Math.ceil(seats.length / size));
+    const kept = first && size > 1 ? [first] : [];
+    const [turning, each] = [first && size === 1 ? [first, ...seats] : seats, size - kept.length];
+    const pages = Math.max(1, Math.ceil(turning.length / each));
     this.#page = (this.#page + pages) % pages;
     byId("pager").classList.toggle("idle", pages === 1);
     setText(byId("page"), `${this.#page + 1} of ${pages}`);
-    parent.style.setProperty("--tile-width", `${tileWidth(Math.min(size, seats.length), box)}px`);
+    parent.style.setProperty("--tile-width", `${tileWidth(Math.min(size, kept.length + turning.length), box)}px`);
 
     const before = this.#tiles;
-    const page = seats.slice(this.#page * size, (this.#page + 1) * size);
+    const page = [...kept, ...turning.slice(this.#page * each, (this.#page + 1) * each)];
     this.#tiles = new Map(page.map(({ key }) => [key, before.get(key) ?? new Tile(this.#meeting, this.#togglePin)]));
     for (const [key, tile] of before) if (!this.#tiles.has(key)) tile.close();
     setChildren(parent, [...this.#tiles.values()].map(({ root }) => root));

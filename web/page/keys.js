@@ -12,6 +12,7 @@ import { panel } from "./panel.js";
 const shortcuts = [
   { key: "h", button: "hand", words: "Raise your hand" },
   { key: "p", button: "open-people", words: "Host controls" },
+  { key: "s", button: "open-scene", words: "Scene" },
   { key: "c", button: "captions", words: "Captions" },
   { key: "g", button: "layout", words: "Gallery or speaker" },
   { key: "f", button: "full-screen", words: "Full screen" },

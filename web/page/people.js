@@ -1,5 +1,6 @@
 import { MeetingError } from "../src/index.js";
 import { Aim, listChanged } from "./aim.js";
+import { isOnAir } from "./airing.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, setChildren, setText } from "./dom.js";
 import { Finder } from "./finder.js";
@@ -136,8 +137,8 @@ export class People {
 
   /** @param {string} participant */
   #isSpotlit(participant) {
-    const { floor, floorPinned, host } = this.#meeting;
-    return floorPinned ? floor?.participant === participant : host.people.listed.some((person) => person.spotlit && person.participant === participant);
+    const { floor, floorPinned, host, scene } = this.#meeting;
+    return floorPinned && !scene ? floor?.participant === participant : host.people.listed.some((person) => person.spotlit && person.participant === participant);
   }
 
   /**
@@ -146,7 +147,7 @@ export class People {
    * @param {boolean} hasNamesake
    */
   #drawRow(person, full, hasNamesake) {
-    const { sources, me, floor } = this.#meeting;
+    const { sources, me, floor, scene } = this.#meeting;
     const { participant } = person;
     const sent = person.present ? [...sources.values()].filter((source) => source.participant === participant) : [];
     const seats = seatsOf(sent, [], floor);
@@ -161,6 +162,7 @@ export class People {
       hasScreen: sent.some(({ kind }) => kind === "screen"),
       hasVideo: Boolean(video),
       spotlit,
+      onAir: scene && isOnAir(scene, participant),
       shown: hasSpotlight(this.#meeting, participant),
       upstaged: spotlit && isUpstaged(sources.values(), participant),
     };

@@ -163,6 +163,7 @@ export class Room {
     byId("screen").hidden = watches || role === "guest" || !navigator.mediaDevices?.getDisplayMedia;
     dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");
     dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? "Show the speaker" : "Show the gallery");
+    byId("layout").hidden = watches && Boolean(this.#meeting.scene);
     byId("from-start").hidden = !watches || !this.#meeting.recording;
     if (!watches) byId("replay", HTMLDialogElement).close(); // a host has brought them on stage
     byId("hand").hidden = role === "host";

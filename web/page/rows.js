@@ -20,6 +20,7 @@ const bans = {
  * @property {boolean} spotlit
  * @property {boolean} shown Whether viewers know of that. It takes a picture, or a seat.
  * @property {boolean} upstaged By somebody else's screen.
+ * @property {boolean} [onAir] Set only while there is a scene.
  * @property {boolean} [backstage]
  * @property {boolean} full Whether the list has everybody who is present.
  */
@@ -36,13 +37,14 @@ export const actions = ["hand", "floor", "screen", "camera", "microphone", "crew
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full, backstage }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full, backstage, onAir }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
   const place = role === "host" ? "Host" : role === "guest" ? (backstage ? "Guest, once live" : "Guest") : onStage ? "On stage" : "In the audience";
   const words = [
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",
+    present && onStage && onAir !== undefined && (onAir ? "on air" : "off air"),
     raised && "hand raised",
     spotlit && (!hasVideo && !shown ? "in the spotlight once their camera is on" : upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
     present && onStage && !hasMicrophone && !muted.includes("microphone") && "microphone off",
@@ -57,7 +59,7 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
  * @param {Context} context
  * @returns {Partial<Record<Action, string | false>>}
  */
-export function actionLabels({ present, role, raised = false, muted = [], removed }, { self, hasVideo, hasCamera, hasScreen, spotlit }) {
+export function actionLabels({ present, role, raised = false, muted = [], removed }, { self, hasVideo, hasCamera, hasScreen, spotlit, onAir }) {
   if (removed) return { remove: "Let back in", ...(spotlit && { floor: "End spotlight" }) };
   return {
     stage: isStaged(role) ? "Move to audience" : role === "audience" && "Bring on stage",
@@ -67,7 +69,7 @@ export function actionLabels({ present, role, raised = false, muted = [], remove
     screen: hasScreen && !self && "Stop screen sharing",
     hand: raised && "Lower hand",
     ...Object.fromEntries(muted.map((kind) => [kind, bans[kind]?.[1]])),
-    floor: spotlit ? "End spotlight" : hasVideo && "Spotlight",
+    floor: spotlit ? "End spotlight" : hasVideo && onAir === undefined && "Spotlight",
     remove: !self && "Remove",
   };
 }

@@ -62,8 +62,8 @@ const newestScreen = (seats) => seats.filter(({ screen }) => screen).sort((a, b)
  * @param {Meeting} meeting
  * @param {string | undefined} participant
  */
-export const hasSpotlight = ({ floor, floorPinned, seats }, participant) =>
-  (floorPinned && floor?.participant === participant) || seats.some((seat) => seat.spotlit && seat.participant === participant);
+export const hasSpotlight = ({ floor, floorPinned, seats, scene }, participant) =>
+  (floorPinned && !scene && floor?.participant === participant) || seats.some((seat) => seat.spotlit && seat.participant === participant);
 
 /**
  * Whether somebody else's screen keeps a person off the stage.

@@ -1,11 +1,13 @@
 // Backstage and live: the holding slide, the hosts' switch, and their look at what the audience sees.
 
+import { airWords, isOnAir } from "./airing.js";
 import { drawHoldingSlide, showPicture } from "./billing.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { Recording } from "./recording.js";
 import { Setup } from "./setup.js";
+import { Switcher } from "./switcher.js";
 import { undecidedWords } from "./words.js";
 
 /** @import { Meeting } from "../src/index.js" */
@@ -27,6 +29,9 @@ export class Show {
   #room;
   #setup;
   #recording;
+  #switcher;
+  /** As last drawn. @type {string | undefined} */
+  #scene;
   /** As last drawn. @type {boolean | undefined} */
   #backstage;
   #wasBackstage = false;
@@ -40,6 +45,7 @@ export class Show {
     this.#meeting = meeting;
     this.#room = room;
     this.#setup = new Setup(meeting);
+    this.#switcher = new Switcher(meeting);
     this.#recording = new Recording(meeting, (words) => room.tell(words), (action, otherwise) => this.#attempt(action, otherwise));
     const timer = setInterval(() => this.#drawSlide(), tickEvery);
     signal.addEventListener("abort", () => clearInterval(timer));
@@ -74,11 +80,24 @@ export class Show {
     dress(byId("preview-audience"), "eye", this.previews ? "Return to your own view" : "See what the audience sees", this.previews ? "on" : "");
     this.#drawSlide();
     this.#setup.draw();
+    this.#drawScene();
     this.#recording.draw();
     if (backstage === this.#backstage) return;
     if (this.#backstage !== undefined) rest(byId("go-live"), noticeSpan);
     if (this.#wasBackstage) this.#room.announce(held ? "The meeting is not live. It will start here by itself." : backstage ? "You are backstage." : "The meeting is live.");
     this.#backstage = backstage;
+  }
+
+  #drawScene() {
+    const meeting = this.#meeting;
+    const { scene, backstage, role, me: { participant = "" } = {} } = meeting;
+    this.#switcher.draw();
+    setText(byId("air-note"), role === "audience" ? "" : airWords(scene, { participant, backstage, shares: Boolean(meeting.published("screen")) }));
+    byId("air-note").classList.toggle("on", !backstage && isOnAir(scene, participant));
+    const before = this.#scene;
+    this.#scene = JSON.stringify(scene);
+    // The names of those who come on air can follow the scene.
+    if (before !== this.#scene && !backstage) setTimeout(() => meeting.scene === scene && meeting.state !== "ended" && this.#room.announce(`On air: ${this.#switcher.words}.`), tickEvery);
   }
 
   #drawSlide() {

@@ -1,3 +1,4 @@
+import { isOnAir, screenIsOnAir } from "./airing.js";
 import { dress, element, icon, setText } from "./dom.js";
 import { statusWords } from "./words.js";
 
@@ -43,7 +44,8 @@ export class Tile {
     if (seat?.track !== this.#track) this.#video.srcObject = seat?.track ? new MediaStream([seat.track]) : null;
     this.#track = seat?.track;
     this.#video.hidden = !seat?.track;
-    this.#caption.hidden = this.#pin.hidden = !seat;
+    this.#caption.hidden = !seat;
+    this.#pin.hidden = !seat || Boolean(meeting.scene);
 
     const { name = "", video } = seat ?? {};
     const status = video && meeting.status(video.id);
@@ -52,6 +54,7 @@ export class Tile {
       vacant: !seat,
       playing: seat?.track || (video && meeting.showing(this.canvas) === video.id),
       stale: status && !status.layer,
+      "off-air": seat && !(seat.screen ? screenIsOnAir : isOnAir)(meeting.scene, seat.participant),
       mirrored: seat?.own && !seat.screen,
     };
     for (const [look, applies] of Object.entries(looks)) this.root.classList.toggle(look, Boolean(applies));
@@ -61,7 +64,7 @@ export class Tile {
     this.#avatar.style.setProperty("--hue", String(hueOf(seat?.participant ?? "")));
     setText(this.#avatar, initialsOf(name));
     setText(this.#name, title);
-    setText(this.#why, !seat ? "Nobody is on stage yet." : video ? statusWords(status, video) : "");
+    setText(this.#why, !seat ? (meeting.scene ? "Nobody is on air just now." : "Nobody is on stage yet.") : video ? statusWords(status, video) : "");
     dress(this.#pin, "pin", `${pinned ? "Unpin" : "Pin"} ${title}`, pinned ? "on" : "");
   }
 

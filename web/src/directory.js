@@ -1,4 +1,4 @@
-/** @import { EventDetails, Hand, Kind, Message, Person, Recording, Role, Seat, Source, Status } from "./protocol.js" */
+/** @import { EventDetails, Hand, Kind, Message, Person, Recording, Role, Scene, Seat, Source, Status } from "./protocol.js" */
 
 /** A new relay has counted those who came with this client within so many milliseconds. */
 const countTime = 5000;
@@ -22,7 +22,7 @@ export class Directory {
   count = 0;
   /** How relays list this client. @type {string | undefined} */
   participant;
-  /** This client's own. @type {{role?: Role, muted: Kind[], backstage?: number, event?: EventDetails, recording?: Recording, over?: boolean, keepsLinks?: boolean, offAir?: boolean}} */
+  /** This client's own. @type {{role?: Role, muted: Kind[], backstage?: number, event?: EventDetails, recording?: Recording, scene?: Scene, over?: boolean, keepsLinks?: boolean, offAir?: boolean}} */
   standing = { muted: [] };
   /** @type {{listed: Hand[], count: number}} */
   hands = { listed: [], count: 0 };
@@ -67,7 +67,7 @@ export class Directory {
         break;
       case "standing":
         this.participant = message.participant;
-        this.standing = { role: message.role, muted: message.muted ?? [], backstage: message.backstage, event: message.event, recording: message.recording, over: message.over, keepsLinks: message.keeps_links, offAir: message.off_air };
+        this.standing = { role: message.role, muted: message.muted ?? [], backstage: message.backstage, event: message.event, recording: message.recording, scene: message.scene, over: message.over, keepsLinks: message.keeps_links, offAir: message.off_air };
         if (message.role === "host") break; // whose new relay replaces both lists
         this.hands = { listed: [], count: 0 };
         this.people = { listed: [], full: false };

@@ -1,7 +1,7 @@
 import { sleep } from "./async.js";
 
 /** @import { Directory } from "./directory.js" */
-/** @import { EventDetails, Kind, Message, Person } from "./protocol.js" */
+/** @import { EventDetails, Kind, Message, Person, Scene } from "./protocol.js" */
 
 /**
  * A host's actions. A participant is the subject of a token. Each action resolves when the relay has
@@ -69,6 +69,11 @@ export class HostControls {
   /** Keeps the floor with a source, or with null lets it follow who speaks. @param {number | null} source */
   async pinFloor(source) {
     await this.#send(source ? { type: "pin_floor", source } : { type: "unpin_floor" });
+  }
+
+  /** Keeps all but a scene from the audience, or with null puts everybody on stage on air. It replaces any pin. @param {Scene | null} scene */
+  setScene(scene) {
+    return this.#rule(undefined, scene ? { type: "set_scene", scene } : { type: "clear_scene" });
   }
 
   /** Takes hosts and speakers out of the audience's sight and hearing. */

@@ -2,6 +2,7 @@ export { checkToken } from "./check.js";
 export { endSession } from "./ending.js";
 export { Meeting } from "./meeting.js";
 export { MeetingError } from "./protocol.js";
+export { isMain, shotsOf } from "./shots.js";
 export { missingFeature } from "./support.js";
 export { readToken } from "./tokens.js";
 
@@ -21,6 +22,8 @@ export { readToken } from "./tokens.js";
 /** @typedef {import("./protocol.js").Person} Person */
 /** @typedef {import("./protocol.js").Relay} Relay */
 /** @typedef {import("./protocol.js").Role} Role */
+/** @typedef {import("./protocol.js").Scene} Scene */
+/** @typedef {import("./shots.js").Shot} Shot */
 /** @typedef {import("./protocol.js").Seat} Seat */
 /** @typedef {import("./protocol.js").SentKind} SentKind */
 /** @typedef {import("./protocol.js").Source} Source */

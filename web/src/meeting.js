@@ -8,6 +8,7 @@ import { storedCursor } from "./posts.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Relays } from "./relays.js";
 import { Session } from "./session.js";
+import { shotsOf } from "./shots.js";
 import { Stalls } from "./stalls.js";
 import { readToken, Tokens } from "./tokens.js";
 import { isSound, kinds } from "./transport.js";
@@ -222,6 +223,16 @@ export class Meeting extends Emitter {
   /** Whether a host has fixed the floor, so that it does not follow who speaks. */
   get floorPinned() {
     return this.#directory.floorPinned;
+  }
+
+  /** What a host has put on air, if anything has been chosen. */
+  get scene() {
+    return this.#directory.standing.scene;
+  }
+
+  /** The pictures that the audience is shown, and where, with or without a scene. */
+  get shots() {
+    return shotsOf(this.scene, [...this.sources.values()], this.#directory.floor);
   }
 
   /** How many people are in the meeting, on all relays. */

@@ -7,7 +7,7 @@ import { MeetingError, reasonOf } from "./protocol.js";
 /** @typedef {{request: Request, reply: Deferred<Message>, onsend?: () => void, sends: number, sentTo?: Home, expired?: boolean}} Order */
 
 /** For each request that undoes another, that other. @type {Record<string, string>} */
-const opposites = { unmute: "mute", readmit: "remove", unpin_floor: "pin_floor", go_live: "go_backstage", stop_recording: "start_recording" };
+const opposites = { unmute: "mute", readmit: "remove", unpin_floor: "pin_floor", clear_scene: "set_scene", go_live: "go_backstage", stop_recording: "start_recording" };
 
 /** What a request decides. @param {Request} request */
 const matterOf = ({ type, participant, kind, key }) => JSON.stringify([opposites[type] ?? type, participant, kind, key]);

@@ -10,7 +10,7 @@
 /** @typedef {{mid: string, kind: SentKind, source?: number, layers?: number, since?: number, waited?: boolean}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
-/** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean}} Seat A session that is on stage, whether or not it sends. */
+/** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean, off_air?: boolean}} Seat A session that is on stage, whether or not it sends. */
 
 /**
  * How a meeting is presented. All of it is untrusted text.
@@ -23,6 +23,14 @@
  * @property {boolean} [open] The meeting begins live, and not backstage.
  * @property {boolean} [record] Going live starts a recording.
  * @property {boolean} [publish] Each recording begins as published. Otherwise it is for hosts alone once its meeting has ended.
+ */
+
+/**
+ * What a host has put on air. The audience neither gets nor hears of anything else.
+ * @typedef {object} Scene
+ * @property {"speaker" | "panel" | "screen" | "clip"} layout
+ * @property {string[]} [people] The participants whose cameras and microphones are on air: up to 12 for a speaker, and else 4.
+ * @property {string} [from] The participant who sends the screen or the clip.
  */
 
 /**
@@ -139,6 +147,7 @@
  * @property {boolean} [off_air]
  * @property {Recording} [recording]
  * @property {EventDetails} [event]
+ * @property {Scene} [scene]
  * @property {Seat[]} [seats]
  * @property {number[]} [vacated]
  * @property {Hand[]} [hands]

@@ -21,7 +21,6 @@ const widestSkew = 10 * time.Second
 type arbiter struct {
 	*tables
 	directory *directory
-	pins      map[string]pin // by meeting
 }
 
 // choice is a source that was chosen to speak. The newest wins, then the highest id.

@@ -36,7 +36,7 @@ func (a *arbiter) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displa
 		m.claimedBy = made
 		for _, w := range m.watches {
 			if w.Records { // it dates pictures by the claim
-				a.emit(w.tap, m.speakerEvent())
+				a.emit(w.tap, a.speakerEvent(m))
 			}
 		}
 	}

@@ -223,7 +223,7 @@ func (fw *forwarder) announce(s *source) {
 	}
 	var fresh feed.SourceChanged
 	if e.state != ended {
-		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !fw.Mesh.Reachable(e.home)}
+		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !fw.Mesh.Reachable(e.home), OffAir: fw.offAir(e)}
 	}
 	if fresh == s.announced {
 		return

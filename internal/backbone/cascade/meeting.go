@@ -41,6 +41,7 @@ type meeting struct {
 	claimedBy     mono.Time   // when claim had been made, at the latest
 	ownClaim      askedChoice // of those made here, the last to be asked for
 	speakerPinned bool        // as the taps were told
+	speakerOffAir bool        // so they were told of nobody
 }
 
 type watch struct {
@@ -135,6 +136,9 @@ func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 
 // greet tells a new tap all that is known.
 func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
+	if n.pins[m.name].IsScene() {
+		n.emit(tap, n.sceneEvent(m))
+	}
 	for _, e := range m.entries.All() {
 		if e.source == nil || e.source.announced.ID == 0 {
 			continue
@@ -148,7 +152,7 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 		}
 	}
 	if m.activeSpeaker != 0 {
-		n.emit(tap, m.speakerEvent())
+		n.emit(tap, n.speakerEvent(m))
 	}
 	if m.heads.total != 0 {
 		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.heads.total})

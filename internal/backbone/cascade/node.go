@@ -64,13 +64,13 @@ func (s *peerSet) remove(n *neighbour) { s.Tickets = s.Without(n.Ticket()) }
 
 // New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
-	t := &tables{emit: emit}
+	t := &tables{emit: emit, pins: map[string]pin{}}
 	n := &Node{
 		tables: t, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {},
 		OnSender: func(string, string, bool) {}, onSeat: func(string, protocol.Seat, bool) {},
 	}
 	n.directory = &directory{tables: t, observer: n}
-	n.arbiter = &arbiter{tables: t, directory: n.directory, pins: map[string]pin{}}
+	n.arbiter = &arbiter{tables: t, directory: n.directory}
 	n.headCounter = &headCounter{tables: t, directory: n.directory, arbiter: n.arbiter}
 	n.forwarder = &forwarder{tables: t, directory: n.directory}
 	n.inquirer = &inquirer{tables: t, directory: n.directory, forwarder: n.forwarder}

@@ -20,11 +20,15 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 	if n.pins[meeting] == (pin{choice, version}) {
 		return
 	}
+	staged := choice.IsScene() || n.pins[meeting].IsScene()
 	n.pins[meeting] = pin{choice, version}
 	if version == 0 {
 		delete(n.pins, meeting)
 	}
 	if m := n.meetings.Get(meeting); m != nil {
+		if staged {
+			n.changeScene(m)
+		}
 		n.holdPin(now, m)
 		n.tellSeats(m)
 	}
@@ -33,7 +37,7 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 // pinned is the listed source that the pin is on, or nil. Of a sender's several cameras it is a studio's that is on air, then one in reach, then one that does not yield, then the one that was named, then the newest.
 func (a *arbiter) pinned(m *meeting) (best *entry) {
 	p := a.pins[m.name]
-	if p.Source == 0 {
+	if p.Source == 0 && !p.IsScene() {
 		return nil
 	}
 	better := func(e, than *entry) bool {
@@ -56,10 +60,10 @@ func (a *arbiter) pinned(m *meeting) (best *entry) {
 	return best
 }
 
-// pinnedAgainst reports whether another source, which is live and in reach, has been pinned.
+// pinnedAgainst reports whether a source is off air, or another, which is live and in reach, has been pinned.
 func (a *arbiter) pinnedAgainst(e *entry) bool {
 	pinned := a.pinned(e.meeting)
-	return pinned != nil && pinned != e && !a.senderAbsent(pinned)
+	return a.offAir(e) || pinned != nil && pinned != e && !a.senderAbsent(pinned)
 }
 
 // holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere. It tells the taps if the active speaker's pin has come or gone.
@@ -67,7 +71,8 @@ func (a *arbiter) holdPin(now mono.Time, m *meeting) {
 	if e := a.pinned(m); e != nil && e.ID != m.activeSpeaker {
 		a.claimSpeaker(now, now, media.KeyOf(m.name, e.ID))
 	}
-	if m.speakerPinned != a.speakerIsPinned(m) {
+	a.fillFloor(now, m)
+	if told := a.speakerEvent(m); m.speakerPinned != told.Pinned || m.speakerOffAir != (told.Source != m.activeSpeaker) {
 		a.tellSpeaker(m)
 	}
 }
@@ -78,13 +83,15 @@ func (a *arbiter) speakerIsPinned(m *meeting) bool {
 }
 
 func (a *arbiter) tellSpeaker(m *meeting) {
-	m.speakerPinned = a.speakerIsPinned(m)
-	a.tell(m, m.speakerEvent())
+	event := a.speakerEvent(m)
+	m.speakerPinned, m.speakerOffAir = event.Pinned, event.Source != m.activeSpeaker
+	a.tell(m, event)
 }
 
-func (m *meeting) speakerEvent() feed.ActiveSpeakerChanged {
-	if m.activeSpeaker == 0 {
+// speakerEvent names nobody who is off air.
+func (a *arbiter) speakerEvent(m *meeting) feed.ActiveSpeakerChanged {
+	if holder := m.holder(); m.activeSpeaker == 0 || holder != nil && a.offAir(holder) {
 		return feed.ActiveSpeakerChanged{Meeting: m.name}
 	}
-	return feed.ActiveSpeakerChanged{Meeting: m.name, Source: m.activeSpeaker, Pinned: m.speakerPinned, Claim: m.claim.at, Since: m.claimedBy}
+	return feed.ActiveSpeakerChanged{Meeting: m.name, Source: m.activeSpeaker, Pinned: a.speakerIsPinned(m), Claim: m.claim.at, Since: m.claimedBy}
 }

@@ -18,6 +18,7 @@ type tables struct {
 	meetings   ordered.Map[string, *meeting]
 	tended     ordered.Map[string, *meeting] // all but those that are nothing but interest
 	sources    ordered.Map[media.SourceKey, *source]
+	pins       map[string]pin // by meeting
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]

@@ -7,13 +7,17 @@ import (
 	"trunkline/protocol"
 )
 
-// Pin is a host's choice of who keeps the floor. The zero Pin leaves the floor free.
+// Pin is a host's choice of who keeps the floor, or of a scene (scene.go). The zero Pin leaves the floor free.
 //
 // A camera's pin is on its sender, so it holds for any camera of theirs. A screen's is on that one share.
 type Pin struct {
 	Source protocol.SourceID
 	sender [16]byte // of a camera
 	since  uint64   // of a screen: when its share began
+
+	Layout protocol.Layout // of a scene
+	from   Mark
+	people [protocol.MaxOnAir]Mark
 }
 
 // The tags of a Pin. They are on disk.
@@ -21,6 +25,9 @@ const (
 	pinSource tagged.Tag = iota + 1
 	pinSender
 	pinSince
+	pinLayout
+	pinFrom
+	pinPeople
 )
 
 // PinOf is the pin on a listed camera or screen.
@@ -44,6 +51,9 @@ func (p Pin) On(participant string) bool {
 
 // Holds reports whether the pin is on a listed source.
 func (p Pin) Holds(source protocol.SourceID, kind Kind, participant string, since uint64) bool {
+	if p.IsScene() {
+		return p.sceneHolds(kind, participant)
+	}
 	if p.sender != [16]byte{} {
 		return kind == Camera && p.On(participant)
 	}
@@ -56,7 +66,14 @@ func (p Pin) Encode() string {
 	if p.sender != [16]byte{} {
 		w = w.Bytes(pinSender, p.sender[:])
 	}
-	return string(w.Uint(pinSince, p.since))
+	var people []byte
+	for _, mark := range p.marks() {
+		people = append(people, mark[:]...)
+	}
+	if p.Layout.HasContent() {
+		w = w.Bytes(pinFrom, p.from[:])
+	}
+	return string(w.Uint(pinSince, p.since).Text(pinLayout, string(p.Layout)).Bytes(pinPeople, people))
 }
 
 // DecodePin gives the zero Pin for bytes that are not one.
@@ -65,8 +82,13 @@ func DecodePin(encoded string) Pin {
 	if !whole {
 		return Pin{}
 	}
-	p := Pin{Source: protocol.SourceID(f.Uint32(pinSource)), since: f.Uint(pinSince)}
+	p := Pin{Source: protocol.SourceID(f.Uint32(pinSource)), since: f.Uint(pinSince), Layout: protocol.Layout(f.Text(pinLayout))}
 	copy(p.sender[:], f.Bytes(pinSender))
+	copy(p.from[:], f.Bytes(pinFrom))
+	people := f.Bytes(pinPeople)
+	for i := range p.people {
+		people = people[copy(p.people[i][:], people):]
+	}
 	return p
 }
 

@@ -24,6 +24,8 @@ type Video interface {
 	Playing(camera protocol.SourceID) (protocol.Layer, *rewrite.Video)
 	// Uses reports whether a source's cursor is in use.
 	Uses(id protocol.SourceID) bool
+	// Crew reports whether the client also has what is off air.
+	Crew() bool
 }
 
 // Config describes a Listener.
@@ -123,7 +125,7 @@ func (l *Listener) Gather(now mono.Time, packets []Packet, overhead int, redunda
 	k := &l.meeting.mix
 	for l.next = max(l.next, k.count-min(k.count, soundsKept)); l.next < k.count; l.next++ {
 		next := &k.ring[l.next%soundsKept]
-		if now.Sub(next.at) > soundLife || !next.isFor(l.Participant) || l.mayHaveHeard(now, next.source, next.packet) {
+		if now.Sub(next.at) > soundLife || !next.isFor(l.Participant) || !l.mayHear(next) || l.mayHaveHeard(now, next.source, next.packet) {
 			continue
 		}
 		if s := l.slotFor(now, next.source); s != nil {
@@ -131,6 +133,16 @@ func (l *Listener) Gather(now mono.Time, packets []Packet, overhead int, redunda
 		}
 	}
 	return packets
+}
+
+// mayHear keeps from the audience what was said off air, also if its speaker has come on air since.
+func (l *Listener) mayHear(h *queued) bool {
+	return !h.offAir && !h.source.OffAir || l.Video.Crew()
+}
+
+// isOwed reports whether a microphone is for this listener.
+func (l *Listener) isOwed(src *Source) bool {
+	return src.Participant != l.Participant && (!src.OffAir || l.Video.Crew())
 }
 
 func (l *Listener) mayHaveHeard(now mono.Time, src *Source, packet *media.Packet) bool {
@@ -175,7 +187,7 @@ func (l *Listener) slotFor(now mono.Time, src *Source) *slot {
 // Rate is that of the voices that have been heard lately.
 func (l *Listener) Rate() (rate units.Rate) {
 	for i := range l.slots {
-		if src := l.slots[i].source; src != nil && src.Listed {
+		if src := l.slots[i].source; src != nil && src.Listed && l.isOwed(src) {
 			rate += src.Rates[protocol.Low]
 		}
 	}

@@ -94,6 +94,7 @@ type queued struct {
 	sound  media.Sound
 	at     mono.Time
 	masker *Source // if set, only its own participant is to get the packet
+	offAir bool    // when it came
 }
 
 func (h *queued) isFor(participant string) bool {
@@ -148,7 +149,7 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	if !audible {
 		return
 	}
-	h := queued{src, packet, sound, now, masker}
+	h := queued{src, packet, sound, now, masker, src.OffAir}
 	if masker == nil {
 		m.wake(now, m.places)
 	} else if !m.wakeFor(now, &h) {
@@ -178,7 +179,7 @@ func (v *voice) hear(now mono.Time, level media.Level) {
 
 // mask returns the voice that masks another, or nil, and whether anybody could still hear that other.
 func (k *mix) mask(now mono.Time, src *Source) (masker *Source, audible bool) {
-	if src.Voice.Measured {
+	if src.Voice.Measured || src.OffAir {
 		return nil, true
 	}
 	masked := k.loudest.masks(now, src)
@@ -194,7 +195,7 @@ func (k *mix) mask(now mono.Time, src *Source) (masker *Source, audible bool) {
 
 // masks takes a voice into account, and reports whether it could not be heard beside the leader.
 func (l *leader) masks(now mono.Time, src *Source) bool {
-	if l.Source == nil || l.Voice.Measured || now.Sub(l.voice.peakAt) > wordGap || src.voice.fadesAt > l.voice.fadesAt {
+	if l.Source == nil || l.Voice.Measured || l.OffAir || now.Sub(l.voice.peakAt) > wordGap || src.voice.fadesAt > l.voice.fadesAt {
 		l.Source = src
 	}
 	return src.voice.fadesAt.Add(maskedBy) <= l.voice.fadesAt

@@ -21,7 +21,7 @@ func (l *Listener) TellGivenUp(givenUp bool) {
 	if !givenUp || l.stopped != nil {
 		return
 	}
-	if i := slices.IndexFunc(l.meeting.listed, func(src *Source) bool { return src.voice.wanted && src.Participant != l.Participant }); i >= 0 {
+	if i := slices.IndexFunc(l.meeting.listed, func(src *Source) bool { return src.voice.wanted && l.isOwed(src) }); i >= 0 {
 		l.stopped = l.meeting.listed[i]
 		l.Outbox.Tell(l.stopped.Key.ID, notice.Status{Layer: media.NoLayer, Reason: protocol.Overloaded})
 	}
@@ -36,7 +36,7 @@ func (l *Listener) TellUnreachable(now mono.Time) {
 	l.reviewAt = now.Add(notice.ReviewInterval)
 	for _, src := range m.listed {
 		id := src.Key.ID
-		switch lost := src.voice.wanted && src.Participant != l.Participant && src.outOfReach(now); {
+		switch lost := src.voice.wanted && l.isOwed(src) && src.outOfReach(now); {
 		case src == l.stopped: // that status has replaced this one
 			delete(l.unreached, id)
 		case lost && !l.unreached[id]:

@@ -72,7 +72,7 @@ func (e *Entry) ConfirmLiveness(now mono.Time, event feed.Vouched) {
 			delete(mb.bareEnds, e.Key.ID)
 		}
 		mb.awaitNewsOfEnd(e, event.Cut)
-		if !mb.mayKnowOf(e) {
+		if !mb.mayKnowOf(e) || !mb.Sees(e) {
 			continue
 		}
 		if !mb.listOwed || !mb.tellWholeList(now) {

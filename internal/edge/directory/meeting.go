@@ -78,19 +78,23 @@ func (m *Meeting) Entry(id protocol.SourceID) *Entry {
 	return e
 }
 
-// list is the full list, for a client that may know of every source.
-func (m *Meeting) list() *notice.Notice {
+// list is the full list, for a client that may know of every source that it sees.
+func (mb *Member) list() *notice.Notice {
+	m, all := mb.meeting, func(*Entry) bool { return true }
+	if slices.ContainsFunc(m.Listed, func(e *Entry) bool { return e.OffAir && mb.Sees(e) }) {
+		return mb.listOf(all)
+	}
 	if m.directory == nil {
-		m.directory = m.listOf(func(*Entry) bool { return true })
+		m.directory = mb.listOf(all)
 	}
 	return m.directory
 }
 
-// listOf is a full list of the sources that a client may know of.
-func (m *Meeting) listOf(mayKnowOf func(*Entry) bool) *notice.Notice {
+// listOf is a full list of the sources that a client sees and may know of.
+func (mb *Member) listOf(mayKnowOf func(*Entry) bool) *notice.Notice {
 	message := protocol.Message{Type: protocol.Sources, Full: true}
-	for _, e := range m.Listed {
-		if mayKnowOf(e) {
+	for _, e := range mb.meeting.Listed {
+		if mb.Sees(e) && mayKnowOf(e) {
 			message.Sources = append(message.Sources, e.describe())
 		}
 	}
@@ -166,6 +170,7 @@ type Change struct {
 	Codec     bool // is new
 	Restarted bool // it has a new incarnation: call Entry.Restart
 	Layers    bool // other ones can be had now. A mere change of rates is none.
+	Airing    bool // it has come on air, or gone off it
 }
 
 // ChangeSource updates a source's entry, and tells the members that may know of it.
@@ -180,6 +185,7 @@ func (m *Meeting) ChangeSource(now mono.Time, event feed.SourceChanged) (*Entry,
 	change := Change{
 		Listed: !wasListed, Codec: !wasListed || before.Codec != event.Codec, Restarted: !wasListed || before.Incarnation != event.Incarnation,
 		Layers: otherLayers || before.Withheld != event.Withheld || before.Unreachable != event.Unreachable,
+		Airing: before.OffAir != event.OffAir,
 	}
 	if change.Listed {
 		m.Listed, e.ListedAt = append(m.Listed, e), now
@@ -190,10 +196,14 @@ func (m *Meeting) ChangeSource(now mono.Time, event feed.SourceChanged) (*Entry,
 		m.directory = nil
 		listing := e.listing()
 		for _, mb := range m.members {
-			if mb.mayKnowOf(e) {
+			if mb.Sees(e) && mb.mayKnowOf(e) {
 				mb.Outbox.Send(listing)
 			}
 		}
+	}
+	if change.Airing && wasListed {
+		m.directory = nil
+		m.tellAiring(e)
 	}
 	return e, change
 }
@@ -207,10 +217,11 @@ func (m *Meeting) RemoveSource(event feed.SourceGone) *Entry {
 	e.Listed, e.vouching, m.directory = false, vouching{}, nil
 	e.Unreachable = e.Unreachable && !event.Ended
 	m.Listed = slices.DeleteFunc(m.Listed, func(other *Entry) bool { return other == e })
-	message := protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{event.ID}}
-	if event.Incarnation > 0 {
-		message.GoneIn = map[protocol.SourceID]uint32{event.ID: event.Incarnation}
+	news := ending(event.ID, event.Incarnation)
+	for _, mb := range m.members {
+		if mb.Sees(e) {
+			mb.Outbox.Send(news)
+		}
 	}
-	m.tellAll(notice.New(message))
 	return e
 }

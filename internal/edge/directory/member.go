@@ -26,6 +26,8 @@ type Client struct {
 	View   View
 	Head   feed.Head
 	Sender bool
+	// Crew says that it also has what is off air.
+	Crew bool
 	// ArrivedAt is when it came from another relay or room, or zero.
 	ArrivedAt mono.Time
 	// GoneIn has the incarnations in which it has seen sources end.
@@ -46,7 +48,7 @@ type Member struct {
 // Admit tells a client of the meeting. One that resumes keeps its old list until this shard's can
 // be whole: an empty one would make it drop its view.
 func (m *Meeting) Admit(now mono.Time, client Client, gone []protocol.SourceID) *Member {
-	mb := &Member{Client: client, listOwed: client.ArrivedAt != 0, bareEnds: bareEnds{}}
+	mb := &Member{Client: client, meeting: m, listOwed: client.ArrivedAt != 0, bareEnds: bareEnds{}}
 	for _, id := range gone {
 		if mb.GoneIn[id] == 0 {
 			mb.bareEnds[id] = 0
@@ -55,7 +57,7 @@ func (m *Meeting) Admit(now mono.Time, client Client, gone []protocol.SourceID) 
 	if mb.listOwed {
 		m.resumed++
 	} else {
-		mb.Outbox.Send(m.list())
+		mb.Outbox.Send(mb.list())
 	}
 	m.add(now, mb)
 	return mb
@@ -64,9 +66,9 @@ func (m *Meeting) Admit(now mono.Time, client Client, gone []protocol.SourceID) 
 // AdmitFrom admits the member of another room, which has yet to leave that. It may have seen any source go,
 // so its list is emptied, and is filled as homes vouch for their sources.
 func (m *Meeting) AdmitFrom(now mono.Time, other *Member) *Member {
-	mb := &Member{Client: other.Client, bareEnds: other.bareEnds}
+	mb := &Member{Client: other.Client, meeting: m, bareEnds: other.bareEnds}
 	mb.ArrivedAt = now
-	mb.Outbox.Send(m.listOf(mb.mayKnowOf))
+	mb.Outbox.Send(mb.listOf(mb.mayKnowOf))
 	m.add(now, mb)
 	m.NoteMove(now)
 	return mb
@@ -76,7 +78,7 @@ func (m *Meeting) add(now mono.Time, mb *Member) {
 	if len(m.members) == 0 {
 		m.openedAt = now
 	}
-	mb.meeting, mb.omitted = m, omitted{}
+	mb.omitted = omitted{}
 	m.members = append(m.members, mb)
 	m.heads.Count(mb.Head, +1)
 	m.tellWatch() // at once, since a Publish must follow its Watch
@@ -129,12 +131,12 @@ func (mb *Member) tellWholeList(now mono.Time) bool {
 	switch {
 	case now.Sub(m.openedAt) < gather:
 		return false
-	case !slices.ContainsFunc(m.Listed, func(e *Entry) bool { return !mb.mayKnowOf(e) }):
-		mb.Outbox.Send(m.list())
+	case !slices.ContainsFunc(m.Listed, func(e *Entry) bool { return mb.Sees(e) && !mb.mayKnowOf(e) }):
+		mb.Outbox.Send(mb.list())
 	case now.Sub(mb.ArrivedAt) < gather:
 		return false
 	default:
-		mb.Outbox.Send(m.listOf(mb.mayKnowOf))
+		mb.Outbox.Send(mb.listOf(mb.mayKnowOf))
 		mb.noteOmitted(now)
 		mb.tellOfNobody()
 	}

@@ -25,7 +25,7 @@ func (t *track) contenders(holder *directory.Entry) (holders uint8, all []conten
 	all = []contender{{id: t.source.ID, loudness: t.source.Voice.Loudness}}
 	for _, e := range t.pub.Meeting.Listed {
 		switch voice := &e.Voice; {
-		case voice.Loudness == 0 || e.Unreachable:
+		case voice.Loudness == 0 || e.Unreachable || e.OffAir:
 		case e.Key == t.key:
 			all[0].region, all[0].began = voice.Region, voice.Began
 		case holder != nil && e.Participant == holder.Participant:

@@ -166,7 +166,7 @@ func (v *layout) slotOf(id protocol.SourceID) *slot {
 func (v *layout) listPicks() []pick {
 	picks := v.timer.scheduler.picks[:0]
 	add := func(tile protocol.Tile, stage bool) {
-		if tile.Source != 0 && !slices.ContainsFunc(picks, func(p pick) bool { return p.Source == tile.Source }) {
+		if tile.Source != 0 && !slices.ContainsFunc(picks, func(p pick) bool { return p.Source == tile.Source }) && !v.refusesOffAir(tile.Source) {
 			tile.Layer = min(tile.Layer, protocol.High)
 			picks = append(picks, pick{Tile: tile, stage: stage})
 		}

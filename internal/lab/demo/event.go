@@ -20,7 +20,7 @@ const eventMeeting = "town-hall"
 func (b *boxOffice) setUp(ctx context.Context, site string) error {
 	event, _ := json.Marshal(protocol.Event{ // of plain data
 		Title: "Quarterly town hall", Starts: time.Now().Add(10 * time.Minute).Truncate(5 * time.Minute), Logo: "http://" + site + "/page/icon.svg",
-		Message: "Join as its host in another tab, and press Go live.",
+		Message: "Join as its host in other tabs, choose a scene, and press Go live.",
 	})
 	bearer, err := token.IssueAdmin(b.cluster.Key, token.Admin, time.Now().Add(time.Minute))
 	for _, relay := range b.cluster.URLs() {

@@ -78,7 +78,7 @@ func NewHub(config HubConfig) *Hub {
 func (h *Hub) counting(send func(feed.Request)) func(feed.Request) {
 	fed := map[string]bool{}
 	return func(request feed.Request) {
-		send(request)
+		defer send(request) // after the scene is known, or known to be unknown
 		watch, is := request.(feed.Watch)
 		if !is || h.config.Use == nil || fed[watch.Meeting] == watch.Open() {
 			return

@@ -226,7 +226,9 @@ func (s *Service) deliver(events []feed.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range s.recorders {
-		r.events = append(r.events, events...)
+		for _, event := range events {
+			r.events = append(r.events, feed.ForAudience(event))
+		}
 	}
 }
 

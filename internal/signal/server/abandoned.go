@@ -80,7 +80,7 @@ func (r freshRulings) Submit(request moderation.Request, done func(moderation.Ou
 var overruling = []protocol.Type{
 	protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting,
 	protocol.PinFloor, protocol.UnpinFloor, protocol.TakeFloor, protocol.GoBackstage, protocol.GoLive, protocol.SetEvent, protocol.LowerHand,
-	protocol.StartRecording, protocol.StopRecording,
+	protocol.StartRecording, protocol.StopRecording, protocol.SetScene, protocol.ClearScene,
 }
 
 func overrules(in signalling.Input) bool { return slices.Contains(overruling, in.Message.Type) }

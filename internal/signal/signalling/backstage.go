@@ -53,7 +53,7 @@ func describeStanding(kind protocol.Type, standing moderation.Standing) *protoco
 
 func toldAlike(a, b moderation.Standing) bool {
 	return a.Role == b.Role && slices.Equal(a.Withheld(), b.Withheld()) && a.Backstage == b.Backstage && a.Event == b.Event && a.Recording == b.Recording &&
-		a.Over == b.Over && a.KeepsLinks == b.KeepsLinks && a.OffAir == b.OffAir
+		a.Over == b.Over && a.KeepsLinks == b.KeepsLinks && a.OffAir == b.OffAir && a.Scene.Equal(b.Scene)
 }
 
 // find looks for people on every relay, for a host.

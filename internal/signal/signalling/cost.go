@@ -68,7 +68,8 @@ func (c *Conn) meterCostly(m *protocol.Message) *refusal {
 	heardByAll := m.Type == protocol.Publish || m.Type == protocol.TakeFloor || m.Type == protocol.PinFloor || m.Type == protocol.UnpinFloor
 	staging := m.Type == protocol.GoBackstage || m.Type == protocol.GoLive || m.Type == protocol.SetEvent || m.Type == protocol.Find
 	recording := m.Type == protocol.StartRecording || m.Type == protocol.StopRecording
-	if (heardByAll || staging || recording || m.Token != "") && !c.node.allow(c.costly) {
+	scene := m.Type == protocol.SetScene || m.Type == protocol.ClearScene
+	if (heardByAll || staging || scene || recording || m.Token != "") && !c.node.allow(c.costly) {
 		return refusedCostly
 	}
 	return nil

@@ -131,6 +131,7 @@ type Media interface {
 	SetView(protocol.View)
 	Publish([]protocol.Publication)
 	SetPhase(media.Phase, []protocol.Publication)
+	SetCrew(bool)
 	Barrier(done func())
 	ExpectSpeaker(protocol.SourceID)
 	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64)

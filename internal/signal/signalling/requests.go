@@ -59,7 +59,8 @@ func (s *clientSession) handle(r request) *refusal {
 	case protocol.Renew:
 		return s.renew(m)
 	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting,
-		protocol.GoBackstage, protocol.GoLive, protocol.SetEvent, protocol.LowerHand, protocol.StartRecording, protocol.StopRecording:
+		protocol.GoBackstage, protocol.GoLive, protocol.SetEvent, protocol.LowerHand, protocol.StartRecording, protocol.StopRecording,
+		protocol.SetScene, protocol.ClearScene:
 		return s.rule(m, media.Pin{}, r.readAt)
 	default:
 		return s.takePart(r)

@@ -143,6 +143,9 @@ func (c *Conn) review() {
 		s.changePhase()
 		return
 	}
+	if s.seating.wanted && now.Role.IsCrew() != before.Role.IsCrew() && now.Scene != nil {
+		s.watchSeats()
+	}
 	s.sit()
 	if toldAlike(now, before) {
 		return
@@ -155,10 +158,14 @@ func (s *clientSession) tellStanding() {
 	if s.standing.Rehearses() && s.goingOffAir > 0 { // tellOffAir follows
 		return
 	}
+	s.media.SetCrew(s.standing.Role.IsCrew())
 	s.withheld.note(s.standing)
 	s.withheld.noteTold(s.standing)
 	told := describeStanding(protocol.Standing, s.standing)
 	told.Participant = s.claims.Subject
+	if !s.standing.Held() {
+		told.Scene = s.standing.Scene
+	}
 	s.conn.send(told)
 	s.watchList(s.standing.Role == protocol.Host)
 }

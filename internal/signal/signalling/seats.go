@@ -35,22 +35,31 @@ func (n *Node) withStage(meeting string, change func(*stage)) {
 // SetSeat takes what any relay has given to Sit. It may be repeated.
 func (n *Node) SetSeat(meeting string, seat protocol.Seat, taken bool) {
 	n.withStage(meeting, func(s *stage) {
-		news := &protocol.Message{Type: protocol.Seats}
-		switch before := s.seats.Get(seat.ID); {
+		before := s.seats.Get(seat.ID)
+		switch {
 		case taken && before != seat:
 			s.seats.Set(seat.ID, seat)
-			news.Seats = []protocol.Seat{seat}
 		case !taken && before != protocol.Seat{}:
 			s.seats.Delete(seat.ID)
-			news.Vacated = []uint32{seat.ID}
 		default:
 			return
 		}
-		text := Encode(news)
+		news := &protocol.Message{Type: protocol.Seats, Seats: []protocol.Seat{seat}}
+		vacated := &protocol.Message{Type: protocol.Seats, Vacated: []uint32{seat.ID}}
+		text, vacatedText := Encode(news), Encode(vacated)
 		for c := range s.audience.All() {
-			c.socket.Send(news, text)
+			if taken && c.session.sees(seat) {
+				c.socket.Send(news, text)
+			} else if before != (protocol.Seat{}) && c.session.sees(before) {
+				c.socket.Send(vacated, vacatedText)
+			}
 		}
 	})
+}
+
+// sees keeps a seat that is off air from the audience.
+func (s *clientSession) sees(seat protocol.Seat) bool {
+	return !seat.OffAir || s.standing.Role.IsCrew()
 }
 
 // watchSeats sends the client the seats, and from now on each change.
@@ -64,7 +73,9 @@ func (s *clientSession) watchSeats() {
 		stage.audience.Set(s.conn, struct{}{})
 		all := &protocol.Message{Type: protocol.Seats, Full: true}
 		for _, seat := range stage.seats.All() {
-			all.Seats = append(all.Seats, seat)
+			if s.sees(seat) {
+				all.Seats = append(all.Seats, seat)
+			}
 		}
 		s.conn.send(all)
 	})

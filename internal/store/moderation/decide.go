@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"trunkline/internal/store/moderation/decision"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A request's relay has the leader judge it (draft.go), and then issues what has been committed, to learn who is unreached.
@@ -44,6 +46,8 @@ func (s *Store) prepare(r Request, done func(Outcome)) (*deciding, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
+	case r.Type == protocol.SetScene:
+		d.asked.Document, _ = json.Marshal(r.Scene) // of plain data
 	case w.Topic == ledger.Ended && !r.IfSeen: // a host has seen the version of any ruling, which must not date the ending
 		d.asked.Seen = ledger.Date(r.Entry.Generation)
 	}

@@ -27,6 +27,8 @@ func (s *Store) draft(now mono.Time, r decision.Request) (ledger.Draft, error) {
 		return s.ledger.DraftEnding(now, w, r.Known, token.ClockSkew)
 	case ledger.Recording:
 		return s.draftRecording(now, w, r.Region)
+	case ledger.Pinned:
+		return s.draftPin(now, w, r)
 	case ledger.Backstage:
 		return s.draftStaging(now, w, r.Region)
 	case ledger.Event, ledger.Access:

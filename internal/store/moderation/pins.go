@@ -39,6 +39,9 @@ func (s *Store) tellPin(now mono.Time, meeting string) {
 	if !reading.Stands || !s.followsPin(meeting) {
 		reading = Reading{}
 	}
+	if s.unfetched.Get(meeting) {
+		reading = Reading{Version: 1, Pin: media.NobodyOnAir}
+	}
 	s.config.Pinned(meeting, reading.Version, reading.Pin)
 }
 

@@ -18,6 +18,7 @@ type Reading struct {
 	// Stands is false if there is no ruling, or it has lapsed or was set aside by an ending. Yes is then false too.
 	Stands, Yes bool
 	Pin         media.Pin
+	Scene       *protocol.Scene // that the Pin is
 	// Role is the one that a ruling gives.
 	Role protocol.Role
 }
@@ -45,6 +46,7 @@ func (s *Store) read(now mono.Time, q ledger.Question) Reading {
 	}
 	if reading.Yes && q.Topic == ledger.Pinned {
 		reading.Pin = media.DecodePin(ruling.Value)
+		reading.Scene = s.sceneIn(q.Meeting, reading.Pin)
 	}
 	return reading
 }

@@ -66,6 +66,8 @@ func (r Request) write() (ledger.Write, error) {
 		w.Value = strings.TrimLeftFunc(r.Name, unicode.IsControl)
 	case r.Type == protocol.PinFloor:
 		w.Value = r.Pin.Encode()
+	case r.Type == protocol.SetScene || r.Type == protocol.ClearScene:
+		w.Value = sceneValue(r.Message)
 	}
 	return w, nil
 }
@@ -97,6 +99,10 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 		return ledger.Question{Meeting: meeting, Topic: ledger.Ended}, true, nil
 	case protocol.PinFloor, protocol.UnpinFloor:
 		return pinOf(meeting), request.Type == protocol.PinFloor, nil
+	case protocol.SetScene:
+		return pinOf(meeting), true, request.Scene.Check()
+	case protocol.ClearScene:
+		return pinOf(meeting), false, nil
 	case protocol.GoBackstage, protocol.GoLive:
 		return ledger.Question{Meeting: meeting, Topic: ledger.Backstage}, request.Type == protocol.GoBackstage, nil
 	case protocol.StartRecording, protocol.StopRecording:

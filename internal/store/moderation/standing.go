@@ -28,6 +28,7 @@ type Standing struct {
 	LoweredUpTo uint64
 	Event       *protocol.Event // shared
 	Recording   protocol.Recording
+	Scene       *protocol.Scene
 	// Over, KeepsLinks and OffAir are protocol.Message's. The store never sets the last.
 	Over, KeepsLinks, OffAir bool
 	staging
@@ -51,6 +52,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	standing := s.ruledOn(claims)
 	standing.staging, standing.Event = s.stagingOf(s.driver.Now(), claims.Meeting), s.eventOf(claims.Meeting)
 	standing.Recording, standing.Listing = s.toldRecording(claims.Meeting, claims.Role), s.listingOf(claims)
+	standing.Scene = s.sceneOf(s.driver.Now(), claims.Meeting)
 	standing.Over, standing.KeepsLinks = s.isOver(claims.Meeting, standing.Event), claims.Role == protocol.Host && s.keepsLinks(claims.Meeting)
 	for _, whose := range [...]string{"", claims.Subject} {
 		lowered := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered})

@@ -18,6 +18,7 @@ import (
 	"trunkline/internal/auth/access"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/decision"
@@ -123,7 +124,8 @@ type Store struct {
 	lists     parsed[access.List]
 	copies    map[string]*int // by recording
 
-	pinFollowers map[string]int // by meeting
+	pinFollowers map[string]int            // by meeting
+	unfetched    ordered.Map[string, bool] // the meetings whose pins an office waits for
 }
 
 // wait is a task that is due at an instant, or sooner once the store knows a meeting.
@@ -152,6 +154,7 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: driver.Random, Date: driver.Date, Send: config.SendRulings, Save: driver.Save,
 		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed, FirstStartAt: driver.FirstStartAt, Discard: driver.Discard,
+		NeedsUpgrade: s.needsUpgrade,
 	}, saved.Frames)
 	if err != nil {
 		return nil, err
@@ -166,6 +169,10 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 // changed passes on a ruling that is news. The caller holds the lock.
 func (s *Store) changed(r ledger.Ruling) {
 	if r.Topic == ledger.Reused || r.Topic == ledger.Missed || r.Topic == ledger.WentLive && !s.ledger.Lookup(ledger.Question{Meeting: r.Meeting, Topic: ledger.Backstage}).Yes {
+		return
+	}
+	if r.Topic == ledger.Cast {
+		s.castChanged(r)
 		return
 	}
 	if r.Topic == ledger.Part {
@@ -196,9 +203,7 @@ func (s *Store) changed(r ledger.Ruling) {
 	}
 	s.tell(func(w Watcher) {
 		w.NewVersion(r.Meeting)
-		if r.Topic != ledger.Pinned {
-			w.Ruled(r.Meeting, r.Participant)
-		}
+		w.Ruled(r.Meeting, r.Participant)
 	})
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	Changed func(Ruling)
 	// Fetched says that Knows may now have another answer.
 	Fetched func()
+	// NeedsUpgrade, if set, says of a ruling that no relay of release 0e3df26c may catch up while it stands.
+	NeedsUpgrade func(Ruling) bool
 	// Past is Lost, Blank or Kept, by what was found on the disk.
 	Past Past
 	// FirstStartAt is the earliest that blank tables count as a new cluster's. Till then the layout may lack the relays that have joined.
@@ -285,7 +287,9 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 		n.onHave(from, m.hash, m.roster, m.unsaved)
 	case kindPull:
 		n.hearRoster(now, from, m.roster)
-		n.onPull(now, from, &m)
+		if !n.shutsOut(from) {
+			n.onPull(now, from, &m)
+		}
 	case kindPage:
 		n.onPage(now, from, &m)
 	case kindDate:

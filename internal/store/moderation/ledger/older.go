@@ -32,3 +32,9 @@ func (n *Node) doubtedOlder() []cluster.RelayID {
 	}
 	return []cluster.RelayID{n.pick(n.older)}
 }
+
+// shutsOut reports whether a relay is to get no rulings. Without them it admits nobody.
+func (n *Node) shutsOut(relay cluster.RelayID) bool {
+	needs := n.config.NeedsUpgrade
+	return needs != nil && slices.Contains(n.older, relay) && slices.ContainsFunc(n.table.lines, func(l *line) bool { return needs(l.Ruling) })
+}

@@ -40,6 +40,7 @@ const (
 	Reused    // of the whole meeting: its name was in use at this version, so its ending does not lapse
 	WentLive  // of the whole meeting: it outlasts the ruling of its version on Backstage, and those which that has overruled
 	Missed    // only release 0e3df26c writes and reads these
+	Cast      // of a participant's mark in a scene: its value is that participant
 )
 
 func (r *Ruling) onMute() bool { return r.Topic >= MicrophoneMuted && r.Topic <= ScreenMuted }
@@ -50,7 +51,7 @@ func (q Question) OnParticipant() bool { return q.Topic >= Removed && q.Topic <=
 // brief says that a ruling lapses after StageSpan, and not after Retention.
 func (r *Ruling) brief() bool {
 	t := r.Topic
-	return t >= OnStage && t <= ScreenMuted || t == Pinned || t == Occupied || t == HandLowered || t == Recording || t == Backstage && !r.Yes
+	return t >= OnStage && t <= ScreenMuted || t == Pinned || t == Cast || t == Occupied || t == HandLowered || t == Recording || t == Backstage && !r.Yes
 }
 
 const (

@@ -1,0 +1,60 @@
+package cascade
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// Under a scene every source is still carried, for the crew. The taps are told which are off air, and only the others have the floor.
+
+func (t *tables) offAir(e *entry) bool {
+	return !t.pins[e.meeting.name].Airs(e.Kind, e.Voice.Screen, e.Participant)
+}
+
+func (t *tables) sceneEvent(m *meeting) feed.SceneChanged {
+	return feed.SceneChanged{Meeting: m.name, Pin: t.pins[m.name].Pin, Version: t.pins[m.name].version}
+}
+
+// changeScene has the pictures that come on air at this home make keyframes, which are then here before anybody has asked.
+func (n *Node) changeScene(m *meeting) {
+	n.tell(m, n.sceneEvent(m))
+	for _, e := range m.entries.All() {
+		if e.source == nil {
+			continue
+		}
+		waited := e.source.announced.OffAir
+		n.announce(e.source)
+		if !waited || n.offAir(e) || e.Kind == media.Microphone || e.state != live || e.home != n.Mesh.Self() {
+			continue
+		}
+		for layer := range protocol.Layer(protocol.LayerCount) {
+			if st := &e.source.streams[layer]; e.Rates[layer] > 0 {
+				st.askKeyframe(st.newest)
+			}
+		}
+		n.touch(e.source)
+	}
+}
+
+// fillFloor gives the floor to the first of a scene's people who has a camera, unless somebody on air has it.
+func (a *arbiter) fillFloor(now mono.Time, m *meeting) {
+	p, holder := a.pins[m.name], m.holder()
+	if !p.IsScene() || holder != nil && !a.offAir(holder) {
+		return
+	}
+	var first *entry
+	for _, e := range m.entries.All() {
+		if e.source == nil || e.Kind != media.Camera || e.state != live || a.senderAbsent(e) {
+			continue
+		}
+		if place := p.Place(e.Participant); place >= 0 && (first == nil || place < p.Place(first.Participant)) {
+			first = e
+		}
+	}
+	// A relay that is new to the meeting may not have heard who speaks. A claim that is on its way here wins.
+	if first != nil && (holder != nil || now.Sub(first.born) >= newsLag) {
+		a.claimSpeaker(now, now.Add(-newsLag), first.source.key)
+	}
+}

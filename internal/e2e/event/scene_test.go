@@ -1,0 +1,209 @@
+package event
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
+)
+
+// snoop asks for some cameras by id whatever it is told, and notes every source of which it gets anything.
+type snoop struct {
+	*client.Client
+	mu                 sync.Mutex
+	seen, heard, named map[protocol.SourceID]time.Time // first
+}
+
+func (w *world) snoop(relay, name string, role token.Role, people ...*person) *snoop {
+	s, view := new(snoop), protocol.View{Stage: &protocol.Tile{}}
+	s.forget()
+	for _, p := range people {
+		view.Tiles = append(view.Tiles, protocol.Tile{Source: p.Source(protocol.Camera)})
+	}
+	note := func(in *map[protocol.SourceID]time.Time, id protocol.SourceID) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if (*in)[id].IsZero() && id != 0 {
+			(*in)[id] = time.Now()
+		}
+	}
+	s.Client = must(relaytest.Join(relaytest.Context(w.t), client.Config{
+		Relays: []string{w.URL(relay)}, Token: w.Token(name, role), View: &view,
+		OnFrame: func(f client.Frame) { note(&s.seen, f.Source) },
+		OnSound: func(sound client.Sound) { note(&s.heard, sound.Source) },
+		OnNotice: func(m protocol.Message) {
+			for _, source := range m.Sources {
+				note(&s.named, source.ID)
+			}
+			if m.Type == protocol.Floor {
+				note(&s.named, m.Source)
+			}
+		},
+	}))
+	w.t.Cleanup(s.Close)
+	return s
+}
+
+func (s *snoop) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen, s.heard, s.named = map[protocol.SourceID]time.Time{}, map[protocol.SourceID]time.Time{}, map[protocol.SourceID]time.Time{}
+}
+
+// hasOnly checks that a viewer has seen and heard some people, and has had nothing of any other, since it last forgot.
+func (w *world) hasOnly(s *snoop, people ...*person) {
+	w.t.Helper()
+	var cameras, microphones, listed []protocol.SourceID
+	for _, p := range people {
+		cameras, microphones = append(cameras, p.Source(protocol.Camera)), append(microphones, p.Source(protocol.Microphone))
+	}
+	for _, source := range s.Sources() {
+		listed = append(listed, source.ID)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := slices.Concat(cameras, microphones)
+	for what, sets := range map[string][2][]protocol.SourceID{
+		"sees": {slices.Collect(maps.Keys(s.seen)), cameras}, "hears": {slices.Collect(maps.Keys(s.heard)), microphones}, "lists": {listed, all},
+		"is told of": {slices.Concat(slices.Collect(maps.Keys(s.named)), all), all},
+	} {
+		if got, want := slices.Compact(slices.Sorted(slices.Values(sets[0]))), slices.Sorted(slices.Values(sets[1])); !slices.Equal(got, want) {
+			w.t.Fatalf("the viewer on %s %s %v, want %v", s.Relay().Name, what, got, want)
+		}
+	}
+}
+
+// keepsTo watches for a while.
+func (w *world) keepsTo(s *snoop, people ...*person) {
+	w.t.Helper()
+	s.forget()
+	time.Sleep(3 * time.Second)
+	w.hasOnly(s, people...)
+}
+
+func panelOf(people ...string) protocol.Scene {
+	return protocol.Scene{Layout: protocol.PanelLayout, People: people}
+}
+
+func TestTheAudienceHasTheSceneAloneAndTheCrewEverybody(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["ada", "bo"]}`, http.StatusNoContent)
+		hana := w.join("west-1", "hana", token.Host)
+		ada, bo, cy := w.join("east-1", "ada", token.Speaker), w.join("west-2", "bo", token.Speaker), w.join("east-2", "cy", token.Speaker)
+		gil, crew := w.snoop("east-2", "gil", token.Audience, ada, bo, cy), w.snoop("east-2", "producer", token.Host, ada, bo, cy)
+		time.Sleep(3 * time.Second)
+		w.hasOnly(gil, ada, bo)
+		w.hasOnly(crew, ada, bo, cy)
+		if shots := gil.Shots(); len(shots) != 2 || shots[1].Source != bo.Source(protocol.Camera) || !slices.Equal(shots, crew.Shots()) {
+			t.Errorf("the audience has %+v, and the crew %+v", shots, crew.Shots())
+		}
+
+		t.Log("a pin would put the crew on air")
+		if hana.PinFloor(t.Context(), cy.Source(protocol.Camera)) == nil || hana.UnpinFloor(t.Context()) == nil || ada.ClearScene(t.Context()) == nil {
+			t.Error("a pin, an unpin or a speaker has ended the scene")
+		}
+		w.api("west-3", "DELETE /pin", "", http.StatusBadRequest)
+
+		t.Log("a change")
+		gil.forget()
+		pressed := time.Now()
+		w.ok(hana.SetScene(t.Context(), protocol.Scene{Layout: protocol.SpeakerLayout, People: []string{"nobody", "cy"}}))
+		time.Sleep(time.Until(pressed.Add(time.Second)))
+		gil.mu.Lock()
+		first := gil.seen[cy.Source(protocol.Camera)]
+		gil.mu.Unlock()
+		if first.IsZero() || gil.Floor() != cy.Source(protocol.Camera) {
+			t.Errorf("after a second the floor is %d, and the new picture came at %v", gil.Floor(), first)
+		}
+		w.ok(ada.TakeFloor(t.Context()))
+		w.keepsTo(gil, cy)
+		if reply := w.api("west-3", "GET /scene", "", http.StatusOK); !strings.Contains(reply, `{"layout":"speaker","people":["nobody","cy"]}`) {
+			t.Errorf("the API has %s", reply)
+		}
+
+		t.Log("the relay of the viewer and the speaker crashes")
+		w.Crash("east-2")
+		time.Sleep(6 * time.Second)
+		w.hasOnly(gil, cy)
+		w.keepsTo(gil, cy)
+
+		t.Log("a speaker is of the crew, and a guest is not")
+		w.ok(hana.SetRole(t.Context(), "gil", protocol.Speaker))
+		w.keepsTo(gil, ada, bo, cy)
+		w.ok(hana.SetRole(t.Context(), "gil", protocol.Guest))
+		time.Sleep(time.Second)
+		w.keepsTo(gil, cy)
+
+		w.api("west-3", "DELETE /scene", "", http.StatusAccepted)
+		w.keepsTo(gil, ada, bo, cy)
+		if _, chosen := gil.Scene(); chosen {
+			t.Error("the scene is not cleared")
+		}
+	})
+}
+
+func TestASceneThatIsChosenBackstageHoldsFromTheFirstMomentLive(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.api("east-1", "PUT /backstage", "", http.StatusNoContent)
+		hana := w.join("west-1", "hana", token.Host)
+		ada, bo := w.join("east-1", "ada", token.Speaker), w.join("west-2", "bo", token.Speaker)
+		for _, name := range []string{"ada", "producer"} {
+			w.Attend("east-1", protocol.Message{Type: protocol.Join, Token: w.Token(name, token.Speaker), Seated: true})
+		}
+		gil := w.snoop("west-2", "gil", token.Audience, ada, bo)
+		seated := w.Attend("west-3", protocol.Message{Type: protocol.Join, Token: w.Token("ivo", token.Audience), Seated: true})
+		w.ok(hana.SetScene(t.Context(), panelOf("ada")))
+		time.Sleep(time.Second)
+		if scene, told := gil.Scene(); told {
+			t.Errorf("the audience waits, and is told %+v", scene)
+		}
+		w.ok(hana.GoLive(t.Context()))
+		time.Sleep(3 * time.Second)
+		w.hasOnly(gil, ada)
+
+		w.ok(hana.SetScene(t.Context(), panelOf("producer")))
+		var news []string
+		seated.Next("the next seat", func(m protocol.Message) bool {
+			for _, seat := range m.Seats {
+				news = append(news, seat.Participant)
+			}
+			if len(m.Vacated) > 0 {
+				news = append(news, "vacated")
+			}
+			return len(news) == 3
+		})
+		if slices.Sort(news[1:]); !slices.Equal(news, []string{"ada", "producer", "vacated"}) {
+			t.Errorf("the audience hears of the seats %v", news)
+		}
+	})
+}
+
+func TestTheAPIRefusesABadSceneAndKeepsTheLongest(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for _, body := range []string{"", "null", `{"layout": "panel"}`, `{"layout": "panel", "persons": ["a"]}`} {
+			w.api("east-1", "PUT /scene", body, http.StatusBadRequest)
+		}
+		var people []string
+		for i := range protocol.MaxOnAir {
+			people = append(people, strings.Repeat(string(rune('a'+i)), 128))
+		}
+		scene := `{"layout":"speaker","people":["` + strings.Join(people, `","`) + `"]}`
+		w.api("east-1", "PUT /scene", scene, http.StatusNoContent)
+		w.api("east-2", "DELETE /scene", "", http.StatusPreconditionFailed, "If-Match", `"1"`)
+		if reply := w.api("west-1", "GET /scene", "", http.StatusOK); reply != `{"scene":`+scene+`}` {
+			t.Errorf("the API has %s", reply)
+		}
+		w.api("east-1", "DELETE ", "", http.StatusNoContent)
+		if reply := w.api("west-1", "GET /scene", "", http.StatusOK); reply != `{}` {
+			t.Errorf("the next meeting has %s", reply)
+		}
+	})
+}
