@@ -57,6 +57,7 @@ type relay struct {
 	skew         time.Duration
 	side         int
 	deaf         bool // it sends, and hears nothing
+	cedes        bool // it is out of touch, whomever it reaches
 	pausedUntil  mono.Time
 	wakeAt       mono.Time
 	away         []cluster.RelayID
@@ -138,7 +139,7 @@ func (w *world) notice() {
 }
 
 func (r *relay) view() decision.View {
-	view := decision.View{Voters: r.voters, Era: r.era, Layout: r.layout, Away: r.away, InTouch: membership.InTouch(r.layout, r.voters, r.away)}
+	view := decision.View{Voters: r.voters, Era: r.era, Layout: r.layout, Away: r.away, InTouch: !r.cedes && membership.InTouch(r.layout, r.voters, r.away)}
 	first := slices.IndexFunc(r.voters, func(id cluster.RelayID) bool { return !slices.Contains(r.away, id) })
 	view.Founds = first >= 0 && r.voters[first] == r.ID
 	return view

@@ -37,7 +37,7 @@ const (
 	kindOffice        // the sender does, in this office
 	kindOlder         // nobody, since the sender has heard from a relay of release 0e3df26c
 	kindPoll          // the leader wants a report
-	kindReport        // the mark on the sender's disk, and whether it drains
+	kindReport        // the mark on the sender's disk, and whether it declines to lead
 )
 
 const (

@@ -24,14 +24,14 @@ const (
 // report is what a voter has told the leader.
 type report struct {
 	saved    ledger.Mark
-	draining bool
+	declines bool // to lead
 	at       mono.Time
 }
 
-func (n *Node) report() report { return report{n.config.Ledger.SavedMark(), n.draining, n.now} }
+func (n *Node) report() report { return report{n.config.Ledger.SavedMark(), n.draining || !n.view.InTouch, n.now} }
 
 func (r report) append(w pack.Writer) pack.Writer {
-	return w.Uint64(r.saved.Log).Uint(r.saved.Serial).Bool(r.draining)
+	return w.Uint64(r.saved.Log).Uint(r.saved.Serial).Bool(r.declines)
 }
 
 func readReport(r *pack.Reader, now mono.Time) report {
@@ -74,7 +74,7 @@ func (n *Node) tend(now mono.Time) {
 		l.heir = 0
 		return
 	}
-	heirs := slices.DeleteFunc(without(voters, surplus), func(id cluster.RelayID) bool { return !n.sound(id) || n.reportOf(id).draining })
+	heirs := slices.DeleteFunc(without(voters, surplus), func(id cluster.RelayID) bool { return !n.sound(id) || n.reportOf(id).declines })
 	switch {
 	case l.heir != 0:
 	case resigns && len(heirs) > 0:
