@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
@@ -154,19 +153,6 @@ func TestASpeakerWhoFailsOverBeyondACutStaysBackstage(t *testing.T) {
 		w.api("west-2", "DELETE /backstage", "", http.StatusNoContent)
 		w.plays(gil)
 		w.gotNoRehearsal(gil)
-	})
-}
-
-func TestASpeakerWhoJoinsBeyondACutIsBackstage(t *testing.T) {
-	known.Bug(t, "bug-a-speaker-joins-beyond-a-cut", "viewer 0, on west-1, got", func(t *testing.T) {
-		inWorld(t, func(_ *testing.T, w *world) {
-			gil := w.join("west-1", "gil", token.Audience)
-			w.cut(west...)
-			w.api("east-1", "PUT /backstage", "", http.StatusAccepted)
-			w.join("west-2", "ada", token.Speaker)
-			time.Sleep(3 * time.Second)
-			w.gotNothing(gil)
-		})
 	})
 }
 

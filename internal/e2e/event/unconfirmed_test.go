@@ -1,7 +1,9 @@
 package event
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,4 +91,47 @@ func TestThoseWhoWaitToGoOnAirWatchAndCaptionTheLiveEvent(t *testing.T) {
 			t.Errorf("the audience has the questions %q", listed(reader.Items(protocol.Question)))
 		}
 	})
+}
+
+func TestASpeakerWhoJoinsBeyondAPartitionWaitsInAMeetingThatHasRehearsed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.api("east-1", "PUT /backstage", "", http.StatusNoContent)
+		w.api("east-1", "DELETE /backstage", "", http.StatusNoContent)
+		gil := w.join("west-1", "gil", token.Audience)
+		w.cut(west...)
+		w.api("east-1", "PUT /backstage", "", http.StatusAccepted)
+		ada := w.join("west-2", "ada", token.Speaker)
+		time.Sleep(3 * time.Second)
+		w.gotNothing(gil)
+		w.cut()
+		relaytest.Await(t, "the ruling", ada.Backstage)
+		w.gotNothing(gil)
+	})
+}
+
+// The west has the same inputs whether or not a host in the east goes backstage.
+func TestAMeetingThatHasNeverRehearsedTakesSpeakersBeyondAPartition(t *testing.T) {
+	for _, rehearses := range []bool{false, true} {
+		t.Run(fmt.Sprint(rehearses), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				gil := w.join("west-1", "gil", token.Audience)
+				w.cut(west...)
+				if rehearses {
+					if reply := w.api("east-1", "PUT /backstage", "", http.StatusAccepted); !strings.Contains(string(reply), "west-2") {
+						t.Errorf("the host is told %s", reply)
+					}
+				}
+				time.Sleep(2 * time.Second)
+				ada := w.join("west-2", "ada", token.Speaker)
+				if w.plays(gil); ada.Backstage() || ada.waitsToSend() {
+					t.Error("she is on air, and is not told so")
+				}
+				w.cut()
+				if time.Sleep(5 * time.Second); ada.Backstage() != rehearses {
+					t.Errorf("after the heal, backstage is %v", ada.Backstage())
+				}
+				w.gotNoRehearsal(gil)
+			})
+		})
+	}
 }

@@ -8,8 +8,9 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A relay that is out of touch knows only that an event was live. So it keeps a new sender off air, watching. The resume token
-// has that as a mark that no ruling has, which the sender's relay takes away once it has the meeting's latest decisions.
+// A relay that is out of touch knows only that a meeting was live. If that uses a backstage, it keeps a new sender off air,
+// watching. The resume token has that as a mark that no ruling has, which the sender's relay takes away once it has
+// the meeting's latest decisions.
 
 const (
 	unconfirmedMark = 1
@@ -25,7 +26,7 @@ type confirmations struct {
 
 // newcomersMark is the one with which a session begins to send.
 func (n *Node) newcomersMark(standing moderation.Standing) uint64 {
-	if standing.Event != nil && n.config.Reach().OutOfTouch {
+	if standing.UsesBackstage() && n.config.Reach().OutOfTouch {
 		return unconfirmedMark
 	}
 	return 0

@@ -24,6 +24,8 @@ type staging struct {
 	versions [2]ledger.Date
 	// open says that the meeting is live only because its event is open.
 	open bool
+	// byHost says that it is live because a host has gone live.
+	byHost bool
 }
 
 // stagingOf needs the lock.
@@ -41,6 +43,8 @@ func (s *Store) stagingOf(now mono.Time, meeting string) staging {
 		st.Backstage = 2*uint64(event.At) + 1
 	case !stands:
 		st.open = event.Value != ""
+	default:
+		st.byHost = true
 	}
 	return st
 }
@@ -102,6 +106,9 @@ func (s Standing) Phase() media.Phase {
 
 // MayHaveMoved is false in a meeting that can only have been live.
 func (s Standing) MayHaveMoved() bool { return s.staging != staging{} }
+
+// UsesBackstage reports whether the meeting has an event, or is backstage or live as a host has ruled.
+func (s Standing) UsesBackstage() bool { return s.Event != nil || s.Backstage != 0 || s.byHost }
 
 // Older names the relays of release 0e3df26c. The log is idle while there are any.
 func (s *Store) Older() []string {
