@@ -16,6 +16,7 @@ type absence struct {
 	layout *cluster.Layout
 	away   []cluster.RelayID
 	barred []cluster.RelayID
+	dead   []cluster.RelayID
 }
 
 // ReachesOnLoop reports whether a path leads to a relay. Only a task of the backbone's loop may ask.
@@ -31,6 +32,9 @@ func (b *Backbone) Away() (*cluster.Layout, []cluster.RelayID) {
 // Barred lists those of Away that run beyond a region which refuses transit. It is as Away in all else.
 func (b *Backbone) Barred() []cluster.RelayID { return b.absence.Load().barred }
 
+// Dead lists those of Away whose processes have ended. It is as Away in all else.
+func (b *Backbone) Dead() []cluster.RelayID { return b.absence.Load().dead }
+
 func (b *Backbone) countAway(now mono.Time) {
 	layout, away := b.config.Layout, b.away[:0]
 	for _, region := range layout.Regions {
@@ -41,13 +45,15 @@ func (b *Backbone) countAway(now mono.Time) {
 		}
 	}
 	b.away, b.countAwayAt = away, now.Add(countAwayEvery)
-	var barred []cluster.RelayID
+	var barred, dead []cluster.RelayID
 	for _, id := range away {
 		if b.node.Mesh.Barred(id) {
 			barred = append(barred, id)
+		} else if b.node.Mesh.Dead(now, id) {
+			dead = append(dead, id)
 		}
 	}
-	if last := b.absence.Load(); last == nil || last.layout != layout || !slices.Equal(last.away, away) || !slices.Equal(last.barred, barred) {
-		b.absence.Store(&absence{layout, slices.Clone(away), barred})
+	if last := b.absence.Load(); last == nil || last.layout != layout || !slices.Equal(last.away, away) || !slices.Equal(last.barred, barred) || !slices.Equal(last.dead, dead) {
+		b.absence.Store(&absence{layout, slices.Clone(away), barred, dead})
 	}
 }

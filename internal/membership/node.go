@@ -56,6 +56,8 @@ type Config struct {
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
 	// Barred lists the relays that run beyond a region which refuses transit. It may be nil.
 	Barred func() []cluster.RelayID
+	// Dead lists the relays whose processes have ended. It may be nil.
+	Dead func() []cluster.RelayID
 	// Refilling reports whether this relay has lost its data, and is yet to get it from others. It may be nil.
 	Refilling func() bool
 	Random    *rand.Rand
@@ -194,6 +196,9 @@ func (n *Node) look(now mono.Time) {
 		n.reachable[relay.ID] = true
 	}
 	n.renewTenure(now)
+	if n.config.Dead != nil {
+		n.log.Fence(now, n.config.Dead())
+	}
 	self, _ := layout.Find(n.id)
 	hubs := map[int]cluster.RelayID{}
 	for _, relay := range slices.Backward(slices.Concat(cluster.ActiveOf(near), near)) {

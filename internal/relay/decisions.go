@@ -15,7 +15,7 @@ const handOverTimeout = time.Second
 // decisionView is moderation.Config.View. The leader of the log of members founds that of decisions. Until there is one, the first voter does.
 func (r *Relay) decisionView() decision.View {
 	members := r.members.View()
-	view := decision.View{Voters: r.voters(), Era: max(1, members.Generation), Founds: members.Leads}
+	view := decision.View{Voters: r.voters(), Era: max(1, members.Generation), Founds: members.Leads, Dead: r.dead()}
 	if members.Generation == 0 && len(view.Voters) > 0 {
 		view.Founds = view.Voters[0] == cluster.IDOf(r.name)
 	}

@@ -58,7 +58,7 @@ func (r *Relay) openDisk(ctx context.Context, host schedule.Host, c *config.Clus
 
 func (r *Relay) openMembers() (err error) {
 	r.members, err = members.Open(membership.Config{
-		Self: r.member, Founders: r.founders(), Send: r.sender(memberChannel), Log: r.log, Refilling: r.refilling, Barred: r.barred,
+		Self: r.member, Founders: r.founders(), Send: r.sender(memberChannel), Log: r.log, Refilling: r.refilling, Barred: r.barred, Dead: r.dead,
 		File: func() *cluster.Layout { return r.cluster.Load().Declared() },
 		ListedAt: func(link string) (name string) {
 			for _, listed := range r.cluster.Load().Listed().Relays {

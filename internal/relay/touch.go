@@ -25,6 +25,13 @@ func (r *Relay) barred() []cluster.RelayID {
 	return nil
 }
 
+func (r *Relay) dead() []cluster.RelayID {
+	if b := r.backbone.Load(); b != nil {
+		return b.Dead()
+	}
+	return nil
+}
+
 func (r *Relay) mayBeRemoved(now mono.Time) bool { return now >= r.members.View().SureUntil }
 
 // voters are those of the log of members, or those with which the file's relays will found it.

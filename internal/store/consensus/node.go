@@ -6,6 +6,7 @@
 //   - No disk is trusted. A voter neither votes nor acknowledges until it has recovered from the others (recovery.go).
 //   - Each recovery gives it a higher incarnation. Every message carries those of all voters, and a voter that
 //     hears of a new one forgets the votes and acknowledgements that it has counted.
+//   - Voters that are dead can be fenced, so that a recovery need not wait for them (fence.go).
 //   - No Raft message or answer to a recovery leaves before all that it reflects is on disk.
 //   - So no commit is lost while fewer than half of the voters have an old or empty disk at once.
 //     If all restart and one stays away, only one of those may be an old disk that passes for Kept.
@@ -54,6 +55,7 @@ type Node struct {
 	gossip   gossip
 
 	incarnation uint64
+	fences      map[cluster.RelayID]fence
 	recovery    *recovery     // nil unless one is under way
 	raft        *raft.RawNode // nil unless this relay is a voter that has recovered
 	storage     *tailed       // its
@@ -79,7 +81,7 @@ const (
 
 // New starts a node from the frame that was last saved. That may be nil, or old.
 func New(config Config, frame []byte) (*Node, error) {
-	n := &Node{config: config, gossip: gossip{versions: map[cluster.RelayID]Version{}}}
+	n := &Node{config: config, fences: map[cluster.RelayID]fence{}, gossip: gossip{versions: map[cluster.RelayID]Version{}}}
 	n.endpoint = rpc.New(func(to cluster.RelayID, datagram []byte) { config.Send(to, append([]byte{kindCall}, datagram...)) }, n.answer)
 	err := n.load(frame)
 	n.agreed = n.log.snapshot
@@ -103,6 +105,7 @@ func (n *Node) Adopt(now mono.Time, s Snapshot) {
 	}
 	if !s.sameLog(n.log.snapshot.Version) {
 		n.log, n.raft, n.recovery = replica{}, nil, nil
+		clear(n.fences)
 	}
 	n.log.install(s)
 	n.log.raiseTerm(s.Term, n.config.Self)

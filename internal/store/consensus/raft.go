@@ -166,6 +166,9 @@ func (n *Node) receiveRaft(now mono.Time, from cluster.RelayID, r *pack.Reader) 
 	if n.ignores(now, m) {
 		return
 	}
+	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat {
+		n.noteFences(m.GetTerm(), theirs)
+	}
 	_ = n.raft.Step(m) // it refuses what no voter should send
 	if from == n.Leader() || m.GetType() == raftpb.MsgVote && n.raft.BasicStatus().GetVote() == m.GetFrom() {
 		n.putOffCampaign(now)
@@ -271,5 +274,8 @@ func (n *Node) followLeader(now mono.Time) {
 		n.campaignInTurn(now)
 	case leader != n.timers.leader:
 		n.timers.leader, n.timers.ledSince = leader, now
+		if leader == n.config.Self {
+			n.noteFences(n.log.term, n.log.incarnations)
+		}
 	}
 }

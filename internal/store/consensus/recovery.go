@@ -17,8 +17,8 @@ import (
 // It takes the most up-to-date of their logs and the highest term, whose vote counts as spent.
 //
 // Each time it needs a majority without itself that has recovered, or else all the others, or else so many whole disks
-// that any majority has two, of which one may have been rolled back. That goes for every configuration in that log, since
-// any of them may be in force.
+// that any majority has two, of which one may have been rolled back. Or else those that it lacks are fenced (fence.go).
+// That goes for every configuration in that log, since any of them may be in force.
 
 const (
 	// patience is how long another relay may be silent at first.
@@ -31,11 +31,12 @@ const (
 type testimony struct {
 	replica
 	recovered, whole bool
+	fences           incarnations // that are settled
 }
 
 // pack adds a checksum, since a relay that restarts may answer one question twice, and the pieces can then be mixed.
 func (t *testimony) pack() rpc.Packed {
-	text := t.append(nil).Bool(t.recovered).Bool(t.whole)
+	text := t.fences.append(t.append(nil).Bool(t.recovered).Bool(t.whole))
 	return rpc.Pack(pack.Writer{}.Uint32(crc32.ChecksumIEEE(text)).Fixed(text))
 }
 
@@ -46,10 +47,14 @@ func unpackTestimony(answer rpc.Packed) *testimony {
 	if err != nil || r.Uint32() != crc32.ChecksumIEEE(r.Rest()) {
 		return nil
 	}
-	if t := (&testimony{readReplica(&r), r.Bool(), r.More() && r.Bool()}); r.OK() {
-		return t
+	t := &testimony{replica: readReplica(&r), recovered: r.Bool(), whole: r.More() && r.Bool()}
+	if r.More() {
+		t.fences = readIncarnations(&r)
 	}
-	return nil
+	if !r.OK() {
+		return nil
+	}
+	return t
 }
 
 // recovery is one of the two rounds.
@@ -123,7 +128,7 @@ func (n *Node) lacksWitnesses(voters []cluster.RelayID) bool {
 		}
 		unheard = unheard || !self && witness == nil
 	}
-	return unheard && counted <= len(voters)/2 && doubted >= len(voters)/2
+	return unheard && counted <= len(voters)/2 && doubted >= len(voters)/2 && !n.testifiedFor(voters)
 }
 
 func (n *Node) askVoters(now mono.Time, voters []cluster.RelayID) mono.Time {
@@ -179,7 +184,7 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 	if version.sameLog(n.log.snapshot.Version) {
 		n.learn(now, incarnations{call.Peer: incarnation})
 	}
-	answer := (&testimony{n.log, n.raft != nil, n.disk.whole}).pack()
+	answer := (&testimony{n.log, n.raft != nil, n.disk.whole, n.settledFences()}).pack()
 	send := func(now mono.Time) { n.endpoint.Answer(now, call, answer) }
 	if incarnation == 0 && n.agreed.Version == n.log.snapshot.Version {
 		send(now)

@@ -57,6 +57,8 @@ type View struct {
 	Layout  *cluster.Layout
 	Away    []cluster.RelayID
 	InTouch bool
+	// Dead has those of Away whose processes have ended.
+	Dead []cluster.RelayID
 }
 
 // Config is what a Node needs. Its functions must not call back.
@@ -217,6 +219,7 @@ func (n *Node) look(now mono.Time) {
 	if leader != 0 && !n.reaches(leader) {
 		n.log.Suspect(now)
 	}
+	n.log.Fence(now, n.view.Dead)
 	n.log.SetNeighbours(n.neighbours(now))
 	n.found(now)
 	n.seekLeader(now)

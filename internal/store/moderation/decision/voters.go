@@ -28,7 +28,9 @@ type report struct {
 	at       mono.Time
 }
 
-func (n *Node) report() report { return report{n.config.Ledger.SavedMark(), n.draining || !n.view.InTouch, n.now} }
+func (n *Node) report() report {
+	return report{n.config.Ledger.SavedMark(), n.draining || !n.view.InTouch, n.now}
+}
 
 func (r report) append(w pack.Writer) pack.Writer {
 	return w.Uint64(r.saved.Log).Uint(r.saved.Serial).Bool(r.declines)
