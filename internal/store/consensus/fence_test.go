@@ -4,6 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"trunkline/internal/base/pack"
 )
 
 func (w *world) fence(by, dead []*relay) {
@@ -57,6 +62,39 @@ func TestAFenceThatNoLeaderHasHadReplacesNoWitness(t *testing.T) {
 	w.run(10 * time.Second)
 	if err := w.judge(); err != nil {
 		t.Error(err)
+	}
+}
+
+// The third has heard from a leader that was elected under the fence, but lacks what was committed before.
+func TestAVoterThatLagsTestifiesForNobody(t *testing.T) {
+	w := newWorld(1, 3, 3, 0)
+	first := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == first })
+	second, third := others[0], others[1]
+	old, calm := second.disk, w.delay
+	third.side = 1
+	w.propose()
+	w.run(time.Second)
+	first.side, third.side = 1, 0
+	w.delay = func(from, to *relay, datagram []byte) time.Duration {
+		if r := pack.NewReader(datagram); r.Byte() == kindRaft {
+			m := new(raftpb.Message)
+			if _, _, _ = r.Uint(), r.Uint(), readIncarnations(&r); proto.Unmarshal(r.Rest(), m) == nil && m.GetType() != raftpb.MsgApp {
+				return calm(from, to, datagram)
+			}
+		}
+		return -1
+	}
+	w.fence(others, []*relay{first})
+	if w.run(5 * time.Second); len(third.node.fences) == 0 {
+		t.Fatal("it has heard no such leader")
+	}
+	second.node = nil
+	w.run(time.Second)
+	second.disk, w.delay = old, calm
+	second.start()
+	if w.run(10 * time.Second); second.node.raft != nil {
+		t.Error("it has recovered without the commit")
 	}
 }
 
