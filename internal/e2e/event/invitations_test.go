@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 
@@ -118,5 +120,41 @@ func TestAnEventIsOverUntilItGoesLiveOrHasALaterStart(t *testing.T) {
 				t.Errorf("after step %d, %s %s, the audience is told %+v", i, step.request, step.body, got)
 			}
 		}
+	})
+}
+
+func TestOnlyTheCrewJoinsAnEventThatIsOver(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		expect := func(when string, role token.Role, want protocol.Reason) {
+			t.Helper()
+			var got protocol.Reason
+			c, err := relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("west-2")}, Token: w.Token("gil", role)})
+			if refused, is := errors.AsType[*client.RefusedError](err); is {
+				got = refused.Reason
+			} else {
+				w.ok(err)
+				c.Close()
+			}
+			if got != want {
+				t.Errorf("%s, a %s gets %q, and not %q", when, role, got, want)
+			}
+		}
+		w.goLiveWithAnEvent()
+		w.api("east-1", "DELETE ", "", http.StatusNoContent)
+		time.Sleep(time.Second)
+		for role, want := range map[token.Role]protocol.Reason{token.Audience: protocol.MeetingEnded, token.Guest: protocol.MeetingEnded, token.Captioner: "", token.Speaker: "", token.Host: ""} {
+			expect("afterwards", role, want)
+		}
+		offer := must(rtc.NewOffer(must(rtc.NewIdentity()), rtc.Shape{VideoSlots: 1}))
+		play := must(http.NewRequestWithContext(t.Context(), http.MethodPost, w.HTTP("west-2")+"/whep/"+relaytest.Meeting, strings.NewReader(offer.SDP)))
+		play.Header = http.Header{"Content-Type": {"application/sdp"}, "Authorization": {"Bearer " + w.Token("player", token.Audience)}}
+		if _, reply, _ := relaytest.Call(play); !strings.Contains(reply, "this event has ended") {
+			t.Errorf("a player gets %.80s", reply)
+		}
+		w.partition(west...)
+		w.api("east-1", "DELETE /backstage", "", http.StatusAccepted)
+		expect("beyond a partition", token.Audience, "")
+		w.heal()
+		expect("once it is live again", token.Audience, "")
 	})
 }

@@ -120,6 +120,8 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 		return nil, &refusal{protocol.Forbidden, "the token is for another meeting"}
 	case why != nil:
 		return nil, why
+	case n.comesTooLate(g.claims, standing):
+		return nil, refusedOver
 	case request.Stage == nil && !standing.Role.MaySend() && !standing.Waits:
 		return nil, &refusal{protocol.Forbidden, "this token's role may not send media"}
 	case request.Stage == nil:

@@ -25,6 +25,9 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 	claims := shown.claims
+	if m.Resume == "" && n.comesTooLate(claims, standing) {
+		return refusedOver
+	}
 	if why := n.mayOffer(claims); why != nil {
 		return why
 	}
