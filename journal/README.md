@@ -131,6 +131,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Activity](activity.md) | Questions, polls, chat and captions are streams that every relay folds. Keepers confirm, and a lot draws who writes an anonymous question. |
 | [The gate](the-gate.md) | A relay that is out of touch takes no post or vote, and clients keep them waiting. It replaces the census, and the carrying of posts. |
 | [Committing decisions](committing-decisions.md) | Raft commits each ruling before it takes effect, and the ledger stores it. A request counts in one term, and a lost entry cost more than batching saved. |
+| [Fencing a dead voter](fencing-a-dead-voter.md) | The living void its incarnation, so that one of them can restart. Only a closed port sets that off, since silence would trade one stall for another. |
 | [Recordings under the log](recordings-under-the-log.md) | Notes are judged by the history of rulings. The tests that changed. |
 | [Streams](streams.md) | Append-only, with one writer, fetched by cursor behind media. |
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
@@ -478,7 +479,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An absent client's session ends if most of its cell lose their disks](bug-most-of-a-cells-disks-are-lost.md)
-- [A speaker who joins beyond a cut is live](bug-a-speaker-joins-beyond-a-cut.md) **Open**
+- [A speaker who joined beyond a cut was live](bug-a-speaker-joins-beyond-a-cut.md)
 - [An author's lines were shown out of order](bug-an-authors-lines-out-of-order.md)
 - [An earlier choice, made again, changed a closed poll](bug-an-earlier-choice-changes-a-closed-poll.md)
 - [An acknowledged post waited for dead relays](bug-a-post-waits-for-dead-relays.md)

@@ -44,7 +44,7 @@ Under the race detector, `ingest`'s virtual relays had the priority of its real 
 
 The soak's 415 s are mostly a wait for sessions' records to expire, beside everything else.
 
-**Also seen once,** and in 1 of 186 runs alone: `TestTheSideThatAVoterCountsForGetsTheLeadOfDecisions` gets 504, 8 s after its trunk has died. That is not traced either.
+**Also seen once,** and in 1 of 186 runs alone: `TestTheSideThatAVoterCountsForGetsTheLeadOfDecisions` gets 504, 8 s after its trunk has died. That was [a real fault](committing-decisions.md#checks).
 
 **Wrong guesses.** That the serial packages of state machines were the long pole: they end in 5 minutes. And that the lowest priority is harmless on virtual time: it starved the real S3 store that those tests start, so that has its own.
 

@@ -67,11 +67,14 @@ A check from outside, on real processes, found three faults that no seed had dra
 - **A voter that left during a rollback was awaited after the next upgrade,** until `recover`. The log is now founded anew if only former members are absent, and no leader answers for 5 s. Without that last test, a log that worked was replaced under a request. Silence is no proof, though: a founder that was paused replaced a working log with one of other voters, and in a partition that judged without confirmed mutes. So the new log has the old one's voters, and its leader gathers from all of them once they have joined it.
 - **A follower went on counting a leader that had lost most voters.** So `status` passed just after `recover`, and the next request went to the old office and ended as unknown, in 8 of 210 runs. A relay that is out of touch now forgets the leader.
 
+**A leader that ceded drew its heir from all sound voters,** itself and its own side among them. Each draw took 1.2 to 2.3 s. In 1 of 186 runs the lead went round that side for over 12 s, and a request got 504. A voter that is out of touch now declines, as one that drains does.
+
 ## Cost
 
-With three voters, one down and a second restarted, nothing is decided until the first is back. [That had been mended](bug-a-restart-stops-all-rulings.md) for the ledger, but a voter's disk may have been rolled back.
-The third cannot tell that from a commit by the other two that the second has since lost, so no rule is safe. It only matters within 10 s of the first's loss: then there are two voters, and a restart hears the other.
+With three voters, one silent and a second restarted within 10 s, nothing is decided until the first is back. [A fence](fencing-a-dead-voter.md) ends that if the first one's process has died, and no rule is safe otherwise.
 
-The notes of a recording's history are never removed. There is one for each mute, removal or role that stood during a recording and was replaced.
+A recording's history has a note for each mute, removal or role that stood during it and was replaced. At each start, stop or deletion, the leader marks those that overlap no recording, give or take two days. They count for 90 days more, and then lapse.
+A recording is out of the reckoning once its deletion is committed, or its expiry has stood for 90 days. An expiry alone is no proof, since a relay with a longer `keep_days` takes it back.
+Each relay could not judge that for itself: it may have a note and lack its recording's. One mark for a whole meeting would let one kept recording pin the notes of all later ones.
 
 `merge.go`, `continued.go` and `decideAlone` serve only while a relay of 0e3df26c is a member, and can go with the next release.
