@@ -3,7 +3,11 @@ package moderation
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,7 +20,8 @@ import (
 // recording, leaves a note of that. The two are committed together.
 
 // replaced is followed by the version, topic and effect of such a ruling, and a hash of its participant's name.
-const replaced noteKind = "\x0f"
+// Yes says that it is spent: no recording can need it. It then lapses like any ruling, and counts until it does.
+const replaced noteKind = ledger.HistoryPrefix
 
 const replacedFormat = "%d %d %t %x"
 
@@ -32,9 +37,67 @@ func (s *Store) draftOnSender(now mono.Time, w ledger.Write) (ledger.Draft, erro
 	}
 	if len(d.Rulings) > 0 && old.At != 0 && (recorded.Yes || recorded.At > old.At || old.Topic == ledger.Removed && lapsed()) {
 		key := fmt.Sprintf(replacedFormat, old.At, old.Topic, stopsSender(old), xxh3.HashString(old.Participant))
-		d.Rulings = append(s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, key)}), d.Rulings...)
+		d.Rulings = append(s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, key), Above: recorded.At}), d.Rulings...)
 	}
 	return d, err
+}
+
+const (
+	// historyMargin is how far apart two clocks can be that are each right within a day.
+	historyMargin = ledger.Date(48 * time.Hour / time.Millisecond)
+	// maxSpent bounds what one decision carries. The next takes the rest.
+	maxSpent = 256
+)
+
+// spendHistory adds to a decision on a recording that some notes are spent. Only the leader knows of every recording.
+func (s *Store) spendHistory(now mono.Time, w ledger.Write, d ledger.Draft) ledger.Draft {
+	if !w.Logged || len(d.Rulings) == 0 {
+		return d
+	}
+	rulings := s.ledger.Rulings(w.Meeting)
+	spans := s.recordedSpans(now, w, rulings)
+	var spent []ledger.Ruling
+	for _, note := range rulings {
+		key, is := strings.CutPrefix(note.Participant, string(replaced))
+		if !is || note.Yes || len(spent) == maxSpent {
+			continue
+		}
+		var since ledger.Date
+		_, _ = fmt.Sscan(key, &since) // only a relay writes it
+		if !slices.ContainsFunc(spans, func(r span) bool { return r.from <= note.At+historyMargin && since <= r.to+historyMargin }) {
+			spent = append(spent, s.noteWith(now, w, ledger.Write{Question: note.Question, Yes: true})...)
+		}
+	}
+	d.Rulings = append(spent, d.Rulings...)
+	return d
+}
+
+// span is from a recording's start to a later one's, if any.
+type span struct{ from, to ledger.Date }
+
+// recordedSpans leaves out the recordings that are deleted once a write is. So it does those whose expiry has stood for longer
+// than any partition, since a relay that keeps one takes that back.
+func (s *Store) recordedSpans(now mono.Time, w ledger.Write, rulings []ledger.Ruling) (spans []span) {
+	starts := map[string]ledger.Date{}
+	for _, r := range rulings {
+		if strings.HasPrefix(r.Participant, string(begun)) || strings.HasPrefix(r.Participant, string(made)) {
+			started, _ := recording.ParseID(r.Participant[1:])
+			starts[r.Participant[1:]] = ledger.DateOf(started)
+		}
+	}
+	dates, longAgo := slices.Sorted(maps.Values(starts)), ledger.DateOf(time.UnixMilli(int64(s.ledger.SteadyDate(now))).Add(-ledger.Retention))
+	for id, start := range starts {
+		deletion, kept := deletionOf(w.Meeting, id), s.ledger.Lookup(made.of(w.Meeting, id))
+		if w.Question == deletion || s.ledger.Lookup(deletion).Yes || kept.Yes && kept.At < longAgo {
+			continue
+		}
+		end := ledger.Date(math.MaxInt64)
+		if next, _ := slices.BinarySearch(dates, start+historyMargin); next < len(dates) { // which surely began later
+			end = dates[next]
+		}
+		spans = append(spans, span{start, end})
+	}
+	return spans
 }
 
 // History has the rulings on some matters that stand, or have stood during a recording, oldest first. After Sync none is

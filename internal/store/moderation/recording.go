@@ -157,7 +157,7 @@ func (s *Store) draftRecording(now mono.Time, w ledger.Write, region string) (le
 	if len(d.Rulings) > 0 {
 		d.Rulings = append(notes, d.Rulings...)
 	}
-	return d, err
+	return s.spendHistory(now, w, d), err
 }
 
 // draftStaging starts a recording with an event that is to be recorded and goes live.

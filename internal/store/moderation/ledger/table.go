@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"trunkline/internal/base/ordered"
 	"trunkline/internal/sys/mono"
@@ -105,7 +106,14 @@ func (r *Ruling) overAt(last midnights) bool {
 	if r.brief() {
 		return r.At+stageSpan < last.date
 	}
-	return !r.lasting() && r.At+retention < last.running
+	return (!r.lasting() || r.spent()) && r.At+retention < last.running
+}
+
+// HistoryPrefix begins the key of a note that lasts only until it says yes.
+const HistoryPrefix = "\x0f"
+
+func (r *Ruling) spent() bool {
+	return r.Yes && r.Topic == RecordingDeleted && strings.HasPrefix(r.Participant, HistoryPrefix)
 }
 
 // add returns the ruling that stands now, and whether that is news.
