@@ -117,7 +117,7 @@ func TestAMeetingThatHasNeverRehearsedTakesSpeakersBeyondAPartition(t *testing.T
 				gil := w.join("west-1", "gil", token.Audience)
 				w.cut(west...)
 				if rehearses {
-					if reply := w.api("east-1", "PUT /backstage", "", http.StatusAccepted); !strings.Contains(string(reply), "west-2") {
+					if reply := w.api("east-1", "PUT /backstage", "", http.StatusAccepted); !strings.Contains(reply, "west-2") {
 						t.Errorf("the host is told %s", reply)
 					}
 				}
