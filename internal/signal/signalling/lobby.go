@@ -29,5 +29,5 @@ var refusedOver = &refusal{protocol.MeetingEnded, "this event has ended, until a
 // comesTooLate reports whether a new session is for an event that is over, and that its holder has no part in holding again.
 // A relay that is out of touch cannot tell.
 func (n *Node) comesTooLate(claims token.Claims, standing moderation.Standing) bool {
-	return standing.Over && !standing.Event.Open && !standing.Role.IsCrew() && claims.Role != token.Captioner && !n.config.Reach().OutOfTouch
+	return standing.Over && !standing.Event.Open && !standing.Role.IsCrew() && claims.Role != protocol.Captioner && !n.config.Reach().OutOfTouch
 }
