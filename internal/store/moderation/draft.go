@@ -37,6 +37,9 @@ func (s *Store) draft(now mono.Time, r decision.Request) (ledger.Draft, error) {
 			d.Rulings = append(d.Rulings, s.forgetLive(now, w)...)
 		}
 		return d, err
+	case ledger.RecordingDeleted:
+		d, err := s.ledger.Draft(now, w)
+		return s.spendHistory(now, w, d), err
 	case ledger.HandLowered:
 		if !w.IfSeen { // hands are dated by the fastest clock
 			w.Seen = max(w.Seen, s.ledger.LatestDate(now))

@@ -27,7 +27,6 @@ func TestHistoryLapsesOnlyOnceNoRecordingCanNeedIt(t *testing.T) {
 	r, recordings := w.relays[0], map[string]recording.Info{}
 	expect := func(want ...string) {
 		t.Helper()
-		r.must(on(protocol.StopRecording, ""))
 		w.skip(ledger.Retention + week)
 		for _, relay := range w.relays {
 			got := slices.DeleteFunc([]string{"kept", "deleted", "expired", "renoted", "last"}, func(name string) bool {
