@@ -1,4 +1,5 @@
-// The keyboard, outside a text field. Only a chord turns a device on. A letter is a shortcut only if it stands alone, and any other text goes into a box.
+// The keyboard, outside a text field. Only a chord turns a device on or moves a hand. A letter is a shortcut only if it stands alone.
+// Any other text goes into a box, and undoes what its first letters did.
 
 import { byId, element } from "./dom.js";
 import { keyOf } from "./layouts.js";
@@ -8,9 +9,8 @@ import { panel } from "./panel.js";
 /** @import { Kind } from "../src/index.js" */
 /** @import { Devices } from "./devices.js" */
 
-/** Each presses a button, and exists only while the person has that button. */
+/** Each presses a button that a second press undoes, and exists only while the person has that button. */
 const shortcuts = [
-  { key: "h", button: "hand", words: "Raise your hand" },
   { key: "p", button: "open-people", words: "Host controls" },
   { key: "s", button: "open-scene", words: "Scene" },
   { key: "c", button: "captions", words: "Captions" },
@@ -27,6 +27,8 @@ const switches = [
   { button: "screen", chord: "e", words: "Screen sharing" },
 ];
 
+const hand = { button: "hand", chord: "h" };
+
 const isOffered = (/** @type {{button: string}} */ { button }) => document.getElementById(button)?.hidden === false;
 const onApple = /Mac|iPhone|iPad/.test(navigator.userAgent);
 const chordWords = (/** @type {string} */ chord) => `${onApple ? "⌘" : "Ctrl"}+Shift+${chord.toUpperCase()}`;
@@ -40,6 +42,8 @@ export class Keys {
   #tell;
   /** What has been typed lately, and is in no box. */
   #letters = "";
+  /** The buttons that those have pressed. @type {HTMLElement[]} */
+  #pressed = [];
   #typedAt = -Infinity;
   /** The timer of a letter that may yet begin a text, or zero. */
   #waiting = 0;
@@ -63,7 +67,7 @@ export class Keys {
 
   /** @param {KeyboardEvent} event */
   #holdBlindLine(event) {
-    if (event.timeStamp - this.#typedAt > linePause) [this.#letters, this.#isText, this.#blind] = ["", false, false];
+    if (event.timeStamp - this.#typedAt > linePause) [this.#letters, this.#pressed, this.#isText, this.#blind] = ["", [], false, false];
     if (!this.#blind) return;
     this.#typedAt = event.timeStamp;
     if (event.key !== "Enter") return;
@@ -81,7 +85,7 @@ export class Keys {
     if ((ctrlKey || metaKey || altKey) && !event.getModifierState("AltGraph")) {
       if (shiftKey && !altKey) this.#switch(event, key);
     } else if (target instanceof Element && target.matches(":read-write, select")) {
-      this.#letters = "";
+      [this.#letters, this.#pressed] = ["", []];
     } else if (/^\S$/u.test(event.key) || (event.key === " " && (this.#waiting || this.#isText))) {
       this.#type(event, key);
     } else if (key === "dead" || key === "process") {
@@ -94,9 +98,11 @@ export class Keys {
   /** @param {KeyboardEvent} event @param {string} key */
   #switch(event, key) {
     const device = switches.filter(isOffered).find(({ chord }) => chord === key);
-    if (!device || !memory.shortcuts) return;
+    if (!(device || (key === hand.chord && isOffered(hand))) || !memory.shortcuts) return;
     event.preventDefault();
-    if (!event.repeat) void this.#devices.toggle(device.button);
+    if (event.repeat) return;
+    if (device) void this.#devices.toggle(device.button);
+    else byId(hand.button).click();
   }
 
   /** @param {KeyboardEvent} event @param {string} key */
@@ -120,8 +126,13 @@ export class Keys {
     if (device && this.#devices.wanted(device.button)) return () => void this.#devices.set(device.button, false);
     if (panel.box) return undefined;
     if (device) return () => this.#tell(`To turn on your ${device.button}, press ${chordWords(device.chord)}.`);
+    if (key === hand.chord && isOffered(hand)) return () => this.#tell(`To raise or lower your hand, press ${chordWords(hand.chord)}.`);
     const button = this.#buttonFor(key);
-    return button && (() => button.click());
+    if (!button) return undefined;
+    return () => {
+      this.#pressed.unshift(button);
+      button.click();
+    };
   }
 
   /** @param {string} key */
@@ -136,6 +147,7 @@ export class Keys {
    * @param {string} last
    */
   #write(event, last) {
+    for (const button of this.#pressed.splice(0)) button.click();
     const unseen = !panel.box?.offsetParent;
     if (!panel.box && memory.shortcuts) panel.open("chat");
     const { box } = panel;
@@ -156,6 +168,7 @@ export function listKeys() {
   const list = byId("keys");
   const rows = [
     ...switches.filter(isOffered).flatMap(({ chord, key, words }) => [[chordWords(chord), `${words} on or off`], ...(key ? [[key.toUpperCase(), `${words} off`]] : [])]),
+    ...[hand].filter(isOffered).map(({ chord }) => [chordWords(chord), "Hand up or down"]),
     ...shortcuts.filter(isOffered).map(({ key, cap = key.toUpperCase(), words }) => [cap, words]),
   ].flatMap(([cap = "", words = ""]) => [element("dt", {}, element("kbd", {}, cap)), element("dd", {}, words)]);
   if (list.textContent !== rows.map((row) => row.textContent).join("")) list.replaceChildren(...rows);

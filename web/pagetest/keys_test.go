@@ -16,6 +16,9 @@ const slowTimers = `((later) => {
 	window.inTime = () => ((window.setTimeout = later), delete UIEvent.prototype.timeStamp);
 })(setTimeout.bind(window))`
 
+// stoppedClock makes the keys that follow one line, however long they take.
+const stoppedClock = `void Object.defineProperty(UIEvent.prototype, "timeStamp", { value: -1e6, configurable: true })`
+
 // strike sends a key as some layout has it. A chord is with Ctrl and Shift.
 func (p *tab) strike(key, code string, chord bool) {
 	p.Do("void document.activeElement.dispatchEvent(new KeyboardEvent('keydown', { key: %s, code: %s, ctrlKey: %s, shiftKey: %s, bubbles: true, cancelable: true }))",
@@ -63,6 +66,19 @@ func TestNoLetterTurnsADeviceOnAndNoLineIsLost(t *testing.T) {
 	ada.Await("visible('#chat li').length === 1 && " + box + ".value.trim() === ''")
 	ada.typeIn("#chat textarea", "")
 
+	t.Log("typed slowly, a line raises no hand and leaves the view as it was")
+	for _, line := range []struct{ first, shows, rest string }{{"h", "says('To raise or lower your hand')", "i"}, {"g", "button('Show the speaker')", "ood"}} {
+		ada.press("Close the panel")
+		ada.Do(stoppedClock)
+		ada.Act(chromedp.KeyEvent(line.first))
+		ada.Await(line.shows + " || button('Lower your hand')")
+		ada.Act(chromedp.KeyEvent(line.rest))
+		ada.Expect(line.first+line.rest, box+".value")
+		ada.Await(unchanged)
+		ada.typeIn("#chat textarea", "")
+		ada.Do("void delete UIEvent.prototype.timeStamp")
+	}
+
 	t.Log("a letter alone turns off, and only a chord on, also on a Russian keyboard")
 	ada.press("Close the panel")
 	for _, key := range []struct{ letter, code, device string }{{"m", "KeyM", "microphone"}, {"м", "KeyV", "camera"}} {
@@ -75,7 +91,7 @@ func TestNoLetterTurnsADeviceOnAndNoLineIsLost(t *testing.T) {
 	ada.Await("button('Mute') && button('Turn camera off')")
 	ada.strike("ь", "KeyM", false)
 	ada.Await("button('Unmute')")
-	ada.strike("р", "KeyH", false)
+	ada.strike("Р", "KeyH", true)
 	ada.Await("button('Lower your hand')")
 	ada.press("Chat")
 	ada.Do("document.getElementById('pictures').focus()")
