@@ -67,7 +67,8 @@ func (c *checker) checkDecisions() {
 	}
 	for register, calls := range answered {
 		for _, call := range calls {
-			if c.outOfTouch(call.Relay, call.Span, inFlight) {
+			plays := call.Rank == 0 && strings.Contains(register, "/recordings/") // a relay plays its own copy, which is no decision
+			if !plays && c.outOfTouch(call.Relay, call.Span, inFlight) {
 				c.violate("versions", call.From, "%s: %s, though its relay reached no other region", register, call)
 			}
 			later := func(before Call) bool { return before.To < call.From && before.version() > call.version() }
