@@ -88,6 +88,7 @@ func (m Manifest) cut(muted Mutes) (shown []*gop) {
 			last, known = g.from, true
 		}
 		late := known && shares.outlasts(first, g.from, last) && g.givesWayTo(first, gops[i+1:])
+		late = late || known && g.from-last <= unnoticed && first != nil && g.trails(shown[len(shown)-1], gops[i+1:])
 		if late || first != nil && !g.replaces(shown[len(shown)-1], gops[i+1:]) {
 			continue
 		}
@@ -136,6 +137,13 @@ func (g *gop) replaces(current *gop, later []*gop) bool {
 		filled := g.to - reach(current.to, g.to, later, func(other *gop) bool { return other.parts[0].vantage <= theirs })
 		return hidden <= changeSpread && filled > hidden
 	}
+}
+
+// trails reports whether a camera, which has had pictures until g, ends soon after while the next goes on.
+// Its recorder saw that change late, and the next camera's keyframe has passed.
+func (g *gop) trails(next *gop, later []*gop) bool {
+	limit := min(next.to, g.from+changeSpread)
+	return g.Track == Camera && g.Source != next.Source && reach(g.to, limit, later, func(other *gop) bool { return other.Source == g.Source }) < limit
 }
 
 // givesWayTo reports whether g's source ends soon after a screen has begun, and so is only what a recorder took that changed late.

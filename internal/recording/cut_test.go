@@ -70,3 +70,26 @@ func TestASlideReturnsAfterAScreenThatWasSharedForAMoment(t *testing.T) {
 		}
 	}
 }
+
+// A copy has each picture from whichever recorder gave it first, so the next speaker's may all be from abroad.
+func TestTheLastSpeakersKeyframeFromALateRecorderDoesNotFreezeTheNext(t *testing.T) {
+	const change, end = 3 * time.Second, 5 * time.Second
+	for _, vantages := range [][2]Vantage{{AtHome, AtHome}, {AtHome, Abroad}, {Abroad, AtHome}, {Abroad, Abroad}} {
+		for lag := 40 * ms; lag <= changeSpread; lag += 40 * ms {
+			for key := change; key < change+lag; key += 20 * ms {
+				last := shot(Stream{Source: 1}, 0, change+lag, 0, vantages[0])
+				for i := range last {
+					last[i].Key = i == 0 || last[i].At == key
+				}
+				next := shot(Stream{Source: 2}, change, end, 5*ms, vantages[1])
+				for i := range next {
+					next[i].Key = i == 0
+				}
+				played := new(memoryCopy).add(last, next).play(t, Forever)
+				if final := played[len(played)-1]; final.Source != 2 {
+					t.Fatalf("from %v, with a lag of %v and a keyframe at %v, it ends at %v with source %d", vantages, lag, key, final.At, final.Source)
+				}
+			}
+		}
+	}
+}
