@@ -14,6 +14,7 @@ A copy that falls short of another's piece saves the runs that it lacks, and doe
 | **Gossip the runs** | Chosen. That a sample exists stays true, and each copy can tell whether it has it. |
 
 Recorders always differ a little, and a crash must not make a recording `incomplete` for that. So a run counts only if the copy has nothing as good for over half a second: the same voice, or a picture in no lower layer.
+A speaker's name stands in for the half second of a camera that it would clear. At first it did not, and a lost disk left a recording `incomplete` for seven pictures that would never have been played (`recorder-regions`, seed 7421).
 
 **Cost.** A second fetch of each summary, about 1 kbps from each other holder. An answer of over 9 kB, as after a long cut, still waits behind media. `status` fails if it has not come in 9 s.
 

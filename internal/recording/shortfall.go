@@ -30,6 +30,8 @@ func (m Manifest) standsIn(window int, wanted Run) bool {
 		for _, r := range m[i].Runs {
 			if r.asGoodAs(wanted.Stream) {
 				spans = append(spans, [2]time.Duration{shift + r.From - nearby, shift + r.To + nearby})
+			} else if r.Name() != "" && wanted.Track == Camera { // it would clear what a late recorder took
+				spans = append(spans, [2]time.Duration{shift + r.From, shift + r.From + changeSpread})
 			}
 		}
 	}

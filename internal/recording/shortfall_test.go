@@ -14,6 +14,7 @@ func TestOnlyWhatWouldBeMissedIsAShortfall(t *testing.T) {
 	}
 	low, high, other := Stream{Source: 1}, Stream{Source: 1, Layer: protocol.High}, Stream{Source: 2}
 	voice, slide := Stream{Track: Voice, Source: 3}, Stream{Track: Screen, Source: 4}
+	named := []Run{run(high, 0, 1000), run(NameCard(3, 0, "bea", 1).Stream, 1150, 1150)}
 	late := run(voice, 0, 500)
 	late.From, late.To = 1400*time.Millisecond, 1900*time.Millisecond
 	for name, c := range map[string]struct {
@@ -24,6 +25,8 @@ func TestOnlyWhatWouldBeMissedIsAShortfall(t *testing.T) {
 		"a higher layer":     {[]Run{run(low, 0, 1990)}, run(high, 0, 1990), true},
 		"a lower layer":      {[]Run{run(high, 0, 1990)}, run(low, 0, 1990), false},
 		"another camera":     {[]Run{run(other, 0, 1990)}, run(high, 0, 1990), false},
+		"a name, seen late":  {named, run(high, 0, 1600), false},
+		"a name instead":     {named, run(high, 0, 1990), true},
 		"a slide":            {[]Run{run(other, 0, 1990)}, run(slide, 900, 900), true},
 		"another voice":      {[]Run{run(Stream{Track: Voice}, 0, 1990)}, run(voice, 0, 1990), true},
 		"a few packets":      {[]Run{run(voice, 0, 900), run(voice, 1000, 1990)}, run(voice, 0, 1990), false},
