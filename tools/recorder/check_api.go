@@ -70,7 +70,7 @@ func (c *checker) checkCalls() {
 	}
 	for _, call := range append(slices.Clip(c.Calls), c.floors(len(changes[pin.path()]) > 0)...) {
 		all := changes[call.Register]
-		least := c.standing(all, call.Relay, call.From, !c.linearizable(call))
+		least := c.standing(all, call.Relay, call.From, !c.linearizable(call) || call.plays())
 		sent := func(match func(Call) bool) bool {
 			return slices.ContainsFunc(all, func(w Call) bool { return w.From <= call.To && w.mayApply() && match(w) })
 		}

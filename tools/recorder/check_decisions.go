@@ -23,6 +23,9 @@ func (c *checker) linearizable(call Call) bool {
 	return !c.Earlier && (call.Rank > 0 || call.How == "" && strings.HasPrefix(call.Register, "/meetings/"))
 }
 
+// plays reports a read of a recording. A relay plays its own copy until it hears of a deletion.
+func (c Call) plays() bool { return c.Rank == 0 && strings.Contains(c.Register, "/recordings/") }
+
 // outOfTouch reports that all through a span a relay reached nothing beyond its region, of three or more, and so not most voters.
 func (c *checker) outOfTouch(relay int, span Span, grace T) bool {
 	return !c.Earlier && c.Regions >= 3 && !c.during(0, span.To, func(f Fault) bool { return f.ForGood }) && slices.ContainsFunc(c.Faults, func(f Fault) bool {
@@ -67,8 +70,7 @@ func (c *checker) checkDecisions() {
 	}
 	for register, calls := range answered {
 		for _, call := range calls {
-			plays := call.Rank == 0 && strings.Contains(register, "/recordings/") // a relay plays its own copy, which is no decision
-			if !plays && c.outOfTouch(call.Relay, call.Span, inFlight) {
+			if !call.plays() && c.outOfTouch(call.Relay, call.Span, inFlight) {
 				c.violate("versions", call.From, "%s: %s, though its relay reached no other region", register, call)
 			}
 			later := func(before Call) bool { return before.To < call.From && before.version() > call.version() }
