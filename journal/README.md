@@ -587,6 +587,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A speaker whose laptop had slept went to a far region](bug-a-woken-speaker-goes-abroad.md)
 - [A speaker with no camera was credited to somebody else](bug-no-chapter-without-a-camera.md)
 - [A recording showed a name in place of the spotlight](bug-a-recording-ignores-a-spotlight.md)
+- [A late keyframe of the last speaker froze a recording's stage](bug-a-late-keyframe-freezes-a-recordings-stage.md)
 - [The outside check compared an export with another copy](bug-an-export-is-compared-with-another-copy.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
 - [A stall of a sender's timestamps put the recording out of step](bug-a-stall-of-timestamps.md)
