@@ -70,7 +70,7 @@ func (c *checker) checkDecisions() {
 	}
 	for register, calls := range answered {
 		for _, call := range calls {
-			if !call.plays() && c.outOfTouch(call.Relay, call.Span, inFlight) {
+			if !call.plays() && !repeats(call, calls) && c.outOfTouch(call.Relay, call.Span, inFlight) {
 				c.violate("versions", call.From, "%s: %s, though its relay reached no other region", register, call)
 			}
 			later := func(before Call) bool { return before.To < call.From && before.version() > call.version() }
