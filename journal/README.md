@@ -209,7 +209,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
-| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md) and [a twelfth](twelfth-check.md) | The promises, checked by recorders that share no code with the lab. |
+| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md), [a twelfth](twelfth-check.md) and [a thirteenth](thirteenth-check.md) | The promises, checked by recorders that share no code with the lab. |
 | [A review of the tests](review-of-tests.md), [of loosened ones](loosened-tests.md) and [of changed ones](changed-tests.md) | Whether changed tests are as strict as before. |
 | [The all-hands after these changes](tenth-runs.md) | It costs what it did. A busy host spoiled most of the second comparison. |
 | [The all-hands after the speed work](eleventh-runs.md) | Full size is valid, and misses its speed targets. Half size takes 0.84 of the CPU, activity adds 22%, and a silent region broke `resume_3s`. |
