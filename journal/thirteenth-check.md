@@ -5,7 +5,7 @@
 | Scenario | Runs | What broke |
 |---|---|---|
 | `muted-beyond` | 25 | [A spotlight was ignored](bug-a-recording-ignores-a-spotlight.md) in 5 of 11, and in none of 14 after the fix. [The check of exports was wrong](bug-an-export-is-compared-with-another-copy.md) in 6. |
-| `recorders` | 11 | Seed 41: [the stage froze for 1.8 s](bug-a-late-keyframe-freezes-a-recordings-stage.md). Seed 2, on two crowded cores: an export of activity had no reply in 4 s, which is not traced. |
+| `recorders` | 11 | Seed 41: [the stage froze for 1.8 s](bug-a-late-keyframe-freezes-a-recordings-stage.md). Seeds 2 and 7420: 15 s or more after the last fault, one relay gave no export of activity in 4 s. In 7420 the others took under 0.7 s. That is not traced. |
 | `recorder-regions` | 4 | Seed 7421: a recording was [`incomplete` for pictures that are not played](what-a-copy-seeks.md). |
 | `muted-mixed` | 2 | Nothing |
 | `api-cuts` | 1 | Only the check, as below |
