@@ -38,7 +38,7 @@ var faults = map[string]fault{
 	},
 	"pause": func(t *testing.T, c *relaytest.Cluster) (strike, heal func()) {
 		p := spawn(t, c)
-		return func() { must(t, p.Signal(syscall.SIGSTOP)) }, func() {
+		return p.Pause, func() {
 			must(t, p.Signal(syscall.SIGCONT))
 			awaitReady(t, p)
 		}

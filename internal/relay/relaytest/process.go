@@ -71,6 +71,14 @@ func (c *Cluster) Spawn(name string, wrapper ...string) *Process {
 	return p
 }
 
+// Pause returns once SIGSTOP has stopped every thread. On a busy machine some run on for a while after it is sent.
+func (p *Process) Pause() {
+	p.cluster.t.Helper()
+	p.cluster.must(p.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(p.Pid, nil, syscall.WUNTRACED, nil)
+	p.cluster.must(err)
+}
+
 // Holdings also leaves a heap profile among the test's artifacts.
 func (p *Process) Holdings() (held Holdings) {
 	p.cluster.t.Helper()
