@@ -66,7 +66,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 	}
 	a.viewer.NewSession()
 	a.stated, config.Again = nil, a.admitted
-	config.Slots = max(1, a.choice.slots())
+	config.Slots, config.HTTPS = max(1, a.choice.slots()), a.script.View.HTTPS
 	config.Media = receive.Hooks{Packet: a.handUp, NACK: a.nacked, Missed: a.missed, Sound: a.sound}
 	config.Voices = a.choice.meeting.Audio.Voices
 	return a.participate(config)

@@ -26,7 +26,8 @@ type parcelKind uint8
 const (
 	datagram parcelKind = iota
 	text
-	opening // the WebSocket's request, going up
+	binaryMessage // media on the WebSocket
+	opening       // the WebSocket's request, going up
 	closing
 	ping // of the WebSocket, and going up its pong
 )
@@ -39,7 +40,7 @@ type parcel struct {
 	answered bool // a notice that was acted on before its turn
 	retried  bool // an opening that has had no answer
 	call     *call
-	data     []byte // of a datagram or a ping
+	data     []byte // of a datagram, a binary message or a ping
 	message  *protocol.Message
 	why      error // of a closing that comes down
 }

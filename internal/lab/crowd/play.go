@@ -211,6 +211,8 @@ func (m *member) arrive(p parcel) {
 		m.loop.spare = append(m.loop.spare, p.data)
 		return
 	case c.hungUp:
+	case p.kind == binaryMessage:
+		m.handleMessage(c, p.data)
 	case p.kind == ping:
 		p.at = m.up.signal(p.at, c.detour, &c.lastUp)
 		m.up.put(p)
@@ -218,7 +220,7 @@ func (m *member) arrive(p parcel) {
 		m.session.Died(m.clock, &c.Call)
 		m.client.HandleClosed(c.id, p.why, m.clock)
 	default:
-		if p.message.Type == protocol.Answer {
+		if p.message.Type == protocol.Answer && p.message.SDP != "" {
 			c.layout = readLayout(p.message.SDP)
 		}
 		m.link.answered = true

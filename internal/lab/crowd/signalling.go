@@ -83,6 +83,10 @@ func (m *member) listen(c *call) {
 	board := &m.loop.switchboard
 	var malformed error
 	err := c.webSocket.Read(&board.buffers, func(encoded []byte, at mono.Time) {
+		if c.tunnelled && !bytes.HasPrefix(encoded, []byte("{")) { // no packet is that long
+			m.offerMessage(c, audit.FromMono(at), encoded)
+			return
+		}
 		var message *protocol.Message
 		if malformed == nil {
 			message, malformed = board.decode(encoded)

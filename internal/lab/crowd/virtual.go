@@ -31,7 +31,7 @@ type World interface {
 type Line interface {
 	// Message may keep its argument, which nobody changes afterwards.
 	Message(now mono.Time, message *protocol.Message)
-	// Datagram must not keep its argument.
+	// Datagram must not keep its argument. For a viewer on HTTPS that is a binary message.
 	Datagram(now mono.Time, packet []byte)
 	Close(now mono.Time, why error)
 }
@@ -121,6 +121,8 @@ func (v *Virtual) emit(now mono.Time, m *member, p parcel) {
 	case line == nil:
 	case p.kind == text:
 		line.Message(now, p.message)
+	case p.kind == binaryMessage:
+		line.Datagram(now, p.data)
 	default:
 		line.Datagram(now, p.data)
 		v.loop.spare = append(v.loop.spare, p.data)
@@ -178,10 +180,15 @@ func (e clientEnd) descend(now mono.Time, p parcel) {
 }
 
 func (e clientEnd) Datagram(now mono.Time, packet []byte) {
-	if !e.c.hungUp {
+	switch {
+	case e.c.hungUp:
+		return
+	case e.c.tunnelled:
+		e.m.offerMessage(e.c, now, packet)
+	default:
 		e.m.offer(e.c, now, packet, now)
-		e.m.loop.virtual.plan(e.m)
 	}
+	e.m.loop.virtual.plan(e.m)
 }
 
 func (m *member) newClient(config clientcore.Config) (*clientcore.Client, error) {
@@ -200,7 +207,9 @@ func (t virtualTransport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort)
 }
 
 func (t virtualTransport) SendDatagram(id clientcore.ConnID, packet []byte) {
-	if fate := t.sendUp(t.find(id), packet); fate.Outcome == netem.Delivered {
+	if c := t.find(id); c.tunnelled {
+		t.sendTunnelled(c, packet)
+	} else if fate := t.sendUp(c, packet); fate.Outcome == netem.Delivered {
 		t.putDatagram(&t.up, t.find(id), fate, packet)
 	}
 }

@@ -69,6 +69,7 @@ type viewKeys struct {
 	Name             string         `yaml:"name"`
 	Share            units.Share    `yaml:"share"`
 	Mode             string         `yaml:"mode"`
+	Transport        string         `yaml:"transport"`
 	Stage            string         `yaml:"stage"`
 	Tiles            int            `yaml:"tiles"`
 	TileLayer        protocol.Layer `yaml:"tile_layer"`
@@ -80,7 +81,7 @@ type viewKeys struct {
 
 // SetDefaults implements strictyaml.Defaulter.
 func (k *viewKeys) SetDefaults() {
-	*k = viewKeys{Share: 1, Mode: "explicit", Stage: "high", Tiles: 8, TileSkew: 1, PageEvery: units.Never, KeyframeRequests: units.Never}
+	*k = viewKeys{Share: 1, Mode: "explicit", Transport: "webrtc", Stage: "high", Tiles: 8, TileSkew: 1, PageEvery: units.Never, KeyframeRequests: units.Never}
 }
 
 func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
@@ -183,7 +184,7 @@ func (b *builder) views(at strictyaml.Place, groups []viewKeys) []View {
 
 func (b *builder) view(at strictyaml.Place, keys viewKeys) View {
 	view := View{
-		Follow: keys.Mode == "follow", Gallery: keys.Stage == "none",
+		Follow: keys.Mode == "follow", Gallery: keys.Stage == "none", HTTPS: keys.Transport == "https",
 		Tiles: keys.Tiles, TileLayer: keys.TileLayer, TileSkew: b.skew(at.At("tile_skew"), keys.TileSkew),
 		PageEvery:        b.period(at.At("page_every"), keys.PageEvery),
 		Access:           b.path(at.At("access"), keys.Access, defaultPath),
@@ -192,6 +193,7 @@ func (b *builder) view(at strictyaml.Place, keys viewKeys) View {
 	b.require(view.Follow || keys.Mode == "explicit", at.At("mode"), "unknown mode %q: use explicit or follow", keys.Mode)
 	b.require(view.Gallery || view.Stage.UnmarshalText([]byte(keys.Stage)) == nil, at.At("stage"),
 		"unknown layer %q: use low, medium, high or none", keys.Stage)
+	b.require(view.HTTPS || keys.Transport == "webrtc", at.At("transport"), "unknown transport %q: use webrtc or https", keys.Transport)
 	b.require(keys.Tiles >= 0, at.At("tiles"), "must not be negative")
 	return view
 }

@@ -99,6 +99,7 @@ type View struct {
 	Share            float64
 	Follow           bool // mode: follow
 	Gallery          bool // stage: none
+	HTTPS            bool // transport: https
 	Stage            protocol.Layer
 	Tiles            int // may be more than there are senders
 	TileLayer        protocol.Layer

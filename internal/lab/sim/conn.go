@@ -33,6 +33,7 @@ type conn struct {
 	meeting   string
 	media     *edge.Client
 	inOffice  *boxClient                   // in its place
+	tunnel    *tunnelLink                  // nil unless its media is on the WebSocket
 	onConnect func()                       // nil once media has connected
 	onLost    func(protocol.Reason, error) // nil once it has been called
 }
@@ -78,6 +79,10 @@ func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
+	if c.tunnel != nil {
+		c.tunnel.receive(packet)
+		return
+	}
 	if c.inOffice != nil {
 		c.inOffice.datagram(packet)
 		return

@@ -68,6 +68,9 @@ func (p shardPool) Attach(a shard.Attachment) signalling.Media {
 	c := p.reading
 	c.name, c.meeting, c.onConnect, c.onLost = a.Participant, a.Meeting, a.Connected, a.Lost
 	c.media = p.shards[p.joins%shards].Attach(p.now(), shard.SessionOf(a))
+	if a.Peer.Tunnelled {
+		c.tunnel = &tunnelLink{conn: c}
+	}
 	return shardClient{c.media, p.process}
 }
 

@@ -115,6 +115,9 @@ func (c *Conn) Read(b *Buffers, deliver, pinged func(payload []byte, at mono.Tim
 // Write sends a text message. It blocks only while the kernel's buffer is full, and then briefly.
 func (c *Conn) Write(b *Buffers, message []byte) error { return c.write(b, ws.OpText, message) }
 
+// WriteBinary is Write for a binary message.
+func (c *Conn) WriteBinary(b *Buffers, message []byte) error { return c.write(b, ws.OpBinary, message) }
+
 // Pong answers a ping, and blocks as Write does.
 func (c *Conn) Pong(b *Buffers, ping []byte) error { return c.write(b, ws.OpPong, ping) }
 
