@@ -136,7 +136,7 @@ func TestASlowReaderOnHTTPSLosesLayersAndThenFramesAndIsNeverFarBehind(t *testin
 		proxy.bitsPerSecond.Store(trickle)
 		for range 20 {
 			if time.Sleep(time.Second); 8*proxy.held.Load() > 3*trickle {
-				t.Fatalf("the proxy holds %d bytes, which is seconds of the line", proxy.held.Load())
+				t.Fatalf("the proxy holds %d bytes, which is seconds of the line, after %d lost connections", proxy.held.Load(), v.Losses.Load())
 			}
 		}
 		proxy.bitsPerSecond.Store(20e6)

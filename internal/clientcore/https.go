@@ -36,9 +36,6 @@ func (c *Client) openTunnel(h *home) (err error) {
 	if err != nil {
 		return err
 	}
-	for i := range h.session.Slots {
-		h.session.Slots[i].Extensions.TransportCC = 0 // the tunnel's reports take its place
-	}
 	c.transport.(TunnelTransport).OpenTunnel(h.id)
 	h.link = tunnel.NewClient(h.sendDatagram)
 	return nil

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"net/netip"
 
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
@@ -21,14 +20,13 @@ type tunnelled struct {
 func (c *Client) Tunnelled() bool { return c.tunnel != nil }
 
 // OpenTunnel starts a Tunnelled client's media. Call it once, at its first binary message, which shows that it has had its answer.
-func (c *Client) OpenTunnel(socket tunnel.Socket, from netip.Addr) {
+func (c *Client) OpenTunnel(socket tunnel.Socket) {
 	c.loop.post(func(now mono.Time) {
 		if !c.attached() {
 			return
 		}
 		c.connected, c.tunnel.heard = true, now
 		c.tunnel.Relay = tunnel.NewRelay(&c.loop.outbox, socket, c.edge.Clog)
-		c.edge.SetAddress(now, from)
 		c.edge.Connect(now, c.tunnel.Relay)
 		if c.onConnect != nil {
 			c.onConnect()
@@ -55,8 +53,10 @@ func (c *Client) receiveTunnelled(message udp.Packet) {
 	t, now := c.tunnel, c.loop.now
 	var refusal error
 	err := tunnel.Split(message.Data, func(packet []byte) {
-		if err := t.Receive(message.At, packet, func(rtcp []byte) { c.edge.ReceiveRTCP(now, rtcp) }); err != nil {
+		if rtcp, err := t.Receive(message.At, packet); err != nil {
 			refusal = err
+		} else if rtcp != nil {
+			c.edge.ReceiveRTCP(now, rtcp)
 		}
 		c.received.Add(1)
 	})
@@ -79,7 +79,7 @@ func (c *Client) pollTunnel(now mono.Time) {
 		c.lose(protocol.TimedOut, errors.New("no check came in a binary message for "+rtc.ConnectTimeout.String()))
 	case c.connected && t.Behind(now) > silentFor:
 		c.lose(protocol.TimedOut, errors.New("no report came for "+silentFor.String()))
-	case c.connected && now.Sub(t.heard) > askAfter:
-		t.Ask()
+	case c.connected:
+		t.Probe()
 	}
 }

@@ -1,6 +1,7 @@
 package subscribe
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/base/ratelimit"
@@ -8,6 +9,7 @@ import (
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/allocate"
 	"trunkline/internal/edge/pace"
+	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 )
 
@@ -31,6 +33,8 @@ const (
 	muteRate = 700 * units.Kbps
 	// faintLoss is the least loss that is worth a packet of padding after each base frame.
 	faintLoss = 0.001
+	// These shares of a transport.Stream's capacity are its budget. The rest drains its queue.
+	streamKeep, streamRaise = 0.9, 0.8
 )
 
 // accessLink is the path to one viewer. It turns the bandwidth estimate into a budget and a pacing rate.
@@ -55,11 +59,15 @@ type accessLink struct {
 
 	estimator congestion.Estimator
 	seat      seat
+	stream    transport.Stream // nil, or it takes the estimator's place
 }
 
 // setBudget precedes an allocation.
 func (a *accessLink) setBudget(now mono.Time, unread bool) {
 	a.budget, a.unread = a.estimator.Budget(), unread
+	if capacity := a.streamCapacity(); capacity != units.Unlimited {
+		a.budget = congestion.Budget{Keep: capacity.Times(streamKeep), Raise: capacity.Times(streamRaise)}
+	}
 	a.mute = now >= a.muteAt() && now.Sub(a.muteAt()) < muteSpan
 	if a.mute {
 		a.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
@@ -67,6 +75,13 @@ func (a *accessLink) setBudget(now mono.Time, unread bool) {
 	if a.estimator.Shared() && a.seat.grant.BasesOnly() {
 		a.budget.Reserve = 1
 	}
+}
+
+func (a *accessLink) streamCapacity() units.Rate {
+	if a.stream == nil {
+		return units.Unlimited
+	}
+	return cmp.Or(a.stream.Capacity(), units.Unlimited)
 }
 
 // follow takes its result.
@@ -105,7 +120,7 @@ func (a *accessLink) setPace() {
 			burst = slowBurst
 		}
 	}
-	a.pace = a.estimator.PacingRate()
+	a.pace = min(a.estimator.PacingRate(), a.streamCapacity())
 	a.limited = a.pace < max(open, openRate)
 	if a.limited {
 		burst = pace.Step
@@ -113,6 +128,9 @@ func (a *accessLink) setPace() {
 		a.pace = open
 	}
 	a.slow = burst == slowBurst
+	if a.stream != nil { // a clog stops nothing that the pacer has passed
+		burst = min(burst, a.pace.Time(a.stream.Window()/4))
+	}
 	a.pacer.SetRate(a.pace, burst, a.estimator.Queue())
 	if a.estimator.Shared() { // its frames leave faster, but only in its turn
 		a.limited, a.pace = true, min(a.pace, a.Used+a.seat.grant.Pace(1, a.seat.load)/2)

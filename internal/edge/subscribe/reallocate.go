@@ -133,6 +133,7 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 // allocate has package allocate choose each slot's layer, and follows its choice.
 func (sub *Subscriber) allocate(now mono.Time) {
 	a, scheduler := &sub.access, sub.scheduler
+	a.stream, _ = sub.conn.Link.(transport.Stream)
 	a.setBudget(now, scheduler.shed != shedding.Nothing)
 	budget := allocate.Budget{
 		Link: a.budget, Shared: a.estimator.Shared(), Levels: a.seat.levels,

@@ -50,7 +50,7 @@ func (sub *Subscriber) sendBatch(now mono.Time) {
 	if b.Empty() {
 		return
 	}
-	if sound := b.Send(now, &sub.out, fanout.Load{Limited: a.limited, Wide: a.wide(), Busy: cadence.busy, Short: cadence.short}); sound > 0 {
+	if sound := b.Send(now, &sub.out, fanout.Load{Limited: a.limited || a.stream != nil, Wide: a.wide(), Busy: cadence.busy, Short: cadence.short}); sound > 0 {
 		a.pacer.Spend(now, sound)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/sys/prefetch"
 )
 
@@ -41,6 +42,14 @@ type Link interface {
 	Overhead() int
 	// Footprint adds the memory that sending reads, so that it can be fetched ahead.
 	Footprint(*prefetch.List)
+}
+
+// Stream is a Link that measures its own line, and gives no transport-wide feedback. It gains nothing from GSO.
+type Stream interface {
+	// Capacity is zero while the line has shown no limit.
+	Capacity() units.Rate
+	// Window is how many bytes may be on their way before it clogs.
+	Window() int
 }
 
 var errPanicked = errors.New("the relay has met a fault of its own: resume the session")

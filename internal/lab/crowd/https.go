@@ -23,7 +23,7 @@ func tunnelLayout(asked protocol.HTTPS) (l layout) {
 		return l
 	}
 	for _, slot := range session.Slots {
-		l.slots, l.originID, l.numberID = append(l.slots, slot.SSRC), slot.Extensions.Origin, slot.Extensions.TransportCC
+		l.slots, l.originID = append(l.slots, slot.SSRC), slot.Extensions.Origin
 		l.ssrcs.Add(slot.SSRC)
 	}
 	l.pictures = asked.Slots

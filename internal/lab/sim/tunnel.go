@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"time"
 
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
@@ -22,7 +23,8 @@ func (t *tunnelLink) Buffer() []byte {
 	if !t.flushing {
 		t.flushing = true
 		p.host.after(0, func() {
-			if t.flushing = false; !t.conn.closed {
+			t.flushing = false
+			if !t.conn.closed {
 				t.outbox.Flush()
 			}
 		})
@@ -30,10 +32,16 @@ func (t *tunnelLink) Buffer() []byte {
 	return t.Relay.Buffer()
 }
 
-func (t *tunnelLink) WriteMedia(message []byte) (backlog int) {
+func (t *tunnelLink) WriteMedia(message []byte) {
 	c, kept := t.conn, bytes.Clone(message)
 	c.process.addChore(&c.process.chores, flushCost+sendCost(message), func() { c.client.Datagram(c.process.host.now, kept) })
-	return 0
+}
+
+// probe stands in for a shard's sweep.
+func (t *tunnelLink) probe(mono.Time) {
+	t.Buffer()
+	t.Probe()
+	t.conn.process.host.after(250*time.Millisecond, func() { t.conn.post(schedule.ToAll, t.probe) })
 }
 
 func (t *tunnelLink) receive(message []byte) {
@@ -41,7 +49,7 @@ func (t *tunnelLink) receive(message []byte) {
 	c.post(schedule.ToAll, func(now mono.Time) {
 		if t.Relay == nil {
 			t.Relay = tunnel.NewRelay(&t.outbox, t, c.media.Clog)
-			c.media.SetAddress(now, c.client.Address())
+			t.probe(now)
 			c.media.Connect(now, t)
 			c.onConnect()
 			c.onConnect = nil
@@ -49,9 +57,12 @@ func (t *tunnelLink) receive(message []byte) {
 		c.process.host.spend(feedbackCost)
 		t.Buffer() // for the echo of a check
 		must(0, tunnel.Split(message, func(packet []byte) {
-			must(0, t.Receive(now, packet, func(rtcp []byte) { c.media.ReceiveRTCP(now, rtcp) }))
+			if rtcp := must(t.Receive(now, packet)); rtcp != nil {
+				c.media.ReceiveRTCP(now, rtcp)
+			}
 		}))
-		if c.media.Heard(now); !t.Clogged(now) {
+		c.media.Heard(now)
+		if !t.Clogged(now) {
 			c.media.Unclog(now)
 		}
 	})

@@ -13,29 +13,28 @@ func (k *socket) passToTunnel(at mono.Time, message []byte) bool {
 	}
 	if !k.tunnelOpen {
 		k.tunnelOpen = true
-		k.media.OpenTunnel(k, k.address)
+		k.media.OpenTunnel(k)
 	}
 	k.media.ReceiveMessage(at, message)
 	return true
 }
 
 // WriteMedia implements tunnel.Socket. Notices that wait go ahead of it.
-func (k *socket) WriteMedia(message []byte) int {
+func (k *socket) WriteMedia(message []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.closeAt != 0 || k.worker == nil {
-		return 0
+		return
 	}
 	if k.wire.Backlog() > maxTunnelBacklog || k.wire.Write(ws.OpBinary, message) != nil {
 		k.drop()
-		return 0
+		return
 	}
 	if k.wire.Backlog() > 0 {
 		k.longest = max(k.longest, k.wire.Backlog())
 		k.wait()
 	}
-	return k.wire.Backlog()
 }
 
-// maxTunnelBacklog is far more than the frames that can have been begun before a tunnel clogged.
+// maxTunnelBacklog is far more than its window, and the frames that can have been begun before that was full.
 const maxTunnelBacklog = 4 << 20

@@ -34,7 +34,7 @@ func (c *Client) Poll(now mono.Time) mono.Time {
 func (c *Client) Receive(now mono.Time, _ udp.Path, packet []byte) (rtc.Kind, []byte) {
 	c.heard = now
 	switch {
-	case packet[0] == check:
+	case packet[0] == check || packet[0] == padding: // which is as much a sign of life
 		return rtc.Checked, nil
 	case packet[0] == endOfMessage || packet[0] == askForReport:
 		if len(c.report) == 0 {

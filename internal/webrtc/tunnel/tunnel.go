@@ -18,20 +18,19 @@ import (
 	"trunkline/protocol"
 )
 
-// The first byte of a packet that is not RTP or RTCP. Only a report has more.
+// The first byte of a packet that is not RTP or RTCP.
 const (
 	check        byte = iota // from the client, and echoed
 	endOfMessage             // the client notes when it came
 	askForReport             // the same, and it reports those times
 	report                   // then the count of messages before these, and for each the client's clock in microseconds
+	padding                  // then anything
 )
 
 const (
 	lengthSize   = 2
 	reportHeader = 3
 	timeSize     = 4
-	// numberID is that of the transport-wide number, which only the relay's own end reads.
-	numberID = 4
 )
 
 func microsOf(at mono.Time) uint32 { return uint32(time.Duration(at).Microseconds()) }
@@ -43,8 +42,8 @@ var (
 	videoFormats = map[string]rtc.Format{"VP8": {Codec: media.VP8, PayloadType: 96}, "H264": {Codec: media.H264, PayloadType: 102}}
 	audioFormats = []rtc.Format{{Codec: media.Opus, PayloadType: 111}}
 
-	videoExtensions = rtc.Extensions{TransportCC: numberID, Origin: 6, Copy: 7, Colour: 8}
-	audioExtensions = rtc.Extensions{TransportCC: numberID, AudioLevel: 5, Origin: 6, CaptureTime: 9}
+	videoExtensions = rtc.Extensions{Origin: 6, Copy: 7, Colour: 8}
+	audioExtensions = rtc.Extensions{AudioLevel: 5, Origin: 6, CaptureTime: 9}
 )
 
 // ErrMalformed says that a message does not end with a whole packet.

@@ -14,7 +14,6 @@ type pipe struct {
 	*Relay
 	outbox   *Outbox
 	messages [][]byte
-	backlog  int
 	clogs    int
 	client   Client
 }
@@ -25,10 +24,7 @@ func newPipe(outbox *Outbox) *pipe {
 	return p
 }
 
-func (p *pipe) WriteMedia(message []byte) int {
-	p.messages = append(p.messages, bytes.Clone(message))
-	return p.backlog
-}
+func (p *pipe) WriteMedia(message []byte) { p.messages = append(p.messages, bytes.Clone(message)) }
 
 func (p *pipe) send(payloadType byte, payload []byte) {
 	p.SendRTP(append(p.Buffer(), 0x80, payloadType, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0), payload)
@@ -45,7 +41,7 @@ func (p *pipe) after(wait time.Duration) {
 func (p *pipe) read(t *testing.T) (payloads []string) {
 	t.Helper()
 	p.client.send = func(report []byte) {
-		if err := p.Receive(p.outbox.Now, report, func([]byte) {}); err != nil {
+		if _, err := p.Receive(p.outbox.Now, report); err != nil {
 			t.Error(err)
 		}
 	}
@@ -87,7 +83,7 @@ func TestAReaderThatFallsBehindLosesVideoAndThenSound(t *testing.T) {
 	p.after(0)
 	p.read(t)
 	for range 3 {
-		p.after(calmInterval)
+		p.after(reportInterval)
 		if clogged := p.Clogged(p.outbox.Now); clogged != (len(p.messages) == 3) || clogged != (p.clogs > 0) {
 			t.Fatalf("with %d messages unread it is clogged: %v", len(p.messages), clogged)
 		}
@@ -101,11 +97,13 @@ func TestAReaderThatFallsBehindLosesVideoAndThenSound(t *testing.T) {
 	}
 }
 
-func TestAFullKernelClogsUntilTheReaderHasPassedThatPoint(t *testing.T) {
+func TestAFullWindowClogsUntilTheReaderHasReported(t *testing.T) {
 	p := newPipe(&Outbox{Now: mono.Time(time.Hour)})
 	p.after(0)
 	p.read(t)
-	p.backlog = mostBacklog + 1
+	for range 1 + leastWindow/1000 {
+		p.send(96, make([]byte, 1000))
+	}
 	if p.after(time.Millisecond); p.clogs == 0 {
 		t.Fatal("it is not clogged")
 	}
@@ -121,7 +119,7 @@ func FuzzReceive(f *testing.F) {
 		p.after(0)
 		var again []byte
 		err := Split(message, func(packet []byte) {
-			_ = p.Receive(p.outbox.Now, packet, func([]byte) {})
+			_, _ = p.Receive(p.outbox.Now, packet)
 			again = Append(again, packet)
 		})
 		if (err == nil) != bytes.Equal(again, message) {
