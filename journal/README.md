@@ -489,7 +489,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A leaver that is back with an empty disk counts as a lost disk](bug-an-empty-rejoin-counts-as-a-lost-disk.md)
 - [A stalled handshake leads to TCP too soon, or never](bug-a-stalled-handshake-and-tcp.md) **Open**
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
-- [About a second of speech can be missing from a recording that is `ready`](bug-half-a-second-of-speech-goes-unnamed.md) **Open**
+- [About a second of speech was missing from a recording that was `ready`](bug-half-a-second-of-speech-goes-unnamed.md)
+- [A recording took back sound that a reader had been given](bug-a-recorded-sound-is-taken-back.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)

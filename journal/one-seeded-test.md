@@ -51,7 +51,7 @@ Faults were also planted in the code that has the log:
 | A leader decides before its table is complete | None of 779 |
 
 In some 17,000 seeds of that code, no decision was out of order, and no acknowledged post, vote or view was lost. The finds were at the edges: a read with no commit before it, an erasure at a relay that had missed an ending, a post that crossed an ending into the next meeting, a recording that was `ready` while a far recorder had more, a start that committed late, a mute from just before a start, speech after a stop that stayed in a piece, and [a recording that stayed `incomplete`](bug-a-recording-stays-incomplete.md).
-One stays open: [a short gap that is not named](bug-half-a-second-of-speech-goes-unnamed.md).
+Later seeds found [a short gap that was not named](bug-half-a-second-of-speech-goes-unnamed.md), and [sound that was taken back](bug-a-recorded-sound-is-taken-back.md).
 
 ## Uneven partitions
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -21,4 +22,9 @@ func (b *Backbone) Delay(from cluster.RelayID) time.Duration {
 		}
 		return 0
 	})
+}
+
+// HomeOf is cascade.Node's.
+func (b *Backbone) HomeOf(key media.SourceKey) cluster.RelayID {
+	return read(b, func(mono.Time) cluster.RelayID { return b.node.HomeOf(key) })
 }

@@ -13,6 +13,8 @@ type End struct {
 	Of uint64 `json:"of"`
 	// Idle is when a recorder gave up an empty meeting. Others may have seen people, so nothing is cut off there.
 	Idle time.Duration `json:"idle_ns,omitempty"`
+	// Earliest, unless zero, is the least At that any recorder can have, by the stop's date.
+	Earliest time.Duration `json:"earliest_ns,omitempty"`
 }
 
 // Or is the one that counts: the earliest after the latest start.
@@ -23,7 +25,7 @@ func (e End) Or(other End) End {
 	case other.Of < e.Of || other == End{}:
 		return e
 	}
-	return End{min(e.At, other.At), e.Of, max(e.Idle, other.Idle)}
+	return End{min(e.At, other.At), e.Of, max(e.Idle, other.Idle), min(cmp.Or(e.Earliest, other.Earliest), cmp.Or(other.Earliest, e.Earliest))}
 }
 
 // Time is At, or Forever for the zero End.
@@ -43,6 +45,9 @@ type Account struct {
 	// Away has the windows of which relays may have had more, and Heard those of which that has been disproved (unheard.go).
 	Away  ByRelay `json:"away,omitempty"`
 	Heard ByRelay `json:"heard,omitempty"`
+	// These are in milliseconds. Broken has the times at which a recorder lost a voice of a relay's, and Followed those at which one had them all.
+	Broken   ByRelay `json:"broken_ms,omitempty"`
+	Followed ByRelay `json:"followed_ms,omitempty"`
 }
 
 // Cover notes that nothing is missing from some windows.
@@ -72,6 +77,7 @@ func (a *Account) Merge(other Account) {
 	a.End, a.Lost = a.End.Or(other.End), a.Lost.With(other.Lost.Without(a.Covers))
 	a.Ran, a.Heard = a.Ran.With(other.Ran), a.Heard.With(other.Heard)
 	a.Away = a.Away.With(other.Away).Without(a.Heard)
+	a.Broken, a.Followed = a.Broken.With(other.Broken), a.Followed.With(other.Followed)
 	a.Cover(other.Attended())
 	a.Close(other.Covers)
 }
@@ -90,9 +96,7 @@ func (a *Account) Lacking() Windows { return a.Extent().Without(a.Covers) }
 
 // Run notes that a recorder ran for a part of a window.
 func (a *Account) Run(from, to time.Duration) {
-	if from < to {
-		a.Ran = a.Ran.With(Windows{{int(from.Milliseconds()), int(to.Milliseconds())}})
-	}
+	a.Ran = a.Ran.With(Millis(from, to))
 }
 
 // Attended has the windows that some recorder ran through, or that several did between them.

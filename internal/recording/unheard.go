@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
 // A relay that is out of reach may be dead, or may have speakers and record them. The others cannot tell, and a stop must not
@@ -48,6 +49,40 @@ func (a *Account) Miss(missed ByRelay) { a.Away = a.Away.With(missed.Without(a.H
 func (a *Account) Hear(relay string, windows Windows) {
 	a.Heard = a.Heard.With(ByRelay{relay: a.Away[relay].Within(windows)})
 	a.Away = a.Away.Without(a.Heard)
+}
+
+// LeastBreak is the longest that a voice may lack with no word.
+const LeastBreak = 400 * time.Millisecond
+
+// Breaks has the windows in which a recorder lost a voice, and none had it. No disk disproves that: a relay begins to record
+// only once it has noticed a partition, and not at all for a short one.
+func (a *Account) Breaks() (breaks ByRelay) {
+	for relay, spans := range a.Broken.Without(a.Followed) {
+		for _, span := range spans.Within(Millis(0, min(a.End.Time(), StartOf(endless)))) {
+			if from, to := time.Duration(span[0])*time.Millisecond, time.Duration(span[1])*time.Millisecond; to-from > LeastBreak {
+				breaks = breaks.With(ByRelay{relay: Between(from, to)})
+			}
+		}
+	}
+	return breaks
+}
+
+// SameBreaks reports whether two accounts name the same.
+func (a *Account) SameBreaks(other Account) bool {
+	return maps.EqualFunc(a.Breaks(), other.Breaks(), slices.Equal)
+}
+
+// Doubts has all that is Unheard.
+func (a *Account) Doubts() ByRelay { return a.Away.With(a.Breaks()) }
+
+// PlayedUntil is the end, or its Earliest while a relay is away that may have heard of the stop sooner.
+func (a *Account) PlayedUntil() time.Duration {
+	for _, windows := range a.Away {
+		if e := a.End; e.Earliest > 0 && windows.Has(WindowOf(e.Earliest)) {
+			return min(e.Earliest, e.Time())
+		}
+	}
+	return a.End.Time()
 }
 
 // Unheard is a stretch in which some relays may have had speakers that the recording lacks.

@@ -25,6 +25,19 @@ func Before(at time.Duration) Windows {
 	return Windows{{0, WindowOf(min(at, StartOf(endless))-1) + 1}}
 }
 
+// Millis is a set of milliseconds, and not of windows.
+func Millis(from, to time.Duration) Windows {
+	if from.Milliseconds() >= to.Milliseconds() {
+		return nil
+	}
+	return Windows{{int(from.Milliseconds()), int(to.Milliseconds())}}
+}
+
+// Between has the windows that a span touches.
+func Between(from, to time.Duration) Windows {
+	return Before(to).Without(Before(StartOf(WindowOf(from))))
+}
+
 // Has reports whether a window is in the set.
 func (w Windows) Has(window int) bool {
 	return slices.ContainsFunc(w, func(r [2]int) bool { return r[0] <= window && window < r[1] })

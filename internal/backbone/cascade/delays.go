@@ -3,6 +3,8 @@ package cascade
 import (
 	"time"
 
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -17,4 +19,12 @@ func (n *Node) Delays(meeting string) map[protocol.SourceID]time.Duration {
 		}
 	}
 	return delays
+}
+
+// HomeOf is the relay of a source's sender, or zero if it is not listed.
+func (n *Node) HomeOf(key media.SourceKey) cluster.RelayID {
+	if s := n.sources.Get(key); s != nil && s.entry != nil {
+		return s.entry.home.ID
+	}
+	return 0
 }

@@ -102,3 +102,23 @@ func TestTheLastSecondsOfARecorderAreNamedOnlyIfItsDiskIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastSecondsOfARecorderAreNamedThoughTheOthersHaveRestarted(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(time.Until(w.contents("east-1").Started.Add(21 * time.Second)))
+		w.locked(func() { w.counts = false })
+		far := w.onDisk()[2]
+		w.crashAll()
+		time.Sleep(20 * time.Second)
+		for _, relay := range w.Config.Relays {
+			if relay.Name != far {
+				w.Restart(relay.Name)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		if got := w.contents("east-1").Listing; !unheardOf(got, far).Has(10) {
+			t.Errorf("it is listed as %+v", got)
+		}
+	})
+}

@@ -58,8 +58,9 @@ type contents struct {
 	ID, State                     string
 	Started                       time.Time
 	Missing, Interrupted, Unheard []struct {
-		From float64  `json:"from_s"`
-		To   *float64 `json:"to_s"`
+		From   float64  `json:"from_s"`
+		To     *float64 `json:"to_s"`
+		Relays []string
 	}
 	Pieces []struct{ Name string }
 }
@@ -121,6 +122,53 @@ func (w *world) playOne(s step, id string) oracle.Playback {
 	}
 	p.Call = w.finish(call, r)
 	return p
+}
+
+// explainsUnheard wants evidence for each second that is unheard. Near it, a sound was heard and is not played, or the relay was struck.
+func (w *world) explainsUnheard(c contents) bool {
+	if len(c.Unheard) == 0 {
+		return true
+	}
+	p := w.playOne(step{Relay: w.names[0]}, c.ID)
+	var lacks []time.Duration
+	w.locked(func() {
+		end := forever
+		for _, d := range w.history.Decisions {
+			if (d.Register == oracle.Ending || d.Register == oracle.Recording && d.Value != oracle.Yes) && d.Outcome != oracle.Refused && d.Outcome != oracle.Changed && d.From > p.Started {
+				end = min(end, d.From)
+			}
+		}
+		for _, s := range w.history.Sounds {
+			if s.HeardOn != "" && s.Recording == c.ID && !s.Backstage && s.At < end && !slices.Contains(p.Sounds, s.Text) {
+				lacks = append(lacks, s.At)
+			}
+		}
+	})
+	for _, gap := range c.Unheard {
+		if gap.To == nil || p.Outcome != oracle.Done {
+			return false
+		}
+		for _, relay := range gap.Relays {
+			evidence := slices.Concat(lacks, w.plan.strikesOf(relay))
+			for second := gap.From; second < *gap.To; second++ {
+				at := p.Started + time.Duration(second*float64(time.Second))
+				if !slices.ContainsFunc(evidence, func(t time.Duration) bool { return t-3*time.Second <= at && at <= t+4*time.Second }) { // a break, in whole pieces
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// strikesOf gives the times at which a relay is stopped or paused.
+func (p plan) strikesOf(relay string) (times []time.Duration) {
+	for _, s := range p.Steps {
+		if slices.Contains([]string{"kill", "power", "pause", "drain"}, s.Do) && slices.Contains(s.Side, relay) {
+			times = append(times, s.At)
+		}
+	}
+	return times
 }
 
 func (w *world) deleteRecording(s step) {

@@ -97,12 +97,12 @@ func (w *world) decideLast() (wrong string) {
 	return wrong
 }
 
-// unfinished lets a recording lack something for good only if a disk was lost.
+// unfinished lets a recording lack something for good only if a disk was lost, or a voice broke off.
 func (w *world) unfinished() string {
 	lost := slices.ContainsFunc(w.plan.Steps, func(s step) bool { return s.Do == "wipe" || s.Do == "roll back" })
 	all, _ := w.listRecordings(step{Relay: w.names[0]})
 	for _, c := range all {
-		if whole := c.State == "ready" && len(c.Unheard) == 0; !whole && (!lost || c.State != "ready" && c.State != "incomplete") {
+		if c.State != "ready" && (!lost || c.State != "incomplete") || !lost && !w.explainsUnheard(c) {
 			return string(must(json.Marshal(c)))
 		}
 	}

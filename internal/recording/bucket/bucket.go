@@ -139,7 +139,7 @@ func (b *Bucket) Record(ctx context.Context, info recording.Info) (record Record
 // judge has the Record follow its Account.
 func (r *Record) judge() {
 	r.End, r.State, r.Missing = r.Account.End.Time(), r.Account.Verdict(), r.Account.Lacking()
-	r.Interrupted, r.Unheard = r.Account.Interruptions(), r.Account.Away.Within(r.Account.Extent())
+	r.Interrupted, r.Unheard = r.Account.Interruptions(), r.Account.Doubts().Within(r.Account.Extent())
 }
 
 // Manifest reads the one that a Record names.

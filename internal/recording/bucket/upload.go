@@ -88,7 +88,9 @@ func (u *Upload) stored(ctx context.Context) (record Record, has recording.Manif
 
 // includes reports whether a Record and its manifest have all of a copy.
 func (r *Record) includes(has, own recording.Manifest, account recording.Account) bool {
-	return r.Manifest != "" && r.Account.End.Or(account.End) == r.Account.End && r.Missing.Within(account.Covers) == nil &&
+	joint := r.Account
+	joint.Merge(account)
+	return r.Manifest != "" && joint.End == r.Account.End && joint.SameBreaks(r.Account) && r.Missing.Within(account.Covers) == nil &&
 		!slices.ContainsFunc(before(own, r.End), func(s recording.Summary) bool {
 			_, lacks := has.Lacks(s)
 			return lacks
@@ -159,14 +161,21 @@ func (u *Upload) Amend(ctx context.Context, change func(*recording.Account)) err
 	change(&record.Account)
 	if err != nil || record.Manifest != manifestName(has) || reflect.DeepEqual(before, record.Account) {
 		return err
+	} else if err := u.adopt(ctx, &record, &has); err != nil {
+		return err
 	}
 	return u.write(ctx, record, has)
 }
 
-// adopt takes the pieces of missing windows that a copy sent Ahead before it was lost.
+// adopt takes the pieces that a copy sent Ahead before it was lost or rolled back: those of missing windows, and of those in which a relay
+// was away that is back.
 func (u *Upload) adopt(ctx context.Context, record *Record, has *recording.Manifest) error {
+	var parted recording.Windows
+	for _, windows := range record.Account.Heard {
+		parted = parted.With(windows.Within(record.Account.Extent()))
+	}
 	for _, sent := range u.stock.pieces() {
-		if !record.Missing.Has(sent.Window) {
+		if listed, _ := has.Find(sent.Window); !record.Missing.Has(sent.Window) && (!parted.Has(sent.Window) || listed.Hash == sent.Hash) {
 			continue
 		}
 		piece, err := u.bucket.Piece(ctx, u.info, sent.Window, sent.Hash)
@@ -181,7 +190,7 @@ func (u *Upload) adopt(ctx context.Context, record *Record, has *recording.Manif
 		if err := u.add(ctx, has, s.Window, samples); err != nil {
 			return err
 		}
-		record.Account.Cover(recording.Window(s.Window).Without(record.Account.Lost))
+		record.Account.Cover(recording.Window(s.Window).Within(record.Missing).Without(record.Account.Lost))
 	}
 	record.judge()
 	return nil

@@ -53,7 +53,9 @@ type plan struct {
 	until   time.Duration // on the recording's clock
 	// unattended has the windows in which no relay can have recorded.
 	unattended recording.Windows
-	mayEnd     bool
+	// unmet names the holders that have not answered since a restart, which came before this copy was finished.
+	unmet  []string
+	mayEnd bool
 	// final says that what is missing is no longer waited for.
 	final    bool
 	readyFor time.Duration
@@ -126,6 +128,7 @@ func (j *job) startChores(ctx context.Context, reach *reach) {
 	if own.Running > 0 {
 		p.until = own.Clock - settle
 	}
+	p.unmet = j.unmet(reach)
 	j.startComparisons(ctx, p)
 	p.mayEnd = own.Meta.State != recording.Live && j.heardAll(reach) && !j.uncompared(reach, 0) && (own.Meta.Lacking() != nil || !awaitsLarger(reach, all)) &&
 		!slices.ContainsFunc(p.sources, func(s source) bool { return s.Meta.State == recording.Live && !s.Unfit })

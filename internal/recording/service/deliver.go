@@ -21,7 +21,7 @@ type receipt struct {
 }
 
 func (r *receipt) isFor(meta replica.Meta) bool {
-	return r != nil && r.of.Digest == meta.Digest && r.of.End == meta.End && slices.Equal(r.of.Covers, meta.Covers)
+	return r != nil && r.of.Digest == meta.Digest && r.of.End == meta.End && slices.Equal(r.of.Covers, meta.Covers) && r.of.SameBreaks(meta.Account)
 }
 
 // told reports whether the webhook has heard of a state.
@@ -106,7 +106,7 @@ func (j *job) announce(ctx context.Context, p plan, record *bucket.Record) {
 	_ = p.held.Save() // for its totals; a round of repairs saves again
 	meta := p.held.Meta()
 	info := meta.Info
-	info.Missing, info.Interrupted, info.Unheard = meta.Lacking(), meta.Interruptions(), meta.Away.Within(meta.Extent())
+	info.Missing, info.Interrupted, info.Unheard = meta.Lacking(), meta.Interruptions(), meta.Doubts().Within(meta.Extent())
 	if record != nil {
 		info = record.Info
 	}

@@ -200,14 +200,8 @@ func (j *job) takeUp(ctx context.Context, reach *reach) {
 		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
 		j.beginCopy()
 		if late := j.Moderation.Date().Sub(j.info.Started); late < absence && !stopgap && len(j.holders(reach)) == 0 && !j.Moderation.Noted(j.info.Meeting, j.info.ID) && reach.missing() < 2 {
-			j.belated = late > startWithin && !j.begins()
-			j.held.Load().Update(func(m *replica.Meta) { // it is the first, so the recording begins here
-				if j.belated {
-					m.Close(recording.Before(late - recording.PieceSpan))
-				} else {
-					m.Cover(recording.Before(late - recording.PieceSpan))
-				}
-			})
+			j.belated = late > startWithin
+			j.held.Load().Update(func(m *replica.Meta) { m.Close(recording.Before(late - recording.PieceSpan)) }) // it is the first, so the recording begins here
 		}
 	}
 	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
@@ -244,10 +238,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	j.Moderation.NoteRecording(j.info)
 	var end recording.End
 	if !live && j.recorder.runs() {
-		end = recording.End{At: j.stoppedAt(ruled) + lateness, Of: j.version} // another copy may date the same sample later
-		if ruled.Abandoned {
-			end.At, end.Idle = recording.Forever, end.At
-		}
+		end = j.endBy(ruled)
 		j.recorder.ended.Store(true)
 		j.stopRecorder()
 	}
@@ -281,20 +272,28 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	})
 }
 
-// stoppedAt is now, unless the recorder was beyond a partition from the stop. It then goes by the later of two readings of the
-// stop's date, since a step of the clocks can make only one of them early.
-func (j *job) stoppedAt(ruled moderation.Recorded) time.Duration {
+// endBy ends the recording just after the stop's date, or now if that is later, unless the recorder was beyond a partition.
+// It goes by the later of two readings of that date, since a step of the clocks can make only one of them early.
+func (j *job) endBy(ruled moderation.Recorded) recording.End {
 	now, version := j.recorder.clock(), ruled.Version
+	end := recording.End{At: now + lateness, Of: j.version} // another copy may date the same sample later
+	if ruled.Abandoned {
+		return recording.End{At: recording.Forever, Of: j.version, Idle: end.At}
+	}
 	if ending := j.Moderation.Generation(j.info.Meeting); ending > j.version && (version <= j.version || ending < version) {
 		version = ending
 	}
+	if version <= j.version {
+		return end
+	}
 	date := time.UnixMilli(int64(version))
 	at := max(date.Sub(j.info.Started), now-j.Moderation.Date().Sub(date))
-	missed := slices.ContainsFunc(slices.Collect(maps.Values(j.recorder.missed)), func(w recording.Windows) bool { return w.Has(recording.WindowOf(at)) })
-	if version <= j.version || !missed || ruled.Abandoned {
-		return now
+	end.Earliest = min(now, at) + lateness
+	end.At = max(now, end.Earliest)
+	if slices.ContainsFunc(slices.Collect(maps.Values(j.recorder.missed)), func(w recording.Windows) bool { return w.Has(recording.WindowOf(at)) }) {
+		end.At = min(end.At, at+steadily+lateness) // which is long for a commit
 	}
-	return min(now, at+steadily) // which is long for a commit
+	return end
 }
 
 // learnEnd takes the latest stop that any holder knows of, and whether the webhook has been told of that one.

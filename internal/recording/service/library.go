@@ -210,7 +210,8 @@ func (s *Service) refreshFromHolders(ctx context.Context, v *view, holders []sou
 			err = errUnreached
 			continue
 		}
-		s.show(v, s.describe(from, holders), endOf(holders))
+		joint := jointAccount(holders)
+		s.show(v, s.describe(from, holders), min(endOf(holders), joint.PlayedUntil()))
 		return nil
 	}
 	return err
@@ -247,7 +248,7 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 	if slices.Equal(stated, record.Missing) {
 		v.name = record.Manifest
 	}
-	s.show(v, record.Info, record.End)
+	s.show(v, record.Info, record.Account.PlayedUntil())
 	if len(holders) == 0 {
 		s.followUp(record)
 	}

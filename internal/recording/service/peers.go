@@ -23,8 +23,10 @@ type peer struct {
 	delay               time.Duration // of the path, then
 	triedAt             time.Time
 	missedAt            time.Time // since when it has been silent or out of reach, or zero
+	metAt               time.Time // since when it has answered
 	asking, silent      bool
 	suspected           bool // of having a copy that status does not show
+	uncompared          bool // this relay has restarted before its copy was finished, and has had no answer since
 	owed                bool // it had a copy before it last started, which may not have been made again
 }
 
@@ -52,7 +54,7 @@ func (j *job) recallPeers(m *replica.Meta) {
 		delete(m.Others, j.Self)
 	}
 	for id := range m.Taken {
-		j.peer(id).Meta.Since = m.Since
+		j.peer(id).Meta.Since, j.peer(id).uncompared = m.Since, !m.State.Over()
 	}
 }
 
@@ -171,6 +173,9 @@ func (j *job) hear(ctx context.Context, relay cluster.Relay, p *peer, q question
 		j.miss(recording.ByRelay{relay.Name: j.uncomparedOf(source{relay, p.status})})
 	}
 	before := p.Meta.Taken
+	if !p.answers() {
+		p.metAt, p.uncompared = answeredAt, false
+	}
 	p.status, p.askedAt, p.answeredAt, p.delay, p.missedAt, p.suspected = statuses[0], p.triedAt, answeredAt, delay, time.Time{}, false
 	for other := range p.Meta.Taken {
 		if _, old := before[other]; !old && other != j.Self && !j.peer(other).holds() {

@@ -49,6 +49,7 @@ type recorder struct {
 	// empty is for how long the meeting has been. Until it sees somebody, it also goes by the senior recorder's word.
 	empty, seniorEmpty atomic.Int64
 	held               *replica.Replica
+	followed           atomic.Pointer[recording.ByRelay] // since its first tick
 	// first is the window of its first tick. junior says that another ran then.
 	first  int
 	junior atomic.Bool
@@ -156,10 +157,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	r.noted = noted{map[sender]bool{}, map[recording.Matter]bool{}, map[recording.Matter]recording.Ruled{}}
 	r.screens = map[protocol.SourceID]bool{}
 	r.ruled.Store(true)
-	r.setClock(time.Since(j.begunAt))
-	if !j.begins() {
-		r.setClock(max(j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
-	}
+	r.setClock(max(0, j.Moderation.Date().Sub(j.info.Started), held.Meta().Duration-recording.PieceSpan)) // its last window may have only begun
 	r.first = recording.WindowOf(r.clock() + capture.Tick)
 	r.awaited.Store(int64(r.first))
 	if j.recorder == nil && (j.belated || j.reopened && !j.Restored) { // after a restore, the rest may have been recorded
@@ -175,7 +173,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
 	j.running.Go(func() { r.capture(capturing, started) })
-	late := !j.begins()
+	late := r.first > 0 || !j.begins() // a start may be a repeat
 	j.running.Go(func() { r.write(ctx, late) })
 }
 
@@ -190,6 +188,7 @@ func (j *job) stopRecorder() {
 // capture takes the time of the last start.
 func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	meeting, heard := r.info.Meeting, max(started, mono.Time(r.origin.Load()))
+	defer r.Moderation.FollowPin(meeting)()
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
 		if s.Track == recording.Voice && at < heard { // from the relay's cache
 			return
@@ -198,7 +197,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.pending = append(r.pending, dated{at, s})
 	})
 	c.Start = started
-	defer r.Moderation.FollowPin(meeting)()
+	follower := r.newFollower(heard)
 	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)
@@ -209,7 +208,10 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		now, events := mono.Now(), r.events
 		r.events = make([]feed.Event, 0, len(events))
 		r.Service.mu.Unlock()
-		c.Advance(now, events, r.Backbone.Delays(meeting))
+		delays := r.Backbone.Delays(meeting)
+		c.Advance(now, events, delays)
+		follower.Advance(now, events, delays)
+		r.noteVoices(follower)
 		r.rolling.Store(c.Rolling())
 		if c.Rolling() {
 			r.readyAt = min(r.readyAt, now)
@@ -235,6 +237,8 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	delete(r.recorders, meeting)
 	r.Service.mu.Unlock()
 	if stop := mono.Now(); r.ended.Load() {
+		follower.Stop()
+		r.noteVoices(follower)
 		r.ticks = append(r.ticks, tick{at: stop.Add(lateness), informed: true})
 		r.flush(recording.Forever)
 		mono.Sleep(r.stopping, captionWait)

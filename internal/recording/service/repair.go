@@ -33,7 +33,7 @@ type reader struct {
 
 // repair takes what a chosen copy lacks from the others. Once all have stopped, and none has more, its account says how it is.
 func (j *job) repair(ctx context.Context, p plan) error {
-	err := cmp.Or(p.held.Recover(), j.seekTraces(p))
+	err := cmp.Or(p.held.Recover(), j.missUnmet(p), j.seekTraces(p))
 	if p.rank < 0 {
 		return err
 	}

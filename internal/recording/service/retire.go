@@ -15,7 +15,10 @@ func (j *job) retire(reach *reach) {
 	}
 	own, chosen := j.status(), j.rank(j.Self) >= 0
 	enough := len(j.chosen) >= 2 || len(j.chosen) == 1 && j.leaving.Load()
-	if !chosen && enough && !slices.ContainsFunc(j.chosen, func(r cluster.Relay) bool { return j.statusOf(r.ID).Running < overlap }) {
+	fresh := func(r cluster.Relay) bool { // a path may be back before its media is
+		return j.statusOf(r.ID).Running < overlap || !j.leaving.Load() && min(own.Running, time.Since(j.peers[r.ID].metAt)) < overlap
+	}
+	if !chosen && enough && !slices.ContainsFunc(j.chosen, fresh) {
 		j.stopRecorder()
 	}
 	switch {

@@ -102,7 +102,7 @@ func (s *Service) describe(from source, holders []source) recording.Info {
 	info.Missing = s.extentOf(holders).Without(from.Meta.Covers)
 	joint := jointAccount(holders)
 	info.Interrupted = from.Meta.Interruptions().Without(joint.Attended()).Within(s.extentOf(holders))
-	info.Unheard = joint.Away.With(from.Meta.Away).Within(s.extentOf(holders))
+	info.Unheard = joint.Doubts().With(from.Meta.Away).Within(s.extentOf(holders))
 	switch {
 	case s.isLive(info):
 		info.State = recording.Live

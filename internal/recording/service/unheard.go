@@ -43,10 +43,6 @@ func (s *Service) onDiskOf(relay cluster.RelayID, info recording.Info) recording
 	return all.Without(recording.Before(s.Moderation.Date().Sub(info.Started) - time.Since(since)))
 }
 
-func between(from, to time.Duration) recording.Windows {
-	return recording.Before(to).Without(recording.Before(recording.StartOf(recording.WindowOf(from))))
-}
-
 // missRelays notes those that the recorder cannot hear, and holders that have gone with something that was not yet compared.
 func (j *job) missRelays(reach *reach) {
 	held, r := j.held.Load(), j.recorder
@@ -56,7 +52,7 @@ func (j *job) missRelays(reach *reach) {
 	missed := recording.ByRelay{}
 	for _, relay := range reach.layout.Relays() {
 		if r.runs() && relay.Stage < cluster.Left && !reach.has(relay.ID) {
-			missed[relay.Name] = between(r.clock()-noticedWithin, r.clock()+steadily+lateness)
+			missed[relay.Name] = recording.Between(r.clock()-noticedWithin, r.clock()+steadily+lateness)
 		}
 		if p := j.peers[relay.ID]; p != nil && !p.answers() {
 			missed[relay.Name] = missed[relay.Name].With(j.uncomparedOf(source{relay, p.status}))
@@ -78,7 +74,7 @@ func (j *job) missRelays(reach *reach) {
 // watched adds the time since the last turn, unless the relay has stood still.
 func (r *recorder) watched(now time.Time) recording.Windows {
 	if since := now.Sub(r.turnedAt); since < noticedWithin {
-		r.turns = r.turns.With(between(r.clock()-since, r.clock()))
+		r.turns = r.turns.With(recording.Between(r.clock()-since, r.clock()))
 	}
 	r.turnedAt = now
 	return r.turns
@@ -91,17 +87,49 @@ func (j *job) miss(missed recording.ByRelay) {
 	j.held.Load().Update(func(m *replica.Meta) { m.Miss(missed) })
 }
 
-// uncomparedOf has the last windows of another copy, by its last status.
+// uncomparedOf has the last windows of another copy, by its last status, unless this one has taken all of that.
 func (j *job) uncomparedOf(other source) recording.Windows {
 	own := j.held.Load().Meta()
-	if !other.holds() || other.Running == 0 && j.compared(own, other) {
+	if !other.holds() || other.Running == 0 && (own.Covers == nil || own.Taken[other.ID] == other.Meta.Digest) {
 		return nil
 	}
 	end := max(other.Clock, other.Meta.Pieces.End())
 	if end == 0 {
 		return nil
 	}
-	return between(end-settle-steadily, end+steadily)
+	return lastOf(end)
+}
+
+// lastOf has the windows around a copy's end, which the others may not have compared.
+func lastOf(end time.Duration) recording.Windows {
+	return recording.Between(end-settle-steadily, end+steadily)
+}
+
+func (j *job) unmet(reach *reach) (names []string) {
+	for id, p := range j.peers {
+		if relay, listed := reach.layout.Find(id); listed && p.uncompared && !p.missedAt.IsZero() {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}
+
+// missUnmet notes that those may have more of the last windows before the restart. It belongs to the round of repairs.
+func (j *job) missUnmet(p plan) error {
+	if p.unmet == nil {
+		return nil
+	}
+	err := p.held.Save() // which finds its pieces
+	restart := j.Moderation.Date().Sub(j.info.Started) - time.Since(j.started)
+	p.held.Update(func(m *replica.Meta) {
+		end := m.Pieces.Within(recording.Before(restart)).End()
+		for _, name := range p.unmet {
+			if end > 0 {
+				m.Miss(recording.ByRelay{name: lastOf(end)})
+			}
+		}
+	})
+	return err
 }
 
 // doubts reports whether a relay's answer could end some of that.

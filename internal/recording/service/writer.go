@@ -153,6 +153,9 @@ func (r *recorder) account(p *piece, saved bool) {
 	defer r.unsaved.remove(p)
 	r.held.Update(func(m *replica.Meta) {
 		window := recording.Window(p.window)
+		if saved == p.kept {
+			m.Followed = m.Followed.With(r.followedThrough(p.window))
+		}
 		switch {
 		case p.kept && !saved:
 			m.Merge(recording.Account{Lost: window})

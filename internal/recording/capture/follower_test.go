@@ -1,0 +1,100 @@
+package capture
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/media"
+	"trunkline/internal/feed"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	followedFrom = mono.Time(time.Hour)
+	speakersHome = cluster.RelayID(1)
+)
+
+// stretch is in milliseconds of the recording.
+type stretch [2]int
+
+func (s stretch) has(ms int) bool { return s[0] <= ms && ms < s[1] }
+
+// witness is a recorder of 20 s in which somebody speaks.
+type witness struct {
+	self cluster.RelayID
+	// It runs from a time. The home passes nothing in silent, the path loses all in lost, and the home is out of reach in away.
+	from               int
+	silent, lost, away stretch
+	movesAt            int
+}
+
+func (w witness) account() (a recording.Account) {
+	ms, incarnation, home := 0, uint32(1), speakersHome
+	at := func(ms int) mono.Time { return followedFrom.Add(time.Duration(ms) * time.Millisecond) }
+	reached := func(id cluster.RelayID) bool { return id != speakersHome || !w.away.has(ms) }
+	f := NewFollower(at(w.from), "m", at(0), Mesh{Self: w.self, HomeOf: func(media.SourceKey) cluster.RelayID { return home }, InReach: reached})
+	var events []feed.Event
+	for ms = w.from; ms <= 20_000; ms += 20 {
+		moves := ms == w.movesAt && ms > 0
+		if moves {
+			incarnation, home = 2, 7
+		}
+		if !w.silent.has(ms) && !w.lost.has(ms) || ms == w.from {
+			sound := media.Sound{Level: 25, Opus: []byte{0}}
+			if w.silent.has(ms + 600) {
+				sound.Level = 70
+			}
+			packet := &media.Packet{Payload: sound.Append(nil)}
+			packet.Seq, packet.Key = media.Seq(1000+ms/20), ms == 0 || w.silent.has(ms-20) || moves
+			listed := feed.SourceChanged{Source: feed.Source{Meeting: "m", ID: 1, Incarnation: incarnation, Kind: media.Microphone}}
+			events = append(events, listed, &feed.Frames{
+				Source: media.KeyOf("m", 1), Incarnation: incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: at(ms)}},
+			})
+		}
+		if ms%100 == 0 {
+			f.Advance(at(ms), events, map[protocol.SourceID]time.Duration{1: 0})
+			events = nil
+		}
+	}
+	f.Stop()
+	a.Broken, a.Followed = f.Account(followedFrom, func(id cluster.RelayID) string { return string(rune('0' + id)) })
+	return a
+}
+
+func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
+	cutOff := witness{self: 2, lost: stretch{7000, 20_001}, away: stretch{7500, 20_001}}
+	for name, c := range map[string]struct {
+		recorders []witness
+		named     recording.Windows
+	}{
+		"a silence":                       {[]witness{{self: 2, silent: stretch{5000, 12_000}}}, nil},
+		"a few lost packets":              {[]witness{{self: 2, lost: stretch{7000, 7200}}}, nil},
+		"a loss that no link shows":       {[]witness{{self: 2, lost: stretch{7000, 7600}}}, recording.Window(3)},
+		"a lost start of a spell":         {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 7200}}}, recording.Window(3)},
+		"a loss that another has":         {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3}}, nil},
+		"a loss that another shares":      {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, lost: stretch{6900, 7700}}}, recording.Window(3)},
+		"a home that is never heard of":   {[]witness{cutOff}, recording.Windows{{3, 5}}},
+		"a home that records at once":     {[]witness{cutOff, {self: speakersHome, from: 7700}}, nil},
+		"a home that records too late":    {[]witness{cutOff, {self: speakersHome, from: 9000}}, recording.Window(3)},
+		"a move before a home is missed":  {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600, away: stretch{7800, 20_001}}}, recording.Window(3)},
+		"a move from a home that is well": {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600}}, nil},
+		"a move, whose start is lost":     {[]witness{{self: 2, lost: stretch{7000, 7700}, movesAt: 7000}}, recording.Window(3)},
+		"a start in the middle of a word": {[]witness{{self: 2, from: 5000}}, nil},
+	} {
+		var joint recording.Account
+		for _, recorder := range c.recorders {
+			joint.Merge(recorder.account())
+		}
+		var named recording.Windows
+		for _, windows := range joint.Breaks() {
+			named = named.With(windows)
+		}
+		if !slices.Equal(named, c.named) {
+			t.Errorf("%s: the windows %v are named, want %v. Broken is %v, and Followed %v", name, named, c.named, joint.Broken, joint.Followed)
+		}
+	}
+}

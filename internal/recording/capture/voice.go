@@ -1,0 +1,114 @@
+package capture
+
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// knownWithin is how soon a relay knows that it has lost a path, or has the start of a voice.
+	knownWithin = time.Second
+	// recordsWithin is how soon a speaker's relay records beyond a partition. From then on its disk tells what was said.
+	recordsWithin = 3 * time.Second
+	// loud is a level at which no spell of sound ends.
+	loud media.Level = 40
+)
+
+// voice is how one incarnation of a microphone has reached a Follower. Its home marks as a Key each packet that follows none.
+type voice struct {
+	incarnation uint32
+	home        *home
+	last        media.Seq // or zero
+	lastAt      mono.Time // when that was at its home
+	loud        bool
+	// opening is what it lacks before its first packet, which a replay may yet bring.
+	opening opening
+	// unreachedAt is since when its listing has said so, or zero.
+	unreachedAt mono.Time
+	// brokeAt is zero unless its home has been out of reach since its last packet.
+	brokeAt mono.Time
+}
+
+type opening struct {
+	first    media.Seq // or zero, if nothing is lacking
+	from, to mono.Time
+	due      mono.Time
+}
+
+// sureUntil is the earliest that it may prove to have broken off.
+func (v *voice) sureUntil(now mono.Time) mono.Time {
+	if v.loud {
+		return v.lastAt
+	}
+	return max(v.lastAt, now.Add(-knownWithin))
+}
+
+// sent is false once its listing has been unreachable for longer than it takes to miss a relay.
+func (v *voice) sent(now mono.Time) bool {
+	return v.unreachedAt == 0 || now.Sub(v.unreachedAt) < knownWithin
+}
+
+// lose notes a break that has lasted until a time.
+func (v *voice) lose(to mono.Time) {
+	if v.brokeAt != 0 {
+		v.home.lose(v.brokeAt, min(to, v.brokeAt.Add(recordsWithin)))
+	} else {
+		v.home.lose(v.sureUntil(to), to)
+	}
+}
+
+// hear takes when a packet was at its home.
+func (v *voice) hear(now, at mono.Time, packet *media.Packet) {
+	switch o := &v.opening; {
+	case packet.Seq < o.first && packet.Key:
+		*o = opening{}
+	case packet.Seq < o.first:
+		o.first, o.to = packet.Seq, min(o.to, at)
+	case packet.Key || packet.Seq <= v.last+1:
+	case v.last == 0:
+		*o = opening{packet.Seq, v.sureUntil(at), at, now.Add(knownWithin)}
+	default:
+		v.lose(at)
+	}
+	if packet.Seq > v.last {
+		sound, _ := media.ParseSound(packet.Payload) // or it is not played
+		v.last, v.lastAt, v.loud, v.brokeAt = packet.Seq, at, sound.Level <= loud, 0
+	}
+}
+
+// review takes whether its home has just gone out of reach.
+func (v *voice) review(now mono.Time, gone bool) {
+	h := v.home
+	if o := v.opening; o.first != 0 && now >= o.due {
+		h.lose(o.from, o.to)
+		v.opening = opening{}
+	} else if o.first != 0 {
+		h.to = min(h.to, o.from)
+	}
+	if gone && v.sent(now) {
+		v.brokeAt, v.loud = v.sureUntil(now), false
+	}
+	if h.away && v.brokeAt != 0 {
+		v.lose(now)
+	} else if v.sent(now) {
+		h.to = min(h.to, v.sureUntil(now))
+	}
+}
+
+// home has had its voices followed from one time to another, but for those at which the Follower was blind.
+type home struct {
+	from, to      mono.Time
+	blind, broken recording.Windows // in milliseconds of mono.Time
+	away          bool
+}
+
+func span(from, to mono.Time) recording.Windows { return recording.Millis(from.Sub(0), to.Sub(0)) }
+
+func (h *home) lose(from, to mono.Time) {
+	if to.Sub(from) > recording.LeastBreak {
+		h.broken, h.blind = h.broken.With(span(from, to)), h.blind.With(span(from, to))
+	}
+}
