@@ -90,6 +90,11 @@ func newPeer(t *testing.T, profile dtls.SRTPProtectionProfile) *webrtc.PeerConne
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetSRTPProtectionProfiles(profile)
+	// On loopback a start-up probe overflows the usual buffer, and the player takes the line to lose nothing.
+	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = socket.Close() })
+	check(socket.SetReadBuffer(4 << 20))
+	settings.SetICEUDPMux(webrtc.NewICEUDPMux(nil, socket))
 	peer := must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
 	t.Cleanup(func() { _ = peer.Close() })
 	return peer
