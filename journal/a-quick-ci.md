@@ -23,12 +23,16 @@ The README's command is the one plain pass. The race detector runs beside it, on
 | Fixed cores for browsers, in place of priorities | Not built. They use under 3 of the 16 cores that they would be given. |
 | The race detector on a rotating quarter of `e2e/event` | Not chosen. It would save about 100 s, but the first whole run found a real race there. |
 
-**Rare failures.** Three whole runs in a row each failed another test.
+**Rare failures.** Three whole runs in a row each failed another test. Many copies of a package at once, on four cores, found more than loops of one copy did.
 
 | Failure | Cause | Proof |
 |---|---|---|
 | A simulated office's line "carried 0.0" | The simulator's relays and its crowd each read the real date. Each sweep started a run for every core, so hundreds ran at the lowest priority, and over 5 s could pass between the two readings. Every token was then from the future. Both now have a fixed date, and all sweeps share one run a core. | Setting the first reading back gives the same message. We had first suspected pooled buffers. |
 | A WHEP player's close went unnoticed | Two races in the relay. An alert that came before the handshake's keys were collected went to the finished handshake. And pion reports an alert that already waits, as a connection is restored, as a failed handshake. | On four full cores 6 of 30 runs failed before, and none after. Each race has its own test. |
+| A woken relay took a post that it should refuse | The test's SIGSTOP had not yet stopped every thread. It now waits for that. | 17 of 120 runs failed before, and none after. |
+| A pion viewer stayed on the low layer for 30 s | On loopback, the start-up probe for policers overflowed its 208 kB socket. That lowered half of all runs for 2.4 s. The test's sockets now have 4 MB. Real clients with small sockets on fast links are still exposed, and the one long stay is not traced. | None of 32 runs is lowered now. |
+
+With a dozen browsers on those cores, `TestABrowserPlaysThroughAnOfficeRelayBehindANAT` once in six runs had no viewer on its office relay within 30 s. That is not traced.
 
 Under the race detector, `ingest`'s virtual relays had the priority of its real ones, and so outranked the real relays of most other packages. They now give way.
 
