@@ -9,7 +9,7 @@ import (
 type Shot struct {
 	// Source is zero for somebody whose camera is off, and who is shown by name.
 	Source      SourceID `json:"source,omitempty"`
-	Participant string   `json:"participant"`
+	Participant string   `json:"participant,omitempty"`
 	// Name is written in its corner. A screen or a clip has none.
 	Name string `json:"name,omitempty"`
 	Box

@@ -151,5 +151,8 @@ func indexOf(contents admin.Contents) *recording.Index {
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})
 	}
+	for _, scene := range contents.Scenes {
+		index.Framings = append(index.Framings, recording.Framing{At: span(scene.At), Shots: scene.Shots})
+	}
 	return index
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/activity/service"
@@ -65,7 +66,7 @@ type Service struct {
 	Config
 	exchange  *inquiry.Exchange
 	started   time.Time
-	exporting sync.Mutex
+	exporting atomic.Pointer[Progress] // nil unless it makes one
 	recent    recentReplies
 }
 

@@ -55,12 +55,29 @@ func (s *Service) getExport(r *http.Request) any {
 	}
 }
 
+// Progress is how far a relay has got with an export.
+type Progress struct {
+	meeting, id string
+	Done        float64 `json:"done_s"`
+	Of          float64 `json:"of_s"`
+}
+
+func (s *Service) getProgress(r *http.Request) any {
+	if p := s.exporting.Load(); p != nil && p.meeting == r.PathValue("meeting") && p.id == r.PathValue("recording") {
+		return p
+	}
+	return &Problem{code: http.StatusNotFound, Message: s.Name + " is not exporting that recording"}
+}
+
 // export returns a file that has no name any more.
 func (s *Service) export(ctx context.Context, job *export.Job, partial bool, folder string) (*os.File, *Problem) {
-	if !s.exporting.TryLock() {
+	if !s.exporting.CompareAndSwap(nil, &Progress{job.Index.Meeting, job.Index.ID, 0, job.Index.Duration.Seconds()}) {
 		return nil, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
 	}
-	defer s.exporting.Unlock()
+	defer s.exporting.Store(nil)
+	job.Progress = func(done time.Duration) {
+		s.exporting.Store(&Progress{job.Index.Meeting, job.Index.ID, done.Seconds(), job.Index.Duration.Seconds()})
+	}
 	defer func() { _ = os.RemoveAll(folder) }()
 	path := filepath.Join(folder, "file")
 	info := job.Index.Info

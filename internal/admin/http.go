@@ -108,6 +108,7 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/recordings/{recording}", (*Service).getContents},
 	{"GET", "/meetings/{meeting}/recordings/{recording}/pieces/{piece}", (*Service).getPiece},
 	{"GET", "/meetings/{meeting}/recordings/{recording}/export", (*Service).getExport},
+	{"GET", "/meetings/{meeting}/recordings/{recording}/export/progress", (*Service).getProgress},
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}", fresh((*Service).deleteRecording)},
 	{"PUT", "/meetings/{meeting}/recordings/{recording}/published", publication("publish a recording", moderation.PublishRecording)},
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}/published", publication("hide a recording", moderation.HideRecording)},

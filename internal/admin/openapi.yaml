@@ -422,6 +422,16 @@ paths:
           description: With the voices mixed, captions and chapters
           content: {video/webm: {schema: {type: string, format: binary}}, video/mp4: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}/export/progress:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: getExportProgress
+      summary: How far the relay that is asked has got with that export. 404 says that it makes none
+      responses:
+        "200":
+          description: In seconds of the recording
+          content: {application/json: {schema: {type: object, required: [done_s, of_s], properties: {done_s: {type: number}, of_s: {type: number}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/backstage:
     parameters: [{$ref: "#/components/parameters/meeting"}]
     get:
@@ -666,8 +676,18 @@ components:
               start_s: {type: number}
               duration_s: {type: number}
               key_piece: {type: integer, description: The place in this list from which to decode it}
+              face_piece: {type: integer, description: The same for its faces}
         captions: {type: array, items: {$ref: "#/components/schemas/Note"}}
         chapters: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        scenes:
+          type: array
+          description: Where the pictures go from each time on. With no shots the stage is all
+          items: {type: object, required: [at_s], properties: {at_s: {type: number}, shots: {type: array, items: {$ref: "#/components/schemas/Shot"}}}}
+    Shot:
+      type: object
+      description: A place in hundredths of a frame of 16 by 9. One of over half the size is the stage, and any other is its source's face
+      required: [x, y, size]
+      properties: {source: {type: integer, format: int64}, participant: {type: string}, name: {type: string}, x: {type: integer}, y: {type: integer}, size: {type: integer}}
     Note: {type: object, required: [at_s, text], properties: {at_s: {type: number}, text: {type: string}, language: {type: string}}}
     Access:
       type: object

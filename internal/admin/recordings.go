@@ -37,17 +37,19 @@ type Recordings struct {
 // Contents is a recording's index. Times are in seconds.
 type Contents struct {
 	recording.Listing
-	Pieces   []Piece `json:"pieces"`
-	Captions []Note  `json:"captions"`
-	Chapters []Note  `json:"chapters"`
+	Pieces   []Piece                `json:"pieces"`
+	Captions []Note                 `json:"captions"`
+	Chapters []Note                 `json:"chapters"`
+	Scenes   []recording.TimedShots `json:"scenes"`
 }
 
 // Piece is a recording.Piece.
 type Piece struct {
-	Name     string  `json:"name"`
-	Start    float64 `json:"start_s"`
-	Duration float64 `json:"duration_s"`
-	KeyPiece int     `json:"key_piece"`
+	Name      string  `json:"name"`
+	Start     float64 `json:"start_s"`
+	Duration  float64 `json:"duration_s"`
+	KeyPiece  int     `json:"key_piece"`
+	FacePiece int     `json:"face_piece"`
 }
 
 // Note is a recording.Note.
@@ -117,10 +119,10 @@ func (s *Service) getContents(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
+	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters), index.Scenes()}
 	contents.Missing, contents.Interrupted = index.Placed(contents.Missing), index.Placed(contents.Interrupted)
 	for _, p := range index.Pieces {
-		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece})
+		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece, p.FacePiece})
 	}
 	return contents
 }

@@ -2,7 +2,7 @@ package feed
 
 import "trunkline/internal/base/media"
 
-// SceneChanged tells that a host has chosen a scene, or has cleared it. It comes before the SourceChanged events that say who is then off air.
+// SceneChanged tells that a host has set or cleared a scene or a pin. It comes before the SourceChanged events that say who is then off air.
 type SceneChanged struct {
 	Meeting string
 	Pin     media.Pin

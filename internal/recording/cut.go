@@ -51,8 +51,8 @@ func (g *gop) over(at time.Duration, newest *gop) bool {
 	return g.Track == Camera && at-g.to > changeSpread && newest.Source != g.Source && newest.to > g.to+changeSpread
 }
 
-// gops lists what can be decoded, in order of time.
-func (m Manifest) gops(muted Mutes) (gops []*gop) {
+// gops lists what can be decoded of some tracks, in order of time.
+func (m Manifest) gops(muted Mutes, counts func(Track) bool) (gops []*gop) {
 	open := map[Stream]*gop{}
 	for i, piece := range m {
 		start := StartOf(piece.Window)
@@ -63,7 +63,7 @@ func (m Manifest) gops(muted Mutes) (gops []*gop) {
 				r.To, r.Last = limit, r.First // so nothing follows from it
 			}
 			g := open[r.Stream]
-			if r.Key && r.Track.OnStage() {
+			if r.Key && counts(r.Track) {
 				g = &gop{Stream: r.Stream, from: start + r.From, until: Forever}
 				open[r.Stream], gops = g, append(gops, g)
 			} else if g == nil || g.last != r.Previous || g.over(start+r.From, gops[len(gops)-1]) {
@@ -77,8 +77,9 @@ func (m Manifest) gops(muted Mutes) (gops []*gop) {
 }
 
 // cut chooses the stage: the gops that are shown, each from its start until the next.
-func (m Manifest) cut(muted Mutes) (shown []*gop) {
-	gops, shares := m.gops(muted), m.shares()
+func (m Manifest) cut(muted Mutes) []*gop { return choose(m.gops(muted, Track.OnStage), m.shares()) }
+
+func choose(gops []*gop, shares shares) (shown []*gop) {
 	var first *gop // of the source that is shown
 	seen := map[protocol.SourceID]time.Duration{}
 	for i, g := range gops {

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"encoding/base64"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/pack"
+	"trunkline/protocol"
 )
 
 // State is how far a recording has got.
@@ -59,6 +61,8 @@ type Index struct {
 	Pieces   []Piece
 	Captions []Note
 	Chapters []Note
+	// Framings are none if the stage is all, throughout.
+	Framings []Framing
 }
 
 // Piece is an entry of an Index.
@@ -68,53 +72,68 @@ type Piece struct {
 	Start, Duration time.Duration
 	// Bytes is its size at most.
 	Bytes int
-	// KeyPiece is the place in Pieces of the last keyframe before Start, or its own place if there is none.
+	// KeyPiece is the place in Pieces of the last keyframe before Start, or its own place if there is none or a panel needs none.
 	KeyPiece int
+	// FacePiece is the same for the earliest of the faces' last keyframes.
+	FacePiece int
 }
 
 // Note is a caption, or the name of whoever takes the floor.
 type Note struct {
 	At             time.Duration
 	Text, Language string
+	// Unseen is for how long after a chapter's start the stage still has the last speaker.
+	Unseen time.Duration
 }
 
 // Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
 	index, muted, lastKey := new(Index), m.withheld(ledger), -1
 	retracted := m.retractions(ledger.Retracted)
-	edits, keyed := m.edits(muted, retracted)
+	directions := m.directions()
+	m.addOffAir(muted, directions)
+	stage, faces := m.cut(muted), m.cutFaces(muted)
+	edits, keyed := m.edits(stage, faces, muted, retracted)
+	framer := newFramer(directions, stage, faces, muted)
 	for i, s := range m {
 		edit := &edits[i]
 		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)
 		if edit.end <= 0 || !s.played() {
 			continue
 		}
-		piece := Piece{edit.name(), index.Duration, edit.end, s.Bytes, lastKey}
-		if lastKey < 0 {
-			piece.KeyPiece = len(index.Pieces)
+		piece := Piece{Name: edit.name(), Start: index.Duration, Duration: edit.end, Bytes: s.Bytes, KeyPiece: lastKey}
+		if panel := framer.frame(index, &piece, i, StartOf(s.Window)); panel || lastKey < 0 {
+			piece.KeyPiece, lastKey = len(index.Pieces), -1
 		}
 		if keyed[i] {
 			lastKey = len(index.Pieces)
 		}
-		index.addNotes(piece, s, muted, retracted)
+		index.addNotes(piece, s, stage, muted, retracted)
 		index.Pieces, index.Duration, index.Bytes = append(index.Pieces, piece), index.Duration+edit.end, index.Bytes+int64(s.Bytes)
 	}
 	return index
 }
 
 // edits says which runs of each piece are played, and whether they have a keyframe.
-func (m Manifest) edits(muted Mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
+func (m Manifest) edits(stage []*gop, faces map[protocol.SourceID][]*gop, muted Mutes, retracted func(*Run) bool) (edits []Edit, keyed []bool) {
 	edits, keyed = make([]Edit, len(m)), make([]bool, len(m))
-	stage := m.cut(muted)
+	show := func(g *gop) {
+		for _, p := range g.parts {
+			if s := &m[p.piece]; p.from < g.until {
+				edits[p.piece].shown = append(edits[p.piece].shown, shownRun{p.run, min(g.until-StartOf(s.Window), muted.limit(s.Window, &s.Runs[p.run]))})
+			}
+		}
+	}
 	for i, g := range stage {
 		if place, at, is := m.takenDown(stage[i:], muted); is {
 			edits[place].shown, keyed[place] = append(edits[place].shown, shownRun{addedBlank, at}), true
 		}
 		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
-		for _, p := range g.parts {
-			if s := &m[p.piece]; p.from < g.until {
-				edits[p.piece].shown = append(edits[p.piece].shown, shownRun{p.run, min(g.until-StartOf(s.Window), muted.limit(s.Window, &s.Runs[p.run]))})
-			}
+		show(g)
+	}
+	for _, source := range slices.Sorted(maps.Keys(faces)) {
+		for _, g := range faces[source] {
+			show(g)
 		}
 	}
 	for i, s := range m {
@@ -132,17 +151,30 @@ func (m Manifest) edits(muted Mutes, retracted func(*Run) bool) (edits []Edit, k
 	return edits, keyed
 }
 
-func (x *Index) addNotes(piece Piece, s Summary, muted Mutes, retracted func(*Run) bool) {
+func (x *Index) addNotes(piece Piece, s Summary, stage []*gop, muted Mutes, retracted func(*Run) bool) {
 	for _, r := range s.Runs {
-		note := Note{piece.Start + r.From, r.Text, r.Language}
+		note := Note{At: piece.Start + r.From, Text: r.Text, Language: r.Language}
 		switch {
 		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)) || retracted(&r):
 		case r.Track == Caption:
 			x.Captions = append(x.Captions, note)
 		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):
+			note.Unseen = waitFor(r.Source, stage, StartOf(s.Window)+r.From)
 			x.Chapters = append(x.Chapters, note)
 		}
 	}
+}
+
+// waitFor is how soon after a time a source comes on the stage. It is zero unless that is within a piece's span.
+func waitFor(source protocol.SourceID, stage []*gop, at time.Duration) time.Duration {
+	if g := shownAt(stage, at); g == nil || g.Source != source {
+		for _, g := range stage[begunBy(stage, at):begunBy(stage, at+PieceSpan)] {
+			if g.Source == source {
+				return g.from - at
+			}
+		}
+	}
+	return 0
 }
 
 // Edit is what the Name of a Piece says: which stored piece it is made from, and how much of that is played.
@@ -215,7 +247,7 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last
 		})
 		early := i >= 0 && i+1 < len(e.shown) && e.shown[i+1].run == e.shown[i].run && s.At < e.shown[i+1].until
-		return early || s.isMedia() && s.Data == nil || s.At >= e.end || s.Track >= Sender || i < 0 && s.Track.OnStage() || i >= 0 && s.At >= e.shown[i].until
+		return early || s.isMedia() && s.Data == nil || s.At >= e.end || s.Track >= Sender && s.Track != Face || i < 0 && s.Track.IsPicture() || i >= 0 && s.At >= e.shown[i].until
 	})
 	whole := len(played) == len(samples)
 	for _, s := range e.shown {

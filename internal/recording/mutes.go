@@ -166,7 +166,7 @@ func (m Manifest) sends(source protocol.SourceID, from, to time.Duration) bool {
 	return false
 }
 
-func (s Stream) isMedia() bool { return s.Track <= Voice && !s.Blank() }
+func (s Stream) isMedia() bool { return (s.Track == Voice || s.Track.IsPicture()) && !s.Blank() }
 
 func (r *Run) touches(window int, span [2]time.Duration) bool {
 	return StartOf(window)+r.From < span[1] && span[0] <= StartOf(window)+r.To
@@ -223,7 +223,7 @@ func (m Mutes) forbid(window int, r Run) bool {
 	return r.isMedia() && slices.ContainsFunc(m[r.Source], func(span [2]time.Duration) bool { return r.touches(window, span) })
 }
 
-// played is false for a piece that has nothing but rulings, which were made while no source was live.
+// played is false for a piece that has nothing but rulings and scenes, which were made while no source was live.
 func (s *Summary) played() bool {
-	return len(s.Runs) == 0 || slices.ContainsFunc(s.Runs, func(r Run) bool { return r.Track != Ruling })
+	return len(s.Runs) == 0 || slices.ContainsFunc(s.Runs, func(r Run) bool { return r.Track != Ruling && r.Track != Scene })
 }

@@ -23,10 +23,15 @@ const (
 	Chapter // somebody has taken the floor
 	Sender  // these two are in mutes.go and shares.go, and are not played
 	Ruling
+	Face  // a camera beside the stage, or in a panel
+	Scene // scenes.go has these notes
 )
 
-// OnStage reports whether its samples are pictures.
+// OnStage reports whether its samples are the stage's pictures.
 func (t Track) OnStage() bool { return t <= Screen }
+
+// IsPicture is true of a Face too.
+func (t Track) IsPicture() bool { return t.OnStage() || t == Face }
 
 // Vantage says how near a sample's recorder was to the audience whose stage is kept. Its numbers are on disk.
 type Vantage uint8
@@ -38,7 +43,7 @@ const (
 	CutOff // from its neighbours, or from that region
 )
 
-// Stream is one layer of one incarnation of a source. The tracks after Voice have streams of one sample, with no Data.
+// Stream is one layer of one incarnation of a source. The tracks of notes have streams of one sample, with no Data.
 type Stream struct {
 	Track       Track
 	Codec       media.Codec

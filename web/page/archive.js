@@ -6,10 +6,10 @@ import { relaysByHTTP } from "./entry.js";
  * Times are in seconds.
  * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
  * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody", version?: number}} Summary Only a host is told `audience`, and its `version`.
- * @typedef {{at: number, text: string, language?: string}} Note
- * @typedef {Summary & {span: number, tags: number[], back: number[], captions: Note[], chapters: Note[]}} Contents
- * @typedef {{at: number, size: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
- * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[]}} Segment
+ * @typedef {{at: number, text: string, language?: string, seen?: number}} Note `seen` is when a chapter's speaker comes on the stage, if that is later.
+ * @typedef {Summary & {span: number, tags: number[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], captions: Note[], chapters: Note[]}} Contents
+ * @typedef {{at: number, size: number, source?: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
+ * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[], faces?: Frame[]}} Segment `frames` are the stage's.
  */
 
 /** A relay that has sent nothing for so many milliseconds is asked whether it lives, and has as long again to answer. */
@@ -92,14 +92,16 @@ export class Archive {
    * @param {Contents} contents
    * @param {number} place
    * @param {AbortSignal} signal
+   * @param {boolean} withFaces One that only leads up to the stage's picture needs none.
    * @returns {Promise<Segment>}
    */
-  async segment({ id, tags }, place, signal) {
-    const bytes = await this.#ask(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}`, { signal });
+  async segment({ id, tags }, place, signal, withFaces) {
+    const bytes = await this.#ask(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}${withFaces ? "" : "&no_faces"}`, { signal });
     let offset = 4;
     const take = (/** @type {number} */ size) => new Uint8Array(bytes, (offset += size) - size, size);
-    const { head, sound, frames } = JSON.parse(new TextDecoder().decode(take(new DataView(bytes).getUint32(0))));
-    return { head: take(head), sound: take(sound), frames: frames.map((/** @type {Frame} */ frame) => ({ ...frame, data: take(frame.size) })) };
+    const { head, sound, frames, faces = [] } = JSON.parse(new TextDecoder().decode(take(new DataView(bytes).getUint32(0))));
+    const filled = (/** @type {Frame[]} */ some) => some.map((frame) => ({ ...frame, data: take(frame.size) }));
+    return { head: take(head), sound: take(sound), frames: filled(frames), faces: withFaces ? filled(faces) : undefined };
   }
 
   /**

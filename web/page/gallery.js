@@ -2,7 +2,7 @@ import { isMain, shotsOf } from "../src/index.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { memory, remember } from "./memory.js";
 import { keyOf, pageSize, pinOf, seatsOf, stageOf, tileWidth } from "./seats.js";
-import { Tile } from "./tile.js";
+import { placeShot, Tile } from "./tile.js";
 
 /** @import { Meeting, Shot } from "../src/index.js" */
 /** @import { Seat } from "./seats.js" */
@@ -193,9 +193,7 @@ export class Gallery {
     const roots = shots.map((shot) => {
       const seat = this.#seatOf(shot, asAudience);
       const tile = isMain(shot) || !seat ? this.#stage : (before.get(seat.key) ?? new Tile(this.#meeting, this.#togglePin));
-      for (const name of /** @type {const} */ (["x", "y", "size"])) tile.root.style.setProperty(`--${name}`, String(shot[name]));
-      tile.root.classList.toggle("main", isMain(shot));
-      tile.root.classList.toggle("panelist", !shots.some(isMain));
+      placeShot(tile.root, shot, shots);
       if (seat && tile !== this.#stage) {
         this.#faces.set(seat.key, tile);
         tile.draw(seat, seat.video && { source: seat.video.id }, false);
@@ -204,7 +202,6 @@ export class Gallery {
     });
     for (const [key, tile] of before) if (!this.#faces.has(key)) tile.close();
     stage.classList.toggle("composed", shots.length > 0);
-    stage.style.setProperty("--shots", String(shots.length));
     setChildren(stage, shots.length > 0 ? roots : [this.#stage.root]);
   }
 

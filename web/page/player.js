@@ -2,6 +2,7 @@
 
 import { sleep } from "../src/async.js";
 import { ArchiveError } from "./archive.js";
+import { Faces } from "./faces.js";
 import { Projector } from "./projector.js";
 
 /** @import { Archive, Contents, Segment } from "./archive.js" */
@@ -23,6 +24,7 @@ export class Player {
   #archive;
   #sound;
   #projector;
+  #faces;
   #closing;
   #media = new MediaSource();
   /** @type {SourceBuffer | undefined} */
@@ -44,29 +46,33 @@ export class Player {
   /**
    * @param {Archive} archive
    * @param {Contents} contents
-   * @param {{sound: HTMLAudioElement, canvas: HTMLCanvasElement}} outlets
+   * @param {{sound: HTMLAudioElement, canvas: HTMLCanvasElement, frame: HTMLElement}} outlets
    * @param {AbortSignal} signal Closes it.
    */
-  constructor(archive, contents, { sound, canvas }, signal) {
+  constructor(archive, contents, { sound, canvas, frame }, signal) {
     this.#archive = archive;
     this.contents = contents;
     this.#sound = sound;
     this.#closing = signal;
-    this.#projector = new Projector(canvas, { now: () => sound.currentTime, segment: (place) => this.#segments.get(place) });
+    const source = { now: () => sound.currentTime, segment: (/** @type {number} */ place) => this.#segments.get(place), contents: () => this.contents };
+    this.#projector = new Projector(canvas, source);
+    this.#faces = new Faces(frame, canvas, source);
     sound.muted = false;
     this.#load();
     sound.addEventListener("error", () => this.#goOnMuted(), { signal });
-    sound.addEventListener("seeking", () => this.#projector.stop(), { signal });
+    sound.addEventListener("seeking", () => this.#stop(), { signal });
     const timer = setInterval(this.#tend, 250);
     const paint = () => {
       if (signal.aborted) return;
       this.#projector.advance();
+      this.#faces.advance();
       requestAnimationFrame(paint);
     };
     signal.addEventListener("abort", () => {
       clearInterval(timer);
       this.#drop(() => true);
       this.#projector.stop();
+      this.#faces.close();
       sound.removeAttribute("src");
       sound.load();
     });
@@ -77,13 +83,18 @@ export class Player {
 
   /** The codec of the pictures, while this browser cannot decode them. */
   get lacks() {
-    return this.#projector.lacks;
+    return this.#projector.lacks || this.#faces.lacks;
   }
 
   /** @param {number} time In seconds. */
   seek(time) {
-    this.#projector.stop();
+    this.#stop();
     this.#sound.currentTime = Math.max(0, Math.min(time, this.contents.duration - 0.1)); // Firefox never ends a seek to the very end
+  }
+
+  #stop() {
+    this.#projector.stop();
+    this.#faces.stop();
   }
 
   #load() {
@@ -111,25 +122,30 @@ export class Player {
   /** Does whatever the position calls for. */
   #tend = () => {
     if (this.#closing.aborted || this.refusal) return;
-    const { span, tags, back, live, duration } = this.contents;
+    const { span, tags, back, faces_back: facesBack = [], live, duration } = this.contents;
     const { currentTime, playbackRate } = this.#sound;
-    const projector = this.#projector;
+    const [projector, faces] = [this.#projector, this.#faces];
     const placeOf = (/** @type {number} */ time) => Math.max(0, Math.min(Math.floor(time / span), tags.length - 1));
     const now = placeOf(currentTime);
     const keyed = now - (back[now] ?? 0);
     if (document.hidden || projector.place < keyed) projector.stop();
-    const first = document.hidden ? now : projector.cued ? Math.min(projector.place, now) : keyed;
+    const facesKeyed = now - (facesBack[now] ?? 0);
+    if (document.hidden || faces.place < facesKeyed) faces.stop();
+    const first = document.hidden ? now : Math.min(projector.cued ? Math.min(projector.place, now) : keyed, facesKeyed);
+    const hasCome = (/** @type {number} */ place) => (place < facesKeyed ? this.#segments.has(place) : this.#segments.get(place)?.faces);
     const lacking = (/** @type {number} */ from, /** @type {number} */ to) =>
-      Array.from({ length: to - from + 1 }, (_, i) => from + i).filter((place) => place < tags.length && !this.#segments.has(place));
+      Array.from({ length: to - from + 1 }, (_, i) => from + i).filter((place) => place < tags.length && !hasCome(place));
     // What the first picture needs has the line to itself.
     const urgent = [...new Set([...lacking(placeOf(currentTime - 0.1), placeOf(currentTime + 0.5)), ...lacking(first, now)])];
     const last = placeOf(currentTime + ahead * Math.max(1, playbackRate));
     const oldest = Math.min(first, placeOf(currentTime - behind));
     this.#drop((place) => place > last || place < oldest);
-    for (const place of urgent.length ? urgent : lacking(now, last)) if (this.#fetches.size < mostFetches && !this.#fetches.has(place)) void this.#fetch(place);
+    for (const place of urgent.length ? urgent : lacking(now, last)) if (this.#fetches.size < mostFetches && !this.#fetches.has(place)) void this.#fetch(place, place >= facesKeyed);
     if (!projector.cued && !document.hidden && !lacking(keyed, now).length) projector.cue(keyed, now);
+    faces.cued ||= !document.hidden && !lacking(facesKeyed, now).length;
     projector.advance();
     if (!live && projector.place === tags.length) projector.drain();
+    if (!live && faces.place === tags.length) faces.drain();
     this.#feedSound(oldest * span, (last + 1) * span);
     const refreshEvery = this.#outdated ? retryAfter : live && duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
     if (performance.now() - this.#refreshedAt > refreshEvery) void this.#refresh();
@@ -141,11 +157,11 @@ export class Player {
     for (const [place, fetching] of this.#fetches) if (unwanted(place) && this.#fetches.delete(place)) fetching.abort();
   }
 
-  /** @param {number} place */
-  async #fetch(place) {
+  /** @param {number} place @param {boolean} withFaces */
+  async #fetch(place, withFaces) {
     const fetching = new AbortController();
     this.#fetches.set(place, fetching);
-    const segment = await this.#archive.segment(this.contents, place, fetching.signal).catch((error) => (fetching.signal.aborted ? undefined : this.#suffer(error)));
+    const segment = await this.#archive.segment(this.contents, place, fetching.signal, withFaces).catch((error) => (fetching.signal.aborted ? undefined : this.#suffer(error)));
     if (fetching.signal.aborted) return;
     this.#fetches.delete(place);
     if (segment) this.#segments.set(place, segment);
@@ -168,7 +184,7 @@ export class Player {
     const after = (await this.#archive.contents(before.id).catch((error) => this.#suffer(error))) ?? before;
     [this.contents, this.#refreshedAt, this.#outdated] = [after, performance.now(), false];
     const changed = (/** @type {number} */ place) => before.tags[place] !== after.tags[place];
-    if ([...this.#segments.keys()].some((place) => place <= this.#projector.place && changed(place))) this.#projector.stop();
+    if ([...this.#segments.keys()].some((place) => place <= this.#projector.place && changed(place))) this.#stop();
     this.#drop(changed);
     this.#tend();
   }

@@ -1,6 +1,6 @@
 // Draws a recording's pictures to a clock. A media element would stall wherever a screen rests or nobody has a camera.
 
-/** @import { Frame, Segment } from "./archive.js" */
+/** @import { Frame } from "./archive.js" */
 
 /** How many frames may wait to be decoded, and to be shown. A hardware decoder stops if more of its frames are held. */
 const mostQueued = 6;
@@ -34,7 +34,7 @@ export class Projector {
 
   /**
    * @param {HTMLCanvasElement} canvas
-   * @param {{now: () => number, segment: (place: number) => Segment | undefined}} source `now` is in seconds.
+   * @param {{now: () => number, segment: (place: number) => {frames: Frame[]} | undefined}} source `now` is in seconds.
    */
   constructor(canvas, source) {
     this.#canvas = canvas;

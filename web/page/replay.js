@@ -85,6 +85,9 @@ function offerWords(recording, all) {
   return all.length === 1 ? "Watch the recording" : `Watch ${dateWords(recording)}${alike.length > 1 ? `, part ${alike.indexOf(recording) + 1}` : ""}`;
 }
 
+/** Whether a recording has anything yet. @param {string} token @param {string} id */
+export const hasBegun = async (token, id) => (await new Archive(token).list()).recordings.some((recording) => recording.id === id);
+
 /**
  * Shows the live recording, until the person goes back to the meeting.
  * @param {string} token
@@ -123,7 +126,7 @@ async function watch(archive, title, recording) {
     try {
       void archive.approach();
       const contents = await archive.contents(recording.id);
-      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas }, closing.signal), closing.signal, refuse);
+      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal), closing.signal, refuse);
     } catch (error) {
       setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error) : "The recording cannot be reached. Try again in a moment.");
     }
@@ -178,7 +181,7 @@ class Controls {
       sound.playbackRate = sound.defaultPlaybackRate = Number(speed.value);
     };
     const list = () => (byId("replay-chapters").hidden = !byId("replay-chapters").hidden);
-    for (const [id, act] of Object.entries({ play, picture: play, back: skip(-step), on: skip(step), caption, list, fill })) byId(`replay-${id}`).onclick = () => void act();
+    for (const [id, act] of Object.entries({ play, shots: play, back: skip(-step), on: skip(step), caption, list, fill })) byId(`replay-${id}`).onclick = () => void act();
     dress(byId("replay-back"), "rewind", `Back ${step} seconds`);
     dress(byId("replay-on"), "forward", `Forward ${step} seconds`);
     position.oninput = () => player.seek(position.valueAsNumber);
@@ -250,8 +253,8 @@ class Controls {
   #list({ chapters, captions, missing, interrupted }) {
     setText(byId("replay-missing"), `${gapWords("Part of this recording is missing", missing)} ${gapWords("The recording was interrupted", interrupted)}`.trim());
     const list = byId("replay-chapters");
-    for (const [index, { at, text }] of chapters.entries()) {
-      const button = element("button", { type: "button", onclick: () => this.#player.seek(at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));
+    for (const [index, { at, text, seen = at }] of chapters.entries()) {
+      const button = element("button", { type: "button", onclick: () => this.#player.seek(sound.paused ? seen : at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));
       const old = list.children[index];
       if (!old) list.append(button);
       else if (old.textContent !== button.textContent) old.replaceWith(button);

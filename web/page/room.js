@@ -6,7 +6,7 @@ import { memory, remember } from "./memory.js";
 import { stageNews } from "./news.js";
 import { panel } from "./panel.js";
 import { People } from "./people.js";
-import { watchFromTheStart } from "./replay.js";
+import { hasBegun, watchFromTheStart } from "./replay.js";
 import { Show } from "./show.js";
 import { lastingWords, passingWords, standingIn } from "./standing.js";
 import { addTalk } from "./talk.js";
@@ -31,6 +31,8 @@ export class Room {
   #standing;
   #noticeTimer = 0;
   #rewound = false;
+  /** The recording that was last asked about, and whether anything has been live in it. */
+  #recorded = { id: "", begun: false };
   /** What the devices last said. */
   #problem = "";
   #closing = new AbortController();
@@ -103,6 +105,17 @@ export class Room {
     for (const dialog of document.querySelectorAll("dialog")) if (dialog.id !== "replay") dialog.close(); // a latecomer watches on after the end
   }
 
+  /** A recording can be started backstage, and has nothing until the meeting is live. */
+  #mayRewind() {
+    const { recording, held } = this.#meeting;
+    if (!recording) return false;
+    if (recording.id !== this.#recorded.id) {
+      const asked = (this.#recorded = { id: recording.id, begun: !held });
+      if (held) void hasBegun(memory.inside?.token ?? "", asked.id).catch(() => true).then((begun) => (asked.begun ||= begun) && this.#draw());
+    }
+    return (this.#recorded.begun ||= !held);
+  }
+
   /** The meeting is neither seen nor heard behind its recording. */
   async #rewind() {
     if (this.#rewound) return;
@@ -164,7 +177,7 @@ export class Room {
     dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");
     dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? "Show the speaker" : "Show the gallery");
     byId("layout").hidden = watches && Boolean(this.#meeting.scene);
-    byId("from-start").hidden = !watches || !this.#meeting.recording;
+    byId("from-start").hidden = !watches || !this.#mayRewind();
     if (!watches) byId("replay", HTMLDialogElement).close(); // a host has brought them on stage
     byId("hand").hidden = role === "host";
     dress(byId("hand"), "hand", handRaised ? "Lower your hand" : "Raise your hand", handRaised ? "on" : "");

@@ -1,8 +1,9 @@
+import { isMain } from "../src/index.js";
 import { isOnAir, screenIsOnAir } from "./airing.js";
 import { dress, element, icon, setText } from "./dom.js";
 import { statusWords } from "./words.js";
 
-/** @import { Meeting, Wish } from "../src/index.js" */
+/** @import { Meeting, Shot, Wish } from "../src/index.js" */
 /** @import { Seat } from "./seats.js" */
 
 /** One picture, with its name, the words for what is amiss, and a pin. */
@@ -61,8 +62,7 @@ export class Tile {
     this.canvas.hidden = !wish;
     this.root.ariaLabel = title;
     this.#muted.hidden = !seat?.muted;
-    this.#avatar.style.setProperty("--hue", String(hueOf(seat?.participant ?? "")));
-    setText(this.#avatar, initialsOf(name));
+    drawAvatar(this.#avatar, name, seat?.participant ?? "");
     setText(this.#name, title);
     setText(this.#why, !seat ? (meeting.scene ? "Nobody is on air just now." : "Nobody is on stage yet.") : video ? statusWords(status, video) : "");
     dress(this.#pin, "pin", `${pinned ? "Unpin" : "Pin"} ${title}`, pinned ? "on" : "");
@@ -71,6 +71,19 @@ export class Tile {
   close() {
     this.draw(undefined, undefined, false);
   }
+}
+
+/** Gives a tile its shot's place in a composed stage. @type {(tile: HTMLElement, shot: Shot, all: Shot[]) => void} */
+export function placeShot(tile, shot, all) {
+  for (const [name, value] of Object.entries({ x: shot.x, y: shot.y, size: shot.size, shots: all.length })) tile.style.setProperty(`--${name}`, String(value));
+  tile.classList.toggle("main", isMain(shot));
+  tile.classList.toggle("panelist", !all.some(isMain));
+}
+
+/** @type {(avatar: HTMLElement, name: string, participant: string) => void} */
+export function drawAvatar(avatar, name, participant) {
+  avatar.style.setProperty("--hue", String(hueOf(participant)));
+  setText(avatar, initialsOf(name));
 }
 
 /** @param {string} name */

@@ -1,13 +1,17 @@
 package pagetest
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/recordingtest"
 )
 
 // showsOnly waits until the stage has moving pictures of these, and the page nobody else's.
@@ -97,4 +101,61 @@ func TestAHostChoosesWhatIsOnAir(t *testing.T) {
 	gil.press("Full screen")
 	gil.showsOnly("Hana’s screen", "Hana")
 	gil.Screenshot("scene-none")
+}
+
+// played is each shot of the player, as its name and its colour.
+const played = "visible('#replay-shots .tile').map((tile) => `${tile.querySelector('bdi').textContent}:${tile.matches('.playing') ? colour(tile.firstChild) : ''}`).join(' ')"
+
+func TestThePlayerShowsARecordingsScenes(t *testing.T) {
+	t.Parallel()
+	show := recordingtest.NewScenes(t, time.Minute)
+	show.Whole.Chapters = []recording.Note{{Text: "Ada"}, {At: 14500 * time.Millisecond, Text: "Ada again", Unseen: time.Second / 2}}
+	inBothBrowsers(t, func(t *testing.T, open opener, chromium bool) {
+		p := open.watching(serveShow(t, show, new(atomic.Bool)), "Watch the recording")
+		p.Await("shown.dataset.at > 0 && !sound.paused")
+		p.Do("key('k')")
+		bo := " Bo:green"
+		if !rig.Eval[bool](p.Tab, "(await VideoDecoder.isConfigSupported({ codec: 'avc1.42001e' })).supported") {
+			bo = " Bo:"
+		}
+		panel := bo + " " + recordingtest.Panelist + ":"
+		for _, want := range []struct {
+			at    float64
+			shots string
+		}{{39.5, "Ada:red,green,blue" + panel}, {1, "Ada:red"}, {28, ":blue" + bo}, {13.5, ":blue"}, {5, "Ada:red" + panel}} {
+			p.Do("seek(%s)", want.at)
+			p.Await(played+" === %s", want.shots)
+		}
+		if chromium {
+			p.Screenshot("replay-panel")
+			p.onAPhone()
+			p.Await(fitsItsWidth)
+			p.Screenshot("replay-panel-phone")
+		}
+		p.Expect(0, "document.querySelectorAll('#replay-shots b').length")
+		t.Log("it plays on from one scene to the next")
+		p.Do("key('k')")
+		p.Await(played+" === %s", ":blue"+bo)
+
+		t.Log("a chapter that is pressed while paused has its speaker")
+		p.Do("sound.pause(), visible('#replay-chapters button')[1].click()")
+		p.Await(played + " === ':red'")
+	})
+}
+
+func TestTheHoldingSlideOffersTheStartOnlyOnceSomethingWasLive(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	c.setUp("--title", "Results")
+	hana := c.attend(open, "Hana", token.Host, "east-1")
+	hana.press("Turn camera on")
+	hana.press("Record")
+	gil := c.attend(open, "Gil", token.Audience, "east-1")
+	gil.Await(pageMeeting + ".recording && performance.getEntriesByType('resource').filter(({ name }) => name.endsWith('/v1/recordings')).length >= 2")
+	gil.Expect(false, "Boolean(button('Watch from the start', '#room'))")
+	hana.press("Go live")
+	gil.Await("button('Watch from the start', '#room')")
+	gil.Await("(await (await fetch('v1/recordings', { headers: { Authorization: %s } })).json()).recordings.length", "Bearer "+c.Token("Gil", token.Audience))
+	c.run("event", "backstage")
+	c.attend(open, "Ivo", token.Audience, "east-1").Await("visible('#holding').length && button('Watch from the start', '#room')")
 }

@@ -136,7 +136,7 @@ func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 
 // greet tells a new tap all that is known.
 func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
-	if n.pins[m.name].IsScene() {
+	if n.pins[m.name].version != 0 {
 		n.emit(tap, n.sceneEvent(m))
 	}
 	for _, e := range m.entries.All() {

@@ -20,15 +20,12 @@ func (n *Node) SetPin(now mono.Time, meeting string, version uint64, choice medi
 	if n.pins[meeting] == (pin{choice, version}) {
 		return
 	}
-	staged := choice.IsScene() || n.pins[meeting].IsScene()
 	n.pins[meeting] = pin{choice, version}
 	if version == 0 {
 		delete(n.pins, meeting)
 	}
 	if m := n.meetings.Get(meeting); m != nil {
-		if staged {
-			n.changeScene(m)
-		}
+		n.changeScene(m)
 		n.holdPin(now, m)
 		n.tellSeats(m)
 	}

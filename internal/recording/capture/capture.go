@@ -1,6 +1,6 @@
-// Package capture takes a meeting down as its audience gets it: the stage, every voice, and who has the floor.
+// Package capture takes a meeting down as its audience gets it: the stage, the faces beside it, every voice, and who has the floor.
 // It is a state machine on a tap of the cascade. The backstage is another meeting there, and a muted source sends nothing,
-// so it gets neither.
+// so it gets neither. Give it the events that feed.ForAudience leaves.
 //
 //   - A sample's date is when it reached its home, so all recorders give it about the same.
 //   - What this relay may have held up is dated by what came before or after, or else left to the other recorders.
@@ -38,6 +38,8 @@ const (
 type Capture struct {
 	// Start is when the recording began. It takes no picture that was gone by then.
 	Start mono.Time
+	// Author tells its notes of scenes from every other recorder's. With zero it makes none.
+	Author uint32
 
 	meeting string
 	request func(...feed.Request)
@@ -48,7 +50,9 @@ type Capture struct {
 	chapters      chapters
 	speaker       turn
 	clients       int
-	stage         stage
+	stage         lane
+	faces         []*lane
+	scene         scene
 
 	began, calledAt, stalledUntil mono.Time
 }
@@ -58,6 +62,7 @@ type source struct {
 	layers    [protocol.LayerCount]stream
 	programme feed.Programme
 	delay     time.Duration // from its home
+	airedAt   mono.Time     // when a scene put it on air, or zero
 }
 
 type stream struct {
@@ -96,7 +101,9 @@ func (c *Capture) Close() {
 	for _, src := range c.sources.All() {
 		c.flushSound(c.calledAt, src)
 	}
-	c.open(c.calledAt, 0)
+	for s := range c.lanes {
+		c.open(c.calledAt, s, 0)
+	}
 	c.request(feed.Watch{Meeting: c.meeting})
 }
 
@@ -128,7 +135,9 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 	}
 	c.forget(now)
 	c.direct(now)
-	c.open(now, feed.KeyframeInterval)
+	for s := range c.lanes {
+		c.open(now, s, feed.KeyframeInterval)
+	}
 	c.clear(now)
 }
 
@@ -162,6 +171,10 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 		if e.Meeting == c.meeting {
 			c.activeSpeaker = e
 		}
+	case feed.SceneChanged:
+		if e.Meeting == c.meeting {
+			c.scene.change(now, e)
+		}
 	case feed.CountChanged:
 		if e.Meeting == c.meeting {
 			c.clients = e.Count
@@ -185,6 +198,7 @@ func (c *Capture) list(e feed.SourceChanged) {
 		src.layers[shown.Layer].last = shown.Seq // only a new keyframe ends the blank
 	}
 	c.sources.Set(e.ID, src)
+	c.noteAired(src)
 	if e.Kind == media.Microphone {
 		src.layers[protocol.Low].clock.rate = rewrite.AudioClockRate
 		c.request(feed.Want{Meeting: c.meeting, Source: e.ID, Layers: media.Only(protocol.Low)})

@@ -24,7 +24,7 @@ const (
 
 // see takes a layer's cache, which has new frames at its end.
 func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent []*media.Frame) {
-	s, st := &c.stage, &src.layers[layer]
+	s, st := c.laneOf(src, layer), &src.layers[layer]
 	for _, frame := range recent {
 		if frame.LastSeq() <= st.newest() {
 			continue
@@ -36,7 +36,7 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 		st.clock.followPicture(timestamp, arrived, stalled)
 	}
 	st.recent, st.fedAt, st.firstFedAt = recent, now, cmp.Or(st.firstFedAt, now)
-	if src != s.source || layer != s.layer {
+	if s == nil {
 		c.skipToStart(src, layer)
 		return
 	}
@@ -54,7 +54,7 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 	case len(s.doubted) > 0 || src.Kind == media.Camera && st.clock.sure(fresh) < len(fresh):
 		s.doubted = append(s.doubted, fresh...)
 	default:
-		c.take(now, layer, fresh)
+		c.take(now, s, layer, fresh)
 	}
 }
 
@@ -70,7 +70,7 @@ func (st *stream) fromKeyframe(frames []*media.Frame) []*media.Frame {
 func (c *Capture) forget(now mono.Time) {
 	for _, src := range c.sources.All() {
 		for layer := range protocol.Layer(protocol.LayerCount) {
-			wanted := src == c.stage.target && c.stage.wanted.Has(layer)
+			wanted := c.wantedOf(src.ID).Has(layer)
 			if st := &src.layers[layer]; src.Kind == media.Camera && !wanted && now.Sub(st.fedAt) > patience {
 				st.recent = nil
 			}
@@ -79,10 +79,13 @@ func (c *Capture) forget(now mono.Time) {
 }
 
 // enter starts on a layer of the target, whose cache may go back to when another had the stage.
-func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
-	c.open(now, 0)
-	s, st := &c.stage, &c.stage.target.layers[layer]
-	s.source, s.layer, s.enteredAt, s.lastAt = s.target, layer, now, max(s.lastAt, s.claimedAt.Add(-leastStep))
+func (c *Capture) enter(now mono.Time, s *lane, layer protocol.Layer) {
+	c.open(now, s, 0)
+	if other := c.laneOf(s.target, layer); other != nil {
+		c.leave(now, other)
+	}
+	st := &s.target.layers[layer]
+	s.source, s.layer, s.enteredAt, s.lastAt = s.target, layer, now, max(s.lastAt, s.claimedAt.Add(-leastStep), s.target.airedAt)
 	if s.source.Kind == media.Screen { // its picture may have rested behind another
 		s.lastAt = max(s.lastAt, s.goneAt)
 	}
@@ -91,15 +94,14 @@ func (c *Capture) enter(now mono.Time, layer protocol.Layer) {
 
 // open takes a layer's first pictures, once they lead up to the present. A replay passes for the present until quicker
 // frames come, so it waits for the clock to settle. The base layer fills any gap before the keyframe.
-func (c *Capture) open(now mono.Time, wait time.Duration) {
-	s := &c.stage
+func (c *Capture) open(now mono.Time, s *lane, wait time.Duration) {
 	if len(s.doubted) > 0 {
 		clock, count := &s.source.layers[s.layer].clock, len(s.doubted)
 		clock.review(now.Add(-s.source.delay))
 		if wait > 0 {
 			count = clock.sure(s.doubted)
 		}
-		c.take(now, s.layer, s.doubted[:count])
+		c.take(now, s, s.layer, s.doubted[:count])
 		s.doubted = slices.Delete(s.doubted, 0, count)
 	}
 	if s.opening == nil {
@@ -109,7 +111,7 @@ func (c *Capture) open(now mono.Time, wait time.Duration) {
 	if s.source.Kind == media.Camera && !clock.settled() && now.Sub(s.enteredAt) < wait {
 		return
 	}
-	frames := c.current(s.layer, s.opening)
+	frames := c.current(s, s.layer, s.opening)
 	if frames == nil {
 		return
 	}
@@ -118,23 +120,23 @@ func (c *Capture) open(now mono.Time, wait time.Duration) {
 		s.source, s.opening = nil, nil
 		return
 	}
-	if from := c.dateOf(s.layer, frames[0]); from.Sub(s.lastAt) > Tick && from.Sub(c.began) > Tick {
-		base := slices.DeleteFunc(slices.Clone(low.fromKeyframe(low.recent)), func(f *media.Frame) bool { return c.dateOf(protocol.Low, f) >= from })
-		c.take(now, protocol.Low, c.current(protocol.Low, base))
+	free := cmp.Or(c.laneOf(s.source, protocol.Low), s) == s
+	if from := c.dateOf(s, s.layer, frames[0]); from.Sub(s.lastAt) > Tick && from.Sub(c.began) > Tick && free {
+		base := slices.DeleteFunc(slices.Clone(low.fromKeyframe(low.recent)), func(f *media.Frame) bool { return c.dateOf(s, protocol.Low, f) >= from })
+		c.take(now, s, protocol.Low, c.current(s, protocol.Low, base))
 	}
 	s.opening = nil
-	c.take(now, s.layer, frames)
+	c.take(now, s, s.layer, frames)
 }
 
 // current is those of some frames that are due after the last picture, and those that they need. The first must be a keyframe.
 // The last picture of a source that may rest is due however old it is.
-func (c *Capture) current(layer protocol.Layer, frames []*media.Frame) (needed []*media.Frame) {
-	s := &c.stage
+func (c *Capture) current(s *lane, layer protocol.Layer, frames []*media.Frame) (needed []*media.Frame) {
 	for i, frame := range frames {
 		if frame.Key() {
 			needed = frames[i:]
 		}
-		if c.dateOf(layer, frame) > s.lastAt {
+		if c.dateOf(s, layer, frame) > s.lastAt {
 			return needed
 		}
 	}
@@ -144,14 +146,16 @@ func (c *Capture) current(layer protocol.Layer, frames []*media.Frame) (needed [
 	return nil
 }
 
-func (c *Capture) take(now mono.Time, layer protocol.Layer, frames []*media.Frame) {
-	s, src := &c.stage, c.stage.source
+func (c *Capture) take(now mono.Time, s *lane, layer protocol.Layer, frames []*media.Frame) {
+	src := s.source
 	st, track := &src.layers[layer], recording.Camera
 	if src.Kind == media.Screen {
 		track = recording.Screen
+	} else if s.face {
+		track = recording.Face
 	}
 	for _, frame := range frames {
-		s.lastAt, s.sinceKey, st.last = max(c.dateOf(layer, frame), s.lastAt.Add(leastStep)), s.sinceKey+1, max(st.last, frame.LastSeq())
+		s.lastAt, s.sinceKey, st.last = max(c.dateOf(s, layer, frame), s.lastAt.Add(leastStep)), s.sinceKey+1, max(st.last, frame.LastSeq())
 		if frame.Key() {
 			s.keyAt, s.sinceKey = now, 0
 		}
@@ -163,10 +167,10 @@ func (c *Capture) take(now mono.Time, layer protocol.Layer, frames []*media.Fram
 	}
 }
 
-// dateOf gives a picture of the stage the date of the sound that was captured with it, if there was any.
+// dateOf gives a lane's picture the date of the sound that was captured with it, if there was any.
 // It is zero for a camera of which nothing has come but in a stall.
-func (c *Capture) dateOf(layer protocol.Layer, frame *media.Frame) mono.Time {
-	s, timestamp := &c.stage, frame.Packets[0].Timestamp
+func (c *Capture) dateOf(s *lane, layer protocol.Layer, frame *media.Frame) mono.Time {
+	timestamp := frame.Packets[0].Timestamp
 	picture, skew := &s.source.layers[layer].clock, &s.source.layers[layer].skew
 	if picture.at == 0 && s.source.Kind == media.Screen { // it may rest, so no better date will come
 		return frame.Ready

@@ -85,8 +85,8 @@ func (c *Capture) named(picture *source) *source {
 func (c *Capture) showName(now mono.Time, voice *source) {
 	s := &c.stage
 	card := recording.NameCard(voice.ID, voice.Incarnation, cmp.Or(voice.Name, voice.Participant), max(1, voice.layers[protocol.Low].last))
-	c.open(now, 0)
-	s.source, s.opening, s.lastAt = nil, nil, max(now.Add(-Tick), s.lastAt.Add(leastStep)) // what a camera had until now stays behind it
+	c.leave(now, s)
+	s.lastAt = max(now.Add(-Tick), s.lastAt.Add(leastStep)) // what a camera had until now stays behind it
 	if card.Stream != s.shown.Stream || card.Seq != s.shown.Seq && now.Sub(s.keyAt) >= keyEvery {
 		s.shown, s.keyAt = card, now
 		c.emit(s.lastAt, card)

@@ -20,8 +20,9 @@ const (
 	keyAfter = 100
 )
 
-// stage is the picture that is being taken down.
-type stage struct {
+// lane is one picture that is being taken down: the stage, or a face beside it.
+type lane struct {
+	face bool
 	// target is what the audience is to see. source is what it sees until that has a keyframe.
 	target, source *source
 	layer          protocol.Layer
@@ -60,39 +61,41 @@ func (c *Capture) onStage() *source {
 	return cmp.Or(screen, camera)
 }
 
-// direct moves the stage to the best layer of what should be on it.
+// direct moves the stage to what should be on it.
 func (c *Capture) direct(now mono.Time) {
 	c.markChapter(now)
 	c.followSpeaker(now)
-	s, target := &c.stage, c.onStage()
-	voice := c.named(target)
-	if voice != nil {
-		target = nil
-	}
-	if target != s.target {
-		if s.target != nil && s.source != nil {
-			c.switchLayer(now, 0) // however short its turn was
-		}
-		if s.target != nil {
-			c.request(feed.Want{Meeting: c.meeting, Source: s.target.ID})
-		}
-		s.target, s.wanted, s.readyAt, s.askedAt, s.claimedAt = target, 0, 0, 0, 0
-	}
+	s := &c.stage
+	target, voice := c.cast(now)
+	c.aim(now, s, target)
 	if voice != nil {
 		c.showName(now, voice)
+	}
+}
+
+// aim moves a lane to the best layer of a source, which may be nil.
+func (c *Capture) aim(now mono.Time, s *lane, target *source) {
+	if last := s.target; target != last {
+		if last != nil && s.source != nil {
+			c.switchLayer(now, s, 0) // however short its turn was
+		}
+		s.target, s.wanted, s.readyAt, s.askedAt, s.claimedAt = target, 0, 0, 0, 0
+		if last != nil {
+			c.want(last)
+		}
 	}
 	if target == nil {
 		return
 	}
-	if target.ID == c.activeSpeaker.Source {
+	if target.ID == c.activeSpeaker.Source && !s.face {
 		s.claimedAt = min(now, c.activeSpeaker.Since).Add(-target.delay)
 	}
-	live, best := feed.LiveLayers(target.Rates)|media.Only(protocol.Low), target.best()
-	if wanted := media.Only(media.Highest(live)) | media.Only(best); wanted != s.wanted {
+	best := s.bestOf(feed.LiveLayers(target.Rates) &^ target.Withheld)
+	if wanted := media.Only(s.bestOf(feed.LiveLayers(target.Rates))) | media.Only(best); wanted != s.wanted {
 		s.wanted = wanted
-		c.request(feed.Want{Meeting: c.meeting, Source: target.ID, Layers: wanted})
+		c.want(target)
 	}
-	c.switchLayer(now, patience)
+	c.switchLayer(now, s, patience)
 	overdue := s.source == target && s.layer == best && now.Sub(s.keyAt) >= keyEvery && s.sinceKey >= keyAfter
 	// A picture that rests as it takes the stage is taken again, to outlast what a later recorder has of the last source.
 	lone := s.source == target && target.Encoder && s.opening == nil && s.lastAt.Sub(s.enteredAt) < stall && now.Sub(s.enteredAt) >= feed.RestsAfter
@@ -102,26 +105,49 @@ func (c *Capture) direct(now mono.Time) {
 	}
 }
 
-// clear ends the last picture of a source that has gone, unless another's is about to.
+func (c *Capture) want(src *source) {
+	c.request(feed.Want{Meeting: c.meeting, Source: src.ID, Layers: c.wantedOf(src.ID)})
+}
+
+func (c *Capture) wantedOf(id protocol.SourceID) (layers media.LayerSet) {
+	for s := range c.lanes {
+		if s.target != nil && s.target.ID == id {
+			layers |= s.wanted
+		}
+	}
+	return layers
+}
+
+// leave ends a lane's pictures.
+func (c *Capture) leave(now mono.Time, s *lane) {
+	c.open(now, s, 0)
+	s.source, s.opening = nil, nil
+}
+
+// clear ends the last picture of a source that has gone, unless another's is about to. A panel ends it too.
 func (c *Capture) clear(now mono.Time) {
 	s := &c.stage
 	if s.source != nil && c.sources.Get(s.source.ID) == nil {
-		c.open(now, 0)
+		c.open(now, s, 0)
 		s.opening = nil
 	}
-	if s.shown.Source == 0 || s.shown.Blank() && s.shown.Name() == "" || c.sources.Get(s.shown.Source) != nil || s.target != nil && now.Sub(s.goneAt) <= feed.KeyframeInterval+patience {
+	if s.shown.Source == 0 || s.shown.Blank() && s.shown.Name() == "" || c.sources.Get(s.shown.Source) != nil && !c.scene.panel || s.target != nil && now.Sub(s.goneAt) <= feed.KeyframeInterval+patience {
 		return
 	}
 	s.shown, s.lastAt = recording.BlankAfter(s.shown), max(s.goneAt, s.lastAt.Add(leastStep))
 	c.emit(s.lastAt, s.shown)
 }
 
-func (src *source) best() protocol.Layer {
-	return media.Highest(feed.LiveLayers(src.Rates)&^src.Withheld | media.Only(protocol.Low))
+// bestOf is the highest of some layers that is worth a lane's size.
+func (s *lane) bestOf(layers media.LayerSet) protocol.Layer {
+	if s.face {
+		layers &^= media.Only(protocol.High)
+	}
+	return media.Highest(layers | media.Only(protocol.Low))
 }
 
-func (c *Capture) switchLayer(now mono.Time, wait time.Duration) {
-	s, best := &c.stage, c.stage.target.best()
+func (c *Capture) switchLayer(now mono.Time, s *lane, wait time.Duration) {
+	best := s.bestOf(feed.LiveLayers(s.target.Rates) &^ s.target.Withheld)
 	var usable media.LayerSet
 	for layer := range best + 1 {
 		if s.playable(layer) && !s.target.lags(layer) {
@@ -136,14 +162,14 @@ func (c *Capture) switchLayer(now mono.Time, wait time.Duration) {
 	if s.readyAt == 0 {
 		s.readyAt = now
 	}
-	if layer == best && s.source != nil || now.Sub(s.readyAt) >= wait {
+	if layer == best && (s.source != nil || s.face) || now.Sub(s.readyAt) >= wait {
 		s.readyAt = 0
-		c.enter(now, layer)
+		c.enter(now, s, layer)
 	}
 }
 
 // playable reports whether a layer of the target is being shown, or could be.
-func (s *stage) playable(layer protocol.Layer) bool {
+func (s *lane) playable(layer protocol.Layer) bool {
 	st := &s.target.layers[layer]
 	return s.source == s.target && s.layer == layer && st.last == st.newest() || st.fromKeyframe(st.recent) != nil
 }

@@ -2,13 +2,14 @@
 //
 // WebM takes VP8 as it was sent, in all its sizes, and so needs no other program. Other pictures go through ffmpeg:
 // H.264 for WebM, which cannot hold it, and everything for MP4, whose players expect one size. They go in stretches that
-// begin at a keyframe, so all cores can work, and a change of codec needs no care.
+// begin at a keyframe, so all cores can work, and a change of codec needs no care. So does a scene, which is drawn anew (compose.go).
 package export
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
@@ -56,20 +57,27 @@ func (j Job) Write(ctx context.Context, path string) error {
 	if len(j.Index.Pieces) == 0 {
 		return ErrEmpty
 	}
-	if j.Format == WebM {
-		return j.writeMatroska(ctx, path, toVP8)
-	}
 	program, err := ffmpeg.Find()
-	if err != nil {
+	hasPanel := slices.ContainsFunc(j.Index.Framings, func(f recording.Framing) bool { return len(f.Shots) > 0 && !f.Shots[0].Main() })
+	switch {
+	case j.Format == WebM && (len(j.Index.Framings) == 0 || err != nil && !hasPanel):
+		return j.writeMatroska(ctx, path, nil, toVP8)
+	case j.Format == WebM && err != nil:
+		return fmt.Errorf("the recording has a panel: %w", err)
+	case err != nil:
 		return err
 	}
 	height, err := j.height(ctx)
 	if err != nil {
 		return err
 	}
+	scenes := &composer{framings: j.Index.Framings, height: height, beside: path}
+	if j.Format == WebM {
+		return j.writeMatroska(ctx, path, scenes, toVP8)
+	}
 	draft := path + ".mkv"
 	defer func() { _ = os.Remove(draft) }()
-	if err := j.writeMatroska(ctx, draft, toH264(height)); err != nil {
+	if err := j.writeMatroska(ctx, draft, scenes, toH264(height)); err != nil {
 		return err
 	}
 	options := strings.Fields("-y -map 0 -c:v copy -c:a aac -aac_coder fast -b:a 128k -c:s mov_text -movflags +faststart -f mp4")
@@ -77,7 +85,8 @@ func (j Job) Write(ctx context.Context, path string) error {
 	return program.Gently().Run(ctx, slices.Concat([]string{"-i", "file:" + draft}, options, labels(tracks), []string{"file:" + path}), nil, func(io.Reader) error { return nil })
 }
 
-func (j Job) writeMatroska(ctx context.Context, path string, convert converter) (err error) {
+// writeMatroska has only the stage, unless it is given a composer.
+func (j Job) writeMatroska(ctx context.Context, path string, scenes *composer, convert converter) (err error) {
 	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
 	if err != nil {
 		return err
@@ -92,7 +101,7 @@ func (j Job) writeMatroska(ctx context.Context, path string, convert converter) 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var largest matroska.Track
-	converted := inParallel(ctx, fail, j.Cores, stretches(j.pieces(ctx, fail), captions), func(s stretch) (stretch, error) { return s.convert(ctx, convert) })
+	converted := inParallel(ctx, fail, j.Cores, stretches(j.pieces(ctx, fail), captions, scenes), func(s stretch) (stretch, error) { return s.convert(ctx, convert, scenes) })
 	for s := range converted {
 		if s.track.Width*s.track.Height > largest.Width*largest.Height {
 			largest = s.track

@@ -91,3 +91,52 @@ func TestAMissingPieceFailsTheExport(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportDrawsEachSceneWithItsNamesAndInTimeWithItsSound(t *testing.T) {
+	show := recordingtest.NewScenes(t, recordingtest.Span)
+	for _, format := range []Format{WebM, MP4} {
+		t.Run(string(format), func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "show")
+			if err := jobFor(show, format).Write(t.Context(), path); err != nil {
+				t.Fatal(err)
+			}
+			const width, height, rate = 160, 90, 50
+			frames := recordingtest.FFmpeg(t, "-xerror -i %s -an -sn -vf fps=%d:round=up,scale=%d:%d -pix_fmt rgb24 -f rawvideo -", path, rate, width, height)
+			colour := func(seconds float64, x, y int) (seen string) {
+				for i, value := range frames[3*(int(seconds*rate)*width*height+y*height/100*width+x*width/100):][:3] {
+					if value > 100 {
+						seen += string("rgb"[i])
+					}
+				}
+				return seen
+			}
+			for _, want := range []struct {
+				seconds float64
+				x, y    int
+				colour  string
+			}{
+				{0, 50, 50, "r"}, {2.9, 95, 5, "r"}, {3.08, 25, 25, "r"}, {3.08, 75, 25, "g"}, {5, 10, 75, ""}, {5.98, 25, 25, "r"}, {6.045, 25, 25, "rgb"},
+				{9.08, 40, 50, "b"}, {12.9, 90, 47, "g"}, {12.9, 90, 20, ""}, {13.08, 90, 47, "b"}, {14.9, 5, 5, "b"}, {15.08, 50, 50, "r"},
+			} {
+				if got := colour(want.seconds, want.x, want.y); got != want.colour {
+					t.Errorf("%+v is %q", want, got)
+				}
+			}
+			for seconds, place := range map[float64]string{1: "90:30:0:685", 4: "90:30:640:325", 5: "300:60:490:510"} {
+				if blue := recordingtest.FFmpeg(t, "-ss %f -i %s -frames:v 1 -vf crop=%s,format=gbrp,extractplanes=b -f rawvideo -", seconds, path, place); slices.Max(blue) < 150 {
+					t.Errorf("at %v s there is no name in %s", seconds, place)
+				}
+			}
+			raw := recordingtest.FFmpeg(t, "-i %s -af pan=mono|c0=c0 -f f32le -", path)
+			sound := make([]float32, len(raw)/4)
+			_, _ = binary.Decode(raw, binary.LittleEndian, sound) // it has that length
+			if at := slices.IndexFunc(sound, func(sample float32) bool { return sample > 0.1 }) / 48; at < 5980 || at > 6060 {
+				t.Errorf("the voice begins at %d ms", at)
+			}
+		})
+	}
+	t.Setenv("PATH", "")
+	if err := jobFor(show, WebM).Write(t.Context(), filepath.Join(t.TempDir(), "show")); !errors.Is(err, ffmpeg.ErrMissing) {
+		t.Errorf("a panel with no ffmpeg: %v", err)
+	}
+}

@@ -39,24 +39,64 @@ type Show struct {
 	pieces [][]byte
 }
 
+const vp8, h264, opus = " -c:v libvpx -g 30", " -c:v libx264 -profile:v baseline -g 30", " -af volume=3 -c:a libopus"
+
+// part is one source, whose id is its place from 1.
+type part struct {
+	from    time.Duration
+	track   recording.Track
+	codec   media.Codec
+	options string
+}
+
 // NewShow skips the test if there is no ffmpeg.
 func NewShow(t testing.TB, length time.Duration) *Show {
 	t.Helper()
-	const vp8, h264, opus = " -c:v libvpx -g 30", " -c:v libx264 -profile:v baseline -g 30", " -af volume=3 -c:a libopus"
-	windows := make([][]recording.Sample, Span/recording.PieceSpan)
-	for source, part := range []struct {
-		from    time.Duration
-		track   recording.Track
-		codec   media.Codec
-		options string
-	}{
+	return showOf(t, length, []part{
 		{time.Second, recording.Camera, media.VP8, "color=red:320x180:15:d=4" + vp8},
 		{5 * time.Second, recording.Camera, media.H264, "color=lime:640x360:15:d=4" + h264},
 		{9 * time.Second, recording.Screen, media.VP8, "color=blue:640x480 -frames 1" + vp8},
 		{14 * time.Second, recording.Camera, media.VP8, "color=red:320x180:15:d=2" + vp8},
 		{507 * time.Millisecond, recording.Voice, media.Opus, "sine=440:d=6.5" + opus + " -application voip -b:a 24k"},
 		{5013 * time.Millisecond, recording.Voice, media.Opus, "sine=1000:d=6" + opus},
-	} {
+	})
+}
+
+// Panelist has no camera.
+const Panelist = "<b>Cy</b> 王"
+
+// NewScenes is a Show of another Span:
+//
+//	0 to 3 s    Ada, red, with her name
+//	3 to 9 s    a panel of Ada, Bo in green H.264, and Panelist. From 6 s Ada is white, and a voice hums at 440 Hz.
+//	9 to 13 s   one blue slide, with Bo beside it
+//	13 to 15 s  that slide alone
+//	15 to 16 s  Ada
+func NewScenes(t testing.TB, length time.Duration) *Show {
+	t.Helper()
+	s := showOf(t, length, []part{
+		{0, recording.Camera, media.VP8, "color=red:640x360:15:d=3" + vp8},
+		{3 * time.Second, recording.Face, media.VP8, "color=red:320x180:30:d=6,drawbox=t=fill:c=white:enable=gte(t\\,3) -c:v libvpx -g 300"},
+		{3 * time.Second, recording.Face, media.H264, "color=lime:640x360:15:d=10" + h264},
+		{9 * time.Second, recording.Screen, media.VP8, "color=blue:640x360 -frames 1" + vp8},
+		{15 * time.Second, recording.Camera, media.VP8, "color=red:640x360:15:d=1" + vp8},
+		{6 * time.Second, recording.Voice, media.Opus, "sine=440:d=2" + opus},
+	})
+	ada, bo := protocol.Source{ID: 2, Kind: protocol.Camera, Participant: "Ada"}, protocol.Source{ID: 3, Kind: protocol.Camera, Participant: "Bo"}
+	cast := []protocol.Source{ada, bo, {ID: 4, Kind: protocol.Screen, Participant: "Bo"}, {ID: 6, Kind: protocol.Microphone, Participant: Panelist}}
+	panel, slides := (&protocol.Scene{Layout: protocol.PanelLayout, People: []string{"Ada", "Bo", Panelist}}).Shots(cast, 0), (*protocol.Scene)(nil).Shots(cast, 0)
+	slides[0].Source = 0
+	for at := time.Duration(0); at < length; at += Span {
+		s.Whole.Framings = append(s.Whole.Framings, recording.Framing{At: at, Shots: []protocol.Shot{{Name: "Ada", Box: protocol.Box{Size: 100}}}},
+			recording.Framing{At: at + 3*time.Second, Shots: panel}, recording.Framing{At: at + 9*time.Second, Shots: slides}, recording.Framing{At: at + 13*time.Second})
+	}
+	return s
+}
+
+func showOf(t testing.TB, length time.Duration, parts []part) *Show {
+	t.Helper()
+	windows := make([][]recording.Sample, Span/recording.PieceSpan)
+	for source, part := range parts {
 		stream := recording.Stream{Track: part.track, Codec: part.codec, Source: protocol.SourceID(source + 1)}
 		run(t, "-f lavfi -i "+part.options+" -f matroska -", func(from io.Reader) error {
 			return matroska.Read(from, func(b matroska.Block) {
@@ -65,7 +105,7 @@ func NewShow(t testing.TB, length time.Duration) *Show {
 				}
 				at := part.from + b.At
 				window := &windows[recording.WindowOf(at)]
-				*window = append(*window, recording.Sample{Stream: stream, At: at % recording.PieceSpan, Key: b.Key && part.track.OnStage(), Level: 12, Data: b.Data})
+				*window = append(*window, recording.Sample{Stream: stream, At: at % recording.PieceSpan, Key: b.Key && part.track.IsPicture(), Level: 12, Data: b.Data})
 			})
 		})
 	}
@@ -76,8 +116,8 @@ func NewShow(t testing.TB, length time.Duration) *Show {
 	x := &s.Whole
 	x.Info = recording.Info{ID: "show", Meeting: "all-hands", Started: time.Date(2027, 2, 1, 16, 0, 0, 0, time.UTC), State: recording.Ready, Duration: length}
 	for i := range recording.WindowOf(length) {
-		x.Pieces = append(x.Pieces, recording.Piece{Name: strconv.Itoa(i), Start: recording.StartOf(i), Duration: recording.PieceSpan, KeyPiece: keyed})
-		if slices.ContainsFunc(windows[i%len(windows)], func(s recording.Sample) bool { return s.Key }) {
+		x.Pieces = append(x.Pieces, recording.Piece{Name: strconv.Itoa(i), Start: recording.StartOf(i), Duration: recording.PieceSpan, KeyPiece: keyed, FacePiece: i - i%len(windows)})
+		if slices.ContainsFunc(windows[i%len(windows)], func(s recording.Sample) bool { return s.Key && s.Track.OnStage() }) {
 			keyed = i
 		}
 	}

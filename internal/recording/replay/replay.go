@@ -36,6 +36,8 @@ const (
 	Path = "/v1/recordings"
 	// unsettled is how many of a live recording's newest pieces are held back, since its copies are still being compared.
 	unsettled = 2
+	// seekSlack covers a browser's rounding of its position.
+	seekSlack = 20 * time.Millisecond
 	// Mixed sound is small, and costs far more to make than to keep.
 	soundLife, soundBudget = time.Hour, 32 << 20
 )
@@ -223,18 +225,23 @@ type contents struct {
 	Back     []int    `json:"back"`
 	Captions []note   `json:"captions"`
 	Chapters []note   `json:"chapters"`
+	// FacesBack is Back for the faces.
+	FacesBack []int                  `json:"faces_back"`
+	Scenes    []recording.TimedShots `json:"scenes"`
 }
 
 type note struct {
 	At       float64 `json:"at"`
 	Text     string  `json:"text"`
 	Language string  `json:"language,omitempty"`
+	// Seen is when a chapter's speaker has come on the stage, if that is later. A paused player goes there.
+	Seen float64 `json:"seen,omitempty"`
 }
 
 func tagOf(piece recording.Piece) uint32 { return uint32(xxh3.HashString(piece.Name)) }
 
 func contentsOf(index *recording.Index) contents {
-	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}}
+	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}, FacesBack: []int{}, Scenes: index.Scenes()}
 	c.Missing, c.Interrupted = index.Placed(c.Missing), index.Placed(c.Interrupted)
 	pieces := index.Pieces
 	if c.Live {
@@ -243,12 +250,16 @@ func contentsOf(index *recording.Index) contents {
 	}
 	for i, piece := range pieces {
 		c.Tags, c.Back = append(c.Tags, tagOf(piece)), append(c.Back, i-piece.KeyPiece)
+		c.FacesBack = append(c.FacesBack, i-piece.FacePiece)
 	}
 	notes := func(all []recording.Note) []note {
 		told := []note{}
 		for _, n := range all {
 			if at := n.At.Round(time.Millisecond).Seconds(); at < c.Duration {
-				told = append(told, note{at, n.Text, n.Language})
+				told = append(told, note{At: at, Text: n.Text, Language: n.Language})
+				if n.Unseen > 0 {
+					told[len(told)-1].Seen = (n.At + n.Unseen + seekSlack).Seconds()
+				}
 			}
 		}
 		return told

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/mix"
 	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
 )
 
 var soundHead = matroska.Head(matroska.Track{Number: 1, Codec: matroska.Opus})
@@ -20,12 +21,16 @@ type segmentHeader struct {
 	Head   int     `json:"head"`
 	Sound  int     `json:"sound"`
 	Frames []frame `json:"frames"`
+	// Faces follow the stage's frames, unless the request has no_faces.
+	Faces []frame `json:"faces,omitempty"`
 }
 
 type frame struct {
 	// At is in microseconds from the start of the recording.
 	At   int64 `json:"at"`
 	Size int   `json:"size"`
+	// Source is a face's.
+	Source protocol.SourceID `json:"source,omitempty"`
 	// Only a keyframe has the rest.
 	Codec  string `json:"codec,omitempty"`
 	Width  int    `json:"width,omitempty"`
@@ -52,18 +57,19 @@ func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 	if err != nil {
 		return err
 	}
-	header, parts := segmentHeader{len(soundHead), len(sound), []frame{}}, [][]byte{soundHead, sound}
-	size := len(soundHead) + len(sound)
-	for _, sample := range samples {
-		if !sample.Track.OnStage() {
-			continue
+	parts, size := [][]byte{soundHead, sound}, len(soundHead)+len(sound)
+	add := func(wanted func(recording.Track) bool) []frame {
+		frames := []frame{}
+		for _, sample := range samples {
+			if wanted(sample.Track) {
+				frames, parts, size = append(frames, frameOf(index.Pieces[place], sample)), append(parts, sample.Data), size+len(sample.Data)
+			}
 		}
-		f := frame{At: (index.Pieces[place].Start + sample.At).Microseconds(), Size: len(sample.Data)}
-		if sample.Key {
-			picture, _ := codec.Describe(sample.Codec, sample.Data) // or the player finds it damaged
-			f.Codec, f.Width, f.Height, f.Turns, f.Name = picture.Codec, picture.Width, picture.Height, sample.Turns, sample.Name()
-		}
-		header.Frames, parts, size = append(header.Frames, f), append(parts, sample.Data), size+f.Size
+		return frames
+	}
+	header := segmentHeader{Head: len(soundHead), Sound: len(sound), Frames: add(recording.Track.OnStage)}
+	if !r.URL.Query().Has("no_faces") {
+		header.Faces = add(func(t recording.Track) bool { return t == recording.Face })
 	}
 	text, _ := json.Marshal(header) // of plain data
 	opening := append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)
@@ -73,6 +79,18 @@ func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 		_, _ = w.Write(part) // fails only when the reader has gone
 	}
 	return nil
+}
+
+func frameOf(piece recording.Piece, sample recording.Sample) frame {
+	f := frame{At: (piece.Start + sample.At).Microseconds(), Size: len(sample.Data)}
+	if sample.Track == recording.Face {
+		f.Source = sample.Source
+	}
+	if sample.Key {
+		picture, _ := codec.Describe(sample.Codec, sample.Data) // or the player finds it damaged
+		f.Codec, f.Width, f.Height, f.Turns, f.Name = picture.Codec, picture.Width, picture.Height, sample.Turns, sample.Name()
+	}
+	return f
 }
 
 func (s *Server) samples(ctx context.Context, index *recording.Index, place int) ([]recording.Sample, error) {

@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -188,7 +190,7 @@ func (j *job) stopRecorder() {
 // capture takes the time of the last start.
 func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	meeting, heard := r.info.Meeting, max(started, mono.Time(r.origin.Load()))
-	defer r.Moderation.FollowPin(meeting)()
+	defer r.Moderation.FollowPin(meeting)() // first, or it would be greeted with those who are off air
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
 		if s.Track == recording.Voice && at < heard { // from the relay's cache
 			return
@@ -196,7 +198,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		s.Vantage = recording.Vantage(r.vantage.Load())
 		r.pending = append(r.pending, dated{at, s})
 	})
-	c.Start = started
+	c.Start, c.Author = started, 1+rand.Uint32N(math.MaxUint32)
 	follower := r.newFollower(heard)
 	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
