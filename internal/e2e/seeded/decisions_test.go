@@ -23,6 +23,7 @@ type control struct {
 type register struct {
 	Muted, Removed, Recording, Backstage bool
 	Role, Title, ID                      string
+	Scene                                protocol.Scene
 }
 
 func yesIf(is bool) string {
@@ -88,12 +89,27 @@ var controls = map[string]control{
 			return either(value, p.GoBackstage, p.GoLive)(ctx)
 		},
 	},
+	"scene": {
+		"GET /scene",
+		map[string]string{"*": "PUT /scene", "": "DELETE /scene"},
+		func(r register) string { return strings.Join(r.Scene.People, " ") },
+		func(ctx context.Context, p *person, _, value string) error {
+			if value == "" {
+				return p.ClearScene(ctx)
+			}
+			return p.SetScene(ctx, panelOf(value))
+		},
+	},
 	"ending": {
 		"GET /generation",
 		map[string]string{"": "DELETE "},
 		func(register) string { return "" },
 		func(ctx context.Context, p *person, _, _ string) error { return p.EndMeeting(ctx) },
 	},
+}
+
+func panelOf(people string) protocol.Scene {
+	return protocol.Scene{Layout: protocol.PanelLayout, People: strings.Fields(people)}
 }
 
 func controlOf(r oracle.Register) (c control, who string) {
@@ -108,6 +124,8 @@ func (w *world) decide(s step) {
 		what, body := c.set[s.Value], ""
 		if s.Register == oracle.Event {
 			what, body = c.set["*"], fmt.Sprintf(`{"title": %q, "open": true}`, s.Value)
+		} else if s.Register == oracle.Scene && s.Value != "" {
+			what, body = c.set["*"], string(must(json.Marshal(panelOf(s.Value))))
 		}
 		w.decideByAPI(s, d, strings.Replace(what, "WHO", who, 1), body)
 	} else if p := w.enter(s); p != nil {

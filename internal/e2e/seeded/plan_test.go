@@ -189,6 +189,7 @@ func draw(seed uint64) plan {
 	d.drawThemes()
 	d.drawFaults()
 	d.drawEchoes()
+	d.scenes()
 	slices.SortStableFunc(d.Steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
 	return d.plan
 }

@@ -152,6 +152,19 @@ func (d *draft) speech() {
 	}
 }
 
+// scenes puts some speakers on air, and others off it. It is drawn last, and so leaves the rest of a plan as it was.
+func (d *draft) scenes() {
+	if !slices.ContainsFunc(d.cast, func(s step) bool { return s.Who == speakers[0] }) || !d.chance(0.5) {
+		return
+	}
+	at := one(d, opening/2, d.after(opening))
+	d.times(1, 4, func() {
+		s := d.decide(at, one(d, d.relay(), d.across(d.cast[0].Relay)), oracle.Scene, one(d, "sam", "sue", "sue sam", "rex", ""))
+		d.times(0, 1, func() { d.ask(step{At: d.soonAfter(s), Do: "read", Register: oracle.Scene}) })
+		at = one(d, d.soonAfter(s), d.after(s.At))
+	})
+}
+
 // voids is how long an ending takes, at most.
 const voids = 6500 * time.Millisecond
 

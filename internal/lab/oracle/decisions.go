@@ -116,17 +116,20 @@ func (j *judge) standing(register Register, from, to time.Duration) (possible []
 	return possible
 }
 
-// silencers have the values that stop a speaker.
-func silencers(who string) map[Register]string {
-	return map[Register]string{Muted(who): Yes, Removed(who): Yes, Role(who): "audience"}
+// silences reports whether a decision on one of a speaker's registers, or on the Scene, stops them.
+func (d Decision) silences(who string) bool {
+	if d.Register == Scene {
+		return d.Value != "" && !slices.Contains(strings.Fields(d.Value), who)
+	}
+	return d.Value == Yes || d.Value == "audience"
 }
 
 // silenced reports whether a speaker may have been stopped at a time. If they surely were, it gives the decisions that can have done so.
 func (j *judge) silenced(s Sound) (maybe bool, surely []Decision) {
-	for register, value := range silencers(s.Who) {
+	for _, register := range []Register{Muted(s.Who), Removed(s.Who), Role(s.Who), Scene} {
 		possible := j.standing(register, s.At-news, s.At+news)
-		maybe = maybe || slices.ContainsFunc(possible, func(d Decision) bool { return d.Value == value })
-		if !slices.ContainsFunc(possible, func(d Decision) bool { return d.Value != value }) {
+		maybe = maybe || slices.ContainsFunc(possible, func(d Decision) bool { return d.silences(s.Who) })
+		if !slices.ContainsFunc(possible, func(d Decision) bool { return !d.silences(s.Who) }) {
 			surely = append(surely, possible...)
 		}
 	}

@@ -78,6 +78,8 @@ const (
 	Event     Register = "event"
 	Backstage Register = "backstage"
 	Recording Register = "recording"
+	// Scene is empty, or the names of those who are on air with a space between each two.
+	Scene Register = "scene"
 )
 
 // Muted and the next two are a participant's registers.
