@@ -25,6 +25,7 @@ The account has both sets in milliseconds, since a speaker's relay vouches only 
 **Cost.** The crash of a speaker's relay can now mark a recording for good, though the state stays `ready`. The speaker's words on the way to another relay are lacking too. In a rare case a replay has brought nearly all of what is named.
 
 **What failed.** The first version went only by the relays in reach, which are read five times a second. It missed an absence of 0.14 s, and a speaker who had moved before the home was missed.
+Three of 2,350 seeds named a stretch that was whole: twice a crash took a recorder's word before it was saved, which it now is with each piece, and once a paused recorder heard of a move late.
 A speaker's relay also stopped recording as soon as a recorder was in reach again, a second before its media was. Now it goes on until the others have answered for 3 s.
 
 **Tests.** Those plans, and `TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt`. The seeded test wanted nothing `unheard` in the end unless a disk was lost. It now wants evidence for each second: a sound that was heard and is not played, or a stop or pause of that very relay.

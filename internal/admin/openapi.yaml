@@ -664,7 +664,7 @@ components:
           items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}, at_s: {type: number}}}
         unheard:
           type: array
-          description: When these relays were out of the recorders' reach, and have not shown since that they had nothing more
+          description: When these relays or their voices were out of the recorders' reach, and nothing has shown since that they had no more
           items: {type: object, required: [from_s, relays], properties: {from_s: {type: number}, to_s: {type: number}, relays: {type: array, items: {type: string}}}}
         pieces:
           type: array

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -107,6 +108,7 @@ func (f *Follower) list(now mono.Time, e feed.SourceChanged) {
 		v = &voice{incarnation: e.Incarnation, home: f.homeOf(now, e.ID), lastAt: f.began.Add(knownWithin), unreachedAt: now.Add(-knownWithin)}
 		f.voices.Set(e.ID, v)
 		if old != nil && (old.loud || old.brokeAt != 0) && old.sent(now) {
+			old.brokeAt = cmp.Or(old.brokeAt, old.lastAt)
 			f.moved = append(f.moved, movedVoice{old, now})
 		}
 		if old != nil && old.last != 0 {

@@ -210,9 +210,9 @@ func (r *Replica) save() error {
 	meta, saved := r.Meta(), r.saved
 	holes := recording.Before(max(saved.Covers.End(), saved.Pieces.End())).Without(saved.Covers) // the pieces do not show that one is filled
 	silences := meta.Covers.Without(meta.Pieces).Without(saved.Covers)
-	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) && holes.Within(meta.Covers) == nil && silences == nil && meta.SameBreaks(saved.Account) {
+	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) && holes.Within(meta.Covers) == nil && silences == nil {
 		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
-		saved.Pieces, saved.Covers, saved.Ahead, saved.Followed = meta.Pieces, meta.Covers, meta.Ahead, meta.Followed
+		saved.Pieces, saved.Covers, saved.Ahead = meta.Pieces, meta.Covers, meta.Ahead
 	}
 	if reflect.DeepEqual(meta, saved) {
 		return nil

@@ -108,12 +108,13 @@ func (r *recorder) write(ctx context.Context, late bool) {
 			saved := p.kept && r.save(ctx, p)
 			whole = whole && saved == p.kept
 			r.account(p, saved)
+			noted := saved && r.held.Save() == nil // what it has followed must outlast a crash
 			r.trace(p)
 			if time.Since(r.began) < absence {
 				r.ruled.Store(true) // the past may have come, with its rulings
 			}
 			r.awaited.Store(max(r.awaited.Load(), int64(p.window+1)))
-			if late && saved && p.covered && r.held.Save() == nil { // a piece may add nothing, and then only the account shows it
+			if late && noted && p.covered { // a piece may add nothing, and then only the account shows it
 				late = false
 				r.Moderation.NoteTakenUp(r.info, p.window, true)
 			}
