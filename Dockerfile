@@ -4,7 +4,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-w -X trunkline/internal/sys/version.release=$VERSION" -o /trunkline ./cmd/trunkline \
+RUN CGO_ENABLED=0 GOEXPERIMENT=simd go build -trimpath -ldflags "-w -X trunkline/internal/sys/version.release=$VERSION" -o /trunkline ./cmd/trunkline \
  && mkdir -m 700 /data
 
 FROM scratch

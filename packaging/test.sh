@@ -37,6 +37,6 @@ dpkg-deb --extract dist/*.deb root
 demo root/usr/bin/trunkline
 
 git clone -q "file://$checkout" clone
-(cd clone && GOBIN=$work/bin go install ./cmd/trunkline)
+(cd clone && GOBIN=$work/bin GOEXPERIMENT=simd go install ./cmd/trunkline)
 rm -rf clone
 demo bin/trunkline

@@ -34,6 +34,7 @@ import (
 	"trunkline/internal/store/custody"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
+	"trunkline/internal/sys/gcm"
 	"trunkline/internal/sys/logs"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/visits"
@@ -173,7 +174,7 @@ func (r *Relay) start(host schedule.Host, self config.Relay) (*Relay, error) {
 			r.served <- err
 		}
 	})
-	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
+	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen, "wide_gcm", gcm.Wide())
 	return r, nil
 }
 
