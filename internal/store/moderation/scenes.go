@@ -55,7 +55,11 @@ func (s *Store) draftPin(now mono.Time, w ledger.Write, r decision.Request) (led
 	}
 	var scene protocol.Scene
 	sets, staged := json.Unmarshal(r.Document, &scene) == nil, s.sceneOf(now, w.Meeting) != nil
-	switch older := s.ledger.Older(); {
+	older := s.ledger.Older()
+	if s.justUpgraded { // one that is paused or cut off would come back with its audience
+		older = s.ledger.NotNewer()
+	}
+	switch {
 	case staged && !sets && w.Value != endsScene:
 		return ledger.Draft{}, fmt.Errorf("%w: a scene is on air, so change or clear that instead", ErrInvalid)
 	case !staged && sets && len(older) > 0:

@@ -124,6 +124,7 @@ type Store struct {
 	lists     parsed[access.List]
 	copies    map[string]*int // by recording
 
+	justUpgraded bool                      // its disk may be of release 0e3df26c, which had no log of decisions
 	pinFollowers map[string]int            // by meeting
 	unfetched    ordered.Map[string, bool] // the meetings whose pins an office waits for
 }
@@ -143,6 +144,7 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 	}
 	s = &Store{replacing: map[string]bool{}, config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
 	s.events, s.lists, s.pinFollowers = parsed[protocol.Event]{}, parsed[access.List]{}, map[string]int{}
+	s.justUpgraded = len(saved.Frames) > 0 && len(log.Frames) == 0
 	s.noteIssuers()
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.board = attendance.New(attendance.Config{

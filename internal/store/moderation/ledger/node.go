@@ -83,6 +83,7 @@ type Node struct {
 
 	gossipAt mono.Time
 	older    []cluster.RelayID
+	newer    ordered.Map[cluster.RelayID, bool] // those that have been heard with a later release
 }
 
 // New starts a node from the Data of the commits on its disk, oldest first.

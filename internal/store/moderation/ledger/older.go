@@ -16,7 +16,18 @@ func (n *Node) Older() (names []string) {
 	return names
 }
 
+// NotNewer is Older, with the relays that have not been heard at all since this one's start.
+func (n *Node) NotNewer() (names []string) {
+	for _, id := range n.others {
+		if relay, found := n.config.Layout.Find(id); found && !n.newer.Get(id) {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}
+
 func (n *Node) hearRelease(from cluster.RelayID, topics Topic) {
+	n.newer.Set(from, topics >= Missed)
 	if i := slices.Index(n.older, from); i < 0 && topics < Missed {
 		n.older = append(n.older, from)
 	} else if i >= 0 && topics >= Missed {
