@@ -48,6 +48,7 @@ type Meeting struct {
 	SenderCount int // turnover included
 	Opening     int // the sender that has the floor before the first switch
 	Switches    []Switch
+	Panelists   [][]int // the senders of each of the Panels
 	// Follows says that its attendees take part. Polls has the number of each poll's item, by its event's.
 	Follows bool
 	Items   []Item

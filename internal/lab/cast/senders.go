@@ -67,8 +67,10 @@ func (s *stage) play() {
 	replaceAt := turnover
 	replaceUntil := func(until time.Duration) {
 		for ; turnover > 0 && replaceAt < until; replaceAt += turnover {
+			s.seatPanels(replaceAt)
 			s.replace(replaceAt)
 		}
+		s.seatPanels(until)
 	}
 	for beat := every; every > 0 && beat+min(every, lastWindow) <= duration; beat += every {
 		at := beat + Within(s.random, min(frame, every))
@@ -80,7 +82,7 @@ func (s *stage) play() {
 
 // passFloor picks another speaker, and one that has had time to connect if there is any.
 func (s *stage) passFloor(at time.Duration) {
-	others := slices.DeleteFunc(Ranking(s.random, len(s.seated), s.meeting.Speaker.Skew), func(seat int) bool { return seat == s.speaker })
+	others := slices.DeleteFunc(Ranking(s.random, len(s.seated), s.meeting.Speaker.Skew), func(seat int) bool { return seat == s.speaker || !s.staysOnAir(seat, at) })
 	if len(others) == 0 {
 		return
 	}
@@ -91,11 +93,14 @@ func (s *stage) passFloor(at time.Duration) {
 	s.meeting.Switches = append(s.meeting.Switches, Switch{At: at, Sender: s.seated[s.speaker]})
 }
 
-// replace turns one camera off and starts another. The speaker's goes only if it is the only one.
+// replace turns one camera off and starts another. The speaker's goes only if it is the only one, and a panelist's stays.
 func (s *stage) replace(at time.Duration) {
 	seat := s.speaker
 	if len(s.seated) > 1 {
 		seat = (s.speaker + 1 + s.random.IntN(len(s.seated)-1)) % len(s.seated)
+	}
+	if s.inPanel(seat, at) {
+		return
 	}
 	successor := s.Senders[s.seated[seat]]
 	s.Senders[s.seated[seat]].Leaves = at

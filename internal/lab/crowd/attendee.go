@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/clientcore"
@@ -141,6 +142,13 @@ func (a *attendee) hear(message *protocol.Message) {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
 		}
 		a.choice.hear(message, nil, nil)
+	case protocol.Standing:
+		before := a.choice.panel
+		a.choice.hear(message, a.loop.senders, nil)
+		if slices.Equal(before, a.choice.panel) {
+			return
+		}
+		a.viewer.ToldOfPanel(a.clock, a.choice.panel)
 	case protocol.Ack:
 		a.viewer.Heard(a.clock)
 		return

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +19,7 @@ type choice struct {
 	listings []listing // as senders
 	floor    protocol.SourceID
 	seats    []int // all of them, in the order picked
+	panel    []int // the senders that a scene has on air
 }
 
 type listing struct {
@@ -60,11 +62,18 @@ func (c *choice) list(sender int, source protocol.Source) bool {
 	return true
 }
 
-// hear takes a Floor or Sources notice, and calls listed for each sender that comes or goes.
+// hear takes a Floor, Sources or Standing notice, and calls listed for each sender that comes or goes.
 func (c *choice) hear(message *protocol.Message, senders map[string]int, listed func(sender int, id protocol.SourceID, present bool)) {
 	if message.Type == protocol.Floor {
 		if message.Source != 0 || c.view.Follow {
 			c.floor = message.Source
+		}
+		return
+	}
+	if message.Type == protocol.Standing {
+		c.panel = nil
+		for _, name := range cmp.Or(message.Scene, new(protocol.Scene)).People {
+			c.panel = append(c.panel, senders[name])
 		}
 		return
 	}
@@ -118,6 +127,10 @@ func (c *choice) tileSeats() []int {
 		if !c.view.Gallery && !c.view.Follow && speaker != cast.Nobody && c.seated(seat) == speaker {
 			seats[i] = c.seats[tiles]
 		}
+	}
+	others := slices.DeleteFunc(slices.Clone(c.panel), func(sender int) bool { return sender == speaker && !c.view.Gallery && len(c.panel) > 1 })
+	for i := 0; i < tiles && len(others) > 0; i++ { // the tiles have a panel over and over
+		seats[i] = c.senders[others[i%len(others)]-c.meeting.FirstSender].Seat
 	}
 	return seats
 }

@@ -90,6 +90,10 @@ func (h *History) strayCaption(dated, at int) {
 	h.Sightings = append(h.Sightings, Sighting{Text: "late", Token: seconds(dated) + time.Second/2, Dated: seconds(dated), At: seconds(at)})
 }
 
+func (h *History) air(people string) {
+	h.Decisions = append(h.Decisions, Decision{Call: done(12), Register: Scene, Value: people, Everywhere: true})
+}
+
 func fault(from, to int) []Span { return []Span{{seconds(from), seconds(to)}} }
 
 func (h *History) play(text string) { h.Playbacks[1].Sounds = append(h.Playbacks[1].Sounds, text) }
@@ -99,6 +103,7 @@ func (h *History) list(item Item)   { h.Lists[2].Items = append(h.Lists[2].Items
 func TestWhatIsRightHasNoFinding(t *testing.T) {
 	for name, change := range map[string]func(*History){
 		"as it is":                     func(*History) {},
+		"a scene has its speaker":      func(h *History) { h.air("sue sam") },
 		"a gap is named":               func(h *History) { h.drop(60, 90); h.Playbacks[1].Lacks = []Span{{12 * time.Second, 16 * time.Second}} },
 		"a fault takes a sound":        func(h *History) { h.drop(60, 61); h.Faults = []Span{{13 * time.Second, 14 * time.Second}} },
 		"its only copy is rolled back": func(h *History) { h.rollBack(60, 90); h.Faults = fault(12, 16) },
@@ -141,6 +146,8 @@ func TestEachRuleCanFail(t *testing.T) {
 			h.Decisions = append(h.Decisions, Decision{Call: Call{Token: 1, From: 60e9, To: 61e9, Outcome: Done}, Register: Event})
 		}},
 		{1, "somebody is heard whom every relay has stopped", func(h *History) { h.muted().HeardOn = "east-1" }},
+		{1, "somebody is heard whom every relay has stopped", func(h *History) { h.air("sue") }},
+		{3, "a muted sound is played", func(h *History) { h.air("sue") }},
 		{1, "the audience hears the backstage", func(h *History) { h.Sounds[0].Backstage = true }},
 		{2, "a refused post is listed", func(h *History) { h.list(Item{"refused", 1, nil}) }},
 		{2, "an erased post is listed", func(h *History) { h.list(Item{"deleted", 1, nil}) }},

@@ -164,6 +164,9 @@ func (r *Report) writeFigures(t table) {
 	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
 	if made := r.Recording; made != nil {
 		t.line("Recording\tready in %.0f ms, lacking at most %.0f ms, sound and picture %s ms apart at p99", made.Ready, made.Lacking, number(made.Skew.P99, 0, "-"))
+		if panels := made.Panels; panels.Count > 0 {
+			t.line("Panels\ton an attendee's screen in p50 %s, p99 %s and at most %s ms", number(panels.P50, 0, "-"), number(panels.P99, 0, "-"), number(panels.Max, 0, "-"))
+		}
 	}
 	if sound := r.Sound; sound != nil {
 		t.line("Sound\tdelay excess p50 %s and p99 %s ms, lost share %s, %d of %d turns clipped, back in at most %s ms, %d silent packets on trunks",

@@ -284,6 +284,7 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
 		return start
 	})
 	playing, cancel := context.WithCancel(ctx)
+	r.operator.Direct(playing, awaitStart)
 	var director sync.WaitGroup
 	director.Go(func() {
 		if err := faults.Run(playing, stage, r.currentTimeline().Launch, awaitStart); err != nil {

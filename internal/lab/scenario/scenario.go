@@ -73,7 +73,11 @@ type Meeting struct {
 	SenderAccess     netem.Shape
 	Activity         Activity
 	Record           bool
+	Panels           []Panel // in order
 }
+
+// Panel is a time in which a scene has the speaker and three more senders on air, and all the others off it.
+type Panel struct{ At, Until time.Duration }
 
 // Media describes what each sender sends.
 type Media struct {

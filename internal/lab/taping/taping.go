@@ -2,6 +2,7 @@
 package taping
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/recording"
+	"trunkline/protocol"
 )
 
 const (
@@ -37,8 +40,9 @@ type Operator struct {
 	// Running may be true of a relay that this host cannot see.
 	Running func(relay int) bool
 
-	tapes []*witness.Tape
-	picks atomic.Uint64
+	tapes     []*witness.Tape
+	directing sync.WaitGroup
+	picks     atomic.Uint64
 }
 
 // Start begins the recording of each meeting that has one, in its region.
@@ -73,6 +77,7 @@ func (o *Operator) Rank(ctx context.Context) []int64 {
 
 // Finish stops the recordings, and reads each when it is ready.
 func (o *Operator) Finish(ctx context.Context) []*witness.Tape {
+	o.directing.Wait()
 	for _, tape := range o.tapes {
 		tape.Stop = audit.Now()
 		_, err := o.call(ctx, tape.Meeting, http.MethodDelete, "recording")
@@ -105,6 +110,13 @@ func (o *Operator) read(ctx context.Context, tape *witness.Tape) error {
 	var contents admin.Contents
 	body, err := o.call(ctx, tape.Meeting, http.MethodGet, "recordings/"+listing.ID)
 	err = cmp.Or(err, json.Unmarshal(body, &contents))
+	for _, scene := range contents.Scenes {
+		shots := witness.Taped[[]protocol.SourceID]{At: time.Duration(scene.At * float64(time.Second))}
+		for _, shot := range scene.Shots {
+			shots.Sample = append(shots.Sample, shot.Source)
+		}
+		tape.Shots = append(tape.Shots, shots)
+	}
 	for i := 0; err == nil && i < len(contents.Pieces); i++ {
 		body, err = o.call(ctx, tape.Meeting, http.MethodGet, "recordings/"+listing.ID+"/pieces/"+contents.Pieces[i].Name)
 		err = cmp.Or(err, takePiece(tape, time.Duration(contents.Pieces[i].Start*float64(time.Second)), body))
@@ -115,10 +127,14 @@ func (o *Operator) read(ctx context.Context, tape *witness.Tape) error {
 func takePiece(tape *witness.Tape, start time.Duration, piece []byte) error {
 	samples, err := recording.Parse(piece)
 	for _, s := range samples {
-		if s.Track.OnStage() && !s.Blank() { // which is a gap like any other
+		if s.Track.IsPicture() && !s.Blank() { // which is a gap like any other
 			var tag synth.Tag
 			err = cmp.Or(err, tag.ReadEnd(s.Data))
-			tape.Pictures = append(tape.Pictures, witness.Taped[synth.Tag]{At: start + s.At, Sample: tag})
+			pictures := &tape.Pictures
+			if s.Track == recording.Face {
+				pictures = &tape.Faces
+			}
+			*pictures = append(*pictures, witness.Taped[synth.Tag]{At: start + s.At, Sample: tag})
 		} else if s.Track == recording.Voice {
 			sound, damage := synth.ReadSound(s.Data)
 			tape.Sounds, err = append(tape.Sounds, witness.Taped[synth.Sound]{At: start + s.At, Sample: sound}), cmp.Or(err, damage)
@@ -128,23 +144,23 @@ func takePiece(tape *witness.Tape, start time.Duration, piece []byte) error {
 }
 
 // call asks the relays in turn, from the first of the meeting's region on, until one does it.
-func (o *Operator) call(ctx context.Context, number int, method, path string) (body []byte, err error) {
+func (o *Operator) call(ctx context.Context, number int, method, path string, content ...byte) (body []byte, err error) {
 	meeting, relays := &o.Scenario.Meetings[number], o.Scenario.Relays()
 	first := slices.IndexFunc(relays, func(r scenario.Relay) bool { return r.Region == meeting.RecordedIn() })
 	err = fmt.Errorf("%s %s: no relay runs", method, path)
 	for i := 0; err != nil && i < len(relays) && ctx.Err() == nil; i++ {
 		if relay := (first + i) % len(relays); o.Running(relay) {
-			body, err = o.try(ctx, method, o.Cluster.Relays[relay].HTTP.URL+admin.Prefix+"/meetings/"+url.PathEscape(meeting.Name)+"/"+path)
+			body, err = o.try(ctx, method, o.Cluster.Relays[relay].HTTP.URL+admin.Prefix+"/meetings/"+url.PathEscape(meeting.Name)+"/"+path, content)
 		}
 	}
 	return body, err
 }
 
-func (o *Operator) try(ctx context.Context, method, address string) ([]byte, error) {
+func (o *Operator) try(ctx context.Context, method, address string, content []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	bearer, unsigned := token.IssueAdmin(o.Cluster.Key, token.Admin, time.Now().Add(time.Hour))
-	request, err := http.NewRequestWithContext(ctx, method, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(content))
 	if err := cmp.Or(unsigned, err); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,10 @@ type Tape struct {
 	Failure  string
 	Pictures []Taped[synth.Tag]
 	Sounds   []Taped[synth.Sound]
+	Faces    []Taped[synth.Tag]
+	Panels   []TapedPanel
+	// Shots has the sources of the faces that the recording lays out, from each time on.
+	Shots []Taped[[]protocol.SourceID]
 }
 
 // Taped is a sample at its time in a recording.
@@ -39,6 +43,7 @@ type Taped[T any] struct {
 // Played is what the wired attendees in a recorded meeting's region played, by tick.
 type Played struct {
 	Stage, Speech map[int]*Playing
+	Faces         map[int]map[int]*Playing // by panelist
 	// Stays has the first and last tick of each attendee with a stage.
 	Stays [][2]int
 }
@@ -56,6 +61,8 @@ type RecordingFigures struct {
 	Lacking float64 `json:"lacking_ms_max"`
 	// Skew is how far each picture is from its speaker's sound.
 	Skew audit.Summary `json:"skew_ms"`
+	// Panels is how long each took to reach each attendee.
+	Panels audit.Summary `json:"panel_ms"`
 }
 
 func tapeTickOf(at mono.Time) int { return int(at / mono.Time(tapeTick)) }
@@ -77,7 +84,7 @@ func (r *Records) played(meeting int) *Played {
 		r.Played = map[int]*Played{}
 	}
 	if r.Played[meeting] == nil {
-		r.Played[meeting] = &Played{Stage: map[int]*Playing{}, Speech: map[int]*Playing{}}
+		r.Played[meeting] = &Played{Stage: map[int]*Playing{}, Speech: map[int]*Playing{}, Faces: map[int]map[int]*Playing{}}
 	}
 	return r.Played[meeting]
 }
@@ -138,7 +145,11 @@ func (r *Records) mergePlayed(other *Records) {
 	for meeting, theirs := range other.Played {
 		own := r.played(meeting)
 		own.Stays = append(own.Stays, theirs.Stays...)
-		for _, pair := range [][2]map[int]*Playing{{own.Stage, theirs.Stage}, {own.Speech, theirs.Speech}} {
+		pairs := [][2]map[int]*Playing{{own.Stage, theirs.Stage}, {own.Speech, theirs.Speech}}
+		for sender, ticks := range theirs.Faces {
+			pairs = append(pairs, [2]map[int]*Playing{own.face(sender).ticks, ticks})
+		}
+		for _, pair := range pairs {
 			for tick, playing := range pair[1] {
 				playingAt(pair[0], tick, playing.Senders...).Attendees += playing.Attendees
 			}
@@ -164,6 +175,7 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 	var all Records
 	for _, records := range hosts {
 		all.mergePlayed(records)
+		all.Panels.Merge(&records.Panels)
 	}
 	var figures RecordingFigures
 	var skew audit.Distribution
@@ -174,13 +186,17 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 			tally.Violate("the recording of %s: %s", j.meeting.Name, tape.Failure)
 			continue
 		}
-		j.checkWhole("the stage", j.Stage, j.checkPictures(), stageGrace)
+		j.checkWhole("the stage", j.outsidePanels(j.Stage), j.checkPictures(j.Pictures, j.mayHaveStage), stageGrace)
+		j.checkPanels()
 		j.checkWhole("speech", j.Speech, j.checkSounds(), 0)
 		j.checkOrder()
-		tape.measureSkew(&skew)
+		tape.measureSkew(tape.Pictures, &skew)
+		for _, face := range tape.facesBySender() {
+			tape.measureSkew(face, &skew)
+		}
 		figures.Ready, figures.Lacking = max(figures.Ready, audit.Millis(tape.Ready.Sub(tape.Stop))), max(figures.Lacking, audit.Millis(j.lacking))
 	}
-	figures.Skew = skew.Summary()
+	figures.Skew, figures.Panels = skew.Summary(), all.Panels.Summary()
 	return &figures
 }
 
@@ -188,8 +204,8 @@ func (j *tapeJudge) violate(at mono.Time, format string, args ...any) {
 	j.tally.Violate("%s: the recording of %s "+format, append([]any{j.timeline.Stamp(at), j.meeting.Name}, args...)...)
 }
 
-// checkPictures gives the senders of the decodable ones, by tick.
-func (j *tapeJudge) checkPictures() map[int]*Playing {
+// checkPictures gives the senders of the decodable ones that belong, by tick.
+func (j *tapeJudge) checkPictures(pictures []Taped[synth.Tag], belongs func(sender int, at mono.Time) bool) map[int]*Playing {
 	type stream struct {
 		sender int
 		layer  protocol.Layer
@@ -197,7 +213,7 @@ func (j *tapeJudge) checkPictures() map[int]*Playing {
 	has, frames := map[int]*Playing{}, map[stream]uint32{}
 	var playing stream
 	var decodable uint8 // as in a chain
-	for _, picture := range j.Pictures {
+	for _, picture := range pictures {
 		tag, own := picture.Sample, stream{picture.Sample.Sender, picture.Sample.Layer}
 		j.tally.Checked++
 		if last, had := frames[own]; had && tag.Frame <= last {
@@ -211,7 +227,7 @@ func (j *tapeJudge) checkPictures() map[int]*Playing {
 		playing, frames[own] = own, tag.Frame
 		if decodable>>1&tag.Needs == tag.Needs {
 			decodable |= 1
-			if j.mayHaveStage(tag.Sender, tag.Captured) {
+			if belongs(tag.Sender, tag.Captured) {
 				playingAt(has, tapeTickOf(tag.Captured), tag.Sender)
 			}
 		}
@@ -235,7 +251,7 @@ func (j *tapeJudge) mayHaveStage(sender int, at mono.Time) bool {
 func (j *tapeJudge) checkOrder() {
 	var last mono.Time
 	for i, picture := range j.Pictures {
-		if j.leadsUp(i) {
+		if leadsUp(j.Pictures, i) {
 			continue
 		}
 		if back := last.Sub(picture.Sample.Captured); back >= mostLacking {
@@ -246,8 +262,8 @@ func (j *tapeJudge) checkOrder() {
 }
 
 // leadsUp reports whether a picture is only there so that the next can be decoded.
-func (t *Tape) leadsUp(i int) bool {
-	return i+1 < len(t.Pictures) && t.Pictures[i+1].At-t.Pictures[i].At <= 2*time.Millisecond
+func leadsUp(pictures []Taped[synth.Tag], i int) bool {
+	return i+1 < len(pictures) && pictures[i+1].At-pictures[i].At <= 2*time.Millisecond
 }
 
 func (j *tapeJudge) checkSounds() map[int]*Playing {
@@ -318,10 +334,10 @@ func matches(has *Playing, played map[int]*Playing, first, last int) bool {
 }
 
 // measureSkew compares each picture's delay with that of the sound of its sender that plays beside it.
-func (t *Tape) measureSkew(skew *audit.Distribution) {
+func (t *Tape) measureSkew(pictures []Taped[synth.Tag], skew *audit.Distribution) {
 	sounds, last := t.Sounds, map[int]Taped[synth.Sound]{}
-	for i, picture := range t.Pictures {
-		if t.leadsUp(i) {
+	for i, picture := range pictures {
+		if leadsUp(pictures, i) {
 			continue
 		}
 		for ; len(sounds) > 0 && sounds[0].At <= picture.At; sounds = sounds[1:] {

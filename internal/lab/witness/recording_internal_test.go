@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 func TestRecordingWholeCanFail(t *testing.T) {
@@ -104,6 +105,40 @@ func TestARecordingMayKeepTheLastSpeakerForASecond(t *testing.T) {
 		JudgeTapes(r.cast, r.timeline, []*Tape{tape}, &tally, r.collector.Close())
 		if tally.Violations != test.want {
 			t.Errorf("%s: got %+v", name, tally)
+		}
+	}
+}
+
+func TestRecordingWholeIsOwedEachFaceOfAPanel(t *testing.T) {
+	for want, spoil := range map[string]func(*Tape){
+		"":                               func(*Tape) {},
+		"lacks 200ms of sender 2's face": func(tape *Tape) { tape.Faces = slices.Delete(tape.Faces, 350, 355) },
+		"of sender 1's face": func(tape *Tape) {
+			tape.Shots = append(tape.Shots, Taped[[]protocol.SourceID]{5 * time.Second, []protocol.SourceID{2}})
+		},
+		"has frame 100": func(tape *Tape) { tape.Faces = slices.Insert(tape.Faces, 100, tape.Faces[100]) },
+		"sender 3, who is off air": func(tape *Tape) {
+			tape.Sounds = []Taped[synth.Sound]{{0, synth.Sound{Sender: 3, Seq: 1, Captured: mono.Time(5 * time.Second)}}}
+		},
+	} {
+		records, start, stop := new(Records), mono.Time(time.Second), mono.Time(11*time.Second)
+		tape := &Tape{Start: start, Stop: stop, Shots: []Taped[[]protocol.SourceID]{{0, []protocol.SourceID{1, 2}}}}
+		tape.Panels = []TapedPanel{{Senders: []int{1, 2}, Set: [2]mono.Time{start, start}, Ended: [2]mono.Time{stop, stop}}}
+		records.played(0).stay(start, stop)
+		for sender := 1; sender <= 2; sender++ {
+			face, stage := records.played(0).face(sender), records.played(0).stage()
+			for i := range uint32(250) {
+				at := time.Duration(i) * tapeTick
+				tape.Faces = append(tape.Faces, Taped[synth.Tag]{at, synth.Tag{Sender: sender, Source: protocol.SourceID(sender), Frame: i, Captured: start.Add(at)}})
+				face.play(sender, start.Add(at))
+				stage.play(sender, start.Add(at))
+			}
+		}
+		spoil(tape)
+		var tally audit.Tally
+		JudgeTapes(&cast.Cast{Meetings: []cast.Meeting{{Meeting: new(scenario.Meeting)}}}, audit.Timeline{}, []*Tape{tape}, &tally, records)
+		if got := strings.Join(tally.Examples, "; "); (got == "") != (want == "") || !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type Records struct {
 	Outage   OutageRecords
 	Messages MessageRecords
 	Played   map[int]*Played    // by recorded meeting
+	Panels   audit.Distribution // from each one's time in the script, until an attendee has been told and has played all its senders
 	Offices  []OfficeRecords    // as in Cast.Offices
 	Hands    audit.Distribution // the wait for each one's acknowledgement
 
@@ -249,6 +250,7 @@ func (r *Records) Merge(other *Records) {
 	r.Messages.merge(&other.Messages)
 	r.mergePlayed(other)
 	r.Hands.Merge(&other.Hands)
+	r.Panels.Merge(&other.Panels)
 	for i := range other.Offices {
 		r.Offices[i].merge(&other.Offices[i])
 	}

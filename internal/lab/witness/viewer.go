@@ -59,6 +59,7 @@ type Viewer struct {
 	arrived            mono.Time // its first connection attempt
 	stagePlayed        mono.Time
 	taped              playhead
+	panel              panelWatch
 	squeezed           mono.Time                               // when capacity came back, until it has recovered
 	room               [usualSlots + 2*sourcesTogether]*source // for watched and sources
 }
@@ -304,6 +305,7 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 	if c.intact && tag.Last() && at.Sub(tag.Captured)-s.floor < audit.PlayAge {
 		v.switches.frame(v, at, tag)
 		v.playStage(s.sender, at, tag.Captured)
+		v.playFace(s.sender, at, tag.Captured)
 		if s.watching {
 			v.playSlots(s, at, tag.Captured)
 			v.play(s, at, tag)
@@ -344,6 +346,7 @@ func (v *Viewer) Close(at mono.Time) {
 	v.switches.finish(v, at, at >= v.collector.instant(v.collector.cast.Scenario.Duration))
 	v.closeSlots(at)
 	v.closeStage(at)
+	v.ToldOfPanel(at, nil)
 	v.countSeat(at)
 	if stays := v.attendee.Leaves == 0 || at < v.collector.instant(v.attendee.Leaves); stays {
 		v.countStay()
