@@ -12,6 +12,7 @@
 //	stage_delay_excess_ms, tile_delay_excess_ms, squeeze_recover_ms     distributions
 //	join_ms, join_excess_ms, ack_ms, ack_excess_ms     distributions
 //	resume_surviving_ms, resume_displaced_ms     distributions over the streams that froze
+//	resume_stage_ms                       the same over stages and sound alone, surviving and displaced together
 //	drain_gap_surviving_ms, drain_gap_displaced_ms   each slot's longest wait for a frame after a drain
 //	asked_layer_share, delivered_packets, delivered_gbps
 //	refused                               joins refused

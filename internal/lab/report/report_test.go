@@ -15,7 +15,7 @@ import (
 const fixedNames = `valid invalid_reason relays attendees senders promises
 	switch_excess_ms switch_wait_ms switch_floor_ms switch_other_wait_ms switch_misses frozen_share frozen_other_share
 	stage_delay_excess_ms tile_delay_excess_ms squeeze_recover_ms join_ms join_excess_ms ack_ms ack_excess_ms
-	resume_surviving_ms resume_displaced_ms asked_layer_share delivered_packets delivered_gbps refused client_overhead
+	resume_surviving_ms resume_displaced_ms resume_stage_ms asked_layer_share delivered_packets delivered_gbps refused client_overhead
 	keyframe_min_gap_ms keyframes_per_s_max sender_nacks_per_s_max
 	trunk_overhead trunk_unneeded_share trunk_peak_mbps trunk_copies_in_faults trunk_control_kbps_max
 	relay_cpu_cores relay_rss_mb_max attendees_per_core lab_cpu_cores`

@@ -125,6 +125,7 @@ func (r *Report) writeDistributions(t table) {
 		{"  calm", r.MessageCalmExcess, 1},
 		{"Resume on surviving relays, ms", r.ResumeSurviving, 1},
 		{"Resume when displaced, ms", r.ResumeDisplaced, 1},
+		{"Resume of stages and sound, ms", r.ResumeStage, 1},
 		{"Gap at a drain on surviving relays, ms", r.DrainGapSurviving, 1},
 		{"Gap at a drain when displaced, ms", r.DrainGapDisplaced, 1},
 		{"Squeeze recovery, ms", r.SqueezeRecover, 1},

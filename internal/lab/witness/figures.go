@@ -82,6 +82,7 @@ type Experience struct {
 	AckExcess       audit.Summary `json:"ack_excess_ms"`
 	ResumeSurviving audit.Summary `json:"resume_surviving_ms"`
 	ResumeDisplaced audit.Summary `json:"resume_displaced_ms"`
+	ResumeStage     audit.Summary `json:"resume_stage_ms"` // of stages and sound, displaced or not
 	// The drain gaps are each slot's longest wait for a frame in the 2 s after a drain, or until it plays again.
 	DrainGapSurviving audit.Summary `json:"drain_gap_surviving_ms"`
 	DrainGapDisplaced audit.Summary `json:"drain_gap_displaced_ms"`
@@ -165,7 +166,7 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		Join:           all.Join.Summary(), JoinExcess: all.JoinExcess.Summary(),
 		Ack: all.Ack.Summary(), AckExcess: all.AckExcess.Summary(),
 		DrainGapSurviving: all.DrainStayed.Summary(), DrainGapDisplaced: all.DrainMoved.Summary(),
-		ResumeSurviving: all.Surviving.Summary(), ResumeDisplaced: all.Displaced.Summary(),
+		ResumeSurviving: all.Surviving.Summary(), ResumeDisplaced: all.Displaced.Summary(), ResumeStage: all.StageResume.Summary(),
 		AskedLayerShare:      share(roomy.AsAsked, roomy.Subscribed),
 		AskedLayerOtherShare: share(other.AsAsked, other.Subscribed),
 		BaseServedOtherShare: share(other.Playing, other.Subscribed), BaseServedFittingShare: share(fits.Playing, fits.Subscribed),

@@ -116,6 +116,22 @@ func TestSharesOfCalmTime(t *testing.T) {
 	r.near("the resume", f.ResumeSurviving.Max, 2000)
 }
 
+func TestTheStagesResumeLeavesTilesOut(t *testing.T) {
+	for _, victim := range []string{"west-1", "east-2"} { // its own relay, and another
+		r := newRig(t, events(crash(victim, 0)))
+		v := r.watch(stage, tile)
+		r.play(v, 0, fault, stage, tile)
+		r.strike(0)
+		r.play(v, fault+400*ms, fault+900*ms, stage)
+		r.play(v, fault+900*ms, fault+4*time.Second, stage, tile)
+		f := r.finish(fault + 4*time.Second)
+		r.near("the stage's resume", f.ResumeStage.Max, 400)
+		if all := f.ResumeSurviving.Count + f.ResumeDisplaced.Count; f.ResumeStage.Count != 1 || all != 2 {
+			t.Errorf("%d of %d resumes are the stage's", f.ResumeStage.Count, all)
+		}
+	}
+}
+
 func TestSqueezeRecovery(t *testing.T) {
 	r := newRig(t, events(scenario.Event{
 		Kind: scenario.SetTrunk, At: time.Second, Lasts: 3 * time.Second, Set: scenario.ShapeChange{Capacity: new(units.Mbps)},

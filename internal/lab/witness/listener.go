@@ -257,6 +257,10 @@ func (l *Listener) EventEnded(event audit.Event) {
 
 func (l *Listener) await(event audit.Event, p probe) {
 	if l != nil && l.first != 0 && interrupts(event.Stated(l.collector.cast.Scenario)) {
+		p.lastFrame = p.At
+		if p.At.Sub(l.speech.since) <= freeze {
+			p.lastFrame = l.speech.since
+		}
 		l.speech.await(p)
 	}
 }
@@ -266,6 +270,7 @@ func (l *Listener) recordProbe(p *probe) {
 	if took := p.resumed.Sub(p.At); p.measured && p.resumed != 0 && took <= deadline {
 		l.collector.records.Sound.Resume.AddDuration(took)
 	}
+	l.collector.records.Groups[l.attendee.Group].noteResume(Sound, p)
 }
 
 func (l *Listener) recordStandstill(still *Standstill) {

@@ -104,3 +104,20 @@ func TestSoundMustComeBackWhereThereIsAPath(t *testing.T) {
 		r.expect(audit.Resume3s, c.words...)
 	}
 }
+
+func TestSoundThatStoodCountsInTheStagesResume(t *testing.T) {
+	for _, c := range []struct {
+		heard []uint32
+		want  float64 // zero for no sample
+	}{{[]uint32{1, 2, 3, 4}, 0}, {[]uint32{1, 41}, 800}, {[]uint32{1, 161}, 3200}} {
+		r, l := listen(t, scenario.Event{At: time.Second, Kind: scenario.Crash, Victim: "west-2"})
+		l.EventStarted(r.strike(0))
+		hear(l, c.heard...)
+		f := r.finish(5 * time.Second)
+		if c.want != 0 {
+			r.near("the resume", f.ResumeStage.Max, c.want+audit.Millis(trunkDelay+5*ms))
+		} else if f.ResumeStage.Count != 0 {
+			t.Errorf("sound that went on has %d resumes", f.ResumeStage.Count)
+		}
+	}
+}

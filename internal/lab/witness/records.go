@@ -71,6 +71,7 @@ type Group struct {
 	DrainStayed, DrainMoved          audit.Distribution
 	Join, JoinExcess, Ack, AckExcess audit.Distribution
 	Surviving, Displaced, Recovery   audit.Distribution
+	StageResume                      audit.Distribution // of stages and sound
 	// Subscribed is calm time past each subscription's first second. AsAsked and Playing are parts of it.
 	Subscribed, AsAsked, Playing float64 // seconds
 	// AllSubscribed and AllAsAsked are the same over the scenario's duration, calm or not.
@@ -304,7 +305,7 @@ func (c *Counts) merge(other Counts) {
 
 func (g *Group) distributions() []*audit.Distribution {
 	return []*audit.Distribution{
-		&g.DrainStayed, &g.DrainMoved,
+		&g.DrainStayed, &g.DrainMoved, &g.StageResume,
 		&g.Frozen, &g.StageDelay.Rest, &g.TileDelay.Rest, &g.Join, &g.JoinExcess, &g.Ack, &g.AckExcess,
 		&g.Surviving, &g.Displaced, &g.Recovery, &g.StageDelay.Live, &g.TileDelay.Live,
 	}

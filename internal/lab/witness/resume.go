@@ -42,18 +42,22 @@ func (j *judge) standstill(still *Standstill) {
 
 // measureResume adds a resume that took over 3 s to the figures, unless it had a cause.
 func (j *judge) measureResume(still *Standstill, fault Interruption) {
-	resumes := j.records.Groups[j.cast.Attendees[still.Attendee].Group].resumes(fault.Displaced)
+	group := &j.records.Groups[j.cast.Attendees[still.Attendee].Group]
+	figures := group.figuresOf(still.Of, fault.Displaced)
 	if still.Of == Sound {
-		resumes = &j.records.Sound.Resume
+		figures = append(figures, &j.records.Sound.Resume)
 	}
 	start := j.inReach(&j.cast.Attendees[still.Attendee], fault.At)
 	late := still.To.Sub(start) > deadline
-	switch {
-	case start >= still.To, late && j.excused(j.window(still, start)):
-	case still.Resumed:
-		resumes.AddDuration(still.To.Sub(start))
-	case late:
-		resumes.Miss()
+	if start >= still.To || late && j.excused(j.window(still, start)) {
+		return
+	}
+	for _, resumes := range figures {
+		if still.Resumed {
+			resumes.AddDuration(still.To.Sub(start))
+		} else if late {
+			resumes.Miss()
+		}
 	}
 }
 
