@@ -28,6 +28,9 @@ export let meeting;
 const retryWithin = 4000;
 const parentLoadsWithin = 60_000;
 
+/** `?transport=https` shows the meeting as it is behind a proxy that passes nothing else. */
+const askedTransport = new URLSearchParams(location.search).get("transport") === "https" ? "https" : "auto";
+
 const devices = new Devices();
 /** The page is being closed or reloaded, which is not the person's wish to leave. */
 let unloading = false;
@@ -38,7 +41,7 @@ let tell = tellOutside;
 async function join(entry) {
   // A reload that could not join comes here by way of the lobby.
   const backstageMark = memory.inside?.token === entry.token ? memory.inside.backstageMark : undefined;
-  const joining = (meeting = new Meeting({ ...entry, backstageMark }));
+  const joining = (meeting = new Meeting({ ...entry, backstageMark, transport: askedTransport }));
   /** @type {Room | undefined} */
   let room = undefined;
   /** @type {MediaStreamTrack | null} */
@@ -60,6 +63,7 @@ async function join(entry) {
   };
   const unbind = [
     joining.on("change", publishScreenSound), // it comes and goes with the screen, and with a host's mute
+    joining.on("change", () => room && joining.watchOnly && [...devices.tracks.keys()].forEach(publish)), // which fails, and says why
     devices.on("track", publish),
     devices.on("output", (deviceId) => attempt(joining.setAudioOutput(deviceId))),
   ];

@@ -11,7 +11,7 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-/** @typedef {{onStage: boolean, held?: boolean, offAir?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
+/** @typedef {{onStage: boolean, held?: boolean, offAir?: boolean, watchOnly?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
 
 /**
  * @param {Meeting} meeting
@@ -25,6 +25,7 @@ export function standingIn(meeting, wasStaged) {
     onStage,
     held: meeting.held,
     offAir: meeting.offAir,
+    watchOnly: meeting.watchOnly,
     wasStaged,
     invitedToSpeak: meeting.me?.role === "host" || meeting.me?.role === "speaker",
     forbidden: bannedOf(meeting.role, bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind))),
@@ -45,12 +46,13 @@ export const bannedOf = (role, withheld) => withheld.filter((kind) => role !== "
 export const banWords = (forbidden) => bans.flatMap(([kind, words]) => (forbidden.includes(kind) ? words : [])).join(" ");
 
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, held, offAir, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
+export function lastingWords({ onStage, held, offAir, watchOnly, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
     elsewhere.length > 0 && elsewhereWords(elsewhere),
     !onStage && (invitedToSpeak || (wasStaged && !held)) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
-    onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
+    onStage && watchOnly && "Nobody can see or hear you from this browser or network.",
+    onStage && !watchOnly && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
     spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),
     offAir ? "Part of the network is out of reach. You can watch, but not be seen or heard until it is back." : banWords(forbidden),
   ];

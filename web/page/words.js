@@ -40,6 +40,8 @@ const failures = {
   superseded: "You have joined this meeting somewhere else.",
   unreachable: "The meeting's servers cannot be reached. Check your connection.",
   media_blocked: "Your network lets no sound or video through. Try another network, or ask its administrator.",
+  needs_webrtc: "Your browser or network allows no WebRTC, and the meeting's servers are too old to play without it. Try another browser or network.",
+  watch_only: "You can only watch: your browser or network lets no camera, microphone or screen through.",
   disconnected: "That did not work, because you are reconnecting. Try again.",
   unconfirmed: "That may not have worked, because a connection was lost. Try again.",
   full: "The meeting's servers are full. Try again in a moment.",

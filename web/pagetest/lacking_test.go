@@ -44,7 +44,7 @@ func TestABrowserThatCannotPlayIsToldWhatItLacks(t *testing.T) {
 		"RTCRtpReceiver.getCapabilities = () => ({ codecs: [] })":       "VP8 or H.264",
 		"delete AbortSignal.any":                                        "AbortSignal.any",
 	} {
-		p := open.blank(script)
+		p := open.blank("delete window.VideoDecoder;" + script) // or it would play over HTTPS
 		p.Act(chromedp.Navigate(c.invitation("Gil", token.Audience, "east-1")))
 		p.Await("says('This browser cannot join') && says(%s)", lack)
 	}

@@ -30,15 +30,21 @@ func (open opener) blank(script string) *tab {
 	return p
 }
 
-func TestLipsMatchTheSoundAcrossSwitchesInRealTime(t *testing.T) { realtime.JudgeFinely(t, takeTurns) }
+func TestLipsMatchTheSoundAcrossSwitchesInRealTime(t *testing.T) {
+	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "") })
+}
+
+func TestLipsMatchTheSoundOverHTTPSInRealTime(t *testing.T) {
+	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "delete window.RTCPeerConnection;") })
+}
 
 // takeTurns returns an error if lips and sound are apart, as they are while a browser plays what a stop has held up.
-func takeTurns(t *testing.T) (apart error) {
+func takeTurns(t *testing.T, viewerLacks string) (apart error) {
 	const mostApart, picturesPerTurn = 80, 50
 	const span = 9 // pictures, judged by their middle one, so that a busy machine may draw a few late
 	open, c := startChromium(t), startCluster(t)
 	script := string(rig.Must(os.ReadFile("testdata/lips.js"))(t))
-	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
+	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), viewerLacks+script+"observe()").enter()
 	viewer.Do("stopDrawing()")
 	names := []string{"Prompt", "Late picture", "Late sound", "Fourth"} // one more than there are slots for voices
 	var speakers []*tab

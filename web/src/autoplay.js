@@ -1,12 +1,14 @@
 // A browser may refuse to play until the person clicks or presses a key, or while the page has no camera or microphone on.
 // Most refuse only sound. Some can be set to refuse silent video too.
 
-/** The players that have been refused. @type {Map<HTMLMediaElement, () => void>} */
+/** @typedef {{play: () => Promise<void>, srcObject: unknown}} Player A media element, or the like. */
+
+/** The players that have been refused. @type {Map<Player, () => void>} */
 const held = new Map();
 
 /**
  * Plays a stream now, or as soon as that is allowed. Take its `srcObject` away to give up.
- * @param {HTMLMediaElement} player
+ * @param {Player} player
  * @param {() => void} [onchange] Called when `isHeld` may have changed.
  */
 export function play(player, onchange = () => {}) {
@@ -18,7 +20,7 @@ export function play(player, onchange = () => {}) {
   });
 }
 
-/** @param {HTMLMediaElement} player */
+/** @param {Player} player */
 export const isHeld = (player) => held.has(player);
 
 export function playHeld() {

@@ -1,6 +1,7 @@
 import { Deferred, sleep } from "./async.js";
 import { canDeflate, deflate, inflate } from "./deflate.js";
 import { Handshake } from "./handshake.js";
+import { Tunnel } from "./https/tunnel.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { Paths } from "./paths.js";
 import { MeetingError, reasonOf } from "./protocol.js";
@@ -18,6 +19,9 @@ const connectTimeout = 6000;
 const joiningRoundTrip = 400;
 /** An office's relay is on the local network, so it has only this long to answer an ICE check. */
 const officePatience = 1200;
+/** A viewer that can turn to HTTPS gives ICE this long and `hurriedTrips` round trips, and the whole handshake twice that. */
+const hurriedPatience = 800;
+const hurriedTrips = 3;
 const shortStay = 30_000;
 
 /** The one relay that a client has joined, or is joining. */
@@ -48,6 +52,9 @@ export class Home {
   #paths;
   /** Set while there is another relay to try. @type {Handshake | undefined} */
   #handshake;
+  /** For how long a hurried handshake has been watched. It is counted in checks, which stop while the page stands still. @type {number | undefined} */
+  #hurriedFor;
+  #handshaking = false;
   #arrivals = new Arrivals(() => this.transport.received());
   /** The client is homeless once it has been silent for too long to keep that from the person. @type {"joining" | "settled" | "doubted" | "homeless"} */
   #phase = "joining";
@@ -71,7 +78,7 @@ export class Home {
 
   /**
    * @param {Door} door
-   * @param {Transport} transport
+   * @param {Transport | Tunnel} transport
    * @param {Home | undefined} previous
    * @param {(message: Message) => void} onmessage
    * @param {() => void} onchange Called when `state` may have changed.
@@ -184,6 +191,11 @@ export class Home {
     this.#handshake = new Handshake(this.door.line, () => this.transport.stats(), suspect, this.#liveness.extra);
   }
 
+  /** Has a join given up as soon as its media is late, while the relay answers pings. */
+  hurry() {
+    this.#hurriedFor = 0;
+  }
+
   /** Counts a frame as a sign of life. */
   noteFrame() {
     this.#frameAt = performance.now();
@@ -221,18 +233,29 @@ export class Home {
    */
   async #ask(credentials, wishes) {
     const { line, hello } = this.door;
-    const ownTURN = hello.has_turn && this.transport.passage.wantsTURN;
-    const granted = hello.has_ice_servers || ownTURN ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
-    const offer = await this.transport.offer(ownTURN && granted?.turn ? [...(granted.ice_servers ?? []), granted.turn] : granted?.ice_servers);
-    const described = hello.deflates && offer && canDeflate() ? { deflated: await deflate(offer) } : { offer };
+    const described = this.transport instanceof Tunnel ? { https: await this.transport.describe() } : await this.#offer(this.transport, credentials);
     const lastResort = hello.reason === "stranded" || hello.reason === "overloaded";
     return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, confirms_live: true, heartbeats: true, ...wishes() });
   }
 
+  /**
+   * @param {Transport} transport
+   * @param {{token: string, resume: string}} credentials
+   */
+  async #offer(transport, credentials) {
+    const { line, hello } = this.door;
+    const ownTURN = hello.has_turn && transport.passage.wantsTURN;
+    const granted = hello.has_ice_servers || ownTURN ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
+    const offer = await transport.offer(ownTURN && granted?.turn ? [...(granted.ice_servers ?? []), granted.turn] : granted?.ice_servers);
+    return hello.deflates && offer && canDeflate() ? { deflated: await deflate(offer) } : { offer };
+  }
+
   /** Waits for media, once the browser has the answer. */
-  #connect() {
+  async #connect() {
     if (this.office) void sleep(officePatience).then(() => this.transport.reached || this.#leaveOffice());
-    return this.transport.connected.promise;
+    this.#handshaking = true;
+    await this.transport.connected.promise;
+    this.#handshaking = false;
   }
 
   #leaveOffice() {
@@ -266,12 +289,21 @@ export class Home {
     this.#paths.strained = reason === "overloaded" || this.thin || (this.#paths.strained && Boolean(reason));
   }
 
+  /** @param {number} roundTrip */
+  #isLate(roundTrip) {
+    if (this.#hurriedFor === undefined || !this.#handshaking || this.office || this.door.line.parting) return false;
+    this.#hurriedFor += checkEvery;
+    const patience = (hurriedPatience + hurriedTrips * roundTrip) * (this.transport.reached ? 2 : 1);
+    return this.#hurriedFor >= patience && performance.now() - this.door.line.heardAt < hurriedPatience / 2;
+  }
+
   #check() {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
     if (!this.connected && this.answered && !this.office && !this.transport.gathering) void this.#handshake?.look(performance.now());
     if (!this.connected && this.silent) return this.close(blocked());
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
+    if (this.#isLate(measured)) return this.close(blocked());
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
     const path = this.connected && !line.parting ? this.#paths.check(performance.now(), this.transport.sending) : "alive";

@@ -18,6 +18,8 @@ export class Line {
   closed = new Deferred();
   /** Gets every message but the hello and replies. @type {(message: Message) => void} */
   onmessage = () => {};
+  /** Gets the binary messages. @type {(message: ArrayBuffer) => void} */
+  onmedia = () => {};
   heardAt = performance.now();
   /** How long the hello took, in milliseconds. */
   dialTime = 0;
@@ -50,8 +52,13 @@ export class Line {
   constructor(url, timeout = helloTimeout) {
     this.url = url;
     this.#socket = new WebSocket(url);
+    this.#socket.binaryType = "arraybuffer";
     this.#timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), timeout);
-    this.#socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
+    this.#socket.onmessage = ({ data }) => {
+      if (typeof data === "string") return this.#receive(JSON.parse(data));
+      this.heardAt = performance.now();
+      this.onmedia(data);
+    };
     this.#socket.onclose = () => this.close(new MeetingError("unreachable", `no connection to ${new URL(url).host}`));
   }
 
@@ -116,6 +123,11 @@ export class Line {
   /** Sends a message that gets no reply. @param {Message} message */
   tell(message) {
     if (!this.#cause) this.#socket.send(JSON.stringify(message));
+  }
+
+  /** @param {Uint8Array} message */
+  sendMedia(message) {
+    if (!this.#cause) this.#socket.send(message);
   }
 
   /** Measures the round trip. */

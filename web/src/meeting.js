@@ -25,6 +25,7 @@ import { Voices } from "./voices.js";
  * @property {number} [slots] How many pictures can be shown at once. The default is 10.
  * @property {number} [voices] How many people can be heard at once. The default is 3.
  * @property {"VP8" | "H264"} [codec] What to send video in, if this browser can. The default is VP8.
+ * @property {"auto" | "webrtc" | "https"} [transport] By default a viewer whose WebRTC is missing or blocked turns to HTTPS.
  * @property {boolean} [activity] Whether to be sent questions, polls, chat, captions and reactions. The default is true.
  * @property {number} [backstageMark] That of an earlier `Meeting` of this person's, so that a relay which has not heard of the rehearsal keeps them in it.
  * @property {string} [resume] Only for `endSession`.
@@ -79,7 +80,7 @@ export class Meeting extends Emitter {
   host = new HostControls((request) => this.#session.request(request), this.#directory);
 
   /** @param {Options} options */
-  constructor({ relays, token, slots = 10, voices = 3, codec = "VP8", backstageMark, activity = true, resume }) {
+  constructor({ relays, token, slots = 10, voices = 3, codec = "VP8", transport = "auto", backstageMark, activity = true, resume }) {
     super();
     this.#directory.standing.backstage = backstageMark;
     this.#mostTiles = slots > 0 ? slots + voices : Infinity; // with no slot, a refusal costs no picture
@@ -89,6 +90,8 @@ export class Meeting extends Emitter {
       shape: () => ({ slots, voices, codec, sends: this.role !== "audience" || slots + voices === 0 }), // an offer needs a section
       backstage: () => this.#directory.standing.backstage,
       tracks: this.#tracks,
+      transport,
+      receives: slots + voices > 0,
       follows: activity,
       onmessage: (message) => this.#receive(message),
       onframe: (frame) => {
@@ -101,7 +104,7 @@ export class Meeting extends Emitter {
       cameraOf: (microphone) => this.#directory.cameraOf(microphone),
       onhome: (home) => this.#voices.play(this.#ended ? [] : home.transport.voices),
       onrefused: () => {
-        for (const kind of this.#tracks.keys()) if (!this.#session.sourceIds.has(kind)) this.#drop(kind);
+        for (const kind of this.#tracks.keys()) if (this.watchOnly || !this.#session.sourceIds.has(kind)) this.#drop(kind);
       },
       onchange: () => this.#changeSoon(),
     }, resume);
@@ -138,6 +141,16 @@ export class Meeting extends Emitter {
   mayPublish(kind) {
     if (this.role === "guest" && kind.startsWith("screen")) return false;
     return this.role !== "audience" && !this.#directory.standing.muted.some((one) => one === kind || (kind === "screen_sound" && one !== "camera"));
+  }
+
+  /** Whether this browser or its network can send nothing. Its tracks have been dropped. */
+  get watchOnly() {
+    return this.#session.watchOnly;
+  }
+
+  /** Whether media comes over HTTPS, and not WebRTC. */
+  get overHTTPS() {
+    return this.#session.home?.transport.passage.route === "https";
   }
 
   /** Whether this client may send nothing until its relay is in touch with the others again. */
@@ -313,6 +326,7 @@ export class Meeting extends Emitter {
     if (!kinds.includes(kind)) throw new TypeError(`unknown kind "${kind}": use camera, screen, microphone or screen_sound`);
     if (track && (track.kind === "audio") !== isSound(kind)) throw new TypeError(`a ${kind} cannot send ${track.kind}`);
     if (track && !this.mayPublish(kind)) throw new MeetingError("forbidden", `this client may not send a ${kind}`);
+    if (track && this.watchOnly) throw new MeetingError("watch_only", "without WebRTC a client can only watch");
     if (track) {
       if (kind === "screen") track.contentHint ||= "detail";
       track.addEventListener("ended", () => this.#tracks.get(kind) === track && this.#drop(kind));

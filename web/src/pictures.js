@@ -25,8 +25,8 @@ export class Pictures {
   #directory;
   #onchange;
   #sizes;
-  /** Firefox does not, so there the directory says how to. */
-  #turnsItself = RTCRtpReceiver.getCapabilities("video")?.headerExtensions.some(({ uri }) => uri === "urn:3gpp:video-orientation");
+  /** Whether WebRTC's pictures come upright. Firefox's do not, so there the directory says how to turn them. */
+  #turnsItself = globalThis.RTCRtpReceiver?.getCapabilities?.("video")?.headerExtensions.some(({ uri }) => uri === "urn:3gpp:video-orientation");
 
   /**
    * @param {Directory} directory
@@ -66,8 +66,8 @@ export class Pictures {
   }
 
   /** @param {Frame} frame */
-  draw({ source, picture }) {
-    const rotation = this.#turnsItself ? 0 : (this.#directory.sources.get(source)?.rotation ?? 0);
+  draw({ source, picture, video }) {
+    const rotation = this.#turnsItself && video ? 0 : (this.#directory.sources.get(source)?.rotation ?? 0);
     const [width, height] = rotation % 180 ? [picture.displayHeight, picture.displayWidth] : [picture.displayWidth, picture.displayHeight];
     for (const [canvas, wish] of this.#canvases) {
       // A follower stays with the last speaker until the next one's first frame.

@@ -156,6 +156,7 @@
  * @property {boolean} [has_screen_sound]
  * @property {boolean} [has_ice_servers]
  * @property {RTCIceServer[]} [ice_servers]
+ * @property {boolean} [has_https]
  * @property {boolean} [has_turn]
  * @property {RTCIceServer} [turn]
  */
@@ -175,7 +176,7 @@ export class MeetingError extends Error {
   version;
 
   /**
-   * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `disconnected`, `unconfirmed` or `left`.
+   * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `needs_webrtc`, `watch_only`, `disconnected`, `unconfirmed` or `left`.
    * @param {string} [detail]
    * @param {boolean} [applied] A host's action is in force all the same, though it is not saved yet.
    * @param {{id: string, at: number}} [item] The post that was refused.

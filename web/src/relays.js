@@ -31,6 +31,8 @@ export class Relays {
   seeds;
   /** The reasons of a hello that do not apply to this client. @type {string[]} */
   waived;
+  /** Whether a relay is of use only if it sends media over HTTPS. */
+  needsHTTPS = () => false;
   /** Best first. @type {Relay[]} */
   known = [];
   /** Further relays, for when none of those answers. @type {string[]} */

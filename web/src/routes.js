@@ -1,4 +1,4 @@
-/** @typedef {"any" | "tcp" | "turn"} Route Which of a relay's candidates a connection may use, and how. */
+/** @typedef {"any" | "tcp" | "turn" | "https"} Route Which of a relay's candidates a connection may use, and how. The last is no WebRTC. */
 /** @typedef {{sent: number, received: number, largest?: number}} Counts A relay's, of packets, with the largest RTP that it has got since the last look. */
 
 /** A route that has failed is passed over for this long, in milliseconds. The person may have changed networks by then. */

@@ -254,6 +254,7 @@ export class Search {
         open.add((line = new Line(url)));
         const hello = await line.hello.promise;
         if (this.#relays.waived.includes(hello.reason ?? "")) delete hello.reason;
+        if (this.#relays.needsHTTPS() && !hello.has_https) Object.assign(hello, { reason: "needs_webrtc", detail: "the relay is of a release that sends no media over HTTPS" });
         if (admit !== admitSettled && admit !== admitSpare) this.#relays.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
         if (this.#relays.blocks(hello.relay.url) && open.size + urls.length > 1) await sleep(farPatience);
@@ -297,5 +298,5 @@ function within(milliseconds, signal) {
 
 /** Ranks the failures of a round by how much they tell. @param {unknown} error */
 function weight(error) {
-  return { stranded: 3, overloaded: 2, unreachable: 0 }[reasonOf(error)] ?? 1;
+  return { stranded: 3, overloaded: 2, needs_webrtc: 0.5, unreachable: 0 }[reasonOf(error)] ?? 1;
 }

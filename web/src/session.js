@@ -4,6 +4,8 @@ import { GoneList } from "./gone.js";
 import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { Homing } from "./homing.js";
+import { Fallback } from "./https/fallback.js";
+import { Tunnel } from "./https/tunnel.js";
 import { Orders } from "./orders.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
@@ -23,6 +25,8 @@ import { Transport } from "./transport.js";
 /**
  * @typedef {object} Owner
  * @property {() => Shape} shape
+ * @property {import("./https/fallback.js").Choice} transport
+ * @property {boolean} receives
  * @property {boolean} [follows] The meeting's activity.
  * @property {() => number | undefined} backstage What a relay last said of that.
  * @property {Map<SentKind, MediaStreamTrack>} tracks
@@ -31,7 +35,7 @@ import { Transport } from "./transport.js";
  * @property {(source: number) => boolean} watches
  * @property {(microphone: number) => number | undefined} cameraOf
  * @property {(home: Home) => void} onhome Called when a home is to be listened to.
- * @property {() => void} onrefused Called when a relay will not take the tracks that it was told of after a join.
+ * @property {() => void} onrefused Called when a relay will not take the tracks that it was told of after a join, or the client can send none.
  * @property {() => void} onchange
  */
 
@@ -74,6 +78,7 @@ export class Session {
   /** The dates that its own sources were listed with, or that they wait for room. @type {Map<import("./protocol.js").SentKind, {since?: number, waited?: boolean}>} */
   #places = new Map();
   #routes = new Routes();
+  #fallback;
   #homing = new Homing();
   #gone = new GoneList();
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
@@ -104,6 +109,8 @@ export class Session {
   constructor(relays, tokens, owner, resumed = "") {
     this.#resume = resumed;
     this.#relays = relays;
+    this.#fallback = new Fallback(owner.transport, owner.receives);
+    relays.needsHTTPS = () => this.#fallback.tunnels(owner.tracks.size > 0);
     this.#search = new Search(relays);
     this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }));
     this.#tokens = tokens;
@@ -139,6 +146,10 @@ export class Session {
 
   get resume() {
     return this.#resume;
+  }
+
+  get watchOnly() {
+    return this.#fallback.watchOnly;
   }
 
   get raised() {
@@ -225,7 +236,8 @@ export class Session {
   /** Joins another relay, unless the present one answers again first. @param {boolean} mayRetry This is not the last try. */
   async #move(mayRetry) {
     if (this.home?.healthy) return;
-    if (this.home?.blameless || (this.home?.blocked && this.#routes.passOver(this.home.transport.passage))) {
+    const fellBack = this.home?.blocked && this.home.transport instanceof Transport && this.#relays.needsHTTPS();
+    if (this.home && (fellBack || this.home.blameless || (this.home?.blocked && this.#routes.passOver(this.home.transport.passage)))) {
       this.home.close(); // it will not recover
       this.#relays.pardon(this.home.door);
       this.#spare.take()?.line.close();
@@ -308,7 +320,9 @@ export class Session {
     const placeHolder = door.hello.reason === "full" ? this.home : undefined; // closed before the join, its place could go to a newcomer
     const handover = this.#stepAside(placeHolder);
     this.#relays.drawFallback(door.hello, door.relay);
-    const transport = new Transport({ ...this.#owner.shape(), screenSound: door.hello.has_screen_sound }, {
+    const [shape, sends] = [{ ...this.#owner.shape(), screenSound: door.hello.has_screen_sound }, this.#owner.tracks.size > 0];
+    /** @type {import("./slot.js").Watcher} */
+    const watcher = {
       watches: this.#owner.watches,
       cameraOf: this.#owner.cameraOf,
       onframe: (frame) => {
@@ -316,13 +330,17 @@ export class Session {
         if (!frame.late) home.noteFrame();
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
-    }, this.#routes.next(this.home?.transport.passage));
+    };
+    const tunnels = door.hello.has_https && this.#fallback.tunnels(sends);
+    const transport = tunnels ? new Tunnel(shape, watcher, door.line) : new Transport(shape, watcher, this.#routes.next(this.home?.transport.passage));
     /** @type {Home} */
     const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
     const untried = door.hello.has_turn && !transport.passage.wantsTURN;
     if (mayRetry && (untried || this.#relays.hasRival(door))) home.watchHandshake(this.#relays.suspects(door));
+    if (!tunnels && this.#fallback.hurries(door.hello, sends)) home.hurry();
     if (!handover) this.#owner.onhome(home);
     void transport.connected.promise.then(async () => {
+      if (!tunnels) this.#fallback.noteWorking();
       if (!handover || home.cause) return;
       await handover.finish(home);
       if (!home.cause) this.#owner.onhome(home);
@@ -370,12 +388,22 @@ export class Session {
     const reason = reasonOf(error);
     if (this.home?.cause && this.home.connected && !this.home.blameless && failures === 0) this.#relays.shun(this.home.door);
     if (this.#cause) return;
+    if (reason === "needs_webrtc") this.#fallback.noteNoRelay();
+    if (reason === "media_blocked" && this.#fallBack(!this.established && failures + 1 >= mostTries)) return;
     if (reason === "bad_token") return this.#replaceToken(error);
     if (final.includes(reason) || (reason === "ended" && this.#leaving)) return this.stop(error);
     if (reason === "ended") this.#startAfresh(); // it expired while the client was away
     else if (!this.established && (invalid.includes(reason) || failures + 1 >= mostTries)) return this.stop(error);
     if (invalid.includes(reason)) this.#statements.cautious = true;
     if (failures > 0) await pause(Math.min(leastPause * 2 ** failures, reason === "overloaded" ? mostOverloadedPause : mostPause));
+  }
+
+  /** Reports whether the next try is over HTTPS. @param {boolean} lastTry */
+  #fallBack(lastTry) {
+    const { home } = this;
+    if (!home || home.transport instanceof Tunnel || !this.#fallback.noteBlocked(home.door.hello, this.#owner.tracks.size > 0, lastTry)) return false;
+    if (this.watchOnly) this.#owner.onrefused();
+    return true;
   }
 
   /**

@@ -8,7 +8,7 @@ import { SkippedFrames } from "./skipped.js";
  * @typedef {object} Frame
  * @property {number} source
  * @property {Picture} picture Valid until the listener returns.
- * @property {HTMLVideoElement} video Plays the slot. It may already hold a later picture, of another source.
+ * @property {HTMLVideoElement} [video] Plays the slot, except over HTTPS. It may already hold a later picture, of another source.
  * @property {number} [rtpTimestamp]
  * @property {boolean} [late] The video skipped it, and no other has come since.
  */

@@ -3,7 +3,7 @@
 import { Meeting } from "/src/index.js";
 
 const { relays, token, tiles, layer, shaped } = await (await fetch(`ticket${location.search}`)).json();
-const meeting = new Meeting({ relays, token });
+const meeting = new Meeting({ transport: "webrtc", relays, token });
 const log = { arrived: [], shown: [] };
 
 // A frame's tag is in its encoded bytes, which only a transform sees: whole, and before the jitter buffer.

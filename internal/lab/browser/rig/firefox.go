@@ -74,13 +74,14 @@ func (b *bidi) call(ctx context.Context, method string, params fields) (result b
 	return result, err
 }
 
-// StartFirefox starts the one that -firefox names, or else Debian's, with some more preferences turned on.
+// StartFirefox starts the one that -firefox names, or else Debian's, with some more preferences turned on, or after a "!" off.
 func StartFirefox(t *testing.T, turnedOn ...string) Opener {
 	program, err := exec.LookPath(cmp.Or(*Firefox, "firefox-esr"))
 	needs.Program(t, err)
 	profile, preferences := t.TempDir(), []byte(firefoxPreferences)
 	for _, name := range turnedOn {
-		preferences = fmt.Appendf(preferences, "user_pref(%q, true);\n", name)
+		name, off := strings.CutPrefix(name, "!")
+		preferences = fmt.Appendf(preferences, "user_pref(%q, %v);\n", name, !off)
 	}
 	if err := os.WriteFile(filepath.Join(profile, "user.js"), preferences, 0o600); err != nil {
 		t.Fatal(err)

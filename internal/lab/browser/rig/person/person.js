@@ -55,7 +55,7 @@ Object.assign(window, {
   shownAt: {},
 
   async join(options) {
-    const meeting = (window.meeting = new Meeting(options));
+    const meeting = (window.meeting = new Meeting({ transport: "webrtc", ...options })); // HTTPS would hide a fault of that
     meeting.on("change", () => window.states.at(-1) === meeting.state || window.states.push(meeting.state));
     meeting.on("ended", (cause) => (window.ended = cause.reason ?? String(cause)));
     meeting.on("frame", ({ source }) => {

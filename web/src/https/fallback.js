@@ -1,0 +1,69 @@
+import { hasWebCodecs, hasWebRTC } from "../support.js";
+
+/** @import { Message } from "../protocol.js" */
+/** @typedef {"auto" | "webrtc" | "https"} Choice */
+
+/** Once WebRTC has worked, it is given up only after so many connections in a row, since another relay or route may mend it. */
+const mostBlocked = 3;
+
+/**
+ * Decides between WebRTC and HTTPS. A viewer falls back soon, and stays there. Only WebRTC can send, so a client
+ * with tracks tries that, and loses them only if it has no other way into the meeting.
+ */
+export class Fallback {
+  /** The client can send nothing, and has no tracks. */
+  watchOnly;
+  #possible;
+  #forced;
+  #fallen = false;
+  #worked = false;
+  #blocked = 0;
+
+  /**
+   * @param {Choice} choice
+   * @param {boolean} receives
+   */
+  constructor(choice, receives) {
+    if (!["auto", "webrtc", "https"].includes(choice)) throw new TypeError(`unknown transport "${choice}": use auto, webrtc or https`);
+    this.#possible = choice !== "webrtc" && receives && hasWebCodecs();
+    if (choice === "https" && !this.#possible) throw new TypeError("the transport https needs a slot or a voice, and a secure page with WebCodecs");
+    this.watchOnly = this.#forced = choice === "https" || (this.#possible && !hasWebRTC());
+  }
+
+  /** Whether the next connection is a tunnel. @param {boolean} sends */
+  tunnels(sends) {
+    return this.watchOnly || (this.#fallen && !sends);
+  }
+
+  /**
+   * Whether a handshake is given up as soon as it is late.
+   * @param {Message} hello
+   * @param {boolean} sends
+   */
+  hurries(hello, sends) {
+    return this.#possible && Boolean(hello.has_https) && !sends && !this.#worked;
+  }
+
+  /** Follows a handshake of WebRTC. */
+  noteWorking() {
+    [this.#worked, this.#fallen, this.#blocked] = [true, false, 0];
+  }
+
+  /**
+   * Follows a connection whose media did not get through, and reports whether the client now turns to HTTPS.
+   * @param {Message} hello Its relay's.
+   * @param {boolean} sends
+   * @param {boolean} lastTry A first join would otherwise fail.
+   */
+  noteBlocked(hello, sends, lastTry) {
+    const spent = ++this.#blocked >= mostBlocked;
+    if (!this.#possible || !hello.has_https || !(lastTry || (sends ? this.#fallen && spent : spent || !this.#worked))) return false;
+    [this.watchOnly, this.#fallen, this.#blocked] = [this.watchOnly || sends, true, 0];
+    return true;
+  }
+
+  /** Follows a search that found only relays of an earlier release. WebRTC is then worth another try. */
+  noteNoRelay() {
+    [this.watchOnly, this.#fallen] = [this.#forced, false];
+  }
+}
