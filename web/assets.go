@@ -19,6 +19,16 @@ import (
 //go:embed page src
 var files embed.FS
 
+func fileNames() (names []string) {
+	_ = fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, _ error) error { // they are in the binary
+		if !entry.IsDir() {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names
+}
+
 // release is all that is served but site.json.
 type release struct {
 	// version covers every file, so the service worker knows from the page's tag alone that its copy is of another release.
@@ -33,9 +43,8 @@ type asset struct {
 
 // built is made at the first request, so a relay whose page nobody loads never pays for it.
 var built = sync.OnceValues(func() (release, error) {
-	names, _ := fs.Glob(files, "*/*")
 	contents, hash := map[string][]byte{}, sha256.New()
-	for _, name := range names {
+	for _, name := range fileNames() {
 		contents[name], _ = files.ReadFile(name) // it is in the binary
 		hash.Write(contents[name])
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"slices"
@@ -49,8 +48,7 @@ func (s Site) Register(mux *http.ServeMux) {
 		s.protect(w.Header())
 		asset{plain: description}.serve(w, r, "site.json", fmt.Sprintf("%.12x", sha256.Sum256(description)))
 	})
-	names, _ := fs.Glob(files, "*/*")
-	for _, name := range append(names, scriptName, scriptName+".map", stylesName, stylesName+".map") {
+	for _, name := range append(fileNames(), scriptName, scriptName+".map", stylesName, stylesName+".map") {
 		mux.HandleFunc("GET /"+cmp.Or(atTheRoot[name], name), func(w http.ResponseWriter, r *http.Request) {
 			release, err := built()
 			if err != nil {

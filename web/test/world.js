@@ -176,6 +176,7 @@ function installBrowser(world) {
       this.#travel(delay, () => this.onmessage?.({ data: JSON.stringify(message) }));
     }
     send(text) {
+      if (typeof text !== "string") return this.#travel(world.roundTrip / 2, () => this.onmessage?.({ data: text.buffer })); // a tunnel's check
       this.#travel(0, () => world.sockets.has(this) && world.serve(this, JSON.parse(text)));
     }
     close() {
@@ -191,7 +192,10 @@ function installBrowser(world) {
       else if (world.down.includes(relay.name)) setTimeout(() => answer({}), world.roundTrip); // from its proxy
       else if (!world.paused.includes(relay.name)) setTimeout(() => answer({}), world.roundTrip + world.further(relay));
     });
-  globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = { getCapabilities: () => null };
+  globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = class {
+    static getCapabilities = () => ({ codecs: [{ mimeType: "video/VP8" }], headerExtensions: [] });
+    getContributingSources() {}
+  };
   globalThis.RTCPeerConnection = class {
     localDescription = { sdp: "offer" };
     addTransceiver() {
