@@ -168,7 +168,7 @@ export class Room {
     const watches = role === "audience";
     byId("room").dataset.state = state;
     setText(byId("count"), peopleWords(count));
-    setText(byId("relay"), state === "connected" ? `via ${relay?.name}` : "Reconnecting");
+    setText(byId("relay"), state === "connected" ? `via ${relay?.name}${this.#meeting.overHTTPS ? ", over HTTPS" : ""}` : "Reconnecting");
     setText(byId("standing"), lastingWords(this.#standing));
     byId("play-sound").hidden = !soundBlocked; // any click starts it
     setText(byId("notice"), `${state === "reconnecting" ? "Connection lost. Reconnecting…" : ""} ${this.#notice}`.trim());
