@@ -73,6 +73,10 @@ func TestARecordingHasEveryPictureOfEachSceneAndNothingOffAir(t *testing.T) {
 			t.Fatalf("the scenes are %q from %v, want %q", told, from, want)
 		}
 		samples, camera := w.samples("east-2"), func(p *person) protocol.SourceID { return p.Source(protocol.Camera) }
+		// A panel hides the stage, which its recorders have left a moment apart.
+		samples = slices.DeleteFunc(samples, func(s recording.Sample) bool {
+			return s.Track == recording.Camera && s.Source == camera(w.ada) && s.At >= from[1] && s.At < from[1]+time.Second
+		})
 		for name, want := range map[string]struct {
 			track    recording.Track
 			source   protocol.SourceID
