@@ -84,6 +84,7 @@ func TestWatchingFromTheStartOpensNoEarlierRecording(t *testing.T) {
 	gil.Await(pageMeeting + ".backstage && !button('Watch from the start')")
 	gil.Await("!says('cannot be watched yet')")
 	hana.Do(pageMeeting + ".host.startRecording()")
-	gil.press("Watch from the start")
+	gil.Await(pageMeeting + ".recording")
+	gil.Do("document.getElementById('from-start').click()") // it is offered only from going live, which is before the list has it
 	gil.Await("says('cannot be watched yet') || says('has only just begun')")
 }
