@@ -139,7 +139,7 @@ func (w *world) explainsUnheard(c contents) bool {
 			}
 		}
 		for _, s := range w.history.Sounds {
-			if s.HeardOn != "" && s.Recording == c.ID && !s.Backstage && s.At < end && !slices.Contains(p.Sounds, s.Text) {
+			if s.HeardOn != "" && !s.Backstage && p.Started < s.At && s.At < end && !slices.Contains(p.Sounds, s.Text) {
 				lacks = append(lacks, s.At)
 			}
 		}

@@ -22,6 +22,7 @@ type Follower struct {
 	// earliest is how far back the cache of its own senders' sound counts.
 	earliest        mono.Time
 	began, calledAt mono.Time
+	sceneAt         mono.Time // when the scene last changed
 	voices          ordered.Map[protocol.SourceID, *voice]
 	// moved has those that a move has cut short, until their last homes would have been missed.
 	moved []movedVoice
@@ -51,6 +52,9 @@ func (f *Follower) Advance(now mono.Time, events []feed.Event, delays map[protoc
 	for _, event := range events {
 		f.handle(now, event, delays)
 	}
+	if listed := f.began.Add(knownWithin); f.calledAt < listed && listed <= now {
+		f.backdate()
+	}
 	unreached := map[*home]bool{} // InReach can miss a short absence
 	for id, v := range f.voices.All() {
 		if _, reached := delays[id]; !reached && v.unreachedAt != 0 {
@@ -72,6 +76,17 @@ func (f *Follower) Advance(now mono.Time, events []feed.Event, delays map[protoc
 	f.calledAt = now
 }
 
+// backdate is for when the first voices are all listed. A home counts from when each of its own had come.
+func (f *Follower) backdate() {
+	since := map[*home]mono.Time{}
+	for _, v := range f.voices.All() {
+		since[v.home] = max(since[v.home], cmp.Or(v.firstAt, mono.Never))
+	}
+	for h, at := range since {
+		h.from = min(h.from, at)
+	}
+}
+
 func (f *Follower) review(now mono.Time, h *home, away bool) {
 	gone := away && !h.away
 	h.away = away
@@ -90,6 +105,10 @@ func (f *Follower) handle(now mono.Time, event feed.Event, delays map[protocol.S
 	case feed.SourceChanged:
 		if e.Meeting == f.meeting && e.Kind == media.Microphone {
 			f.list(now, e)
+		}
+	case feed.SceneChanged:
+		if e.Meeting == f.meeting {
+			f.sceneAt = now
 		}
 	case feed.SourceGone:
 		if e.Meeting == f.meeting {
@@ -113,6 +132,8 @@ func (f *Follower) list(now mono.Time, e feed.SourceChanged) {
 		}
 		if old != nil && old.last != 0 {
 			v.lastAt = old.lastAt
+		} else if old == nil && f.sceneAt == now { // what it said off air is not lacking
+			v.lastAt = max(v.lastAt, now.Add(-Tick))
 		}
 	}
 	if !e.Unreachable {
@@ -144,7 +165,7 @@ func (f *Follower) Stop() {
 	}
 	for _, v := range f.voices.All() {
 		v.home.lose(v.opening.from, v.opening.to)
-		if v.loud && f.calledAt.Sub(v.lastAt) > recording.LeastBreak {
+		if v.loud && v.sent(f.calledAt) && f.calledAt.Sub(v.lastAt) > recording.LeastBreak {
 			v.home.to = min(v.home.to, v.lastAt)
 		}
 	}

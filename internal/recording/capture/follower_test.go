@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +32,8 @@ type witness struct {
 	from               int
 	silent, lost, away stretch
 	movesAt            int
+	// A scene puts the voice on air at a time, or its sender is gone for good from a time.
+	airsAt, dropsAt int
 }
 
 func (w witness) account() (a recording.Account) {
@@ -43,14 +47,21 @@ func (w witness) account() (a recording.Account) {
 		if moves {
 			incarnation, home = 2, 7
 		}
-		if !w.silent.has(ms) && !w.lost.has(ms) || ms == w.from {
+		listed := feed.SourceChanged{Source: feed.Source{Meeting: "m", ID: 1, Incarnation: incarnation, Kind: media.Microphone}}
+		if ms == w.airsAt && ms > 0 {
+			events = append(events, feed.SceneChanged{Meeting: "m"}, listed)
+		}
+		if ms == w.dropsAt && ms > 0 {
+			listed.Unreachable = true
+			events = append(events, listed)
+		}
+		if (!w.silent.has(ms) && !w.lost.has(ms) || ms == w.from) && ms >= w.airsAt && ms < cmp.Or(w.dropsAt, math.MaxInt) {
 			sound := media.Sound{Level: 25, Opus: []byte{0}}
 			if w.silent.has(ms + 600) {
 				sound.Level = 70
 			}
 			packet := &media.Packet{Payload: sound.Append(nil)}
 			packet.Seq, packet.Key = media.Seq(1000+ms/20), ms == 0 || w.silent.has(ms-20) || moves
-			listed := feed.SourceChanged{Source: feed.Source{Meeting: "m", ID: 1, Incarnation: incarnation, Kind: media.Microphone}}
 			events = append(events, listed, &feed.Frames{
 				Source: media.KeyOf("m", 1), Incarnation: incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: at(ms)}},
 			})
@@ -71,19 +82,24 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 		recorders []witness
 		named     recording.Windows
 	}{
-		"a silence":                       {[]witness{{self: 2, silent: stretch{5000, 12_000}}}, nil},
-		"a few lost packets":              {[]witness{{self: 2, lost: stretch{7000, 7200}}}, nil},
-		"a loss that no link shows":       {[]witness{{self: 2, lost: stretch{7000, 7600}}}, recording.Window(3)},
-		"a lost start of a spell":         {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 7200}}}, recording.Window(3)},
-		"a loss that another has":         {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3}}, nil},
-		"a loss that another shares":      {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, lost: stretch{6900, 7700}}}, recording.Window(3)},
-		"a home that is never heard of":   {[]witness{cutOff}, recording.Windows{{3, 5}}},
-		"a home that records at once":     {[]witness{cutOff, {self: speakersHome, from: 7700}}, nil},
-		"a home that records too late":    {[]witness{cutOff, {self: speakersHome, from: 9000}}, recording.Window(3)},
-		"a move before a home is missed":  {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600, away: stretch{7800, 20_001}}}, recording.Window(3)},
-		"a move from a home that is well": {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600}}, nil},
-		"a move, whose start is lost":     {[]witness{{self: 2, lost: stretch{7000, 7700}, movesAt: 7000}}, recording.Window(3)},
-		"a start in the middle of a word": {[]witness{{self: 2, from: 5000}}, nil},
+		"a silence":                         {[]witness{{self: 2, silent: stretch{5000, 12_000}}}, nil},
+		"a few lost packets":                {[]witness{{self: 2, lost: stretch{7000, 7200}}}, nil},
+		"a loss that no link shows":         {[]witness{{self: 2, lost: stretch{7000, 7600}}}, recording.Window(3)},
+		"a lost start of a spell":           {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 7200}}}, recording.Window(3)},
+		"a loss that another has":           {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3}}, nil},
+		"a loss that another shares":        {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, lost: stretch{6900, 7700}}}, recording.Window(3)},
+		"a home that is never heard of":     {[]witness{cutOff}, recording.Windows{{3, 5}}},
+		"a home that records at once":       {[]witness{cutOff, {self: speakersHome, from: 7700}}, nil},
+		"a home that records too late":      {[]witness{cutOff, {self: speakersHome, from: 9000}}, recording.Window(3)},
+		"a move before a home is missed":    {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600, away: stretch{7800, 20_001}}}, recording.Window(3)},
+		"a move from a home that is well":   {[]witness{{self: 2, lost: stretch{7000, 7600}, movesAt: 7600}}, nil},
+		"a move, whose start is lost":       {[]witness{{self: 2, lost: stretch{7000, 7700}, movesAt: 7000}}, recording.Window(3)},
+		"a loss that a new recorder has":    {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, from: 6800}}, nil},
+		"a loss just before another began":  {[]witness{{self: 2, lost: stretch{7000, 7900}}, {self: 3, from: 7600}}, recording.Window(3)},
+		"a voice that comes on air":         {[]witness{{self: 2, airsAt: 7000}}, nil},
+		"one that is then lost at first":    {[]witness{{self: 2, airsAt: 7000, lost: stretch{7000, 7600}}}, recording.Window(3)},
+		"a loss, and a sender that is gone": {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, dropsAt: 4000}}, nil},
+		"a start in the middle of a word":   {[]witness{{self: 2, from: 5000}}, nil},
 	} {
 		var joint recording.Account
 		for _, recorder := range c.recorders {

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -23,6 +24,7 @@ type voice struct {
 	home        *home
 	last        media.Seq // or zero
 	lastAt      mono.Time // when that was at its home
+	firstAt     mono.Time // likewise, of the first that came
 	loud        bool
 	// opening is what it lacks before its first packet, which a replay may yet bring.
 	opening opening
@@ -75,6 +77,7 @@ func (v *voice) hear(now, at mono.Time, packet *media.Packet) {
 	}
 	if packet.Seq > v.last {
 		sound, _ := media.ParseSound(packet.Payload) // or it is not played
+		v.firstAt = cmp.Or(v.firstAt, at)
 		v.last, v.lastAt, v.loud, v.brokeAt = packet.Seq, at, sound.Level <= loud, 0
 	}
 }
