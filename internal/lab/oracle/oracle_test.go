@@ -167,6 +167,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		{2, "a resume has an earlier view", func(h *History) { h.Views[2].Version = 1 }},
 		{2, "a saved session has ended", func(h *History) { h.Views[2].Outcome, h.Views[2].Ended = Unknown, true }},
 		{3, "speech is neither played nor named as lacking", func(h *History) { h.drop(60, 69) }},
+		{3, "speech is neither played nor named as lacking", func(h *History) { h.drop(60, 67); h.Faults = fault(12, 16) }},
 		{3, "speech is neither played nor named as lacking", func(h *History) { h.rollBack(60, 90) }},
 		{3, "speech is neither played nor named as lacking", func(h *History) { h.rollBack(80, 90); h.drop(60, 80); h.Faults = fault(12, 16) }},
 		{3, "a sound is lost with no fault", func(h *History) { h.drop(60, 61) }},

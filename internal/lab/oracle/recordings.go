@@ -51,7 +51,7 @@ func (j *judge) unprovable(s Sound) bool {
 }
 
 // tail is the manual's bound on the speech that a fault may take with no word.
-const tail = 500 * time.Millisecond
+const tail = 400 * time.Millisecond
 
 // mayLack judges a speaker's sounds since the last that was played.
 func (j *judge) mayLack(p Playback, gap []Sound) {
@@ -60,7 +60,7 @@ func (j *judge) mayLack(p Playback, gap []Sound) {
 	if slices.ContainsFunc(j.Playbacks, func(later Playback) bool { return later.From > p.To && slices.Contains(later.Sounds, last.Text) }) {
 		rule, kind = 5, "a recording lacks speech that comes later, and does not say so"
 	}
-	j.expect(time.Duration(len(gap))*SoundSpan < tail, rule, kind, first, last, p)
+	j.expect(time.Duration(len(gap))*SoundSpan <= tail, rule, kind, first, last, p)
 	j.expect(j.Lossy || within(j.Faults, last.At), 3, "a sound is lost with no fault", last, p)
 }
 
