@@ -30,6 +30,7 @@ type touch struct {
 	// and its side has taken no post after postedUpTo. Both are zero after a start.
 	doubtedAt            mono.Time
 	sureUpTo, postedUpTo uint64
+	witnessed            bool // since then, it has reached a relay that must know of any ending
 }
 
 func (n *Node) lookAtTouch(layout *cluster.Layout, reachable []cluster.Relay) {
@@ -53,7 +54,7 @@ func (n *Node) lookAtTouch(layout *cluster.Layout, reachable []cluster.Relay) {
 		n.doubt()
 	}
 	if t.in {
-		t.inDate = n.date()
+		t.inDate, t.witnessed = n.date(), t.witnessed || len(away) == 0
 	}
 }
 
@@ -78,7 +79,7 @@ func (n *Node) doubt() {
 			}
 		}
 	}
-	t.doubtedAt = n.now
+	t.doubtedAt, t.witnessed = n.now, false
 }
 
 // doubts lasts until the streams have had the time to bring all that was missed.
@@ -87,7 +88,7 @@ func (n *Node) doubts() bool { return n.now.Sub(n.touch.doubtedAt) <= holdOverTr
 // doubts reports whether the room has yet to catch up since the relay's last doubt. It has the room do so.
 func (r *room) doubts() bool {
 	n := r.node
-	if n.touch.in && (r.levelAt >= n.touch.doubtedAt || !n.doubts()) {
+	if n.touch.in && (r.levelAt >= n.touch.doubtedAt || n.touch.witnessed && !n.doubts()) {
 		return false
 	}
 	if n.touch.in && n.now >= r.levelBy {
@@ -143,7 +144,15 @@ func (r *room) level() {
 			if !r.hasAll(q) || behind && n.now < q.due {
 				return refusedBehind
 			}
-			if n.answeredInTouch(q.round) && q.round.generation <= max(q.who.Meeting.Generation, n.generationOf(r.topic)) {
+			if !n.answeredInTouch(q.round) {
+				return nil
+			}
+			if !r.witnessed(q.round) {
+				n.doubt()
+				return nil
+			}
+			n.touch.witnessed = true
+			if q.round.generation <= max(q.who.Meeting.Generation, n.generationOf(r.topic)) {
 				r.levelAt, r.levelBy = began, 0
 			}
 			return nil
@@ -154,6 +163,23 @@ func (r *room) level() {
 // answeredInTouch reports whether the relays that have answered a round are enough to be in touch.
 func (n *Node) answeredInTouch(c *round) bool {
 	return c.layout != nil && n.config.InTouch(c.layout, slices.Concat(c.away, c.unheard))
+}
+
+// testimonyOn is a topic's generation, or zero if the relay may have lost an ending that it voted for.
+func (n *Node) testimonyOn(topic string) uint64 {
+	if n.config.Forgot != nil && n.config.Forgot() {
+		return 0
+	}
+	return max(1, n.generationOf(topic))
+}
+
+// witnessed reports whether one of the relays that have answered a round must know of any ending.
+func (r *room) witnessed(c *round) bool {
+	n, absent, forgot := r.node, slices.Concat(c.away, c.unheard), c.forgot
+	if n.testimonyOn(r.topic) == 0 {
+		forgot = append(forgot, n.config.Self)
+	}
+	return len(absent) == 0 || n.config.InTouch(c.layout, append(absent, forgot...))
 }
 
 // spread holds a request's ack until every relay has its record, or has had the time to see that it is out of touch.

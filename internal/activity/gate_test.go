@@ -79,6 +79,28 @@ func TestOnlyTheSideInTouchAcknowledgesAClosing(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasLostItsDiskIsNoWitnessOfEndings(t *testing.T) {
+	for _, idle := range []time.Duration{settle, 2 * holdOverTrunks} {
+		for asked := range 2 {
+			w := newWorld(t, 1, 1, 1, 1)
+			wiped, knowing := w.hosts[1], w.hosts[2]
+			w.part(betweenRegions)
+			tell(2, knowing)
+			wiped.node.config.Forgot = func() bool { return true }
+			w.apart = lastRegionApart
+			w.run(idle)
+			ann := w.hosts[asked].open("ann", protocol.Host)
+			ann.expectPutOff(chat("for the ended meeting"))
+			w.run(2 * holdOverTrunks)
+			ann.expectPutOff(chat("still"))
+			tell(1, knowing)
+			w.apart = never
+			w.run(settle)
+			ann.expect("", chat("all are in reach"))
+		}
+	}
+}
+
 func TestTheHalfWithMostVotersGoesOnVoting(t *testing.T) {
 	w := newWorld(t, 1, 3, 3)
 	chair := w.hosts[4].open("ann", protocol.Host)

@@ -57,6 +57,8 @@ type Config struct {
 	Reach func() (layout *cluster.Layout, reachable, neighbours []cluster.Relay)
 	// InTouch is membership.InTouch, for a relay without those members.
 	InTouch func(layout *cluster.Layout, away []cluster.RelayID) bool
+	// Forgot, if set, reports whether the relay may lack decisions that it has helped to make, as after the loss of its disk.
+	Forgot func() bool
 	// Date is the cluster's wall clock.
 	Date func(now mono.Time) time.Time
 	// SteadyDate, if set, is the date by which things expire.

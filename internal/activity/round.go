@@ -29,8 +29,9 @@ type round struct {
 	layout              *cluster.Layout
 	unheard             []cluster.RelayID
 	away                []cluster.RelayID
-	listing             *listing // nil unless it asks what they hold
-	generation          uint64   // the meeting's latest that any has named
+	forgot              []cluster.RelayID // those that have answered, and could name no generation
+	listing             *listing          // nil unless it asks what they hold
+	generation          uint64            // the meeting's latest that any has named
 	began, askAt, until mono.Time
 	insists             bool      // after until, it still waits for those in reach
 	partedAt            mono.Time // when the last of those away went, if it insists
@@ -154,7 +155,7 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		}
 	}
 	own := n.endOf(stream.ID{Topic: head.Topic, Relay: n.config.Self, Boot: n.boot})
-	answer := pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(n.generationOf(head.Topic))
+	answer := pack.Writer{kindRoundAnswer}.Text(head.Topic).Uint64(number).Uint(n.boot).Uint(uint64(own)).Uint(n.testimonyOn(head.Topic))
 	if lists := fields.Bool(); !lists {
 		n.config.Send(from, answer)
 		return
@@ -182,7 +183,11 @@ func (n *Node) receiveRoundAnswer(from cluster.RelayID, fields *pack.Reader) {
 	}
 	for _, q := range slices.Concat(r.waiting, r.saving) {
 		if c := q.round; c != nil && c.number == number && slices.Contains(c.unheard, from) {
-			c.generation = max(c.generation, fields.Uint())
+			if named := fields.Uint(); named == 0 && !slices.Contains(c.forgot, from) {
+				c.forgot = append(c.forgot, from)
+			} else {
+				c.generation = max(c.generation, named)
+			}
 			if c.listing == nil || c.listing.take(head, fields) {
 				c.unheard = slices.DeleteFunc(c.unheard, func(id cluster.RelayID) bool { return id == from })
 			}

@@ -110,6 +110,9 @@ func (n *Node) bestLog() *replica {
 	return rebased
 }
 
+// Whole reports whether this relay has recovered on its present disk.
+func (n *Node) Whole() bool { return n.disk.whole }
+
 // counts reports whether a voter had recovered when it answered, and is not known to have restarted since.
 func (n *Node) counts(voter cluster.RelayID) bool {
 	witness := n.recovery.heard[voter]

@@ -170,6 +170,8 @@ type Status struct {
 	HandsOver bool
 	// Behind says that it votes, and its disk lacks rulings that the log no longer has.
 	Behind bool
+	// Forgot says that it may lack decisions for which its vote was counted.
+	Forgot bool
 	// Leaderless says that it has long had no leader that can decide.
 	Leaderless bool
 }
@@ -180,6 +182,7 @@ func (n *Node) Status() Status {
 	s.Needed = s.Votes && !n.idle()
 	s.HandsOver = n.draining && s.Votes && len(n.log.Snapshot().Voters) > 2 && (s.Leads || n.handedOver && n.log.Leader() == 0)
 	s.Behind = s.Votes && n.state.floor > 0 && !n.complete() && !n.idle()
+	s.Forgot = s.Behind || s.Needed && !n.log.Whole()
 	s.Leaderless = n.table.kept && n.lookedAt.Sub(n.ledAt) >= leaderlessAfter
 	return s
 }
