@@ -493,6 +493,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recorded picture was dated late](bug-a-recorded-picture-is-dated-late.md)
 - [About a second of speech was missing from a recording that was `ready`](bug-half-a-second-of-speech-goes-unnamed.md)
 - [A recording took back sound that a reader had been given](bug-a-recorded-sound-is-taken-back.md)
+- [A post went to an ended meeting on the word of a voter with an empty disk](bug-a-wiped-voter-vouches-for-a-meeting.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)

@@ -28,4 +28,14 @@ The account has both sets in milliseconds, since a speaker's relay vouches only 
 Three of 2,350 seeds named a stretch that was whole: twice a crash took a recorder's word before it was saved, which it now is with each piece, and once a paused recorder heard of a move late.
 A speaker's relay also stopped recording as soon as a recorder was in reach again, a second before its media was. Now it goes on until the others have answered for 3 s.
 
+Then one seed in 170 still named a stretch that was whole:
+
+| Plan | Cause |
+|---|---|
+| `a-voice-comes-back-on-air` | A scene put a voice on air in the middle of a word, which passed for a lost opening. It now lacks nothing from before the scene. |
+| `a-gone-sender-at-a-stop` | A sender who had gone while loud cut short what counted as followed of that relay. |
+| `a-loss-in-a-recorders-first-second` | The recorder that had it vouched for nothing of its own first second. It now does from when each voice of a relay had come. |
+
+In seed 9000584 the test was wrong. The speech was lacking, but it took no evidence from a speaker who had yet to be told of the recording.
+
 **Tests.** Those plans, and `TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt`. The seeded test wanted nothing `unheard` in the end unless a disk was lost. It now wants evidence for each second: a sound that was heard and is not played, or a stop or pause of that very relay.

@@ -71,7 +71,7 @@ Each was added after a finding, by the manual or the fault model.
 
 | Excused | Why |
 |---|---|
-| A gap of under 0.5 s in a voice, near a fault or on a lossy trunk | Sound is never resent, and the manual gives that bound. |
+| A gap of up to 0.4 s in a voice, near a fault or on a lossy trunk | Sound is never resent, and the manual gives that bound. |
 | A sound from during a fault, which a search found on one disk alone just before that was rolled back | It had one copy, and that disk is the same as one that lost power earlier. A wiped disk has no excuse. |
 | What half of the relays or fewer play of a live recording | They cannot know of a stop or a mute. |
 | A caption in the meeting that its relay knew, during a fault or within a second of an ending | Captions are speech. A viewer there gets them from their token's date, which has whole seconds. |

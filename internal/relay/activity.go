@@ -21,7 +21,7 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 		Reach:   r.reachOnceCurrent, SteadyDate: r.moderation.SteadyDate, Generation: r.moderation.Generation,
 		CaptionDeleted: r.captionDeleted, InTouch: r.inTouchWithout,
 		Forgot: func() bool { return !isClosed(r.moderation.Current()) || r.moderation.Deciding().Forgot },
-		Keys: func() []cluster.Key { return r.cluster.Load().Keys() }, Older: func() bool { return len(r.moderation.Older()) > 0 },
+		Keys:   func() []cluster.Key { return r.cluster.Load().Keys() }, Older: func() bool { return len(r.moderation.Older()) > 0 },
 	}, self.DataDir, r.log)
 	if err != nil {
 		return nil, fmt.Errorf("open the meetings' activity: %w", err)
