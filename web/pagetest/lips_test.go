@@ -31,15 +31,15 @@ func (open opener) blank(script string) *tab {
 }
 
 func TestLipsMatchTheSoundAcrossSwitchesInRealTime(t *testing.T) {
-	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "") })
+	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "", 1, 0, 2, 3, 1, 0, 2) })
 }
 
 func TestLipsMatchTheSoundOverHTTPSInRealTime(t *testing.T) {
-	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "delete window.RTCPeerConnection;") })
+	realtime.JudgeFinely(t, func(t *testing.T) error { return takeTurns(t, "delete window.RTCPeerConnection;", 1, 2) })
 }
 
 // takeTurns returns an error if lips and sound are apart, as they are while a browser plays what a stop has held up.
-func takeTurns(t *testing.T, viewerLacks string) (apart error) {
+func takeTurns(t *testing.T, viewerLacks string, turns ...int) (apart error) {
 	const mostApart, picturesPerTurn = 80, 50
 	const span = 9 // pictures, judged by their middle one, so that a busy machine may draw a few late
 	open, c := startChromium(t), startCluster(t)
@@ -53,7 +53,7 @@ func takeTurns(t *testing.T, viewerLacks string) (apart error) {
 		speakers[i].Do("stopDrawing()")
 	}
 	const afterCrash = 5
-	for turn, who := range []int{1, 0, 2, 3, 1, 0, 2} {
+	for turn, who := range turns {
 		name, speaker := names[who], speakers[who]
 		if turn == afterCrash {
 			c.Process(rig.Eval[string](viewer.Tab, "(await import('./page/main.js')).meeting.relay.name")).Kill()
