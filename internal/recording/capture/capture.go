@@ -76,6 +76,7 @@ type stream struct {
 	skew   time.Duration // of a layer's last date, from its own clock to its voice's
 
 	firstFedAt mono.Time
+	caughtUp   bool // a voice's first sound may be a replay, which only the newest of it dates
 }
 
 // date keeps a voice in order when its clock steps back. After what passed for a stall that may be by seconds, as a
@@ -227,7 +228,10 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 func (c *Capture) emitSure(now mono.Time, src *source, asOf mono.Time) {
 	st := &src.layers[protocol.Low]
 	st.clock.review(asOf)
-	c.emitSound(now, src, st.clock.sure(st.recent))
+	st.caughtUp = st.caughtUp || st.clock.at != 0 && asOf.Sub(st.clock.setAt) >= Tick
+	if st.caughtUp {
+		c.emitSound(now, src, st.clock.sure(st.recent))
+	}
 }
 
 func (c *Capture) flushSound(now mono.Time, src *source) {
