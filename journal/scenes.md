@@ -50,6 +50,9 @@ Tracks by place in the layout would have needed a keyframe whenever somebody mov
 A note in each piece would have made every copy rewrite every piece, to take the others' notes. So a recorder notes only changes, and may die or be cut off after its last.
 The index goes by the latest scene, and among its notes by the one whose faces have pictures. Notes of whose each source is let it leave out what a recorder took under an older scene.
 
+A recorder that took over squeezed a face's cached pictures up to its own start, which put one 83 ms behind its sound. They now keep their dates.
+It still dates its first packet of a voice late: by 40 to 50 ms in about a third of 174 runs, and by up to 86 in three. The next packets are right.
+
 A seek fetches every piece since a resting slide's keyframe. Faces would have made that megabytes, so such pieces are asked for without them.
 
 Each input of ffmpeg is a file. Through one pipe, a resting screen would keep the decoded faces of a whole stretch in memory.

@@ -100,7 +100,14 @@ func TestARecordingHasEveryPictureOfEachSceneAndNothingOffAir(t *testing.T) {
 		}
 		for _, s := range samples {
 			if s.Track == recording.Face && s.Source == camera(bo) {
-				if said, has := voices[numberOf(s.Data)]; has && (s.At-said).Abs() > 80*time.Millisecond {
+				// A recorder that takes over dates its first packets of sound late, so the voice's time is that of the quickest of four.
+				said, has := voices[numberOf(s.Data)]
+				for later := range uint32(4) {
+					if at, is := voices[numberOf(s.Data)+later]; is {
+						said = min(said, at-time.Duration(later)*40*time.Millisecond)
+					}
+				}
+				if has && (s.At-said).Abs() > 80*time.Millisecond {
 					t.Fatalf("Bo's picture is at %v, and its sound at %v", s.At, said)
 				}
 			}

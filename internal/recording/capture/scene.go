@@ -47,9 +47,12 @@ func (c *Capture) laneOf(src *source, layer protocol.Layer) *lane {
 	return nil
 }
 
+// isNew reports whether it is still being told of what began before it, whose cached pictures must keep their dates.
+func (c *Capture) isNew() bool { return c.calledAt.Sub(c.began) < findWithin }
+
 // noteAired takes a source that has just been listed.
 func (c *Capture) noteAired(src *source) {
-	if c.scene.changedAt == c.calledAt {
+	if c.scene.changedAt == c.calledAt && !c.isNew() {
 		src.airedAt = c.calledAt.Add(-Tick)
 	}
 	if c.Author != 0 {
@@ -119,7 +122,10 @@ func (c *Capture) castFaces(now mono.Time, shots []protocol.Shot) {
 	}
 	c.faces = slices.DeleteFunc(c.faces, func(s *lane) bool { return s.target == nil })
 	for _, src := range wanted {
-		s := &lane{face: true, lastAt: now.Add(-Tick)}
+		s := &lane{face: true}
+		if !c.isNew() {
+			s.lastAt = now.Add(-Tick)
+		}
 		c.faces = append(c.faces, s)
 		c.aim(now, s, src)
 	}
