@@ -112,7 +112,7 @@ func (c *officeRunCommand) Run(ctx context.Context) error {
 	log, flush := logs.New(os.Stderr, c.format)
 	defer flush()
 	host, _ := os.Hostname() // it is only shown
-	box, err := driver.StartOfficeRelay(driver.OfficeRelayConfig{
+	box, err := driver.StartRelay(driver.RelayConfig{
 		Credential: credential, Name: cmp.Or(c.Name, host), Listen: c.Listen, Advertise: c.Advertise,
 		Host: schedule.System, Client: http.DefaultClient, Log: log,
 	})

@@ -13,8 +13,8 @@ import (
 )
 
 // openOffice returns once the world's viewer has moved to an office relay, and that has reported.
-func (w *world) openOffice(region string) *relaytest.Box {
-	box := w.StartOfficeRelay(driver.OfficeRelayConfig{Credential: w.AddOffice("branch", region)})
+func (w *world) openOffice(region string) *relaytest.OfficeRelay {
+	box := w.StartOfficeRelay(driver.RelayConfig{Credential: w.AddOffice("branch", region)})
 	box.Serves(1)
 	time.Sleep(3 * time.Second)
 	return box

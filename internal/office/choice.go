@@ -17,11 +17,11 @@ const choiceSpan = 500 * time.Millisecond
 const FedMessage = "media comes from a new parent"
 
 // leads reports whether its parent is a relay just now.
-func (b *OfficeRelay) leads() bool { return b.parent != nil && b.parent.sibling == 0 }
+func (b *Relay) leads() bool { return b.parent != nil && b.parent.sibling == 0 }
 
 // rank orders the possible parents, best first: an office relay that leads, then the relays that are fit, by distance, and then the others.
 // Of two boxes that lead, the one with the higher number gives way.
-func (b *OfficeRelay) rank(u *upstream) (rank int, possible bool) {
+func (b *Relay) rank(u *upstream) (rank int, possible bool) {
 	switch {
 	case u.standing == nil:
 		return 0, false
@@ -34,7 +34,7 @@ func (b *OfficeRelay) rank(u *upstream) (rank int, possible bool) {
 }
 
 // lot spreads the offices over a region's relays. An office relay that takes over from another keeps its parent.
-func (b *OfficeRelay) lot(u *upstream) uint64 {
+func (b *Relay) lot(u *upstream) uint64 {
 	if u.Name == b.feeder {
 		return 0
 	}
@@ -42,7 +42,7 @@ func (b *OfficeRelay) lot(u *upstream) uint64 {
 }
 
 // bestParent keeps the present one among equals.
-func (b *OfficeRelay) bestParent() (best *upstream) {
+func (b *Relay) bestParent() (best *upstream) {
 	var bestRank int
 	for _, u := range b.upstreams {
 		rank, possible := b.rank(u)
@@ -54,7 +54,7 @@ func (b *OfficeRelay) bestParent() (best *upstream) {
 }
 
 // chooseParent asks the next parent only once the last has stopped, or is gone.
-func (b *OfficeRelay) chooseParent(now mono.Time) {
+func (b *Relay) chooseParent(now mono.Time) {
 	if b.leads() {
 		b.feeder = b.parent.Name
 	} else if b.parent != nil {
@@ -80,7 +80,7 @@ func (b *OfficeRelay) chooseParent(now mono.Time) {
 }
 
 // awaitsOthers reports whether the last parent may still send, another box is about to lead, or a nearer relay has yet to answer.
-func (b *OfficeRelay) awaitsOthers(best *upstream) bool {
+func (b *Relay) awaitsOthers(best *upstream) bool {
 	if f := b.former; f != nil && f.peer != nil && f.peer.link.Delivered() < f.peer.link.Queued() {
 		return true
 	}

@@ -31,7 +31,7 @@ var officeAddress = netip.MustParseAddr("192.0.2.9")
 type pair struct {
 	now      mono.Time
 	hub      *Hub
-	box      *OfficeRelay
+	box      *Relay
 	tap      *Tap
 	underWay []func()
 	media    int            // packets so far
@@ -70,9 +70,9 @@ func newPair() *pair {
 		}
 	}})
 	p.hub.Reload(p.now, keys, []cluster.Office{listed})
-	p.box = NewOfficeRelay(OfficeRelayConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{pair: p, up: true} }})
+	p.box = NewRelay(RelayConfig{Random: rand.NewChaCha8([32]byte{2}), Log: log, UDP: func(netip.AddrPort) Route { return wireRoute{pair: p, up: true} }})
 	p.box.SetReport(Report{Media: make([]netip.AddrPort, 1)}, false)
-	p.box.SetRoster(Roster{Office: listed.Name, Keys: linkKeys(keys, listed), Relays: []Relay{{Name: "east-1", Media: make([]netip.AddrPort, 1)}}})
+	p.box.SetRoster(Roster{Office: listed.Name, Keys: linkKeys(keys, listed), Relays: []Endpoint{{Name: "east-1", Media: make([]netip.AddrPort, 1)}}})
 	p.tap = p.box.Tap(func(event feed.Event) { p.events = append(p.events, event) })
 	p.run(time.Second)
 	return p

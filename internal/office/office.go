@@ -47,11 +47,11 @@ type Roster struct {
 	Office string `json:"office"`
 	// Keys are all accepted. The first opens links.
 	Keys   []cluster.Key `json:"keys"`
-	Relays []Relay       `json:"relays"`
+	Relays []Endpoint    `json:"relays"`
 }
 
-// Relay is one that an office relay is to dial.
-type Relay struct {
+// Endpoint is a relay that an office relay is to dial.
+type Endpoint struct {
 	Name string `json:"name"`
 	// Distance is the rank of its region. The office's own is zero.
 	Distance int              `json:"distance"`
@@ -71,7 +71,7 @@ func RosterOf(layout *cluster.Layout, keys []cluster.Key, office cluster.Office)
 		}
 		for distance, near := range layout.Nearest(own) {
 			for _, relay := range layout.Regions[near].Relays {
-				roster.Relays = append(roster.Relays, Relay{Name: relay.Name, Distance: distance})
+				roster.Relays = append(roster.Relays, Endpoint{Name: relay.Name, Distance: distance})
 			}
 		}
 	}

@@ -17,8 +17,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// OfficeRelayConfig connects a Box to its shards and sockets. Nothing in it may block, or call the Box.
-type OfficeRelayConfig struct {
+// RelayConfig connects a Box to its shards and sockets. Nothing in it may block, or call the Box.
+type RelayConfig struct {
 	// Random must be unpredictable, except in a simulation.
 	Random *rand.ChaCha8
 	// UDP and WebSocket give routes. WebSocket may be nil.
@@ -34,10 +34,10 @@ type OfficeRelayConfig struct {
 	Log     *slog.Logger
 }
 
-// OfficeRelay is an office relay. Call Advance after any input.
-type OfficeRelay struct {
+// Relay is an office relay. Call Advance after any input.
+type Relay struct {
 	port
-	config  OfficeRelayConfig
+	config  RelayConfig
 	id      cluster.RelayID
 	roster  Roster
 	report  Report
@@ -55,9 +55,9 @@ type OfficeRelay struct {
 	nextTick  mono.Time
 }
 
-// NewOfficeRelay returns one that dials nobody until it has a roster. Give it a report first.
-func NewOfficeRelay(config OfficeRelayConfig) *OfficeRelay {
-	b := &OfficeRelay{port: port{random: config.Random}, config: config, id: cluster.RelayID(config.Random.Uint64())}
+// NewRelay returns one that dials nobody until it has a roster. Give it a report first.
+func NewRelay(config RelayConfig) *Relay {
+	b := &Relay{port: port{random: config.Random}, config: config, id: cluster.RelayID(config.Random.Uint64())}
 	b.intake.fanout = newFanout(b.intake.request)
 	b.intake.fanout.linger = feed.FrameSpan // by when no parent could send the same again
 	return b
@@ -65,12 +65,12 @@ func NewOfficeRelay(config OfficeRelayConfig) *OfficeRelay {
 
 // Tap is one shard's way to the feed.
 type Tap struct {
-	box     *OfficeRelay
+	box     *Relay
 	deliver func(feed.Event)
 }
 
 // Tap opens one. deliver must not call the Box. Unlike the other methods, any goroutine may call this.
-func (b *OfficeRelay) Tap(deliver func(feed.Event)) *Tap { return &Tap{b, deliver} }
+func (b *Relay) Tap(deliver func(feed.Event)) *Tap { return &Tap{b, deliver} }
 
 // Request takes what the shard sends.
 func (t *Tap) Request(now mono.Time, request feed.Request) { t.box.intake.fanout.ask(now, t, request) }
@@ -78,22 +78,22 @@ func (t *Tap) Request(now mono.Time, request feed.Request) { t.box.intake.fanout
 func (t *Tap) handle(_ mono.Time, event feed.Event) { t.deliver(event) }
 
 // SetRoster says whom to dial, and under which keys, of which there is at least one.
-func (b *OfficeRelay) SetRoster(roster Roster) {
+func (b *Relay) SetRoster(roster Roster) {
 	b.roster = roster
 	for _, to := range b.peers.All() {
 		to.link.SetKeys(roster.Keys)
 	}
 	for _, relay := range roster.Relays {
 		if i := slices.IndexFunc(b.upstreams, func(u *upstream) bool { return u.Name == relay.Name }); i >= 0 {
-			b.upstreams[i].Relay = relay
+			b.upstreams[i].Endpoint = relay
 		} else {
-			b.upstreams = append(b.upstreams, &upstream{box: b, Relay: relay})
+			b.upstreams = append(b.upstreams, &upstream{box: b, Endpoint: relay})
 		}
 	}
 }
 
 // SetReport replaces what the relays are told of this box, and says whether it is short of CPU.
-func (b *OfficeRelay) SetReport(report Report, halting bool) {
+func (b *Relay) SetReport(report Report, halting bool) {
 	changed := !reflect.DeepEqual(report, b.report)
 	b.report, b.halting = report, halting
 	for _, u := range b.upstreams {
@@ -104,7 +104,7 @@ func (b *OfficeRelay) SetReport(report Report, halting bool) {
 }
 
 // Viewers is how many it serves.
-func (b *OfficeRelay) Viewers() (count int) {
+func (b *Relay) Viewers() (count int) {
 	for _, u := range b.upstreams {
 		count += u.viewers.Len()
 	}
@@ -112,10 +112,10 @@ func (b *OfficeRelay) Viewers() (count int) {
 }
 
 // Fed reports whether it has a parent.
-func (b *OfficeRelay) Fed() bool { return b.parent != nil }
+func (b *Relay) Fed() bool { return b.parent != nil }
 
 // Receive takes a packet that may be from a relay or another box, and may change it.
-func (b *OfficeRelay) Receive(now, arrived mono.Time, route Route, packet []byte) {
+func (b *Relay) Receive(now, arrived mono.Time, route Route, packet []byte) {
 	if !b.deliver(now, arrived, route, packet) {
 		return
 	}
@@ -134,7 +134,7 @@ func (b *OfficeRelay) Receive(now, arrived mono.Time, route Route, packet []byte
 }
 
 // Advance acts on the inputs so far and on the time. It returns when it must next be called.
-func (b *OfficeRelay) Advance(now mono.Time) mono.Time {
+func (b *Relay) Advance(now mono.Time) mono.Time {
 	b.bury(now)
 	if now >= b.nextTick {
 		b.nextTick = (now + 1).Ceil(tick)
@@ -161,9 +161,9 @@ func (b *OfficeRelay) Advance(now mono.Time) mono.Time {
 }
 
 // knowsOf reports whether the roster lists a relay, or some relay an office relay.
-func (b *OfficeRelay) knowsOf(u *upstream) bool {
+func (b *Relay) knowsOf(u *upstream) bool {
 	if u.sibling == 0 {
-		return slices.ContainsFunc(b.roster.Relays, func(relay Relay) bool { return relay.Name == u.Name })
+		return slices.ContainsFunc(b.roster.Relays, func(relay Endpoint) bool { return relay.Name == u.Name })
 	}
 	return slices.ContainsFunc(b.upstreams, func(relay *upstream) bool {
 		return relay.standing != nil && slices.ContainsFunc(relay.standing.Siblings, func(s sibling) bool { return s.ID == u.sibling })
@@ -173,7 +173,7 @@ func (b *OfficeRelay) knowsOf(u *upstream) bool {
 // follower is another box of the office, which may take this one as its parent.
 type follower struct {
 	feeder
-	box  *OfficeRelay
+	box  *Relay
 	told *standing
 }
 

@@ -21,8 +21,8 @@ const farTicks, streamTicks = 5, 10
 
 // upstream is a relay or another box that this box dials.
 type upstream struct {
-	Relay
-	box     *OfficeRelay
+	Endpoint
+	box     *Relay
 	sibling uint32 // its number, if it is an office relay
 	met     bool   // it has answered, now or before
 
@@ -106,12 +106,12 @@ func (u *upstream) receive(now mono.Time, m *message) {
 	}
 }
 
-func (b *OfficeRelay) meet(s sibling) {
+func (b *Relay) meet(s sibling) {
 	i := slices.IndexFunc(b.upstreams, func(u *upstream) bool { return u.sibling == s.ID })
 	if i < 0 {
 		i, b.upstreams = len(b.upstreams), append(b.upstreams, &upstream{box: b, sibling: s.ID})
 	}
-	b.upstreams[i].Relay = Relay{Name: "another relay of this office", Media: s.Media}
+	b.upstreams[i].Endpoint = Endpoint{Name: "another relay of this office", Media: s.Media}
 }
 
 // attach gives a viewer to the shards. What they say of it goes back on the same link, or nowhere.

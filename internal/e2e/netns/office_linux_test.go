@@ -70,7 +70,7 @@ func TestABrowserPlaysThroughAnOfficeRelayBehindANAT(t *testing.T) {
 				response, err := http.Get(relays.HTTP("east-1") + "/readyz")
 				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 			})
-			box := relays.StartOfficeRelay(driver.OfficeRelayConfig{Credential: credential, Listen: netip.MustParseAddrPort("0.0.0.0:7020")})
+			box := relays.StartOfficeRelay(driver.RelayConfig{Credential: credential, Listen: netip.MustParseAddrPort("0.0.0.0:7020")})
 
 			w := rig.NewWorldOn(t, start(t), &rig.Cluster{Cluster: relays.Config, T: t})
 			studio := *w
@@ -89,7 +89,7 @@ func TestABrowserPlaysThroughAnOfficeRelayBehindANAT(t *testing.T) {
 			viewer.Plays("red", "red", rig.LowWidth)
 			t.Log("it played from the region after", time.Since(began))
 
-			walledOff := relays.StartOfficeRelay(driver.OfficeRelayConfig{Credential: credential, Listen: netip.AddrPortFrom(inside, 7021), Advertise: []netip.AddrPort{netip.MustParseAddrPort("10.0.0.99:7021")}})
+			walledOff := relays.StartOfficeRelay(driver.RelayConfig{Credential: credential, Listen: netip.AddrPortFrom(inside, 7021), Advertise: []netip.AddrPort{netip.MustParseAddrPort("10.0.0.99:7021")}})
 			walledOff.Serves(1)
 			walledOff.Serves(0)
 			viewer.Plays("red", "red", rig.LowWidth)

@@ -39,7 +39,7 @@ type boxHost struct {
 type boxProcess struct {
 	host       *boxHost
 	offset     time.Duration // from the world's clock to its own
-	logic      *office.OfficeRelay
+	logic      *office.Relay
 	shards     [shards]*edge.Shard
 	joins      int
 	pauses     int
@@ -73,7 +73,7 @@ func (h *boxHost) address() netip.AddrPort { return netip.AddrPortFrom(boxNet, u
 func (h *boxHost) start() {
 	b := &boxProcess{host: h, offset: mono.Time(time.Hour).Sub(h.now), wakeAt: mono.Never}
 	b.ticks.SetTiming(schedule.Usual)
-	h.process, b.logic = b, office.NewOfficeRelay(office.OfficeRelayConfig{
+	h.process, b.logic = b, office.NewRelay(office.RelayConfig{
 		Random: h.newChaCha(), Attach: b.attach, Post: b.post, Log: (&host{world: h.world, Relay: cluster.Relay{Name: h.Name}}).logger(),
 		UDP: func(to netip.AddrPort) office.Route {
 			if to.Addr() == boxNet {

@@ -29,7 +29,7 @@ const (
 var ErrRefused = errors.New("the cluster file lists no office with this credential: it is revoked, or the relays have not reloaded the file")
 
 // followRoster returns once ctx ends, or the office relay is closed.
-func (b *OfficeRelay) followRoster(ctx context.Context) error {
+func (b *Relay) followRoster(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(b.running, cancel)()
 	defer cancel()
@@ -60,7 +60,7 @@ func (b *OfficeRelay) followRoster(ctx context.Context) error {
 }
 
 // takeRoster returns where to fetch the next.
-func (b *OfficeRelay) takeRoster(roster office.Roster) (urls []string) {
+func (b *Relay) takeRoster(roster office.Roster) (urls []string) {
 	b.report()
 	b.post(func(mono.Time) { b.logic.SetRoster(roster) })
 	for _, relay := range roster.Relays {
@@ -71,14 +71,14 @@ func (b *OfficeRelay) takeRoster(roster office.Roster) (urls []string) {
 	return slices.Concat(b.config.Credential.URLs, urls)
 }
 
-func (b *OfficeRelay) refreshFrom(url string) {
+func (b *Relay) refreshFrom(url string) {
 	select {
 	case b.refresh <- url:
 	default:
 	}
 }
 
-func (b *OfficeRelay) fetchFromAny(ctx context.Context, urls []string) (office.Roster, error) {
+func (b *Relay) fetchFromAny(ctx context.Context, urls []string) (office.Roster, error) {
 	var failures error
 	for _, url := range slices.DeleteFunc(urls, func(url string) bool { return url == "" }) {
 		roster, err := b.fetch(ctx, url)
@@ -90,7 +90,7 @@ func (b *OfficeRelay) fetchFromAny(ctx context.Context, urls []string) (office.R
 	return office.Roster{}, failures
 }
 
-func (b *OfficeRelay) fetch(ctx context.Context, url string) (roster office.Roster, err error) {
+func (b *Relay) fetch(ctx context.Context, url string) (roster office.Roster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -117,12 +117,12 @@ func (b *OfficeRelay) fetch(ctx context.Context, url string) (roster office.Rost
 	return roster, nil
 }
 
-func (b *OfficeRelay) authorisation() http.Header {
+func (b *Relay) authorisation() http.Header {
 	return http.Header{"Authorization": {"Bearer " + b.config.Credential.Secret}}
 }
 
 // stream dials a relay's WebSocket, unless that is open. What is sent meanwhile waits.
-func (b *OfficeRelay) stream(url string) office.Route {
+func (b *Relay) stream(url string) office.Route {
 	if route := b.streams[url]; route != nil {
 		return route
 	}

@@ -12,7 +12,7 @@ func TestAnOfficeIsToldOfAPinWhicheverRelayFeedsIt(t *testing.T) {
 	for _, relay := range []string{"east-1", "east-2", "east-3"} {
 		t.Run(relay, func(t *testing.T) {
 			onSite(t, func(t *testing.T, s *site) {
-				box := s.start(driver.OfficeRelayConfig{})
+				box := s.start(driver.RelayConfig{})
 				viewer := s.Attend(relay, protocol.Message{
 					Type: protocol.Join, Office: true, Token: s.Token("bo", token.Audience), View: &protocol.View{Stage: &protocol.Tile{Layer: protocol.High}},
 				})

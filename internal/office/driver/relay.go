@@ -29,8 +29,8 @@ const (
 	drainLimit = 10 * time.Second
 )
 
-// OfficeRelayConfig describes an office relay.
-type OfficeRelayConfig struct {
+// RelayConfig describes an office relay.
+type RelayConfig struct {
 	Credential Credential
 	Name       string // for the operator
 	Listen     netip.AddrPort
@@ -44,10 +44,10 @@ type OfficeRelayConfig struct {
 // ShardViewers is how many viewers an office relay serves on each core, while it has cores. A short fan-out makes up for its extra hop.
 const ShardViewers = 100
 
-// OfficeRelay is a running office relay.
-type OfficeRelay struct {
+// Relay is a running office relay.
+type Relay struct {
 	task
-	config   OfficeRelayConfig
+	config   RelayConfig
 	identity *rtc.Identity
 	running  context.Context //nolint:containedctx // it ends the goroutines that the logic starts
 	cancel   func()
@@ -59,31 +59,31 @@ type OfficeRelay struct {
 	halting, draining atomic.Bool
 
 	// The loop's goroutine owns these.
-	logic   *office.OfficeRelay
+	logic   *office.Relay
 	taps    []*boxTap
 	streams map[string]*streamRoute // by URL
 }
 
 // boxTap is a shard.Tap.
 type boxTap struct {
-	box     *OfficeRelay
+	box     *Relay
 	logic   *office.Tap
 	deliver func([]feed.Event)
 	events  []feed.Event
 }
 
-// StartOfficeRelay opens the media port. Run then connects it.
-func StartOfficeRelay(config OfficeRelayConfig) (*OfficeRelay, error) {
+// StartRelay opens the media port. Run then connects it.
+func StartRelay(config RelayConfig) (*Relay, error) {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return nil, err
 	}
-	b := &OfficeRelay{config: config, identity: identity, refresh: make(chan string, 1), streams: map[string]*streamRoute{}}
+	b := &Relay{config: config, identity: identity, refresh: make(chan string, 1), streams: map[string]*streamRoute{}}
 	b.loop, err = schedule.StartOn(config.Host)
 	if err != nil {
 		return nil, err
 	}
-	b.logic = office.NewOfficeRelay(office.OfficeRelayConfig{
+	b.logic = office.NewRelay(office.RelayConfig{
 		Random: newRandom(), Post: b.post, Refresh: b.refreshFrom, WebSocket: b.stream, Inspect: b.inspect, Log: config.Log,
 		UDP:    func(to netip.AddrPort) office.Route { return datagramRoute{&b.outlet, udp.Path{Remote: to}} },
 		Attach: func(a shard.Attachment) signalling.Media { return b.shards.Attach(a) },
@@ -104,7 +104,7 @@ func StartOfficeRelay(config OfficeRelayConfig) (*OfficeRelay, error) {
 	return b, nil
 }
 
-func (b *OfficeRelay) openTap(deliver func([]feed.Event)) shard.Tap {
+func (b *Relay) openTap(deliver func([]feed.Event)) shard.Tap {
 	t := &boxTap{box: b, deliver: deliver}
 	t.logic = b.logic.Tap(func(event feed.Event) { t.events = append(t.events, event) })
 	b.post(func(mono.Time) { b.taps = append(b.taps, t) })
@@ -117,7 +117,7 @@ func (t *boxTap) Send(requests ...feed.Request) {
 	}
 }
 
-func (b *OfficeRelay) turn(now mono.Time) mono.Time {
+func (b *Relay) turn(now mono.Time) mono.Time {
 	next := b.run(now)
 	for _, t := range b.taps {
 		if len(t.events) > 0 {
@@ -129,7 +129,7 @@ func (b *OfficeRelay) turn(now mono.Time) mono.Time {
 	return next
 }
 
-func (b *OfficeRelay) inspect(client signalling.Media, done func(inspect.Reception)) {
+func (b *Relay) inspect(client signalling.Media, done func(inspect.Reception)) {
 	b.chores.Go(func() {
 		reception, _ := client.Inspect(b.running) // it fails only once nobody can be told
 		done(reception)
@@ -137,7 +137,7 @@ func (b *OfficeRelay) inspect(client signalling.Media, done func(inspect.Recepti
 }
 
 // Run serves until ctx ends, then has its viewers move, and closes the office relay. It fails if the cluster refuses the credential from the start.
-func (b *OfficeRelay) Run(ctx context.Context) error {
+func (b *Relay) Run(ctx context.Context) error {
 	defer b.Close()
 	b.chores.Go(func() {
 		for ticks := time.Tick(reportEvery); b.running.Err() == nil; b.report() {
@@ -155,7 +155,7 @@ func (b *OfficeRelay) Run(ctx context.Context) error {
 }
 
 // report rounds its figures, since only a change is sent.
-func (b *OfficeRelay) report() {
+func (b *Relay) report() {
 	tally, _ := b.shards.Tally(b.running) // as in inspect
 	b.post(func(mono.Time) {
 		media := b.config.Advertise
@@ -169,7 +169,7 @@ func (b *OfficeRelay) report() {
 	})
 }
 
-func (b *OfficeRelay) drain() {
+func (b *Relay) drain() {
 	b.config.Log.Info("draining")
 	b.draining.Store(true)
 	b.report()
@@ -185,12 +185,12 @@ func (b *OfficeRelay) drain() {
 }
 
 // Viewers is how many it serves.
-func (b *OfficeRelay) Viewers(ctx context.Context) (int, error) {
+func (b *Relay) Viewers(ctx context.Context) (int, error) {
 	return await(ctx, &b.task, func(_ mono.Time, done func(int)) { done(b.logic.Viewers()) })
 }
 
 // Close stops the office relay without draining. It may be called again.
-func (b *OfficeRelay) Close() {
+func (b *Relay) Close() {
 	b.closing.Do(func() {
 		b.stop()
 		b.cancel()
@@ -201,4 +201,4 @@ func (b *OfficeRelay) Close() {
 }
 
 // Loops is how many goroutines forward media.
-func (b *OfficeRelay) Loops() int { return b.shards.Shards() }
+func (b *Relay) Loops() int { return b.shards.Shards() }

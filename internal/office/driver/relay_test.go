@@ -50,7 +50,7 @@ func onSite(t *testing.T, test func(*testing.T, *site)) {
 	})
 }
 
-func (s *site) start(described driver.OfficeRelayConfig) *relaytest.Box {
+func (s *site) start(described driver.RelayConfig) *relaytest.OfficeRelay {
 	described.Credential = s.credential
 	defer time.Sleep(3 * time.Second)
 	return s.StartOfficeRelay(described)
@@ -98,12 +98,12 @@ func (s *site) play(viewers []*relaytest.Viewer) {
 
 func TestViewersPlayOnWhenTheirBoxDiesAndReturnToTheNext(t *testing.T) {
 	onSite(t, func(_ *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{})
+		b := s.start(driver.RelayConfig{})
 		viewers := s.fill()
 		b.Serves(3)
 		b.Close()
 		s.play(viewers)
-		s.start(driver.OfficeRelayConfig{}).Serves(3)
+		s.start(driver.RelayConfig{}).Serves(3)
 		s.play(viewers)
 	})
 }
@@ -112,7 +112,7 @@ func TestViewersStayOnTheBoxWhicheverRelayDies(t *testing.T) {
 	for _, relay := range []string{"east-1", "east-2", "east-3"} {
 		t.Run(relay, func(t *testing.T) {
 			onSite(t, func(_ *testing.T, s *site) {
-				b := s.start(driver.OfficeRelayConfig{})
+				b := s.start(driver.RelayConfig{})
 				viewers := s.fill()
 				s.Crash(relay)
 				s.play(viewers)
@@ -124,7 +124,7 @@ func TestViewersStayOnTheBoxWhicheverRelayDies(t *testing.T) {
 
 func TestOneWhoCannotReachTheBoxPlaysFromTheRegion(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{Advertise: []netip.AddrPort{relaytest.Network(t).FreePort()}})
+		b := s.start(driver.RelayConfig{Advertise: []netip.AddrPort{relaytest.Network(t).FreePort()}})
 		began := time.Now()
 		v := s.watch("east-1")
 		if took := time.Since(began); took < time.Second || took > 2*time.Second {
@@ -137,7 +137,7 @@ func TestOneWhoCannotReachTheBoxPlaysFromTheRegion(t *testing.T) {
 
 func TestABoxWithNoUDPToTheClusterUsesWebSockets(t *testing.T) {
 	onSite(t, func(_ *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{Client: &http.Client{Transport: noUDP{}}})
+		b := s.start(driver.RelayConfig{Client: &http.Client{Transport: noUDP{}}})
 		s.fill()
 		b.Serves(3)
 	})
@@ -158,9 +158,9 @@ func (noUDP) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestADrainingBoxHandsItsViewersToTheOther(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		first := s.start(driver.OfficeRelayConfig{})
+		first := s.start(driver.RelayConfig{})
 		viewers := s.fill()
-		second := s.start(driver.OfficeRelayConfig{})
+		second := s.start(driver.RelayConfig{})
 		first.Drain()
 		for range 40 {
 			time.Sleep(100 * time.Millisecond)
@@ -178,7 +178,7 @@ func TestADrainingBoxHandsItsViewersToTheOther(t *testing.T) {
 
 func TestARevokedBoxIsDroppedAndRefused(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{})
+		b := s.start(driver.RelayConfig{})
 		viewers := s.fill()
 		s.Amend(func(file *config.File) { file.Offices = nil })
 		for _, relay := range s.Relays {
@@ -186,7 +186,7 @@ func TestARevokedBoxIsDroppedAndRefused(t *testing.T) {
 		}
 		s.play(viewers)
 		b.Serves(0)
-		if err := <-s.start(driver.OfficeRelayConfig{}).Ended; !errors.Is(err, driver.ErrRefused) {
+		if err := <-s.start(driver.RelayConfig{}).Ended; !errors.Is(err, driver.ErrRefused) {
 			t.Errorf("a box with that credential ends with %v", err)
 		}
 	})
@@ -194,7 +194,7 @@ func TestARevokedBoxIsDroppedAndRefused(t *testing.T) {
 
 func TestABoxOutlivesAChangeOfClusterKey(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{})
+		b := s.start(driver.RelayConfig{})
 		viewers := s.fill()
 		old, fresh := fmt.Sprintf("%x", s.Config.Key), config.NewKey()
 		for _, keys := range []string{old + " " + fresh, fresh + " " + old, fresh} {
@@ -213,7 +213,7 @@ func TestABoxOutlivesAChangeOfClusterKey(t *testing.T) {
 
 func TestAnOfficeIsHeldDuringARehearsalAndPlaysAfterIt(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{})
+		b := s.start(driver.RelayConfig{})
 		viewers := s.fill()
 		ok(t, s.speaker.GoBackstage(t.Context()))
 		time.Sleep(time.Second)
@@ -259,7 +259,7 @@ func (l lying) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestABoxCannotNameItsOwnAddress(t *testing.T) {
 	onSite(t, func(_ *testing.T, s *site) {
-		b := s.start(driver.OfficeRelayConfig{Client: &http.Client{Transport: lying{}}})
+		b := s.start(driver.RelayConfig{Client: &http.Client{Transport: lying{}}})
 		s.fill()
 		b.Serves(3)
 	})

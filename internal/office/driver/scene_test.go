@@ -17,7 +17,7 @@ func TestAnOfficeHasNothingThatIsOffAirWhicheverRelayFeedsIt(t *testing.T) {
 					ok(t, s.speaker.SetScene(t.Context(), protocol.Scene{Layout: protocol.SpeakerLayout, People: []string{who}}))
 				}
 				air("nobody")
-				box := s.start(driver.OfficeRelayConfig{})
+				box := s.start(driver.RelayConfig{})
 				viewer := s.Attend(relay, protocol.Message{Type: protocol.Join, Office: true, Token: s.Token("bo", token.Audience)})
 				box.Serves(1)
 				time.Sleep(3 * time.Second)

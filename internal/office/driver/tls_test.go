@@ -29,7 +29,7 @@ func TestABoxDialsOutWhereOnlyTLSPasses(t *testing.T) {
 		})
 		credential := c.AddOffice("branch", "east")
 		c.StartAll()
-		box := c.StartOfficeRelay(driver.OfficeRelayConfig{Credential: credential, Client: secure})
+		box := c.StartOfficeRelay(driver.RelayConfig{Credential: credential, Client: secure})
 		speaker, err := relaytest.Speak(relaytest.Context(t), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("ada", token.Speaker)})
 		ok(t, err)
 		defer speaker.Close()

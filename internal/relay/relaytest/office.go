@@ -23,8 +23,8 @@ func (c *Cluster) AddOffice(name, region string) driver.Credential {
 }
 
 // OfficeRelay is an office relay that runs until the test ends.
-type Box struct {
-	*driver.OfficeRelay
+type OfficeRelay struct {
+	*driver.Relay
 	Drain func()
 	Ended <-chan error // from its Run
 
@@ -32,7 +32,7 @@ type Box struct {
 }
 
 // StartOfficeRelay does not wait for its links. It fills in what the description lacks.
-func (c *Cluster) StartOfficeRelay(described driver.OfficeRelayConfig) *Box {
+func (c *Cluster) StartOfficeRelay(described driver.RelayConfig) *OfficeRelay {
 	described.Name, described.Host, described.Log = "cupboard", Host(c.t), slog.New(slog.NewTextHandler(c.t.Output(), nil))
 	if !described.Listen.IsValid() {
 		described.Listen = freeAddress(c.t).AddrPort
@@ -40,7 +40,7 @@ func (c *Cluster) StartOfficeRelay(described driver.OfficeRelayConfig) *Box {
 	if described.Client == nil {
 		described.Client = http.DefaultClient
 	}
-	started, err := driver.StartOfficeRelay(described)
+	started, err := driver.StartRelay(described)
 	c.must(err)
 	ctx, drain := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
@@ -54,11 +54,11 @@ func (c *Cluster) StartOfficeRelay(described driver.OfficeRelayConfig) *Box {
 			c.t.Error(err)
 		}
 	})
-	return &Box{started, drain, ended, c}
+	return &OfficeRelay{started, drain, ended, c}
 }
 
 // Serves waits until it has so many viewers.
-func (b *Box) Serves(viewers int) {
+func (b *OfficeRelay) Serves(viewers int) {
 	t := b.cluster.t
 	t.Helper()
 	Await(t, fmt.Sprint(viewers, " viewers on the office relay"), func() bool {
