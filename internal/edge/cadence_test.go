@@ -12,7 +12,7 @@ import (
 func TestManyClientsAreFlushedTogetherAsEverySecondFrameComes(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(3)
-	w.shard.SetPacked(true)
+	w.shard.SetBusy(true)
 	for range 3 {
 		w.addViewer(viewerSession(3), netem.Shape{}).watch(1, 2, 3)
 		w.run(1100 * ms)
@@ -35,7 +35,7 @@ func TestManyClientsAreFlushedTogetherAsEverySecondFrameComes(t *testing.T) {
 func newPackedWorld(t *testing.T) (*world, *viewer) {
 	w := newWorld(t)
 	w.addCameras(3)
-	w.shard.SetPacked(true)
+	w.shard.SetBusy(true)
 	v := w.addViewer(viewerSession(3), netem.Shape{})
 	v.watch(1, 2, 3)
 	w.run(6 * time.Second)

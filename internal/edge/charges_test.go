@@ -60,7 +60,7 @@ func TestAnAggregateIsChargedForEachOfItsUnits(t *testing.T) {
 // A meeting keeps only so many packets of sound for its listeners' next flushes.
 func TestAFloodOfSoundDrownsNoOtherVoice(t *testing.T) {
 	p := newParty(t, 3, 3)
-	p.shard.SetPacked(true)
+	p.shard.SetBusy(true)
 	flood := func(d time.Duration) {
 		for range d / packetTime {
 			for range 100 {

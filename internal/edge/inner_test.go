@@ -61,7 +61,6 @@ const (
 	basesFirstSpan = 2*feed.KeyframeInterval + 800*ms
 	byteElement    = 4
 	calmInterval   = 500 * ms
-	manyClients    = 32
 	frameHold      = 34 * ms
 	freeze         = 200 * ms
 	longestHold    = 2 * time.Second

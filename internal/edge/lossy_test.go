@@ -13,7 +13,7 @@ import (
 func TestAmongManyClientsOnlyALossyLinesFramesDoNotWait(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(2)
-	w.shard.SetPacked(true)
+	w.shard.SetBusy(true)
 	clean, lossy := w.addViewer(viewerSession(2), netem.Shape{}), w.addViewer(viewerSession(2), netem.Shape{Loss: 0.02})
 	clean.watch(1, 2)
 	lossy.watch(1, 2)

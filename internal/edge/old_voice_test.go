@@ -12,7 +12,7 @@ import (
 // Sound waits for the next flush, by which time a new incarnation's dating may cover every number.
 func TestADatingCoversNoSoundOfAnEarlierIncarnation(t *testing.T) {
 	p := newParty(t, 2, 3)
-	p.shard.SetPacked(true)
+	p.shard.SetBusy(true)
 	speaker, listener := p.people[0], p.people[1]
 	p.talk(time.Second, usual)
 	p.homesSilent, p.lagging = true, true

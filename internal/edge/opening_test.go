@@ -51,7 +51,7 @@ func TestAReplayLeavesOutTheHigherTemporalLayers(t *testing.T) {
 func TestANewcomersTilesKeepUpWithTheirKeyframesOnAPackedRelay(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(7)
-	w.shard.SetPacked(true)
+	w.shard.SetBusy(true)
 	v := w.addViewer(viewerSession(7), netem.Shape{})
 	v.watch(1, 2, 3, 4, 5, 6, 7)
 	w.run(700 * ms)

@@ -268,7 +268,7 @@ func (w *randomWorld) act() {
 			w.shards[shard].Shed(w.now, randomOf(w, shedding.All, shedding.Share(0.24+0.76*w.Float64())))
 			w.poke(shard)
 		}},
-		{"pack", 1, func() { w.shards[shard].SetPacked(w.oneIn(2)) }},
+		{"pack", 1, func() { w.shards[shard].SetBusy(w.oneIn(2)) }},
 		{"stall", 4, func() { w.stalled[shard] = max(w.stalled[shard], w.now.Add(w.millis(1<<w.IntN(15)))) }},
 	}
 	switch choice := w.IntN(len(acts) + 10); {

@@ -11,7 +11,7 @@ import (
 
 func TestAViewersRateIsKnownWhileItsReportsRest(t *testing.T) {
 	w := newWorld(t)
-	w.shard.SetPacked(true)
+	w.shard.SetBusy(true)
 	w.addCameras(1)
 	w.addViewer(viewerSession(1), netem.Shape{}).watch(1)
 	w.run(10 * time.Second)

@@ -11,7 +11,7 @@ import (
 func TestASpeakingTileChangesItsLayerOnAPackedRelay(t *testing.T) {
 	for phase := range 12 {
 		p := newParty(t, 2, 0)
-		p.shard.SetPacked(true)
+		p.shard.SetBusy(true)
 		speaker := p.people[0]
 		speaker.layers[protocol.Medium].interval = time.Second / 25
 		var stalled bool

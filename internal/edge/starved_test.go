@@ -101,11 +101,7 @@ func stallAtRandom(t *testing.T, seed uint64, longest time.Duration, shape netem
 	w.keptFor = feed.FrameSpan
 	w.addCameras(tiles + 2)
 	w.governor = new(shedding.Governor)
-	if seed%4 != 0 {
-		for range manyClients {
-			w.shard.Attach(w.now, Session{Meeting: "idle", Notify: func(*Notice) {}})
-		}
-	}
+	w.shard.SetBusy(seed%4 != 0)
 	w.run(1500 * ms)
 	v, start := w.addViewer(viewerSession(tiles+1), shape), w.now
 	var wants []wanted

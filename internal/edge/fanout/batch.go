@@ -16,6 +16,7 @@ type Batch struct {
 	packets []queued
 	lanes   []lane
 	sounds  []audio.Packet
+	bytes   int // of video, before padding
 	planner planner
 }
 
@@ -61,6 +62,7 @@ func (b *Batch) Add(w *Writer, s *Stream, frame *media.Frame, i int, ready *Prep
 	if i == len(frame.Packets)-1 {
 		s.octets += uint32(frame.Bytes)
 	}
+	b.bytes += q.size
 	return q.size + transport.NetworkHeaders
 }
 
@@ -92,6 +94,7 @@ func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 			}
 		}
 	}
+	w.padCredit += load.earned(b.bytes)
 	if load.Limited {
 		soundBytes += w.sendSounds(now, sounds, 0)
 	} else {
@@ -100,7 +103,7 @@ func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 	clear(b.sounds)
 	clear(b.packets)
 	clear(b.lanes)
-	b.packets, b.lanes, b.sounds = b.packets[:0], b.lanes[:0], b.sounds[:0]
+	b.packets, b.lanes, b.sounds, b.bytes = b.packets[:0], b.lanes[:0], b.sounds[:0], 0
 	return soundBytes
 }
 
@@ -136,7 +139,7 @@ func (b *Batch) sendVideo(now mono.Time, w *Writer, gso gsoBatch, followed bool)
 			if gso.packets > 0 || followed {
 				next.padding = uint16(transport.AllowedPadding(next.size, gso.size-next.size, w.wire.extends()))
 			}
-			w.padCredit += next.size/paddingShare - int(next.padding)
+			w.padCredit -= int(next.padding)
 			if l.start+1 < len(b.packets) && b.packets[l.start+1].prepared != nil {
 				prefetch.Slice(b.packets[l.start+1].prepared.payload)
 			}

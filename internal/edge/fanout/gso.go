@@ -3,13 +3,14 @@ package fanout
 import "slices"
 
 const (
-	// Padding may add one byte in paddingShare, and save up or owe mostPadCredit bytes, or on a wide link mostWideCredit.
-	paddingShare   = 10
-	mostPadCredit  = 2000
-	mostWideCredit = 12000
-	// The padding that one send is worth: usually, on a busy relay, and on one that is short of CPU.
+	// Padding may add one byte in usualShare, and save up or owe mostPadCredit bytes. On a wide link that is mostWideCredit,
+	// and from a busy relay one byte in busyShare, which mostly makes a flush one send.
+	usualShare, busyShare = 10, 7
+	mostPadCredit         = 2000
+	mostWideCredit        = 24000
+	// The padding that one send is worth: usually, on a busy relay, and on one that is giving layers up.
 	usualSendWorth = 600
-	busySendWorth  = 1800
+	busySendWorth  = 8000
 	anySendWorth   = 1 << 20
 	// An encoder's equal parts differ by a byte, which even a full link can spare.
 	leastSendWorth = 16
@@ -20,7 +21,15 @@ const (
 // Load says what is scarce, and so how much padding a send is worth.
 type Load struct {
 	Limited, Wide bool // the access link has no room to spare, or plenty
-	Busy, Short   bool // the relay has many viewers, or is giving layers up
+	Busy, Short   bool // the relay is saving sends, or is giving layers up
+}
+
+// earned is the padding that so many bytes of video allow.
+func (l Load) earned(bytes int) int {
+	if l.Busy && l.Wide {
+		return bytes / busyShare
+	}
+	return bytes / usualShare
 }
 
 // sendWorth is how much padding the next Batch may spend to save a send.

@@ -52,6 +52,7 @@ type Governor struct {
 	usual float64 // the need before it met a quota
 	quota quota
 
+	pressure   pressure
 	contention contention
 	cutAt      mono.Time
 	behindAt   mono.Time // it was last halfway to a cut
@@ -183,6 +184,7 @@ func (g *Governor) Measure(sample Sample) {
 	}
 	if !probed {
 		g.noteWork(sample)
+		g.pressure.follow(g.span.length(), sample)
 	}
 	g.failsStages = g.failsStages || g.dealt() <= stages+rounding && sample.Late+g.span.stop >= stallLength
 	switch {

@@ -10,9 +10,6 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
-// manyClients is how many clients a shard has when its sends are worth saving.
-const manyClients = 32
-
 // cadence is when clients are flushed. A send costs far more than a packet, so the stage's frames call for
 // the flushes, and all else waits for those. A shard that is late adds no wait of its own.
 type cadence struct {
@@ -21,13 +18,13 @@ type cadence struct {
 	stage time.Duration
 	// These are how long after a flush sound, and a frame, call for the next by themselves.
 	sound, hold time.Duration
-	busy        bool // it has many clients, or is short of CPU
+	busy        bool // the relay is saving sends
 	short       bool // the relay is giving layers up
 }
 
 var (
 	prompt = cadence{hold: frameHold}
-	// With many clients every second frame calls, and on a relay that is giving layers up every third. That leaves little time before a freeze.
+	// On a busy relay every second frame calls, and on one that is giving layers up every third. That leaves little time before a freeze.
 	paired  = every(2 * frameHold)
 	sparing = every(3 * frameHold)
 )
@@ -37,18 +34,17 @@ func every(span time.Duration) cadence {
 	return cadence{stage: span - frameHold/2, sound: hold, hold: hold, busy: true}
 }
 
-// SetPacked says whether the relay has so many clients that a send is worth a frame's delay of the stage.
-func (s *Scheduler) SetPacked(packed bool) {
-	s.packed = packed
-	s.SetCadence()
+// SetBusy says whether CPU is so scarce that a send is worth padding, and a frame's delay of the stage.
+func (s *Scheduler) SetBusy(busy bool) {
+	s.busy = busy
+	s.setCadence()
 }
 
-// SetCadence suits the waits to the number of clients. Call it now and then.
-func (s *Scheduler) SetCadence() {
+func (s *Scheduler) setCadence() {
 	switch {
 	case s.shed > shedding.Delay:
 		s.cadence = sparing
-	case s.packed || s.shed == shedding.Delay || len(s.subscribers)-len(s.vacant) >= manyClients:
+	case s.busy || s.shed == shedding.Delay:
 		s.cadence = paired
 	default:
 		s.cadence = prompt

@@ -15,6 +15,8 @@ import (
 // each client, so that its next sweep would be longer still. So clients with a new stage, or one that is about to
 // freeze, go first. Such a flush is cut down to what keeps pictures moving, and the rest waits for one that is on time.
 const (
+	// manyClients is how many make a change of speaker a burst.
+	manyClients = 32
 	// hurrySpan is the time in which the new keyframe comes and is repaired.
 	hurrySpan = 150 * time.Millisecond
 	// In a shard that is late, a client goes first once it has waited for stageDue.

@@ -11,7 +11,7 @@ import (
 func TestInALateShardWhoHasWaitedLongestGoesFirst(t *testing.T) {
 	now := mono.Time(time.Hour)
 	s := NewScheduler(nil, nil, time.Time{})
-	s.SetPacked(true)
+	s.SetBusy(true)
 	for _, waited := range []int{10, 60, 150, 40, 80} {
 		s.add(now.Add(-time.Duration(waited)*time.Millisecond), new(Subscriber))
 	}

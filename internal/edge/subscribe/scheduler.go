@@ -50,7 +50,7 @@ type Scheduler struct {
 	// first are the places of the clients whose stage is about to change. They are served before all others.
 	first  []int32
 	quota  bool // see SetQuota
-	packed bool // see SetPacked
+	busy   bool // see SetBusy
 	urgent bool // the flushes under way are of those who go first
 
 	lateness time.Duration // see TakeLateness

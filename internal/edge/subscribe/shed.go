@@ -17,7 +17,7 @@ const linksGrace = 600 * time.Millisecond
 func (s *Scheduler) Shed(now mono.Time, share shedding.Share) {
 	before := s.share
 	s.share, s.shed = share, share.Step()
-	s.SetCadence()
+	s.setCadence()
 	switch layers := forLinks(share); {
 	case layers == forLinks(before):
 	case layers == media.AllLayers || s.shed >= shedding.SomeViewers:

@@ -98,7 +98,7 @@ type subscription struct {
 	place   int32
 	atOnce  media.LayerSet // layers whose frames do not wait
 	held    media.LayerSet // layers whose frames wait for company
-	hurried media.LayerSet // layers whose frames wait for nothing, with many clients too
+	hurried media.LayerSet // layers whose frames wait for nothing, on a busy relay too
 	thinned media.LayerSet // layers whose spare frames wake nobody
 }
 

@@ -55,7 +55,7 @@ func (p *process) govern(now mono.Time) mono.Time {
 		h.noteUse()
 		l.governor.Measure(sample)
 		p.shed(now, before)
-		p.pack()
+		p.noteBusy()
 		for _, s := range p.shards {
 			s.Explain(now)
 		}

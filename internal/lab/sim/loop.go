@@ -14,18 +14,17 @@ type loop struct {
 	attention    schedule.Attention // of its present sleep
 	found, woken bool               // since its last turn, packets have come, and one of them a wake-up
 	waking       bool               // a wake-up follows each of its control packets
-	packed       bool
+	busy         bool
 }
 
 func (p *process) timing() schedule.Timing {
-	return shard.Timing(p.load.governor.Limit(), p.loop.packed)
+	return shard.Timing(p.load.governor.Limit(), p.loop.busy)
 }
 
-func (p *process) pack() {
-	watchers, senders, _ := p.signalling.Counts()
-	p.loop.packed = p.host.Packed || shard.Packed(p.loop.packed, watchers+senders)
+func (p *process) noteBusy() {
+	p.loop.busy = p.host.Packed || p.load.governor.Busy()
 	for _, s := range p.shards {
-		s.SetPacked(p.loop.packed)
+		s.SetBusy(p.loop.busy)
 	}
 }
 
