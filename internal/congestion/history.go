@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 )
 
 // micros is a time in microseconds. Instants wrap, so only differences between them mean anything.
@@ -66,16 +65,6 @@ type history struct {
 }
 
 func (h *history) at(index int64) *record { return &h.ring[int(index)&(len(h.ring)-1)] }
-
-// Prefetch starts to load the memory that so many calls of Sent will write.
-func (e *Estimator) Prefetch(packets int) {
-	prefetch.Ring(e.history.ring, int(e.history.next), packets)
-}
-
-// PrefetchReport starts to load the memory that a report of so many packets will read.
-func (e *Estimator) PrefetchReport(first uint16, packets int) {
-	prefetch.Ring(e.history.ring, int(first), packets)
-}
 
 // find returns the number of a packet that is still remembered.
 func (h *history) find(seq uint16) (index int64, ok bool) {

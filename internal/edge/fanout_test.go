@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
@@ -23,10 +22,9 @@ type countingLink struct {
 	arrivals       feedback.Arrivals
 }
 
-func (l *countingLink) Buffer() []byte           { return l.buffer[:0] }
-func (l *countingLink) SendRTCP([]byte)          {}
-func (l *countingLink) Footprint(*prefetch.List) {}
-func (l *countingLink) Overhead() int            { return tagLen }
+func (l *countingLink) Buffer() []byte  { return l.buffer[:0] }
+func (l *countingLink) SendRTCP([]byte) {}
+func (l *countingLink) Overhead() int   { return tagLen }
 
 func (l *countingLink) SendRTP(header, payload []byte) {
 	l.arrivals.Record(uint16(l.packets), *l.at)

@@ -15,7 +15,6 @@ import (
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
 
@@ -256,7 +255,6 @@ type clearLink struct {
 func (l *clearLink) Buffer() []byte                 { return l.buffer[:0] }
 func (l *clearLink) SendRTP(header, payload []byte) { l.rtp(append(header, payload...)) }
 func (l *clearLink) SendRTCP(packet []byte)         { l.rtcp(packet) }
-func (l *clearLink) Footprint(*prefetch.List)       {}
 func (l *clearLink) Overhead() int                  { return tagLen }
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.

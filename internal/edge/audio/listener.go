@@ -12,7 +12,6 @@ import (
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
 
@@ -103,16 +102,6 @@ func (l *Listener) Stop() {
 	if len(m.places) == 0 {
 		m.wantVoices()
 		m.mix = mix{}
-	}
-}
-
-// Footprint adds the memory that Gather reads.
-func (l *Listener) Footprint(list *prefetch.List) {
-	prefetch.Add(list, l)
-	prefetch.Add(list, l.Cursors)
-	prefetch.AddSlice(list, l.slots)
-	for i := range l.slots {
-		prefetch.Add(list, l.slots[i].had)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 )
 
 // Batch is packets for one viewer, which leave together. Each Stream's keep their order, but any may pass another Stream's.
@@ -16,14 +15,16 @@ type Batch struct {
 	packets []queued
 	lanes   []lane
 	sounds  []audio.Packet
-	bytes   int // of video, before padding
-	planner planner
+	// Of the video, before padding.
+	bytes, largest int
+	planner        planner
 }
 
 type queued struct {
 	record
 	prepared *prepared // or nil
 	size     int
+	number   uint16 // once it has been remembered
 	// least is the smallest GSO batch that can take it before those after it in its lane, or zero if it waits for the next plan.
 	least int
 }
@@ -32,6 +33,7 @@ type queued struct {
 type lane struct {
 	stream     *Stream
 	start, end int
+	next       int // the end of those in the present GSO batch
 }
 
 // Empty reports whether there is nothing to send.
@@ -44,26 +46,45 @@ func (b *Batch) Takes(s *Stream) bool {
 
 // Add adds the ith packet of the frame for which the Stream's counters are set, and returns its size before any padding.
 func (b *Batch) Add(w *Writer, s *Stream, frame *media.Frame, i int, ready *Prepared) int {
-	if len(b.lanes) == 0 || b.lanes[len(b.lanes)-1].stream != s {
-		b.lanes = append(b.lanes, lane{stream: s, start: len(b.packets)})
-	}
-	b.packets = append(b.packets, queued{})
-	b.lanes[len(b.lanes)-1].end = len(b.packets)
-	q, p := &b.packets[len(b.packets)-1], ready.packet(frame, i)
-	q.packet, q.timestamp, q.pictureID, q.tl0 = frame.Packets[i], s.Timestamp, s.PictureID, s.TL0
-	if p != nil {
-		q.prepared, q.descriptor, q.size = p, p.descriptor, w.wire.headerLen+len(p.payload)+w.wire.overhead
-	} else {
-		q.descriptor = s.Describe(q.packet)
-	}
-	if p == nil || p.noted {
-		q.size = w.wire.size(&q.record)
-	}
+	q := &b.extend(s, 1)[0]
+	b.fill(q, &w.wire, s, frame.Packets[i], ready.packet(frame, i))
 	if i == len(frame.Packets)-1 {
 		s.octets += uint32(frame.Bytes)
 	}
-	b.bytes += q.size
 	return q.size + transport.NetworkHeaders
+}
+
+// AddFrame is Add for each of a frame's packets.
+func (b *Batch) AddFrame(w *Writer, s *Stream, f *PreparedFrame) {
+	added := b.extend(s, len(f.packets))
+	for i := range added {
+		b.fill(&added[i], &w.wire, s, f.Packets[i], &f.packets[i])
+	}
+	s.octets += uint32(f.Bytes)
+}
+
+// extend adds so many zero packets to a Stream's lane.
+func (b *Batch) extend(s *Stream, packets int) []queued {
+	start := len(b.packets)
+	if len(b.lanes) == 0 || b.lanes[len(b.lanes)-1].stream != s {
+		b.lanes = append(b.lanes, lane{stream: s, start: start})
+	}
+	b.packets = slices.Grow(b.packets, packets)[:start+packets] // Send has cleared them
+	b.lanes[len(b.lanes)-1].end = len(b.packets)
+	return b.packets[start:]
+}
+
+func (b *Batch) fill(q *queued, wire *wireFormat, s *Stream, packet *media.Packet, p *prepared) {
+	q.packet, q.timestamp, q.pictureID, q.tl0 = packet, s.Timestamp, s.PictureID, s.TL0
+	if p != nil {
+		q.prepared, q.descriptor, q.size = p, p.descriptor, wire.headerLen+len(p.payload)+wire.overhead
+	} else {
+		q.descriptor = s.Describe(packet)
+	}
+	if p == nil || p.noted {
+		q.size = wire.size(&q.record)
+	}
+	b.bytes, b.largest = b.bytes+q.size, max(b.largest, q.size)
 }
 
 // AddSound adds all that the Writer's Listener has yet to hear. redundant has each packet carry the one before it too.
@@ -76,14 +97,14 @@ func (b *Batch) AddSound(now mono.Time, w *Writer, redundant bool) {
 func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 	sounds, worth := b.sounds, w.sendWorth(load)
 	for left := len(b.packets); left > 0; {
-		planned := b.plan(worth, sounds)
+		planned := b.plan(left, worth, sounds)
 		for i, next := range planned {
 			left -= next.packets
 			if next.least < next.size && load.Busy && !load.Limited {
 				next.size += (w.wire.overhead - next.size) & 3 // so that padding can go into headers by whole words
 			}
 			closed := len(sounds) > 0 && sounds[0].Size <= next.size
-			b.sendVideo(now, w, next, closed || i+1 < len(planned) && planned[i+1].packets == 1)
+			b.sendVideo(now, w, next, closed || i+1 < len(planned) && planned[i+1].packets == 1 || left == 0 && load.Reports && load.Busy && load.Wide)
 			switch {
 			case left == 0 && len(sounds) > 1 && paddingTo(next.size, sounds) <= worth:
 				soundBytes += w.sendSounds(now, sounds, next.size)
@@ -103,14 +124,18 @@ func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 	clear(b.sounds)
 	clear(b.packets)
 	clear(b.lanes)
-	b.packets, b.lanes, b.sounds, b.bytes = b.packets[:0], b.lanes[:0], b.sounds[:0], 0
+	b.packets, b.lanes, b.sounds, b.bytes, b.largest = b.packets[:0], b.lanes[:0], b.sounds[:0], 0, 0
 	return soundBytes
 }
 
 // plan returns the GSO batches for the lanes' next packets, the largest first. A lane keeps its order, so a packet
 // is padded to any larger one behind it. Where that costs more than a send, the rest waits for the next plan.
-func (b *Batch) plan(worth int, sounds []audio.Packet) []gsoBatch {
+func (b *Batch) plan(left, worth int, sounds []audio.Packet) []gsoBatch {
 	b.planner.reset()
+	sounded, soundSize := max(0, len(sounds)-usualSends), largestOf(sounds)
+	if b.largest*len(b.packets)-b.bytes+sounded*max(0, b.largest-soundSize) <= worth && left == len(b.packets) { // no second send could pay
+		return b.planner.single(b.largest, left)
+	}
 	for _, l := range b.lanes {
 		packets := b.packets[l.start:l.end]
 		for i := 1; i < len(packets); i++ {
@@ -127,27 +152,32 @@ func (b *Batch) plan(worth int, sounds []audio.Packet) []gsoBatch {
 			end = start
 		}
 	}
-	return b.planner.choose(worth, max(0, len(sounds)-usualSends), largestOf(sounds))
+	return b.planner.choose(worth, sounded, soundSize)
 }
 
 // sendVideo sends one GSO batch. It pads its last packet only if a shorter one is to follow.
 func (b *Batch) sendVideo(now mono.Time, w *Writer, gso gsoBatch, followed bool) {
+	// The history has left the CPU's cache, and sealing would wait for each line of it in turn. So all is remembered first.
 	for i := range b.lanes {
-		for l := &b.lanes[i]; l.start < l.end && b.packets[l.start].least >= gso.least; l.start++ {
-			next := &b.packets[l.start]
+		l := &b.lanes[i]
+		for l.next = l.start; l.next < l.end && b.packets[l.next].least >= gso.least; l.next++ {
+			q := &b.packets[l.next]
 			gso.packets--
 			if gso.packets > 0 || followed {
-				next.padding = uint16(transport.AllowedPadding(next.size, gso.size-next.size, w.wire.extends()))
+				q.padding = uint16(transport.AllowedPadding(q.size, gso.size-q.size, w.wire.extends()))
 			}
-			w.padCredit -= int(next.padding)
-			if l.start+1 < len(b.packets) && b.packets[l.start+1].prepared != nil {
-				prefetch.Slice(b.packets[l.start+1].prepared.payload)
-			}
-			from := next.prepared
+			w.padCredit -= int(q.padding)
+			q.number = w.remember(now, l.stream, &q.record)
+		}
+	}
+	for i := range b.lanes {
+		for l := &b.lanes[i]; l.start < l.next; l.start++ {
+			q := &b.packets[l.start]
+			from := q.prepared
 			if from == nil {
-				from = new(read(next.packet))
+				from = new(read(q.packet))
 			}
-			w.send(now, l.stream, &next.record, from, 0)
+			w.count(now, q.number, w.write(l.stream, &q.record, from, q.number, 0))
 		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
 )
@@ -45,13 +44,11 @@ func newViewer(extensions transport.Extensions) *viewer {
 }
 
 func (v *viewer) Buffer() []byte                { return make([]byte, 0, 2048) }
-func (v *viewer) Footprint(*prefetch.List)      {}
 func (v *viewer) SendRTCP([]byte)               {}
 func (v *viewer) Overhead() int                 { return tagLen }
 func (v *viewer) Sent(mono.Time, uint16, int)   {}
 func (v *viewer) Arrived(uint16, time.Duration) { v.heard = append(v.heard, true) }
 func (v *viewer) Lost(uint16)                   { v.heard = append(v.heard, false) }
-func (v *viewer) PrefetchReport(uint16, int)    {}
 
 func (v *viewer) SendRTP(header, payload []byte) {
 	v.packets = append(v.packets, slices.Concat(header, payload))

@@ -70,9 +70,6 @@ func (w *Writer) ReadFeedback(report []byte, notable func(packet Sent, arrived b
 		return 0, false
 	}
 	number, count := binary.BigEndian.Uint16(report), int(binary.BigEndian.Uint16(report[2:]))
-	paused := w.pause.leading(number, count)
-	w.history.fetch(number+uint16(paused), count-paused)
-	w.meter.PrefetchReport(number+uint16(paused), count-paused)
 	chunks, deltas := report[transport.ArrivalsHeader:], report[transport.ArrivalsHeader:]
 	for covered := 0; covered < count; deltas = deltas[2:] {
 		if len(deltas) < 2 {

@@ -22,6 +22,7 @@ const (
 type Load struct {
 	Limited, Wide bool // the access link has no room to spare, or plenty
 	Busy, Short   bool // the relay is saving sends, or is giving layers up
+	Reports       bool // a sender report follows, which can end the last GSO batch
 }
 
 // earned is the padding that so many bytes of video allow.
@@ -77,6 +78,12 @@ func (p *planner) add(size, packets int) {
 		p.classes = slices.Insert(p.classes, i, sizeClass{size: size})
 	}
 	p.classes[i].packets += packets
+}
+
+// single is the plan that has all packets in one batch.
+func (p *planner) single(size, packets int) []gsoBatch {
+	p.chosen = append(p.chosen, gsoBatch{size: size, packets: packets})
+	return p.chosen
 }
 
 // choose counts a send as worth so many bytes. Some packets of sound join the last batch, or else take a send of their own.

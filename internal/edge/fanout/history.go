@@ -6,7 +6,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/codec"
 )
 
@@ -109,37 +108,10 @@ func (h *history) get(number uint16) *record {
 	return h.at(number)
 }
 
-// fetch starts to load so many records from a number on.
-func (h *history) fetch(number uint16, count int) {
-	for count += int(number % pageLen); count > 0 && int(h.next-1-number) < h.held; number, count = (number|(pageLen-1))+1, count-pageLen {
-		prefetch.Now(h.pageOf(number))
-	}
-}
-
 // Expire lets go of the history that a slower stream has no use for, since each packet pins a block of memory.
 // It leaves what the next keyframe will need. Call it now and then.
 func (w *Writer) Expire(now mono.Time) {
 	for w.history.dropPage(now.Add(-HistorySpan/2)) != nil { //nolint:revive // the call does the work
-	}
-}
-
-// Footprint adds the memory beyond the Writer that every flush reads.
-func (w *Writer) Footprint(list *prefetch.List) {
-	prefetch.Add(list, w.conn)
-	prefetch.AddSlice(list, w.history.pages)
-	if w.conn.Link != nil {
-		w.conn.Link.Footprint(list)
-	}
-	if w.Listener != nil {
-		w.Listener.Footprint(list)
-	}
-}
-
-// Prefetch starts to load the records that a flush will take.
-func (w *Writer) Prefetch() {
-	if h := &w.history; h.held > 0 {
-		prefetch.Now(h.pages[len(h.pages)-1])
-		prefetch.Now(h.pages[0])
 	}
 }
 

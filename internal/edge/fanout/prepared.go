@@ -6,25 +6,33 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/edge/switching"
 	"trunkline/internal/edge/transport"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
 // Prepared is a layer's newest frames, the oldest first, laid out once for all who watch it. Flushes are seldom further apart
 // than that. A viewer only sets its own counters in each payload, which is encrypted from there. The zero value is empty.
-type Prepared [3]preparedFrame
+type Prepared [switching.Near]PreparedFrame
 
-type preparedFrame struct {
-	frame    *media.Frame
+// PreparedFrame is all that sending a frame reads, side by side.
+type PreparedFrame struct {
+	media.Frame
+	Last media.Seq
+	Head switching.Head
+	Tail *media.Packet
+
+	original *media.Frame
 	packets  []prepared
 	payloads []byte
+	size     int  // of the payloads, as rewritten
+	noted    bool // the headers' length differs from packet to packet
 }
 
 // prepared is what all viewers get alike of a packet.
 type prepared struct {
-	// payload is rewritten, and has room for padding. It is nil unless the packet is of a preparedFrame.
+	// payload is rewritten, and has room for padding. It is nil unless the packet is of a PreparedFrame.
 	payload     []byte
 	source      protocol.SourceID
 	origin      protocol.Origin
@@ -41,7 +49,10 @@ func read(packet *media.Packet) prepared {
 func (p *Prepared) Add(frame *media.Frame) {
 	oldest := p[0]
 	f := &p[copy(p[:], p[1:])]
-	*f = preparedFrame{frame, oldest.packets[:0], slices.Grow(oldest.payloads[:0], frame.Bytes+len(frame.Packets)*(1+transport.MaxPadding))}
+	*f = PreparedFrame{
+		Frame: *frame, Last: frame.LastSeq(), Head: switching.HeadOf(frame), Tail: frame.Packets[len(frame.Packets)-1], original: frame,
+		packets: oldest.packets[:0], payloads: slices.Grow(oldest.payloads[:0], frame.Bytes+len(frame.Packets)*(1+transport.MaxPadding)),
+	}
 	room := f.payloads
 	for _, packet := range frame.Packets {
 		next := read(packet)
@@ -50,18 +61,38 @@ func (p *Prepared) Add(frame *media.Frame) {
 		next.payload = next.descriptor.Rewrite(room, payload, 0, 0)
 		end := len(next.payload) + transport.MaxPadding
 		f.packets, room = append(f.packets, next), room[end:end]
+		f.size, f.noted = f.size+len(next.payload), f.noted || next.noted
 	}
+}
+
+// After returns the frame that follows the one that ends at last, or nil.
+func (p *Prepared) After(last media.Seq) *PreparedFrame {
+	for i := len(p) - 1; i >= 0; i-- {
+		if f := &p[i]; f.Previous == last && f.original != nil {
+			return f
+		}
+	}
+	return nil
 }
 
 // packet returns the ith of a frame, or nil if that has not been prepared.
 func (p *Prepared) packet(frame *media.Frame, i int) *prepared {
 	for f := len(p) - 1; f >= 0; f-- {
-		if p[f].frame == frame {
+		if p[f].original == frame {
 			return &p[f].packets[i]
 		}
 	}
 	return nil
 }
 
-// Prefetch starts to load the newest frame.
-func (p *Prepared) Prefetch() { prefetch.Slice(p[len(p)-1].packets) }
+// Size is that of a frame's packets, before any padding.
+func (w *Writer) Size(f *PreparedFrame) int {
+	if !f.noted {
+		return f.size + len(f.packets)*(w.wire.headerLen+w.wire.overhead+transport.NetworkHeaders)
+	}
+	size := 0
+	for i, packet := range f.Packets {
+		size += w.wire.size(&record{packet: packet, descriptor: f.packets[i].descriptor}) + transport.NetworkHeaders
+	}
+	return size
+}

@@ -26,7 +26,6 @@ type Meter interface {
 	Sent(now mono.Time, number uint16, bytes int)
 	Arrived(number uint16, at time.Duration)
 	Lost(number uint16)
-	PrefetchReport(first uint16, count int)
 }
 
 // Writer numbers one viewer's packets, writes them to its link, and remembers them.

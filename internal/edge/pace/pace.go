@@ -74,6 +74,13 @@ func (p *Pacer) SetParent(parent *Link, id int32) {
 // Ready reports whether its own bucket lets a packet go.
 func (p *Pacer) Ready(now mono.Time) bool { return p.bucket.Ready(now.Add(p.burst)) }
 
+// Fits reports whether so many bytes could all go now, with no parent to ask.
+func (p *Pacer) Fits(now mono.Time, bytes int) bool {
+	after := p.bucket
+	after.Spend(now, bytes)
+	return p.parent == nil && after.Ready(now.Add(p.burst))
+}
+
 // Next is when to go on after Ready has said no.
 func (p *Pacer) Next(now mono.Time) mono.Time {
 	return max(p.bucket.Next().Add(-p.burst), now.Add(Step))

@@ -93,7 +93,6 @@ func (sub *Subscriber) reallocate(now mono.Time) {
 	sub.noteTroubles(now)
 	sub.wantOfSpeaker(speakerLayers)
 	sub.out.Expire(now)
-	sub.noteFootprint()
 }
 
 // settled reports whether the slot plays what was asked for, or all that the relay has the CPU for.

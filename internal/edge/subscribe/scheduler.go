@@ -14,7 +14,6 @@ import (
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 )
 
 // pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its
@@ -42,8 +41,7 @@ type Scheduler struct {
 	vacant      []int32
 	cursor      int
 	due         [pollBatch]int32
-	flushed     []int32         // by the last Poll
-	footprints  []prefetch.List // by place too
+	flushed     []int32 // by the last Poll
 
 	// HurriedUntil is the end of the last change of speaker that reached manyClients.
 	HurriedUntil mono.Time
@@ -81,7 +79,7 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 		place = int32(len(s.subscribers))
 		s.subscribers, s.wakes = append(s.subscribers, sub), append(s.wakes, mono.Never)
 		s.skews, s.sendBy = append(s.skews, skew{}), append(s.sendBy, mono.Never)
-		s.footprints, s.flushedAt = append(s.footprints, nil), append(s.flushedAt, 0)
+		s.flushedAt = append(s.flushedAt, 0)
 	}
 	s.flushedAt[place] = now
 	return place
@@ -118,11 +116,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		}
 	}
 	s.flushed = due
-	for i, place := range due {
-		if i == 0 {
-			s.footprints[place].Fetch()
-		}
-		s.fetchAhead(due[i:])
+	for _, place := range due {
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.flushedAt[place])))
 		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
 		next = min(next, s.wakes[place])
@@ -184,55 +178,4 @@ func (t *timer) wake(at mono.Time) {
 func (t *timer) ReallocateSoon(now mono.Time) {
 	t.reallocateAt = now
 	t.wake(now)
-}
-
-// usualFlush is about how many packets a flush with tiles sends.
-const usualFlush = 20
-
-// noteFootprint lists the memory that a flush to the client reads. It has left the caches since the last
-// flush, and to wait for it line by line would cost as much as to encrypt the packets.
-func (sub *Subscriber) noteFootprint() {
-	list := &sub.scheduler.footprints[sub.place]
-	*list = (*list)[:0]
-	prefetch.Add(list, &sub.timer)
-	prefetch.Add(list, &sub.handover)
-	prefetch.Add(list, &sub.out)
-	prefetch.Add(list, &sub.access)
-	prefetch.Add(list, &sub.showing)
-	prefetch.Add(list, &sub.arrivedAt)
-	prefetch.Add(list, &sub.preroll.source)
-	prefetch.AddSlice(list, sub.showing)
-	sub.out.Footprint(list)
-	for _, s := range sub.showing {
-		prefetch.Add(list, s)
-		if s.Target != media.NoLayer {
-			prefetch.Add(list, &s.cursor[s.Target])
-			prefetch.Add(list, &s.source.streams[s.Target].prepared)
-			s.source.streams[s.Target].Footprint(list)
-		}
-	}
-}
-
-// fetchAhead starts to load what the flushes after the first of places will read.
-func (s *Scheduler) fetchAhead(places []int32) {
-	if len(places) > 2 {
-		prefetch.Slice(s.footprints[places[2]])
-	}
-	if len(places) > 1 {
-		s.footprints[places[1]].Fetch()
-	}
-}
-
-// fetchFrames starts to load the newest frames of each slot, and the records that their packets will take.
-func (sub *Subscriber) fetchFrames() {
-	for _, s := range sub.showing {
-		if s.Playing != media.NoLayer && s.stream().Newest > s.Last {
-			s.source.streams[s.Playing].prepared.Prefetch()
-			s.stream().Prefetch()
-		}
-	}
-	sub.out.Prefetch()
-	if !sub.out.PausesTWCC {
-		sub.access.estimator.Prefetch(usualFlush)
-	}
 }

@@ -19,7 +19,6 @@ const lateAfter = 150 * time.Millisecond
 
 // flush sends a client all that is ready for it, and returns when to do so again if nothing new comes first.
 func (sub *Subscriber) flush(now mono.Time) mono.Time {
-	sub.fetchFrames()
 	sub.addSound(now)
 	if sub.access.thin() { // where video would hold sound up
 		sub.sendBatch(now)
@@ -50,7 +49,8 @@ func (sub *Subscriber) sendBatch(now mono.Time) {
 	if b.Empty() {
 		return
 	}
-	if sound := b.Send(now, &sub.out, fanout.Load{Limited: a.limited || a.stream != nil, Wide: a.wide(), Busy: cadence.busy, Short: cadence.short}); sound > 0 {
+	load := fanout.Load{Limited: a.limited || a.stream != nil, Wide: a.wide(), Busy: cadence.busy, Short: cadence.short, Reports: now >= sub.reportAt}
+	if sound := b.Send(now, &sub.out, load); sound > 0 {
 		a.pacer.Spend(now, sound)
 	}
 }
@@ -96,7 +96,7 @@ type round struct {
 	next     mono.Time // when to go on with what is left
 }
 
-// sendQueued is the loop by which all frames leave, and the resends that have had to wait. The slots queue by priority, and
+// sendQueued is the loop by which all frames but the steady ones leave, and the resends that have had to wait. The slots queue by priority, and
 // the first sends while the rates allow. It returns when to go on with what is left, or mono.Never.
 func (sub *Subscriber) sendQueued(now mono.Time) mono.Time {
 	a, scheduler, queue := &sub.access, sub.scheduler, &sub.scheduler.queue
@@ -105,8 +105,8 @@ func (sub *Subscriber) sendQueued(now mono.Time) mono.Time {
 	r.stalled = r.Limited && now.Sub(scheduler.flushedAt[sub.place]) > notice.ReviewInterval+reallocateSlack
 	slots := sub.scope(now, &r)
 	*queue = (*queue)[:0]
-	for rank, s := range slots {
-		if item, ready := r.place(now, s, int32(rank)); ready {
+	for rank := sub.sendSteady(now, slots, &r); rank < len(slots); rank++ {
+		if item, ready := r.place(now, slots[rank], int32(rank)); ready {
 			queue.Push(item)
 		}
 	}

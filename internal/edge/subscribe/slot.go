@@ -206,7 +206,11 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 }
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
-	s.Begin(s.stream(), frame, switched)
+	s.Begin(frame, switched)
+	s.noteBegun(now, switched)
+}
+
+func (s *slot) noteBegun(now mono.Time, switched bool) {
 	s.frameAt = now
 	s.shortfall.NoteFrame(now, switched, s.playsDue())
 }
@@ -215,15 +219,15 @@ func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
 func (s *slot) stream() *switching.Stream { return &s.source.streams[s.Playing].Stream }
 
 // commit is called as a frame's first packet leaves. Until then the frame can be dropped without a trace.
-func (s *slot) commit(now mono.Time) {
-	s.cursor[s.Playing] = cursor.Position{Origin: s.Head.Origin, At: now}
+func (s *slot) commit(now mono.Time, frame *media.Frame, head switching.Head) {
+	s.cursor[s.Playing] = cursor.Position{Origin: head.Origin, At: now}
 	s.Flat = s.source.streams[s.Playing].mayRest
-	s.NextFrame(now, s.Head.Start, s.Switched)
+	s.NextFrame(now, head.Start, s.Switched)
 	s.Switched, s.Parting = false, false
 	if s.Packets() == 0 { // a browser asks only for what is missing after the first packet that it got
-		s.sub.out.Pad(now, &s.Stream, s.Frame.Packets[0], 1, false)
+		s.sub.out.Pad(now, &s.Stream, frame.Packets[0], 1, false)
 	}
-	if s.Head.Key {
+	if head.Key {
 		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.Packets()
 		s.shortfall.NoteKeyframe(now)
 	}
@@ -233,22 +237,34 @@ func (s *slot) commit(now mono.Time) {
 func (s *slot) addPacket(now mono.Time) bool {
 	sub, frame := s.sub, s.Frame
 	if s.Sent == 0 {
-		s.commit(now)
+		s.commit(now, frame, switching.HeadOf(frame))
 	}
 	bytes := sub.scheduler.batch.Add(&sub.out, &s.Stream, frame, s.Sent, &s.source.streams[s.Playing].prepared)
-	sub.access.pacer.Spend(now, bytes)
-	sub.access.guard.left -= bytes - transport.NetworkHeaders
-	s.tail, s.chases, s.sentAt, s.Sent = frame.Packets[s.Sent], false, now, s.Sent+1
+	s.noteSent(now, frame.Packets[s.Sent], 1, bytes)
+	s.Sent++
 	if s.Sent < len(frame.Packets) {
 		return false
 	}
-	sub.access.pacer.EndFrame()
-	s.Frame, s.finishedAt, s.sentHigher = nil, now, s.Playing != protocol.Low
-	if now.Sub(frame.Ready) < staleAfter || s.stream().Newest <= s.Last {
+	s.Frame = nil
+	s.noteEnd(now, frame.Ready)
+	return true
+}
+
+// noteSent follows some packets of a frame, up to tail.
+func (s *slot) noteSent(now mono.Time, tail *media.Packet, packets, bytes int) {
+	s.sub.access.pacer.Spend(now, bytes)
+	s.sub.access.guard.left -= bytes - packets*transport.NetworkHeaders
+	s.tail, s.chases, s.sentAt = tail, false, now
+}
+
+// noteEnd follows the last packet of a frame that was ready at an instant.
+func (s *slot) noteEnd(now, ready mono.Time) {
+	s.sub.access.pacer.EndFrame()
+	s.finishedAt, s.sentHigher = now, s.Playing != protocol.Low
+	if now.Sub(ready) < staleAfter || s.stream().Newest <= s.Last {
 		s.timelyAt = now
 	}
 	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
-		sub.scheduler.higherAt = now
+		s.sub.scheduler.higherAt = now
 	}
-	return true
 }

@@ -141,10 +141,10 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 			scheduler.flushBy(now, place, tileDue)
 		}
 	}
-	if viewers <= 1 {
-		st.prepared = fanout.Prepared{} // or they would pin their packets
-	} else if !frame.Key() && frame.Bytes < feed.LargeFrame && !st.mayRest {
+	if viewers > 1 && frame.Bytes < feed.LargeFrame && !st.mayRest {
 		st.prepared.Add(frame)
+	} else {
+		st.prepared = fanout.Prepared{} // or they would pin their packets, and pass for the newest
 	}
 }
 
@@ -247,8 +247,7 @@ func (src *Source) DropStale(now mono.Time) {
 		st := &src.streams[layer]
 		behind := func(s subscription) bool { return s.slot.Playing == layer && s.slot.Frame != nil }
 		if len(st.Recent) > 0 && now.Sub(st.Recent[len(st.Recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.subscriptions, behind) {
-			st.Release()
-			st.prepared = fanout.Prepared{}
+			st.Recent, st.prepared = nil, fanout.Prepared{}
 		}
 	}
 }

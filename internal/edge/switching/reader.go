@@ -11,19 +11,18 @@ import (
 // Reader is a place in one layer of a source. Call Stop before its first use.
 type Reader struct {
 	Frame    *media.Frame // the one that has been begun, or nil between frames
-	Head     Head         // of Frame
 	Sent     int          // of Frame's packets
 	Last     media.Seq    // the end of the last frame that was begun
 	rejoinAt media.Seq    // a replay has only the lowest temporal layer before this
 
-	Playing  protocol.Layer // whose chain it follows, or media.NoLayer
-	Switched bool           // Frame does not follow the last that was sent or left out
-	Thins    bool           // it leaves out the highest temporal layer
-	lacks    levels         // the temporal layers of which it has left out a frame since it could start them
+	Playing   protocol.Layer // whose chain it follows, or media.NoLayer
+	Switched  bool           // Frame does not follow the last that was sent or left out
+	Thins     bool           // it leaves out the highest temporal layer
+	lacks     levels         // the temporal layers of which it has left out a frame since it could start them
+	overtaken bool           // Frame has taken another keyframe's place, so it gives way to none
 
 	// A slide's keyframe can take seconds to send. By then the cache has dropped the frames that follow it, so they are kept here.
 	following []*media.Frame
-	overtaken bool // Frame has taken another keyframe's place, so it gives way to none
 }
 
 // Switch changes to a layer, at a frame of its cache. Begin that frame next.
@@ -41,9 +40,8 @@ func (r *Reader) Stop() {
 }
 
 // Begin makes a frame the present one. switched says that it does not follow the last.
-func (r *Reader) Begin(st *Stream, frame *media.Frame, switched bool) {
-	described := st.describe(frame)
-	r.Frame, r.Head, r.Sent, r.Last, r.Switched = frame, described.head, 0, described.last, r.Switched || switched
+func (r *Reader) Begin(frame *media.Frame, switched bool) {
+	r.Frame, r.Sent, r.Last, r.Switched = frame, 0, frame.LastSeq(), r.Switched || switched
 }
 
 // Next returns the frame to begin after the last, or nil if the cache has lost it. The stream must have a newer one.
@@ -57,6 +55,11 @@ func (r *Reader) Next(st *Stream) (frame *media.Frame) {
 }
 
 func (r *Reader) takesAll() bool { return !r.Thins && r.lacks == 0 && r.Last >= r.rejoinAt }
+
+// Steady reports whether it is between frames, and takes the next as it comes. Setting Last then passes that frame.
+func (r *Reader) Steady() bool {
+	return r.Frame == nil && r.takesAll() && r.following == nil && !r.overtaken
+}
 
 // MidFrame reports whether a part of a frame has been sent.
 func (r *Reader) MidFrame() bool { return r.Frame != nil && r.Sent > 0 }

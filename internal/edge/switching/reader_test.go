@@ -2,11 +2,10 @@ package switching
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/cursor"
-	"trunkline/internal/edge/rewrite"
 	"trunkline/protocol"
 )
 
@@ -31,7 +30,7 @@ func cacheOf(script string) *Stream {
 func start(st *Stream) *Reader {
 	r := new(Reader)
 	r.Switch(st, protocol.Low, st.Recent[0])
-	r.Begin(st, st.Recent[0], true)
+	r.Begin(st.Recent[0], true)
 	return r
 }
 
@@ -41,7 +40,7 @@ func (r *Reader) readOn(st *Stream) (frames []media.Seq) {
 		if frame == nil {
 			break
 		}
-		r.Begin(st, frame, frame.Previous != r.Last)
+		r.Begin(frame, frame.Previous != r.Last)
 		frames = append(frames, r.Last)
 	}
 	return frames
@@ -79,27 +78,14 @@ func TestAKeyframeThatHasOvertakenAnotherIsSentWhole(t *testing.T) {
 	if newer != st.Recent[2] {
 		t.Fatal("the newer keyframe did not take the first one's place")
 	}
-	if r.Begin(st, newer, true); r.Overtake(cacheOf("KFKFK")) != nil {
+	if r.Begin(newer, true); r.Overtake(cacheOf("KFKFK")) != nil {
 		t.Error("it gave way to a third")
 	}
 }
 
-func TestEachFrameHasItsOwnHeadHoweverNewItIs(t *testing.T) {
-	st := cacheOf("KFFKFF")
-	var r Reader
-	for i, frame := range st.Recent {
-		packet := frame.Packets[0]
-		want := Head{cursor.OriginOf(packet), rewrite.StartOf(packet), packet.Key}
-		if r.Begin(st, frame, false); r.Head != want || r.Last != packet.Seq {
-			t.Errorf("frame %d has %+v and ends at %d, not %+v", i, r.Head, r.Last, want)
-		}
-	}
-}
-
-func TestAReleasedStreamGivesNoFrame(t *testing.T) {
-	st := cacheOf("KFF")
-	r := start(st)
-	if st.Release(); r.Next(st) != nil {
-		t.Error("it has kept one")
+func TestAReaderThatIsNearSkipsNoFrame(t *testing.T) {
+	st := cacheOf("K" + strings.Repeat("F", Near-1) + "K")
+	if got := start(st).readOn(st); len(got) != Near {
+		t.Errorf("it gave %v", got)
 	}
 }

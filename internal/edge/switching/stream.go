@@ -20,15 +20,14 @@ const (
 	LongestGap = 185 * time.Millisecond
 	// skipAhead is how many frames a reader must be behind a keyframe to leave them out.
 	skipAhead = 4
-	// latestFrames are seldom fewer than come between two flushes. No reader of them is far enough behind to skip ahead.
-	latestFrames = skipAhead - 1
+	// Near is how many frames a reader can be behind, and be sure to skip none.
+	Near = skipAhead
 )
 
 // Stream is the relay's cache of one layer.
 type Stream struct {
 	Recent   []*media.Frame
-	Newest   media.Seq            // the end of the last of Recent
-	latest   [latestFrames]latest // of Recent, the newest first
+	Newest   media.Seq // the end of the last of Recent
 	Thinning Thinning
 	temporal temporal
 }
@@ -37,16 +36,9 @@ type Stream struct {
 func (st *Stream) Update(recent []*media.Frame) (spare bool) {
 	frame := recent[len(recent)-1]
 	st.Recent, st.Newest = recent, frame.LastSeq()
-	st.noteLatest()
 	spare = st.temporal.note(frame)
 	st.Thinning = st.temporal.thinning()
 	return spare
-}
-
-// Release lets go of the frames.
-func (st *Stream) Release() {
-	st.Recent = nil
-	st.noteLatest()
 }
 
 // Measured reports whether the stream has had enough frames for Thinning to be known.
@@ -60,11 +52,6 @@ func (st *Stream) KeyAt() mono.Time { return st.temporal.keyAt }
 
 // after returns the frame to send after the one that ends at last, or nil if the cache has lost it.
 func (st *Stream) after(last media.Seq) *media.Frame {
-	for i := range st.latest {
-		if l := &st.latest[i]; l.frame != nil && l.previous == last {
-			return l.frame
-		}
-	}
 	var key *media.Frame
 	behind := 0
 	for i := len(st.Recent) - 1; i >= 0 && st.Recent[i].FirstSeq() > last; i-- {

@@ -7,7 +7,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/sys/prefetch"
 )
 
 // Formats are the payload types and header extensions of one direction.
@@ -40,8 +39,6 @@ type Link interface {
 	SendRTCP(packet []byte)
 	// Overhead is how many bytes protection adds to an RTP packet.
 	Overhead() int
-	// Footprint adds the memory that sending reads, so that it can be fetched ahead.
-	Footprint(*prefetch.List)
 }
 
 // Stream is a Link that measures its own line, and gives no transport-wide feedback. It gains nothing from GSO.

@@ -5,7 +5,6 @@ import (
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"
 )
@@ -88,7 +87,6 @@ type downlink struct {
 }
 
 func (d *downlink) Buffer() []byte                 { return d.buffer[:0] }
-func (d *downlink) Footprint(*prefetch.List)       {}
 func (d *downlink) Overhead() int                  { return 0 }
 func (d *downlink) SendRTP(header, payload []byte) { d.conn.sendDatagram(append(header, payload...)) }
 func (d *downlink) SendRTCP(packet []byte)         { d.conn.sendDatagram(packet) }

@@ -8,7 +8,6 @@ import (
 
 	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/rtc"
 )
 
@@ -207,6 +206,3 @@ func (r *Relay) add(start, rest []byte) {
 
 // Overhead is a packet's length.
 func (r *Relay) Overhead() int { return lengthSize }
-
-// Footprint implements the Link.
-func (r *Relay) Footprint(list *prefetch.List) { prefetch.Add(list, r) }
