@@ -25,6 +25,7 @@ type countingLink struct {
 func (l *countingLink) Buffer() []byte  { return l.buffer[:0] }
 func (l *countingLink) SendRTCP([]byte) {}
 func (l *countingLink) Overhead() int   { return tagLen }
+func (l *countingLink) Preload()        {}
 
 func (l *countingLink) SendRTP(header, payload []byte) {
 	l.arrivals.Record(uint16(l.packets), *l.at)

@@ -256,6 +256,7 @@ func (l *clearLink) Buffer() []byte                 { return l.buffer[:0] }
 func (l *clearLink) SendRTP(header, payload []byte) { l.rtp(append(header, payload...)) }
 func (l *clearLink) SendRTCP(packet []byte)         { l.rtcp(packet) }
 func (l *clearLink) Overhead() int                  { return tagLen }
+func (l *clearLink) Preload()                       {}
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.
 type camera struct {

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/preload"
 	"trunkline/protocol"
 )
 
@@ -102,6 +103,15 @@ func (l *Listener) Stop() {
 	if len(m.places) == 0 {
 		m.wantVoices()
 		m.mix = mix{}
+	}
+}
+
+// Preload reads the memory that Gather will.
+func (l *Listener) Preload() {
+	preload.Of(l)
+	preload.Slice(l.slots)
+	for i := range l.slots {
+		preload.Of(l.slots[i].had)
 	}
 }
 

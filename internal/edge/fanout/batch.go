@@ -24,7 +24,6 @@ type queued struct {
 	record
 	prepared *prepared // or nil
 	size     int
-	number   uint16 // once it has been remembered
 	// least is the smallest GSO batch that can take it before those after it in its lane, or zero if it waits for the next plan.
 	least int
 }
@@ -33,7 +32,6 @@ type queued struct {
 type lane struct {
 	stream     *Stream
 	start, end int
-	next       int // the end of those in the present GSO batch
 }
 
 // Empty reports whether there is nothing to send.
@@ -157,27 +155,19 @@ func (b *Batch) plan(left, worth int, sounds []audio.Packet) []gsoBatch {
 
 // sendVideo sends one GSO batch. It pads its last packet only if a shorter one is to follow.
 func (b *Batch) sendVideo(now mono.Time, w *Writer, gso gsoBatch, followed bool) {
-	// The history has left the CPU's cache, and sealing would wait for each line of it in turn. So all is remembered first.
 	for i := range b.lanes {
-		l := &b.lanes[i]
-		for l.next = l.start; l.next < l.end && b.packets[l.next].least >= gso.least; l.next++ {
-			q := &b.packets[l.next]
+		for l := &b.lanes[i]; l.start < l.end && b.packets[l.start].least >= gso.least; l.start++ {
+			next := &b.packets[l.start]
 			gso.packets--
 			if gso.packets > 0 || followed {
-				q.padding = uint16(transport.AllowedPadding(q.size, gso.size-q.size, w.wire.extends()))
+				next.padding = uint16(transport.AllowedPadding(next.size, gso.size-next.size, w.wire.extends()))
 			}
-			w.padCredit -= int(q.padding)
-			q.number = w.remember(now, l.stream, &q.record)
-		}
-	}
-	for i := range b.lanes {
-		for l := &b.lanes[i]; l.start < l.next; l.start++ {
-			q := &b.packets[l.start]
-			from := q.prepared
+			w.padCredit -= int(next.padding)
+			from := next.prepared
 			if from == nil {
-				from = new(read(q.packet))
+				from = new(read(next.packet))
 			}
-			w.count(now, q.number, w.write(l.stream, &q.record, from, q.number, 0))
+			w.send(now, l.stream, &next.record, from, 0)
 		}
 	}
 }

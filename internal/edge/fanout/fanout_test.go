@@ -46,6 +46,7 @@ func newViewer(extensions transport.Extensions) *viewer {
 func (v *viewer) Buffer() []byte                { return make([]byte, 0, 2048) }
 func (v *viewer) SendRTCP([]byte)               {}
 func (v *viewer) Overhead() int                 { return tagLen }
+func (v *viewer) Preload()                      {}
 func (v *viewer) Sent(mono.Time, uint16, int)   {}
 func (v *viewer) Arrived(uint16, time.Duration) { v.heard = append(v.heard, true) }
 func (v *viewer) Lost(uint16)                   { v.heard = append(v.heard, false) }

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/preload"
 	"trunkline/internal/webrtc/codec"
 )
 
@@ -112,6 +113,17 @@ func (h *history) get(number uint16) *record {
 // It leaves what the next keyframe will need. Call it now and then.
 func (w *Writer) Expire(now mono.Time) {
 	for w.history.dropPage(now.Add(-HistorySpan/2)) != nil { //nolint:revive // the call does the work
+	}
+}
+
+// Preload reads the memory beyond the Writer and its Link that a flush will use.
+func (w *Writer) Preload() {
+	if h := &w.history; h.held > 0 {
+		preload.Slice(h.pages[len(h.pages)-1][h.next%pageLen:])
+		preload.Of(h.pages[0]) // it is used again next
+	}
+	if w.Listener != nil {
+		w.Listener.Preload()
 	}
 }
 

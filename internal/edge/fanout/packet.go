@@ -72,14 +72,6 @@ func (w *wireFormat) size(r *record) int {
 
 // send numbers a new packet, remembers it and sends it. original is the number that a resend repeats.
 func (w *Writer) send(now mono.Time, s *Stream, r *record, from *prepared, original uint16) int {
-	number := w.remember(now, s, r)
-	bytes := w.write(s, r, from, number, original)
-	w.count(now, number, bytes)
-	return bytes
-}
-
-// remember gives a new packet its sequence number, and returns its transport-wide one.
-func (w *Writer) remember(now mono.Time, s *Stream, r *record) uint16 {
 	r.at, r.stream = now, s.index
 	if r.flags&onRTX != 0 {
 		r.seq = s.rtxSeq
@@ -95,15 +87,12 @@ func (w *Writer) remember(now mono.Time, s *Stream, r *record) uint16 {
 	}
 	number := w.history.add(r)
 	w.pause.note(number, w.PausesTWCC)
-	return number
-}
-
-// count follows a new packet of video.
-func (w *Writer) count(now mono.Time, number uint16, bytes int) {
+	bytes := w.write(s, r, from, number, original)
 	w.VideoBytes += bytes
 	if w.HasTWCC() && !w.PausesTWCC {
 		w.meter.Sent(now, number, bytes)
 	}
+	return bytes
 }
 
 // write builds a record's packet, hands it to the link, and returns its size.

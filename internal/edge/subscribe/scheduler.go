@@ -14,11 +14,15 @@ import (
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/preload"
 )
 
 // pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its
 // socket, so that a long fan-out neither skews send times nor keeps a sender waiting.
 const pollBatch = 24
+
+// preloadBatch is how many viewers' state is read together.
+const preloadBatch = 8
 
 // Scheduler decides when each of a shard's subscribers is flushed, and how much they may be sent for the CPU that there is.
 type Scheduler struct {
@@ -116,7 +120,10 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		}
 	}
 	s.flushed = due
-	for _, place := range due {
+	for i, place := range due {
+		if i%preloadBatch == 0 {
+			s.preload(due[i:min(i+preloadBatch, len(due))])
+		}
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.flushedAt[place])))
 		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
 		next = min(next, s.wakes[place])
@@ -125,6 +132,33 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		}
 	}
 	return next
+}
+
+// preload reads what some flushes will. It has left the CPU's caches since the last, and to wait for it line by line
+// would cost half as much as to encrypt the packets. Short loops let several viewers' reads overlap.
+func (s *Scheduler) preload(places []int32) {
+	for _, place := range places {
+		if link := s.subscribers[place].conn.Link; link != nil {
+			link.Preload()
+		}
+	}
+	for _, place := range places {
+		preload.Of(s.subscribers[place])
+	}
+	for _, place := range places {
+		sub := s.subscribers[place]
+		preload.Slice(sub.showing)
+		preload.Slice(sub.slots[:len(sub.showing)])
+	}
+	for _, place := range places {
+		sub := s.subscribers[place]
+		sub.out.Preload()
+		for _, slot := range sub.showing {
+			if slot.Playing != media.NoLayer {
+				preload.Of(&slot.cursor[slot.Playing])
+			}
+		}
+	}
 }
 
 // SendBy is the latest time for a Poll that keeps each limited access link at its rate, or mono.Never.

@@ -18,12 +18,10 @@ func (sub *Subscriber) sendSteady(now mono.Time, slots []*slot, r *round) int {
 	if r.Contended() || sub.clogged || sub.handover.given || sub.access.startup.basesOnly {
 		return 0
 	}
-	// The slots have left the CPU's cache since the last flush. In a loop of their own, all are waited for at once.
-	steady := 0
-	for steady < len(slots) && slots[steady].steady() {
-		steady++
-	}
-	for rank, s := range slots[:steady] {
+	for rank, s := range slots {
+		if !s.steady() {
+			return rank
+		}
 		st := &s.source.streams[s.Playing]
 		for st.Newest > s.Last && (!r.oneFrame || s.sentAt != now) {
 			if !sub.addWhole(now, s, st) {
@@ -31,7 +29,7 @@ func (sub *Subscriber) sendSteady(now mono.Time, slots []*slot, r *round) int {
 			}
 		}
 	}
-	return steady
+	return len(slots)
 }
 
 // addWhole adds a steady slot's next frame to the batch, and reports whether it could.

@@ -39,6 +39,8 @@ type Link interface {
 	SendRTCP(packet []byte)
 	// Overhead is how many bytes protection adds to an RTP packet.
 	Overhead() int
+	// Preload reads the memory that sending will, as package preload does.
+	Preload()
 }
 
 // Stream is a Link that measures its own line, and gives no transport-wide feedback. It gains nothing from GSO.

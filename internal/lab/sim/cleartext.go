@@ -88,5 +88,6 @@ type downlink struct {
 
 func (d *downlink) Buffer() []byte                 { return d.buffer[:0] }
 func (d *downlink) Overhead() int                  { return 0 }
+func (d *downlink) Preload()                       {}
 func (d *downlink) SendRTP(header, payload []byte) { d.conn.sendDatagram(append(header, payload...)) }
 func (d *downlink) SendRTCP(packet []byte)         { d.conn.sendDatagram(packet) }

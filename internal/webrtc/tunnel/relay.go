@@ -206,3 +206,6 @@ func (r *Relay) add(start, rest []byte) {
 
 // Overhead is a packet's length.
 func (r *Relay) Overhead() int { return lengthSize }
+
+// Preload implements the Link.
+func (r *Relay) Preload() {}

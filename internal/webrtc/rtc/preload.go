@@ -1,0 +1,9 @@
+package rtc
+
+import "trunkline/internal/sys/preload"
+
+// PreloadSending reads the memory that a relay uses to send media. The Conn must be Ready.
+func (c *Conn) PreloadSending() {
+	preload.Of(&c.path)
+	c.srtp.PreloadSending()
+}

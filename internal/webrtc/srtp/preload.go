@@ -1,0 +1,10 @@
+package srtp
+
+import "trunkline/internal/sys/preload"
+
+// PreloadSending reads the memory that ProtectRTP uses.
+func (c *Context) PreloadSending() {
+	preload.Of(&c.rtpOut)
+	preload.Slice(c.sent)
+	preload.Opaque(c.rtpOut.gcm)
+}
