@@ -159,7 +159,7 @@ func runFile(t *testing.T, path string) {
 		t.Fatal(err)
 	}
 	result := runWith(s, sim.Options{
-		Packed: *packed, Webhooks: strings.HasPrefix(filepath.Base(path), "webhooks-"),
+		Packed: *packed || strings.HasPrefix(filepath.Base(path), "packed-"), Webhooks: strings.HasPrefix(filepath.Base(path), "webhooks-"),
 		Moderated: strings.HasPrefix(filepath.Base(path), "rulings-"),
 	})
 	if failure := result.Failure(); failure != "" {

@@ -1,4 +1,4 @@
-# The gateway has so many clients that it wakes only every 12 ms, and its trunk is policed.
+# The gateway is busy, so it wakes only every 12 ms, and its trunk is policed.
 name: packed-gateway
 seed: 1
 duration: 12s
