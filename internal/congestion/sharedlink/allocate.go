@@ -67,6 +67,9 @@ func (a *allocator) allocate(now mono.Time, d *decision, u *Usage) {
 		raise = max(raise, 1)
 	}
 	before := a.loadAt(d.level, d.overhead, u.Viewers)
+	if a.steady != 0 && before < a.loadAt(BaseLevels, d.overhead, u.Viewers) { // withheld base layers wait for keyframes, and no higher one may pass them
+		raise = min(raise, BaseLevels)
+	}
 	if d.level > keep {
 		d.level, a.movedAt = keep, now
 	} else if d.level < raise && now.Sub(a.movedAt) >= raiseGap && (before < d.rate.Times(raiseShare-leastRaise) || int(raise) > int(d.level)) {
