@@ -119,8 +119,9 @@ func (w *Writer) Expire(now mono.Time) {
 // Preload reads the memory beyond the Writer and its Link that a flush will use.
 func (w *Writer) Preload() {
 	if h := &w.history; h.held > 0 {
-		preload.Slice(h.pages[len(h.pages)-1][h.next%pageLen:])
-		preload.Of(h.pages[0]) // it is used again next
+		used := int(h.next-1)%pageLen + 1
+		preload.Slice(h.pages[len(h.pages)-1][used:])
+		preload.Slice(h.pages[0][:used]) // the oldest is used next, and a flush takes about a page
 	}
 	if w.Listener != nil {
 		w.Listener.Preload()

@@ -2,7 +2,8 @@
 //
 // It keeps each client's view, slots and access link, and leaves the decisions and the writing to allocate, pace and fanout.
 // A new frame gives its viewers a time for a flush (source.go, cadence.go). That reviews the allocation if it is due (review.go),
-// and runs the one loop that sends frames (send.go). docs/architecture.md follows a packet, and a change of speaker, all the way.
+// and sends steady slots' frames whole (steady.go), and all else by one loop (send.go).
+// docs/architecture.md follows a packet, and a change of speaker, all the way.
 //
 // # Starting a slot
 //

@@ -33,7 +33,7 @@
 //	-run TestRulings            hosts and API callers rule under clocks up to 25 s off, and a fifth of their requests are held up
 //	-run TestWebhooks           short meetings, and a webhook whose receiver fails now and then
 //	-run TestScenario -scenario FILE
-//	    -packed                 relays act as if they had many clients, as those of even seeds do
+//	    -packed                 relays act as if they were busy, as those of even seeds do
 //	-run TestFigures -scenario FILE -seeds 1-5 -audience 0.02 -reports DIR
 //
 // A scenario file named rulings-* or webhooks-* runs in that mode.

@@ -37,7 +37,7 @@ type Options struct {
 	StallEvery time.Duration
 	// OverflowEvery, if set, is the mean time between the overflows of each client's socket. See overflow.
 	OverflowEvery time.Duration
-	// Packed has every relay save wakes and sends as one with many clients does, however few it has.
+	// Packed has every relay save wakes and sends as a busy one does, however little work it has.
 	Packed bool
 	// Moderated gives the relays their real ledgers and skewed clocks, and a meeting in which callers rule at random. See board.
 	Moderated bool

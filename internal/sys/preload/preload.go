@@ -28,6 +28,7 @@ func Opaque(value any) {
 //
 //go:noinline
 //go:norace
+//nolint:unparam // see above
 func read(start unsafe.Pointer, size uintptr) (sum byte) {
 	if start == nil || size == 0 {
 		return 0

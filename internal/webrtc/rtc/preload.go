@@ -7,3 +7,11 @@ func (c *Conn) PreloadSending() {
 	preload.Of(&c.path)
 	c.srtp.PreloadSending()
 }
+
+// PreloadFeedback reads the memory that a relay uses to take RTCP.
+func (c *Conn) PreloadFeedback() {
+	preload.Of(&c.path)
+	if c.srtp != nil {
+		c.srtp.PreloadFeedback()
+	}
+}

@@ -8,3 +8,9 @@ func (c *Context) PreloadSending() {
 	preload.Slice(c.sent)
 	preload.Opaque(c.rtpOut.gcm)
 }
+
+// PreloadFeedback reads the memory that UnprotectRTCP uses.
+func (c *Context) PreloadFeedback() {
+	preload.Slice(c.receivedRTCP.windows)
+	preload.Opaque(c.rtcpIn.gcm)
+}
