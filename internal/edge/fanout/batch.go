@@ -95,7 +95,7 @@ func (b *Batch) AddSound(now mono.Time, w *Writer, redundant bool) {
 func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 	sounds, worth := b.sounds, w.sendWorth(load)
 	for left := len(b.packets); left > 0; {
-		planned := b.plan(left, worth, sounds)
+		planned := b.plan(load.Busy && left == len(b.packets), worth, sounds)
 		for i, next := range planned {
 			left -= next.packets
 			if next.least < next.size && load.Busy && !load.Limited {
@@ -128,11 +128,12 @@ func (b *Batch) Send(now mono.Time, w *Writer, load Load) (soundBytes int) {
 
 // plan returns the GSO batches for the lanes' next packets, the largest first. A lane keeps its order, so a packet
 // is padded to any larger one behind it. Where that costs more than a send, the rest waits for the next plan.
-func (b *Batch) plan(left, worth int, sounds []audio.Packet) []gsoBatch {
+// A hasty plan, which is only for a Batch that is whole, first tries a single GSO batch.
+func (b *Batch) plan(hasty bool, worth int, sounds []audio.Packet) []gsoBatch {
 	b.planner.reset()
 	sounded, soundSize := max(0, len(sounds)-usualSends), largestOf(sounds)
-	if b.largest*len(b.packets)-b.bytes+sounded*max(0, b.largest-soundSize) <= worth && left == len(b.packets) { // no second send could pay
-		return b.planner.single(b.largest, left)
+	if hasty && b.largest*len(b.packets)-b.bytes+sounded*max(0, b.largest-soundSize) <= worth { // no second send could pay
+		return b.planner.single(b.largest, len(b.packets))
 	}
 	for _, l := range b.lanes {
 		packets := b.packets[l.start:l.end]

@@ -72,7 +72,7 @@ var mutants = []struct {
 		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrSuperseded"},
 	}},
 	{"a newcomer is told of the sources", "rejoin", audit.Resume3s, []edit{
-		{"edge/directory/meeting.go", "if mayKnowOf(e) {", "if false {"},
+		{"edge/directory/meeting.go", "if mb.Sees(e) && mayKnowOf(e) {", "if false {"},
 	}},
 	{"a relay starts from its log", "cluster-restart", audit.AcksSurvive, []edit{
 		{"store/quorum/node.go", "saved [][]byte) (*Node, error) {", "saved [][]byte) (*Node, error) { saved = nil"},
@@ -82,7 +82,7 @@ var mutants = []struct {
 	{"a relay listens on when a peer rejoins", "rejoin", audit.Resume3s, []edit{
 		// It is deaf to media only. The clients of one that hears nothing move away in time.
 		{"backbone/mesh/view.go", "type view struct {", "type view struct { deafUntil mono.Time"},
-		{"backbone/mesh/mesh.go", "arrived mono.Time, packet []byte) {", "arrived mono.Time, packet []byte) { if prefix, _ := wire.ParsePrefix(packet); now < m.deafUntil && (prefix.Type == wire.Media || prefix.Type == wire.Parity) { return }"},
+		{"backbone/mesh/mesh.go", "arrived mono.Time, packet []byte) {", "arrived mono.Time, packet []byte) { if prefix, _ := wire.ParsePrefix(packet); now < m.deafUntil && (prefix.Type == wire.Media || prefix.Type == wire.FEC) { return }"},
 		{"backbone/mesh/linker.go", "lk.upper.PeerUp(now, peer)", "lk.upper.PeerUp(now, peer); if !peer.OnTrunk() && lk.deafUntil == 0 && now.Sub(lk.awake) > 6e9 { lk.deafUntil = now.Add(5e9) }"},
 	}},
 	{"parity is rationed, and does not follow every packet", "rejoin", audit.OneCopy, []edit{
