@@ -31,7 +31,7 @@ func TestTheAudienceHasItsOwnControls(t *testing.T) {
 	t.Log("settings")
 	gil.press("Settings")
 	gil.Await("visible('#settings select').map(({ name }) => name).join() === 'output'")
-	gil.Expect("H G F ← →", "visible('#settings kbd').map(({ innerText }) => innerText).join(' ')")
+	gil.Expect("Ctrl+Shift+H G F ← →", "visible('#settings kbd').map(({ innerText }) => innerText).join(' ')")
 	gil.Screenshot("audience-settings")
 	gil.Do("(() => { const [list] = visible('#settings select'); list.selectedIndex = 2; window.chosen = list.value; list.onchange(); })()")
 	gil.fill("#settings .volume", "0.3")

@@ -15,14 +15,13 @@ const clip = `void (navigator.mediaDevices.getDisplayMedia = async (wishes) => {
 	return new MediaStream([...(wishes.audio ? out.stream.getTracks() : []), ...picture.getTracks()]);
 })`
 
-// ears has peaks() give the loudest sample on the left and on the right, of all voices on the page's later connections.
+// ears has peaks() give the loudest sample on the left and on the right, of all voices that the page later plays.
 const ears = `(() => {
-	const context = new AudioContext(), { addTransceiver } = RTCPeerConnection.prototype;
+	const context = new AudioContext(), { play } = HTMLMediaElement.prototype;
 	const splitter = new ChannelSplitterNode(context), sides = [0, 1].map((side) => splitter.connect(new AnalyserNode(context), side));
-	RTCPeerConnection.prototype.addTransceiver = function (kind, options) {
-		const added = addTransceiver.call(this, kind, options);
-		if (kind === "audio") (added.heard = context.createMediaStreamSource(new MediaStream([added.receiver.track]))).connect(splitter);
-		return added;
+	HTMLAudioElement.prototype.play = function () {
+		if (this.srcObject) (this.heard ??= context.createMediaStreamSource(this.srcObject)).connect(splitter);
+		return play.call(this);
 	};
 	const samples = new Float32Array(2048);
 	window.peaks = () => sides.map((side) => (side.getFloatTimeDomainData(samples), Math.max(...samples)));

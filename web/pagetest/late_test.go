@@ -34,7 +34,7 @@ func TestAPageThatMovesSaysHowLongItHasHadNoPicture(t *testing.T) {
 	ada.press("Turn camera on")
 	gil.Await("visible('#stage .playing').length")
 	gil.Do(`void ((send) => (WebSocket.prototype.send = function (text) {
-		const { type, quiet_ms } = JSON.parse(text);
+		const { type, quiet_ms } = typeof text === "string" ? JSON.parse(text) : {}; // a slow handshake leads to HTTPS
 		if (type === "join") window.joined ??= { quiet_ms, after: performance.now() };
 		send.call(this, text);
 	}))(WebSocket.prototype.send)`)

@@ -53,7 +53,7 @@ func TestTheAudienceTakesPartThroughACrash(t *testing.T) {
 	ada.tick("Send to the crew only")
 	ada.say("Two minutes left")
 	ada.reads("#chat", markup, "Two minutes left")
-	gil.Await("window.home = document.getElementById('relay').textContent.match(/^via (.*)/)?.[1]")
+	gil.Await("window.home = document.getElementById('relay').textContent.match(/^via ([^,]*)/)?.[1]")
 	c.Process(rig.Eval[string](gil.Tab, "home")).Kill()
 	gil.say("Still here")
 	ada.reads("#chat", markup, "Two minutes left", "Still here")
