@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -165,6 +166,8 @@ func TestBadJoinsForHTTPSAreRefused(t *testing.T) {
 			"whole packets":        {0, 9, 1},
 			"were not sent":        {0, 7, 3, 0, 9, 0, 0, 0, 0},
 			"only checks, reports": {0, 4, 0x80, 96, 0, 0},
+			"must be whole":        {},
+			"too many packets":     bytes.Repeat([]byte{0, 8, 0x80, 201, 0, 1, 0, 0, 0, 1}, 3000),
 		} {
 			line := cluster.Dial("east-1")
 			line.Must(protocol.Message{Type: protocol.Join, Token: cluster.Token("ana", token.Audience), HTTPS: good})

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"errors"
+	"time"
 
+	"trunkline/internal/base/ratelimit"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"
@@ -10,10 +12,19 @@ import (
 	"trunkline/protocol"
 )
 
+// A client may send 500 short packets a second, and four seconds of those at once. Each check costs the shard a write.
+const (
+	packetCost, byteCost = 2 * time.Millisecond, 10 * time.Microsecond
+	uplinkDepth          = 4 * time.Second
+)
+
+var errFlood = errors.New("too many packets came in binary messages")
+
 // tunnelled is the connection of a client whose media goes on its WebSocket.
 type tunnelled struct {
 	*tunnel.Relay           // nil until its first message
 	heard         mono.Time // or when it was attached
+	uplink        ratelimit.Bucket
 }
 
 // Tunnelled reports whether the client's media goes on its WebSocket.
@@ -53,7 +64,9 @@ func (c *Client) receiveTunnelled(message udp.Packet) {
 	t, now := c.tunnel, c.loop.now
 	var refusal error
 	err := tunnel.Split(message.Data, func(packet []byte) {
-		if rtcp, err := t.Receive(message.At, packet); err != nil {
+		if !t.uplink.Take(message.At, packetCost+byteCost*time.Duration(len(packet)), uplinkDepth) {
+			refusal = errFlood
+		} else if rtcp, err := t.Receive(message.At, packet); err != nil {
 			refusal = err
 		} else if rtcp != nil {
 			c.edge.ReceiveRTCP(now, rtcp)

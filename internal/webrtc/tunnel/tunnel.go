@@ -80,7 +80,7 @@ func Append(message, packet []byte) []byte {
 
 // Split hands over a message's packets, up to the first that is not whole.
 func Split(message []byte, handle func(packet []byte)) error {
-	for len(message) > 0 {
+	for first := true; first || len(message) > 0; first = false {
 		if len(message) < lengthSize {
 			return ErrMalformed
 		}
