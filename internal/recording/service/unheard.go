@@ -90,6 +90,9 @@ func (j *job) miss(missed recording.ByRelay) {
 // uncomparedOf has the last windows of another copy, by its last status, unless this one has taken all of that.
 func (j *job) uncomparedOf(other source) recording.Windows {
 	own := j.held.Load().Meta()
+	if stop := other.Meta.End.Time(); other.Meta.State == recording.Live && stop < recording.Forever { // it was still saving
+		return lastOf(stop)
+	}
 	if !other.holds() || other.Running == 0 && (own.Covers == nil || own.Taken[other.ID] == other.Meta.Digest) {
 		return nil
 	}
