@@ -2,7 +2,7 @@ package clientcore
 
 import (
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/prefetch"
+	"trunkline/internal/sys/preload"
 	"trunkline/internal/webrtc/rtc"
 )
 
@@ -15,18 +15,18 @@ func (c *Client) QuietUntil() mono.Time {
 	return c.due
 }
 
-// Footprint adds the memory that receiving media uses now, for a driver of many clients to prefetch.
-func (c *Client) Footprint(l *prefetch.List) {
-	prefetch.Add(l, &c.home)
-	prefetch.Add(l, &c.due)
+// Footprint adds the memory that receiving media uses now, for a driver of many clients to preload.
+func (c *Client) Footprint(l *preload.List) {
+	preload.Add(l, &c.home)
+	preload.Add(l, &c.due)
 	h := c.home
 	if h == nil || !h.connected {
 		return
 	}
-	prefetch.Add(l, h)
+	preload.Add(l, h)
 	if conn, ok := h.link.(*rtc.Conn); ok {
 		conn.ReceivingFootprint(l)
 	}
 	h.receiver.Footprint(l)
-	prefetch.AddSlice(l, h.sealed)
+	preload.AddSlice(l, h.sealed)
 }

@@ -142,7 +142,7 @@ func TestImpuritiesAreFound(t *testing.T) {
 
 // A check that ran the relay's own logic would share its mistakes.
 func TestTheAuditSharesNoLogicWithTheRelay(t *testing.T) {
-	shared := strings.Fields("base/wire base/media base/units sys/mono sys/prefetch sys/preload")
+	shared := strings.Fields("base/wire base/media base/units sys/mono sys/preload")
 	files, packages := parseTree(t)
 	for _, audit := range []string{"audit", "linkaudit", "oracle", "synth", "witness"} {
 		if packages["internal/lab/"+audit] == nil {

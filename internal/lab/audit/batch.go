@@ -27,7 +27,7 @@ func (b *Batch) Flush() {
 	var millis [len(b.samples)]float64
 	for i, sample := range b.samples[:b.held] {
 		millis[i] = Millis(sample.value)
-		sample.into.prefetch(millis[i])
+		sample.into.preload(millis[i])
 	}
 	for i, sample := range b.samples[:b.held] {
 		sample.into.Add(millis[i])

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"trunkline/internal/sys/prefetch"
+	"trunkline/internal/sys/preload"
 )
 
 // A bucket is the exponent and the top 8 mantissa bits of a float64, so it is under 0.4% wide.
@@ -46,9 +46,9 @@ func (d *Distribution) AddN(value float64, n int64) {
 
 func bucketOf(value float64) int { return int(math.Float64bits(value) >> bucketShift) }
 
-func (d *Distribution) prefetch(value float64) {
+func (d *Distribution) preload(value float64) {
 	if i := bucketOf(value) - d.First; uint(i) < uint(len(d.Buckets)) {
-		prefetch.Now(&d.Buckets[i])
+		preload.Of(&d.Buckets[i])
 	}
 }
 

@@ -66,11 +66,3 @@ func (a *agenda) first() mono.Time {
 
 // next is the member that has the soonest instant.
 func (a *agenda) next() int32 { return a.heap[0].member }
-
-// nextBut is the same among the others, if there are any.
-func (a *agenda) nextBut(member int32) int32 {
-	if a.next() != member {
-		return a.next()
-	}
-	return a.heap[a.soonestChild(0)].member
-}

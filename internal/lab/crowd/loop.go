@@ -34,9 +34,8 @@ type loop struct {
 	collector          *witness.Collector
 	timeline           audit.Timeline
 	members            []*member
-	footprints         []*footprint // theirs, to be found without touching them
-	agenda             agenda       // the members again, by when they are due
-	routine            agenda       // and by their next routine sweep, which waits while any is due
+	agenda             agenda // the members again, by when they are due
+	routine            agenda // and by their next routine sweep, which waits while any is due
 	offices            map[*cast.Office]*office
 	stopped            bool
 	virtual            *Virtual // nil on real sockets

@@ -1,9 +1,9 @@
 package feedback
 
-import "trunkline/internal/sys/prefetch"
+import "trunkline/internal/sys/preload"
 
 // Footprint adds the memory, outside a itself, that the arrivals of one usual report take.
-func (a *Arrivals) Footprint(l *prefetch.List) {
+func (a *Arrivals) Footprint(l *preload.List) {
 	const usual = 32
-	prefetch.AddSlice(l, a.ticks[:min(cap(a.ticks), usual)])
+	preload.AddSlice(l, a.ticks[:min(cap(a.ticks), usual)])
 }

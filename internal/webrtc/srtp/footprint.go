@@ -1,11 +1,11 @@
 package srtp
 
-import "trunkline/internal/sys/prefetch"
+import "trunkline/internal/sys/preload"
 
 // ReceivingFootprint adds the memory that UnprotectRTP and ProtectRTCP use.
-func (c *Context) ReceivingFootprint(l *prefetch.List) {
-	prefetch.Add(l, c)
-	prefetch.AddOpaque(l, c.rtpIn.gcm)
-	prefetch.AddSlice(l, c.received.windows)
-	prefetch.AddOpaque(l, c.rtcpOut.gcm)
+func (c *Context) ReceivingFootprint(l *preload.List) {
+	preload.Add(l, c)
+	preload.AddOpaque(l, c.rtpIn.gcm)
+	preload.AddSlice(l, c.received.windows)
+	preload.AddOpaque(l, c.rtcpOut.gcm)
 }
