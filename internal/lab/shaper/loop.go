@@ -20,6 +20,8 @@ const (
 	// lanPoll is how often a loop looks at other hosts' sockets when their network is the LAN. A packet
 	// counts as having come at the last look that found none, so any doubt is the lab's own lag.
 	lanPoll = 200 * time.Microsecond
+	// restingTurn is the least that a turn with packets lasts, if the shaper rests. It counts as lag.
+	restingTurn = 300 * time.Microsecond
 )
 
 // loop receives for some regions, and owns the paths into them. A packet enters its path at the
@@ -72,15 +74,17 @@ func newLoop(shaper *Shaper) (*loop, error) {
 }
 
 func (l *loop) run() {
-	for !l.shaper.stopping.Load() {
+	for rested := false; !l.shaper.stopping.Load(); {
 		deadline, before := min(l.inFlight.next(), l.flushPeers()), audit.Now()
 		if l.shaper.scenario.RealLAN && len(l.watched) > 0 {
 			deadline = min(deadline, before.Add(lanPoll))
 		}
-		if deadline != mono.Never {
+		if rested {
+			deadline = 0
+		} else if deadline != mono.Never {
 			deadline = audit.ToMono(deadline + tick - 1 - (deadline+tick-1)%tick)
 		}
-		ready := l.waiter.Wait(deadline)
+		ready, woke := l.waiter.Wait(deadline), audit.Now()
 		for _, p := range l.watched {
 			if !slices.Contains(ready, len(l.shaper.relays)+p.host) {
 				p.emptyAt = before
@@ -96,6 +100,10 @@ func (l *loop) run() {
 		}
 		l.unpack()
 		l.release()
+		rested = l.shaper.rests && len(ready) > 0
+		if rested {
+			rest(restingTurn - audit.Now().Sub(woke))
+		}
 	}
 }
 

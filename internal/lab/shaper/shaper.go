@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
@@ -29,8 +30,12 @@ import (
 	"trunkline/internal/sys/udp"
 )
 
-// coresPerLoop keeps the loops to a small part of the machine.
-const coresPerLoop = 4
+const (
+	// coresPerLoop keeps the loops to a small part of the machine.
+	coresPerLoop = 4
+	// A loop that rests carries so many senders times relays on under half a core.
+	streamsPerLoop = 720
+)
 
 // Shaper carries the packets between relays. Its methods may be called from any goroutine.
 type Shaper struct {
@@ -48,6 +53,7 @@ type Shaper struct {
 	heardAt       []atomic.Int64 // the same
 	onlyRegion    int            // of this host, in a scenario with more; else -1
 	loops         []*loop
+	rests         bool          // its loops are few and wake seldom, since a large crowd needs the cores
 	forgivenDrops atomic.Uint64 // those before Reset
 	stopping      atomic.Bool
 	running       sync.WaitGroup
@@ -94,6 +100,7 @@ func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, g
 		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)), ears: make([]atomic.Pointer[[]ear], len(listen)),
 	}
 	shaper.heardAt = make([]atomic.Int64, len(listen))
+	shaper.rests = group.Count() == 1 && !placement.Packed(s) && fleet.CrowdCores(s, placement) != fleet.Cores{}
 	shaper.Set(NormalConditions(s))
 	address := netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	if slices.ContainsFunc(listen, func(a netip.AddrPort) bool { return a.IsValid() && !a.Addr().IsLoopback() }) {
@@ -133,6 +140,9 @@ func (s *Shaper) open(address netip.Addr) error {
 	loops := runtime.NumCPU() / coresPerLoop
 	if s.placement.Packed(s.scenario) || s.onlyRegion >= 0 {
 		loops *= 2 // one keyframe for a large region takes a loop some milliseconds
+	} else if s.rests {
+		_, senders := s.scenario.Headcount()
+		loops = min(loops, max(2, (senders*len(s.relays)+streamsPerLoop-1)/streamsPerLoop))
 	}
 	for range min(len(s.scenario.Regions), max(1, loops)) {
 		loop, err := newLoop(s)

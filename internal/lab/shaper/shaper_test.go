@@ -27,14 +27,21 @@ type network struct {
 // The relays' hosts.
 var together, apart = []int{0, 0, 0, 0, 0}, []int{0, 1, 2, 3, 3}
 
-// eitherWay runs a test on one host, and on four.
+// eitherWay runs a test on one host, on four, and beside a crowd for which a large host's shaper rests.
 func eitherWay(t *testing.T, trunk string, test func(*testing.T, *network)) {
 	t.Run("together", func(t *testing.T) { test(t, startNetwork(t, together, trunk)) })
 	t.Run("apart", func(t *testing.T) { test(t, startNetwork(t, apart, trunk)) })
+	t.Run("resting", func(t *testing.T) {
+		test(t, startMeeting(t, together, "senders: {a: 1}, attendees: {a: 5000}", trunk))
+	})
 }
 
 func startNetwork(t *testing.T, homes []int, trunk string, keys ...string) *network {
-	plan, err := scenario.Parse("test.yaml", []byte(`{`+strings.Join(append(keys, ""), ", ")+`regions: {a: 2, b: 2, c: 1}, meetings: [{name: m, senders: {a: 1}}], trunks: [{between: [a, b], `+trunk+`}]}`))
+	return startMeeting(t, homes, "senders: {a: 1}", trunk, keys...)
+}
+
+func startMeeting(t *testing.T, homes []int, people, trunk string, keys ...string) *network {
+	plan, err := scenario.Parse("test.yaml", []byte(`{`+strings.Join(append(keys, ""), ", ")+`regions: {a: 2, b: 2, c: 1}, meetings: [{name: m, `+people+`}], trunks: [{between: [a, b], `+trunk+`}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,5 @@
+package shaper
+
+import "time"
+
+func rest(span time.Duration) { time.Sleep(span) }
