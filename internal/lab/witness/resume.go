@@ -194,7 +194,7 @@ func (j *judge) speakers(w window) []int {
 // throttled reports whether the attendee's relay, or the sender's, had the throttle's excuse for a slot.
 func (j *judge) throttled(sender int, w window) bool {
 	for _, relay := range []int{w.relays[0], w.relays[1], j.homeOf(sender, w.From)} {
-		if relay == Nowhere || !j.spent[relay].Touches(w.From, w.To) {
+		if relay == Nowhere || !j.spent[relay].Touches(w.From, w.To) || !j.hasNoRelief(relay, w) {
 			continue
 		}
 		deep := slices.ContainsFunc(j.timeline.Events, func(e audit.Event) bool {
@@ -206,6 +206,31 @@ func (j *judge) throttled(sender int, w window) bool {
 		}
 	}
 	return false
+}
+
+// hasNoRelief reports whether, at some instant, every other relay of a relay's region was throttled, out or full.
+// As in allFull, they count as full when the region has more attendees than they have places.
+func (j *judge) hasNoRelief(relay int, w window) bool {
+	region, each := j.cast.Relays[relay].Region, j.cast.Scenario.MaxAttendees
+	return slices.ContainsFunc(j.changes(w.From, w.To), func(at mono.Time) bool {
+		n, sound := j.conditions(at), 0
+		for other, r := range j.cast.Relays {
+			throttled := slices.ContainsFunc(j.timeline.Events, func(e audit.Event) bool {
+				return e.Kind == scenario.Throttle && e.InForce(at) && slices.Contains(slices.Concat(e.Sides...), r.Name)
+			})
+			if other != relay && r.Region == region && !throttled && !n.down[other] && !n.cutOff[other] {
+				sound++
+			}
+		}
+		return sound == 0 || each > 0 && sound*each < j.audienceOf(region)
+	})
+}
+
+func (j *judge) audienceOf(region int) (attendees int) {
+	for _, meeting := range j.cast.Meetings {
+		attendees += j.cast.Scenario.Audience(meeting.Meeting)[region]
+	}
+	return attendees
 }
 
 // spentTimes returns, by relay, when it was stopped for having used its whole quota and had sent no

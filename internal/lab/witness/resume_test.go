@@ -245,7 +245,7 @@ func TestWhatAThrottleExcuses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const end = 10 * time.Second
-			r := newRig(t, events(scenario.Event{Kind: scenario.Throttle, At: fault, Share: test.share, Sides: [][]string{{"west-1"}}}))
+			r := newRig(t, events(scenario.Event{Kind: scenario.Throttle, At: fault, Share: test.share, Sides: [][]string{{"west-1", "west-2"}}}))
 			v := r.watch(stage, tile)
 			r.play(v, 0, fault, stage, tile)
 			r.strike(0)
@@ -260,6 +260,41 @@ func TestWhatAThrottleExcuses(t *testing.T) {
 					m.Offered(offer(time.Duration(i)*frameTime, Want{2, protocol.High}, uint16(i), uint32(i)))
 				}
 			}
+			r.finish(end)
+			r.expect(audit.Resume3s, test.words...)
+		})
+	}
+}
+
+func TestAThrottleExcusesNothingWhileANeighbourHasRoom(t *testing.T) {
+	const end = 10 * time.Second
+	late := []string{"never played"}
+	for name, test := range map[string]struct {
+		other  scenario.Event
+		places int
+		words  []string
+	}{
+		"a sound neighbour":      {scenario.Event{Kind: scenario.Throttle, Sides: [][]string{{"east-1", "east-2"}}}, 0, late},
+		"with a place for all":   {scenario.Event{Kind: scenario.Hands}, 2, late},
+		"a full one":             {scenario.Event{Kind: scenario.Hands}, 1, nil},
+		"a throttled one":        {scenario.Event{Kind: scenario.Throttle, Sides: [][]string{{"west-2"}}}, 0, nil},
+		"one that has recovered": {scenario.Event{Kind: scenario.Throttle, Sides: [][]string{{"west-2"}}, Lasts: time.Second}, 0, late},
+		"a dead one":             {scenario.Event{Kind: scenario.Crash, Victim: "west-2"}, 0, nil},
+		"one that is cut off":    {scenario.Event{Kind: scenario.Isolate, Victim: "west-2"}, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.other.At = fault
+			r := newRig(t, func(s *scenario.Scenario) {
+				s.Events = []scenario.Event{{Kind: scenario.Throttle, At: fault, Share: 0.3, Sides: [][]string{{"west-1"}}}, test.other}
+				s.MaxAttendees = test.places
+			})
+			v := r.watch(stage, tile)
+			r.play(v, 0, fault, stage, tile)
+			r.strike(0)
+			r.strike(1)
+			v.Notice(at(fault), tile.Sender, protocol.Overloaded)
+			r.play(v, fault, end, stage)
+			r.timeline.Stops = []audit.Stop{{Relay: west1, Span: audit.Span{From: at(fault), To: at(end)}}}
 			r.finish(end)
 			r.expect(audit.Resume3s, test.words...)
 		})
