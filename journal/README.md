@@ -107,6 +107,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Who may see what](who-may-see-what.md) | Guests, published recordings, and an ending that spares invitations. |
 | [One client core](client-as-state-machine.md) | Applications, the lab and the simulator run the same state machine. |
 | [Failover](client-failover.md) | Dial relays in a stagger, and join only the first that answers. **Overturned in part** by the next page. |
+| [Leaving a slow relay](leaving-a-slow-relay.md) | One health value ranks a region's relays. Neighbours call a sick one's clients, which follow only if their own ping is late. |
 | [Silence and stutter](silence-and-stutter.md) | Silence starts a search and ends nothing. A relay that stutters notices that itself. |
 | [Leaving a draining relay](leaving-a-draining-relay.md) | The old relay plays each stream up to its next keyframe, and the new one starts there. |
 | [Failover in a browser](failover-in-a-browser.md) | Arriving media counts as a sign of life. **Overturned in part:** there is now a spare connection. |

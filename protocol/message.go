@@ -38,7 +38,7 @@ const (
 	Floor   Type = "floor"   // Source: who speaks now, absent when nobody does; Pinned if a host has put it there
 	Count   Type = "count"   // Count: the meeting's attendees
 	Status  Type = "status"  // Source, Layer being sent (absent for none), Thinned, Reason (absent when as asked)
-	Move    Type = "move"    // Reason, Company: resume on another relay; this one serves on meanwhile
+	Move    Type = "move"    // Reason, Company: resume on another relay; this one serves on meanwhile. On a spare, Relay is a neighbour that is silent or lags.
 	Stay    Type = "stay"    // takes a Move back: the relay is no longer stranded
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
 	Pong    Type = "pong"

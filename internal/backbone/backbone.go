@@ -69,7 +69,9 @@ type Config struct {
 	OnSender func(meeting, participant string, connected bool)
 	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
 	OnStranded func(bool)
-	Log        *slog.Logger
+	// OnSick, unless nil, names a neighbour whose clients should be called here.
+	OnSick func(relay string)
+	Log    *slog.Logger
 }
 
 // Backbone is a running cascade. Its methods may be called from any goroutine.
@@ -88,6 +90,8 @@ type Backbone struct {
 	marks    map[cluster.RelayID]uint8
 	taps     []*Tap
 	stranded bool
+	strain   func() (load float64, stopsPictures bool) // see WatchStrain
+	strainAt mono.Time
 	draining bool
 	waking   bool    // the floor has changed in this turn, so a wake-up follows each control packet
 	inputs   []input // trades places with inbox
@@ -98,6 +102,7 @@ type Backbone struct {
 
 	ready, drained, done chan struct{}
 	apart                atomic.Bool
+	recovering           atomic.Bool
 	company              atomic.Pointer[protocol.Company]
 	absence              atomic.Pointer[absence]
 }
@@ -313,6 +318,7 @@ func (b *Backbone) run(mono.Time) mono.Time {
 		}
 	}
 	clear(b.inputs)
+	b.readStrain(now)
 	deadline := b.node.Advance(now)
 	b.config.Loop.WakeBy(b.node.SendBy(now))
 	b.waking = false
@@ -342,6 +348,12 @@ func (b *Backbone) report(now mono.Time) {
 		b.stranded = stranded
 		b.config.OnStranded(stranded)
 	}
+	for _, sick := range b.node.Mesh.TakeCalls() {
+		if b.config.OnSick != nil {
+			b.config.OnSick(sick.Name)
+		}
+	}
+	b.recovering.Store(b.node.Mesh.Recovering(now))
 	b.apart.Store(b.node.Mesh.Apart())
 	closeIf(b.ready, b.node.Mesh.Joined(now))
 	closeIf(b.drained, b.draining && b.node.Mesh.Drained())

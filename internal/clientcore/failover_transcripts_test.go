@@ -21,7 +21,7 @@ type failoverTranscript struct {
 
 type failoverStep struct {
 	Set          map[string]condition
-	Tell         *protocol.Message
+	Tell, Call   *protocol.Message
 	AfterMs      int `json:"after_ms"`
 	State        state
 	Home, Spare  string
@@ -96,6 +96,9 @@ func (step *failoverStep) play(w *world) {
 	}
 	if step.Tell != nil {
 		w.tellHome(*step.Tell)
+	}
+	if step.Call != nil {
+		w.tell(w.client.spare.id, *step.Call)
 	}
 	if within := time.Duration(step.AfterMs) * time.Millisecond; step.Ended != "" {
 		w.wantRefused(within, step.Ended)

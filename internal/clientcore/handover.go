@@ -11,6 +11,7 @@ import (
 const (
 	// A draining relay has marksPatience and pongTrips round trips to give its marks. That covers a lost TCP segment.
 	marksPatience = 400 * time.Millisecond
+	stillPlaying  = 150 * time.Millisecond
 	// overlapSpan is the longest that it is then listened to: a wait at the keyframe gate, and a keyframe's round trip.
 	overlapSpan = 1600 * time.Millisecond
 )
@@ -28,7 +29,7 @@ func (c *Client) stepAside(advised bool, now mono.Time) (overlap bool) {
 		c.dropFormer(now)
 	}
 	h := c.home
-	if h == nil || h.told != draining && !advised || !h.connected || h.held || !c.config.receives() {
+	if h == nil || !c.playsOn(h, advised, now) || !h.connected || h.held || !c.config.receives() {
 		c.leaveHome(errMoved, now)
 		return c.former != nil
 	}
@@ -40,6 +41,11 @@ func (c *Client) stepAside(advised bool, now mono.Time) (overlap bool) {
 		c.config.Hooks.Disconnected(h.id, errMoved)
 	}
 	return true
+}
+
+// playsOn reports whether a home will serve until the next one can. A sick one is worth that only while its media still comes.
+func (c *Client) playsOn(h *home, advised bool, now mono.Time) bool {
+	return advised || h.told == draining || h.sick() && c.playout.Quiet(now) < stillPlaying
 }
 
 func (c *Config) receives() bool { return c.Slots+c.Voices > 0 }
@@ -57,6 +63,9 @@ func (c *Client) advanceHandover(now mono.Time) {
 	case f == nil && c.config.TokenAlone:
 		h.takeOver(nil, now)
 	case f == nil:
+		h.takeOver(c.playout.Marks(), now)
+	case h.connected && f.sick() && !c.config.TokenAlone: // its own marks are as good, and need no CPU of that relay
+		c.dropFormer(now)
 		h.takeOver(c.playout.Marks(), now)
 	case h.connected && !f.asked:
 		f.asked, f.until = true, now.Add(marksPatience+pongTrips*c.roundTrip)

@@ -76,7 +76,7 @@ func (h *home) deadline() mono.Time {
 	if !h.connected {
 		return min(h.liveness.deadline(), h.replyBy(), h.connectBy, h.pollAt, h.officeBy())
 	}
-	return min(h.liveness.deadline(), h.replyBy(), h.reviewAt)
+	return min(h.liveness.deadline(), h.replyBy(), h.reviewAt, cmp.Or(h.callDue, mono.Never))
 }
 
 // join makes an attempt the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
@@ -402,6 +402,7 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 			c.backoff.strike(now)
 			c.loseHome(err, now)
 		}
+		c.followCall(h, now)
 		c.followSilence(now)
 	}
 }

@@ -45,6 +45,7 @@ type liveness struct {
 	steppedAt  mono.Time // zero unless a probe waits for its answer
 	patience   time.Duration
 	pinged     bool      // and the WebSocket has delivered nothing since. More pings would only put pongs ahead of notices.
+	callDue    mono.Time // see takeCall; zero unless a call waits for a pong
 	checkAt    mono.Time // of the last ICE check
 	unanswered int       // ICE checks since the last response
 	reviewAt   mono.Time // of the next periodic check

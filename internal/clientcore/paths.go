@@ -67,6 +67,7 @@ func (c *Client) notePathOf(h *home, message *protocol.Message, now mono.Time) {
 		p.strained = message.Reason == protocol.Overloaded || p.strained && message.Reason != ""
 	}
 	if message.Type == protocol.Pong && p.awaitsPong {
+		h.callDue = 0
 		p.awaitsPong, p.pongTook = false, min(now.Sub(p.pingAt), maxRoundTrip)
 		c.countPong(h, now)
 		h.noteCounts(message.Packets, now)

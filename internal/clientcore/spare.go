@@ -17,6 +17,7 @@ var errNotSpare = errors.New("the connection is no longer wanted in reserve")
 type spare struct {
 	attempt            // its id is zero while there is none
 	reserved bool      // the relay has agreed to keep it
+	called   bool      // and has just been heard
 	due      mono.Time // to dial, or to give up; zero if that is not planned yet
 	failures int
 }
@@ -67,6 +68,8 @@ func (c *Client) handleSpareMessage(message *protocol.Message, now mono.Time) {
 		c.transport.SendMessage(s.id, &protocol.Message{Type: protocol.Reserve, ID: 1, Token: c.config.Token, Resume: c.resume})
 	case message.Type == protocol.Ack && s.hello != nil:
 		s.reserved, s.failures = true, 0
+	case message.Type == protocol.Move:
+		c.takeCall(message, now)
 	case message.Reason != "":
 		c.failSpare(refusalOf(message))
 	}
@@ -97,14 +100,14 @@ func (c *Client) reviewSpare() {
 // useSpare makes the spare a search's first attempt. After a home that has closed, it is joined at once. A home that is
 // only silent may be behind a fault of the client's own line, so the spare must first answer a ping.
 func (c *Client) useSpare(now mono.Time) {
-	s, first := &c.search, c.spare.attempt
-	if !c.spare.reserved || c.served() {
+	s, first, called := &c.search, c.spare.attempt, c.spare.called
+	if !c.spare.reserved || c.served() && !c.home.sick() {
 		c.dropSpare(errNotSpare)
 		return
 	}
 	c.spare, first.dialed = spare{}, now
 	s.attempts, s.tried, s.nextDial = append(s.attempts, first), append(s.tried, first.relay.URL), now.Add(stagger+first.took/helloTrips)
-	if c.home != nil {
+	if c.home != nil && !called {
 		c.transport.SendMessage(first.id, &protocol.Message{Type: protocol.Ping})
 		return
 	}

@@ -22,6 +22,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/config/certs"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/feed"
 	holds "trunkline/internal/hold/service"
 	"trunkline/internal/membership"
@@ -208,7 +209,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
 		Layout: linked.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
-		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
+		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, OnSick: r.callClientsOf, Log: r.log,
 		OnSender: r.visits.NoteSender,
 	})
 	if err != nil {
@@ -226,6 +227,8 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	if err != nil {
 		return fmt.Errorf("open the media port: %w", err)
 	}
+
+	b.WatchStrain(func() (float64, bool) { return r.shards.Load(), r.shards.Shed() >= shedding.SomeTiles })
 
 	r.surveyor = newSurveyor(self, identity, r.shards.Addr().Addr())
 	r.whereabouts.Store(r.surveyor.survey())
@@ -270,7 +273,7 @@ func (r *Relay) reach() signalling.Reach {
 	if !isClosed(b.Ready()) {
 		return signalling.Reach{Starting: true, OutOfTouch: !r.inTouch(), Company: b.Company()}
 	}
-	return signalling.Reach{Apart: b.Apart(), OutOfTouch: !r.inTouch(), Company: b.Company()}
+	return signalling.Reach{Apart: b.Apart(), Recovering: b.Recovering(), OutOfTouch: !r.inTouch(), Company: b.Company()}
 }
 
 func (r *Relay) reaches(id cluster.RelayID) bool {
@@ -283,6 +286,14 @@ func (r *Relay) setStranded(stranded bool) {
 	r.stranded = stranded
 	r.mu.Unlock()
 	r.tellStranded()
+}
+
+func (r *Relay) callClientsOf(relay string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.signalling != nil {
+		r.signalling.CallClientsOf(relay)
+	}
 }
 
 func (r *Relay) tellStranded() {

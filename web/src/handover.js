@@ -5,6 +5,8 @@ import { sleep } from "./async.js";
 
 /** How long a draining relay has to give its marks, in milliseconds. It covers a lost TCP segment on a long way. */
 const marksPatience = 800;
+/** A sick one may take seconds, and plays badly meanwhile. */
+const sickPatience = 150;
 /** The longest that it is then listened to: a wait for a keyframe, and that keyframe's round trip. */
 const overlapSpan = 1600;
 
@@ -27,7 +29,7 @@ export class Handover {
   async finish(next) {
     this.asked = true;
     this.silence();
-    const reply = await Promise.race([this.former.door.line.request({ type: "hand_over" }).catch(() => undefined), sleep(marksPatience)]);
+    const reply = await Promise.race([this.former.door.line.request({ type: "hand_over" }).catch(() => undefined), sleep(this.former.sick ? sickPatience : marksPatience)]);
     /** @type {Mark[]} */
     const marks = reply?.marks ?? [];
     this.#awaited = marks.filter(({ playing }) => playing).map(({ source }) => source);

@@ -22,6 +22,10 @@ const officePatience = 1200;
 /** A viewer that can turn to HTTPS gives ICE this long and `hurriedTrips` round trips, and the whole handshake twice that. */
 const hurriedPatience = 800;
 const hurriedTrips = 3;
+/** With a round trip, this is longer than a relay that has CPU takes to answer a ping. */
+const callPatience = 40;
+/** A sick relay is worth listening to during a move only if a frame has come this lately. */
+const stillPlaying = 150;
 const shortStay = 30_000;
 
 /** The one relay that a client has joined, or is joining. */
@@ -38,6 +42,8 @@ export class Home {
   thin = false;
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
+  /** A neighbour has called the client away, and its ping has had no answer in time. */
+  called = false;
   /** Its WebSocket works, and its media does not get through. */
   blocked = false;
   /** Once it has answered the join, it takes requests. */
@@ -64,6 +70,7 @@ export class Home {
   #planned;
   #timer = setInterval(() => this.#check(), checkEvery);
   #frameAt = 0;
+  #weighsCall = false;
   /** What the client may not send. @type {SentKind[]} */
   #withheld = [];
   #rehearses = false;
@@ -84,7 +91,7 @@ export class Home {
    * @param {() => void} onchange Called when `state` may have changed.
    */
   constructor(door, transport, previous, onmessage, onchange) {
-    this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
+    this.#silences = (previous?.silent || previous?.called) && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
     this.#planned = Boolean(previous?.parting);
     if (previous) previous.#ignore();
     this.#liveness = new Liveness(this.#silences);
@@ -151,7 +158,12 @@ export class Home {
 
   /** It will play on while the client joins the next. */
   get lingers() {
-    return this.#told === "draining" || Boolean(this.successor);
+    return this.#told === "draining" || Boolean(this.successor) || (this.sick && performance.now() - this.#frameAt < stillPlaying);
+  }
+
+  /** It is to be left for any other relay, since it lags, stalls or has bad links. */
+  get sick() {
+    return this.#told === "stranded" && this.company.relays === 0 && this.company.regions > 0;
   }
 
   /** Whether the person is in the meeting, as far as they need to know. */
@@ -194,6 +206,20 @@ export class Home {
   /** Has a join given up as soon as its media is late, while the relay answers pings. */
   hurry() {
     this.#hurriedFor = 0;
+  }
+
+  /** Takes a neighbour's word that this relay is sick. That cannot tell a partition from sickness, so a prompt pong outweighs it. */
+  async weighCall() {
+    const { line } = this.door;
+    if (this.#weighsCall || this.state !== "settled" || line.parting) return;
+    this.#weighsCall = true;
+    const patience = callPatience + this.#liveness.extra + (Number.isFinite(line.roundTrip) ? line.roundTrip : 0);
+    const late = await Promise.race([line.ping(), sleep(patience).then(() => true)]);
+    this.#weighsCall = false;
+    if (!late || this.state !== "settled" || line.parting) return;
+    this.called = true;
+    this.#noteStanding({ type: "move", reason: "stranded", company: { relays: 0, regions: 1 } });
+    this.#onchange();
   }
 
   /** Counts a frame as a sign of life. */

@@ -112,7 +112,7 @@ export class Session {
     this.#fallback = new Fallback(owner.transport, owner.receives);
     relays.needsHTTPS = () => this.#fallback.tunnels(owner.tracks.size > 0);
     this.#search = new Search(relays);
-    this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }));
+    this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }), () => void this.home?.weighCall());
     this.#tokens = tokens;
     this.#owner = owner;
     this.#orders.onholdended = (ended) => owner.onmessage(ended);
@@ -245,8 +245,8 @@ export class Session {
       this.#relays.block(this.home.door);
     }
     const spare = this.#spare.take();
-    if (spare && this.home?.cause) return this.#join(spare, mayRetry);
-    if (!this.home?.silent) spare?.line.close();
+    if (spare && (this.home?.cause || this.home?.called)) return this.#join(spare, mayRetry);
+    if (!this.home?.silent && !this.home?.sick) spare?.line.close();
     if (this.home?.successor) return this.#join(this.home.successor, mayRetry);
     if (this.home?.silent && !this.home.transport.passage.failedLate) this.#relays.shun(this.home.door);
     const { signal } = (this.#round = new AbortController());

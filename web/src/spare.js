@@ -14,6 +14,7 @@ export class Spare {
   #relays;
   #search;
   #credentials;
+  #oncall;
   /** @type {Door | undefined} */
   #door;
   /** The home for which one is being kept. @type {Door | undefined} */
@@ -24,8 +25,10 @@ export class Spare {
    * @param {Relays} relays
    * @param {Search} search
    * @param {() => {token: string, resume: string}} credentials
+   * @param {() => void} oncall Called when the spare's relay says that the home is silent or lags.
    */
-  constructor(relays, search, credentials) {
+  constructor(relays, search, credentials, oncall) {
+    this.#oncall = oncall;
     this.#relays = relays;
     this.#search = search;
     this.#credentials = credentials;
@@ -41,9 +44,10 @@ export class Spare {
       await sleep(pause * 2 ** Math.min(failures, mostDoublings) * (1 + Math.random()));
       const door = await this.#search.spareFor(home, signal);
       const reserved = await door?.line.request({ type: "reserve", ...this.#credentials() }).catch(() => undefined);
-      if (reserved && !signal.aborted) {
+      if (door && reserved && !signal.aborted) {
+        door.line.onmessage = ({ type, relay }) => type === "move" && relay?.name === home.relay.name && !signal.aborted && this.#oncall();
         [this.#door, failures] = [door, 0];
-        await door?.line.closed.promise;
+        await door.line.closed.promise;
         if (signal.aborted) return; // it has been taken
         this.#door = undefined;
       }

@@ -27,12 +27,15 @@ function set(world, conditions, changes) {
   world.cut(({ relay }) => world.down.includes(relay.name));
 }
 
+const spareOf = (world) => [...world.sockets].find((socket) => socket.reserved && socket !== world.held.socket);
+
 async function play(world, session, step, where) {
   Object.assign(world, { requests: [], dials: [] });
   if (step.tell) world.held.socket.tell(step.tell);
+  if (step.call) spareOf(world).tell(step.call);
   await world.pass(step.after_ms);
   const joins = world.requests.filter(({ type }) => type === "join");
-  const spare = [...world.sockets].find((socket) => socket.reserved && socket !== world.held.socket);
+  const spare = spareOf(world);
   const got = {
     state: session.state,
     home: world.meeting.relay?.name.slice(0, step.home?.length),

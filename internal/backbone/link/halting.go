@@ -34,6 +34,15 @@ func (l *Link) SetHalting(now mono.Time, halts bool) {
 // Quiet reports whether the peer has been silent for so long that the link may be about to end.
 func (l *Link) Quiet(now mono.Time) bool { return now.Sub(l.heard) > l.lease()*2/5 }
 
+// Overdue reports whether the peer has missed a heartbeat, and had the time for another. It goes by no lease.
+func (l *Link) Overdue(now mono.Time) bool {
+	beat := LocalHeartbeat
+	if l.rests(now) {
+		beat = l.stretch(beat)
+	}
+	return l.heard != 0 && now.Sub(l.heard) >= beat+LocalHeartbeat*3/2
+}
+
 func (l *Link) lease() time.Duration {
 	if l.pulse.halting.self || l.pulse.halting.peer {
 		return HaltingLease

@@ -24,26 +24,26 @@ const (
 	justWoken faults = 1 << iota
 	// badLAN: none of its links in the region is good, and no relay stands out as the cause. Only the operator can act on that.
 	badLAN
-	// readsLate: packets lie long in its link socket. See arrears.
+	// readsLate: packets lie long in its link socket.
 	readsLate
 	// greyTrunks: it is grey across trunks only, or its region cannot spare it.
 	greyTrunks
-	// stutters: its process is stopped again and again. See stutter.
+	// stutters: it is stopping.
 	stutters
 	// deaf: it runs, and hears nobody. See silence.
 	deaf
 	// greyLinks: its links are much worse than its neighbours' others. See judgeLinks.
 	greyLinks
-	// stuttersAlone: it stutters, and its neighbours do not.
-	stuttersAlone
+	// straggles: it lags or is stopping, and its neighbours are much better. See rank.
+	straggles
 )
 
 // What follows from the faults. Nothing else in the mesh looks at their evidence.
 const (
-	yieldsTrunks = greyTrunks | greyLinks | stutters
+	yieldsTrunks = greyTrunks | greyLinks | stutters | straggles
 	repelsTrees  = readsLate | stutters
-	losesClients = deaf | greyLinks | stuttersAlone
-	lastResort   = justWoken | greyLinks | stuttersAlone
+	losesClients = deaf | greyLinks | straggles
+	lastResort   = justWoken | greyLinks | straggles
 )
 
 func (f faults) any(of faults) bool { return f&of != 0 }
@@ -55,6 +55,7 @@ var faultWords = []struct {
 	begins, ends string
 }{
 	{stutters, inspect.Stutters, "this relay's process keeps being stopped, so others should take its clients and trunks: check its CPU and memory", "this relay's process runs steadily again"},
+	{straggles, inspect.Lags, "this relay lags and its neighbours do not, so they take its clients and trunks: check its CPU", "this relay keeps up again"},
 	{greyLinks, inspect.Grey, "this relay's links are much worse than its neighbours', so others take its clients and trunks: check its network", "this relay takes clients again"},
 	{greyTrunks, inspect.GreyTrunks, "this relay's links are much worse than its neighbours', so others take its trunks: check its network", "this relay takes trunks again"},
 	{readsLate, inspect.ReadsLate, "this relay reads its links late, so trees go round its trunks if they can: check its CPU", "this relay reads its links in time again"},
@@ -72,10 +73,10 @@ type verdict struct {
 // The election, the adverts and the relay's standing go by its verdict alone.
 type detector struct {
 	verdict
-	stutter      stutter
-	silence      silence
-	socketDelay  socketDelay
-	startupProbe startupProbe
+	lag     lag
+	rank    rank
+	silence silence
+	survey  survey
 
 	accused      places // the gateways that this relay has found stopped
 	accusedUntil mono.Time
@@ -90,32 +91,31 @@ func (h *health) detect(now mono.Time, gap time.Duration) {
 	}
 	h.watchWaits(now)
 	h.stretchLinks(now, now) // new links too
-	d.stutter.follow(now, gap, h.peers)
+	d.lag.follow(now, gap)
 	d.silence.follow(now, gap, h.peers)
-	d.socketDelay.lasting(now, d.stutter.halts)
-	h.startupProbeLinks(now)
-	if found := d.findFaults(now, len(h.roster.byID) > 1); found != d.faults {
+	h.surveyLinks(now)
+	h.judge(now)
+	if found := d.findFaults(now); found != d.faults {
 		changed := found ^ d.faults
 		d.faults, h.changed = found, h.changed || changed.any(yieldsTrunks|repelsTrees)
 		h.logFaults(changed)
 	}
 }
 
-// findFaults is told whether the cluster has any other relay.
-func (d *detector) findFaults(now mono.Time, others bool) (found faults) {
+func (d *detector) findFaults(now mono.Time) (found faults) {
 	add := func(fault faults, holds bool) {
 		if holds {
 			found |= fault
 		}
 	}
-	add(justWoken, d.stutter.wokeAt != 0 && now.Sub(d.stutter.wokeAt) < meetCluster)
-	add(badLAN, d.startupProbe.lan.bad)
-	add(readsLate, now < d.socketDelay.until)
-	add(greyTrunks, d.startupProbe.probation.fault != 0 && !d.startupProbe.replaced)
-	add(stutters, d.stutter.since != 0)
+	add(justWoken, d.lag.wokeAt != 0 && now.Sub(d.lag.wokeAt) < meetCluster)
+	add(badLAN, d.survey.lan.bad)
+	add(readsLate, now < d.lag.starvedUntil)
+	add(greyTrunks, d.survey.probation.fault != 0 && !d.survey.replaced)
+	add(stutters, d.rank.health == stopping)
 	add(deaf, d.silence.deaf)
-	add(greyLinks, d.startupProbe.replaced)
-	add(stuttersAlone, others && d.stutter.alone(now))
+	add(greyLinks, d.survey.replaced)
+	add(straggles, d.rank.out && d.rank.health >= lagging)
 	return found
 }
 
@@ -135,12 +135,14 @@ func (d *detector) evidence(fault faults) string {
 	switch fault {
 	case stutters:
 		return "its process keeps being stopped"
+	case straggles:
+		return "packets wait for it most of the time, and not for its neighbours"
 	case readsLate:
 		return "packets wait for over " + longestQueue.String() + " in its link socket"
 	case badLAN:
-		return "all its links inside the region are bad: " + d.startupProbe.lan.links.String()
+		return "all its links inside the region are bad: " + d.survey.lan.links.String()
 	default:
-		return "its links are much worse than its neighbours': " + d.startupProbe.probation.links.String()
+		return "its links are much worse than its neighbours': " + d.survey.probation.links.String()
 	}
 }
 

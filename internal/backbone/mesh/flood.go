@@ -60,6 +60,8 @@ type status struct {
 	accused   places
 	draining  bool
 	grey      bool // by its neighbours' votes, whether or not it may leave
+	health    Health
+	crowded   bool // whatever else it is
 	busy      bool // with media on a trunk
 	crossings []crossing
 	doubted   bool // its origin may have restarted since
@@ -129,7 +131,8 @@ func (v *view) doubt(relay *Relay) {
 }
 
 func (h *health) ownStatus() status {
-	own := status{draining: h.Draining(), grey: h.detector.startupProbe.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
+	own := status{draining: h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
+	own.health, own.crowded = h.detector.rank.health, h.lastSettle < h.detector.lag.until[crowded] && !h.detector.lag.rationed()
 	for _, peer := range h.peers {
 		if peer.greeted {
 			theirs := &peer.theirs

@@ -14,8 +14,9 @@ import (
 // nobody, and where all links are equally bad nobody stands out.
 const (
 	// A link is bad if it loses greyLoss more than is usual, or its round trip is greyDelay longer.
-	greyLoss  = 0.03
-	greyDelay = 40 * time.Millisecond
+	greyLoss   = 0.03
+	greyDelay  = 40 * time.Millisecond
+	grossDelay = 6 * greyDelay
 	// A relay is grey once the votes have been against it in greyRounds more rounds than not.
 	greyRounds = 8
 	// It is well again once they have not been for leastProbation. That doubles at each relapse within relapseSpan, up to mostProbation.
@@ -77,19 +78,18 @@ func judgeLinks(region, trunks votes) (faults, []quality) {
 
 // probation steadies what judgeLinks finds.
 type probation struct {
-	fault    faults
-	links    quality // that showed it last
-	foundAt  mono.Time
-	worse    int // rounds that have found worse than fault, less those that have not
-	length   time.Duration
-	healedAt mono.Time
+	fault   faults
+	links   quality // that showed it last
+	foundAt mono.Time
+	worse   int // rounds that have found worse than fault, less those that have not
+	spell
 }
 
 func (p *probation) follow(now mono.Time, found faults, links []quality) {
 	if found <= p.fault {
 		p.worse = max(0, p.worse-1)
 	} else {
-		p.worse++
+		p.worse += weigh(found, links)
 	}
 	if p.worse >= greyRounds {
 		p.begin(now, found)
@@ -99,17 +99,21 @@ func (p *probation) follow(now mono.Time, found faults, links []quality) {
 	case found >= p.fault:
 		p.foundAt, p.links = now, median(links)
 	case now.Sub(p.foundAt) >= p.length:
-		p.fault, p.foundAt, p.healedAt = found, now, now
+		p.fault, p.foundAt, p.endedAt = found, now, now
 	}
 }
 
+// weigh is how many rounds one counts for. A round trip that long inside a region is no chance.
+func weigh(found faults, links []quality) int {
+	if found == greyLinks && median(links).rtt >= grossDelay {
+		return greyRounds / 2
+	}
+	return 1
+}
+
 func (p *probation) begin(now mono.Time, fault faults) {
-	switch {
-	case p.fault != 0:
-	case p.healedAt != 0 && now.Sub(p.healedAt) < relapseSpan:
-		p.length = min(2*p.length, mostProbation)
-	default:
-		p.length = leastProbation
+	if p.fault == 0 {
+		p.spell.begin(now, leastProbation)
 	}
 	p.fault, p.worse = fault, 0
 }

@@ -125,7 +125,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 	default:
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			m.unread = max(0, now.Sub(arrived))
-			m.detector.socketDelay.longest = max(m.detector.socketDelay.longest, m.unread, 1)
+			m.detector.lag.unread = max(m.detector.lag.unread, m.unread)
 			peer.readOn(now)
 			peer.Link.Receive(now, arrived, prefix, packet)
 			if peer.Link.LastHeard() == now {
@@ -158,6 +158,7 @@ func (m *Mesh) Settle(now mono.Time) {
 			peer.Link.Hold()
 		}
 	}
+	m.watchNeighbours(now)
 	for _, t := range m.trunks {
 		if t.chosen != nil && t.cost.bypassed {
 			t.cost.loss.follow(now, t.chosen)

@@ -43,6 +43,7 @@ type Peer struct {
 	told      []uint64  // the versions that it has, by the records' numbers
 	idTable   *idTable
 	idMapping idMapping
+	calledAt  mono.Time // see watchNeighbours
 
 	// On a trunk:
 	mine, theirs greeting
@@ -90,7 +91,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 		return
 	}
 	if t == nil {
-		m.detector.startupProbe.dialledAt = now
+		m.detector.survey.dialledAt = now
 	}
 	half := m.half(relay)
 	reply, secrets := hello.Respond(half)

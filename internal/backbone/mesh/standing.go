@@ -97,7 +97,7 @@ func (st *standing) LastLoss() mono.Time { return st.shrankAt }
 // Company is what this relay reaches. A last resort does not count even itself, so any other is a better place.
 func (st *standing) Company() protocol.Company {
 	switch found := st.health.detector.faults; {
-	case found&lastResort == greyLinks: // its clients keep to their region
+	case found.any(lastResort) && !found.any(justWoken|stutters): // its clients keep to their region
 		return protocol.Company{Regions: st.company.Regions}
 	case found.any(lastResort):
 		return protocol.Company{Regions: 1}

@@ -18,7 +18,7 @@ type waits struct {
 
 // watchWaits comes before any link is judged. A wait stretches the links as of its start, since it is no news of their peers.
 func (h *health) watchWaits(now mono.Time) {
-	w := &h.detector.stutter.waits
+	w := &h.detector.lag.waits
 	if h.config.Queued == nil || now == w.ranAt {
 		return
 	}
@@ -34,6 +34,6 @@ func (h *health) watchWaits(now mono.Time) {
 // stretchLinks gives the links that were alive at an instant the lease that the relay needs now.
 func (h *health) stretchLinks(alive, now mono.Time) {
 	for _, p := range h.peers {
-		p.Link.SetHalting(alive, h.detector.stutter.halts || now < h.detector.stutter.waits.until)
+		p.Link.SetHalting(alive, h.detector.lag.halts || now < h.detector.lag.waits.until)
 	}
 }

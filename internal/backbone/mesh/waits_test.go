@@ -126,6 +126,8 @@ func TestTheStopsOfAQuotaCostNoHandshake(t *testing.T) {
 	for _, m := range w.relays[3:5] {
 		m.SetHalting(w.now, true)
 	}
+	w.relays[2].SetStrain(1, false) // or they would take the others' trunks
+	w.relays[5].SetStrain(1, false)
 	w.run(time.Second, w.relays)
 	w.hellos = 0
 	for range 20 {

@@ -14,6 +14,7 @@ type FaultKind string
 // The kinds of Fault.
 const (
 	Stutters   FaultKind = "stutters"
+	Lags       FaultKind = "lags"
 	Grey       FaultKind = "grey"
 	GreyTrunks FaultKind = "grey_trunks"
 	ReadsLate  FaultKind = "reads_late"
@@ -21,4 +22,4 @@ const (
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Stutters, Grey, GreyTrunks, ReadsLate, BadLAN}
+var FaultKinds = []FaultKind{Stutters, Lags, Grey, GreyTrunks, ReadsLate, BadLAN}

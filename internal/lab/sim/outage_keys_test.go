@@ -45,7 +45,8 @@ func TestASilentCrashTakesLongerToNotice(t *testing.T) {
 	if resumed := loud.Clients.ResumeDisplaced.P50; resumed != nil {
 		quick = *resumed
 	}
-	if slow := *silent.Clients.ResumeDisplaced.P50; slow < quick+100 {
+	const overdue = 250 // the least silence after which neighbours call the clients
+	if slow := *silent.Clients.ResumeDisplaced.P50; slow < max(overdue, quick+50) {
 		t.Errorf("displaced streams resume in %.0f ms, and in %.0f ms after a silent crash", quick, slow)
 	}
 	if failure := silent.Failure(); failure != "" {

@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/congestion/sharedlink"
 	"trunkline/internal/edge"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/feed"
 	"trunkline/internal/membership"
 	"trunkline/internal/office"
@@ -333,6 +334,7 @@ func (p *process) advanceBackbone(now mono.Time) mono.Time {
 }
 
 func (p *process) tellStanding(now mono.Time) {
+	p.cascade.Mesh.SetStrain(shardPool{p}.Load(), p.load.governor.Share().Step() >= shedding.SomeTiles)
 	stranded, company := p.cascade.Mesh.Stranded(now), p.cascade.Mesh.Company()
 	if stranded != p.stranded {
 		p.host.logf("%s stranded: %t", p.host.Name, stranded)
@@ -341,6 +343,9 @@ func (p *process) tellStanding(now mono.Time) {
 		p.signalling.SetStranded(now, stranded)
 	}
 	p.stranded, p.company = stranded, company
+	for _, sick := range p.cascade.Mesh.TakeCalls() {
+		p.signalling.CallClientsOf(now, sick.Name)
+	}
 }
 
 func (p *process) drain(now mono.Time) {

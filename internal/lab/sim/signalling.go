@@ -35,7 +35,7 @@ func (p *process) startSignalling(random *rand.Rand) {
 		Cluster: func() *config.Cluster { return p.cluster }, Name: h.Name,
 		Answerer: func() rtc.Answerer { return rtc.Answerer{Identity: must(identity()), UDP: candidates} },
 		Reach: func() signalling.Reach {
-			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company()}
+			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company(), Recovering: p.cascade.Mesh.Recovering(p.now())}
 		},
 		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{}, SendPlacement: p.sender(placementChannel),
 		EndEarlier: func(source feed.Source) {

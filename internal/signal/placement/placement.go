@@ -68,6 +68,8 @@ type State struct {
 	Fit, Busy, Overloaded bool
 	// Contended says that it waits for cores, which its neighbours may share.
 	Contended bool
+	// Recovering says that it was sick lately. It is sent nobody, and keeps whom it has.
+	Recovering bool
 	// Serving says that it is not starting, draining or cut off. Spare is how many more attendees it could then carry.
 	Serving bool
 	Spare   int
@@ -142,6 +144,15 @@ func (b *Board) Receive(now mono.Time, from cluster.RelayID, payload []byte) {
 	}
 }
 
+// Forget drops the report of a neighbour that has fallen sick since.
+func (b *Board) Forget(id cluster.RelayID) {
+	for i := range b.region {
+		if b.region[i].ID == id {
+			b.region[i].until = 0
+		}
+	}
+}
+
 // Deadline is when to call Poll.
 func (b *Board) Deadline() mono.Time {
 	if len(b.region) == 0 {
@@ -159,10 +170,10 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	} else {
 		b.overloadedSince = 0
 	}
-	if latest := (report{self.Attendees, self.Fit && !self.Busy && now >= b.roomFrom}); latest != b.told || now >= b.refreshAt {
+	if latest := (report{self.Attendees, self.Fit && !self.Busy && !self.Recovering && now >= b.roomFrom}); latest != b.told || now >= b.refreshAt {
 		b.told, b.refreshAt = latest, now.Add(refresh)
 		spare := absent
-		if self.Serving {
+		if self.Serving && !self.Recovering {
 			spare = max(self.Spare, 0)
 		}
 		b.toldSpare = spare
@@ -241,7 +252,7 @@ func (b *Board) PlaceNewcomer(now mono.Time, self State) string {
 
 func (b *Board) draw(now mono.Time, self State, neighbours []neighbour) string {
 	level := mean(now, neighbours, self.Attendees)
-	if !self.Fit || b.shortOfCPU(now) { // any neighbour with room will do
+	if !self.Fit || self.Recovering || b.shortOfCPU(now) { // any neighbour with room will do
 		for _, n := range neighbours {
 			level = max(level, float64(n.attendees+1))
 		}

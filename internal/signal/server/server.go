@@ -109,6 +109,11 @@ func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
 	s.post(func(now mono.Time) { s.node.ReceivePlacement(now, from, payload) })
 }
 
+// CallClientsOf is the Node's. It does not block.
+func (s *Server) CallClientsOf(relay string) {
+	s.post(func(now mono.Time) { s.node.CallClientsOf(now, relay) })
+}
+
 // mostToldAtOnce bounds the writes of one SetStranded. Later turns make the rest.
 const mostToldAtOnce = 512
 

@@ -73,6 +73,8 @@ type Config struct {
 // Reach is how much of the cluster a relay reaches, as a hello tells it.
 type Reach struct {
 	Starting, Apart bool
+	// Recovering says that it was sick lately, so that others had better get the clients.
+	Recovering bool
 	// OutOfTouch is the opposite of membership.InTouch.
 	OutOfTouch bool
 	Company    protocol.Company

@@ -21,7 +21,7 @@ type refusal struct {
 
 var (
 	refusedDraining   = &refusal{protocol.Draining, "this relay is shutting down"}
-	refusedStranded   = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, has bad links or keeps stalling"}
+	refusedStranded   = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, has bad links or lags"}
 	refusedFull       = &refusal{protocol.Full, "this relay has as many clients as it may"}
 	refusedTiebreaker = &refusal{protocol.Full, "this relay is a tiebreaker, and takes no clients"}
 	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}

@@ -3,6 +3,7 @@ package signalling
 import (
 	"time"
 
+	"trunkline/internal/base/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -76,6 +77,22 @@ func (c *Conn) keepReserved() mono.Time {
 		c.send(&protocol.Message{Type: protocol.Pong})
 	}
 	return c.opened.Add(restateEvery).Ceil(time.Second)
+}
+
+// CallClientsOf tells the connections in reserve that a neighbour is silent or lags. It sends that relay nobody from now on.
+func (n *Node) CallClientsOf(now mono.Time, name string) {
+	n.now = now
+	n.board.Forget(cluster.IDOf(name))
+	if state := n.placementState(); !state.Serving || state.Spare <= 0 {
+		return
+	}
+	message := &protocol.Message{Type: protocol.Move, Relay: &protocol.Relay{Name: name}}
+	text := Encode(message)
+	for c := range n.all() {
+		if conn, signalled := c.(*Conn); signalled && conn.reservedBy != nil {
+			conn.socket.Send(message, text)
+		}
+	}
 }
 
 func (n *Node) closeReserved(why *refusal) {

@@ -294,6 +294,9 @@ func (s *clientSession) connected() {
 // fenced ends a connection whose session has ended, or has resumed elsewhere. One that lingers keeps
 // its media, so that its client can hand over, and the drain or moveSpan bounds how long.
 func (s *clientSession) fenced(err error) {
+	if s.node.stranded && s.linger && !s.conn.departing {
+		s.conn.giveMoveSpan()
+	}
 	s.superseded = s.linger && (s.node.draining || s.conn.departing) && errors.Is(err, session.ErrSuperseded)
 	if !s.leaving && !s.superseded {
 		s.conn.close(storeRefusal(err))

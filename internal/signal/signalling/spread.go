@@ -40,9 +40,10 @@ func (n *Node) placementState() placement.State {
 	load, serving := n.config.Shards.Load(), n.rulingsCurrent && !n.config.Reach().Starting && !n.draining && !n.stranded
 	places := float64(n.config.Cluster().Limits.MaxAttendees - n.watchers)
 	return placement.State{
-		Attendees: n.watchers + n.strangers.Len() - n.departing,
-		Fit:       serving && places > 0 && load <= maxLoad && !n.logFull(),
-		Busy:      load > busyLoad, Overloaded: load >= fullLoad, Contended: n.config.Shards.Contended(),
+		Recovering: n.config.Reach().Recovering,
+		Attendees:  n.watchers + n.strangers.Len() - n.departing,
+		Fit:        serving && places > 0 && load <= maxLoad && !n.logFull(),
+		Busy:       load > busyLoad, Overloaded: load >= fullLoad, Contended: n.config.Shards.Contended(),
 		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
 	}
 }
@@ -104,6 +105,13 @@ func (n *Node) spread() {
 			return
 		}
 	}
+}
+
+// giveMoveSpan lets a client that has moved by itself play on for as long as one that was advised to.
+func (c *Conn) giveMoveSpan() {
+	c.setDeparting(true)
+	c.askedAt = c.node.now
+	c.node.sweepBy(c.askedAt.Add(moveSpan))
 }
 
 // movable reports whether the client can move with no gap, and with nobody else noticing.

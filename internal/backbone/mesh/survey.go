@@ -13,8 +13,8 @@ const leastQuick, quickPerRelay = 10 * time.Millisecond, time.Millisecond
 // redialSpan is how long a relay that loses nine packets in ten may miss all its neighbours' dials.
 const redialSpan = 5 * time.Second
 
-// startupProbe is the detector's round over the links.
-type startupProbe struct {
+// survey is the detector's round over the links.
+type survey struct {
 	dueAt     mono.Time
 	dropped   uint64    // Config.Dropped at the last round
 	dialledAt mono.Time // by a relay of the region
@@ -23,9 +23,9 @@ type startupProbe struct {
 	replaced  bool // others can take this relay's clients
 }
 
-// startupProbeLinks measures every link, tells the neighbours of those in doubt, and counts their votes.
-func (h *health) startupProbeLinks(now mono.Time) {
-	s := &h.detector.startupProbe
+// surveyLinks measures every link, tells the neighbours of those in doubt, and counts their votes.
+func (h *health) surveyLinks(now mono.Time) {
+	s := &h.detector.survey
 	if now < s.dueAt {
 		return
 	}
@@ -70,7 +70,7 @@ func (h *health) startupProbeLinks(now mono.Time) {
 
 // sampleLinks ends a round in each gauge. One in which the relay stood still, or its socket overflowed, says nothing of any path.
 func (h *health) sampleLinks(now mono.Time) {
-	s, starved := &h.detector.startupProbe, now.Sub(h.detector.silence.ranFrom) < round
+	s, starved := &h.detector.survey, now.Sub(h.detector.silence.ranFrom) < round
 	if h.config.Dropped != nil {
 		dropped := h.config.Dropped()
 		s.dropped, starved = dropped, starved || dropped != s.dropped

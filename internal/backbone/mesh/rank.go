@@ -1,0 +1,208 @@
+package mesh
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/sys/mono"
+)
+
+// Health is how well a relay does its work. Each states its own in its status, and only the difference counts: a sick relay
+// gives its trunks and clients to neighbours that are much better, and sheds if it has none. So nobody moves while all are short.
+type Health uint8
+
+// The values of Health, from the best. They cross links.
+const (
+	well       Health = iota
+	recovering        // it keeps up, but was behind or out lately, or has little CPU to spare
+	short             // of CPU, and it keeps up
+	crowded           // it waits for cores, as the other relays of its machine do
+	grey              // see judgeLinks
+	lagging           // see lag
+	stopping          // its process is stopped again and again, for longer than it runs
+)
+
+const (
+	// A relay that lags gives its neighbours lagVote to say that they are short too. If most were lately, they get waryVote,
+	// since relays with a mild quota lag in turns. If most are now, the rest get lateVote.
+	lagVote, waryVote, lateVote = tick, 4 * tick, 8 * tick
+	// leastOut lets its work leave, though it keeps up as soon as some has.
+	leastOut = time.Second
+	// A relay is recovering for leastRecovery. That doubles at each relapse within relapseSpan, up to mostProbation.
+	leastRecovery = 10 * time.Second
+	// callEvery spaces the calls for a sick neighbour's clients.
+	callEvery = tick
+)
+
+// rank is where a relay stands among its neighbours.
+type rank struct {
+	health Health
+	out    bool // others can do its work better, and get it all
+
+	sickAt   mono.Time // since when it has lagged, or zero
+	betterAt mono.Time // since when a neighbour has been much better, or zero
+	// outrun says that a neighbour in the region was running in the midst of a stop.
+	outrun bool
+	shared bool // at its last stop most of its neighbours were stopping too
+	spell  spell
+
+	calls []*Relay
+}
+
+// judge ends a turn's evidence.
+func (h *health) judge(now mono.Time) {
+	d := &h.detector
+	r, l := &d.rank, &d.lag
+	found, wasOut := l.health(now), r.out
+	if r.out && r.health == lagging && now.Sub(l.lastAt) < leastOut {
+		found = max(found, lagging)
+	}
+	if d.survey.probation.fault == greyLinks {
+		found = max(found, grey)
+	}
+	if found < lagging {
+		r.sickAt, r.betterAt, r.out, r.shared, r.outrun = 0, 0, false, false, r.outrun && l.stopped > 0
+	} else if r.sickAt = cmp.Or(r.sickAt, now); found == stopping {
+		r.out = h.stopsAlone(now)
+	} else {
+		r.out = r.out || h.lagsAlone(now)
+	}
+	if r.out = r.out || d.survey.replaced; r.out && !wasOut {
+		r.spell.begin(now, leastRecovery)
+	}
+	if r.out {
+		r.spell.endedAt = now
+	} else if r.spell.endedAt != 0 && now.Sub(r.spell.endedAt) < r.spell.length {
+		found = max(found, recovering)
+	}
+	r.health, h.changed = found, h.changed || found != r.health
+}
+
+// lagsAlone reports whether a neighbour keeps up, and has had the time to say otherwise.
+func (h *health) lagsAlone(now mono.Time) bool {
+	r := &h.detector.rank
+	vote := h.voteOn(h.self)
+	if vote == 0 {
+		r.betterAt = 0
+		return false
+	}
+	r.betterAt = cmp.Or(r.betterAt, now)
+	return h.detector.lag.lastAt == now && now.Sub(r.betterAt) >= vote
+}
+
+// voteOn is how long a relay of the region may lag before it is out, or zero if no other keeps up.
+func (h *health) voteOn(sick *Relay) time.Duration {
+	var relays, fit, fittest int
+	for relay := range h.roster.each(h.self.Region, h.part) {
+		relays++
+		health, serves := h.detector.rank.health, !h.Draining()
+		if p := h.peerOf(relay); relay != h.self {
+			if serves = p != nil && p.report != nil && !p.Link.Overdue(h.lastSettle); serves {
+				health, serves = p.report.status.health, !p.report.status.draining
+			}
+		}
+		if relay != sick && serves && health <= recovering {
+			fit++
+			if health == well {
+				fittest++
+			}
+		}
+	}
+	switch {
+	case fit == 0:
+		return 0
+	case 2*fittest >= relays:
+		return lagVote
+	case 2*fit >= relays:
+		return waryVote
+	}
+	return lateVote
+}
+
+// stopsAlone reports whether most neighbours, of any region, are not stopping. While none has said, the last answer stands.
+// They get a tick to say that they are, unless one has run while it stood, or its next turn may be long in coming.
+func (h *health) stopsAlone(now mono.Time) bool {
+	r, l := &h.detector.rank, &h.detector.lag
+	var live, steady int
+	for _, p := range h.peers {
+		reports := !p.OnTrunk() && p.report != nil
+		if !p.Link.Alive(now) || !p.greeted && !reports {
+			continue
+		}
+		live++
+		if p.greeted && !p.theirs.draining || reports && !p.report.status.draining {
+			steady++
+		}
+	}
+	if live > 0 && now.Sub(l.lastAt) < stopGap {
+		r.shared = 2*steady < live
+	}
+	if r.health != stopping {
+		r.sickAt = now
+	}
+	sure := r.out || now.Sub(r.sickAt) >= tick || r.outrun || l.stopped > 2*link.Lease || l.wokeAt == now
+	return sure && !r.shared && len(h.roster.byID) > 1
+}
+
+// noteArrival takes a packet that a link has accepted. One that came in the midst of a stop shows that the stop was not the peer's too.
+func (h *health) noteArrival(now, arrived mono.Time, from *Peer) {
+	if arrived.Sub(h.lastSettle) >= stopGap/2 && now.Sub(arrived) >= tick/2 && !from.OnTrunk() {
+		h.detector.rank.outrun = true
+	}
+}
+
+// watchNeighbours acts for those that may have no CPU to act for themselves. Only a relay that keeps up can judge.
+func (h *health) watchNeighbours(now mono.Time) {
+	r := &h.detector.rank
+	if r.health > recovering || h.Draining() {
+		return
+	}
+	for _, p := range h.peers {
+		if p.OnTrunk() || p.report == nil {
+			continue
+		}
+		status := &p.report.status
+		silent := p.Link.Overdue(now) && !status.crowded
+		if silent && status.busy && h.inherits(p) {
+			h.suspect(now, p)
+		}
+		lags := status.health >= lagging && (status.draining || h.voteOn(p.Relay) == lagVote)
+		if (silent || lags) && now.Sub(p.calledAt) >= callEvery {
+			p.calledAt, r.calls = now, append(r.calls, p.Relay)
+		}
+	}
+}
+
+// TakeCalls returns the neighbours that have been found silent or lagging since the last call. Their clients should be called here.
+func (h *health) TakeCalls() (sick []*Relay) {
+	sick, h.detector.rank.calls = h.detector.rank.calls, nil
+	return sick
+}
+
+// Recovering reports whether this relay was out lately, and has a neighbour that had better get new clients.
+func (h *health) Recovering(now mono.Time) bool {
+	if s := &h.detector.rank.spell; s.endedAt == 0 || now.Sub(s.endedAt) >= s.length {
+		return false
+	}
+	for _, p := range h.peers {
+		if !p.OnTrunk() && p.report != nil && p.report.status.health == well && !p.report.status.draining {
+			return true
+		}
+	}
+	return false
+}
+
+// spell is how long a fault is held against a relay.
+type spell struct {
+	length  time.Duration
+	endedAt mono.Time
+}
+
+func (s *spell) begin(now mono.Time, least time.Duration) {
+	if s.endedAt != 0 && now.Sub(s.endedAt) < relapseSpan {
+		s.length = min(2*s.length, mostProbation)
+	} else {
+		s.length = least
+	}
+}

@@ -1,0 +1,41 @@
+# Leaving a slow relay
+
+**Problem.** A dead relay was left at once. One on 35% of its CPU kept its trunk, its senders and half of its viewers, whose pictures stood for up to 6.6 s beside idle neighbours.
+The milder fault did more harm than one of 10%, which looks like a death. The lab excused it, since a notice under a quota was enough. `scenarios/stragglers` shows it.
+
+Each relay judged only itself, and a starved one takes seconds to say anything. A quota's stops were excused, and even tripled the lease. Placement waited 2 s, moved a sixteenth at a time, and left senders out.
+
+## The design
+
+**Shed when all are short, and leave when one is.**
+
+- **One value.** `mesh/lag.go` measures how long link packets wait, and takes the load and the shedding step from the shards. With the votes on grey links that gives one `Health`, which every status carries.
+  It replaces the judges of stutter and of socket delay. Placement's slow balancing by load stays.
+- **Only the difference counts** (`mesh/rank.go`). A relay that lags is out after 100 ms if half of its region is well, after 400 ms if half keeps up, and after 800 ms if anybody does. Otherwise it sheds.
+- **Out is a rank.** It ends a second after the lag does. The relay is then `recovering`: it gets no newcomers while another is well, but takes a sicker neighbour's clients.
+- **Neighbours act for it.** One that keeps up calls the clients of a relay that lags, or has been silent for 250 ms, by a `move` on their spares. A silent gateway's heir takes its trunks, whatever the lease.
+- **The client is the second witness.** It pings its home, and follows only if the pong is 40 ms late. So the two sides of a partition do not swap their clients, and one short pause moves nobody. That needs no vote, and works in a region of two.
+- **The old connection plays** until the new one is up. The client then gives its own marks. One that has none asks the old relay, as in a drain.
+
+On real processes a plain relay at 35% had 9.3 to 9.8 frozen seconds, and now has 1.4.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Any time on the run queue marks a crowded machine | The kernel adds it up over threads. On five cores every relay was crowded all the time, and 9.3 frozen seconds stayed. Now only a stall that the wait explains counts. |
+| A stall, or a suspected quota, bars a judge for a second | On a host that withheld CPU, few neighbours could judge: 2.5 to 7.5 frozen seconds for a plain relay. Now a stall counts for three periods of a quota. |
+| No memory at all | With all relays at 80% they lag in turns, and clients moved in three seeds of four. A relay that was behind lately, or is near its limit, now makes the vote longer. None moved in ten seeds. |
+| Lag as the only evidence | A relay that stops every tile keeps up, and so was never out: `resume_3s` broke in two seeds of four with three relays of four sick. Stopping pictures now counts as lag. |
+| Out for as long as trees go round it | In a region of two, sickness that came back found the other relay still out, and tiles stood for 4 s. |
+| A sick gateway retires its link, as in a drain, and does not close it | No gain at 10%, 20% or when grey, and `one_link` broke in three scenarios of six. |
+| No overlap, or none for clients without marks | No difference beyond the noise, in 36 real runs. |
+
+We expected the overlap to matter most. It is the keyframe: a client with no marks that comes just after the first wave waits a second for the gate.
+
+## Limits
+
+- A wait for a core is never lag. Relays cannot tell whether they share a machine, and on one a move frees nothing. So a noisy neighbour is left only by placement, an attendee at a time.
+- An idle relay cannot feel its quota. If a whole region is throttled and one of its relays is idle, that one gets the clients and then sheds.
+  Of 800 harsh simulated seeds 15 failed before, and 12 after, under the narrower excuse. Four of those are new, and the three that we read were of this kind.
+- `stay`, `prefer` and `fallback` are still messages of their own, and each client still ranks relays.
