@@ -27,7 +27,7 @@ Media that was handed over before a stop leaves after it. A listener whose speak
 | Telling senders to send only base layers. In the model only, and at its best: a relay that stops pictures read all its senders' packets for free. | 20 of 152 harsh seeds with a quota under 35% became 19. Not built. |
 | A relay that reads its links late sends its clients away | Three open scenarios failed on 60 of 90 seeds before, and on 61 after. Not kept. |
 
-A gateway that runs for 8 ms in every 123 keeps its thin trunks, and pictures behind them stand for up to 5 s (harsh seed 8800348).
+A relay that is short beside neighbours with room [is now left](leaving-a-slow-relay.md), so this needs a whole region that is short, or a relay that is alone in one.
 
 At 45% of its audience, on four cores that the lab shared, `short-of-cpu.yaml` had 96 violations in its one run. Those that the report names came as the quota of 50% began.
 Some relays took 3 to 4 s to find it, and meanwhile took its stops for a stutter. That run had [a rule that slowed the finding](bug-a-full-machine-passes-for-a-quota.md). Without it, the same quota alone broke nothing in three runs at 35%.

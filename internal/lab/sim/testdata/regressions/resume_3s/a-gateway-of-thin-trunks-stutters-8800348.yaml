@@ -1,4 +1,4 @@
-# A gateway runs for 8 ms in 123, and keeps its thin trunks.
+# A gateway ran for 8 ms in 123, and kept its thin trunks.
 name: a-gateway-of-thin-trunks-stutters-8800348
 seed: 8800348
 regions: {ra: 4, rb: 1, rc: 2, rd: 3, re: 3}
