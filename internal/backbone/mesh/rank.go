@@ -40,7 +40,7 @@ type rank struct {
 	health Health
 	out    bool // others can do its work better, and get it all
 
-	sickAt   mono.Time // since when it has lagged, or zero
+	stopsAt  mono.Time // since when it has been stopping
 	betterAt mono.Time // since when a neighbour has been much better, or zero
 	// outrun says that a neighbour in the region was running in the midst of a stop.
 	outrun bool
@@ -61,14 +61,16 @@ func (h *health) judge(now mono.Time) {
 	if d.survey.probation.fault == greyLinks {
 		found = max(found, grey)
 	}
-	if found < lagging {
-		r.sickAt, r.betterAt, r.out, r.shared, r.outrun = 0, 0, false, false, r.outrun && l.stopped > 0
-	} else if r.sickAt = cmp.Or(r.sickAt, now); found == stopping {
+	switch found {
+	case stopping:
 		r.out = h.stopsAlone(now)
-	} else {
+	case lagging:
 		r.out = r.out || h.lagsAlone(now)
+	default:
+		r.betterAt, r.out, r.shared, r.outrun = 0, false, false, r.outrun && l.stopped > 0
 	}
-	if r.out = r.out || d.survey.replaced; r.out && !wasOut {
+	r.out = r.out || d.survey.replaced
+	if r.out && !wasOut {
 		r.spell.begin(now, leastRecovery)
 	}
 	if r.out {
@@ -98,7 +100,8 @@ func (h *health) voteOn(sick *Relay) time.Duration {
 		relays++
 		health, serves := h.detector.rank.health, !h.Draining()
 		if p := h.peerOf(relay); relay != h.self {
-			if serves = p != nil && p.report != nil && !p.Link.Overdue(h.lastSettle); serves {
+			serves = p != nil && p.report != nil && !p.Link.Overdue(h.lastSettle)
+			if serves {
 				health, serves = p.report.status.health, !p.report.status.draining
 			}
 		}
@@ -139,9 +142,9 @@ func (h *health) stopsAlone(now mono.Time) bool {
 		r.shared = 2*steady < live
 	}
 	if r.health != stopping {
-		r.sickAt = now
+		r.stopsAt = now
 	}
-	sure := r.out || now.Sub(r.sickAt) >= tick || r.outrun || l.stopped > 2*link.Lease || l.wokeAt == now
+	sure := r.out || now.Sub(r.stopsAt) >= tick || r.outrun || l.stopped > 2*link.Lease || l.wokeAt == now
 	return sure && !r.shared && len(h.roster.byID) > 1
 }
 
