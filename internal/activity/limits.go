@@ -67,7 +67,7 @@ type limits struct {
 // spend takes one use from the allowance of a request's person.
 func (r *room) spend(q *request, u use) *refusal {
 	limit := &limitOf[u]
-	if p := r.people[q.who.Participant]; p != nil && !p.allowance[u].Take(r.node.now, limit.every, time.Duration(limit.burst)*limit.every) {
+	if p := r.people[q.who.Participant]; p != nil && !q.who.isOperator() && !p.allowance[u].Take(r.node.now, limit.every, time.Duration(limit.burst)*limit.every) {
 		return refuse(protocol.RateLimited, "too many %s: wait a moment", limit.what)
 	}
 	return nil

@@ -102,7 +102,7 @@ func (n *Node) Find(now mono.Time, meeting Meeting, id protocol.ItemID, due mono
 func (n *Node) enqueue(now mono.Time, q *request) {
 	r := n.room(now, q.who.Meeting.topic())
 	n.wakeUp(now)
-	q.ofMember = r.people[q.who.Participant] != nil
+	q.ofMember = !q.who.isOperator() && r.people[q.who.Participant] != nil // a recorder is a member with no name too
 	if !r.try(q) {
 		r.waiting = append(r.waiting, q)
 	}
