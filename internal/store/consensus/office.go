@@ -5,7 +5,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// hurriedTries is how many campaigns wait only half as long, once the leader is known to be out of reach.
+// hurriedTries is how many campaigns wait only half as long, once the leader is known to be out of reach, or after a recovery.
 const hurriedTries = 3
 
 // Term is zero unless this relay leads, and its Snapshot has an entry of its own. No earlier leader can then commit anything more.

@@ -87,9 +87,9 @@ func (n *Node) restartRaft(now mono.Time) {
 		n.raft = nil
 		return
 	}
-	led, due := n.raft.BasicStatus().RaftState != raft.StateFollower, n.timers.campaignAt
+	led, before := n.raft.BasicStatus().RaftState != raft.StateFollower, n.timers
 	n.startRaft(now)
-	n.timers.campaignAt = due
+	n.timers.campaignAt, n.timers.hurried = before.campaignAt, before.hurried
 	if led {
 		n.timers.campaignAt = now
 	}

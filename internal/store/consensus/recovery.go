@@ -94,6 +94,7 @@ func (n *Node) recover(now mono.Time) mono.Time {
 	n.recovery, n.disk.dirty, n.disk.whole = nil, true, true
 	n.startRaft(now)
 	n.campaignInTurn(now)
+	n.timers.hurried = hurriedTries // voters that recover side by side may have spent their votes
 	return mono.Never
 }
 
