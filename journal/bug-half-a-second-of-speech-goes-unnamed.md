@@ -36,6 +36,6 @@ Then one seed in 170 still named a stretch that was whole:
 | `a-gone-sender-at-a-stop` | A sender who had gone while loud cut short what counted as followed of that relay. |
 | `a-loss-in-a-recorders-first-second` | The recorder that had it vouched for nothing of its own first second. It now does from when each voice of a relay had come. |
 
-In seed 9000584 the test was wrong. The speech was lacking, but it took no evidence from a speaker who had yet to be told of the recording.
+In seeds 9000584 and 9004964 the test was wrong. The speech was lacking, but it took no evidence from a speaker whose relay had yet to hear of the recording, or of the scene that put them on air.
 
 **Tests.** Those plans, and `TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt`. The seeded test wanted nothing `unheard` in the end unless a disk was lost. It now wants evidence for each second: a sound that was heard and is not played, or a stop or pause of that very relay.

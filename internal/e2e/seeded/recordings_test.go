@@ -124,7 +124,7 @@ func (w *world) playOne(s step, id string) oracle.Playback {
 	return p
 }
 
-// explainsUnheard wants evidence for each second that is unheard. Near it, a sound was heard and is not played, or the relay was struck.
+// explainsUnheard wants evidence for each second that is unheard. Near it, a sound was heard or allowed and is not played, or the relay was struck.
 func (w *world) explainsUnheard(c contents) bool {
 	if len(c.Unheard) == 0 {
 		return true
@@ -139,7 +139,7 @@ func (w *world) explainsUnheard(c contents) bool {
 			}
 		}
 		for _, s := range w.history.Sounds {
-			if s.HeardOn != "" && !s.Backstage && p.Started < s.At && s.At < end && !slices.Contains(p.Sounds, s.Text) {
+			if !s.Backstage && p.Started < s.At && s.At < end && !slices.Contains(p.Sounds, s.Text) && (s.HeardOn != "" || oracle.Allowed(&w.history, s)) {
 				lacks = append(lacks, s.At)
 			}
 		}

@@ -42,6 +42,9 @@ func Unerased(h *History) bool {
 	return len(j.Findings) > 0
 }
 
+// Allowed reports whether no decision can have kept a sound off air.
+func Allowed(h *History, s Sound) bool { return !(&judge{History: h}).maySilence(s) }
+
 type judge struct {
 	*History
 	Verdict
