@@ -59,13 +59,14 @@ func unpackTestimony(answer rpc.Packed) *testimony {
 
 // recovery is one of the two rounds.
 type recovery struct {
+	began       mono.Time
 	incarnation uint64 // zero in the first
 	heard       map[cluster.RelayID]*testimony
 	askAt       map[cluster.RelayID]mono.Time
 }
 
-func newRecovery(incarnation uint64) *recovery {
-	return &recovery{incarnation, map[cluster.RelayID]*testimony{}, map[cluster.RelayID]mono.Time{}}
+func newRecovery(now mono.Time, incarnation uint64) *recovery {
+	return &recovery{now, incarnation, map[cluster.RelayID]*testimony{}, map[cluster.RelayID]mono.Time{}}
 }
 
 // recover returns when it must next be called.
@@ -75,7 +76,7 @@ func (n *Node) recover(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	if n.recovery == nil {
-		n.recovery = newRecovery(0)
+		n.recovery = newRecovery(now, 0)
 	}
 	self, best := n.config.Self, n.bestLog()
 	if n.omits != omitsRecovery && slices.ContainsFunc(best.configurations(), n.lacksWitnesses) {
@@ -83,7 +84,7 @@ func (n *Node) recover(now mono.Time) mono.Time {
 	}
 	if n.recovery.incarnation == 0 {
 		n.incarnation = max(n.log.incarnations[self]+1, n.log.snapshot.Index<<indexShift)
-		n.recovery = newRecovery(n.incarnation)
+		n.recovery = newRecovery(now, n.incarnation)
 		n.learn(now, incarnations{self: n.incarnation})
 		return n.recover(now)
 	}
@@ -91,10 +92,13 @@ func (n *Node) recover(now mono.Time) mono.Time {
 	for _, witness := range n.recovery.heard {
 		n.log.raiseTerm(witness.term, self)
 	}
+	near := now.Sub(n.recovery.began) < electionTimeout/4 // so an election's two round trips fit a hurried wait
 	n.recovery, n.disk.dirty, n.disk.whole = nil, true, true
 	n.startRaft(now)
 	n.campaignInTurn(now)
-	n.timers.hurried = hurriedTries // voters that recover side by side may have spent their votes
+	if near { // voters that recover side by side may have spent their votes
+		n.timers.hurried = hurriedTries
+	}
 	return mono.Never
 }
 
