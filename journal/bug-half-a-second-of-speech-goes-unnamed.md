@@ -35,6 +35,7 @@ Then one seed in 170 still named a stretch that was whole:
 | `a-voice-comes-back-on-air` | A scene put a voice on air in the middle of a word, which passed for a lost opening. It now lacks nothing from before the scene. |
 | `a-gone-sender-at-a-stop` | A sender who had gone while loud cut short what counted as followed of that relay. |
 | `a-loss-in-a-recorders-first-second` | The recorder that had it vouched for nothing of its own first second. It now does from when each voice of a relay had come. |
+| `recorders-lose-a-voice-in-turn` | A recorder vouched for nothing of the second before it missed a relay, though it had every voice from there until later. |
 
 In seeds 9000584 and 9004964 the test was wrong. The speech was lacking, but it took no evidence from a speaker whose relay had yet to hear of the recording, or of the scene that put them on air.
 

@@ -90,14 +90,35 @@ func (f *Follower) backdate() {
 func (f *Follower) review(now mono.Time, h *home, away bool) {
 	gone := away && !h.away
 	h.away = away
-	if away || now.Sub(f.calledAt) > stall {
-		h.blind = h.blind.With(span(f.calledAt.Add(-knownWithin), now))
+	if gone {
+		h.heardUntil = f.heardUntil(h)
+	}
+	if since := f.calledAt.Add(-knownWithin); now.Sub(f.calledAt) > stall {
+		h.blind = h.blind.With(span(since, now))
+	} else if away {
+		h.blind = h.blind.With(span(max(since, h.heardUntil), now))
 	}
 	for _, v := range f.voices.All() {
 		if v.home == h {
 			v.review(now, gone)
 		}
 	}
+}
+
+// heardUntil is the earliest of the last packets of a home's voices, or zero unless each has had one.
+func (f *Follower) heardUntil(h *home) mono.Time {
+	until := mono.Never
+	for _, v := range f.voices.All() {
+		if v.home == h && v.last == 0 {
+			return 0
+		} else if v.home == h {
+			until = min(until, v.lastAt)
+		}
+	}
+	if until == mono.Never {
+		return 0
+	}
+	return until
 }
 
 func (f *Follower) handle(now mono.Time, event feed.Event, delays map[protocol.SourceID]time.Duration) {

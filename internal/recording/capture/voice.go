@@ -106,6 +106,7 @@ type home struct {
 	from, to      mono.Time
 	blind, broken recording.Windows // in milliseconds of mono.Time
 	away          bool
+	heardUntil    mono.Time // before it last went away
 }
 
 func span(from, to mono.Time) recording.Windows { return recording.Millis(from.Sub(0), to.Sub(0)) }
