@@ -49,6 +49,11 @@ type earlyPacket struct {
 func (fw *forwarder) ingest(now mono.Time, packet *media.Packet) {
 	if e := fw.ownEntry(packet.Source); e != nil && e.Incarnation == packet.Incarnation && len(packet.Payload) <= media.MaxPayload {
 		s := e.source
+		if fw.offAir(e) {
+			marked := &fw.packets.Take(1, 128)[0]
+			*marked, packet = *packet, marked
+			marked.OffAir = true
+		}
 		trail := wire.Trail{ActiveSpeaker: s.isActiveSpeaker() || now < max(s.speakerUntil, s.expectedUntil), Late: max(0, now.Sub(packet.Arrived))}
 		fw.accept(now, s, cached{Packet: packet, trail: trail, tickets: fw.Mesh.Issue(), at: now})
 	}

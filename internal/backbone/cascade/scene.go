@@ -8,6 +8,7 @@ import (
 )
 
 // Under a scene every source is still carried, for the crew. The taps are told which are off air, and only the others have the floor.
+// Caches outlast a scene, so a home also marks each packet that it takes off air.
 
 func (t *tables) offAir(e *entry) bool {
 	return !t.pins[e.meeting.name].Airs(e.Kind, e.Voice.Screen, e.Participant)

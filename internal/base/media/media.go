@@ -90,6 +90,7 @@ type Header struct {
 	Last        bool // ends a frame
 	Key         bool // with First: the frame needs no earlier one; on audio, the one before it will not come
 	Repeat      bool // its home sends it again, for a sender that rests; links do not carry that
+	OffAir      bool // its home had it under a scene that leaves its source out, so it is only ever for the crew
 }
 
 // Packet is one RTP payload. One with no payload and neither First nor Last is the sender's

@@ -5,7 +5,7 @@
 //	parity        first link seq:16 | count:8 | row:8 | sealed symbol | tag
 //	others        sealed body | tag
 //
-//	media header  meeting:16 source:32 | incarnation:12 layer:2 kind:2 codec:3 first last key floor replay |
+//	media header  meeting:16 source:32 | incarnation:12 layer:2 kind:2 off air:1 codec:2 first last key floor replay |
 //	              seq:32 | timestamp:32 | region tickets:24 | detour:1 late:7
 //
 // Inside a region a sealed payload is followed by relay tickets:64 if it is on a detour, then by padding,
@@ -144,6 +144,9 @@ func (h *MediaHeader) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(b, h.Source.Meeting)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Source.ID))
 	flags := byte(h.Codec) << 5
+	if h.OffAir { // release 0e3df26c passes it on as part of the codec
+		flags |= 128
+	}
 	for i, set := range [...]bool{h.Replay, h.ActiveSpeaker, h.Key, h.Last, h.First} {
 		if set {
 			flags |= 1 << i
@@ -175,7 +178,8 @@ func ParseMediaHeader(b []byte) (MediaHeader, error) {
 			Incarnation: uint32(stream >> 4),
 			Layer:       protocol.Layer(stream >> 2 & 3),
 			Kind:        media.Kind(stream & 3),
-			Codec:       media.Codec(flags >> 5),
+			Codec:       media.Codec(flags >> 5 & 3),
+			OffAir:      flags&128 != 0,
 			First:       flags&16 != 0,
 			Last:        flags&8 != 0,
 			Key:         flags&4 != 0,

@@ -1,7 +1,10 @@
 package event
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +14,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
 )
@@ -146,6 +150,50 @@ func TestTheAudienceHasTheSceneAloneAndTheCrewEverybody(t *testing.T) {
 		w.keepsTo(gil, ada, bo, cy)
 		if _, chosen := gil.Scene(); chosen {
 			t.Error("the scene is not cleared")
+		}
+	})
+}
+
+func TestNothingThatWasSentOffAirComesOnAirWithItsSender(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		bo := w.join("west-2", "bo", token.Speaker)
+		w.ok(w.host.SetScene(t.Context(), panelOf("ada")))
+		w.snoop("east-2", "producer", token.Host, bo)
+		var mu sync.Mutex
+		first := map[string]uint32{} // the lowest number that each has had
+		had := func(who string, source protocol.SourceID, data []byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			if source == bo.Source(protocol.Camera) || source == bo.Source(protocol.Microphone) {
+				first[who] = min(cmp.Or(first[who], math.MaxUint32), numberOf(data))
+			}
+		}
+		for _, relay := range []string{"west-2", "east-2", "west-3"} { // his home, a relay that has him for the crew, and one that has not
+			t.Cleanup(must(relaytest.Join(relaytest.Context(t), client.Config{
+				Relays: []string{w.URL(relay)}, Token: w.Token(relay, token.Audience), View: &protocol.View{Tiles: []protocol.Tile{{Source: bo.Source(protocol.Camera)}}},
+				OnFrame: func(f client.Frame) { had("pictures on "+relay, f.Source, f.Data) }, OnSound: func(s client.Sound) { had("sound on "+relay, s.Source, s.Data) },
+			})).Close)
+		}
+		w.start()
+		time.Sleep(3 * time.Second)
+		bo.wantKey.Store(true) // and he does not answer for the next at once
+		time.Sleep(300 * time.Millisecond)
+		pressed := bo.sent.Load()
+		bo.deaf.Store(true)
+		w.ok(w.host.SetScene(t.Context(), panelOf("ada", "bo")))
+		time.Sleep(600 * time.Millisecond)
+		bo.deaf.Store(false)
+		time.Sleep(3 * time.Second)
+		w.stop()
+		for _, s := range w.samples("east-1") {
+			if s.Track == recording.Face || s.Track == recording.Voice {
+				had(fmt.Sprint("recorded track ", s.Track), s.Source, s.Data)
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if len(first) != 8 || slices.Min(slices.Collect(maps.Values(first))) < pressed {
+			t.Errorf("he was put on air at his frame %d, and the first of each is %v", pressed, first)
 		}
 	})
 }

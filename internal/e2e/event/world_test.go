@@ -92,6 +92,8 @@ func (w *world) cut(relays ...string) {
 // person watches the floor and listens. A speaker also sends, and marks each frame and sound that it makes while it is told that it is backstage.
 type person struct {
 	*client.Client
+	sent                          atomic.Uint32 // the number of the last frame
+	deaf                          atomic.Bool   // to requests for keyframes, for now
 	frames, sounds, marked, names atomic.Int64
 	wantKey                       atomic.Bool
 
@@ -137,7 +139,8 @@ func (p *person) send() {
 		if p.Backstage() {
 			data[1] = 1
 		}
-		if !p.wantKey.Swap(false) {
+		p.sent.Store(number)
+		if p.deaf.Load() || !p.wantKey.Swap(false) {
 			data[0] = 1
 		}
 		_ = p.WriteFrame(protocol.Camera, protocol.Low, time.Duration(number)*interval, data) // fails between two relays

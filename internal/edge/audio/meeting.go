@@ -149,7 +149,7 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	if !audible {
 		return
 	}
-	h := queued{src, packet, sound, now, masker, src.OffAir}
+	h := queued{src, packet, sound, now, masker, src.OffAir || packet.OffAir}
 	if masker == nil {
 		m.wake(now, m.places)
 	} else if !m.wakeFor(now, &h) {

@@ -8,9 +8,10 @@ import (
 // A source that is off air is for the crew and for its own participant. To all others it has ended.
 
 // Sees reports whether the client may have a source, and hear of it. Nil is one that is not listed.
-func (mb *Member) Sees(e *Entry) bool { return e == nil || !e.OffAir || mb.seesOffAir(e) }
+func (mb *Member) Sees(e *Entry) bool { return e == nil || !e.OffAir || mb.SeesOffAir(e) }
 
-func (mb *Member) seesOffAir(e *Entry) bool { return mb.Crew || e.Participant == mb.Head.Participant }
+// SeesOffAir reports whether it may have what a source sends off air.
+func (mb *Member) SeesOffAir(e *Entry) bool { return mb.Crew || e.Participant == mb.Head.Participant }
 
 // SetCrew tells the client of the sources that it gains or loses by that, and reports whether there are any.
 func (mb *Member) SetCrew(crew bool) (changed bool) {
@@ -39,7 +40,7 @@ func (m *Meeting) tellAiring(e *Entry) {
 		news = ending(e.ID, e.Incarnation)
 	}
 	for _, mb := range m.members {
-		if !mb.seesOffAir(e) && (e.OffAir || mb.mayKnowOf(e)) {
+		if !mb.SeesOffAir(e) && (e.OffAir || mb.mayKnowOf(e)) {
 			mb.Outbox.Send(news)
 		}
 	}

@@ -44,7 +44,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		frame := recent[i]
 		first, age := frame.Packets[0], now.Sub(frame.Ready)
 		switch {
-		case hasHad && !cursor.OriginOf(first).After(had.Origin), age > oldestEntry:
+		case hasHad && !cursor.OriginOf(first).After(had.Origin), age > oldestEntry, s.leadsOffAir(layer, frame):
 			return nil
 		case age > s.source.entrySpan(now, layer) && (!frame.Key() || frame.Bytes <= backlog):
 			// Only a keyframe that outweighs all since is worth its age. A fresh one would hold up every viewer.

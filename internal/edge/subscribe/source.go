@@ -65,6 +65,7 @@ type stream struct {
 	askedAt  mono.Time // for a keyframe that has not come
 	called   uint32    // the timestamp of the last frame that called for a flush
 	sinceKey sinceKey
+	offAir   media.Seq // the end of the last frame that is only for the crew
 }
 
 // sinceKey is what follows a stream's last keyframe, up to a newest frame. Every viewer that waits for a keyframe asks for it.
@@ -110,6 +111,7 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	}
 	scheduler, layer := src.meeting.scheduler, media.Only(event.Layer)
 	st.mayRest = src.MayRest()
+	st.noteOffAir(event.Recent)
 	var spare media.LayerSet
 	if st.Update(event.Recent) {
 		spare = layer

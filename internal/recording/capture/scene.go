@@ -2,7 +2,6 @@ package capture
 
 import (
 	"slices"
-	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
@@ -12,9 +11,6 @@ import (
 )
 
 // A scene's main shot is the stage. Each other has a lane of its own for as long as it lasts, and a note says where they all go.
-
-// airSpread is how long before a recorder a source's home can hear that it is on air, and make its keyframe.
-const airSpread = 500 * time.Millisecond
 
 type scene struct {
 	feed.SceneChanged

@@ -10,7 +10,7 @@ import (
 
 // A cache goes back to before anybody was told of the recording. A keyframe from then is passed over, and a new one asked for.
 
-// sinceStart is some of a layer's frames from the first keyframe that leads to no picture which was gone by the Start, or well before its source came on air.
+// sinceStart is some of a layer's frames from the first keyframe that leads to no picture which was gone by the Start.
 func (c *Capture) sinceStart(src *source, layer protocol.Layer, frames []*media.Frame) []*media.Frame {
 	st := &src.layers[layer]
 	for i, frame := range frames {
@@ -24,7 +24,7 @@ func (c *Capture) sinceStart(src *source, layer protocol.Layer, frames []*media.
 		if src.MayRest() && frame.Ready.Sub(replaced) > src.delay+Tick { // a replay, whose last picture may be old too
 			replaced = frame.Ready.Add(-feed.FrameSpan)
 		}
-		if st.clock.at == 0 || replaced >= max(c.Start, src.airedAt.Add(-airSpread)) {
+		if st.clock.at == 0 || replaced >= c.Start {
 			return frames[i:]
 		}
 	}
