@@ -90,11 +90,9 @@ type Note struct {
 func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
 	index, muted, lastKey := new(Index), m.withheld(ledger), -1
 	retracted := m.retractions(ledger.Retracted)
-	directions := m.directions()
-	m.addOffAir(muted, directions)
 	stage, faces := m.cut(muted), m.cutFaces(muted)
 	edits, keyed := m.edits(stage, faces, muted, retracted)
-	framer := newFramer(directions, stage, faces, muted)
+	framer := newFramer(m.directions(), stage, faces, muted)
 	for i, s := range m {
 		edit := &edits[i]
 		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)

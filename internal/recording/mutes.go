@@ -63,12 +63,12 @@ type hearing struct {
 	at time.Duration
 }
 
-// Mutes has the spans in which sources were stopped, on the recording's clock.
+// Mutes has the spans in which sources were stopped or off air, on the recording's clock.
 type Mutes map[protocol.SourceID][][2]time.Duration
 
 // Mutes is final only once the copy has every recorder's notes.
 func (m Manifest) Mutes(ledger Ledger) Mutes {
-	return m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings })
+	return m.withOffAir(m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings }))
 }
 
 // withheld is Mutes for a reader. Where the copy may lack a ruling's first note, as just after a heal, its date stands in for that.
@@ -92,12 +92,12 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 			dated[r.Matter] = append(dated[r.Matter], hearing{r, at})
 		}
 	}
-	return m.mutesBy(ledger, func(_ protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
+	return m.withOffAir(m.mutesBy(ledger, func(_ protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
 		for _, matter := range matters {
 			hearings = append(hearings, dated[matter]...)
 		}
 		return hearings
-	})
+	}))
 }
 
 // mutesBy takes a way to choose among the hearings on a source's matters of one topic.

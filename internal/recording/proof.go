@@ -51,7 +51,7 @@ func (l *Ledger) historyOf(matters []Matter) []Ruled {
 func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	oldest := info.Started.Add(min(0, m.Windows().End()-ledger.Lasts))
 	since := max(uint64(max(0, oldest.UnixMilli())), info.Generation)
-	return m.mutesBy(ledger, func(source protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
+	proven := m.mutesBy(ledger, func(source protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
 		mayBeHost := info.Missing != nil && (ledger.Hosts == nil || slices.Contains(ledger.Hosts, source))
 		hearings = slices.DeleteFunc(hearings, func(h hearing) bool {
 			return h.Version != 0 && h.Version < since || slices.Contains(ledger.Overruled, h.Ruled) || mayBeHost && h.Topic == ledger.SparesHosts
@@ -67,6 +67,32 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 		}
 		return hearings
 	})
+	if info.Missing != nil { // scenes have no history, so any piece could have the note of a later one
+		return proven
+	}
+	until := sureUntil(m.directions())
+	for source, spans := range m.withOffAir(Mutes{}) {
+		for _, span := range spans {
+			if span[0] < until {
+				proven[source] = append(proven[source], [2]time.Duration{span[0], min(span[1], until)})
+			}
+		}
+	}
+	return proven
+}
+
+// sureUntil is when a scene may have lapsed, or been lost in a restore: a recorder begins under an older one, or goes back to one, and nobody notes it again.
+func sureUntil(directions []Direction) time.Duration {
+	var newest uint64
+	known := map[uint32]uint64{} // by author
+	for i, d := range directions {
+		last, seen := known[d.Author]
+		if d.Version < newest && (!seen || d.Version < last) && !slices.ContainsFunc(directions[i:], func(again Direction) bool { return again.Version == newest }) {
+			return d.at - rulingSpread
+		}
+		newest, known[d.Author] = max(newest, d.Version), d.Version
+	}
+	return Forever
 }
 
 // earliestEnd is the start of the first piece that could have the note of a stop's end.

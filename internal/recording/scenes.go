@@ -11,7 +11,7 @@ import (
 )
 
 // Each recorder notes the scene that it knows and the shots that it takes, at each change, and whose each source is.
-// One beyond a cut goes on under an older scene. The Index leaves out what it took of those who were off air by then.
+// One beyond a cut goes on under an older scene. The Index leaves out what it took of those who were off air by then, and in the end that is erased.
 
 // Direction is one recorder's note. It holds until that recorder's next.
 type Direction struct {
@@ -56,10 +56,10 @@ func (m Manifest) directions() (all []Direction) {
 	return all
 }
 
-// addOffAir adds the spans in which a scene left a source out, from when any recorder first knew of it.
-func (m Manifest) addOffAir(muted Mutes, directions []Direction) {
+// withOffAir adds the spans in which a scene left a source out, from when any recorder first knew of it.
+func (m Manifest) withOffAir(muted Mutes) Mutes {
 	var firsts []Direction
-	for _, d := range directions {
+	for _, d := range m.directions() {
 		if len(firsts) == 0 || d.Version > firsts[len(firsts)-1].Version {
 			firsts = append(firsts, d)
 		}
@@ -86,6 +86,7 @@ func (m Manifest) addOffAir(muted Mutes, directions []Direction) {
 			}
 		}
 	}
+	return muted
 }
 
 // cutFaces chooses each face's gops, as cut does the stage's.

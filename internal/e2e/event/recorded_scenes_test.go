@@ -3,6 +3,7 @@ package event
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -100,14 +101,7 @@ func TestARecordingHasEveryPictureOfEachSceneAndNothingOffAir(t *testing.T) {
 		}
 		for _, s := range samples {
 			if s.Track == recording.Face && s.Source == camera(bo) {
-				// A recorder that takes over dates its first packets of sound late, so the voice's time is that of the quickest of four.
-				said, has := voices[numberOf(s.Data)]
-				for later := range uint32(4) {
-					if at, is := voices[numberOf(s.Data)+later]; is {
-						said = min(said, at-time.Duration(later)*40*time.Millisecond)
-					}
-				}
-				if has && (s.At-said).Abs() > 80*time.Millisecond {
+				if said, has := voices[numberOf(s.Data)]; has && (s.At-said).Abs() > 80*time.Millisecond {
 					t.Fatalf("Bo's picture is at %v, and its sound at %v", s.At, said)
 				}
 			}
@@ -148,7 +142,7 @@ func TestWithNoSceneARecordingHasThePresenterBesideTheirSlides(t *testing.T) {
 	})
 }
 
-func TestWhatARecorderTookOfTheCrewBeyondAPartitionIsNotPlayed(t *testing.T) {
+func TestWhatARecorderTookOfTheCrewBeyondAPartitionIsNotPlayedAndLeavesTheDisks(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		crew := w.join("west-2", "crew", token.Speaker)
 		w.ok(w.host.SetScene(t.Context(), panelOf("ada", "crew")))
@@ -170,6 +164,20 @@ func TestWhatARecorderTookOfTheCrewBeyondAPartitionIsNotPlayed(t *testing.T) {
 		}
 		if told, from := w.framings("west-1"); (last-offAir).Abs() > 1500*time.Millisecond || told[len(told)-1] != "[ada]" || from[len(from)-1] > offAir+1500*time.Millisecond {
 			t.Errorf("the crew went off air at %v, and is played until %v. The scenes are %q from %v", offAir, last, told, from)
+		}
+		time.Sleep(time.Minute)
+		var stored time.Duration
+		for _, relay := range w.onDisk() {
+			for window := range recording.WindowOf(offAir + 25*time.Second) {
+				for _, s := range must(recording.Parse(must(os.ReadFile(w.pieceOn(relay, window))))) {
+					if s.Data != nil && (s.Source == crew.Source(protocol.Camera) || s.Source == crew.Source(protocol.Microphone)) {
+						stored = max(stored, recording.StartOf(window)+s.At)
+					}
+				}
+			}
+		}
+		if (stored - offAir).Abs() > 1500*time.Millisecond {
+			t.Errorf("the crew went off air at %v, and is on disk until %v", offAir, stored)
 		}
 	})
 }
