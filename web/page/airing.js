@@ -20,9 +20,11 @@ export const screenIsOnAir = (scene, participant) => !scene || (scene.layout ===
 export function sceneWords(scene, nameOf) {
   if (!scene) return "everybody on stage";
   const { layout, people = [], from = "" } = scene;
-  const names = list.format(people.map(nameOf));
+  // A name's own direction must not turn its neighbours round.
+  const isolated = (/** @type {string} */ participant) => `\u2068${nameOf(participant)}\u2069`;
+  const names = list.format(people.map(isolated));
   if (layout === "speaker" || layout === "panel") return layout === "speaker" && people.length > 1 ? `whoever speaks of ${names}` : names;
-  return `${nameOf(from)}’s ${layout}${names && `, with ${names}`}`;
+  return `${isolated(from)}’s ${layout}${names && `, with ${names}`}`;
 }
 
 /**
