@@ -21,7 +21,7 @@ func TestANewHolderCopiesThePastAtThirtyTimesRealTime(t *testing.T) {
 		east, west := must(w.Config.Relay("east-1")), must(w.Config.Relay("west-1"))
 		relaytest.Network(t).SetPath(east.Link.Listen.AddrPort, west.Link.Listen.AddrPort, memnet.Path{Delay: delay, Loss: 0.01})
 		relaytest.Network(t).SetPath(west.Link.Listen.AddrPort, east.Link.Listen.AddrPort, memnet.Path{Delay: delay, Loss: 0.01})
-		w.StartAll()
+		w.startLed()
 		w.speakRichly("east-1", 2)
 		w.api("east-1", "PUT /recording", "", http.StatusNoContent)
 		w.id = w.list("east-1").Recordings[0].ID

@@ -21,7 +21,7 @@ func TestAVoiceIsWholeThoughItsRegionIsCutOffFromAllRecorders(t *testing.T) {
 func cutOffAFarVoice(t *testing.T) {
 	regions := []relaytest.Region{{Name: "east", Relays: 2}, {Name: "west", Relays: 1}, {Name: "far", Relays: 4}}
 	w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, regions...), t}, counts: true}
-	w.StartAll()
+	w.startLed()
 	t.Cleanup(must(relaytest.Join(relaytest.Context(t), client.Config{
 		Relays: []string{w.URL("far-1")}, Token: w.Token("witness", token.Audience),
 		OnSound: func(s client.Sound) {

@@ -173,7 +173,7 @@ func TestAReadDoesNotWaitForARulingUnderAForgottenIssuer(t *testing.T) {
 		w := describe(t)
 		without := *w.Config
 		w.Config.Issuers = []config.Issuer{{Issuer: issuer, Audience: "meetings", JWKSURL: w.HTTP("east-1") + "/no-keys"}}
-		w.StartAll()
+		w.startLed()
 		w.api("east-1", "DELETE /attendees/"+url.PathEscape(token.FullName(issuer, "eve")), "", http.StatusNoContent)
 		w.answers("/attendees/eve/removed", `"removed":true`)
 		w.Config = &without

@@ -90,7 +90,7 @@ func (p *oddProvider) invite(t *testing.T, idClaim, list string) *world {
 		w.ok(os.WriteFile(settings.SecretFile, []byte("secret"), 0o600))
 	}
 	w.Amend(func(f *config.File) { f.SignIn = settings })
-	w.StartAll()
+	w.startLed()
 	w.api("east-1", "PUT /access", list, http.StatusNoContent)
 	return w
 }

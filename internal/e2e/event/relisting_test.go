@@ -18,7 +18,7 @@ func TestARewrittenListPutsOutOnlyThoseWhomItLacks(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w, provider := describe(t), mockprovider.Start(t)
 		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
-		w.StartAll()
+		w.startLed()
 		signIn := func(name string, groups ...string) string {
 			provider.Next(name, groups...)
 			return w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token

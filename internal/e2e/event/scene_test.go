@@ -14,6 +14,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
@@ -168,9 +169,10 @@ func TestNothingThatWasSentOffAirComesOnAirWithItsSender(t *testing.T) {
 				first[who] = min(cmp.Or(first[who], math.MaxUint32), numberOf(data))
 			}
 		}
-		for _, relay := range []string{"west-2", "east-2", "west-3"} { // his home, a relay that has him for the crew, and one that has not
+		for _, relay := range []string{"west-2", "east-2", "west-3", "east-3"} { // his home, a relay that has him for the crew, and two that have not
 			t.Cleanup(must(relaytest.Join(relaytest.Context(t), client.Config{
-				Relays: []string{w.URL(relay)}, Token: w.Token(relay, token.Audience), View: &protocol.View{Tiles: []protocol.Tile{{Source: bo.Source(protocol.Camera)}}},
+				Relays: []string{w.URL(relay)}, Token: w.Token(relay, token.Audience), HTTPS: relay == "east-3",
+				View:    &protocol.View{Tiles: []protocol.Tile{{Source: bo.Source(protocol.Camera)}}},
 				OnFrame: func(f client.Frame) { had("pictures on "+relay, f.Source, f.Data) }, OnSound: func(s client.Sound) { had("sound on "+relay, s.Source, s.Data) },
 			})).Close)
 		}
@@ -192,9 +194,50 @@ func TestNothingThatWasSentOffAirComesOnAirWithItsSender(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if len(first) != 8 || slices.Min(slices.Collect(maps.Values(first))) < pressed {
+		if len(first) != 10 || slices.Min(slices.Collect(maps.Values(first))) < pressed {
 			t.Errorf("he was put on air at his frame %d, and the first of each is %v", pressed, first)
 		}
+	})
+}
+
+func TestAStillScreenComesOnAirWithoutItsPast(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-a-still-screen-brings-its-past", "which was gone before it came on air", func(t *testing.T) {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w := describe(t)
+			w.startLed()
+			w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["bo"]}`, http.StatusNoContent)
+			slides := must(relaytest.Join(relaytest.Context(t), client.Config{
+				Relays: []string{w.URL("west-1")}, Token: w.Token("ada", token.Speaker), Tracks: []client.Track{{Kind: protocol.Screen, Layers: 1}},
+			}))
+			defer slides.Close()
+			gil := w.join("east-1", "gil", token.Audience)
+			const gone = 1 // which gil counts
+			for i, data := range [][]byte{{0, gone, 0, 0}, {1, 0, 0, 0}} {
+				w.ok(slides.WriteFrame(protocol.Screen, protocol.Low, time.Duration(i)*5*time.Second, data))
+				time.Sleep(5 * time.Second)
+			}
+			w.api("east-1", "PUT /scene", `{"layout": "screen", "from": "ada"}`, http.StatusNoContent)
+			time.Sleep(5 * time.Second)
+			if gil.frames.Load() == 0 {
+				t.Error("the viewer has no picture")
+			} else if gil.marked.Load() > 0 {
+				t.Error("the viewer has a picture which was gone before it came on air")
+			}
+		})
+	})
+}
+
+func TestAPlayerWithAHostsTokenHasOnlyTheScene(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["ada"]}`, http.StatusNoContent)
+		w.join("west-2", "bo", token.Speaker)
+		packets := w.play("east-2", token.Host)
+		if time.Sleep(3 * time.Second); packets.Load() > 0 {
+			t.Fatalf("it has had %d packets of the crew", packets.Load())
+		}
+		w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["bo"]}`, http.StatusNoContent)
+		relaytest.Await(t, "the scene", func() bool { return packets.Load() > 50 })
 	})
 }
 

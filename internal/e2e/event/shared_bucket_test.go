@@ -41,7 +41,7 @@ func storeUnmarked(t *testing.T, s *store) *taping {
 func startLoneRelay(t *testing.T, s *store, region string) *taping {
 	w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: region, Relays: 1}), t}}
 	w.Amend(func(f *config.File) { f.Recordings = s.kept })
-	w.StartAll()
+	w.startLed()
 	return w
 }
 

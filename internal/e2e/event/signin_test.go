@@ -46,7 +46,7 @@ func TestASignInEndsOnAnyRelayAndOnlyForThoseOnTheList(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w, provider := describe(t), mockprovider.Start(t)
 		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
-		w.StartAll()
+		w.startLed()
 		w.signInStep("east-1", signin.StartPath, url.Values{}, http.StatusNotFound)
 		w.api("east-1", "PUT /access", `{"hosts": ["hana@firm.example"], "captioners": ["id:id-hana"], "audience": ["group:staff"]}`, http.StatusNoContent)
 		finish := func(form url.Values, want int) (claims token.Claims) {
@@ -90,7 +90,7 @@ func TestATokenOfSomebodyWhoIsTakenOffTheListBeginsNoSession(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w, provider := describe(t), mockprovider.Start(t)
 		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
-		w.StartAll()
+		w.startLed()
 		signIn := func(name string) string {
 			provider.Next(name, "all staff")
 			return w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token
@@ -133,7 +133,7 @@ func TestASessionEndsWithItsPlaceOnTheList(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		w, provider := describe(t), mockprovider.Start(t)
 		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
-		w.StartAll()
+		w.startLed()
 		signIn := func(name string) string {
 			provider.Next(name)
 			return w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token

@@ -90,7 +90,7 @@ func tapeIn(world *world, kept config.Recordings) *taping {
 		}
 	}))
 	w.Amend(func(f *config.File) { f.Webhook, f.Recordings = &config.Webhook{URL: hook, SecretFile: secret}, kept })
-	w.StartAll()
+	w.startLed()
 	w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
 	note := func(track recording.Track, data []byte) {
 		w.locked(func() {

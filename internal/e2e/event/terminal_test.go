@@ -20,7 +20,7 @@ func besideATerminal(t *testing.T, test func(*testing.T, *world)) {
 		w.Amend(func(file *config.File) {
 			file.Regions[2].Transit, file.Trunks = new(false), append(file.Trunks, config.Trunk{Between: [2]string{"north", "east"}})
 		})
-		w.StartAll()
+		w.startLed()
 		time.Sleep(10 * time.Second)
 		test(t, w)
 	})

@@ -47,7 +47,7 @@ func (w *world) speakRichly(relay string, mbps int) *client.Client {
 func recordOverAThinTrunk(t *testing.T, relay string) *taping {
 	w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 1}), t}}
 	w.Amend(func(f *config.File) { f.Trunks[0].Cap = new(units.Mbps) })
-	w.StartAll()
+	w.startLed()
 	w.ada = &person{Client: w.speakRichly(relay, 2)}
 	w.api(relay, "PUT /recording", "", http.StatusNoContent)
 	time.Sleep(30 * time.Second)

@@ -30,7 +30,7 @@ func TestDecisionsGoOnIfOneOfThreeVotersRestartsSoonAfterAnothersDeath(t *testin
 							file.Trunks = append(file.Trunks, config.Trunk{Between: [2]string{"north", "east"}})
 						})
 					}
-					w.StartAll()
+					w.startLed()
 					time.Sleep(10 * time.Second)
 					w.Crash(dead)
 					time.Sleep(3 * time.Second)

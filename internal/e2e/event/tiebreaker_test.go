@@ -23,7 +23,7 @@ func withTiebreaker(t *testing.T, test func(*testing.T, *world)) {
 		w.Amend(func(file *config.File) {
 			file.Regions[2].Tiebreaker, file.Trunks = true, append(file.Trunks, config.Trunk{Between: [2]string{"north", "east"}})
 		})
-		w.StartAll()
+		w.startLed()
 		time.Sleep(10 * time.Second)
 		test(t, w)
 	})

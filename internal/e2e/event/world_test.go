@@ -39,11 +39,24 @@ func describe(t *testing.T) *world {
 	return &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3}), t}
 }
 
+// startLed also waits out the first election. A split vote takes longer than a host's request waits.
+func (w *world) startLed() {
+	w.StartAll()
+	relaytest.Await(w.t, "a leader", func() bool {
+		for _, running := range w.Relays {
+			if running.Moderation().Deciding().Leads {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		w := describe(t)
-		w.StartAll()
+		w.startLed()
 		test(t, w)
 	})
 }
