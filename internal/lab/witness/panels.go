@@ -10,7 +10,7 @@ import (
 	"trunkline/protocol"
 )
 
-// During a panel, recording_whole is owed each panelist's face in place of the stage, and nothing of anybody else.
+// During a panel, recording_whole is owed each panelist's face, and nothing of anybody else. The stage is owed throughout, and its sender's face will do.
 
 // TapedPanel is a panel as its requests went. Each of those lasted from the first time to the second.
 type TapedPanel struct {
@@ -74,15 +74,9 @@ func (t *Tape) facesBySender() map[int][]Taped[synth.Tag] {
 	return faces
 }
 
-// outsidePanels leaves out the ticks in which the recording owes no stage.
-func (j *tapeJudge) outsidePanels(played map[int]*Playing) map[int]*Playing {
-	played = maps.Clone(played)
-	for _, panel := range j.Panels {
-		maps.DeleteFunc(played, func(tick int, _ *Playing) bool {
-			return tapeTickOf(panel.Set[0]) <= tick && tick <= tapeTickOf(panel.Ended[1].Add(stageGrace))
-		})
-	}
-	return played
+// mayHold reports whether the panel can be on at a tick.
+func (p *TapedPanel) mayHold(tick int) bool {
+	return tapeTickOf(p.Set[0].Add(-stageGrace)) <= tick && tick <= tapeTickOf(p.Ended[1].Add(stageGrace))
 }
 
 // holds reports whether the panel is surely on at a time.
@@ -90,7 +84,8 @@ func (p *TapedPanel) holds(at mono.Time) bool {
 	return p.Set[1].Add(stageGrace) < at && at < p.Ended[0]
 }
 
-func (j *tapeJudge) checkPanels() {
+// checkPanels adds to the stage the faces that stand in for it.
+func (j *tapeJudge) checkPanels(stage map[int]*Playing) {
 	has := map[int]map[int]*Playing{}
 	for sender, pictures := range j.facesBySender() {
 		placed := map[mono.Time]bool{}
@@ -101,6 +96,11 @@ func (j *tapeJudge) checkPanels() {
 	}
 	for _, panel := range j.Panels {
 		for _, sender := range panel.Senders {
+			for tick := range has[sender] {
+				if panel.mayHold(tick) {
+					playingAt(stage, tick, sender)
+				}
+			}
 			played := maps.Clone(j.Played.Faces[sender])
 			maps.DeleteFunc(played, func(tick int, _ *Playing) bool { return !panel.holds(mono.Time(tick) * mono.Time(tapeTick)) })
 			j.checkWhole(fmt.Sprintf("sender %d's face", sender), played, has[sender], 0)

@@ -186,8 +186,9 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 			tally.Violate("the recording of %s: %s", j.meeting.Name, tape.Failure)
 			continue
 		}
-		j.checkWhole("the stage", j.outsidePanels(j.Stage), j.checkPictures(j.Pictures, j.mayHaveStage), stageGrace)
-		j.checkPanels()
+		stage := j.checkPictures(j.Pictures, j.mayHaveStage)
+		j.checkPanels(stage)
+		j.checkWhole("the stage", j.Stage, stage, stageGrace)
 		j.checkWhole("speech", j.Speech, j.checkSounds(), 0)
 		j.checkOrder()
 		tape.measureSkew(tape.Pictures, &skew)

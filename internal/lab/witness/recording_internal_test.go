@@ -116,6 +116,9 @@ func TestRecordingWholeIsOwedEachFaceOfAPanel(t *testing.T) {
 		"of sender 1's face": func(tape *Tape) {
 			tape.Shots = append(tape.Shots, Taped[[]protocol.SourceID]{5 * time.Second, []protocol.SourceID{2}})
 		},
+		"of the stage": func(tape *Tape) { // as the panel begins
+			tape.Faces = slices.DeleteFunc(tape.Faces, func(face Taped[synth.Tag]) bool { return face.At < 400*time.Millisecond })
+		},
 		"has frame 100": func(tape *Tape) { tape.Faces = slices.Insert(tape.Faces, 100, tape.Faces[100]) },
 		"sender 3, who is off air": func(tape *Tape) {
 			tape.Sounds = []Taped[synth.Sound]{{0, synth.Sound{Sender: 3, Seq: 1, Captured: mono.Time(5 * time.Second)}}}
