@@ -28,6 +28,22 @@ Two things were not plain. A voice that is off air must not mask one on air, or 
 A relay in its first run after the upgrade also wants to have heard from every member. With the real old binary, a scene was refused, then taken, and the rolled-back relay stayed unready until it was cleared.
 Still open: an old relay that is no voter, and runs on beyond a partition while the leader restarts twice. And so many rolled back at once that they catch up from each other.
 
+## What was sent off air
+
+Caches outlast a scene. With a keyframe made 0.3 s before the change, viewers on three relays and the recording all began seven frames before their sender was on air.
+
+| Option | Verdict |
+|---|---|
+| Each relay empties its cache as it hears of the scene | A relay that is new to the stream gets its parent's. And the home's new keyframe can come before the scene does, with no other for a second. |
+| The home lists the first number on air in the directory | The entry races both the ruling and the packets. |
+| **The home marks each packet that it takes off air** | Chosen. It is the codec's unused bit, which an old relay passes on. Only the crew may start before a marked frame, and offices and recorders get none. |
+
+If the crew asked for a keyframe just before, the next waits up to a second at the gate. `scenarios/faults/panels.yaml` had every panel on every screen within 671 ms on three seeds.
+[A still screen](bug-a-still-screen-brings-its-past.md) is the exception.
+
+What a recorder beyond a partition took is erased, as muted speech is. Scenes have no history to check the notes against, so it stays stored if a piece is missing, or if the notes look like a lapse or a restore.
+A recorder that began beyond the partition, and never heard of that very scene, looks the same. So the seeded test does not ask for this erasure, and one scripted test does.
+
 ## Speed
 
 `trunkline lab run` with `harborline-show`'s eight regions and trunks, two relays in each, 120 viewers and 11 panels in a row, on five cores that other work shared. The time is from the API's request until a viewer has played all four.
@@ -51,7 +67,9 @@ A note in each piece would have made every copy rewrite every piece, to take the
 The index goes by the latest scene, and among its notes by the one whose faces have pictures. Notes of whose each source is let it leave out what a recorder took under an older scene.
 
 A recorder that took over squeezed a face's cached pictures up to its own start, which put one 83 ms behind its sound. They now keep their dates.
-It still dates its first packet of a voice late: by 40 to 50 ms in about a third of 174 runs, and by up to 86 in three. The next packets are right.
+It also dated its first packet of a voice late, by up to 86 ms. That ended once a replay was dated by its newest sound.
+
+The lab first owed the recording nothing for a second at each end of a panel. It now owes the stage throughout, and takes its sender's face for it.
 
 A seek fetches every piece since a resting slide's keyframe. Faces would have made that megabytes, so such pieces are asked for without them.
 
