@@ -170,7 +170,7 @@ func TestWhatARecorderTookOfTheCrewBeyondAPartitionIsNotPlayedAndLeavesTheDisks(
 		for _, relay := range w.onDisk() {
 			for window := range recording.WindowOf(offAir + 25*time.Second) {
 				for _, s := range must(recording.Parse(must(os.ReadFile(w.pieceOn(relay, window))))) {
-					if s.Data != nil && (s.Source == crew.Source(protocol.Camera) || s.Source == crew.Source(protocol.Microphone)) {
+					if s.Data != nil && !s.Blank() && (s.Source == crew.Source(protocol.Camera) || s.Source == crew.Source(protocol.Microphone)) {
 						stored = max(stored, recording.StartOf(window)+s.At)
 					}
 				}
