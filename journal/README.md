@@ -598,6 +598,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The outside check compared an export with another copy](bug-an-export-is-compared-with-another-copy.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
 - [A stall of a sender's timestamps put the recording out of step](bug-a-stall-of-timestamps.md)
+- [A stop that commits late takes back what was played meanwhile](bug-a-late-stop-takes-sound-back.md)
 - [A still picture from `ingest` missed latecomers](bug-an-ingested-still-misses-latecomers.md)
 - [A still screen that failed over in a mute was not listed at the unmute](bug-an-unmuted-screen-is-never-asked.md)
 - [A still screen whose first packets were lost was not asked for them](bug-a-screens-lost-opening-is-not-asked-for.md)
