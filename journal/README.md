@@ -197,6 +197,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [One loop to a core](one-loop-to-a-core.md) | Each loop of the crowd has a core, and does urgent work first. |
 | [The crowd's floor](the-crowds-floor.md) | The crowd could not be halved. When it is behind, it serves losses and due reports first. |
 | [Wide AES-GCM](wide-aes-gcm.md) | One fused pass in Go, 256 bits wide, takes half of `crypto/cipher`'s time. One old SSE move made the first version six times slower than it on Intel. |
+| [The rest of the cost](the-rest-of-the-cost.md) | The shaper rests, and the crowd reads ahead in plain Go. The lab missed its aim, and the relay had no large item left. |
 | [A cheaper crowd](a-cheaper-crowd.md) | The lab takes a tenth less for each byte. Over half of its cost is AES, the kernel and the shaper. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
 | [Control on a trunk](control-on-a-trunk.md) | Records of visits trickle between regions, and a report hurries them. |

@@ -18,6 +18,16 @@ Nanoseconds to seal / open one packet with a warm key: the best of 300 rounds of
 **The version in two passes was faster than `crypto/cipher` on a Zen 4 (197 / 193 against 332 / 322 at 870 bytes), and six times slower here.** Go moves and spills 128-bit vectors with the old SSE encoding,
 and we take the microsecond to be Intel's price for changing between that and AVX. So the loop now keeps only 256-bit values and calls nothing. A test reads its machine code, and fails on SSE, on AVX-512 or on a call.
 
+On an EPYC with no AVX-512 (Zen 3), 870 bytes took 194 / 200 ns against 368 / 303. There `harborline`, cut to 19 s with no faults, ran in turn without and with the experiment, on seeds 41 to 43:
+
+| | Plain build | Wide |
+|---|---|---|
+| Relays' cores | 13.20, 13.23, 12.88 | 12.86, 12.44, 12.16 |
+| The lab's cores | 12.90, 12.71, 11.90 | 12.79, 11.96, 11.13 |
+| Asked-layer share | 0.953, 0.978, 0.988 | 0.982, 0.986, 0.990 |
+
+So it saves **3 to 6% of the relays and 1 to 6% of the lab.** In the first pair the plain build also delivered 2% less. The shaper [differed between the pairs](the-rest-of-the-cost.md), but not within one.
+
 ## The roofline
 
 Each 32 bytes take 22 vector instructions: 10 rounds, 3 carryless products, 3 shuffles and 6 exclusive ors. On three ports that is 7.3 cycles, or about 70 ns for 870 bytes at 3 GHz.
