@@ -53,9 +53,25 @@ All are from a busy machine, on three cores.
 | No picture, if the viewer's relay is killed, paused or drained | 767, 948 and 139 ms | One run of `TestPicturesComeBackWhenARelayFails`, with its viewer on HTTPS |
 | Viewers a core | 827 and 871 with TLS, and 1,084 without, against 987 to 1,096 over UDP | `one-relay.yaml` with 200 viewers and sound. The lab was patched for TLS. |
 
+## What a second tester found
+
+| Fault | Fix |
+|---|---|
+| A viewer whose handshake was only slow, or whose media was cut for a while, stayed on HTTPS for good. | It tries WebRTC again after 20 s, 160 s and 20 min, or up to twice those. A stall of its line no longer counts against a handshake. |
+| A speaker whose devices opened just after Join was hurried as a viewer, and lost a good handshake. | A track ends the hurry. |
+| Binary messages had no limit. A flood of checks took 10 MB of the relay in 3 s, and shares its shard's mailbox with others. | Over 500 packets a second close the connection. |
+| The scripted browser answered only once its ICE was done, so the test of a slow handshake could not fail. | It connects in the background. |
+
+In Chromium a trial stopped the picture for 0.5 s, and one that failed for 1.4 s, in one run each. So a viewer whose ICE was never answered makes none: that is everybody behind a proxy.
+Behind a proxy that ends TLS, with two of five relays of the last release, pictures were back 0.5 s after a kill, and 0.9 s after the page had stood still for 4 or 20 s. The relay grew by 12 kB in the 4 s.
+Most page tests were run once with every viewer on HTTPS. `scenarios/https.yaml` kept every promise in one run on real processes.
+
 ## Left open
 
 - `harborline-https.yaml` has run only in the simulator, at 2% of its audience, on three seeds.
 - Each lost packet stalls everything for 200 ms. At 0.3% loss the lab, which has no playout delay, counts 22 to 24% of the time as frozen, and a switch takes 1.8 s at p99.
 - Such viewers take no part in [a shared line](../docs/congestion.md#a-shared-line), and use no office relay.
-- A viewer stays on HTTPS until it has something to send.
+- That share follows from the lab's model, which has no fast retransmit: 0.3% of a few hundred packets a second is about one stall a second. No real lossy line was measured.
+- A page that is short of CPU reports late, which passes for a thin line. One on loopback was taken for 380 kbps.
+- A viewer whose ICE was never answered stays on HTTPS until it has something to send.
+- [Higher layers can go on beside a frozen tile](bug-a-thin-line-on-https.md).

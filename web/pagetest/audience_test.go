@@ -24,7 +24,7 @@ func TestTheAudienceHasItsOwnControls(t *testing.T) {
 	withMouse := chromedp.Flag("blink-settings", "primaryHoverType=2,availableHoverTypes=2,primaryPointerType=4,availablePointerTypes=4")
 	open, c := pagesIn(rig.StartChromium(t, withMouse)), startLoneRelay(t)
 	gil := open.prepared(c.invitation("Gil", token.Audience, "east-1"), listening).enter()
-	ada := open.page(c.invitation("Ada", token.Speaker, "east-1")).enter()
+	ada := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), onlyWebRTC).enter()
 	gil.stageMoves("Ada")
 	gil.Screenshot("audience")
 

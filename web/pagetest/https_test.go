@@ -22,6 +22,9 @@ import (
 
 const overHTTPS = pageMeeting + ".overHTTPS"
 
+// onlyWebRTC is for a test that needs a sender on its first connection. One whose handshake is slow before its devices open has two.
+const onlyWebRTC = "delete window.VideoDecoder;"
+
 // startInspector starts a firm's proxy. It ends the TLS of each CONNECT to a relay, and passes only the HTTP that it finds inside.
 func startInspector(t *testing.T, relays *config.Cluster, upstream http.RoundTripper) (url string) {
 	isRelay := func(host string) bool {

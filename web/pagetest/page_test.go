@@ -75,7 +75,7 @@ func TestAMeetingOnThePage(t *testing.T) {
 	ada.Await("visible('video')[0].srcObject?.getTracks()[0].getSettings().deviceId === chosen")
 	ada.enter()
 
-	other := open.page(c.invitation(hostileName, token.Speaker, "west-1"))
+	other := open.prepared(c.invitation(hostileName, token.Speaker, "west-1"), onlyWebRTC)
 	other.press("Turn camera off")
 	other.Await("button('Turn camera on')")
 	other.enter()

@@ -18,7 +18,7 @@ const beyondACut = `{
 func TestASpeakerWhoReloadsBeyondACutStaysBackstage(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
-	ada := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), beyondACut).enter()
+	ada := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), onlyWebRTC+beyondACut).enter()
 	const offAir = "says('The audience cannot see or hear you')"
 	ada.Await(offAir)
 	ada.Do("void (sessionStorage.reloaded = 1)")

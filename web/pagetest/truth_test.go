@@ -20,7 +20,7 @@ func (c *cluster) attendAt(open opener, name string, role token.Role, relay stri
 		const { parse } = JSON;
 		JSON.parse = (...given) => ((value) => (value?.type === "prefer" ? {} : value?.prefer ? { ...value, prefer: "" } : value))(parse(...given));
 	}`
-	p := open.prepared(c.invitation(name, role, relay), noAdvice).enter()
+	p := open.prepared(c.invitation(name, role, relay), onlyWebRTC+noAdvice).enter()
 	p.Expect(relay, pageMeeting+".relay.name")
 	return p
 }
@@ -108,7 +108,7 @@ func TestASpeakerWhoReloadsHearsWithNoClick(t *testing.T) {
 			return captures ? play.call(this) : Promise.reject(new DOMException("", "NotAllowedError"));
 		};
 	}`
-	ada := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), strictly).enter()
+	ada := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), onlyWebRTC+strictly).enter()
 	ada.reload()
 	ada.Await(inside + " && " + pageMeeting + ".published('microphone')")
 	ada.Await("players.size === 3 && [...players].every(({ paused }) => !paused) && !says('Turn on the meeting')")

@@ -204,8 +204,8 @@ export class Home {
   }
 
   /** Has a join given up as soon as its media is late, while the relay answers pings. */
-  hurry() {
-    this.#hurriedFor = 0;
+  hurry(wanted = true) {
+    this.#hurriedFor = wanted ? 0 : undefined;
   }
 
   /** Takes a neighbour's word that this relay is sick. That cannot tell a partition from sickness, so a prompt pong outweighs it. */
@@ -318,9 +318,10 @@ export class Home {
   /** @param {number} roundTrip */
   #isLate(roundTrip) {
     if (this.#hurriedFor === undefined || !this.#handshaking || this.office || this.door.line.parting) return false;
+    if (performance.now() - this.door.line.heardAt >= hurriedPatience / 2) return false; // a stall of the line or the relay does not count
     this.#hurriedFor += checkEvery;
     const patience = (hurriedPatience + hurriedTrips * roundTrip) * (this.transport.reached ? 2 : 1);
-    return this.#hurriedFor >= patience && performance.now() - this.door.line.heardAt < hurriedPatience / 2;
+    return this.#hurriedFor >= patience;
   }
 
   #check() {

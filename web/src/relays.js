@@ -3,7 +3,7 @@ import { signalPath } from "./protocol.js";
 
 /** @import { Line } from "./line.js" */
 /** @import { Message, Relay } from "./protocol.js" */
-/** @typedef {{line: Line, relay: Relay, hello: Message}} Door A relay that has said hello and would take a join. */
+/** @typedef {{line: Line, relay: Relay, hello: Message, trial?: boolean}} Door A relay that has said hello and would take a join, maybe as a trial of WebRTC. */
 /** @typedef {(url: string) => boolean} Favour Picks the relays that come first. */
 
 /** A relay that has failed is tried last for this many milliseconds. */

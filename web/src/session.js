@@ -164,6 +164,7 @@ export class Session {
     this.#round.abort();
     this.#spare.take()?.line.close();
     this.#homing.stop();
+    this.#fallback.stop();
     this.#tokens.stop();
     this.#handover?.former.close();
     this.home?.close();
@@ -212,6 +213,7 @@ export class Session {
     this.#handover?.silence();
     for (const kind of this.#places.keys()) if (!tracks.has(kind)) this.#places.delete(kind);
     if (!home || home.cause || this.#leaving) return false;
+    if (tracks.size > 0) home.hurry(false); // HTTPS is of no use to a sender
     if (!home.transport.sends && tracks.size > 0) {
       this.#orders.turnTo(undefined); // a claim to the floor needs the tracks
       home.leave(); // only a new offer can add sections
@@ -273,6 +275,15 @@ export class Session {
     return this.#tryMove(() => this.#owner.tracks.size === 0, (door, signal) => this.#search.homeward(door, signal));
   }
 
+  /** Joins the home's own relay again. */
+  #tryWebRTC() {
+    const dial = async (/** @type {Door} */ { relay }, /** @type {AbortSignal} */ signal) => {
+      const door = await this.#search.preferred(relay.name, relay, signal);
+      return door && { ...door, trial: true };
+    };
+    return this.#tryMove((home) => !home.thin, dial);
+  }
+
   /**
    * Leaves a healthy home for the relay that a dial finds, if any.
    * @param {(home: Home) => boolean} may
@@ -331,13 +342,13 @@ export class Session {
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
     };
-    const tunnels = door.hello.has_https && this.#fallback.tunnels(sends);
+    const tunnels = door.hello.has_https && this.#fallback.tunnels(sends) && !door.trial;
     const transport = tunnels ? new Tunnel(shape, watcher, door.line) : new Transport(shape, watcher, this.#routes.next(this.home?.transport.passage));
     /** @type {Home} */
     const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
     const untried = door.hello.has_turn && !transport.passage.wantsTURN;
     if (mayRetry && (untried || this.#relays.hasRival(door))) home.watchHandshake(this.#relays.suspects(door));
-    if (!tunnels && this.#fallback.hurries(door.hello, sends)) home.hurry();
+    if (!tunnels && (door.trial || this.#fallback.hurries(door.hello, sends))) home.hurry();
     if (!handover) this.#owner.onhome(home);
     void transport.connected.promise.then(async () => {
       if (!tunnels) this.#fallback.noteWorking();
@@ -371,6 +382,7 @@ export class Session {
     this.established = true;
     this.#tokenRefusals = 0;
     this.#homing.plan(home, this.#relays, () => void this.#tryOwnRegion());
+    this.#fallback.plan(() => void this.#tryWebRTC());
     this.joined.resolve();
     this.#owner.onchange();
     this.#restate();
@@ -401,7 +413,7 @@ export class Session {
   /** Reports whether the next try is over HTTPS. @param {boolean} lastTry */
   #fallBack(lastTry) {
     const { home } = this;
-    if (!home || home.transport instanceof Tunnel || !this.#fallback.noteBlocked(home.door.hello, this.#owner.tracks.size > 0, lastTry)) return false;
+    if (!home || home.transport instanceof Tunnel || !this.#fallback.noteBlocked(home.door, home.transport.reached, this.#owner.tracks.size > 0, lastTry)) return false;
     if (this.watchOnly) this.#owner.onrefused();
     return true;
   }

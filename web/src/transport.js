@@ -52,6 +52,7 @@ export class Transport {
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
   #hasServers = false;
+  #reachedAtClose = false;
   #addedStereo = false;
   #lips;
   #restingScreen = new RestingScreen();
@@ -110,7 +111,7 @@ export class Transport {
 
   /** Whether an ICE check has been answered. */
   get reached() {
-    return ["connected", "completed"].includes(this.#connection.iceConnectionState);
+    return this.#reachedAtClose || ["connected", "completed"].includes(this.#connection.iceConnectionState);
   }
 
   /** Whether a TURN server may yet give another way to the relay. */
@@ -202,6 +203,7 @@ export class Transport {
     this.#lips.close();
     this.#screenSink.srcObject = null;
     for (const slot of this.slots) slot.close();
+    this.#reachedAtClose = this.reached;
     this.#connection.close();
     this.#closed.resolve(undefined);
   }

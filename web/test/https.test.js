@@ -51,6 +51,34 @@ test("a viewer whose WebRTC has worked tries other relays before HTTPS", async (
   assert.deepEqual([world.meeting.state, joins(world)], ["connected", ["webrtc", "webrtc", "webrtc", "webrtc", "https"]]);
 });
 
+test("a viewer whose handshake was only slow returns to WebRTC", async (t) => {
+  const world = Object.assign(worldOf(t, { noUDP: [] }), { dtlsTime: 3000 });
+  await world.pass(4000);
+  assert.equal(world.meeting.overHTTPS, true);
+  world.dtlsTime = 0;
+  await world.pass(41_000);
+  assert.deepEqual([world.meeting.state, world.meeting.relay.name, joins(world)], ["connected", "east-1", ["webrtc", "https", "webrtc"]]);
+});
+
+test("a slow handshake is awaited if a device has opened meanwhile", async (t) => {
+  const world = Object.assign(worldOf(t, { role: "speaker", noUDP: [] }), { dtlsTime: 3000 });
+  await world.pass(300);
+  void world.meeting.publish("microphone", trackOf("audio"));
+  await world.pass(4000);
+  assert.deepEqual([world.meeting.state, joins(world)], ["connected", ["webrtc"]]);
+});
+
+for (const [network, blocks, want] of [
+  ["answers no ICE check is not tried again", { noUDP: everywhere }, ["webrtc", "https"]],
+  ["drops DTLS is seldom tried again", { noUDP: [], dtlsTime: 1e9 }, ["webrtc", "https", "webrtc", "https"]],
+]) {
+  test(`a network that ${network}`, async (t) => {
+    const world = Object.assign(worldOf(t), blocks);
+    await world.pass(120_000);
+    assert.deepEqual([world.meeting.state, joins(world)], ["connected", want]);
+  });
+}
+
 test("a client that needs HTTPS passes relays of the last release over", async (t) => {
   const world = worldOf(t, { transport: "https", old: ["east-1", "east-2"] });
   await world.pass(1000);

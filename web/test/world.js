@@ -28,6 +28,8 @@ export class World {
   noUDP = [];
   /** How long ICE takes to find a way. */
   iceTime = 0;
+  /** How long the handshake takes after that. */
+  dtlsTime = 0;
   /** Whether the media connection has statistics, as with a video in each direction. */
   streams = false;
   /** The reason in every hello. */
@@ -216,11 +218,19 @@ function installBrowser(world) {
     setRemoteDescription = async () => {
       this.connectionState = "connecting";
       if (world.noUDP.includes(world.held.socket.relay.name) || world.held.socket.office === "unreachable") return;
-      if (world.iceTime) await new Promise((pass) => setTimeout(pass, world.iceTime));
-      this.connectionState = this.iceConnectionState = "connected";
-      this.onconnectionstatechange();
+      void this.#connect();
     };
-    close() {}
+    async #connect() {
+      if (world.iceTime) await new Promise((pass) => setTimeout(pass, world.iceTime));
+      this.iceConnectionState = "connected";
+      if (world.dtlsTime) await new Promise((pass) => setTimeout(pass, world.dtlsTime));
+      if (this.connectionState === "closed") return;
+      this.connectionState = "connected";
+      this.onconnectionstatechange();
+    }
+    close() {
+      this.connectionState = this.iceConnectionState = "closed";
+    }
   };
   globalThis.document = Object.assign(new EventTarget(), { createElement: () => ({}) });
   globalThis.MediaStream = class {};

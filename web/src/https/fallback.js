@@ -5,10 +5,12 @@ import { hasWebCodecs, hasWebRTC } from "../support.js";
 
 /** Once WebRTC has worked, it is given up only after so many connections in a row, since another relay or route may mend it. */
 const mostBlocked = 3;
+/** The least time before each trial of WebRTC, in milliseconds. They are few, since one that fails is a short break. */
+const trialPauses = [20_000, 160_000, 1_200_000];
 
 /**
- * Decides between WebRTC and HTTPS. A viewer falls back soon, and stays there. Only WebRTC can send, so a client
- * with tracks tries that, and loses them only if it has no other way into the meeting.
+ * Decides between WebRTC and HTTPS. A viewer falls back soon, and tries WebRTC again if a relay has ever answered its ICE.
+ * Only WebRTC can send, so a client with tracks tries that, and loses them only if it has no other way into the meeting.
  */
 export class Fallback {
   /** The client can send nothing, and has no tracks. */
@@ -18,6 +20,9 @@ export class Fallback {
   #fallen = false;
   #worked = false;
   #blocked = 0;
+  #reached = false;
+  #trials = 0;
+  #timer = 0;
 
   /**
    * @param {Choice} choice
@@ -46,16 +51,34 @@ export class Fallback {
 
   /** Follows a handshake of WebRTC. */
   noteWorking() {
-    [this.#worked, this.#fallen, this.#blocked] = [true, false, 0];
+    [this.#worked, this.#reached, this.#fallen, this.#blocked, this.#trials] = [true, true, false, 0, 0];
+  }
+
+  /** Follows each join. @param {() => void} tryWebRTC */
+  plan(tryWebRTC) {
+    this.stop();
+    const pause = trialPauses[this.#trials];
+    if (!pause || !this.#fallen || !this.#reached || this.watchOnly) return;
+    this.#timer = setTimeout(() => {
+      tryWebRTC();
+      this.plan(tryWebRTC);
+    }, pause * (1 + Math.random()));
+  }
+
+  stop() {
+    clearTimeout(this.#timer);
   }
 
   /**
    * Follows a connection whose media did not get through, and reports whether the client now turns to HTTPS.
-   * @param {Message} hello Its relay's.
+   * @param {import("../relays.js").Door} door
+   * @param {boolean} reached Its ICE was answered.
    * @param {boolean} sends
    * @param {boolean} lastTry A first join would otherwise fail.
    */
-  noteBlocked(hello, sends, lastTry) {
+  noteBlocked({ hello, trial }, reached, sends, lastTry) {
+    this.#reached ||= reached;
+    if (trial) this.#trials++;
     const spent = ++this.#blocked >= mostBlocked;
     if (!this.#possible || !hello.has_https || !(lastTry || (sends ? this.#fallen && spent : spent || !this.#worked))) return false;
     [this.watchOnly, this.#fallen, this.#blocked] = [this.watchOnly || sends, true, 0];
