@@ -71,7 +71,7 @@ func TestAHostChoosesWhatIsOnAir(t *testing.T) {
 	bo.Await("says('You are off air')")
 
 	gil := c.attend(open, "Gil", token.Audience, "west-1")
-	gil.Do("new MutationObserver(() => (window.exposed ||= /Hana(?!’s screen| is sharing)/.test(document.body.textContent))).observe(document.body, {subtree: true, childList: true})")
+	gil.Do("new MutationObserver(() => (window.exposed ||= /Hana(?!\\u2069?’s screen| is sharing)/.test(document.body.textContent))).observe(document.body, {subtree: true, childList: true})")
 	gil.showsOnly("Ada")
 	hana.choose("panel", "Ada", hostileName)
 	hana.putOnAir()
