@@ -2,6 +2,7 @@ package receive
 
 import (
 	"testing"
+	"time"
 
 	"trunkline/protocol"
 )
@@ -15,5 +16,17 @@ func TestOnlyTheLayerThatPlayedLastIsIntact(t *testing.T) {
 	r.receiver.Flush(r.now)
 	if marks := r.playout.Marks(); len(marks) != 2 || marks[0].Intact || !marks[1].Intact {
 		t.Errorf("marks are %+v", marks)
+	}
+}
+
+func TestPacketsThatWaitedBehindAGapDoNotEndAQuietTime(t *testing.T) {
+	r := newRig(t)
+	r.deliver(r.frame(source, keyByte, 1)...)
+	r.frame(source, deltaByte, 1) // lost
+	r.deliver(r.frame(source, deltaByte, 1)...)
+	since := r.now
+	r.wait(400 * time.Millisecond)
+	if r.receiver.Flush(r.now); len(r.packets) != 2 || r.playout.Quiet(r.now) != r.now.Sub(since) {
+		t.Errorf("%v after the last of %d packets, it has been quiet for %v", r.now.Sub(since), len(r.packets), r.playout.Quiet(r.now))
 	}
 }

@@ -26,6 +26,7 @@ const (
 // what keeps a stream in order across slots and connections.
 type Playout struct {
 	hooks   Hooks
+	heardAt mono.Time // when the last packet of media came
 	frame   Frame
 	streams []*stream
 	unused  []stream // room for more of them
@@ -64,8 +65,9 @@ func (p *Playout) newest() (at mono.Time) {
 	return at
 }
 
-// Quiet is how long ago the last packet of any stream was handed up. It is zero before the first, since another client may have had some.
-func (p *Playout) Quiet(now mono.Time) time.Duration { return max(0, now.Sub(cmp.Or(p.newest(), now))) }
+// Quiet is how long ago the last packet of any stream came, which may be long before a gap let it be handed up.
+// It is zero before the first, since another client may have had some.
+func (p *Playout) Quiet(now mono.Time) time.Duration { return max(0, now.Sub(cmp.Or(p.heardAt, now))) }
 
 // Marks lists the last packet of each stream that played lately.
 func (p *Playout) Marks() []protocol.Mark {

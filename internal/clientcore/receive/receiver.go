@@ -127,6 +127,7 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 	*packet = Packet{} // a literal with these fields would be built aside and copied, which stalls
 	packet.At, packet.Slot, packet.Seq, packet.Repair = arrived, s.index, view.seq, repair
 	if s.audio {
+		r.playout.heardAt = max(r.playout.heardAt, arrived)
 		if !replayed {
 			r.hear(s, packet, &view)
 		}
@@ -137,6 +138,9 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 		packet.Seq, view.payload = binary.BigEndian.Uint16(view.payload), view.payload[2:]
 	}
 	packet.Padding = probe || !r.describe(packet, &view)
+	if !packet.Padding {
+		r.playout.heardAt = max(r.playout.heardAt, arrived)
+	}
 	if !repair && !replayed {
 		s.record(&view, packet)
 	}
