@@ -185,7 +185,12 @@ func (gw *gateways) mustWait(now mono.Time, peer *Peer) bool {
 		}
 	}
 	// Both ends wait, since the far one may have offered before it knew how many are cut off.
-	return slices.ContainsFunc(gw.trunks, func(t *trunk) bool { return since < t.dialTime() })
+	return slices.ContainsFunc(gw.trunks, func(t *trunk) bool { return since < t.dialTime() && (t == peer.trunk || gw.mayDecide(t)) })
+}
+
+// mayDecide reports whether a third region is worth waiting for. One that is split too, as all are when a zone is lost, is not.
+func (gw *gateways) mayDecide(t *trunk) bool {
+	return len(t.pairs) == 0 || slices.ContainsFunc(t.pairs, func(p pair) bool { return p.farPart == gw.roster.whole(t.far) })
 }
 
 // otherParts returns the other parts of this region that are joined to this one through other regions,
