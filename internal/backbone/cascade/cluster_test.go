@@ -84,6 +84,7 @@ type relay struct {
 	cut           bool
 	gone          feed.SourceGone // the last
 	displaced     []string
+	brokenAt      [protocol.LayerCount]mono.Time
 	farthest      time.Duration
 	frames        [protocol.LayerCount][]*media.Frame
 	asked         [protocol.LayerCount]int // keyframes
@@ -269,6 +270,8 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.farthest, r.cut = e.RoundTrip, e.Cut
 	case feed.Displaced:
 		r.displaced = append(r.displaced, e.Sender.Participant)
+	case feed.Broken:
+		r.brokenAt[e.Layer] = r.world.now
 	case feed.Vouched:
 		r.vouched = append(r.vouched, e)
 	case feed.SenderDoubted:

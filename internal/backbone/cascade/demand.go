@@ -248,6 +248,7 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]
 		st.expire(now)
+		n.release(now, s, layer)
 		if !s.isMicrophone() && st.stuck(now, patience) && s.local().named(s.isActiveSpeaker()).Has(layer) {
 			n.needKeyframe(now, s, layer, 0)
 		}

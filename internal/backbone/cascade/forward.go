@@ -90,7 +90,7 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 	}
 	takers := fw.takers[:0]
 	for _, b := range s.branches {
-		if !b.takes(c) {
+		if !b.takes(c) || b.holdsBack(now, c) {
 			continue
 		}
 		takers = append(takers, b)

@@ -47,6 +47,8 @@ type mark struct {
 	passed        media.Seq // the need has gone on, for a keyframe from here on; or zero
 	aside         bool      // it has gone to the branch's new parent too, so only this cache is asked
 	replayedAt    mono.Time
+	held          media.Seq // see holdsBack
+	broken        media.Seq // the last that it has been told will not come
 }
 
 func (m *mark) askKeyframe(after media.Seq, aside bool) {
@@ -160,7 +162,7 @@ func (fw *forwarder) serveRest(now mono.Time, s *source, layer protocol.Layer, b
 	for i := range media.Seq(bits.Len64(m.had.missing)) {
 		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
 			if c.Seq >= st.keyframe && !s.reaches(c, b) && !m.bridged { // it was lost on a link that has ended, so no repair can come
-				m.askKeyframe(m.had.after, false)
+				s.noteBreak(b, layer, c.Seq)
 			}
 			fw.replayOne(now, s, b, c)
 		}
@@ -181,6 +183,8 @@ func (fw *forwarder) serveRest(now mono.Time, s *source, layer protocol.Layer, b
 		}
 	case m.bridged, from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It gets the gap by its old way, or is ahead of this relay, which is live.
+	case spent:
+		s.noteBreak(b, layer, first.Seq)
 	default:
 		m.askKeyframe(m.had.after, false)
 	}

@@ -18,6 +18,7 @@ const (
 	kindAnswer
 	_
 	kindTransfer
+	kindBreak
 )
 
 // Whatever is about one source begins with these fields.
@@ -133,6 +134,12 @@ const (
 	transferLast
 	transferRegions
 	transferRelays
+)
+
+const (
+	breakIncarnation = afterKey + iota
+	breakLayer
+	breakSeq
 )
 
 // A letter is a question or an answer.

@@ -287,5 +287,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveNeed(from, &f)
 	case kindTransfer:
 		n.receiveTransfer(now, from, &f)
+	case kindBreak:
+		n.receiveBreak(from, &f)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 // A client's own keyframe requests are granted keyAskBurst at once for each slot, and then one every
@@ -69,9 +68,7 @@ func (sub *Subscriber) askKeyframes(now mono.Time) {
 		return
 	}
 	for _, s := range sub.showing {
-		if s.fallback && s.Playing != protocol.Low && s.entry(now, protocol.Low) == nil {
-			s.source.askKeyframe(now, protocol.Low)
-		}
+		s.askBorrowed(now)
 		if s.Target == media.NoLayer {
 			continue
 		}

@@ -77,11 +77,7 @@ func (sub *Subscriber) reallocate(now mono.Time) {
 			speakerLayers = media.Only(s.Target)
 		}
 		s.noteFreeze(now)
-		due := s.fallbackAt()
-		s.fallback = now >= due
-		if !s.fallback {
-			sub.reallocateAt = min(sub.reallocateAt, due)
-		}
+		sub.reallocateAt = min(sub.reallocateAt, s.borrow(now))
 		s.want(s.demand(lowered))
 		s.shortfall.Review(now)
 		s.report(now)
@@ -118,7 +114,7 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 	if !s.source.Listed {
 		return media.Only(s.asked)
 	}
-	layers := media.Only(s.Target) | media.Only(s.Playing)
+	layers := media.Only(s.Target) | media.Only(s.Playing) | s.borrowed&media.Only(protocol.Medium)
 	if offered := s.offered(); s.Target == media.NoLayer {
 		layers |= offered & -offered // the base layer is still wanted, and starts when the access link has room
 	}

@@ -48,7 +48,7 @@ type slot struct {
 type request struct {
 	asked      protocol.Layer
 	stage      bool
-	fallback   bool           // its Target is slow to come, so the base layer will do meanwhile
+	borrowed   media.LayerSet // its Target is slow to come, so these will do meanwhile
 	cameFrozen bool           // its last source's picture stood
 	wanted     media.LayerSet // its part of the source's demand
 
@@ -79,7 +79,7 @@ func (s *slot) vacate() {
 		return
 	}
 	s.stop()
-	s.Target, s.fallback, s.Reduced = media.NoLayer, false, ""
+	s.Target, s.borrowed, s.Reduced = media.NoLayer, 0, ""
 	s.want(0)
 	last := len(src.subscriptions) - 1
 	src.subscriptions[s.index] = src.subscriptions[last]
@@ -103,10 +103,7 @@ func (s *slot) want(layers media.LayerSet) {
 		s.wanted = layers
 	}
 	subscription := &s.source.subscriptions[s.index]
-	subscription.held = media.Only(s.Playing) | media.Only(s.Target)
-	if s.fallback {
-		subscription.held |= media.Only(protocol.Low)
-	}
+	subscription.held = media.Only(s.Playing) | media.Only(s.Target) | s.borrowed
 	// A layer that waits to be lowered takes as little of a limited access link, or of a busy shard's CPU, as it can.
 	s.Thins = s.Playing != media.NoLayer && s.source.thinning(s.Playing).Share != 0 &&
 		(s.Playing >= s.Target && s.Reduced != "" || s.Playing > s.Target && (s.sub.access.limited || s.sub.scheduler.cadence.busy && !s.stage || !s.Afforded.Has(s.Playing)))
@@ -153,10 +150,10 @@ func (s *slot) beginNext(now mono.Time) bool {
 		s.Playing, s.paused, s.sub.reallocateAt = protocol.Low, false, now
 	}
 	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.playOn(now) {
-		s.fallback = false
+		s.borrowed = 0
 		return true
 	}
-	return s.fallback && s.Playing != protocol.Low && s.start(now, protocol.Low)
+	return s.startBorrowed(now)
 }
 
 // playOn begins the next frame of the layer that is playing, if it has come.

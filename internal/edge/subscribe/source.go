@@ -63,6 +63,7 @@ type stream struct {
 	mayRest  bool // its source's, as of its newest frame
 	switching.Stream
 	askedAt  mono.Time // for a keyframe that has not come
+	brokenAt mono.Time // see Break
 	called   uint32    // the timestamp of the last frame that called for a flush
 	sinceKey sinceKey
 	offAir   media.Seq // the end of the last frame that is only for the crew
@@ -185,7 +186,7 @@ func (src *Source) prepareFallback(now mono.Time) {
 		return
 	}
 	for _, subscription := range src.subscriptions {
-		if s := subscription.slot; subscription.held&frozen != 0 && !s.fallback && media.Only(s.Playing)&frozen != 0 {
+		if s := subscription.slot; subscription.held&frozen != 0 && s.borrowed == 0 && media.Only(s.Playing)&frozen != 0 {
 			s.sub.reallocateAt = min(s.sub.reallocateAt, s.fallbackAt())
 			if s.entry(now, protocol.Low) == nil {
 				src.askKeyframe(now, protocol.Low)

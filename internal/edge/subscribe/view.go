@@ -123,14 +123,14 @@ func (v *layout) checkPreroll(now mono.Time) {
 		preroll.shortfall.Inherit(tile.untoldSince())
 	}
 	since, src := preroll.assignedAt, preroll.source
-	if !preroll.fallback && now.Sub(since) >= blankFor {
-		preroll.fallback = true
+	if preroll.borrowed == 0 && now.Sub(since) >= blankFor {
+		preroll.borrowed = media.Only(protocol.Low)
 		preroll.want(preroll.wanted)
 	}
-	if preroll.entry(now, preroll.Target) == nil && (!preroll.fallback || preroll.entry(now, protocol.Low) == nil) &&
+	if preroll.entry(now, preroll.Target) == nil && (preroll.borrowed == 0 || preroll.entry(now, protocol.Low) == nil) &&
 		now.Sub(since) < prerollFor && !preroll.shortfall.Overdue(now) && src.Listed && !src.Unreachable {
 		src.askKeyframe(now, preroll.Target)
-		if preroll.fallback {
+		if preroll.borrowed != 0 {
 			src.askKeyframe(now, protocol.Low)
 		}
 		return
