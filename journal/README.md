@@ -19,6 +19,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Tickets that follow](tickets-that-follow.md) | After an outage a cached keyframe's tickets are sent after it. The figures of large outages. [A slow line can still be late](bug-a-slow-line-leaves-a-silent-region.md). |
 | [When a relay dies](when-a-relay-dies.md) | "Port unreachable" shows a crash at once, and gives back the tickets of what was never read. |
 | [Refilling a gap](refilling-a-gap.md) | Demand follows the heir's offer, and what crossed to a dead gateway crosses again, paid for beforehand. **Overturned in part:** [the refill was not safe](bug-refill-enters-twice.md). |
+| [Waits for the keyframe gate](waits-for-the-gate.md) | A lost ticket is announced, so stages borrow a lower layer at once. Why there is still no refill. |
 | [A gateway that hangs](a-gateway-that-hangs.md) | The heir learns how late a gateway answers, and takes its trunks before its links end. |
 | [A full gateway](a-full-gateway.md) | One loop carries 400 Mbps each way, once parity is thinned and old frames are let go. |
 | [The failure timeout](failure-timeout.md) | 400 ms of silence ends a link. **Overturned in part:** tickets replaced its fence against a stalled gateway. |
