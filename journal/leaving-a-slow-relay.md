@@ -17,7 +17,18 @@ Each relay judged only itself, and a starved one takes seconds to say anything. 
 - **The client is the second witness.** It pings its home, and follows only if the pong is 40 ms late. So the two sides of a partition do not swap their clients, and one short pause moves nobody. That needs no vote, and works in a region of two.
 - **The old connection plays** until the new one is up. The client then gives its own marks. One that has none asks the old relay, as in a drain.
 
-On real processes a plain relay at 35% had 9.3 to 9.8 frozen seconds, and now has 1.4.
+## Figures
+
+Frozen seconds on real processes, by `trunkline lab run scenarios/stragglers/NAME.yaml`, on five cores of a shared virtual machine. Each figure is one valid run, and none broke a promise.
+
+| Victim | 35% | 20% | 10% | Stutter | Grey | Worst at 0e3df26c: short of CPU; grey | Aim |
+|---|---|---|---|---|---|---|---|
+| A plain relay | 0.7, 1.4 | 1.4 | 1.5 | 1.0 | 1.4 | 10; 2.7 | 1; 1.5 |
+| The speaker's home | 1.1 | not run | 2.0 | 1.8 | 2.4 | 11; 4.8 | 2; 2.5 |
+| A gateway | 2.8 | 3.4 | 4.1 | 3.6 | 5.9 | 24; 7.3 | 3; 4 |
+
+A plain relay and a gateway miss the aim. A gateway's trunk moves after 0.3 to 0.7 s, or 1.3 s when it is grey, and all its streams then need keyframes. With all relays at 50%, none went out.
+A Chromium whose relay ran for a millisecond in each 95 or 290 left it in 0.3 to 0.5 s, and its longest gap was 227 to 567 ms, in five runs.
 
 ## What failed
 
@@ -38,4 +49,5 @@ We expected the overlap to matter most. It is the keyframe: a client with no mar
 - A wait for a core is never lag. Relays cannot tell whether they share a machine, and on one a move frees nothing. So a noisy neighbour is left only by placement, an attendee at a time.
 - An idle relay cannot feel its quota. If a whole region is throttled and one of its relays is idle, that one gets the clients and then sheds.
   Of 800 harsh simulated seeds 15 failed before, and 12 after, under the narrower excuse. Four of those are new, and the three that we read were of this kind.
+- Harsh seed 8800348, a gateway with short stops, is now a regression. An earlier form of this change still failed it on some other seed.
 - `stay`, `prefer` and `fallback` are still messages of their own, and each client still ranks relays.
