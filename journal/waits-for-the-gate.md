@@ -30,6 +30,9 @@ Simulated, with a fifth of the audience of `scenarios/stragglers/waits-crash.yam
 A crash's p99 is its third worst stage, so it moves by chance. The stages of viewers who stay went from 605 / 813 to 466 / 561.
 A silent region gains nothing: its clients and senders need a second to get abroad.
 
+On real processes, with 0.6 of the audience on four cores, the worst stage after a crash took 603 and 1,517 ms (seeds 41 and 42), and the worst stream 1,475 and 1,585.
+After a silent zone (seed 42) stages had 1,008 / 1,741, and the worst stream 2,121. All three runs were valid and broke no promise. The aims for a crash, 500 / 800 and 1,300, are missed.
+
 ## Tried and dropped
 
 | Option | Outcome |
