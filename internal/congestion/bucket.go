@@ -12,6 +12,8 @@ const (
 	usualBucket = 288 << 10
 	// A policer is gone when clearTails in a row have got through, each twice as fast as the last.
 	clearTails = 3
+	// No queue lets a head through tokensFaster than its tail.
+	tokensFaster = 4
 )
 
 // bucket is a link that drops what it has no room for, and shows no queue to time: a policer, or a shallow queue.
@@ -19,6 +21,7 @@ const (
 type bucket struct {
 	known  bool
 	small  bool      // it is a shallow queue
+	tokens bool      // a train has surely crossed on a policer's
 	depth  int       // the bytes that it is known to take at once
 	fullAt mono.Time // when it last had no room
 	spent  int       // bytes sent since
@@ -56,10 +59,26 @@ func (e *Estimator) learnQueue(now mono.Time, t *train) {
 		b.depth, b.small = max(b.depth, t.took, e.capacity.Bytes(trainTime/2)), b.small && t.waited > 0
 	}
 	b.known, b.passed, b.spent = true, 0, 0
+	b.tokens = b.tokens || t.cut && t.proved > tokensFaster*t.most
 	b.fullAt = now.Add((h.at(t.last).sent - microsOf(time.Duration(now))).duration())
 	for i := t.last + 1; i < h.next; i++ {
 		b.spent += int(h.at(i).bytes)
 	}
+}
+
+// Policer is the rate of an access link's policer that has room for all that its viewer wants, and so perhaps for others; or zero.
+func (e *Estimator) Policer() units.Rate {
+	if !e.bucket.tokens || e.capacity < e.demand.Full || e.Shared() {
+		return 0
+	}
+	return e.capacity
+}
+
+// AssumePolicer takes the place of start-up probing behind a policer that a neighbour has measured. It takes half,
+// and sends no train until the two have had time to be rationed together.
+func (e *Estimator) AssumePolicer(now mono.Time, rate units.Rate) {
+	e.capacity, e.prober = max(rate/2, minCapacity), prober{dueAt: now.Add(maxProbeGap)}
+	e.bucket = bucket{known: true, depth: rate.Bytes(trainTime), fullAt: now.Add(-maxBucketGap)}
 }
 
 // Bucket is the capacity of a link that drops what it has no room for and shows no queue, or else zero.

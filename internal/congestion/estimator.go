@@ -91,7 +91,7 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	}
 	e.bucket.spent += bytes
 	if s := &e.sharing; s.with != nil {
-		s.sent(now, packet)
+		s.sent(now, packet, e.history.next-1)
 	}
 	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
@@ -120,7 +120,7 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	} else if !packet.probe {
 		e.loss.named++
 	}
-	if e.Shared() {
+	if e.Shared() && !packet.probe {
 		e.sharing.tick.delivered += int(packet.bytes)
 	}
 	follows := index == e.history.newest+1

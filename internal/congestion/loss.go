@@ -164,6 +164,9 @@ func (e *Estimator) dropsAbruptly(r report) bool {
 func (e *Estimator) onLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
+	if e.capacity != 0 && e.holds >= deepQueue && e.AllLoss() < leastRandom { // its queue would show a limit first, and a train would overflow that
+		enough *= 2
+	}
 	if report.lost > 0 || l.runs > 0 {
 		l.count(h, max(l.excused(now), randomMargin*e.trunk.random.runs()), e.trunk.random.weight, 2*enough)
 	}

@@ -140,9 +140,13 @@ func (e *Estimator) startTrain(now mono.Time) (packets int) {
 	}
 	packets, e.delay.outran = e.prober.start(now, head, speed), false
 	cost := max(e.capacity, e.demand.Used, minCapacity).Times(probeShare).Time(e.prober.size)
-	e.allowedAt = max(now, e.allowedAt).Add(max(e.demand.Full/2, leastTrainRate).Time(e.prober.size))
+	e.spendAllowance(now, e.prober.size)
 	e.paidAt = min(max(now, e.paidAt), now.Add(maxProbeGap)).Add(min(cost, maxBucketGap))
 	return packets
+}
+
+func (e *Estimator) spendAllowance(now mono.Time, bytes int) {
+	e.allowedAt = max(now, e.allowedAt).Add(max(e.demand.Full/2, leastTrainRate).Time(bytes))
 }
 
 // readProbe acts on the latest train, once it has been reported.

@@ -126,6 +126,9 @@ func (e *Estimator) clears(t *train) bool {
 	case maybePoliced:
 		return !t.cut || e.search.guess >= mostPoliced/2
 	case manyLosses: // its tail must have been well above the load, and above the pace of keyframes if its head had no room
+		if t.cut && t.took >= 2*leastBucket && e.capacity == 0 && !e.trunk.probedAtStartup { // a whole office may be behind that policer
+			return e.search.guess > lowBandwidthRate
+		}
 		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), lowBandwidthRate/2)))
 	}
 	return true

@@ -36,13 +36,18 @@ type sharing struct {
 
 	from, next int64 // the first packet whose signs count, and the first of the next report
 	tick       tickCounts
+	spare      spareProbe
 
 	sentAt mono.Time // our last packet
 	turns  micros    // that we have had at that instant, less one
 }
 
 // sent counts a packet. One that left after a neighbour's is dated a microsecond later, so that it is in no pair.
-func (s *sharing) sent(now mono.Time, packet *record) {
+func (s *sharing) sent(now mono.Time, packet *record, index int64) {
+	if s.spare.unsent > 0 && now == s.spare.at {
+		s.spare.sent(packet, index)
+		return
+	}
 	if now != s.sentAt {
 		s.turns = 0
 	} else if s.with.last != s {
@@ -71,7 +76,14 @@ type findings struct {
 }
 
 // ConfirmShared says that the line has passed its test, so that the access link's own findings were its neighbours' doing.
-func (e *Estimator) ConfirmShared() { e.sharing.own = nil }
+// If it is only presumed to be shared, they are kept for later.
+func (e *Estimator) ConfirmShared(presumed bool) {
+	if s := &e.sharing; !presumed {
+		s.own = nil
+	} else if s.own != nil {
+		s.own.budget = Unconstrained
+	}
+}
 
 // Share has the access link paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
 func (e *Estimator) Share(with *Neighbours) {
@@ -165,6 +177,7 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *sharedlink.Usa
 		u.Sent, u.Delivered = u.Sent+units.RateOf(t.sent, span), u.Delivered+units.RateOf(t.delivered, span)
 		signs := e.signs()
 		signs.Spaced, signs.SpacedLost = e.history.spaced(e.sharing.from, units.RateOf(t.delivered, span))
+		e.readBursts(&signs)
 		u.Signs.Add(signs)
 		u.Pairs.Add(t.pairs)
 		if e.state != shared {

@@ -19,7 +19,7 @@ func TestALastMileKeepsItsFindingsUntilItsLineProvesShared(t *testing.T) {
 			t.Errorf("%s: after a failed test the budget is %+v, and the policer %v", name, s.Budget(), s.Bucket())
 		}
 		s.Share(new(Neighbours))
-		if s.ConfirmShared(); s.Budget() != Unconstrained {
+		if s.ConfirmShared(false); s.Budget() != Unconstrained {
 			t.Errorf("%s: on a shared line its own budget is %+v", name, s.Budget())
 		}
 	}

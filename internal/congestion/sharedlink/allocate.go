@@ -21,7 +21,8 @@ const (
 
 // allocator fits rungs into a line's rate.
 type allocator struct {
-	demand  Ladder    // of the mean viewer, lately
+	demand  Ladder // of the mean viewer, lately
+	viewers int
 	movedAt mono.Time // the level last changed
 	steady  mono.Time // from when what is sent belongs to the level
 }
@@ -70,13 +71,15 @@ func (a *allocator) allocate(now mono.Time, d *decision, u *Usage) {
 	if a.steady != 0 && before < a.loadAt(BaseLevels, d.overhead, u.Viewers) { // withheld base layers wait for keyframes, and no higher one may pass them
 		raise = min(raise, BaseLevels)
 	}
+	fewer := u.Viewers < a.viewers && 2*u.Viewers > a.viewers // as when a dead relay's are no longer counted twice
 	if d.level > keep {
 		d.level, a.movedAt = keep, now
 	} else if d.level < raise && now.Sub(a.movedAt) >= raiseGap && (before < d.rate.Times(raiseShare-leastRaise) || int(raise) > int(d.level)) {
 		d.level, a.movedAt = raise, now
-	} else if all := a.loadAt(BaseLevels, d.overhead, u.Viewers); before < all && all < d.rate/2 { // most viewers have left
+	} else if all := a.loadAt(BaseLevels, d.overhead, u.Viewers); before < all && (all < d.rate/2 || fewer && keep >= BaseLevels) { // or most viewers have left
 		d.level, a.movedAt = BaseLevels, now
 	}
+	a.viewers = u.Viewers
 	d.load = a.loadAt(d.level, d.overhead, u.Viewers)
 	if a.steady == 0 || min(before, d.load) < max(before, d.load).Times(raiseShare) { // many slots wait for keyframes
 		a.steady = now.Add(raiseGap)

@@ -45,9 +45,12 @@ type decision struct {
 	version, cuts uint64
 	state         State
 	calm          bool       // the line as a whole has lately shown no congestion
+	presumed      bool       // to be shared, for its policer
+	probes        uint64     // how many have been asked for
 	rate          units.Rate // that the line is thought to have room for
 	capacity      units.Rate // the most that it has delivered since it last lost heavily
 	knee          units.Rate // at which it was last congested
+	policer       units.Rate // as a viewer has measured it, or zero
 	pace          units.Rate // the rate, less what drains a queue
 	before        float64    // the share of spaced packets lost when the state began
 	waited        float64    // the share of bursts that waited before a test that queues have started; else zero
@@ -71,6 +74,7 @@ type controller struct {
 	random                float64    // the share of packets that they lose then
 	mostUsual, mostRandom float64    // as they were at the end of the last settleSpan
 	overflows             bool       // it did at the last judgement
+	probing               probing
 	uneasyAt              mono.Time
 	queue                 time.Duration
 	queueAt               mono.Time
@@ -93,6 +97,9 @@ func (c *controller) step(now mono.Time, u *Usage) {
 	if c.state == Shared {
 		c.narrow(now)
 	}
+	if c.state == Shared && c.policer != 0 {
+		c.check(now, u)
+	}
 	switch {
 	case !c.state.Budgeted():
 		c.watch(now, u)
@@ -101,8 +108,10 @@ func (c *controller) step(now mono.Time, u *Usage) {
 	case c.state == Testing:
 		c.test(now)
 	case 2*u.Strained > u.Viewers:
-		c.state, c.since, c.before = Separate, now, c.random
-	case c.signs.Heard >= max(u.Viewers/2, 2*leastViewers):
+		c.state, c.since, c.before, c.policer = Separate, now, c.random, 0
+	case c.policer != 0 && u.Viewers == 1 && now.Sub(c.since) > reportLife:
+		c.state, c.since = Open, now
+	case c.signs.Heard >= max(u.Viewers/2, 2*min(u.Viewers, leastViewers)):
 		c.judge(now, u)
 	}
 	if c.state.Budgeted() {
@@ -113,11 +122,17 @@ func (c *controller) step(now mono.Time, u *Usage) {
 // judge moves a shared link's rate by the signs so far.
 func (c *controller) judge(now mono.Time, u *Usage) {
 	signs, viewers := c.signs, u.Viewers
+	if c.policer != 0 && !c.presumed && signs.Spare != 0 {
+		c.takeSpare(now, signs.Spare)
+	}
 	wait, lossy := signs.wait(), c.learn(now)
 	again := c.overflows // or else it may be the end of an outage
 	c.overflows = 3*signs.Lossy > signs.Heard && (signs.loss() > c.random+heavyLoss || c.loss > c.random+steadyLoss)
 	switch {
-	case c.overflows && (again || wait != 0):
+	case c.overflows && (again || wait != 0), c.policer != 0 && !c.presumed && lossy && signs.loss() > c.random+heavyLoss/2:
+		if c.policer != 0 && c.level > BaseLevels { // it drops base packets until the rate is right
+			c.level, c.movedAt = BaseLevels, now
+		}
 		c.capacity, c.loss = min(max(c.delivered, c.rate.Times(1-2*max(signs.loss(), c.loss))), u.width()), c.random
 		c.cut(now, min(c.rate, c.capacity).Times(cutShare), wait)
 	case wait != 0 && c.pace < c.rate && c.drains(now, wait):
@@ -134,6 +149,9 @@ func (c *controller) learn(now mono.Time) (lossy bool) {
 	lossy = float64(signs.Lossy) > excused+3*math.Sqrt(excused*(1-c.usual))+1+float64(signs.Heard)/50 ||
 		2*signs.Lossy > signs.Heard && signs.loss() > 2*c.random+steadyLoss
 	if c.width.limits(c.capacity) && 4*signs.Waited < signs.Bursts { // a queue drops nothing while it is empty
+		lossy = false
+	}
+	if now.Sub(c.probing.at) < probeSpan && signs.loss() < c.random+heavyLoss/2 {
 		lossy = false
 	}
 	c.signs, c.loss = Signs{}, c.loss+(min(signs.loss(), c.random+heavyLoss)-c.loss)/meanTicks
@@ -203,6 +221,9 @@ func (c *controller) cut(now mono.Time, rate units.Rate, wait time.Duration) {
 }
 
 func (c *controller) grow(now mono.Time, viewers int) {
+	if c.policer != 0 && c.growPoliced(now, viewers) {
+		return
+	}
 	calm, most := now.Sub(c.since), openRoom*c.loadAt(Levels, c.overhead, viewers)
 	speed := min(leastGrowth*max(1, 4*float64(c.stages(viewers))/float64(c.rate))+growth*math.Abs(float64(c.rate)/float64(max(1, c.knee))-1), mostGrowth)
 	tried := c.capacity.Times(1 / cutShare)

@@ -7,6 +7,7 @@
 //   - An address is in no table, and costs nothing, until a third of a shard's viewers there are strained,
 //     or meet transient queues under a new load.
 //   - Either sign starts a test. The line stays rationed only if rationing has ended the sign.
+//   - A policer gives no sign before it drops packets. So one that a viewer has measured is presumed to be shared (policer.go).
 //   - Of the relays that have viewers on a line, the one with the lowest id decides. Every report repeats the
 //     newest decision, so the next relay goes on from it. Nothing is saved, and any datagram may be lost.
 //   - Relays that cannot hear each other, other regions and other addresses each decide for their own viewers,
@@ -79,6 +80,7 @@ type Usage struct {
 	PairTime        time.Duration
 	Pairs           Pairs
 	Widest          units.Rate // by any one viewer's pairs, on a line that is not rationed
+	Policer         units.Rate // the widest that a viewer has just measured
 	Demand          Ladder
 	Sent, Delivered units.Rate
 	// Cuts is the Grant's. The Signs are only of packets that were sent under it.
@@ -97,6 +99,9 @@ type Signs struct {
 	Spaced, SpacedLost int
 	// Waited counts those of the Bursts whose first packet found others' in the line.
 	Bursts, Waited int
+	// Spare is the rate that a probe has found room for, beside all else, or units.Unlimited if it met no policer.
+	Spare units.Rate
+	Taken Taken // in a check
 }
 
 // Add adds other viewers' signs.
@@ -104,7 +109,8 @@ func (s *Signs) Add(other Signs) {
 	s.Heard, s.Lossy, s.Queued = s.Heard+other.Heard, s.Lossy+other.Lossy, s.Queued+other.Queued
 	s.Wait, s.Loss = s.Wait+other.Wait, s.Loss+other.Loss
 	s.Spaced, s.SpacedLost = s.Spaced+other.Spaced, s.SpacedLost+other.SpacedLost
-	s.Bursts, s.Waited = s.Bursts+other.Bursts, s.Waited+other.Waited
+	s.Bursts, s.Waited, s.Spare = s.Bursts+other.Bursts, s.Waited+other.Waited, max(s.Spare, other.Spare)
+	s.Taken.add(other.Taken)
 }
 
 func (s Signs) spacedLoss() float64 { return float64(s.SpacedLost) / float64(max(1, s.Spaced)) }
@@ -127,7 +133,7 @@ func (u *Usage) add(other *Usage) {
 	u.Viewers, u.Strained = u.Viewers+other.Viewers, u.Strained+other.Strained
 	u.Sent, u.Delivered = u.Sent+other.Sent, u.Delivered+other.Delivered
 	u.Queuing, u.PairTime, u.Rising = u.Queuing+other.Queuing, u.PairTime+other.PairTime, u.Rising || other.Rising
-	u.Widest = max(u.Widest, other.Widest)
+	u.Widest, u.Policer = max(u.Widest, other.Widest), max(u.Policer, other.Policer)
 	u.Pairs.Add(other.Pairs)
 	for priority, rate := range other.Demand {
 		u.Demand[priority] += rate
@@ -137,8 +143,10 @@ func (u *Usage) add(other *Usage) {
 	}
 }
 
-// Alarming reports whether a third of the viewers are strained, or a new load meets queues.
-func (u *Usage) Alarming() bool { return u.Rising || u.Strained > 0 && 3*u.Strained >= u.Viewers }
+// Alarming reports whether a third of the viewers are strained, or a new load meets queues or a policer.
+func (u *Usage) Alarming() bool {
+	return u.Rising || u.Policer != 0 || u.Strained > 0 && 3*u.Strained >= u.Viewers
+}
 
 // Grant is what one shard may send to a line. Unless it is rationed, it only asks for the shard's Usage.
 type Grant struct {
@@ -148,6 +156,13 @@ type Grant struct {
 	Cuts uint64
 	// Calm says that the line as a whole has lately shown no congestion.
 	Calm bool
+	// Probes counts how often its policer has been probed. While it is only Presumed to be shared, a probe checks that.
+	Probes   uint64
+	Presumed bool
+	Rate     units.Rate
+	// Policer is the rate of one that the line has shown, or zero. An Idle grant says no more, and asks for no Usage.
+	Policer units.Rate
+	Idle    bool
 
 	level          float64
 	first, viewers int // the shard's first viewer's place among all
@@ -159,6 +174,17 @@ type Grant struct {
 // Levels is how many the shard's viewer at a place gets. Those at lower places get a level first.
 func (g *Grant) Levels(place int) int {
 	return int(g.level + max(0, 1-(float64(g.first+place)+0.5)/float64(max(1, g.viewers))))
+}
+
+// Asks reports whether the shard's viewer at a place takes part in the last probe. They take turns, since each has an allowance of padding.
+func (g *Grant) Asks(place int) bool {
+	if g.State != Shared || g.Policer == 0 {
+		return false
+	}
+	if g.Presumed {
+		return g.first+place < checkers
+	}
+	return uint64(g.first+place) == g.Probes/2%uint64(max(1, g.viewers))
 }
 
 // BasesOnly reports whether nobody behind the line gets a higher layer.

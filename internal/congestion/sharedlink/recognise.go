@@ -27,6 +27,10 @@ func (c *controller) watch(now mono.Time, u *Usage) {
 	c.waits += (u.Signs.waited() - c.waits) / 3
 	switch width := max(u.Pairs.rate(), u.Widest.Times(widestShare)); {
 	case c.state != Open:
+	case c.policer != 0 && u.Delivered > 2*c.policer.Times(wellOver):
+		c.policer = 0
+	case c.policer != 0 && u.Viewers > 1:
+		c.presume(now, u)
 	case c.seemsShared(now, u):
 		c.before, c.waited, c.capacity = c.spaced, 0, min(max(c.delivered, u.Delivered), u.width())
 		c.startTest(now, u, testShare, drainSpan/8)
@@ -41,7 +45,7 @@ func (c *controller) startTest(now mono.Time, u *Usage, share float64, queue tim
 	c.state, c.testEnds, c.allocator, c.width = Testing, now.Add(testSpan), allocator{}, width{}
 	c.follow(u)
 	c.cut(now, c.capacity.Times(share), queue)
-	c.level, c.overhead, c.calm = Levels, usualOverhead, false
+	c.level, c.overhead, c.calm, c.presumed = Levels, usualOverhead, false, false
 }
 
 // seemsShared reports whether many viewers are strained, and most lose packets. Weaker signs must last longer.

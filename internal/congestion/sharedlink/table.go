@@ -90,6 +90,12 @@ func (e *entry) active(now mono.Time) bool {
 	return e.state.Budgeted() || e.alarmedAt != 0 && now.Sub(e.alarmedAt) < reportLife
 }
 
+// remembered reports whether a line that nobody reports on is worth keeping.
+func (e *entry) remembered(now mono.Time) bool {
+	quiet := now.Sub(e.alarmedAt)
+	return now < e.expectedUntil || e.state == Separate && quiet <= separateSpan || e.policer != 0 && quiet <= policerSpan
+}
+
 // Exchange is the function of that name for one shard.
 func (t *Table) Exchange(now mono.Time, shard int, usage []Usage) (grants []Grant) {
 	for _, u := range usage {
@@ -100,6 +106,8 @@ func (t *Table) Exchange(now mono.Time, shard int, usage []Usage) (grants []Gran
 	for _, e := range t.lines {
 		if e.active(now) {
 			grants = append(grants, e.grant(now, uint32(t.config.Self), uint32(shard)))
+		} else if e.policer != 0 {
+			grants = append(grants, Grant{Key: e.key, Policer: e.policer, Idle: true})
 		}
 	}
 	return grants
@@ -108,6 +116,7 @@ func (t *Table) Exchange(now mono.Time, shard int, usage []Usage) (grants []Gran
 // grant divides the pace by the latest reports, so that the shards' parts add up to it however their loads change.
 func (e *entry) grant(now mono.Time, relay, shard uint32) Grant {
 	g := Grant{Key: e.key, State: e.state, Cuts: e.cuts, Calm: e.calm, level: e.level, overhead: e.overhead}
+	g.Policer, g.Probes, g.Presumed, g.Rate = e.policer, e.probes, e.presumed, e.rate
 	earlier, _ := findReport(e.relays, relay)
 	inOrder := [...][]report{e.relays[:earlier], e.shards, e.relays[earlier:]}
 	for _, reports := range inOrder {
@@ -167,7 +176,10 @@ func (t *Table) tick(now mono.Time) {
 		e.shards, e.relays = slices.DeleteFunc(e.shards, stale), slices.DeleteFunc(e.relays, stale)
 		if len(e.shards) == 0 || !e.active(now) {
 			e.ticks = 0
-			return len(e.shards)+len(e.relays) == 0 && now >= e.expectedUntil && (e.state != Separate || now.Sub(e.alarmedAt) > separateSpan)
+			if len(e.shards)+len(e.relays) == 0 && e.state.Budgeted() && now >= e.expectedUntil { // its viewers have gone
+				e.state = Open
+			}
+			return len(e.shards)+len(e.relays) == 0 && !e.remembered(now)
 		}
 		own := e.take(e.shards)
 		e.decide(now, t.config.Self, own)
@@ -191,6 +203,7 @@ func (e *entry) take(reports []report) Usage {
 func (e *entry) decide(now mono.Time, self cluster.RelayID, own Usage) {
 	all := e.take(e.relays)
 	all.add(&own)
+	e.notePolicer(&all)
 	switch {
 	case slices.ContainsFunc(e.relays, func(r report) bool { return r.from < uint32(self) && now.Sub(r.at) < deciderLife }):
 		e.controller = controller{decision: e.decision}

@@ -42,10 +42,11 @@ const (
 	tagKnee
 	tagBefore
 	tagPairs
-	tagTransients
+	tagEarly
+	tagPolicer
 )
 
-// tagTransients is a message about transient queues, with these tags.
+// tagEarly is a message about the first signs of a shared link, with these tags.
 const (
 	tagQueuing tagged.Tag = iota + 1
 	tagRising
@@ -53,6 +54,13 @@ const (
 	tagWaited
 	tagWaitedBefore
 	tagWidest
+	tagPolicerSeen
+	tagProbes
+	tagSpare
+	tagPresumed
+	tagTaken
+	tagLeastTaken
+	tagMostTaken
 )
 
 const (
@@ -67,18 +75,21 @@ func encode(u *Usage, d *decision) []byte {
 		demand = demand.Uint(uint64(rate))
 	}
 	pairs := pack.Writer(nil).Uint(u.Pairs.Count).Uint(u.Pairs.SizeSquares).Uint(u.Pairs.Products).Uint(u.Pairs.GapSquares)
-	transients := tagged.Writer(nil).Uint(tagQueuing, uint64(u.Queuing)).Bool(tagRising, u.Rising).Uint(tagWidest, uint64(u.Widest)).
+	early := tagged.Writer(nil).Uint(tagQueuing, uint64(u.Queuing)).Bool(tagRising, u.Rising).Uint(tagWidest, uint64(u.Widest)).Uint(tagPolicerSeen, uint64(u.Policer)).
+		Uint(tagProbes, d.probes).Uint(tagSpare, uint64(u.Signs.Spare)).Bool(tagPresumed, d.presumed).
+		Uint(tagTaken, uint64(u.Signs.Taken.Bursts)).Uint(tagLeastTaken, uint64(u.Signs.Taken.Least)).Uint(tagMostTaken, uint64(u.Signs.Taken.Most)).
 		Uint(tagBursts, uint64(u.Signs.Bursts)).Uint(tagWaited, uint64(u.Signs.Waited)).Uint(tagWaitedBefore, uint64(d.waited*million))
 	key, _ := u.Key.MarshalBinary() // it never fails
 	return tagged.Writer(nil).Item(tagLine, tagged.Writer(nil).
 		Bytes(tagKey, key).Uint(tagViewers, uint64(u.Viewers)).Uint(tagStrained, uint64(u.Strained)).Bytes(tagDemand, demand).
-		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).Bytes(tagTransients, transients).
+		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).Bytes(tagEarly, early).
 		Uint(tagHeard, uint64(u.Signs.Heard)).Uint(tagLossy, uint64(u.Signs.Lossy)).Uint(tagQueued, uint64(u.Signs.Queued)).
 		Uint(tagWait, uint64(u.Signs.Wait.Microseconds())).Uint(tagLoss, uint64(u.Signs.Loss*million)).
 		Uint(tagSpaced, uint64(u.Signs.Spaced)).Uint(tagSpacedLost, uint64(u.Signs.SpacedLost)).Uint(tagPairTime, uint64(u.PairTime.Microseconds())).
 		Uint(tagBefore, uint64(d.before*million)).Uint(tagKnee, uint64(d.knee)).Uint(tagVersion, d.version).Uint(tagCuts, d.cuts).Uint(tagState, uint64(d.state)).
 		Uint(tagRate, uint64(d.rate)).Uint(tagCapacity, uint64(d.capacity)).Uint(tagPace, uint64(d.pace)).
-		Uint(tagLevel, uint64(d.level*million)).Uint(tagLoad, uint64(d.load)).Uint(tagOverhead, uint64(d.overhead)).Bool(tagCalm, d.calm))
+		Uint(tagLevel, uint64(d.level*million)).Uint(tagLoad, uint64(d.load)).Uint(tagOverhead, uint64(d.overhead)).Bool(tagCalm, d.calm).
+		Uint(tagPolicer, uint64(d.policer)))
 }
 
 // parse passes over what is malformed.
@@ -105,12 +116,15 @@ func parse(payload []byte) iter.Seq2[Usage, decision] {
 			d := decision{
 				version: f.Uint(tagVersion), cuts: f.Uint(tagCuts), state: State(f.Uint(tagState)), level: float64(count(tagLevel)) / million,
 				rate: rate(tagRate), capacity: rate(tagCapacity), before: float64(count(tagBefore)) / million, knee: rate(tagKnee), pace: rate(tagPace),
-				load: rate(tagLoad), overhead: rate(tagOverhead), calm: f.Bool(tagCalm),
+				load: rate(tagLoad), overhead: rate(tagOverhead), calm: f.Bool(tagCalm), policer: rate(tagPolicer),
 			}
-			transients, _ := tagged.Parse(f.Bytes(tagTransients))
-			small := func(tag tagged.Tag) int { return int(uint32(transients.Uint(tag))) }
-			u.Queuing, u.Rising, u.Signs.Bursts, u.Signs.Waited = small(tagQueuing), transients.Bool(tagRising), small(tagBursts), small(tagWaited)
-			u.Widest, d.waited = units.Rate(min(transients.Uint(tagWidest), uint64(units.Unlimited))), float64(small(tagWaitedBefore))/million
+			early, _ := tagged.Parse(f.Bytes(tagEarly))
+			small := func(tag tagged.Tag) int { return int(uint32(early.Uint(tag))) }
+			signRate := func(tag tagged.Tag) units.Rate { return units.Rate(min(early.Uint(tag), uint64(units.Unlimited))) }
+			u.Queuing, u.Rising, u.Signs.Bursts, u.Signs.Waited = small(tagQueuing), early.Bool(tagRising), small(tagBursts), small(tagWaited)
+			u.Widest, d.waited = signRate(tagWidest), float64(small(tagWaitedBefore))/million
+			u.Policer, u.Signs.Spare, d.probes = signRate(tagPolicerSeen), signRate(tagSpare), early.Uint(tagProbes)
+			u.Signs.Taken, d.presumed = Taken{small(tagTaken), small(tagLeastTaken), small(tagMostTaken)}, early.Bool(tagPresumed)
 			if u.Key.UnmarshalBinary(f.Bytes(tagKey)) == nil && demand.OK() && !yield(u, d) {
 				return
 			}

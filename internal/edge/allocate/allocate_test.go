@@ -133,12 +133,12 @@ func TestTheOrderOfFrames(t *testing.T) {
 		link  Link
 		order []Frame
 	}{
-		"who has stood longest":         {Link{Limited: true}, []Frame{resend, stood(90*ms, tile), stood(60*ms, stage), stood(30*ms, tile)}},
-		"a keyframe that is in time":    {Link{Limited: true}, []Frame{stood(80*ms, Frame{Unsent: 10_000}), stood(70*ms, tile), stood(80*ms, Frame{Unsent: 20_000})}},
-		"bases in a late flush":         {Link{Late: true}, []Frame{{Resend: true}, stood(0, tile), resend, stood(90*ms, stage)}},
-		"tiles before a policer":        {Link{Guarded: true}, []Frame{stood(0, tile), resend, stood(90*ms, Frame{Stage: true})}},
-		"stages on a shared link":       {Link{Shared: true, StagesPlayOn: true}, []Frame{resend, stood(0, stage), stood(90*ms, newStage), stood(150*ms, tile)}},
-		"a tile that starves beside it": {Link{Shared: true}, []Frame{stood(500*ms, tile), stood(90*ms, newStage), stood(0, stage)}},
+		"who has stood longest":       {Link{Limited: true}, []Frame{resend, stood(90*ms, tile), stood(60*ms, stage), stood(30*ms, tile)}},
+		"a keyframe that is in time":  {Link{Limited: true}, []Frame{stood(80*ms, Frame{Unsent: 10_000}), stood(70*ms, tile), stood(80*ms, Frame{Unsent: 20_000})}},
+		"bases in a late flush":       {Link{Late: true}, []Frame{{Resend: true}, stood(0, tile), resend, stood(90*ms, stage)}},
+		"tiles before a policer":      {Link{Guarded: true}, []Frame{stood(0, tile), resend, stood(90*ms, Frame{Stage: true})}},
+		"stages on a shared link":     {Link{Shared: true, BasesOnly: true, StagesPlayOn: true}, []Frame{resend, stood(0, stage), stood(90*ms, newStage), stood(150*ms, tile)}},
+		"a tile beside higher layers": {Link{Shared: true, StagesPlayOn: true}, []Frame{stood(100*ms, tile), stood(90*ms, newStage), stood(0, stage)}},
 	} {
 		c.link.Pace = 800 * units.Kbps
 		sorted := slices.Clone(c.order)

@@ -64,9 +64,9 @@ func Priority(now mono.Time, f *Frame, link *Link) (priority pace.Priority, sinc
 		priority = Base
 	case !link.Shared || f.Resend:
 		priority = Normal
-	case f.First && f.NewKey && link.StagesPlayOn:
+	case f.First && f.NewKey && link.StagesPlayOn && link.BasesOnly:
 		priority = NewStage
-	case f.First || f.StandsIn || base && !link.BasesOnly && now.Sub(f.ActiveAt) > 2*Freeze: // no base layer starves beside higher ones
+	case f.First || f.StandsIn || !link.BasesOnly && f.Target == protocol.Low: // no base layer waits behind higher ones
 		priority = Normal
 	default:
 		priority = Tile

@@ -149,6 +149,7 @@ func (sub *Subscriber) allocate(now mono.Time) {
 	}
 	scheduler.view = view
 	a.follow(now, allocate.Layers(now, view, &budget))
+	sub.tellPolicer(now)
 	for rank, s := range sub.showing {
 		if s.Target == media.NoLayer && s.shortfall.Explained() {
 			s.shedAt = now

@@ -18,6 +18,12 @@ import (
 // risingSpan is how long a load is new. Transient queues are no news after that, and cost the relays nothing.
 const risingSpan = 5 * time.Second
 
+// After a burst of padding a shard sends nothing for burstPause, so that the policer has tokens again.
+const burstPause = 20 * time.Millisecond
+
+// tellSpan is how long a viewer votes for a policer, which outlasts a lost datagram.
+const tellSpan = 7 * sharedlink.Tick
+
 // On a full link, a tile that has fallen longestBacklog behind skips to the next keyframe.
 const longestBacklog = time.Second
 
@@ -50,6 +56,8 @@ type seat struct {
 	levels int        // while it is rationed
 	load   units.Rate // of those
 	voted  bool       // it is among the voters
+	// policedAt is when it measured a policer, or came to a line that has one.
+	policedAt mono.Time
 }
 
 // ShareLines has the viewers at one address rationed together, by the relay's sharedlink.Table.
@@ -69,11 +77,16 @@ func (sub *Subscriber) SetAddress(now mono.Time, address netip.Addr) {
 		l = &sharedLink{grant: sharedlink.Grant{Key: key}}
 		ls.all[key] = l
 		if i := slices.IndexFunc(ls.grants, func(g sharedlink.Grant) bool { return g.Key == key }); i >= 0 {
-			l.grant, l.asked = ls.grants[i], true
+			l.grant, l.asked = ls.grants[i], !ls.grants[i].Idle
 			ls.watch(l)
 		}
 	}
 	l.members, sub.access.seat = append(l.members, sub), seat{sharedLink: l}
+	if l.grant.Policer != 0 && !l.grant.State.Budgeted() {
+		sub.access.estimator.AssumePolicer(now, l.grant.Policer)
+		sub.access.seat.policedAt = now
+		sub.vote()
+	}
 	sub.followGrant(now, len(l.members)-1)
 	l.setPace()
 }
@@ -106,6 +119,14 @@ func (sub *Subscriber) vote() {
 	}
 }
 
+// tellPolicer follows an allocation, and has the region told of the first policer that the viewer has measured.
+func (sub *Subscriber) tellPolicer(now mono.Time) {
+	if a := &sub.access; a.limited && a.seat.policedAt == 0 && a.estimator.Policer() != 0 {
+		a.seat.policedAt = now
+		sub.vote()
+	}
+}
+
 // PollLines serves the viewers that wait for a shared link, and returns when to call it again. Call it after Poll.
 func (s *Scheduler) PollLines(now mono.Time) mono.Time {
 	ls, next := &s.links, mono.Never
@@ -125,6 +146,23 @@ func (s *Scheduler) PollLines(now mono.Time) mono.Time {
 	return next
 }
 
+// probeShared sends the padding that is due of a probe of the shared link.
+func (sub *Subscriber) probeShared(now mono.Time) mono.Time {
+	s := sub.paddingSlot()
+	if s == nil || !s.HasRTX(s.source.Codec) || sub.conn.Link == nil || sub.handover.given {
+		return mono.Never
+	}
+	like := sub.scheduler.arena.Packet(media.Header{Source: s.source.Key, Codec: s.source.Codec}, nil)
+	bytes := sub.access.estimator.SharedBurst(now)
+	if seat := &sub.access.seat; bytes > 0 {
+		sub.access.pacer.Spend(now, seat.grant.ShardPace(len(seat.members), seat.sharedLink.load).Bytes(burstPause))
+	}
+	for bytes > 0 {
+		bytes -= sub.out.Pad(now, &s.Stream, like, fullPadding, true)
+	}
+	return mono.Never
+}
+
 // tick reports the usage of the watched lines, and follows the grants.
 func (ls *sharedLinks) tick(now mono.Time) {
 	span := max(now.Sub(ls.tickedAt), sharedlink.Tick/2)
@@ -132,14 +170,16 @@ func (ls *sharedLinks) tick(now mono.Time) {
 	for _, l := range ls.watched {
 		if votes := l.countVotes(now); l.asked || votes.Alarming() {
 			usage := l.measure(now, span)
-			usage.Rising = votes.Rising
+			usage.Rising, usage.Policer = votes.Rising, votes.Policer
 			ls.usage = append(ls.usage, usage)
 		}
 		l.asked = false
 	}
 	ls.grants = ls.exchange(now, ls.usage)
 	for _, grant := range ls.grants {
-		if l := ls.all[grant.Key]; l != nil {
+		if l := ls.all[grant.Key]; l != nil && grant.Idle && !l.grant.State.Budgeted() {
+			l.grant = grant
+		} else if l != nil {
 			l.asked = true
 			l.follow(now, grant)
 			ls.watch(l)
@@ -156,7 +196,7 @@ func (ls *sharedLinks) tick(now mono.Time) {
 
 // countVotes drops the voters that no longer see a sign, and returns as much of the usage as tells whether it is alarming.
 func (l *sharedLink) countVotes(now mono.Time) sharedlink.Usage {
-	votes, queuing := sharedlink.Usage{Viewers: len(l.members)}, 0
+	votes, queuing, policed := sharedlink.Usage{Viewers: len(l.members)}, 0, 0
 	l.voters = slices.DeleteFunc(l.voters, func(sub *Subscriber) bool {
 		e := &sub.access.estimator
 		if e.Strained(now) {
@@ -166,10 +206,19 @@ func (l *sharedLink) countVotes(now mono.Time) sharedlink.Usage {
 			queuing++
 		}
 		votes.Rising = votes.Rising || e.MeetsTransientQueues() && now.Sub(sub.access.guard.began) < risingSpan && !e.Shared()
-		sub.access.seat.voted = e.Strained(now) || e.MeetsTransientQueues()
+		tells := sub.access.seat.policedAt != 0 && now.Sub(sub.access.seat.policedAt) < tellSpan
+		if tells {
+			votes.Policer, policed = max(votes.Policer, e.Policer()), policed+1
+		}
+		sub.access.seat.voted = e.Strained(now) || e.MeetsTransientQueues() || tells
 		return !sub.access.seat.voted
 	})
 	votes.Rising = votes.Rising && 3*queuing >= votes.Viewers
+	if 3*policed >= votes.Viewers {
+		votes.Rising = true
+	} else {
+		votes.Policer = 0
+	}
 	return votes
 }
 
@@ -197,9 +246,16 @@ func (l *sharedLink) follow(now mono.Time, grant sharedlink.Grant) {
 	if grant.Cuts != l.grant.Cuts {
 		l.cutAt = now
 	}
+	asks := grant.Probes != l.grant.Probes
 	l.grant = grant
 	for place, sub := range l.members {
 		sub.followGrant(now, place)
+		if grant.Asks(place) {
+			if asks {
+				sub.access.estimator.ProbeShared(now, &grant)
+			}
+			sub.run(now, (*Subscriber).probeShared)
+		}
 	}
 	l.setPace()
 }
@@ -223,6 +279,9 @@ func (sub *Subscriber) followGrant(now mono.Time, place int) {
 		e.Share(&seat.neighbours)
 	case !budgeted && e.Shared():
 		e.Share(nil)
+		if sub.access.guard = (policerGuard{}); seat.grant.Policer != 0 { // it is alone there again
+			e.AssumePolicer(now, 2*seat.grant.Policer)
+		}
 	case budgeted && seat.cutAt == now:
 		e.Restart()
 	}
@@ -232,7 +291,7 @@ func (sub *Subscriber) followGrant(now mono.Time, place int) {
 		sub.access.pacer.SetParent(nil, 0)
 	}
 	if seat.grant.State == sharedlink.Shared {
-		e.ConfirmShared()
+		e.ConfirmShared(seat.grant.Presumed)
 	}
 }
 
@@ -264,7 +323,10 @@ func (sub *Subscriber) standIn(now mono.Time) *slot {
 // awaitsLink reports whether a follower's stage stays with the last speaker until its turn for the next one's keyframe.
 func (sub *Subscriber) awaitsLink(now mono.Time) bool {
 	preroll := &sub.preroll
-	if !sub.access.estimator.Shared() || !sub.access.seat.grant.Roomy() || now.Sub(preroll.assignedAt) >= prerollFor || preroll.entry(now, preroll.Target) == nil {
+	if !sub.access.estimator.Shared() {
+		return false
+	}
+	if grant := &sub.access.seat.grant; !grant.Roomy() || !grant.BasesOnly() || now.Sub(preroll.assignedAt) >= prerollFor || preroll.entry(now, preroll.Target) == nil {
 		return false
 	}
 	return !sub.access.pacer.Admit(now, allocate.NewStage)
