@@ -23,6 +23,14 @@ func (b Budget) Higher() Budget {
 	return Budget{Keep: b.Keep.Times(1 - b.Reserve), Raise: b.Raise.Times(1 - b.Reserve)}
 }
 
+// Limit is Keep, or zero for a link that has shown no limit.
+func (b Budget) Limit() units.Rate {
+	if b.Keep >= units.Unlimited {
+		return 0
+	}
+	return b.Keep
+}
+
 // Unconstrained is the budget of a link that has shown no limit.
 var Unconstrained = Budget{Keep: units.Unlimited, Raise: units.Unlimited}
 

@@ -27,8 +27,8 @@ type arrivals struct {
 	stretched bool
 }
 
-func (e *Estimator) timeArrivals(first, last int64) (a arrivals) {
-	h, empty, jitter := &e.history, e.baseline.sample, e.jitter.mean
+func (m *meter) timeArrivals(first, last int64) (a arrivals) {
+	h, empty, jitter := &m.history, m.baseline.sample, m.jitter.mean
 	for first < last && h.at(first).fate != arrived {
 		first++
 	}
@@ -59,7 +59,7 @@ func (e *Estimator) timeArrivals(first, last int64) (a arrivals) {
 	}
 	a.bytes, a.span, a.stretch = bytes+int(begin.bytes), end.arrival-begin.arrival, end.delay()-begin.delay()
 	a.even = widest*micros(a.steps) < a.span*5/4
-	if e.jitter.samples == 0 && !a.even { // a line's first burst comes before its jitter is measured
+	if m.jitter.samples == 0 && !a.even { // a line's first burst comes before its jitter is measured
 		jitter = usualJitter
 	}
 	a.stretched = a.steps >= leastSteps && a.stretch >= shallowQueue+jitter && 2*steepest < a.stretch && 4*(end.delay()-midway.delay()) >= a.stretch

@@ -82,7 +82,7 @@ func (e *Estimator) AssumePolicer(now mono.Time, rate units.Rate) {
 }
 
 // Bucket is the capacity of a link that drops what it has no room for and shows no queue, or else zero.
-func (e *Estimator) Bucket() units.Rate {
+func (e *TrunkEstimator) Bucket() units.Rate {
 	if !e.bucket.known {
 		return 0
 	}

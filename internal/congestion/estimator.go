@@ -2,14 +2,14 @@
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
 // A link is unconstrained until it shows a limit. The estimate is always a rate that the link has carried.
-// Three controllers move it:
+// One meter reads the feedback (meter.go), and three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
 //     On an access link whose queue others fill, it leaves room for base layers only (crosstraffic.go, overflow.go, correlation.go, falsealarm.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 //
-// What they may do depends on the link's one state (state.go). None of them runs behind a bottleneck that many viewers share. Package line decides there (sharing.go).
+// What they may do depends on the link's one state (state.go). None of them runs behind a bottleneck that many viewers share. Package sharedlink decides there (sharing.go).
 package congestion
 
 import (
@@ -40,12 +40,8 @@ const (
 // Estimator finds a link's capacity from what was sent and what arrived. The zero value is ready,
 // and unconstrained.
 type Estimator struct {
-	history  history
-	report   report
-	baseline baseline
-	updated  mono.Time
+	meter
 	uneasyAt mono.Time // when a report last showed a queue or a run of losses
-	skew     micros    // see SetSkew
 	demand   Demand
 	sharing  sharing
 	verdict
@@ -58,9 +54,6 @@ type Estimator struct {
 	// allowedAt is when they are within a viewer's allowance.
 	allowedAt mono.Time
 
-	jitter       jitter
-	spacing      spacing
-	waits        waits
 	delay        delay
 	queue        queue
 	crossTraffic crossTraffic
@@ -74,13 +67,6 @@ type Estimator struct {
 	search       search
 	bucket       bucket
 	trunk        trunkCare
-}
-
-// report sums up the feedback since the last Update.
-type report struct {
-	arrived, lost int
-	fastest       sample
-	fastestIndex  int64
 }
 
 // Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
@@ -100,62 +86,18 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	}
 }
 
-// SetSkew says how much later than the time given to Sent recent packets may have left. So much delay is no sign of a download.
-func (e *Estimator) SetSkew(skew time.Duration) { e.skew = microsOf(skew) }
-
 // Arrived records that a packet arrived at a time on the far clock, which has any origin and does not wrap.
 // Within a report, call Arrived and Lost in order of seq. Repeats and unknown packets are ignored.
 func (e *Estimator) Arrived(seq uint16, at time.Duration) {
-	index, ok := e.history.find(seq)
-	if !ok {
+	packet, before := e.arrive(seq, at)
+	if packet == nil {
 		return
 	}
-	packet := e.history.at(index)
-	if packet.came() {
-		return
-	}
-	if packet.fate == lost && !packet.probe {
-		e.report.lost--
-		e.loss.missed--
-	} else if !packet.probe {
-		e.loss.named++
-	}
-	if e.Shared() && !packet.probe {
-		e.sharing.tick.delivered += int(packet.bytes)
-	}
-	follows := index == e.history.newest+1
-	e.history.arrive(index, microsOf(at))
-	if packet.fate == arrived && follows && index > e.history.oldest {
-		e.spacing.add(&e.history, index)
-		before := e.history.at(index - 1)
-		e.noteWait(before, packet)
-		if e.Shared() {
-			notePair(&e.sharing.tick.pairs, before, packet)
-		}
+	if e.Shared() {
+		e.sharing.tick.arrive(packet, before)
 	}
 	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
-		e.timePacket(packet, follows)
-	}
-	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
-		e.report.fastest, e.report.fastestIndex = sample{packet.delay(), packet.bytes}, index
-	}
-	e.report.arrived++
-}
-
-// Lost records that a report named a packet as missing.
-func (e *Estimator) Lost(seq uint16) {
-	index, ok := e.history.find(seq)
-	if !ok || e.history.at(index).fate != unreported {
-		return
-	}
-	packet := e.history.at(index)
-	packet.fate = lost
-	if packet.probe {
-		return
-	}
-	e.loss.named, e.loss.missed = e.loss.named+1, e.loss.missed+1
-	if e.loss.counts(index) {
-		e.report.lost++
+		e.timePacket(packet, before != nil)
 	}
 }
 
@@ -164,10 +106,9 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if e.report.arrived == 0 || e.history.newest < e.history.oldest {
 		return false
 	}
-	before, report := e.Budget(), e.report
-	e.report.arrived, e.report.lost = 0, min(0, report.lost) // losses that were taken back are carried over
-	e.baseline.add(now, report.fastest)
-	queued := report.fastest.delay-e.baseline.delay >= standingQueue
+	before := e.Budget()
+	report, wait := e.takeReport(now)
+	queued := wait >= standingQueue
 	e.smoothLoss(now, report, queued && !e.Shared())
 	if e.Shared() {
 		e.noteSigns(report)
@@ -178,7 +119,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		e.updated = now
 		return false
 	}
-	e.queue.nearlyFull = !e.trunk.probedAtStartup && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
+	e.queue.nearlyFull = !e.trunk.probedAtStartup && e.holds >= shallowQueue && e.holds < deepQueue && wait >= e.holds/3+e.jitter.mean/2
 	e.updated = now
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
@@ -277,6 +218,3 @@ func (e *Estimator) Queue() time.Duration {
 func (e *Estimator) Calm(now mono.Time) bool {
 	return e.capacity == 0 && now.Sub(e.uneasyAt) > windowSpan.duration() && !e.HasCrossTraffic() && !e.Shared()
 }
-
-// Heard reports whether the far end has reported any arrival.
-func (e *Estimator) Heard() bool { return e.updated != 0 }

@@ -10,7 +10,7 @@ import (
 
 // script drives an Estimator by hand.
 type script struct {
-	Estimator
+	TrunkEstimator
 	now mono.Time
 	seq uint16
 }

@@ -15,13 +15,15 @@ type InheritedEstimate struct {
 	Queue    time.Duration // the longest wait that the path is known to allow
 }
 
-func (e *Estimator) measured() bool { return e.trunk.probedAtStartup && e.search.cause != unmeasured }
+func (e *TrunkEstimator) measured() bool {
+	return e.trunk.probedAtStartup && e.search.cause != unmeasured
+}
 
 // Wide reports whether the link has been surveyed, and has shown no limit.
-func (e *Estimator) Wide() bool { return e.capacity == 0 && e.measured() }
+func (e *TrunkEstimator) Wide() bool { return e.capacity == 0 && e.measured() }
 
 // InheritedEstimate returns what e has found.
-func (e *Estimator) InheritedEstimate() InheritedEstimate {
+func (e *TrunkEstimator) InheritedEstimate() InheritedEstimate {
 	inherited := InheritedEstimate{Measured: e.measured(), Capacity: e.capacity, Queue: e.holds.duration()}
 	if e.capacity == 0 {
 		inherited.Capacity, inherited.Open = e.trunk.proved, true
@@ -29,9 +31,9 @@ func (e *Estimator) InheritedEstimate() InheritedEstimate {
 	return inherited
 }
 
-// Limit is a Legacy for a link that may end without warning, or zero if the next had better measure afresh.
+// Limit is an InheritedEstimate for a link that may end without warning, or zero if the next had better measure afresh.
 // A capacity is a little low, and stays as it was last told while that is near enough, so that it seldom changes.
-func (e *Estimator) Limit(told InheritedEstimate) InheritedEstimate {
+func (e *TrunkEstimator) Limit(told InheritedEstimate) InheritedEstimate {
 	switch {
 	case e.Wide() && e.trunk.proved != 0:
 		return InheritedEstimate{Measured: true, Capacity: e.trunk.proved, Open: true}
@@ -48,17 +50,17 @@ func (e *Estimator) Limit(told InheritedEstimate) InheritedEstimate {
 	return limit
 }
 
-// Inherit takes the place of Survey, for a link that follows a Wide one on the same path. It takes
+// Inherit takes the place of ProbeAtStartup, for a link that follows a Wide one on the same path. It takes
 // the load at once, and no doubt paces it until that has had time to come back.
-func (e *Estimator) Inherit(now mono.Time) {
+func (e *TrunkEstimator) Inherit(now mono.Time) {
 	if !e.trunk.probedAtStartup {
 		e.ProbeAtStartup()
 		e.search, e.prober, e.trunk.startupProbe = search{at: now, gap: 2 * searchGap}, prober{}, startupProbe{}
 	}
 }
 
-// Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
-func (e *Estimator) Succeed(now mono.Time, inherited InheritedEstimate) {
+// Succeed takes the place of ProbeAtStartup, for a link that follows one which has Measured the same path.
+func (e *TrunkEstimator) Succeed(now mono.Time, inherited InheritedEstimate) {
 	e.Inherit(now)
 	if inherited.Open || inherited.Capacity == 0 {
 		e.trunk.proved, e.trunk.loadAt = inherited.Capacity, now

@@ -122,8 +122,8 @@ type simulation struct {
 	sender, path  pauser
 	receiver      pauser
 
-	estimator Estimator
-	control   controller // the estimator, unless the setup has another
+	estimator TrunkEstimator // a viewer's until it probes at start-up
+	control   controller     // the estimator, unless the setup has another
 	pacer     Pacer
 	demand    Demand
 	wants     []Want

@@ -36,10 +36,8 @@ const (
 
 // loss follows the lost packets. Its runs are a CUSUM test.
 type loss struct {
-	named, missed float64 // packets that reports have named lately, but for probes, and the lost ones among them
-	share         float64 // smoothed
-	usual         float64 // the same, without the times of doubt
-	latest, from  int64   // the newest packet reported lost, and the first of its run
+	share float64 // smoothed
+	usual float64 // the same, without the times of doubt
 
 	next        int64   // the first packet that has not been counted
 	runs        float64 // beyond those that are excused
@@ -52,26 +50,10 @@ type loss struct {
 // Loss is the smoothed share of packets lost for other reasons than congestion.
 func (e *Estimator) Loss() float64 { return e.loss.share }
 
-// AllLoss is the smoothed share of packets lost for any reason. It is for operators.
-func (e *Estimator) AllLoss() float64 { return max(0, e.loss.missed) / max(1, e.loss.named) }
-
-// counts takes a packet that is reported lost, and says whether the smoothed loss counts it.
-func (l *loss) counts(index int64) bool {
-	if index != l.latest+1 {
-		l.from = index
-	}
-	l.latest = index
-	return index-l.from < longestBurst
-}
-
 func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 	l, lost := &e.loss, float64(max(0, report.lost))
 	packets := lost + float64(report.arrived)
 	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
-	if l.named > lossPackets/2 {
-		kept := max(1-float64(now.Sub(e.updated))/float64(lossMemory), lossPackets/2/l.named)
-		l.named, l.missed = l.named*kept, l.missed*kept
-	}
 	if queued {
 		return
 	}

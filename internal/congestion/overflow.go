@@ -116,8 +116,8 @@ func (e *Estimator) overflowLosses(first int64, rate units.Rate) (losses int) {
 }
 
 // cutShort reports whether a burst has lately lost its end while ours filled less than leastQueue.
-func (e *Estimator) cutShort() bool {
-	h, rate := &e.history, e.spacing.lineRate()
+func (m *meter) cutShort() bool {
+	h, rate := &m.history, m.spacing.lineRate()
 	for i, run := h.oldest+1, int64(0); i <= h.newest && rate != 0; i++ {
 		switch packet, before := h.at(i), h.at(i-1); {
 		case packet.fate == lost && packet.sent == before.sent && (run > 0 || before.came()):

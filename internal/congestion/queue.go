@@ -79,8 +79,8 @@ func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
 }
 
 // hasSpare reports whether packets that left together surely crossed much faster than the link delivered.
-func (e *Estimator) hasSpare(w *window, rate units.Rate) bool {
-	return rateOf(w.together.bytes, w.together.time+int64(e.jitter.mean+e.jitter.noise())) > 2*rate
+func (m *meter) hasSpare(w *window, rate units.Rate) bool {
+	return rateOf(w.together.bytes, w.together.time+int64(m.jitter.mean+m.jitter.noise())) > 2*rate
 }
 
 // drainQueue lowers the estimate to the rate of a link that is busy, and leaves room for its queue to empty.

@@ -66,6 +66,15 @@ type tickCounts struct {
 	pairs           sharedlink.Pairs
 }
 
+func (t *tickCounts) arrive(packet, before *record) {
+	if !packet.probe {
+		t.delivered += int(packet.bytes)
+	}
+	if before != nil {
+		notePair(&t.pairs, before, packet)
+	}
+}
+
 // findings is what an access link had found by itself before its line was tested.
 type findings struct {
 	verdict

@@ -58,12 +58,12 @@ func (s *spacing) lineRate() units.Rate {
 }
 
 // delayNoise is the mean of the jitter that others' traffic cannot have caused.
-func (e *Estimator) delayNoise() micros {
-	s := &e.spacing
+func (m *meter) delayNoise() micros {
+	s := &m.spacing
 	if s.lineRate() != 0 && s.widest < leastWait*micros(min(s.pairs, surePairs))/surePairs {
 		return s.widest
 	}
-	return max(e.jitter.mean, min(s.widest, mostJitter))
+	return max(m.jitter.mean, min(s.widest, mostJitter))
 }
 
 // pairsFrom adds up the pairs from a packet on.

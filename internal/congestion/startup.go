@@ -25,7 +25,7 @@ type startupProbe struct {
 
 // ProbeAtStartup makes e look for a low-bandwidth link before traffic overflows it: now with trains of padding, and from
 // then on in the time that large packets take. Only the first call counts.
-func (e *Estimator) ProbeAtStartup() {
+func (e *TrunkEstimator) ProbeAtStartup() {
 	if !e.trunk.probedAtStartup {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
 		e.trunk.probedAtStartup, e.capacity, e.queue, e.crossTraffic, e.bucket = true, 0, queue{}, crossTraffic{}, bucket{}

@@ -11,7 +11,7 @@ import (
 //	alone ── suspect ──> onProbation ── yield ──> competing ── ruleOut ──> ruledOut
 //
 // Yield leads to competing from the other two as well. Each of the last three lapses to alone unless a sign renews it,
-// and carries only base layers meanwhile. Package line puts an access link into shared, and takes it out.
+// and carries only base layers meanwhile. Package sharedlink puts an access link into shared, and takes it out.
 type state uint8
 
 const (
@@ -75,9 +75,9 @@ func (e *Estimator) lapse(now mono.Time) {
 
 // begin enters alone or shared, and keeps only what was measured. The neighbours' traffic has shaped the rest.
 func (e *Estimator) begin(s state) {
+	e.waits, e.skew, e.losses.latest, e.losses.from = waits{}, 0, 0, 0
 	*e = Estimator{
-		history: e.history, report: e.report, baseline: e.baseline, updated: e.updated, demand: e.demand, allowedAt: e.allowedAt,
-		jitter: e.jitter, spacing: e.spacing, sharing: e.sharing, loss: loss{named: e.loss.named, missed: e.loss.missed, share: e.loss.share, next: e.history.next},
+		meter: e.meter, demand: e.demand, allowedAt: e.allowedAt, sharing: e.sharing, loss: loss{share: e.loss.share, next: e.history.next},
 		verdict: verdict{state: s},
 	}
 }

@@ -25,11 +25,15 @@ const (
 	rivalLinger = 500 * time.Millisecond
 )
 
+// TrunkEstimator is the Estimator of a link between two regions. Unlike a viewer's, it probes
+// at start-up by itself, hands what it knows to the next link, and may have a rival.
+type TrunkEstimator struct{ Estimator }
+
 // trunkCare is the extra care for a link that many people depend on.
 type trunkCare struct {
 	probedAtStartup bool
 	startupProbe    startupProbe
-	inUse           bool       // since Survey it has been given a demand, so no longer stands by for another link
+	inUse           bool       // since ProbeAtStartup it has been given a demand, so no longer stands by for another link
 	proved          units.Rate // by a long train, on a link that has shown no limit
 	random          randomLoss
 	load            units.Rate // as of loadAt
@@ -39,11 +43,11 @@ type trunkCare struct {
 }
 
 // Checking reports whether the link is being measured, so that SuspectBucket has to wait.
-func (e *Estimator) Checking() bool { return e.updated == 0 || e.search.cause != noDoubt }
+func (e *TrunkEstimator) Checking() bool { return e.updated == 0 || e.search.cause != noDoubt }
 
 // SuspectBucket looks for a policer of about a rate, on a link that has shown no limit. A load within the
 // policer's rate shows nothing until a keyframe overflows it.
-func (e *Estimator) SuspectBucket(now mono.Time, rate units.Rate) {
+func (e *TrunkEstimator) SuspectBucket(now mono.Time, rate units.Rate) {
 	if e.capacity == 0 && !e.Checking() && e.history.newest >= e.history.oldest {
 		rate = min(max(rate, minCapacity), 1000*units.Mbps)
 		pace := max(rate, e.history.window().delivered.rate()).Times(shallowShare)
@@ -83,7 +87,7 @@ func (e *Estimator) widePace() units.Rate {
 
 // SetRival says whether another sender may be using the link. A train proves the whole capacity to each
 // of them, so on a link that is thin, or not measured yet, each sends only base layers and at half the pace.
-func (e *Estimator) SetRival(now mono.Time, rival bool) {
+func (e *TrunkEstimator) SetRival(now mono.Time, rival bool) {
 	if rival {
 		e.trunk.rivalUntil = now.Add(rivalLinger)
 	} else if now >= e.trunk.rivalUntil {

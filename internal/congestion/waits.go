@@ -26,13 +26,13 @@ func (w *waits) take() sharedlink.Signs {
 }
 
 // noteWait takes a packet that has arrived right after the one before.
-func (e *Estimator) noteWait(before, packet *record) {
-	s, w := &e.spacing, &e.waits
+func (m *meter) noteWait(before, packet *record) {
+	s, w := &m.spacing, &m.waits
 	if before.sent == packet.sent || before.fate != arrived || s.pairs < surePairs {
 		return
 	}
-	wait := min(packet.delay()-e.baseline.delay, packet.arrival-before.arrival)
-	queued := wait > briefWait+2*(micros(s.usual.gap)+s.widest)+e.skew
+	wait := min(packet.delay()-m.baseline.delay, packet.arrival-before.arrival)
+	queued := wait > briefWait+2*(micros(s.usual.gap)+s.widest)+m.skew
 	w.ended -= w.ended / waitMemory
 	if w.queued && !queued {
 		w.ended += 1.0 / waitMemory
@@ -47,4 +47,4 @@ func (e *Estimator) noteWait(before, packet *record) {
 }
 
 // MeetsTransientQueues reports whether packets often wait briefly for others' traffic.
-func (e *Estimator) MeetsTransientQueues() bool { return e.waits.ended >= leastTransient }
+func (m *meter) MeetsTransientQueues() bool { return m.waits.ended >= leastTransient }

@@ -236,7 +236,7 @@ func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
 // Wide reports whether a trunk's link has been surveyed, and has shown no limit.
 func (l *Link) Wide() bool { return l.estimator.Wide() }
 
-// Limit is what a trunk's link knows of its limit, given what it last returned; see congestion.Estimator.Limit.
+// Limit is what a trunk's link knows of its limit, given what it last returned; see congestion.TrunkEstimator.Limit.
 func (l *Link) Limit(told congestion.InheritedEstimate) congestion.InheritedEstimate {
 	return l.estimator.Limit(told)
 }

@@ -77,7 +77,7 @@ type Link struct {
 	controlBudget controlBudget
 	decoder       fec.Decoder
 	losses        []loss
-	estimator     *congestion.Estimator // on trunks
+	estimator     *congestion.TrunkEstimator // on trunks
 	pacer         congestion.Pacer
 	budgetNew     bool
 	retired       bool
@@ -99,7 +99,7 @@ func New(now mono.Time, secrets *Secrets, trunk bool, handler Handler, scratch *
 	}
 	l.outbox.window = localWindow
 	if trunk {
-		l.estimator, l.outbox.window = new(congestion.Estimator), trunkWindow
+		l.estimator, l.outbox.window = new(congestion.TrunkEstimator), trunkWindow
 	}
 	return l
 }
