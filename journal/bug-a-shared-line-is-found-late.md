@@ -4,8 +4,8 @@
 
 | What happens | Cause |
 |---|---|
-| An office breaks `base_last` a few times while it first fills its line, if that has a policer or a queue of about three keyframes, or is full within a second. Rarely a tile then lacks its notice for 3 s. | [Transient queues](transient-queues.md) show other lines in time. They take about a second to show, and a policer has none. |
-| After a line with jitter or a policer widens, which [pairs of packets](shared-lines.md#a-line-that-widens) do not show, tiles stay stopped for up to 20 s, which breaks `resume_3s`. They have a notice. | The rate rises slowly near the last limit, and no probe is sent. Faster growth overflowed a steady line at every few keyframes. |
+| An office breaks `base_last` a few times while it first fills its line, if that has a queue of about three keyframes, or is full within a second. A policer does so if several viewers come before the first has [measured it](a-shared-policer.md). Rarely a tile then lacks its notice for 3 s. | [Transient queues](transient-queues.md) show other lines in time. They take about a second to show, and a policer has none. |
+| After a line with jitter or an unmeasured policer widens, which [pairs of packets](shared-lines.md#a-line-that-widens) do not show, tiles stay stopped for up to 20 s, which breaks `resume_3s`. They have a notice. | The rate rises slowly near the last limit, and no probe is sent. Faster growth overflowed a steady line at every few keyframes. |
 | The same now and then on a steady line with a very short queue, random loss or a download | The lab excuses a stopped tile only while payload fills 80% of the line. Headers, redundant sound and the margin can take more than the rest. |
 
 In traces of that file, the line overflows with two to six viewers, mostly as one more joins. Nothing shows by then that it is shared.

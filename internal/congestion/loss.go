@@ -142,13 +142,19 @@ func (e *Estimator) dropsAbruptly(r report) bool {
 		max(e.loss.usual, e.trunk.random.share) < cleanLoss && r.fastest.delay-e.baseline.delay < shallowQueue
 }
 
+// enoughRuns is how many raise a doubt. A deep queue would show a limit before it dropped anything, and a train would overflow it.
+func (e *Estimator) enoughRuns() float64 {
+	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
+	if e.capacity != 0 && e.holds >= deepQueue && e.AllLoss() < leastRandom {
+		return 2 * enough
+	}
+	return enough
+}
+
 // onLoss doubts a link that loses more than is excused. One that stands by, or has cross traffic, would measure what others leave over.
 func (e *Estimator) onLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
-	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
-	if e.capacity != 0 && e.holds >= deepQueue && e.AllLoss() < leastRandom { // its queue would show a limit first, and a train would overflow that
-		enough *= 2
-	}
+	enough := e.enoughRuns()
 	if report.lost > 0 || l.runs > 0 {
 		l.count(h, max(l.excused(now), randomMargin*e.trunk.random.runs()), e.trunk.random.weight, 2*enough)
 	}

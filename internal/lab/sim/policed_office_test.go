@@ -43,3 +43,13 @@ func TestSeparatePolicersAtOneAddressLowerNobodyForLong(t *testing.T) {
 		})
 	}
 }
+
+// Jitter spaces pairs of packets as a slow line would, and such a line cuts a burst short only beside a download.
+func TestAStartUpProbeThatIsCutOffPassesForNoDownload(t *testing.T) {
+	t.Parallel()
+	clients := runLines(t, `meetings: [{name: m, attendees: {east: 1}, senders: {east: 5}, join_over: 100ms,
+  views: [{share: 100%%, mode: follow, tiles: 3, access: {capacity: 20Mbps, delay: 18ms, jitter: 2ms, policer: 150kB}}]}]`).Clients
+	if share := *clients.AskedLayerShare; share < 0.99 {
+		t.Errorf("the layers asked for played for %.3f of the time", share)
+	}
+}

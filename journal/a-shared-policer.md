@@ -1,0 +1,80 @@
+# A shared policer
+
+## The problem
+
+Small offices with no relay inside broke `base_last` about 300 times a run, with no fault at all: 24 lines of 8 Mbps with 7 viewers each, and 8 of 20 Mbps with 16,
+all behind policers. Only 0.88 of their base layers' time played. Traces in the simulator showed three causes.
+
+1. **Each newcomer's start-up probe emptied the policer,** and its neighbours lost base packets. Each of them then probed too. The line was rationed only after 5 to 10 s of that.
+2. **Tiles waited behind higher layers** in the line's queue until they had stood for 400 ms. That was nine tenths of the frozen time.
+3. **The rate grew until it overflowed.** A policer passes a high pace until a keyframe empties it, so the pace was a fifth too high by then.
+
+## The design
+
+The first viewer at an address measures the policer alone, and does it well: 8.03 of 8 Mbps. The region remembers that. A newcomer inherits it in place of a probe, and from
+the second viewer on the line is rationed. That is only a presumption, since a VPN has many lines at one address. So up to six viewers are each sent a burst at once.
+If one finds no tokens, they share the policer. If three take alike, or one passes whole or is spread out, they do not.
+
+A rationed policer's rate rises beside higher layers only by what a probe shows. The probe is two bursts, 180 ms apart: the first takes all tokens, so the second measures what was spare.
+A burst takes no time, so it costs the neighbours almost nothing, where a train's tail drops half of their packets for 20 ms.
+
+## What each step gained
+
+A quarter of those offices for 26 s, five seeds in all. These seeds guided the work.
+
+| Step | `base_last` | Base layers served |
+|---|---|---|
+| Before | 249 | 0.889 |
+| Presume the first viewer's policer | 23 | 0.929 |
+| Tiles wait 100 ms behind higher layers | 18 | 0.952 |
+| Tiles do not wait | 27, and late tiles | 0.987 |
+| A cut start-up probe is no download; policers of up to 80 Mbps are measured; the rate no longer grows unproved | 2 | 0.991 |
+| A new stage waits for others only while nobody has a higher layer | 1 | 0.993 |
+
+Tiles that do not wait cost the stage: the worst office's share fell from 0.996 to 0.983, where it was before.
+
+FIGURES
+
+## What failed, and wrong guesses
+
+- **Filling the pace with padding while it creeps up** makes the first losses light, and broke `base_last` little. But a line that had widened took over 7 s to bring tiles back: 99 late resumes in five runs.
+- **Leaving higher layers a tenth or a fifth of the line free** changed the base layers' share by 0.001.
+- **Sending a higher layer's keyframe after all else** froze stages: 0.94 against 0.975.
+- **Two bursts with no pause** left the policer empty under a full load, and broke `base_last` 16 times in ten runs. The line now slows by a quarter for half a second.
+- **Counting 85% of the load as carried between the bursts** let noise ratchet the rate a fifth too high. A rate that the line has never had counts 45%.
+- **Refuting the presumption by what the line delivers** is too slow for a few viewers behind a VPN, and **by the sum of the bursts** is wrong when the first measure was low.
+  Two viewers who probe at once measure about half.
+- We took a lone viewer behind a policer to be handled well. Under 2 ms of jitter its own start-up probe passed for a download, and it had base layers only for 3 s.
+
+## Phones
+
+On 1.4 Mbps with 1% of loss, half of the frozen time came from false doubts. Three losses in 24 packets started a search, which slowed the pace and sent a train that filled the whole 150 ms queue.
+A measured link with a deep queue now needs twice as many, while it loses little overall. Base layers served rose from 0.993 to 0.995; with no doubts at all they are at 0.996, and with no loss at 0.997.
+The simulator never showed the 0.96 of real processes, so that is probably their lateness.
+
+## Which detectors can go
+
+Each was turned off alone, on lines that had guided nothing: 400 drawn lines of each kind from seed 50,000, and 30 seeds from 7,001 of the simulator's files of downloads, short queues and policers.
+
+| Off | Drawn lines that overflow base packets | Breaches in the simulator |
+|---|---|---|
+| Nothing | 0.3% with a download, 0.5% with a policer | 77 |
+| Loss | 7.5% with a policer | Not run |
+| Overflow | 6.5% with a download | Not run |
+| Slow packets | 1.3% with a download | Not run |
+| Waits for others | 1.0% with a download | Not run |
+| Loss that goes with delay; a standing queue | 0.7% with a download, each | Not run |
+| A climbing delay | 0.5% with a download | Not run |
+| A burst that is cut short | The same | 231 |
+| Our share of a line | No change | 92 |
+| False alarms | No change | 101 |
+| Trimming | No change | 88 |
+| A bottleneck from bursts | No change | 84 |
+| A nearly full queue | 0.7% with a download | 67 |
+| A doubt at a cut burst | No change | 41 |
+
+One file has 70 of the 77, and a few of its seeds have most of those, so only the 231 is sure. The last five also changed nothing on 3,000 more lines with stalls, deep policers or short queues (the bottleneck was not tried there).
+False alarms, the nearly full queue and the cut burst each fail tests of whole squeezed or policed lines when they are off. Trimming fails only its own.
+None was deleted. These lines are too kind to judge by: even with no standing-queue detector they barely differ, since none of them changes its capacity.
+
+So the rebuild stopped at one `meter`, and a `TrunkEstimator` for a trunk's own methods. A viewer and a trunk still share one controller, and the package grew.
