@@ -40,7 +40,7 @@ func (e *Estimator) onOverflow(now mono.Time, least micros, lostAny bool) {
 	s, h := &e.overflow, &e.history
 	first := max(s.next, h.oldest)
 	s.next, s.newUntil = max(s.next, h.newest+1), cmp.Or(s.newUntil, now.Add(newFor))
-	if !e.had[onProbation] && now < s.newUntil && !e.bursts.fast && !e.bucket.tokens && e.cutShort() {
+	if !e.had[onProbation] && now < s.newUntil && !e.bursts.fast && e.Policer() == 0 && e.cutShort() {
 		e.suspect(now, probation)
 	}
 	if lostAny && e.overflows(now, first, least) {
