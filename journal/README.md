@@ -45,6 +45,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
 | [Office relays](office-relays.md) | Only media moves into an office. Its relay links to every near one, and gets a meeting only against their passes. |
 | [Shared lines](shared-lines.md) | One relay rations all of a region's viewers at an address, from their pooled reports. The estimator has one state. |
+| [A shared policer](a-shared-policer.md) | An office is rationed at the policer that its first viewer has measured, and bursts check that. No detector could go. |
 | [Transient queues](transient-queues.md) | Viewers wait for each other long before their line is full, so it is rationed before it overflows. |
 
 ## Media to clients

@@ -33,7 +33,22 @@ A quarter of those offices for 26 s, five seeds in all. These seeds guided the w
 
 Tiles that do not wait cost the stage: the worst office's share fell from 0.996 to 0.983, where it was before.
 
-FIGURES
+## On seeds that guided nothing
+
+All in the simulator, from seed 101. "Before" is from seeds 1 to 5.
+
+| Scenario | Before | After |
+|---|---|---|
+| All 32 offices, with a crash and a squeeze, five runs: `base_last` in each | 273 to 346 | 1, 0, 0, 2, 0 |
+| `resume_3s` in each | 19 to 54 | 0 |
+| Base layers served | 0.87 to 0.89 | 0.982 to 0.986 |
+| `ordinary-lines`, a twentieth or a tenth of it: base layers served | 0.989 to 0.990 | 0.991 to 0.994 |
+| `harborline` at 3%, seed 1: the same | 0.987 | 0.989 |
+| `policers` at 15%, five runs: breaches | Not run | 0 |
+| `offices` at 30%, one run: breaches | Not run | 2, each a picture withheld for a second |
+
+Separate policers at one address pay for the presumption. With ten such viewers the layers asked for played 0.98 to 0.99 of the time, against 1.00,
+and in one run of 20 a viewer that had skipped its start-up probe lost four base packets.
 
 ## What failed, and wrong guesses
 
@@ -45,6 +60,7 @@ FIGURES
 - **Refuting the presumption by what the line delivers** is too slow for a few viewers behind a VPN, and **by the sum of the bursts** is wrong when the first measure was low.
   Two viewers who probe at once measure about half.
 - We took a lone viewer behind a policer to be handled well. Under 2 ms of jitter its own start-up probe passed for a download, and it had base layers only for 3 s.
+  A fast link with a small socket buffer cuts that probe off in the same way.
 
 ## Phones
 
