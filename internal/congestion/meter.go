@@ -57,7 +57,8 @@ func (m *meter) arrive(seq uint16, at time.Duration) (packet, before *record) {
 	if !ok || h.at(index).came() {
 		return nil, nil
 	}
-	if packet = h.at(index); packet.fate == lost && !packet.probe {
+	packet = h.at(index)
+	if packet.fate == lost && !packet.probe {
 		m.report.lost--
 		m.losses.missed--
 	} else if !packet.probe {

@@ -72,7 +72,8 @@ func (c *controller) presume(now mono.Time, u *Usage) {
 // check follows the bursts that show whether a presumed line is shared, and asks for them when viewers have come.
 func (c *controller) check(now mono.Time, u *Usage) {
 	p, t := &c.probing, &c.probing.taken
-	if c.presumed = c.presumed || p.viewers > 0 && p.viewers < leastViewers && u.Viewers >= leastViewers; !c.presumed {
+	c.presumed = c.presumed || p.viewers > 0 && p.viewers < leastViewers && u.Viewers >= leastViewers
+	if !c.presumed {
 		return
 	}
 	t.add(u.Signs.Taken)
@@ -94,13 +95,15 @@ func (c *controller) check(now mono.Time, u *Usage) {
 func (c *controller) growPoliced(now mono.Time, viewers int) bool {
 	p, gap := &c.probing, usualProbeGap
 	short := c.level < BaseLevels && c.load < c.loadAt(BaseLevels, c.overhead, viewers)
-	if p.most = max(p.most, c.capacity, c.policer); short && (!p.futile || c.rate < p.most.Times(usualShare)) {
+	p.most = max(p.most, c.capacity, c.policer)
+	if short && (!p.futile || c.rate < p.most.Times(usualShare)) {
 		gap = quickProbeGap
 	}
 	if !c.presumed && c.level < Levels && (p.raised || now.Sub(p.at) >= gap) && now.Sub(c.since) >= probePause {
 		c.probes, p.at, p.raised = c.probes+1, now, false
 	}
-	if c.pace = c.rate; !short && now.Sub(p.at) < probePause {
+	c.pace = c.rate
+	if !short && now.Sub(p.at) < probePause {
 		c.pace = c.rate.Times(probeShare)
 	}
 	return !short || p.full

@@ -279,7 +279,8 @@ func (sub *Subscriber) followGrant(now mono.Time, place int) {
 		e.Share(&seat.neighbours)
 	case !budgeted && e.Shared():
 		e.Share(nil)
-		if sub.access.guard = (policerGuard{}); seat.grant.Policer != 0 { // it is alone there again
+		sub.access.guard = policerGuard{}
+		if seat.grant.Policer != 0 { // it is alone there again
 			e.AssumePolicer(now, 2*seat.grant.Policer)
 		}
 	case budgeted && seat.cutAt == now:
