@@ -59,6 +59,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Field trials](field-trials.md) | The README, HTTP/2 and upgrades hold in real browsers. A dead relay costs no client its UDP, and a Go join waits out a fetch of keys. |
 | [Fan-out](edge-fan-out.md) | A slot is a position in a shared cache, and packets are padded so that many share a send. |
 | [One send loop](one-send-loop.md) | Five loops became priorities and rates in one. Of the rules that were turned off, only one proved idle, so the source is hardly shorter. |
+| [The steady path](the-steady-path.md) | Most frames leave whole, and plain loads replace the prefetch. The kernel and the cipher are most of what is left. |
+| [Delay only when busy](delay-only-when-busy.md) | A relay pairs frames and pads more by how much its loops are awake, and not by its clients. |
 | [Splitting the edge](splitting-the-edge.md) | Publishing, subscribing, sound and notices are packages of their own, and 419 runs prove that no packet changed. |
 | [Splitting three nodes](splitting-three-nodes.md) | The quorum, the mesh and the cascade are made of parts that name what they use. |
 | [Starting a slot](edge-starting-a-slot.md) | Replay from the cache when that beats a new keyframe, and let the base layer stand in. |
