@@ -5,23 +5,34 @@
 
 Full size here is `harborline`, cut to 19 s with no faults, on a 32-core EPYC (Zen 3).
 
+## Result
+
+Seeds 61 to 63, in turn, with the new fan-out and a shaper of two loops. Four take about 0.3 cores more. **All six runs were void,** on a host that withheld 25 to 116 core-seconds.
+
+| | `0e3df26c` | `c6fa6aef` |
+|---|---|---|
+| The lab's cores | 13.6, 12.9, 13.0 | 13.2, 12.5, 12.2 |
+| Relays' cores | 13.3, 12.9, 13.1 | 13.0, 12.5, 12.0 |
+| Delivered, Gbps | 26.0, 29.4, 32.1 | 24.9, 33.1, 33.4 |
+| Violations | 219, 14, 6 | 82, 0, 0 |
+
 ## The crowd's cores
 
 A prototype with the cipher and the prefetch in assembly ran on 13 cores of 32. With a crowd that read ahead by pointer, 13 cores were void twice, on a host that withheld 47 and 90 core-seconds, and 12 were void on a quiet one.
-Its feedback was 109 to 167 ms late at p99, against 77 on 14 cores. **So the crowd keeps 14.** In the one quiet pair the lab took 11.7 cores, against 12.8 for `0e3df26c`.
+Its feedback was 109 to 167 ms late at p99, against 77 on 14 cores. With the list, one more run on 13 was void, at 287 ms on a host that withheld 86. **So the crowd keeps 14.** In the one quiet pair the lab took 11.7 cores, against 12.8 for `0e3df26c`.
 
 ## The shaper rests
 
-Eight loops woke for nearly every packet. Beside a large crowd on one host there are now two, or more for many senders, and a turn lasts at least 0.3 ms. That counts as lag, whose limits are unchanged.
+Eight loops woke for nearly every packet. Beside a large crowd on one host there are now four, or more for many senders, and a turn lasts at least 0.3 ms. That counts as lag, whose limits are unchanged.
 
 | Loops; least turn | Cores | Lag p50; p99, ms | Kept |
 |---|---|---|---|
 | 8; none | 1.43, 1.46 | 0.12; 2.2 to 2.7 | For smaller crowds, where delay matters and cores do not |
-| 4; 0.3 ms | 1.15, 1.15 | 0.39; 2.2 to 2.4 | No |
+| **4; 0.3 ms** | **1.15, 1.15** | 0.39; 2.2 to 2.4 | Yes |
 | 2; none | 1.02, in one void run | 0.29; 8.1 | No |
-| **2; 0.3 ms** | **0.87, 0.86** | 0.41; 2.7 to 2.8 | Yes |
+| 2; 0.3 ms (`c6fa6aef`) | 0.87, 0.86 | 0.41; 2.7 to 2.8 | No |
 
-On a host that withheld 40 to 47 core-seconds, p99 was 3.1 ms with eight loops and 4.4 with two. With 72 or more withheld, both passed the limit of 5.
+Two loops were kept at first. But on hosts that withheld 25 to 116 core-seconds their p99 was 3.7, 4.4, 6.2 and 12.2 ms, against 2.7, 3.1, 4.0 and 5.3 with eight, and the limit is 5. Four have not run on such a host.
 
 ## The crowd without assembly
 

@@ -33,8 +33,10 @@ import (
 const (
 	// coresPerLoop keeps the loops to a small part of the machine.
 	coresPerLoop = 4
-	// A loop that rests carries so many senders times relays on under half a core.
-	streamsPerLoop = 720
+	// A loop that rests carries so many senders times relays on under a third of a core.
+	streamsPerLoop = 360
+	// Fewer than restingLoops catch up too slowly when the host has withheld their cores.
+	restingLoops = 4
 )
 
 // Shaper carries the packets between relays. Its methods may be called from any goroutine.
@@ -142,7 +144,7 @@ func (s *Shaper) open(address netip.Addr) error {
 		loops *= 2 // one keyframe for a large region takes a loop some milliseconds
 	} else if s.rests {
 		_, senders := s.scenario.Headcount()
-		loops = min(loops, max(2, (senders*len(s.relays)+streamsPerLoop-1)/streamsPerLoop))
+		loops = min(loops, max(restingLoops, (senders*len(s.relays)+streamsPerLoop-1)/streamsPerLoop))
 	}
 	for range min(len(s.scenario.Regions), max(1, loops)) {
 		loop, err := newLoop(s)
