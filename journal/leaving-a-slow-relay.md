@@ -13,7 +13,7 @@ Each relay judged only itself, and a starved one takes seconds to say anything. 
   It replaces the judges of stutter and of socket delay. Placement's slow balancing by load stays.
 - **Only the difference counts** (`mesh/rank.go`). A relay that lags is out after 100 ms if half of its region is well, after 400 ms if half keeps up, and after 800 ms if anybody does. Otherwise it sheds.
 - **Out is a rank.** It ends a second after the lag does. The relay is then `recovering`: it gets no newcomers while another is well, but takes a sicker neighbour's clients.
-- **Neighbours act for it.** One that keeps up calls the clients of a relay that lags, or has been silent for 250 ms, by a `move` on their spares. A silent gateway's heir takes its trunks, whatever the lease.
+- **Neighbours act for it.** One that keeps up calls the clients of a relay that lags, or has been silent for 250 ms, by a `move` on their spares. A silent gateway's heir takes its trunks after 400 ms, though a shortage has tripled the lease.
 - **The client is the second witness.** It pings its home, and follows only if the pong is 40 ms late. So the two sides of a partition do not swap their clients, and one short pause moves nobody. That needs no vote, and works in a region of two.
 - **The old connection plays** until the new one is up. The client then gives its own marks. One that has none asks the old relay, as in a drain.
 
@@ -40,6 +40,7 @@ A Chromium whose relay ran for a millisecond in each 95 or 290 left it in 0.3 to
 | Lag as the only evidence | A relay that stops every tile keeps up, and so was never out: `resume_3s` broke in two seeds of four with three relays of four sick. Stopping pictures now counts as lag. |
 | Out for as long as trees go round it | In a region of two, sickness that came back found the other relay still out, and tiles stood for 4 s. |
 | A sick gateway retires its link, as in a drain, and does not close it | No gain at 10%, 20% or when grey, and `one_link` broke in three scenarios of six. |
+| Trunks move after 250 ms of silence too | One stop of 280 ms cost a gateway its trunk, which `TestAGatewayThatIsOftenStoppedKeepsItsTrunk` forbids. Simulated throttles gave the same frozen seconds at 400 ms. The real runs above were made at 250. |
 | No overlap, or none for clients without marks | No difference beyond the noise, in 36 real runs. |
 
 We expected the overlap to matter most. It is the keyframe: a client with no marks that comes just after the first wave waits a second for the gate.

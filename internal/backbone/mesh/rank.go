@@ -167,7 +167,8 @@ func (h *health) watchNeighbours(now mono.Time) {
 		}
 		status := &p.report.status
 		silent := p.Link.Overdue(now) && !status.crowded
-		if silent && status.busy && h.inherits(p) {
+		// A trunk that moves costs every stream a keyframe, so it waits out the ordinary lease, though never the longer one.
+		if silent && status.busy && h.inherits(p) && now.Sub(p.Link.LastHeard()) >= link.Lease {
 			h.suspect(now, p)
 		}
 		lags := status.health >= lagging && (status.draining || h.voteOn(p.Relay) == lagVote)
