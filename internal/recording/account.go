@@ -15,6 +15,22 @@ type End struct {
 	Idle time.Duration `json:"idle_ns,omitempty"`
 	// Earliest, unless zero, is the least At that any recorder can have, by the stop's date.
 	Earliest time.Duration `json:"earliest_ns,omitempty"`
+	// Missed, unless zero, is the version of a stop of which a recorder heard late, after a partition.
+	Missed uint64 `json:"missed,omitempty"`
+	// Bounded says that At has been brought back to when that came into force.
+	Bounded bool `json:"bounded,omitempty"`
+}
+
+// StopSpread is how long a stop that is in force takes to reach a recorder, with no fault.
+const StopSpread = time.Second
+
+// InForceBy takes a date by which the stop was, in Unix milliseconds. None counts as earlier than its version.
+func (e End) InForceBy(date uint64) End {
+	if e.Missed != 0 {
+		late := time.Duration(max(date, e.Missed)-e.Missed) * time.Millisecond
+		e.At, e.Bounded = min(e.At, e.Earliest+late+StopSpread), true
+	}
+	return e
 }
 
 // Or is the one that counts: the earliest after the latest start.
@@ -25,8 +41,11 @@ func (e End) Or(other End) End {
 	case other.Of < e.Of || other == End{}:
 		return e
 	}
-	return End{min(e.At, other.At), e.Of, max(e.Idle, other.Idle), min(cmp.Or(e.Earliest, other.Earliest), cmp.Or(other.Earliest, e.Earliest))}
+	return End{min(e.At, other.At), e.Of, max(e.Idle, other.Idle), leastSet(e.Earliest, other.Earliest), leastSet(e.Missed, other.Missed), e.Bounded || other.Bounded}
 }
+
+// leastSet is zero only if both are.
+func leastSet[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // Time is At, or Forever for the zero End.
 func (e End) Time() time.Duration { return cmp.Or(e.At, Forever) }

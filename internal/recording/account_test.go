@@ -47,3 +47,33 @@ func TestOnlyAHostsLatestStopCutsARecording(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopThatWasMissedEndsWhereItCameIntoForce(t *testing.T) {
+	heard := End{At: 30 * time.Second, Of: 1, Earliest: 10 * time.Second, Missed: 50_000}
+	for name, c := range map[string]struct {
+		end          End
+		kept, played time.Duration
+	}{
+		"no leader's note has come": {heard, 30 * time.Second, 11 * time.Second},
+		"it was committed at once":  {heard.InForceBy(50_000), 11 * time.Second, 11 * time.Second},
+		"it is dated ahead":         {heard.InForceBy(45_000), 11 * time.Second, 11 * time.Second},
+		"it was committed late":     {heard.InForceBy(59_000), 20 * time.Second, 20 * time.Second},
+		"another copy has the note": {heard.Or(heard.InForceBy(59_000)), 20 * time.Second, 20 * time.Second},
+		"an earlier leader had it":  {heard.InForceBy(59_000).InForceBy(50_000), 11 * time.Second, 11 * time.Second},
+		"a later leader had it too": {heard.InForceBy(50_000).InForceBy(59_000), 11 * time.Second, 11 * time.Second},
+		"no recorder missed it":     {End{At: 30 * time.Second, Of: 1, Earliest: 10 * time.Second}.InForceBy(50_000), 30 * time.Second, 30 * time.Second},
+	} {
+		if account := (Account{End: c.end}); c.end.Time() != c.kept || account.PlayedUntil() != c.played {
+			t.Errorf("%s: %v is kept, and %v is played", name, c.end.Time(), account.PlayedUntil())
+		}
+	}
+}
+
+func TestOnlyARelayThatWasAwayUntilALateCommitCanHaveHadAnEarlierOne(t *testing.T) {
+	late := End{At: 30 * time.Second, Of: 1, Earliest: 10 * time.Second, Missed: 50_000}.InForceBy(59_000)
+	for back, played := range map[time.Duration]time.Duration{14 * time.Second: late.At, 20 * time.Second: late.Earliest} {
+		if account := (Account{End: late, Away: ByRelay{"west-1": Between(8*time.Second, back)}}); account.PlayedUntil() != played {
+			t.Errorf("with a relay away until %v, %v is played", back, account.PlayedUntil())
+		}
+	}
+}

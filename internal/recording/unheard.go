@@ -76,13 +76,20 @@ func (a *Account) SameBreaks(other Account) bool {
 func (a *Account) Doubts() ByRelay { return a.Away.With(a.Breaks()) }
 
 // PlayedUntil is the end, or its Earliest while a relay is away that may have heard of the stop sooner.
+// A stop that was missed goes by its version until the end is Bounded. A relay that was back before it came into force then had none.
 func (a *Account) PlayedUntil() time.Duration {
+	e, pending := a.End, Window(WindowOf(a.End.Earliest))
+	if e.Bounded {
+		pending = pending.With(Between(e.Earliest, e.At-StopSpread))
+	} else {
+		e = e.InForceBy(0)
+	}
 	for _, windows := range a.Away {
-		if e := a.End; e.Earliest > 0 && windows.Has(WindowOf(e.Earliest)) {
+		if e.Earliest > 0 && pending.Without(windows) == nil {
 			return min(e.Earliest, e.Time())
 		}
 	}
-	return a.End.Time()
+	return e.Time()
 }
 
 // Unheard is a stretch in which some relays may have had speakers that the recording lacks.

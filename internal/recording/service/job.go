@@ -237,10 +237,14 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	}
 	j.Moderation.NoteRecording(j.info)
 	var end recording.End
+	var stops []moderation.Stop
 	if !live && j.recorder.runs() {
 		end = j.endBy(ruled)
 		j.recorder.ended.Store(true)
 		j.stopRecorder()
+	}
+	if !live {
+		stops = j.Moderation.Stops(j.info)
 	}
 	private := live && ruled.Private
 	var generation uint64 // a start beyond a cut may not have known of an ending
@@ -260,7 +264,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 			}
 			m.State, m.End, m.Announced, m.Warned = recording.Live, recording.End{At: recording.Forever, Of: j.version}, false, false
 		} else {
-			j.learnEnd(m, end)
+			j.learnEnd(m, end, stops)
 		}
 		if !live && m.State == recording.Live && (j.recorder.saved() || !j.disk.Fit()) ||
 			m.State.Over() && (m.State != m.Verdict() || m.Lacking().Within(joint.Covers) != nil) {
@@ -272,7 +276,7 @@ func (j *job) followState(reach *reach, ruled moderation.Recorded) {
 	})
 }
 
-// endBy ends the recording just after the stop's date, or now if that is later, unless the recorder was beyond a partition.
+// endBy ends the recording just after the stop's date, or now if that is later. After a partition, learnEnd may bring that back.
 // It goes by the later of two readings of that date, since a step of the clocks can make only one of them early.
 func (j *job) endBy(ruled moderation.Recorded) recording.End {
 	now, version := j.recorder.clock(), ruled.Version
@@ -290,17 +294,26 @@ func (j *job) endBy(ruled moderation.Recorded) recording.End {
 	at := max(date.Sub(j.info.Started), now-j.Moderation.Date().Sub(date))
 	end.Earliest = min(now, at) + lateness
 	end.At = max(now, end.Earliest)
-	if slices.ContainsFunc(slices.Collect(maps.Values(j.recorder.missed)), func(w recording.Windows) bool { return w.Has(recording.WindowOf(at)) }) {
-		end.At = min(end.At, at+steadily+lateness) // which is long for a commit
+	missedSince := func(w recording.Windows) bool { return w.End() > at }
+	if end.At > end.Earliest+recording.StopSpread && slices.ContainsFunc(slices.Collect(maps.Values(j.recorder.missed)), missedSince) {
+		end.Missed = version
+	}
+	if !j.Moderation.StopIsLogged(j.info.Meeting) {
+		return end.InForceBy(version)
 	}
 	return end
 }
 
 // learnEnd takes the latest stop that any holder knows of, and whether the webhook has been told of that one.
-func (j *job) learnEnd(m *replica.Meta, end recording.End) {
+func (j *job) learnEnd(m *replica.Meta, end recording.End, stops []moderation.Stop) {
 	end = end.Or(m.End)
 	for _, p := range j.peers {
 		end = end.Or(p.Meta.End)
+	}
+	for _, stop := range stops {
+		if stop.Version > end.Of {
+			end = end.InForceBy(stop.Date)
+		}
 	}
 	if end.Of > m.End.Of {
 		m.Announced, m.Warned = false, false

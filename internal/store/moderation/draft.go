@@ -24,9 +24,14 @@ func (s *Store) draft(now mono.Time, r decision.Request) (ledger.Draft, error) {
 	switch w.Topic {
 	case ledger.Ended:
 		w.Spares = s.keepsLinks(w.Meeting)
-		return s.ledger.DraftEnding(now, w, r.Known, token.ClockSkew)
+		d, err := s.ledger.DraftEnding(now, w, r.Known, token.ClockSkew)
+		return s.draftStop(now, w, d), err
 	case ledger.Recording:
-		return s.draftRecording(now, w, r.Region)
+		d, err := s.draftRecording(now, w, r.Region)
+		if !w.Yes {
+			d = s.draftStop(now, w, d)
+		}
+		return d, err
 	case ledger.Pinned:
 		return s.draftPin(now, w, r)
 	case ledger.Backstage:

@@ -162,8 +162,8 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 		return nil, err
 	}
 	s.decisions, err = decision.New(decision.Config{
-		Self: config.Self, Random: driver.Random, Ledger: s.ledger, View: config.View, Aliases: s.aliases, Judge: s.draft, Refusals: refusals,
-		Kept: !log.Copied, Send: config.SendDecisions, Save: driver.SaveLog, Log: config.Log,
+		Self: config.Self, Random: driver.Random, Ledger: s.ledger, View: config.View, Aliases: s.aliases, Judge: s.draft, Committed: s.dateStops,
+		Refusals: refusals, Kept: !log.Copied, Send: config.SendDecisions, Save: driver.SaveLog, Log: config.Log,
 	}, slices.Concat(log.Frames...)) // there is one at most
 	return s, err
 }

@@ -162,10 +162,20 @@ func (l *leader) inFlight() (requests []*taken) {
 func (n *Node) committed(now mono.Time, t *taken) {
 	if t.Read {
 		t.answer.Rulings = n.config.Ledger.Differences(t.Meeting, t.Document)
-	} else if t.fresh && t.call.Peer != n.config.Self { // which issues them too, and so learns who is unreached
-		n.config.Ledger.Spread(now, t.answer.Rulings, func([]string, error) {})
+	} else if t.fresh {
+		notes := n.config.Committed(now, t.answer.Rulings)
+		t.answer.Rulings = slices.Concat(notes, t.answer.Rulings)
+		if t.call.Peer == n.config.Self { // which issues them all, and so learns who is unreached, unless it has given up
+			n.issue(now, notes)
+		} else {
+			n.issue(now, t.answer.Rulings)
+		}
 	}
 	n.reply(now, t, t.answer)
+}
+
+func (n *Node) issue(now mono.Time, rulings []ledger.Ruling) {
+	n.config.Ledger.Spread(now, rulings, func([]string, error) {})
 }
 
 func (n *Node) lead(now mono.Time) {
@@ -177,7 +187,8 @@ func (n *Node) lead(now mono.Time) {
 		l.decides = true
 		n.config.Log.Info("leads the log of decisions", "term", l.office.term)
 		for _, r := range n.state.records {
-			n.config.Ledger.Spread(now, rulingsIn(r.rulings), func([]string, error) {})
+			rulings := rulingsIn(r.rulings)
+			n.issue(now, slices.Concat(n.config.Committed(now, rulings), rulings))
 		}
 		l.tendedAt = 0
 	}

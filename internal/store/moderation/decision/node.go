@@ -71,6 +71,8 @@ type Config struct {
 	Aliases func(ledger.Question) []string
 	// Judge says what a request comes to by the Ledger, and changes nothing.
 	Judge func(mono.Time, Request) (ledger.Draft, error)
+	// Committed gives the notes that a leader issues ahead of rulings that it has just seen committed, or has inherited.
+	Committed func(mono.Time, []ledger.Ruling) []ledger.Ruling
 	// Refusals are the errors of Judge that keep their identity between relays. Their order is in messages.
 	Refusals []error
 	// Kept, Send and Save are consensus.Config's.
