@@ -9,7 +9,7 @@ The plan was to write no such note out of touch. But a voice whose mute was real
 **A missing piece** may have the note of an unmute. The history says whether there was one, and about when. A mute is erased up to the first gap that is within 10 s of its end, by the earliest of three clocks: the end's version, that version counted from the mute's own note, and the end's first note.
 The pieces' notes still give the times that are played, since versions are dates.
 
-**A stop on a side with no recorder** was heard only at the heal, and the recording went on until then. A recorder that was missing relays at the stop's date now ends there, a second later. It takes the later of two readings of that date, so one step of the clocks cuts off nothing.
+**A stop on a side with no recorder** was heard only at the heal, and the recording went on until then. A recorder that was missing relays at the stop's date now ends there, a second later. It takes the later of two readings of that date, so one step of the clocks cuts off nothing. [A leader now notes the commit](bug-a-late-stop-takes-sound-back.md), which can be much later.
 
 ## What the seeded test found
 
