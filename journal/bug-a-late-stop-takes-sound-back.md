@@ -21,4 +21,4 @@ An end still only moves back, so copies merge as before. While the log is idle a
 **Other decisions,** by a reading of the code. Mutes, removals, roles and scenes count from when a recorder first heard of them, and a backstage is never taken down, so a late commit takes nothing back.
 The exception is a mute whose date is in a stretch that the recording names as lacking. Its source is not played from that date on, since its first note may be lacking too. That erases nothing.
 
-**Tests.** `a-stop-commits-late.json` in `TestPlansThatOnceFailed` failed in about half of its runs. `TestAStopIsDatedByItsCommit` checks the notes, and `TestAStopThatWasMissedEndsWhereItCameIntoForce` the end.
+**Tests.** `a-stop-commits-late.json` in `TestPlansThatOnceFailed` failed in about half of its runs. `an-ending-commits-late.json` has a longer partition, since an ending is dated 5 s ahead. `TestAStopIsDatedByItsCommit` checks the notes, and `TestAStopThatWasMissedEndsWhereItCameIntoForce` the end.
