@@ -19,3 +19,5 @@ A speaker's name stands in for the half second of a camera that it would clear. 
 **Cost.** A second fetch of each summary, about 1 kbps from each other holder. An answer of over 9 kB, as after a long cut, still waits behind media. `status` fails if it has not come in 9 s.
 
 What a holder had not told of when its disk was lost cannot be sought. [That time is named](bug-a-loss-beyond-a-cut-is-not-named.md).
+
+**The advice to widen a trunk flickered.** `status` gave it only while a round of repairs had lasted some seconds, so it went for about 4 s whenever a new round began, although the recording was still reported at risk. It is now also given while a chosen copy seeks a window that another in reach covers. With the test of two speakers watching for 45 s after the stop instead of 15 s, 3 of 12 runs failed before and 0 of 24 after. Which copies count as whole has not changed.

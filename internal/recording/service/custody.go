@@ -142,6 +142,11 @@ func (s source) catchesUp(holders []source) bool {
 // starves reports whether a copy is slow to get what it has missed. In a window of which each has missed some, none covers more.
 func (s source) starves() bool { return s.Behind && s.Meta.Short != nil }
 
+// seeksFrom reports whether another copy has what this one has missed. Unlike Behind, that holds as a round of repairs begins.
+func (s source) seeksFrom(holders []source) bool {
+	return s.Meta.Short.Within(jointAccount(holders).Covers) != nil
+}
+
 // trails is outweighedBy for a live copy.
 func (s source) trails(holders []source) bool {
 	return slices.ContainsFunc(holders, func(h source) bool { return h.DueBytes > s.Meta.MostBytes() })
@@ -167,8 +172,9 @@ func (s *Service) Custody() custody.State {
 		j.mu.Lock()
 		if j.thin(reach) || !j.hidden && j.uncompared(reach, dueAfter) || j.closesGap(reach) {
 			thin = append(thin, j.info)
-			for _, s := range j.sources(reach) {
-				if s.starves() {
+			all := j.sources(reach)
+			for _, s := range all {
+				if s.starves() || j.rank(s.ID) >= 0 && s.seeksFrom(all) {
 					starved = s.Name
 				}
 			}
