@@ -56,9 +56,17 @@ func TestAnIdleViewerOnHTTPSKeepsItsRelay(t *testing.T) {
 	})
 }
 
-// hoarder is a proxy that takes all that a relay sends, and passes it on at a rate.
+// hoarder is a proxy that takes all that a relay sends, and passes it on at a rate. All its connections queue for one line.
 type hoarder struct {
 	bitsPerSecond, held atomic.Int64
+	last                atomic.Pointer[segment]
+}
+
+// segment crosses the line after the one ahead of it, if any.
+type segment struct {
+	data    []byte
+	ahead   *segment
+	crossed chan struct{}
 }
 
 func (h *hoarder) dial(ctx context.Context, kind, address string) (net.Conn, error) {
@@ -67,25 +75,31 @@ func (h *hoarder) dial(ctx context.Context, kind, address string) (net.Conn, err
 		return nil, err
 	}
 	near, own := net.Pipe()
-	segments := make(chan []byte, 1<<14)
+	segments := make(chan *segment, 1<<14)
 	go func() {
 		defer close(segments)
 		for {
-			segment := make([]byte, 1400)
-			n, err := far.Read(segment)
+			data := make([]byte, 1400)
+			n, err := far.Read(data)
 			if err != nil {
 				return
 			}
 			h.held.Add(int64(n))
-			segments <- segment[:n]
+			next := &segment{data: data[:n], crossed: make(chan struct{})}
+			next.ahead = h.last.Swap(next)
+			segments <- next
 		}
 	}()
 	go func() {
 		defer own.Close()
-		for segment := range segments {
-			time.Sleep(time.Duration(8*len(segment)) * time.Second / time.Duration(h.bitsPerSecond.Load()))
-			h.held.Add(-int64(len(segment)))
-			_, _ = own.Write(segment)
+		for next := range segments {
+			if next.ahead != nil {
+				<-next.ahead.crossed
+			}
+			time.Sleep(time.Duration(8*len(next.data)) * time.Second / time.Duration(h.bitsPerSecond.Load()))
+			h.held.Add(-int64(len(next.data)))
+			close(next.crossed)
+			_, _ = own.Write(next.data)
 		}
 	}()
 	return upstream{near, far}, nil

@@ -613,6 +613,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
 - [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
 - [On a thin line over HTTPS, a tile stood for a second beside higher layers](bug-a-thin-line-on-https.md) **Open**
+- [At 60 kbps over HTTPS, a new connection starts 3 s behind](bug-a-new-tunnel-on-a-very-thin-line.md) **Open**
 - [A tile that played kept its status after a change of room](bug-a-status-outlives-a-change-of-room.md)
 - [A token issuer could not withdraw its only key](bug-the-only-key-cannot-be-withdrawn.md)
 - [A token that an ending had voided opened a later recording](bug-a-void-token-opens-a-later-recording.md)
