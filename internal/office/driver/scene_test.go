@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket/wsjson"
+
 	"trunkline/internal/auth/token"
 	"trunkline/internal/office/driver"
 	"trunkline/protocol"
@@ -21,12 +23,15 @@ func TestAnOfficeHasNothingThatIsOffAirWhicheverRelayFeedsIt(t *testing.T) {
 				viewer := s.Attend(relay, protocol.Message{Type: protocol.Join, Office: true, Token: s.Token("bo", token.Audience)})
 				box.Serves(1)
 				time.Sleep(3 * time.Second)
-				air("ada")
-				if first := viewer.Next("news", func(m protocol.Message) bool {
-					return len(m.Sources) > 0 || m.Source != 0 || m.Scene != nil && m.Scene.People[0] == "ada"
-				}); first.Scene == nil {
+				ok(t, wsjson.Write(t.Context(), viewer.Socket, protocol.Message{Type: protocol.Ping}))
+				if first := viewer.Next("a pong", func(m protocol.Message) bool {
+					return len(m.Sources) > 0 || m.Source != 0 || m.Type == protocol.Pong
+				}); first.Type != protocol.Pong {
 					t.Errorf("before Ada is on air, the viewer is told %+v", first)
 				}
+				// The scene comes from the viewer's relay, and her camera through the office's parent, in either order.
+				air("ada")
+				viewer.Next("the scene", func(m protocol.Message) bool { return m.Scene != nil && m.Scene.People[0] == "ada" })
 				viewer.Next("her camera", func(m protocol.Message) bool { return len(m.Sources) > 0 })
 				air("nobody")
 				viewer.Next("its end", func(m protocol.Message) bool { return len(m.Gone) > 0 })
