@@ -59,6 +59,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Field trials](field-trials.md) | The README, HTTP/2 and upgrades hold in real browsers. A dead relay costs no client its UDP, and a Go join waits out a fetch of keys. |
 | [Fan-out](edge-fan-out.md) | A slot is a position in a shared cache, and packets are padded so that many share a send. |
 | [One send loop](one-send-loop.md) | Five loops became priorities and rates in one. Of the rules that were turned off, only one proved idle, so the source is hardly shorter. |
+| [The field's own words](the-fields-own-words.md) | One rename by declarations. Names that users see stay. |
 | [The steady path](the-steady-path.md) | Most frames leave whole, and plain loads replace the prefetch. The kernel and the cipher are most of what is left. |
 | [Delay only when busy](delay-only-when-busy.md) | A relay pairs frames and pads more by how much its loops are awake, and not by its clients. |
 | [Splitting the edge](splitting-the-edge.md) | Publishing, subscribing, sound and notices are packages of their own, and 419 runs prove that no packet changed. |
@@ -224,6 +225,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The all-hands after the speed work](eleventh-runs.md) | Full size is valid, and misses its speed targets. Half size takes 0.84 of the CPU, activity adds 22%, and a silent region broke `resume_3s`. |
 | [The all-hands with recordings and offices](twelfth-runs.md) | Full size freezes less at the same cost. Large relays, outages, offices and one recording broke promises. |
 | [The all-hands after brief flushes](thirteenth-runs.md) | Every run behind the manual's figures, in turn with earlier builds. |
+| [The all-hands after the steady path](fourteenth-runs.md) | The relays take 0.94 of the CPU, the p99 is as before, and a few switches are missed. |
 | [A second reading](tenth-reading.md) | Of the judge, the gate and the proofs of what cannot be known. Virtual time hides some races, and four proofs cover less than was claimed. |
 | [Another second reading](eleventh-reading.md) | Two loosened tests each hid a bug, and two promises were traded for saving through a cut. |
 | [A second reading of recordings and offices](twelfth-reading.md) | The faster judge gives the same verdicts. Three loosened tests each hid a fault, and the judge had four gaps. |
