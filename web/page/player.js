@@ -103,6 +103,7 @@ export class Player {
     [this.#buffer, this.#hasHead, this.#appended] = [undefined, false, new WeakSet()];
     const open = () => {
       URL.revokeObjectURL(url);
+      if (media.readyState !== "open") return; // it was closed or replaced while this event was queued
       this.#buffer = media.addSourceBuffer(soundType);
       this.#buffer.onupdateend = this.#tend;
       this.#tend();
