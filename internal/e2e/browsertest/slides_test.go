@@ -77,3 +77,21 @@ func TestALastSlideThatTheVideoSkipsIsShown(t *testing.T) {
 		viewer.Await(showsSlide, level)
 	}
 }
+
+// Its relay repeats none of the frames, which lead through slides that were never on air.
+func TestSlidesThatWereTurnedOffAirComeOnAirAtRest(t *testing.T) {
+	t.Parallel()
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 3}"))
+	host, red := w.Join("host", token.Host, "east-1"), w.Join("red", token.Speaker, "east-1")
+	host.Await("meeting.host.setScene({layout: 'panel', people: ['host']}).then(() => true, () => false)")
+	red.Do(slideShow)
+	host.Watch("red", "screen", rig.Large)
+	for _, level := range []int{60, 120, 180} {
+		red.Do("slide(%s)", level)
+		host.Await(showsSlide, level)
+	}
+	viewer := w.Join("viewer", token.Audience, "east-2")
+	host.Do("meeting.host.setScene({layout: 'screen', from: 'red'})")
+	viewer.Watch("red", "screen", rig.Large)
+	viewer.Await(showsSlide, 180)
+}

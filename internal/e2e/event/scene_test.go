@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"trunkline/client"
 	"trunkline/internal/auth/token"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/protocol"
@@ -202,30 +202,67 @@ func TestNothingThatWasSentOffAirComesOnAirWithItsSender(t *testing.T) {
 
 func TestAStillScreenComesOnAirWithoutItsPast(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-a-still-screen-brings-its-past", "which was gone before it came on air", func(t *testing.T) {
-		relaytest.Virtual(t, func(t *testing.T) {
-			w := describe(t)
-			w.startLed()
-			w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["bo"]}`, http.StatusNoContent)
-			slides := must(relaytest.Join(relaytest.Context(t), client.Config{
-				Relays: []string{w.URL("west-1")}, Token: w.Token("ada", token.Speaker), Tracks: []client.Track{{Kind: protocol.Screen, Layers: 1}},
-			}))
-			defer slides.Close()
-			gil := w.join("east-1", "gil", token.Audience)
-			const gone = 1 // which gil counts
-			for i, data := range [][]byte{{0, gone, 0, 0}, {1, 0, 0, 0}} {
-				w.ok(slides.WriteFrame(protocol.Screen, protocol.Low, time.Duration(i)*5*time.Second, data))
-				time.Sleep(5 * time.Second)
-			}
-			w.api("east-1", "PUT /scene", `{"layout": "screen", "from": "ada"}`, http.StatusNoContent)
-			time.Sleep(5 * time.Second)
-			if gil.frames.Load() == 0 {
-				t.Error("the viewer has no picture")
-			} else if gil.marked.Load() > 0 {
-				t.Error("the viewer has a picture which was gone before it came on air")
-			}
+	const gone, onAir = 1, `{"layout": "screen", "from": "ada"}` // a person counts frames that are marked as gone
+	for name, c := range map[string]struct {
+		aired, offAir [][]byte
+		answers, seen bool
+	}{
+		"it makes a keyframe":             {nil, [][]byte{{0, gone, 0, 0}, {1, 0, 0, 0}}, true, true},
+		"it makes none":                   {nil, [][]byte{{0, gone, 0, 0}, {1, 0, 0, 0}}, false, false},
+		"it has shown one slide":          {nil, [][]byte{{0, 0, 0, 0}}, false, true},
+		"it has turned one slide off air": {[][]byte{{0, 0, 0, 0}, {1, 0, 0, 0}}, [][]byte{{1, 0, 0, 0}}, false, true},
+		"it has turned two":               {[][]byte{{0, 0, 0, 0}}, [][]byte{{1, gone, 0, 0}, {1, 0, 0, 0}}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTaping(t, func(t *testing.T, w *taping) {
+				w.start()
+				w.ada.Close()
+				w.witness.Close()
+				var asked atomic.Bool
+				slides := must(relaytest.Join(relaytest.Context(t), client.Config{
+					Relays: []string{w.URL("west-1")}, Token: w.Token("ada", token.Speaker), Tracks: []client.Track{{Kind: protocol.Screen, Layers: 1}},
+					OnKeyframeRequest: func(protocol.Kind, protocol.Layer) { asked.Store(true) },
+				}))
+				defer slides.Close()
+				began := time.Now()
+				show := func(frames ...[]byte) {
+					for _, data := range frames {
+						w.ok(slides.WriteFrame(protocol.Screen, protocol.Low, time.Since(began), data))
+						time.Sleep(5 * time.Second)
+					}
+				}
+				show(c.aired...)
+				w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["bo"]}`, http.StatusNoContent)
+				show(c.offAir...)
+				crew := w.join("east-3", "producer", token.Host)
+				w.ok(crew.SetView(t.Context(), protocol.View{Stage: &protocol.Tile{Source: slides.Source(protocol.Screen)}}))
+				relaytest.Await(t, "the crew's picture", func() bool { return crew.frames.Load() > 0 })
+				gil := w.join("east-2", "gil", token.Audience)
+				asked.Store(false)
+				w.api("east-1", "PUT /scene", onAir, http.StatusNoContent)
+				if relaytest.Await(t, "a request for a keyframe", asked.Load); c.answers {
+					show([]byte{0, 0, 0, 0})
+				}
+				time.Sleep(10 * time.Second)
+				if gil.marked.Load() > 0 || (gil.frames.Load() > 0) != c.seen {
+					t.Errorf("the viewer has %d frames, and %d were gone before it came on air", gil.frames.Load(), gil.marked.Load())
+				}
+				if !c.seen {
+					if !gil.stalled.Load() {
+						t.Error("the viewer is not told that it lacks the picture")
+					}
+					if show([]byte{0, 0, 0, 0}); gil.frames.Load() == 0 {
+						t.Error("the next keyframe brings no picture")
+					}
+				}
+				w.stop()
+				recorded := slices.DeleteFunc(w.samples("east-1"), func(s recording.Sample) bool { return s.Source != slides.Source(protocol.Screen) || len(s.Data) < 2 })
+				if len(recorded) == 0 || slices.ContainsFunc(recorded, func(s recording.Sample) bool { return s.Data[1] == gone }) {
+					t.Errorf("the recording has %+v", recorded)
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestAPlayerWithAHostsTokenHasOnlyTheScene(t *testing.T) {

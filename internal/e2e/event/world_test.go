@@ -109,6 +109,7 @@ type person struct {
 	deaf                          atomic.Bool   // to requests for keyframes, for now
 	frames, sounds, marked, names atomic.Int64
 	wantKey                       atomic.Bool
+	stalled                       atomic.Bool // by its last status
 
 	mu      sync.Mutex
 	firstAt time.Time
@@ -129,8 +130,12 @@ func (w *world) join(relay, name string, role token.Role) *person {
 			defer p.mu.Unlock()
 			p.firstAt = cmp.Or(p.firstAt, time.Now())
 		},
-		OnSound:           func(s client.Sound) { got(&p.sounds, s.Data) },
-		OnNotice:          func(m protocol.Message) { p.names.Add(int64(len(m.Sources))) },
+		OnSound: func(s client.Sound) { got(&p.sounds, s.Data) },
+		OnNotice: func(m protocol.Message) {
+			if p.names.Add(int64(len(m.Sources))); m.Type == protocol.Status {
+				p.stalled.Store(m.Reason == protocol.SourceStalled)
+			}
+		},
 		OnKeyframeRequest: func(protocol.Kind, protocol.Layer) { p.wantKey.Store(true) },
 	}
 	if role == token.Speaker {

@@ -31,6 +31,7 @@ type Meeting struct {
 	// Farthest and Cut are of the last feed.Farthest.
 	Farthest time.Duration
 	Cut      bool
+	Pin      media.Pin // of the last feed.SceneChanged
 
 	ActiveSpeaker, LastSpeaker protocol.SourceID
 	SpeakerSince               mono.Time

@@ -16,6 +16,7 @@ import (
 
 // A screen or an encoder may rest, and then make no keyframe however it is asked. So its home keeps the last one and all
 // since, and sends those again as new packets when somebody waits. Every decoder ends where it was, so the stream goes on from there.
+// Frames that lead through a picture that was never on air are repeated only off air. On air, only the sender can give a keyframe.
 
 const (
 	// mostKept bounds those of one uplink, in bytes. A packet counts as at least leastCharge.
@@ -29,14 +30,19 @@ type still struct {
 	kept      []media.Packet // empty once they have been too many
 	keptBytes int
 	from      media.Seq // the keyframe
+	offAirTo  media.Seq // the last packet that came off air
 	repeats   ratelimit.Bucket
 	verdicts  ratelimit.Bucket
 }
 
-func (s *still) keep(header media.Header, payload []byte) {
+func (s *still) keep(header media.Header, payload []byte, offAir bool) {
 	if header.Seq < s.from {
 		return
 	}
+	if offAir {
+		s.offAirTo = max(s.offAirTo, header.Seq)
+	}
+	header.OffAir = len(payload) > 0 && header.Seq <= s.offAirTo // a repair may come on air
 	if header.Key {
 		s.from = header.Seq
 		s.kept, s.keptBytes = slices.DeleteFunc(s.kept, func(p media.Packet) bool { return p.Seq < header.Seq }), 0
@@ -85,8 +91,27 @@ func (u *uplink) noteUnreportedRest(now mono.Time) {
 
 func (u *uplink) repeatIfWanted(now mono.Time) {
 	if u.gate.tries > 0 && u.layer != media.NoLayer && !u.track.lacksNews(u) && u.repeats.Take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll() {
-		u.repeatKept(now)
+		if unaired := u.hasUnaired(); !unaired || u.track.offAir() {
+			u.repeatKept(now, unaired)
+		}
 	}
+}
+
+func (t *track) offAir() bool {
+	return !t.pub.Meeting.Pin.Airs(t.source.Kind, t.source.Voice.Screen, t.source.Participant)
+}
+
+// hasUnaired reports whether two of the kept frames, which are sorted, came off air. One alone was still showing as it came on air.
+func (s *still) hasUnaired() bool {
+	begun, ended := false, false
+	for _, p := range s.kept {
+		if ended && p.OffAir {
+			return true
+		}
+		begun = begun || p.OffAir
+		ended = ended || begun && p.Last
+	}
+	return false
 }
 
 func (u *uplink) hasKeptAll() bool {
@@ -113,7 +138,7 @@ func (s *still) keptWhole() int {
 
 // repeatKept dates the frames now and close together, so that a viewer shows only the last and shows it at once.
 // A frame whose end is missing keeps its date, which that end will have.
-func (u *uplink) repeatKept(now mono.Time) {
+func (u *uplink) repeatKept(now mono.Time, unaired bool) {
 	t := u.track
 	whole, seq := u.keptWhole(), t.newest[u.layer]
 	if slices.ContainsFunc(u.kept[whole:], func(p media.Packet) bool { return len(p.Payload) > 0 }) {
@@ -124,7 +149,9 @@ func (u *uplink) repeatKept(now mono.Time) {
 		seq++
 		p := &u.kept[i]
 		p.Seq, p.Repeat = seq, true
-		t.pub.pool.pass(now, p.Header, p.Payload)
+		header := p.Header
+		header.OffAir = unaired // the cascade may have heard of a later scene
+		t.pub.pool.pass(now, header, p.Payload)
 	}
 	u.losses.forgetBefore(u.lastKey) // their numbers have gone to the copies
 	u.shift, t.newest[u.layer] = u.shift+seq-t.newest[u.layer], seq

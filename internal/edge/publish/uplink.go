@@ -151,7 +151,7 @@ func (u *uplink) forward(now mono.Time, a *arrival) {
 	}
 	payload := a.notes.Attach(header.Codec, a.payload)
 	if t.source.MayRest() {
-		u.keep(header, payload)
+		u.keep(header, payload, t.offAir())
 	}
 	t.pub.pool.pass(now, header, payload)
 }
