@@ -577,7 +577,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A screen that was shared for a moment stayed in a recording](bug-a-brief-share-stays-in-a-recording.md)
 - [A second tab said muted and dark while the first was on air](bug-a-second-tab-says-muted.md)
 - [An empty relay was dealt nearly all of a failed neighbour's clients](bug-an-empty-relay-gets-the-whole-rush.md)
-- [A still screen that comes on air can bring what it showed off air](bug-a-still-screen-brings-its-past.md) **Open**
+- [A still screen that came on air brought what it had shown off air](bug-a-still-screen-brings-its-past.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)
 - [An encoder's voice took the floor from a person](bug-an-encoders-voice-takes-the-floor.md)

@@ -39,7 +39,7 @@ Caches outlast a scene. With a keyframe made 0.3 s before the change, viewers on
 | **The home marks each packet that it takes off air** | Chosen. It is the codec's unused bit, which an old relay passes on. Only the crew may start before a marked frame, and offices and recorders get none. |
 
 If the crew asked for a keyframe just before, the next waits up to a second at the gate. `scenarios/faults/panels.yaml` had every panel on every screen within 671 ms on three seeds.
-[A still screen](bug-a-still-screen-brings-its-past.md) is the exception.
+[A still screen](bug-a-still-screen-brings-its-past.md) needed a rule of its own.
 
 What a recorder beyond a partition took is erased, as muted speech is. Scenes have no history to check the notes against, so it stays stored if a piece is missing, or if the notes look like a lapse or a restore.
 A recorder that began beyond the partition, and never heard of that very scene, looks the same. So the seeded test does not ask for this erasure, and one scripted test does.
