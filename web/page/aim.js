@@ -1,12 +1,13 @@
 // Others change a list while somebody aims at it. A click must do what they saw, or else nothing.
 
 import { isSecond, rest } from "./clicks.js";
+import { t } from "./language.js";
 
 /** How long a person may take to notice a change, and how long after its last move a pointer is at work, in milliseconds. */
 const noticeSpan = 1000;
 const workSpan = 3000;
 
-export const listChanged = "The list changed as you clicked, so that click did nothing. Look again.";
+export const listChanged = t("The list changed as you clicked, so that click did nothing. Look again.");
 
 /** @typedef {{button: HTMLElement, label: string, box: DOMRect}} Place */
 

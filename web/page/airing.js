@@ -1,5 +1,7 @@
 // What is on air, in words. Nothing here touches the page.
 
+import { t } from "./language.js";
+
 /** @import { Scene } from "../src/index.js" */
 
 const list = new Intl.ListFormat("en-GB");
@@ -37,7 +39,7 @@ export function airWords(scene, { participant, backstage, shares }) {
   const [person, screen] = [isOnAir(scene, participant), screenIsOnAir(scene, participant)];
   const ofScreen = screen ? (shares ? " Your screen is on air." : " Your screen is on air once you share it.") : shares ? " Your screen is off air." : "";
   if (backstage) return `${person ? "You are in the scene" : "You are not in the scene"} that goes live.${screen ? " Your screen is in it." : ""}`;
-  return `${person ? "You are on air." : "You are off air. Only the crew can see and hear you."}${ofScreen}`;
+  return `${person ? t("You are on air.") : t("You are off air. Only the crew can see and hear you.")}${ofScreen}`;
 }
 
 /** Why a scene cannot go on air, if it cannot. @param {Scene} scene */

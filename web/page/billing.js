@@ -1,6 +1,7 @@
 // An event's title, logo and time, wherever the page shows them.
 
 import { byId, element, setText } from "./dom.js";
+import { locale, t } from "./language.js";
 
 /** @import { EventDetails } from "../src/index.js" */
 
@@ -8,7 +9,7 @@ const hour = 3600;
 
 /** In the reader's own time zone. @param {string | undefined} starts */
 export const startWords = (starts) =>
-  starts ? new Date(starts).toLocaleString(undefined, { weekday: "long", day: "numeric", month: "long", hour: "numeric", minute: "2-digit", timeZoneName: "short" }) : "";
+  starts ? new Date(starts).toLocaleString(locale, { weekday: "long", day: "numeric", month: "long", hour: "numeric", minute: "2-digit", timeZoneName: "short" }) : "";
 
 /**
  * Counts down through the last hour.
@@ -17,9 +18,9 @@ export const startWords = (starts) =>
  */
 export function waitWords(starts, now) {
   const seconds = Math.ceil((Date.parse(starts ?? "") - now) / 1000);
-  if (!(seconds >= -hour)) return "Not live just now";
-  if (seconds <= 0) return "Starting soon";
-  return seconds >= hour ? "Not started yet" : `Starting in ${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+  if (!(seconds >= -hour)) return t("Not live just now");
+  if (seconds <= 0) return t("Starting soon");
+  return seconds >= hour ? t("Not started yet") : t("Starting in {time}", { time: `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}` });
 }
 
 /**

@@ -1,7 +1,9 @@
 import { Composer, Problem, textOf } from "./composer.js";
 import { byId, dress, element } from "./dom.js";
+import { bestOf, sameLanguage, t, wishes } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
+import { languageOption } from "./translate.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 
@@ -12,34 +14,21 @@ const lineLasts = 10_000;
 const staleAfter = 30_000;
 /** A captioner who has written only in another region's form for so many milliseconds has changed to that. */
 const changedAfter = 30_000;
-const sizes = { Small: 0.8, Medium: 1, Large: 1.4, "Very large": 1.9 };
-
-/** A language's name in that language. @param {string} tag */
-export function nameOf(tag) {
-  try {
-    return new Intl.DisplayNames([tag, "en"], { type: "language" }).of(tag) ?? tag;
-  } catch {
-    return tag; // relays check only its form
-  }
-}
-
-/** @type {(a: string, b: string) => boolean} */
-const sameLanguage = (a, b) => a.split("-")[0] === b.split("-")[0];
+const sizes = { [t("Small")]: 0.8, [t("Medium")]: 1, [t("Large")]: 1.4, [t("Very large")]: 1.9 };
 
 /** The language that the person has chosen, or else that their browser likes best. @param {string[]} all */
 export function favourite(all) {
-  const liked = navigator.languages.flatMap((wish) => all.filter((tag) => sameLanguage(tag, wish)));
-  return [memory.captions.language, ...liked, ...all].find((tag) => all.includes(tag)) ?? "";
+  return bestOf(all, [memory.captions.language, ...wishes, ...all]) ?? "";
 }
 
 /** The captions over the pictures, their button, and their part of the settings. */
 export class Captions {
   #meeting;
-  #lines = element("div", { id: "caption-lines", role: "log", ariaLabel: "Captions" });
+  #lines = element("div", { id: "caption-lines", role: "log", ariaLabel: t("Captions") });
   #button = element("button", { id: "captions", className: "round", type: "button", ariaKeyShortcuts: "C" });
   #language = element("select", { name: "caption-language" });
   #size = element("select", { name: "caption-size" }, ...Object.entries(sizes).map(([words, size]) => new Option(words, String(size))));
-  #settings = element("div", { id: "caption-settings" }, element("label", {}, "Language of captions", this.#language), element("label", {}, "Size of captions", this.#size));
+  #settings = element("div", { id: "caption-settings" }, element("label", {}, t("Language of captions"), this.#language), element("label", {}, t("Size of captions"), this.#size));
   /** All that have come, with when each was first written, and its last caption. @type {Map<string, {since: number, last: Item}>} */
   #languages = new Map();
 
@@ -80,7 +69,7 @@ export class Captions {
     const { on, size } = memory.captions;
     for (const item of this.#meeting.activity.items("caption")) this.#learn(item);
     this.#button.hidden = this.#settings.hidden = this.#languages.size === 0;
-    dress(this.#button, "captions", on ? "Hide captions" : "Show captions", on ? "on" : "");
+    dress(this.#button, "captions", on ? t("Hide captions") : t("Show captions"), on ? "on" : "");
     this.#lines.hidden = !on;
     this.#lines.style.setProperty("--size", String(size));
   }
@@ -99,14 +88,14 @@ export class Captions {
     const known = this.#languages.get(language);
     this.#languages.set(language, { since: Math.min(known?.since ?? at, at), last: caption });
     if (known) return;
-    this.#language.add(Object.assign(new Option(nameOf(language), language), { lang: language }));
+    this.#language.add(languageOption(language));
     this.#language.value = favourite([...this.#languages.keys()]);
   }
 }
 
 /** The tab in which a captioner types. @param {Meeting} meeting */
 export function addCaptionDesk(meeting) {
-  const tab = panel.add({ id: "caption-desk", label: "Captions", button: "Write captions", icon: "pen", order: meeting.me?.role === "audience" ? 19 : 29 });
+  const tab = panel.add({ id: "caption-desk", label: t("Captions"), button: "Write captions", icon: "pen", order: meeting.me?.role === "audience" ? 19 : 29 });
   const problem = new Problem();
   const language = element("input", { name: "language", value: memory.captions.written || (navigator.language.split("-")[0] ?? "en"), autocomplete: "off" });
   language.onchange = () => remember({ captions: { ...memory.captions, written: language.value } });

@@ -1,5 +1,6 @@
 import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { checkbox, element, setChildren, setText } from "./dom.js";
+import { t } from "./language.js";
 import { panel } from "./panel.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
@@ -14,12 +15,12 @@ const slowChoices = [0, 5, 30, 120];
 export class Chat {
   #meeting;
   #editor;
-  #tab = panel.add({ id: "chat", label: "Chat", icon: "chat", order: 20 });
+  #tab = panel.add({ id: "chat", label: t("Chat"), icon: "chat", order: 20 });
   #problem = new Problem();
   #rows = new Rows((item) => this.#row(item));
   #list = element("ul");
-  #earlier = element("button", { type: "button", className: "more", onclick: () => void this.#showEarlier() }, "Earlier messages");
-  #scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Messages", tabIndex: 0 }, this.#earlier, this.#list);
+  #earlier = element("button", { type: "button", className: "more", onclick: () => void this.#showEarlier() }, t("Earlier messages"));
+  #scroller = element("div", { className: "scroller", role: "region", ariaLabel: t("Messages"), tabIndex: 0 }, this.#earlier, this.#list);
   #note = element("p", { className: "faint", role: "status" });
   #stageOnly = checkbox("Only the stage may write");
   #slow = element("select");
@@ -37,7 +38,7 @@ export class Chat {
   constructor(meeting, editor) {
     this.#meeting = meeting;
     this.#editor = editor;
-    this.#composer = new Composer(meeting, { kind: "chat", label: "Write a message", button: "Send" }, this.#problem, {
+    this.#composer = new Composer(meeting, { kind: "chat", label: t("Write a message"), button: t("Send") }, this.#problem, {
       details: () => {
         this.#toEnd();
         return {};
@@ -96,10 +97,10 @@ export class Chat {
     if (this.#slow.value !== String(slow)) this.#slow.value = String(slow);
     this.#composer.form.hidden = barred;
     const notes = [
-      barred && "A host has limited the chat to the stage.",
-      watches && slow > 0 && `You can write every ${slow} seconds.`,
+      barred && t("A host has limited the chat to the stage."),
+      watches && slow > 0 && t("You can write every {seconds} seconds.", { seconds: slow }),
       !watches && backstage && "The audience never sees what you write backstage, even on stage as guests.",
-      lines === 0 && "Nobody has written yet.",
+      lines === 0 && t("Nobody has written yet."),
     ];
     setText(this.#note, notes.find(Boolean) || "");
   }

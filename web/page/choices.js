@@ -1,14 +1,15 @@
 // The lists from which a person picks a camera, a microphone and speakers.
 
 import { element, setChildren } from "./dom.js";
+import { t } from "./language.js";
 import { memory } from "./memory.js";
 
 /** @import { Devices } from "./devices.js" */
 
 const choices = /** @type {const} */ ([
-  { name: "camera", type: "videoinput", label: "Camera" },
-  { name: "microphone", type: "audioinput", label: "Microphone" },
-  { name: "output", type: "audiooutput", label: "Speakers" },
+  { name: "camera", type: "videoinput", label: t("Camera") },
+  { name: "microphone", type: "audioinput", label: t("Microphone") },
+  { name: "output", type: "audiooutput", label: t("Speakers") },
 ]);
 
 const canChooseOutput = Boolean(navigator.mediaDevices) && "setSinkId" in HTMLMediaElement.prototype;
@@ -27,7 +28,7 @@ export function bindChoices(devices, parent) {
     for (const { name, type, select } of fields) {
       const current = (name !== "output" && devices.tracks.get(name)?.getSettings().deviceId) || memory.chosen[name];
       const found = devices.listed.filter(({ kind }) => kind === type);
-      select.replaceChildren(...found.map(({ label, deviceId }, index) => new Option(label || `Device ${index + 1}`, deviceId, false, deviceId === current)));
+      select.replaceChildren(...found.map(({ label, deviceId }, index) => new Option(label || t("Device {number}", { number: index + 1 }), deviceId, false, deviceId === current)));
     }
     setChildren(parent, fields.filter(({ select }) => select.length > 0).map(({ field }) => field));
   };
@@ -50,9 +51,9 @@ export function bindOutputOffer(devices, offer) {
     await devices.relist();
     for (const track of stream.getTracks()) track.stop();
   };
-  const onclick = () => ask().catch(() => (note.textContent = "The meeting plays on your system’s speakers. You can change those in the system’s settings."));
-  offer.prepend(element("button", { type: "button", onclick }, "Choose speakers"));
-  if (!hasPicker) note.textContent = "Your browser will ask for the microphone, since only then does it list speakers. Nothing is sent.";
+  const onclick = () => ask().catch(() => (note.textContent = t("The meeting plays on your system’s speakers. You can change those in the system’s settings.")));
+  offer.prepend(element("button", { type: "button", onclick }, t("Choose speakers")));
+  if (!hasPicker) note.textContent = t("Your browser will ask for the microphone, since only then does it list speakers. Nothing is sent.");
   const draw = () => (offer.hidden = !canChooseOutput || (!hasPicker && devices.listed.some(({ kind }) => kind === "audiooutput")));
   devices.on("listed", draw);
   draw();

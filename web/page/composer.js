@@ -3,6 +3,7 @@
 import { MeetingError } from "../src/index.js";
 import { confirmThen } from "./clicks.js";
 import { dress, element, setText } from "./dom.js";
+import { language, locale, t } from "./language.js";
 import { composes } from "./layouts.js";
 import { Outbox } from "./outbox.js";
 import { failureWords } from "./words.js";
@@ -13,9 +14,10 @@ import { failureWords } from "./words.js";
 /** Whether a text is within one of the relays' limits, by default an item's. @param {string} text */
 export const fits = (text, mostBytes = 900) => new Blob([text]).size <= mostBytes;
 
-/** A relay's own words say which limit or rule is in the way. @param {unknown} error */
+/** A relay's own words say which limit or rule is in the way, in English. @param {unknown} error */
 function refusalWords(error) {
   if (!(error instanceof MeetingError) || !["forbidden", "rate_limited", "full", "bad_request", "superseded"].includes(error.reason)) return failureWords(error);
+  if (language !== "en") return error.reason === "rate_limited" ? t("That was too soon. Wait a moment ({why}).", { why: error.detail }) : failureWords(error);
   return `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.`;
 }
 
@@ -76,7 +78,7 @@ export class Composer {
     this.form.onsubmit = (event) => {
       event.preventDefault();
       const text = box.value.trim();
-      if (!fits(text)) return setText(problem.node, "That is too long. Shorten it, or send it in parts.");
+      if (!fits(text)) return setText(problem.node, t("That is too long. Shorten it, or send it in parts."));
       box.value = "";
       if (text) void send(outbox.seal({ ...details(), text }));
     };
@@ -107,11 +109,11 @@ export class Rows {
   }
 }
 
-const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const clock = new Intl.DateTimeFormat(locale, { timeStyle: "short" });
 
 /** Who has posted an item, and when. @param {Item} item */
 export function byline({ anonymous, name, participant, at, backstage }) {
-  const who = element("bdi", { title: participant ?? "" }, anonymous ? "Anonymous" : name || participant || "Organiser");
+  const who = element("bdi", { title: participant ?? "" }, anonymous ? t("Anonymous") : name || participant || t("Organiser"));
   return element("p", { className: "byline" }, who, " ", element("time", {}, clock.format(at)), " ", backstage ? element("span", { className: "tag" }, "Crew only") : "");
 }
 

@@ -1,6 +1,7 @@
 import { Emitter, sleep } from "../src/async.js";
 import { isSecond } from "./clicks.js";
 import { dress } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { deviceFault, faultWords, forbiddenWords } from "./words.js";
 
@@ -119,7 +120,7 @@ export class Devices extends Emitter {
    * @param {"camera" | "microphone"} kind
    */
   bindButton(button, kind) {
-    const [turnOff, turnOn] = kind === "camera" ? ["Turn camera off", "Turn camera on"] : ["Mute", "Unmute"];
+    const [turnOff, turnOn] = kind === "camera" ? [t("Turn camera off"), t("Turn camera on")] : [t("Mute"), t("Unmute")];
     const draw = () => {
       if (this.wanted(kind)) dress(button, kind, turnOff);
       else dress(button, `${kind}-off`, turnOn, "off");
@@ -178,7 +179,7 @@ export class Devices extends Emitter {
   async #replace(kind, worked) {
     await this.set(kind, kind === "microphone" && worked);
     const successor = this.tracks.get(kind);
-    if (successor) this.emit("problem", `Your microphone was disconnected. You are now heard through ${successor.label || "another"}.`);
+    if (successor) this.emit("problem", t("Your microphone was disconnected. You are now heard through {device}.", { device: successor.label || t("another") }));
     else if (kind !== "screen" && !this.#faults.has(kind)) this.#noteFault(kind, "unplugged");
   }
 

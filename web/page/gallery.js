@@ -1,5 +1,6 @@
 import { isMain, shotsOf } from "../src/index.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { keyOf, pageSize, pinOf, seatsOf, stageOf, tileWidth } from "./seats.js";
 import { placeShot, Tile } from "./tile.js";
@@ -41,8 +42,8 @@ export class Gallery {
     this.#onchange = onchange;
     this.#stage = new Tile(meeting, this.#togglePin);
     byId("stage").replaceChildren(this.#stage.root);
-    dress(byId("previous"), "previous", "Previous page");
-    dress(byId("next"), "next", "Next page");
+    dress(byId("previous"), "previous", t("Previous page"));
+    dress(byId("next"), "next", t("Next page"));
     byId("previous").onclick = () => this.turn(-1);
     byId("next").onclick = () => this.turn(1);
   }
@@ -227,7 +228,7 @@ export class Gallery {
     const pages = Math.max(1, Math.ceil(turning.length / each));
     this.#page = (this.#page + pages) % pages;
     byId("pager").classList.toggle("idle", pages === 1);
-    setText(byId("page"), `${this.#page + 1} of ${pages}`);
+    setText(byId("page"), t("{part} of {whole}", { part: this.#page + 1, whole: pages }));
     parent.style.setProperty("--tile-width", `${tileWidth(Math.min(size, kept.length + turning.length), box)}px`);
 
     const before = this.#tiles;

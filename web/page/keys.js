@@ -2,9 +2,11 @@
 // Any other text goes into a box, and undoes what its first letters did.
 
 import { byId, element } from "./dom.js";
+import { t } from "./language.js";
 import { keyOf } from "./layouts.js";
 import { memory } from "./memory.js";
 import { panel } from "./panel.js";
+import { kindWords } from "./words.js";
 
 /** @import { Kind } from "../src/index.js" */
 /** @import { Devices } from "./devices.js" */
@@ -13,18 +15,18 @@ import { panel } from "./panel.js";
 const shortcuts = [
   { key: "p", button: "open-people", words: "Host controls" },
   { key: "s", button: "open-scene", words: "Scene" },
-  { key: "c", button: "captions", words: "Captions" },
-  { key: "g", button: "layout", words: "Gallery or speaker" },
-  { key: "f", button: "full-screen", words: "Full screen" },
-  { key: "arrowleft", cap: "←", button: "previous", words: "Previous page" },
-  { key: "arrowright", cap: "→", button: "next", words: "Next page" },
+  { key: "c", button: "captions", words: t("Captions") },
+  { key: "g", button: "layout", words: t("Gallery or speaker") },
+  { key: "f", button: "full-screen", words: t("Full screen") },
+  { key: "arrowleft", cap: "←", button: "previous", words: t("Previous page") },
+  { key: "arrowright", cap: "→", button: "next", words: t("Next page") },
 ];
 
 /** `chord` switches one either way, and `key` only off. @type {{button: Kind, chord: string, key?: string, words: string}[]} */
 const switches = [
-  { button: "microphone", chord: "m", key: "m", words: "Microphone" },
-  { button: "camera", chord: "o", key: "v", words: "Camera" },
-  { button: "screen", chord: "e", words: "Screen sharing" },
+  { button: "microphone", chord: "m", key: "m", words: t("Microphone") },
+  { button: "camera", chord: "o", key: "v", words: t("Camera") },
+  { button: "screen", chord: "e", words: t("Screen sharing") },
 ];
 
 const hand = { button: "hand", chord: "h" };
@@ -74,7 +76,7 @@ export class Keys {
     event.preventDefault();
     event.stopPropagation();
     this.#blind = false;
-    this.#tell("What you typed is in the chat’s box. Press Enter again to send it.");
+    this.#tell(t("What you typed is in the chat’s box. Press Enter again to send it."));
   }
 
   /** @param {KeyboardEvent} event */
@@ -125,8 +127,8 @@ export class Keys {
     const device = switches.filter(isOffered).find((one) => one.key === key);
     if (device && this.#devices.wanted(device.button)) return () => void this.#devices.set(device.button, false);
     if (panel.box) return undefined;
-    if (device) return () => this.#tell(`To turn on your ${device.button}, press ${chordWords(device.chord)}.`);
-    if (key === hand.chord && isOffered(hand)) return () => this.#tell(`To raise or lower your hand, press ${chordWords(hand.chord)}.`);
+    if (device) return () => this.#tell(t("To turn on your {device}, press {keys}.", { device: kindWords(device.button), keys: chordWords(device.chord) }));
+    if (key === hand.chord && isOffered(hand)) return () => this.#tell(t("To raise or lower your hand, press {keys}.", { keys: chordWords(hand.chord) }));
     const button = this.#buttonFor(key);
     if (!button) return undefined;
     return () => {
@@ -167,8 +169,8 @@ export class Keys {
 export function listKeys() {
   const list = byId("keys");
   const rows = [
-    ...switches.filter(isOffered).flatMap(({ chord, key, words }) => [[chordWords(chord), `${words} on or off`], ...(key ? [[key.toUpperCase(), `${words} off`]] : [])]),
-    ...[hand].filter(isOffered).map(({ chord }) => [chordWords(chord), "Hand up or down"]),
+    ...switches.filter(isOffered).flatMap(({ chord, key, words }) => [[chordWords(chord), t("{device} on or off", { device: words })], ...(key ? [[key.toUpperCase(), t("{device} off", { device: words })]] : [])]),
+    ...[hand].filter(isOffered).map(({ chord }) => [chordWords(chord), t("Hand up or down")]),
     ...shortcuts.filter(isOffered).map(({ key, cap = key.toUpperCase(), words }) => [cap, words]),
   ].flatMap(([cap = "", words = ""]) => [element("dt", {}, element("kbd", {}, cap)), element("dd", {}, words)]);
   if (list.textContent !== rows.map((row) => row.textContent).join("")) list.replaceChildren(...rows);

@@ -6,6 +6,7 @@ import { showPicture, startWords } from "./billing.js";
 import { bindChoices } from "./choices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { askEvery, awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
+import { t } from "./language.js";
 import { tokenIn } from "./links.js";
 import { memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
@@ -94,7 +95,7 @@ export class Lobby {
     this.#bill();
     if (this.#demo) {
       const sends = !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only;
-      this.#offer("Open this page in a second tab to meet yourself from another region.", () => sends);
+      this.#offer(t("Open this page in a second tab to meet yourself from another region."), () => sends);
     } else {
       void this.#checkInvitation();
     }
@@ -102,7 +103,7 @@ export class Lobby {
 
   /** @param {EventDetails} event */
   #bill({ title, starts, logo } = {}) {
-    setText(byId("lobby-title"), title || (!this.#demo && this.#claims()?.meeting) || linkedMeeting || "Join a meeting");
+    setText(byId("lobby-title"), title || (!this.#demo && this.#claims()?.meeting) || linkedMeeting || t("Join a meeting"));
     setText(byId("lobby-start"), startWords(starts));
     showPicture("lobby-logo", logo);
   }
@@ -114,8 +115,8 @@ export class Lobby {
     showRecordings(claims ? token : "");
     if (!claims) return this.#refuse(token && flawIn(token));
     this.#refused = false;
-    this.#offer("Checking your invitation…");
-    this.#showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
+    this.#offer(t("Checking your invitation…"));
+    this.#showBusy(t("Checking…")); // a join now would send devices that the person has had no chance to turn off
     const waits = () => review === this.#reviews && !byId("lobby").hidden;
     const ask = (later = true) => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error, later)));
     const first = await ask(false);
@@ -142,7 +143,8 @@ export class Lobby {
     byId("lobby-recorded").hidden = !recording;
     this.#showOver(over, role === "host" || role === "speaker" || Boolean(event?.open));
     const sends = role !== "audience" && !over;
-    const note = over ? "This event has ended." : `You join as ${name || participant}${sends ? `. ${banWords(bannedOf(role, muted))}` : ", to watch and listen."}`.trim();
+    const who = { name: name || participant };
+    const note = over ? t("This event has ended.") : sends ? `${t("You join as {name}.", who)} ${banWords(bannedOf(role, muted))}`.trim() : t("You join as {name}, to watch and listen.", who);
     if (note !== byId("lobby-note").textContent && byId("device-problem").textContent === forbiddenWords) setText(byId("device-problem"), "");
     this.#allow(note, (kind) => sends && !muted.includes(kind));
   }
@@ -164,7 +166,7 @@ export class Lobby {
   /** Has the button say what it waits for, or with nothing offer to join. @param {string} words */
   #showBusy(words) {
     byId("join").ariaDisabled = words ? "true" : null; // a disabled button would lose the focus
-    setText(byId("join"), words || (this.#over ? "Open it again" : "Join"));
+    setText(byId("join"), words || (this.#over ? t("Open it again") : t("Join")));
   }
 
   /**
@@ -175,7 +177,7 @@ export class Lobby {
     if (later && reasonOf(error) === "meeting_ended") showRecordings(tokenIn(this.#token.value));
     const review = ++this.#reviews;
     const byHost = reasonOf(error) !== "bad_token";
-    this.#refuse(linkedMeeting && !byHost ? "Your sign-in is no longer valid. Sign in again." : failureWords(error), byHost);
+    this.#refuse(linkedMeeting && !byHost ? t("Your sign-in is no longer valid. Sign in again.") : failureWords(error), byHost);
     if (!isRemoval(error)) return;
     this.#devices.dropForbidden(); // or they would start when a host lets the person back in
     void awaitReadmission(tokenIn(this.#token.value), () => review === this.#reviews, () => this.#review());
@@ -188,9 +190,9 @@ export class Lobby {
   #refuse(words, byHost = false) {
     this.#refused = true;
     this.#showOver(false);
-    this.#offer(linkedMeeting ? "Sign in with your work account to join." : byHost ? "" : "Open the link in your invitation, or paste it here.");
+    this.#offer(linkedMeeting ? t("Sign in with your work account to join.") : byHost ? "" : t("Open the link in your invitation, or paste it here."));
     byId("token-field").hidden = byHost || Boolean(linkedMeeting);
-    if (linkedMeeting) setText(byId("join"), "Sign in");
+    if (linkedMeeting) setText(byId("join"), t("Sign in"));
     setText(byId("lobby-bar"), byHost ? words : "");
     setText(byId("lobby-problem"), byHost ? "" : words);
   }
@@ -220,7 +222,7 @@ export class Lobby {
   }
 
   #notePreview() {
-    const note = !this.#devices.wanted("camera") ? "Your camera is off" : this.#devices.tracks.has("camera") ? "" : "Starting your camera…";
+    const note = !this.#devices.wanted("camera") ? t("Your camera is off") : this.#devices.tracks.has("camera") ? "" : t("Starting your camera…");
     setText(byId("preview-note"), note);
   }
 
@@ -244,9 +246,9 @@ export class Lobby {
   async #submit(join) {
     if (byId("join").ariaDisabled === "true" || byId("join").hidden) return;
     if (linkedMeeting && this.#refused) return signIn().then(() => this.open(), (error) => this.#refuse(failureWords(error)));
-    if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), flawIn(tokenIn(this.#token.value), "That is not an invitation link or a token."));
+    if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), flawIn(tokenIn(this.#token.value), t("That is not an invitation link or a token.")));
     if (this.#refused) return this.#review(); // a host may have let the person back in, who has yet to see their preview
-    this.#showBusy("Joining…");
+    this.#showBusy(t("Joining…"));
     this.#token.readOnly = true;
     setText(byId("lobby-problem"), "");
     try {
@@ -294,11 +296,11 @@ function showLevel(track, meter) {
  * Why a text is no invitation. An identity provider's ordinary token is whole, and names no meeting.
  * @param {string} token
  */
-function flawIn(token, ifMalformed = "That invitation is cut short or damaged. Copy the whole link, or ask for a new one.") {
+function flawIn(token, ifMalformed = t("That invitation is cut short or damaged. Copy the whole link, or ask for a new one.")) {
   try {
     readToken(token);
   } catch (error) {
-    if (error instanceof MeetingError && error.detail !== malformed) return `This link opens no meeting: ${error.detail}. Tell whoever sent it.`;
+    if (error instanceof MeetingError && error.detail !== malformed) return t("This link opens no meeting: {why}. Tell whoever sent it.", { why: error.detail });
   }
   return ifMalformed;
 }

@@ -10,12 +10,14 @@ import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { awaitReadmission, checkInvitation, fetchSite, knownRelays, learnRelays, takeInvitation } from "./entry.js";
 import { noteFormer, succeedFormer } from "./former.js";
+import { t } from "./language.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
 import { giveBack } from "./outbox.js";
 import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
 import { followLink, framed, linkedMeeting } from "./signin.js";
+import { translatePage } from "./translate.js";
 import { bars, failureWords, isRemoval, passes, readmittedWords, refusedLinkWords } from "./words.js";
 
 /** @import { Kind } from "../src/index.js" */
@@ -102,7 +104,7 @@ async function comeBack(entry) {
       return await join(entry);
     } catch (error) {
       if (!passes(error)) throw error;
-      setText(byId("returning-problem"), "The meeting's servers cannot be reached, or are busy. This page keeps trying.");
+      setText(byId("returning-problem"), t("The meeting's servers cannot be reached, or are busy. This page keeps trying."));
       await sleep(retryWithin * (0.5 + Math.random() / 2));
     }
   }
@@ -124,7 +126,7 @@ async function begin(lobby) {
     if (memory.inside && returns) {
       if (!reloaded) remember({ camera: false, microphone: false });
       await comeBack({ ...memory.inside, relays: [...new Set([...memory.inside.relays, ...knownRelays])] });
-      if (memory.sharing) tell("The reload has stopped the sharing of your screen.");
+      if (memory.sharing) tell(t("The reload has stopped the sharing of your screen."));
       return devices.restore();
     }
     forget();
@@ -146,9 +148,9 @@ function tellOutside(words) {
 /** @param {unknown} cause Without one, a removal has been lifted. */
 function explainEnd(cause) {
   const reason = cause instanceof MeetingError ? cause.reason : "";
-  if (!cause) farewell("You may join again", readmittedWords, true);
-  else if (reason === "left") farewell("You have left the meeting", "", true);
-  else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause) || (Boolean(linkedMeeting) && (reason === "bad_token" || (reason === "meeting_ended" && meeting?.me?.role === "host"))));
+  if (!cause) farewell(t("You may join again"), readmittedWords, true);
+  else if (reason === "left") farewell(t("You have left the meeting"), "", true);
+  else farewell(reason === "meeting_ended" ? t("The meeting is over") : t("You are no longer in the meeting"), failureWords(cause), !bars(cause) || (Boolean(linkedMeeting) && (reason === "bad_token" || (reason === "meeting_ended" && meeting?.me?.role === "host"))));
 }
 
 /**
@@ -159,7 +161,7 @@ function explainEnd(cause) {
 async function tellOfRehearsal(token, mark) {
   const standing = await checkInvitation(token).catch(() => undefined);
   if (!standing?.backstage || standing.backstage === mark || standing.over || byId("farewell").hidden) return;
-  farewell("The rehearsal is over", "The event has not begun. Your link still works.", true);
+  farewell(t("The rehearsal is over"), t("The event has not begun. Your link still works."), true);
 }
 
 /**
@@ -202,6 +204,7 @@ async function start() {
   if (invitation === "refused") tell(refusedLinkWords);
 }
 
+translatePage();
 const missing = missingFeature() ?? ("HTMLDialogElement" in window ? undefined : "dialogs");
-if (missing) farewell("This browser cannot join", `It lacks ${missing}, or has that turned off. Use a current Chrome, Edge or Firefox.`, false);
+if (missing) farewell(t("This browser cannot join"), t("It lacks {feature}, or has that turned off. Use a current Chrome, Edge or Firefox.", { feature: missing }), false);
 else void start();

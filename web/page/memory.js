@@ -20,6 +20,7 @@
  * @property {boolean} camera
  * @property {boolean} microphone
  * @property {{camera: string, microphone: string, output: string}} chosen Device ids.
+ * @property {string} language Of the page, if they have chosen one.
  * @property {boolean} shortcuts
  * @property {number} volume
  * @property {{on: boolean, language: string, size: number, written: string}} captions `written` is a captioner's language.
@@ -29,14 +30,14 @@
  */
 
 /** Several clusters may share an origin, each under a folder. */
-const storageKey = `trunkline:${location.pathname}`;
+const storageKey = `trunkline:${globalThis.location?.pathname}`;
 
 const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, writing: {}, voting: [], aside: false, sawLive: false, sharing: false, wentAt: 0 };
 
 /** @type {Readonly<Memory>} */
 export const memory = {
   token: "", signingIn: null, name: "", room: "", ...outside, stagedWith: "", camera: true, microphone: true, shortcuts: true, volume: 1, even: false, relays: [],
-  anonymous: false,
+  anonymous: false, language: "",
   chosen: { camera: "", microphone: "", output: "" },
   captions: { on: false, language: "", size: 1, written: "" },
   ...recall(),

@@ -1,5 +1,7 @@
 // What a screen reader is told of the stage. Nothing here touches the page.
 
+import { t } from "./language.js";
+
 /** @import { Seat } from "./seats.js" */
 
 /**
@@ -14,10 +16,10 @@ export function stageNews(before, now) {
     these.filter(({ screen, key }) => screen && !those.some((seat) => seat.key === key));
   const first = had.length === 0 ? has.find(({ screen }) => !screen) : undefined;
   const sentences = [
-    first && `${first.name} is on stage.`,
-    ...screensOnlyIn(has, had).map(({ name }) => `${name} is sharing a screen.`),
-    ...screensOnlyIn(had, has).map(({ name }) => `${name} has stopped sharing.`),
-    had.length > 0 && has.length === 0 && "The stage is empty.",
+    first && t("{name} is on stage.", first),
+    ...screensOnlyIn(has, had).map(({ name }) => t("{name} is sharing a screen.", { name })),
+    ...screensOnlyIn(had, has).map(({ name }) => t("{name} has stopped sharing.", { name })),
+    had.length > 0 && has.length === 0 && t("The stage is empty."),
   ];
   return sentences.filter(Boolean).join(" ");
 }

@@ -2,6 +2,7 @@
 
 import { randomKey } from "../src/activity.js";
 import { checkbox, element } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 
 /** @import { Draft } from "../src/activity.js" */
@@ -11,7 +12,7 @@ import { memory, remember } from "./memory.js";
 
 /** @param {string} state @param {Draft} draft */
 function lineOf(state, { text, options = [], anonymous, backstage }) {
-  const tags = [anonymous && "Anonymous", backstage && "Crew only"].flatMap((tag) => (tag ? [" ", element("span", { className: "tag" }, tag)] : []));
+  const tags = [anonymous && t("Anonymous"), backstage && "Crew only"].flatMap((tag) => (tag ? [" ", element("span", { className: "tag" }, tag)] : []));
   return element("p", {}, state, element("span", { className: "said", dir: "auto" }, [text, ...options].join("\n")), ...tags);
 }
 
@@ -19,7 +20,7 @@ function lineOf(state, { text, options = [], anonymous, backstage }) {
 export function giveBack(after) {
   const drafts = Object.values(memory.writing).flatMap(({ sending, refused = [] }) => [...refused, ...sending].map(({ draft }) => draft));
   document.getElementById("unsent")?.remove();
-  if (drafts.length > 0) after.after(element("div", { id: "unsent" }, element("h2", {}, "Not sent in time"), ...drafts.map((draft) => lineOf("", draft))));
+  if (drafts.length > 0) after.after(element("div", { id: "unsent" }, element("h2", {}, t("Not sent in time")), ...drafts.map((draft) => lineOf("", draft))));
 }
 
 export class Outbox {
@@ -82,7 +83,7 @@ export class Outbox {
 
   /** Shows a letter as waiting, until a relay has judged it. @param {Letter} letter */
   async send(letter) {
-    const line = this.node.appendChild(lineOf("Waiting to be sent: ", letter.draft));
+    const line = this.node.appendChild(lineOf(t("Waiting to be sent: "), letter.draft));
     line.className = "waiting";
     if (!this.kept.sending.includes(letter)) this.keep({ sending: [...this.kept.sending, letter] });
     try {
@@ -99,7 +100,7 @@ export class Outbox {
    * @param {(draft: Draft) => void} edit
    */
   setAside(letter, edit) {
-    const line = this.node.appendChild(lineOf("Not sent: ", letter.draft));
+    const line = this.node.appendChild(lineOf(t("Not sent: "), letter.draft));
     const button = (/** @type {string} */ words, then = () => {}) => {
       const onclick = () => {
         line.remove();
@@ -108,7 +109,7 @@ export class Outbox {
       };
       return element("button", { type: "button", onclick }, words);
     };
-    line.append(" ", button("Edit", () => edit(letter.draft)), " ", button("Discard"));
+    line.append(" ", button(t("Edit"), () => edit(letter.draft)), " ", button(t("Discard")));
     const { refused = [] } = this.kept;
     if (!refused.includes(letter)) this.keep({ refused: [...refused, letter] });
   }

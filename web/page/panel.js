@@ -1,6 +1,7 @@
 // The side panel. It has a tab, and the footer a button, for each part of the page that adds one.
 
 import { byId, dress, element, setChildren } from "./dom.js";
+import { t } from "./language.js";
 import { composes } from "./layouts.js";
 
 /** @import { Icon } from "./dom.js" */
@@ -81,7 +82,7 @@ class Panel {
     const tab = new Tab(this, options);
     this.#tabs = [...this.#tabs, tab].sort((a, b) => a.order - b.order);
     this.#arrange();
-    dress(byId("close-panel"), "close", "Close the panel");
+    dress(byId("close-panel"), "close", t("Close the panel"));
     byId("close-panel").onclick = () => this.close();
     byId("panel").onkeydown = (event) => void (event.key === "Escape" && !composes(event) && this.close());
     byId("tabs").onkeydown = (event) => this.#step(event);

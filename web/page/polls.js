@@ -1,6 +1,7 @@
 import { Aim, listChanged } from "./aim.js";
 import { deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { element, setChildren, setText } from "./dom.js";
+import { t } from "./language.js";
 import { panel } from "./panel.js";
 import { PollMaker } from "./pollmaker.js";
 import { Votes, waitingNote } from "./votes.js";
@@ -9,7 +10,7 @@ import { Votes, waitingNote } from "./votes.js";
 
 export class Polls {
   #meeting;
-  #tab = panel.add({ id: "polls", label: "Polls", icon: "poll", order: 22 });
+  #tab = panel.add({ id: "polls", label: t("Polls"), icon: "poll", order: 22 });
   #problem = new Problem();
   #rows = new Rows((item) => this.#row(item));
   #list = element("ul");
@@ -68,7 +69,7 @@ export class Polls {
         button.ariaPressed = String(this.#votes.choice(id) === index + 1);
         button.ariaDisabled = String(state === "closed");
       });
-      setText(summary, [`${total.toLocaleString("en")} ${total === 1 ? "vote" : "votes"}`, state === "closed" && "closed", backstage && "stage only"].filter(Boolean).join(", "));
+      setText(summary, [total === 1 ? t("1 vote") : t("{count} votes", { count: total }), state === "closed" && t("closed"), backstage && "stage only"].filter(Boolean).join(", "));
       waiting.hidden = activity.waitingChoice(id) === undefined;
       setText(step, state === "closed" ? "Open again" : "Close the poll");
       step.onclick = () => this.#problem.attempt(activity.setState(id, state === "closed" ? "open" : "closed"));

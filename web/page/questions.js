@@ -1,6 +1,7 @@
 import { Aim, listChanged } from "./aim.js";
 import { byline, Composer, deleteButton, Problem, Rows, textOf } from "./composer.js";
 import { checkbox, element, icon, setChildren, setText } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { panel } from "./panel.js";
 import { Votes, waitingNote } from "./votes.js";
@@ -13,9 +14,9 @@ const page = 50;
 
 /** For each state: its place in the list, its tag, and what a host's button says and does. @type {Record<string, [number, string, string, "open" | "answered"]>} */
 const states = {
-  pending: [0, "Waiting for approval", "Approve", "open"],
+  pending: [0, t("Waiting for approval"), "Approve", "open"],
   open: [1, "", "Mark as answered", "answered"],
-  answered: [2, "Answered", "Open again", "open"],
+  answered: [2, t("Answered"), "Open again", "open"],
 };
 
 /** @param {Item} item */
@@ -26,14 +27,14 @@ const upvotes = ({ votes }) => votes?.[0] ?? 0;
 export class Questions {
   #meeting;
   #editor;
-  #tab = panel.add({ id: "questions", label: "Q&A", button: "Questions", icon: "question", order: 21 });
+  #tab = panel.add({ id: "questions", label: t("Q&A"), button: t("Questions"), icon: "question", order: 21 });
   #problem = new Problem();
   #rows = new Rows((item) => this.#row(item));
   #list = element("ul");
-  #more = element("button", { type: "button", className: "more" }, "More questions");
-  #order = element("select", { ariaLabel: "Order" }, new Option("Most votes first", "top"), new Option("Newest first", "new"));
+  #more = element("button", { type: "button", className: "more" }, t("More questions"));
+  #order = element("select", { ariaLabel: t("Order") }, new Option(t("Most votes first"), "top"), new Option(t("Newest first"), "new"));
   #note = element("p", { className: "faint", role: "status" });
-  #anonymous = checkbox("Ask anonymously");
+  #anonymous = checkbox(t("Ask anonymously"));
   #approval = checkbox("Approve questions before they show");
   #namedOnly = checkbox("Refuse anonymous questions");
   #settings = element("details", {}, element("summary", {}, "Q&A settings"), this.#approval.label, this.#namedOnly.label);
@@ -55,7 +56,7 @@ export class Questions {
     this.#editor = editor;
     this.#votes = new Votes(meeting, "question", this.#problem);
     this.#aim = new Aim(this.#list, { refused: () => setText(this.#problem.node, listChanged), idle: () => this.draw() }, signal);
-    const composer = new Composer(meeting, { kind: "question", label: "Ask a question", button: "Ask" }, this.#problem, {
+    const composer = new Composer(meeting, { kind: "question", label: t("Ask a question"), button: t("Ask") }, this.#problem, {
       details: () => ({ anonymous: this.#anonymous.box.checked }),
       restore: ({ anonymous = false }) => {
         remember({ anonymous: (this.#anonymous.box.checked = anonymous) });
@@ -75,7 +76,7 @@ export class Questions {
       this.#most += page;
       this.draw();
     };
-    const scroller = element("div", { className: "scroller", role: "region", ariaLabel: "Questions", tabIndex: 0 }, this.#settings, this.#order, this.#list, this.#more);
+    const scroller = element("div", { className: "scroller", role: "region", ariaLabel: t("Questions"), tabIndex: 0 }, this.#settings, this.#order, this.#list, this.#more);
     this.#tab.body.append(scroller, this.#note, this.#problem.node, composer.form, composer.outbox.aside.label, this.#anonymous.label);
     this.#tab.onchange = () => this.draw();
   }
@@ -92,7 +93,7 @@ export class Questions {
     this.#order.hidden = all.length < 2;
     this.#more.hidden = all.length <= this.#most;
     const waits = this.#awaited && !this.#meeting.activity.isDeleted(this.#awaited) && !all.some(({ id }) => id === this.#awaited);
-    setText(this.#note, waits ? "Your question has gone to the hosts, who approve each one." : all.length === 0 ? "Nobody has asked yet." : "");
+    setText(this.#note, waits ? t("Your question has gone to the hosts, who approve each one.") : all.length === 0 ? t("Nobody has asked yet.") : "");
     this.#aim.redraw(() => setChildren(this.#list, this.#rows.nodesOf(this.#arrange(all))));
   }
 
@@ -125,7 +126,7 @@ export class Questions {
       setText(tag, words);
       setText(step, action);
       step.onclick = () => this.#problem.attempt(activity.setState(id, next));
-      upvote.ariaLabel = `Upvote, ${upvotes(item)} so far`;
+      upvote.ariaLabel = t("Upvote, {count} so far", { count: upvotes(item) });
       upvote.ariaPressed = String(upvote.classList.toggle("on", this.#votes.choice(id) > 0));
       waiting.hidden = activity.waitingChoice(id) === undefined;
       hosting.hidden = this.#meeting.role !== "host";

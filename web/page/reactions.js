@@ -1,9 +1,10 @@
 import { byId, dress, element } from "./dom.js";
+import { language, t } from "./language.js";
 
 /** @import { Meeting, Reaction } from "../src/index.js" */
 
 /** @type {Record<Reaction, [string, string]>} */
-const looks = { like: ["👍", "Like"], love: ["❤️", "Love"], clap: ["👏", "Applaud"], laugh: ["😂", "Laugh"], wow: ["😮", "Wow"], celebrate: ["🎉", "Celebrate"] };
+const looks = { like: ["👍", t("Like")], love: ["❤️", t("Love")], clap: ["👏", t("Applaud")], laugh: ["😂", t("Laugh")], wow: ["😮", t("Wow")], celebrate: ["🎉", t("Celebrate")] };
 
 /** As long as the animation in talk.css, in milliseconds. */
 const bubbleLasts = 2700;
@@ -20,13 +21,13 @@ export function addReactions({ activity }, signal) {
     button.toggleAttribute("data-repeats");
     return button;
   });
-  const menu = element("div", { id: "reactions", role: "group", ariaLabel: "Reactions", hidden: true }, ...choices);
+  const menu = element("div", { id: "reactions", role: "group", ariaLabel: t("Reactions"), hidden: true }, ...choices);
   const button = element("button", { id: "react", className: "round", type: "button" });
   const sky = element("div", { id: "bubbles", ariaHidden: "true" });
   const show = (/** @type {boolean} */ open) => {
     menu.hidden = !open;
     button.ariaExpanded = String(open);
-    dress(button, "smile", "React", open ? "on" : "");
+    dress(button, "smile", t("React"), open ? "on" : "");
   };
   show(false);
   button.onclick = () => show(Boolean(menu.hidden));
@@ -42,7 +43,7 @@ export function addReactions({ activity }, signal) {
   signal.addEventListener("abort", activity.on("reactions", (counts) => {
     const bubbles = Object.entries(looks).map(([reaction, [emoji]]) => {
       const count = counts[/** @type {Reaction} */ (reaction)] ?? 0;
-      return count > 0 ? element("span", {}, emoji, count > 1 ? element("small", {}, count.toLocaleString("en")) : "") : "";
+      return count > 0 ? element("span", {}, emoji, count > 1 ? element("small", {}, count.toLocaleString(language)) : "") : "";
     });
     const row = sky.appendChild(element("p", {}, ...bubbles));
     setTimeout(() => row.remove(), bubbleLasts);

@@ -2,6 +2,7 @@
 
 import { confirmThen, rest } from "./clicks.js";
 import { byId, setText } from "./dom.js";
+import { t } from "./language.js";
 
 /** @import { Meeting } from "../src/index.js" */
 
@@ -34,13 +35,13 @@ export class Recording {
 
   draw() {
     const { recording, role, backstage } = this.#meeting;
-    setText(byId("recorded"), !recording ? "" : backstage ? "Recording paused" : "Recording");
+    setText(byId("recorded"), !recording ? "" : backstage ? t("Recording paused") : t("Recording"));
     setText(byId("record"), recording ? "Stop recording" : "Record");
     byId("record").hidden = role !== "host";
     setText(byId("recording-note"), warnings[recording?.copies ?? warnings.length] ?? "");
     if (recording?.id === this.#id) return;
     this.#id = recording?.id;
     rest(byId("record"), noticeSpan);
-    this.#tell(recording ? "This meeting is being recorded." : "The recording has stopped.");
+    this.#tell(recording ? t("This meeting is being recorded.") : t("The recording has stopped."));
   }
 }

@@ -2,13 +2,15 @@
 
 import { sleep } from "../src/async.js";
 import { Archive, ArchiveError, UnreachedError } from "./archive.js";
-import { favourite, nameOf } from "./captions.js";
+import { favourite } from "./captions.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { askEvery } from "./entry.js";
+import { locale, t } from "./language.js";
 import { keyOf } from "./layouts.js";
 import { memory, remember } from "./memory.js";
 import { canPlay, Player } from "./player.js";
 import { Publishing } from "./publishing.js";
+import { languageOption } from "./translate.js";
 
 /** @import { Contents, Gap, Summary } from "./archive.js" */
 
@@ -33,14 +35,14 @@ function clockWords(seconds) {
   return [...(hours ? [hours] : []), minutes, rest].map((part, i) => String(part).padStart(i ? 2 : 1, "0")).join(":");
 }
 
-/** @type {(what: string, gaps?: Gap[]) => string} */
-function gapWords(what, gaps = []) {
-  const spans = gaps.slice(0, mostGaps).map(({ from_s: from, to_s: to, at_s: at = 0 }) => (to ? `at ${clockWords(at)} for ${clockWords(to - from)}` : `after ${clockWords(at)}`));
-  return gaps.length ? `${what} ${spans.join(", ")}${gaps.length > mostGaps ? ", and more" : ""}.` : "";
+/** @type {(say: (spans: string) => string, gaps?: Gap[]) => string} */
+function gapWords(say, gaps = []) {
+  const spans = gaps.slice(0, mostGaps).map(({ from_s: from, to_s: to, at_s: at = 0 }) => (to ? t("at {time} for {length}", { time: clockWords(at), length: clockWords(to - from) }) : t("after {time}", { time: clockWords(at) })));
+  return gaps.length ? say([...spans, ...(gaps.length > mostGaps ? [t("and more")] : [])].join(", ")) : "";
 }
 
 /** @param {Summary} recording */
-const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+const dateWords = ({ started }) => new Date(started).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short" });
 
 /**
  * Fills a place with a button for each recording that a token opens, newest first. It asks again while the answer is lacking or may change.
@@ -49,7 +51,7 @@ const dateWords = ({ started }) => new Date(started).toLocaleString([], { dateSt
  * @param {(title: string) => void} [entitle] Is told the meeting's, which an ended one gives nowhere else.
  */
 export async function offerRecordings(place, token, entitle) {
-  const mark = element("p", { className: "faint", hidden: true }, "Some recordings cannot be reached just now.");
+  const mark = element("p", { className: "faint", hidden: true }, t("Some recordings cannot be reached just now."));
   place.replaceChildren(mark);
   if (!token) return;
   const archive = new Archive(token);
@@ -80,9 +82,10 @@ export async function offerRecordings(place, token, entitle) {
 
 /** @type {(recording: Summary, all: Summary[]) => string} */
 function offerWords(recording, all) {
-  if (recording.live) return "Watch from the start";
+  if (recording.live) return t("Watch from the start");
   const alike = all.filter((other) => dateWords(other) === dateWords(recording));
-  return all.length === 1 ? "Watch the recording" : `Watch ${dateWords(recording)}${alike.length > 1 ? `, part ${alike.indexOf(recording) + 1}` : ""}`;
+  const which = { date: dateWords(recording), part: alike.indexOf(recording) + 1 };
+  return all.length === 1 ? t("Watch the recording") : alike.length > 1 ? t("Watch {date}, part {part}", which) : t("Watch {date}", which);
 }
 
 /** Whether a recording has anything yet. @param {string} token @param {string} id */
@@ -120,7 +123,7 @@ async function watch(archive, title, recording) {
     showOnly(refusalWords(error));
     byId("replay-close").focus();
   };
-  showOnly(canPlay() ? "Loading…" : "This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address.");
+  showOnly(canPlay() ? t("Loading…") : t("This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address."));
   dialog.showModal();
   if (canPlay()) {
     try {
@@ -128,14 +131,14 @@ async function watch(archive, title, recording) {
       const contents = await archive.contents(recording.id);
       if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal), closing.signal, refuse);
     } catch (error) {
-      setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error) : "The recording cannot be reached. Try again in a moment.");
+      setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error) : t("The recording cannot be reached. Try again in a moment."));
     }
   }
   await closed;
   if (document.fullscreenElement === byId("replay-frame")) void document.exitFullscreen();
 }
 
-const nameTheWayOut = () => setText(byId("replay-close"), byId("room").hidden ? "Close" : "Back to live");
+const nameTheWayOut = () => setText(byId("replay-close"), byId("room").hidden ? t("Close") : t("Back to live"));
 
 /** Empties the player. @param {string} note */
 function showOnly(note) {
@@ -148,8 +151,8 @@ function showOnly(note) {
 
 /** @param {Error & {status?: number}} error */
 function refusalWords({ status, message }) {
-  const why = status === 410 ? "it has been deleted, or you may no longer watch it" : message;
-  return `The recording cannot be played: ${why}.${status === 403 ? " Open the meeting's link again, or ask for a new one." : ""}`;
+  const why = status === 410 ? t("it has been deleted, or you may no longer watch it") : message;
+  return `${t("The recording cannot be played: {why}.", { why })} ${status === 403 ? t("Open the meeting's link again, or ask for a new one.") : ""}`.trim();
 }
 
 /** A control that was used with a pointer must not keep the player's keys. @param {AbortSignal} signal */
@@ -182,8 +185,8 @@ class Controls {
     };
     const list = () => (byId("replay-chapters").hidden = !byId("replay-chapters").hidden);
     for (const [id, act] of Object.entries({ play, shots: play, back: skip(-step), on: skip(step), caption, list, fill })) byId(`replay-${id}`).onclick = () => void act();
-    dress(byId("replay-back"), "rewind", `Back ${step} seconds`);
-    dress(byId("replay-on"), "forward", `Forward ${step} seconds`);
+    dress(byId("replay-back"), "rewind", t("Back {seconds} seconds", { seconds: step }));
+    dress(byId("replay-on"), "forward", t("Forward {seconds} seconds", { seconds: step }));
     position.oninput = () => player.seek(position.valueAsNumber);
     volume.oninput = () => (sound.volume = volume.valueAsNumber);
     sound.volume = volume.valueAsNumber = memory.volume;
@@ -218,15 +221,15 @@ class Controls {
     const { currentTime, paused } = sound;
     if (contents !== this.#listed) this.#list((this.#listed = contents));
     const [played, whole] = [clockWords(Math.min(currentTime, contents.duration)), clockWords(contents.duration)];
-    Object.assign(position, { max: contents.duration, value: currentTime, ariaValueText: `${played} of ${whole}` });
+    Object.assign(position, { max: contents.duration, value: currentTime, ariaValueText: t("{part} of {whole}", { part: played, whole }) });
     nameTheWayOut();
     setText(byId("replay-time"), `${played} / ${whole}`);
     setText(byId("replay-note"), this.#noteWords());
     const [captioned, listed, filled] = [memory.captions.on, !byId("replay-chapters").hidden, document.fullscreenElement];
-    dress(byId("replay-play"), paused ? "play" : "pause", paused ? "Play" : "Pause");
-    dress(byId("replay-caption"), "captions", captioned ? "Hide captions" : "Show captions", captioned ? "on" : "");
-    dress(byId("replay-list"), "chapters", listed ? "Hide chapters" : "Show chapters", listed ? "on" : "");
-    dress(byId("replay-fill"), filled ? "shrink" : "expand", filled ? "Leave full screen" : "Full screen");
+    dress(byId("replay-play"), paused ? "play" : "pause", paused ? t("Play") : t("Pause"));
+    dress(byId("replay-caption"), "captions", captioned ? t("Hide captions") : t("Show captions"), captioned ? "on" : "");
+    dress(byId("replay-list"), "chapters", listed ? t("Hide chapters") : t("Show chapters"), listed ? "on" : "");
+    dress(byId("replay-fill"), filled ? "shrink" : "expand", filled ? t("Leave full screen") : t("Full screen"));
     language.hidden = !captioned || language.length < 2;
 
     const said = contents.captions.filter((note) => captioned && note.at <= currentTime && note.at > currentTime - captionLasts && note.language === language.value);
@@ -242,16 +245,17 @@ class Controls {
   #noteWords() {
     const { cutOff, lacks, contents } = this.#player;
     if (sound.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || sound.ended) {
-      return lacks ? "This browser cannot show this part’s picture, which is H.264." : sound.muted ? "There is no sound. Connect speakers, and open the recording again." : "";
+      return lacks ? t("This browser cannot show this part’s picture, which is H.264.") : sound.muted ? t("There is no sound. Connect speakers, and open the recording again.") : "";
     }
-    if (cutOff) return "Connection lost. Reconnecting…";
-    if (contents.live && !contents.duration) return "The recording has only just begun. It will play in a moment.";
-    return contents.live && contents.duration - sound.currentTime < 1 ? "You have caught up with the meeting." : "Loading…";
+    if (cutOff) return t("Connection lost. Reconnecting…");
+    if (contents.live && !contents.duration) return t("The recording has only just begun. It will play in a moment.");
+    return contents.live && contents.duration - sound.currentTime < 1 ? t("You have caught up with the meeting.") : t("Loading…");
   }
 
   /** Leaves the buttons that are still right, since one may have the focus. @param {Contents} contents */
   #list({ chapters, captions, missing, interrupted }) {
-    setText(byId("replay-missing"), `${gapWords("Part of this recording is missing", missing)} ${gapWords("The recording was interrupted", interrupted)}`.trim());
+    const gaps = [gapWords((spans) => t("Part of this recording is missing {spans}.", { spans }), missing), gapWords((spans) => t("The recording was interrupted {spans}.", { spans }), interrupted)];
+    setText(byId("replay-missing"), gaps.join(" ").trim());
     const list = byId("replay-chapters");
     for (const [index, { at, text, seen = at }] of chapters.entries()) {
       const button = element("button", { type: "button", onclick: () => this.#player.seek(sound.paused ? seen : at) }, element("time", {}, clockWords(at)), " ", element("bdi", {}, text));
@@ -261,7 +265,7 @@ class Controls {
     }
     while (list.children.length > chapters.length) list.lastElementChild?.remove();
     const tags = [...new Set(captions.map((note) => note.language ?? ""))];
-    if (tags.length !== language.length) language.replaceChildren(...tags.map((tag) => new Option(nameOf(tag), tag, false, tag === favourite(tags))));
+    if (tags.length !== language.length) language.replaceChildren(...tags.map((tag) => languageOption(tag, tag === favourite(tags))));
     byId("replay-caption").hidden = !tags.length;
     byId("replay-list").hidden = !chapters.length;
     byId("replay-fill").hidden = !document.fullscreenEnabled;

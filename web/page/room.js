@@ -2,6 +2,7 @@ import { ArchiveError } from "./archive.js";
 import { byId, dress, element, icon, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
 import { Keys, listKeys } from "./keys.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { stageNews } from "./news.js";
 import { panel } from "./panel.js";
@@ -54,7 +55,7 @@ export class Room {
     const speaking = setInterval(() => this.#gallery.markSpeaking(meeting.speaking().map(({ participant }) => participant)), speakingEvery);
     signal.addEventListener("abort", () => clearInterval(speaking));
     signal.addEventListener("abort", meeting.on("change", () => this.#heedHosts()));
-    signal.addEventListener("abort", meeting.on("lowered", () => this.tell("A host has lowered your hand.")));
+    signal.addEventListener("abort", meeting.on("lowered", () => this.tell(t("A host has lowered your hand."))));
     signal.addEventListener("abort", devices.on("wish", this.#draw));
     signal.addEventListener("abort", devices.on("problem", (words) => this.#tellProblem(words)));
     panel.onresize = this.#draw;
@@ -63,8 +64,8 @@ export class Room {
     addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && this.#setTheatre(false), { signal });
     document.addEventListener("fullscreenchange", () => document.fullscreenElement || this.#setTheatre(false), { signal });
 
-    dress(byId("open-settings"), "settings", "Settings");
-    dress(byId("leave"), "leave", "Leave the meeting");
+    dress(byId("open-settings"), "settings", t("Settings"));
+    dress(byId("leave"), "leave", t("Leave the meeting"));
     byId("screen").onclick = () => devices.toggle("screen");
     byId("hand").onclick = () => this.attempt(meeting.raiseHand(!meeting.handRaised));
     byId("layout").onclick = () => this.#gallery.toggleLayout();
@@ -124,8 +125,8 @@ export class Room {
     const outcome = await watchFromTheStart(memory.inside?.token ?? "", this.#meeting.recording?.id).catch((error) => error instanceof ArchiveError && error);
     this.#rewound = false;
     this.#meeting.setVolume(memory.volume);
-    if (outcome instanceof ArchiveError) this.tell(`The recording cannot be watched: ${outcome.message}.`);
-    else if (!outcome) this.tell("The recording cannot be watched yet, or a host has hidden it. Try again in a moment.");
+    if (outcome instanceof ArchiveError) this.tell(t("The recording cannot be watched: {why}.", { why: outcome.message }));
+    else if (!outcome) this.tell(t("The recording cannot be watched yet, or a host has hidden it. Try again in a moment."));
   }
 
   /** @param {string} words Empty when the last has passed. */
@@ -168,20 +169,20 @@ export class Room {
     const watches = role === "audience";
     byId("room").dataset.state = state;
     setText(byId("count"), peopleWords(count));
-    setText(byId("relay"), state === "connected" ? `via ${relay?.name}${this.#meeting.overHTTPS ? ", over HTTPS" : ""}` : "Reconnecting");
+    setText(byId("relay"), state !== "connected" ? t("Reconnecting") : this.#meeting.overHTTPS ? t("via {relay}, over HTTPS", { relay: relay?.name }) : t("via {relay}", { relay: relay?.name }));
     setText(byId("standing"), lastingWords(this.#standing));
     byId("play-sound").hidden = !soundBlocked; // any click starts it
-    setText(byId("notice"), `${state === "reconnecting" ? "Connection lost. Reconnecting…" : ""} ${this.#notice}`.trim());
+    setText(byId("notice"), `${state === "reconnecting" ? t("Connection lost. Reconnecting…") : ""} ${this.#notice}`.trim());
     byId("microphone").hidden = byId("camera").hidden = watches;
     byId("screen").hidden = watches || role === "guest" || !navigator.mediaDevices?.getDisplayMedia;
-    dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");
-    dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? "Show the speaker" : "Show the gallery");
+    dress(byId("screen"), "screen", sharing ? t("Stop sharing your screen") : t("Share your screen"), sharing ? "on" : "");
+    dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? t("Show the speaker") : t("Show the gallery"));
     byId("layout").hidden = watches && Boolean(this.#meeting.scene);
     byId("from-start").hidden = !watches || !this.#mayRewind();
     if (!watches) byId("replay", HTMLDialogElement).close(); // a host has brought them on stage
     byId("hand").hidden = role === "host";
-    dress(byId("hand"), "hand", handRaised ? "Lower your hand" : "Raise your hand", handRaised ? "on" : "");
-    dress(byId("full-screen"), inTheatre() ? "shrink" : "expand", inTheatre() ? "Leave full screen" : "Full screen");
+    dress(byId("hand"), "hand", handRaised ? t("Lower your hand") : t("Raise your hand"), handRaised ? "on" : "");
+    dress(byId("full-screen"), inTheatre() ? "shrink" : "expand", inTheatre() ? t("Leave full screen") : t("Full screen"));
     byId("settings").classList.toggle("watching", watches);
     this.#show.draw();
     this.#gallery.draw(this.#show.previews);

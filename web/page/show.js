@@ -4,6 +4,7 @@ import { airWords, isOnAir } from "./airing.js";
 import { drawHoldingSlide, showPicture } from "./billing.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, setText } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 import { Recording } from "./recording.js";
 import { Setup } from "./setup.js";
@@ -72,7 +73,7 @@ export class Show {
     showPicture("logo", event?.logo);
     byId("room").classList.toggle("rehearsing", backstage && onStage);
     byId("room").classList.toggle("holding", held || (backstage && this.previews));
-    setText(byId("phase"), held ? "" : backstage ? "Backstage" : event || this.#wasBackstage ? "Live" : "");
+    setText(byId("phase"), held ? "" : backstage ? "Backstage" : event || this.#wasBackstage ? t("Live") : "");
     setText(byId("show-note"), this.previews ? "The stage shows what the audience sees." : backstage && onStage ? "The audience cannot see or hear you yet." : "");
     byId("go-live").hidden = role !== "host" || !backstage;
     byId("go-backstage").hidden = role !== "host" || backstage;
@@ -84,7 +85,7 @@ export class Show {
     this.#recording.draw();
     if (backstage === this.#backstage) return;
     if (this.#backstage !== undefined) rest(byId("go-live"), noticeSpan);
-    if (this.#wasBackstage) this.#room.announce(held ? "The meeting is not live. It will start here by itself." : backstage ? "You are backstage." : "The meeting is live.");
+    if (this.#wasBackstage) this.#room.announce(held ? t("The meeting is not live. It will start here by itself.") : backstage ? "You are backstage." : t("The meeting is live."));
     this.#backstage = backstage;
   }
 
@@ -104,7 +105,7 @@ export class Show {
     const { backstage, over, event = {} } = this.#meeting;
     const starts = Date.parse(event.starts ?? "");
     const paused = memory.sawLive && !(starts > Date.now());
-    if (backstage) drawHoldingSlide(this.#title, event, paused ? "We will be right back" : over ? "This event has ended" : "");
+    if (backstage) drawHoldingSlide(this.#title, event, paused ? t("We will be right back") : over ? t("This event has ended") : "");
   }
 
   /**

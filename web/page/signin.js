@@ -2,6 +2,7 @@
 
 import { readToken } from "../src/index.js";
 import { relaysByHTTP } from "./entry.js";
+import { t } from "./language.js";
 import { forget, memory, remember } from "./memory.js";
 import { SignInError } from "./words.js";
 
@@ -35,7 +36,7 @@ async function ask(step, fields) {
   const body = new URLSearchParams({ ...fields, meeting: linkedMeeting, redirect_uri: pageAddress });
   const [own, ...others] = relaysByHTTP();
   const first = Math.floor(Math.random() * others.length);
-  let words = "The meeting's servers cannot be reached. Check your connection.";
+  let words = t("The meeting's servers cannot be reached. Check your connection.");
   for (const relay of [own, ...others.slice(first), ...others.slice(0, first)].slice(0, mostRelaysAsked)) {
     const response = await fetch(`${relay}/v1/sign-in/${step}`, { method: "POST", body, signal: AbortSignal.timeout(patience) }).catch(() => undefined);
     const reply = await response?.json().catch(() => undefined);
@@ -53,7 +54,7 @@ async function ask(step, fields) {
  */
 async function finish(returned, verifier) {
   const code = returned.get("code");
-  if (!code) throw new SignInError(`Your organisation has not signed you in: ${returned.get("error_description") ?? returned.get("error")}`);
+  if (!code) throw new SignInError(t("Your organisation has not signed you in: {why}", { why: returned.get("error_description") ?? returned.get("error") }));
   const { token } = await ask("finish", { code, verifier });
   forget();
   remember({ token });
@@ -80,7 +81,7 @@ function visit(visitor, url, state) {
 function passOn(state) {
   if (!window.opener) {
     localStorage.setItem(leftReply, `${query}`);
-    throw new SignInError("To finish, close this window, and press Sign in once more where you began.");
+    throw new SignInError(t("To finish, close this window, and press Sign in once more where you began."));
   }
   let reply = `${query}`;
   try {
@@ -96,7 +97,7 @@ function passOn(state) {
 /** Resolves once the tab remembers a new token. Outside a frame it never does, since the page goes to the provider. */
 export async function signIn() {
   const popup = framed ? open("", "trunkline-sign-in", "width=520,height=680") : undefined;
-  if (popup === null) throw new SignInError("Your browser has blocked the window for signing in. Allow pop-ups for this page.");
+  if (popup === null) throw new SignInError(t("Your browser has blocked the window for signing in. Allow pop-ups for this page."));
   try {
     const earlier = memory.signingIn;
     if (popup && earlier?.state.startsWith("framed-")) {
@@ -106,7 +107,7 @@ export async function signIn() {
     }
     const state = `${framed ? "framed-" : ""}${crypto.getRandomValues(new Uint32Array(4)).join("-")}.${linkedMeeting}`;
     const { url, verifier } = await ask("start", { state, choose: choose ? "1" : "" });
-    if (!remember({ signingIn: { state, verifier } }) && !popup) throw new SignInError("Signing in needs this site's storage. Allow its cookies.");
+    if (!remember({ signingIn: { state, verifier } }) && !popup) throw new SignInError(t("Signing in needs this site's storage. Allow its cookies."));
     const returned = await visit(popup ?? window, url, state);
     remember({ signingIn: null });
     await finish(returned, verifier);

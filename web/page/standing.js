@@ -1,14 +1,16 @@
 // What hosts have done to this person, and what they send from elsewhere, in words. Nothing here touches the page.
 
+import { language, t } from "./language.js";
 import { hasSpotlight, isUpstaged } from "./seats.js";
+import { kindWords } from "./words.js";
 
 /** @import { Kind, Meeting } from "../src/index.js" */
 
 /** @type {[Kind, string, string][]} The words while a kind is forbidden, and when it is allowed again. */
 const bans = [
-  ["microphone", "A host has muted you.", "You may unmute again."],
-  ["camera", "A host has turned off your camera.", "You may turn on your camera again."],
-  ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
+  ["microphone", t("A host has muted you."), t("You may unmute again.")],
+  ["camera", t("A host has turned off your camera."), t("You may turn on your camera again.")],
+  ["screen", t("A host has stopped you from sharing your screen."), t("You may share your screen again.")],
 ];
 
 /** @typedef {{onStage: boolean, held?: boolean, offAir?: boolean, watchOnly?: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean, elsewhere: Kind[]}} Standing */
@@ -37,7 +39,10 @@ export function standingIn(meeting, wasStaged) {
 }
 
 /** @param {Kind[]} kinds */
-const elsewhereWords = (kinds) => `Your ${new Intl.ListFormat("en-GB").format(kinds)} ${kinds.length > 1 ? "are" : "is"} on in another tab, or on another device.`;
+function elsewhereWords(kinds) {
+  const devices = new Intl.ListFormat(language === "en" ? "en-GB" : language).format(kinds.map(kindWords));
+  return kinds.length > 1 ? t("Your {devices} are on in another tab, or on another device.", { devices }) : t("Your {device} is on in another tab, or on another device.", { device: devices });
+}
 
 /** A guest's lack of a screen is no ban. @type {(role: string | undefined, withheld: Kind[]) => Kind[]} */
 export const bannedOf = (role, withheld) => withheld.filter((kind) => role !== "guest" || kind !== "screen");
@@ -49,12 +54,12 @@ export const banWords = (forbidden) => bans.flatMap(([kind, words]) => (forbidde
 export function lastingWords({ onStage, held, offAir, watchOnly, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends, elsewhere = [] }) {
   const sentences = [
     elsewhere.length > 0 && elsewhereWords(elsewhere),
-    !onStage && (invitedToSpeak || (wasStaged && !held)) && "A host has moved you to the audience.",
-    onStage && !invitedToSpeak && "You are on stage.",
-    onStage && watchOnly && "Nobody can see or hear you from this browser or network.",
-    onStage && !watchOnly && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
-    spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),
-    offAir ? "Part of the network is out of reach. You can watch, but not be seen or heard until it is back." : banWords(forbidden),
+    !onStage && (invitedToSpeak || (wasStaged && !held)) && t("A host has moved you to the audience."),
+    onStage && !invitedToSpeak && t("You are on stage."),
+    onStage && watchOnly && t("Nobody can see or hear you from this browser or network."),
+    onStage && !watchOnly && !invitedToSpeak && !sends && forbidden.length === 0 && t("Turn on your microphone and camera when you are ready."),
+    spotlit && (upstaged ? t("A shared screen has the stage. The spotlight is yours when that ends.") : t("You are in the spotlight, for everybody.")),
+    offAir ? t("Part of the network is out of reach. You can watch, but not be seen or heard until it is back.") : banWords(forbidden),
   ];
   return sentences.filter(Boolean).join(" ");
 }
@@ -69,5 +74,5 @@ export function passingWords(before, now) {
     return bans.flatMap(([kind, , words]) => (before.forbidden.includes(kind) && !now.forbidden.includes(kind) ? words : [])).join(" ");
   }
   if (!now.onStage || !now.invitedToSpeak) return "";
-  return `You are on stage again.${now.forbidden.length > 0 ? "" : " Turn on your microphone and camera when you are ready."}`;
+  return `${t("You are on stage again.")} ${now.forbidden.length > 0 ? "" : t("Turn on your microphone and camera when you are ready.")}`.trim();
 }

@@ -3,6 +3,7 @@
 import { addCaptionDesk, Captions } from "./captions.js";
 import { Chat } from "./chat.js";
 import { RuleEditor } from "./composer.js";
+import { t } from "./language.js";
 import { Polls } from "./polls.js";
 import { Questions } from "./questions.js";
 import { addReactions } from "./reactions.js";
@@ -28,7 +29,7 @@ export function addTalk(meeting, tell, signal) {
     meeting.activity.on("item", (item) => {
       chat.note(item);
       captions.note(item);
-      if (item.kind === "poll" && !item.state && meeting.role !== "host") tell("A host has opened a poll.");
+      if (item.kind === "poll" && !item.state && meeting.role !== "host") tell(t("A host has opened a poll."));
     }),
   ];
   for (const stop of stops) signal.addEventListener("abort", stop);

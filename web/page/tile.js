@@ -1,6 +1,7 @@
 import { isMain } from "../src/index.js";
 import { isOnAir, screenIsOnAir } from "./airing.js";
 import { dress, element, icon, setText } from "./dom.js";
+import { t } from "./language.js";
 import { statusWords } from "./words.js";
 
 /** @import { Meeting, Shot, Wish } from "../src/index.js" */
@@ -14,7 +15,7 @@ export class Tile {
   #video = element("video", { autoplay: true, muted: true, playsInline: true });
   #avatar = element("div", { className: "avatar", ariaHidden: "true" });
   #name = element("bdi");
-  #muted = element("span", { role: "img", ariaLabel: "muted" }, icon("microphone-off"));
+  #muted = element("span", { role: "img", ariaLabel: t("muted") }, icon("microphone-off"));
   #caption = element("div", { className: "caption" }, this.#muted, this.#name);
   #why = element("p", { className: "why" });
   #pin = element("button", { className: "small pin", type: "button" });
@@ -50,7 +51,7 @@ export class Tile {
 
     const { name = "", video } = seat ?? {};
     const status = video && meeting.status(video.id);
-    const title = seat?.own ? (seat.screen ? "Your screen" : `${name} (you)`) : seat?.screen ? `${name}’s screen` : name;
+    const title = seat?.own ? (seat.screen ? t("Your screen") : t("{name} (you)", { name })) : seat?.screen ? t("{name}’s screen", { name }) : name;
     const looks = {
       vacant: !seat,
       playing: seat?.track || (video && meeting.showing(this.canvas) === video.id),
@@ -64,8 +65,8 @@ export class Tile {
     this.#muted.hidden = !seat?.muted;
     drawAvatar(this.#avatar, name, seat?.participant ?? "");
     setText(this.#name, title);
-    setText(this.#why, !seat ? (meeting.scene ? "Nobody is on air just now." : "Nobody is on stage yet.") : video ? statusWords(status, video) : "");
-    dress(this.#pin, "pin", `${pinned ? "Unpin" : "Pin"} ${title}`, pinned ? "on" : "");
+    setText(this.#why, !seat ? (meeting.scene ? t("Nobody is on air just now.") : t("Nobody is on stage yet.")) : video ? statusWords(status, video) : "");
+    dress(this.#pin, "pin", pinned ? t("Unpin {name}", { name: title }) : t("Pin {name}", { name: title }), pinned ? "on" : "");
   }
 
   close() {

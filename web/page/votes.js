@@ -1,13 +1,14 @@
 // A vote is kept until a relay has judged it, so that it outlasts a reload.
 
 import { element } from "./dom.js";
+import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
 
 /** @import { Item, Meeting } from "../src/index.js" */
 /** @import { Problem } from "./composer.js" */
 /** @typedef {{kind: Item["kind"], id: string, choice: number, version: number}} Ballot By its version, a repeat undoes no later vote. */
 
-export const waitingNote = () => element("p", { className: "waiting faint", role: "status", hidden: true }, "Your vote is waiting to be sent.");
+export const waitingNote = () => element("p", { className: "waiting faint", role: "status", hidden: true }, t("Your vote is waiting to be sent."));
 
 export class Votes {
   #meeting;

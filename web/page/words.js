@@ -1,21 +1,22 @@
 // The protocol's reasons, for people.
 
 import { MeetingError } from "../src/index.js";
+import { t } from "./language.js";
 
 /** @import { Kind, Meeting, Source, Status } from "../src/index.js" */
 
 /** For each reason: the words when a lower layer is sent, and when none is. @type {Record<string, [string, string]>} */
 const statuses = {
-  last_mile_congested: ["Lower quality: your connection is slow", "Video paused: your connection is too slow"],
-  trunk_congested: ["Lower quality: the link between regions is busy", "Video paused: the link between regions is full"],
-  overloaded: ["Lower quality: the meeting's server is busy", "Video paused: the meeting's server is too busy"],
-  layer_not_sent: ["Lower quality: this is the best that they send", "They are sending no video"],
-  source_stalled: ["Waiting for a sharper picture", "Waiting for their video"],
-  source_unconfirmed: ["This may not be their latest picture", "Waiting for their video"],
-  source_unreachable: ["", "Their connection is interrupted"],
-  source_unknown: ["", "Their video has ended"],
-  not_arriving: ["", "Waiting for their video"],
-  no_slot: ["", "Too many pictures at once"],
+  last_mile_congested: [t("Lower quality: your connection is slow"), t("Video paused: your connection is too slow")],
+  trunk_congested: [t("Lower quality: the link between regions is busy"), t("Video paused: the link between regions is full")],
+  overloaded: [t("Lower quality: the meeting's server is busy"), t("Video paused: the meeting's server is too busy")],
+  layer_not_sent: [t("Lower quality: this is the best that they send"), t("They are sending no video")],
+  source_stalled: [t("Waiting for a sharper picture"), t("Waiting for their video")],
+  source_unconfirmed: [t("This may not be their latest picture"), t("Waiting for their video")],
+  source_unreachable: ["", t("Their connection is interrupted")],
+  source_unknown: ["", t("Their video has ended")],
+  not_arriving: ["", t("Waiting for their video")],
+  no_slot: ["", t("Too many pictures at once")],
 };
 
 /**
@@ -24,27 +25,27 @@ const statuses = {
  */
 export function statusWords(status, source) {
   if (!status) return "";
-  if (status.reason === "codec_unsupported") return `Your browser cannot play their video (${source.codec})`;
-  return statuses[status.reason]?.[status.layer ? 0 : 1] || "Their video is not available";
+  if (status.reason === "codec_unsupported") return t("Your browser cannot play their video ({codec})", { codec: source.codec });
+  return statuses[status.reason]?.[status.layer ? 0 : 1] || t("Their video is not available");
 }
 
-export const forbiddenWords = "A host has not allowed that.";
-const busy = "The meeting's servers are busy. Try again in a moment.";
+export const forbiddenWords = t("A host has not allowed that.");
+const busy = t("The meeting's servers are busy. Try again in a moment.");
 
 /** @type {Record<string, string>} */
 const failures = {
-  bad_token: "This invitation is not valid, or has expired. Ask for a new link.",
+  bad_token: t("This invitation is not valid, or has expired. Ask for a new link."),
   forbidden: forbiddenWords,
-  removed: "A host has removed you from this meeting.",
-  meeting_ended: "A host has ended this meeting.",
-  superseded: "You have joined this meeting somewhere else.",
-  unreachable: "The meeting's servers cannot be reached. Check your connection.",
-  media_blocked: "Your network lets no sound or video through. Try another network, or ask its administrator.",
-  needs_webrtc: "Your browser or network allows no WebRTC, and the meeting's servers are too old to play without it. Try another browser or network.",
-  watch_only: "You can only watch: your browser or network lets no camera, microphone or screen through.",
-  disconnected: "That did not work, because you are reconnecting. Try again.",
-  unconfirmed: "That may not have worked, because a connection was lost. Try again.",
-  full: "The meeting's servers are full. Try again in a moment.",
+  removed: t("A host has removed you from this meeting."),
+  meeting_ended: t("A host has ended this meeting."),
+  superseded: t("You have joined this meeting somewhere else."),
+  unreachable: t("The meeting's servers cannot be reached. Check your connection."),
+  media_blocked: t("Your network lets no sound or video through. Try another network, or ask its administrator."),
+  needs_webrtc: t("Your browser or network allows no WebRTC, and the meeting's servers are too old to play without it. Try another browser or network."),
+  watch_only: t("You can only watch: your browser or network lets no camera, microphone or screen through."),
+  disconnected: t("That did not work, because you are reconnecting. Try again."),
+  unconfirmed: t("That may not have worked, because a connection was lost. Try again."),
+  full: t("The meeting's servers are full. Try again in a moment."),
   overloaded: busy,
   draining: busy,
   stranded: busy,
@@ -64,8 +65,8 @@ export const isRemoval = (error) => error instanceof MeetingError && error.reaso
 /** Why somebody is not signed in, in words for them. */
 export class SignInError extends Error {}
 
-export const readmittedWords = "A host has let you back in.";
-export const refusedLinkWords = "The link that you have just opened is not valid, or has expired. Your earlier invitation stands.";
+export const readmittedWords = t("A host has let you back in.");
+export const refusedLinkWords = t("The link that you have just opened is not valid, or has expired. Your earlier invitation stands.");
 
 /** @param {unknown} error */
 export function failureWords(error) {
@@ -73,11 +74,11 @@ export function failureWords(error) {
   if (error instanceof MeetingError && error.reason === "media_blocked" && local && navigator.userAgent.includes("Firefox")) {
     return "Firefox sends no media to its own machine. Turn on media.peerconnection.ice.loopback in about:config, and have it remember the camera permission.";
   }
-  if (error instanceof MeetingError && error.reason === "bad_token" && error.detail.includes("access list")) return "The list of who is invited has changed. If you are still on it, sign in again.";
+  if (error instanceof MeetingError && error.reason === "bad_token" && error.detail.includes("access list")) return t("The list of who is invited has changed. If you are still on it, sign in again.");
   if (error instanceof SignInError) return error.message;
-  if (error instanceof MeetingError && error.applied) return "That is done, though not yet saved: a server is out of reach.";
-  if (error instanceof MeetingError) return failures[error.reason] ?? `That did not work (${error.message}).`;
-  return `That did not work (${error instanceof Error ? error.message : error}).`;
+  if (error instanceof MeetingError && error.applied) return t("That is done, though not yet saved: a server is out of reach.");
+  if (error instanceof MeetingError) return failures[error.reason] ?? t("That did not work ({why}).", { why: error.message });
+  return t("That did not work ({why}).", { why: error instanceof Error ? error.message : error });
 }
 
 /** Why a host's action is not done. @param {unknown} error */
@@ -110,24 +111,28 @@ export function deviceFault(error) {
 
 /** @type {Record<Fault, (devices: string) => string>} */
 const faults = {
-  insecure: (devices) => `A browser allows the ${devices} only on a page with an https address.`,
-  unsupported: (devices) => `Your browser does not let any page use the ${devices}.`,
-  blocked: (devices) => `Your browser has blocked the ${devices}. Change that in the site's settings.`,
-  system: (devices) => `Your system does not let this browser use the ${devices}. Change that in its privacy settings.`,
-  declined: (devices) => `The ${devices} will start only when you allow that.`,
-  absent: (devices) => `No ${devices.replace(" and the ", " or ")} was found.`,
-  busy: (devices) => `The ${devices} did not start. Another program may be in the way.`,
-  paused: (devices) => `Your system has paused the ${devices}, perhaps for a call or by a switch.`,
-  unplugged: (devices) => `The ${devices} stopped working. Check the plug, or try again.`,
+  insecure: (devices) => t("A browser allows the {devices} only on a page with an https address.", { devices }),
+  unsupported: (devices) => t("Your browser does not let any page use the {devices}.", { devices }),
+  blocked: (devices) => t("Your browser has blocked the {devices}. Change that in the site's settings.", { devices }),
+  system: (devices) => t("Your system does not let this browser use the {devices}. Change that in its privacy settings.", { devices }),
+  declined: (devices) => t("The {devices} will start only when you allow that.", { devices }),
+  absent: (devices) => t("No {devices} was found.", { devices }),
+  busy: (devices) => t("The {devices} did not start. Another program may be in the way.", { devices }),
+  paused: (devices) => t("Your system has paused the {devices}, perhaps for a call or by a switch.", { devices }),
+  unplugged: (devices) => t("The {devices} stopped working. Check the plug, or try again.", { devices }),
 };
+
+/** @param {Kind} kind */
+export const kindWords = (kind) => ({ camera: t("camera"), microphone: t("microphone"), screen: t("screen") })[kind];
 
 /** Names together the kinds that have one fault. @param {[Kind, Fault][]} failed */
 export function faultWords(failed) {
-  const kindsWith = (/** @type {Fault} */ fault) => failed.filter((one) => one[1] === fault).map(([kind]) => kind).join(" and the ");
+  const kindsWith = (/** @type {Fault} */ fault) =>
+    failed.filter((one) => one[1] === fault).map(([kind]) => kindWords(kind)).reduce((one, other) => (fault === "absent" ? t("{one} or {other}", { one, other }) : t("{one} and the {other}", { one, other })));
   // Firefox finds no screen where the system hides them.
   const words = failed.map(([kind, fault]) => faults[kind === "screen" && fault === "absent" ? "system" : fault](kindsWith(fault)));
   return [...new Set(words)].join(" ");
 }
 
 /** @param {number} count */
-export const peopleWords = (count) => (count === 0 ? "" : count === 1 ? "1 person" : `${count.toLocaleString("en")} people`);
+export const peopleWords = (count) => (count === 0 ? "" : count === 1 ? t("1 person") : t("{count} people", { count }));
