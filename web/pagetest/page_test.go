@@ -46,9 +46,15 @@ func (p *tab) press(name string) {
 // enter joins. It does what the page says if a relay is short of CPU, and after that refusal alone.
 func (p *tab) enter() *tab {
 	p.T.Helper()
+	return p.enterBy("Join", "servers are busy")
+}
+
+// enterBy takes the words of the page's language.
+func (p *tab) enterBy(join, busy string) *tab {
+	p.T.Helper()
 	const refusal = "await " + pageMeeting + ".join().catch(String)"
-	p.press("Join")
-	p.Await(inside+" || says('servers are busy') && ("+refusal+")?.includes(%s) && ready('Join')?.click()", relaytest.ShortOfCPU)
+	p.press(join)
+	p.Await(inside+" || says(%s) && ("+refusal+")?.includes(%s) && ready(%s)?.click()", busy, relaytest.ShortOfCPU, join)
 	return p
 }
 
