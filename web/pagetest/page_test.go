@@ -54,7 +54,7 @@ func (p *tab) enterBy(join, busy string) *tab {
 	p.T.Helper()
 	const refusal = "await " + pageMeeting + ".join().catch(String)"
 	p.press(join)
-	p.Await(inside+" || says(%s) && ("+refusal+")?.includes(%s) && ready(%s)?.click()", busy, relaytest.ShortOfCPU, join)
+	p.Await("visible('#leave').length || says(%s) && ("+refusal+")?.includes(%s) && ready(%s)?.click()", busy, relaytest.ShortOfCPU, join)
 	return p
 }
 
