@@ -51,7 +51,5 @@ The new build's breach in the first round may be the same, but that is a guess.
 
 ## The seeded test
 
-Of 7,160 fresh seeds on 11cbbbd2, one failed, and it is not traced. In seed 12005436 the path between two of three relays was lost for 7.5 s. Meanwhile the scene changed three times, a speaker was muted, and one of the two lost power.
-The recording was `ready`, and named 4 s as `unheard` for good. The test found no sound there that was heard or allowed and is not played. So either the warning is needless, or the test lacks the evidence for it.
-
-Its plan is `internal/e2e/seeded/testdata/open/unheard-with-no-gap.json`. It showed in none of 16 single runs, and twice in longer loops, which is too seldom for a test that must fail.
+Of 7,160 fresh seeds on 11cbbbd2, one failed. In seed 12005436 the path between two of three relays was lost for 7.5 s. Meanwhile the scene changed three times, a speaker was muted, and one of the two lost power.
+The recording was `ready`, and named 4 s as `unheard` for good. The test found no sound there that was heard or allowed and is not played. [The warning was needless](bug-a-relay-that-returns-is-named-unheard.md).

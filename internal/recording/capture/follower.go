@@ -174,7 +174,7 @@ func (f *Follower) homeOf(now mono.Time, source protocol.SourceID) *home {
 		if id == f.mesh.Self {
 			from = max(f.earliest, now.Add(-feed.CacheSpan))
 		}
-		f.homes.Set(id, &home{from: from})
+		f.homes.Set(id, &home{from: from, away: id != f.mesh.Self && !f.mesh.InReach(id)}) // then it is on its way back, and has not just gone
 	}
 	return f.homes.Get(id)
 }

@@ -100,6 +100,7 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 		"one that is then lost at first":                {[]witness{{self: 2, airsAt: 7000, lost: stretch{7000, 7600}}}, recording.Window(3)},
 		"a loss, and a sender that is gone":             {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, dropsAt: 4000}}, nil},
 		"a loss that another had before it was cut off": {[]witness{{self: 2, lost: stretch{6400, 7100}}, cutOff, {self: speakersHome, from: 8500}}, nil},
+		"a listing from a home that is just back":       {[]witness{{self: 2, airsAt: 7000, silent: stretch{7000, 20_001}, away: stretch{0, 7600}}}, nil},
 		"a start in the middle of a word":               {[]witness{{self: 2, from: 5000}}, nil},
 	} {
 		var joint recording.Account

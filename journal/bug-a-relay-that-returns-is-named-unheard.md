@@ -1,0 +1,11 @@
+# A recording named a relay as unheard, though nothing was lost
+
+**Found by** seed 12005436 of [the seeded test](one-seeded-test.md). With the lengths of its faults varied, its plan failed in 4 of 377 runs. The warning was wrong, and the test right.
+
+**Cause.** At a heal, a recorder got the listing of a voice from a relay that it had not followed before. Its list of relays in reach was a moment older, and lacked that relay. It took this for a relay that had just gone, and noted a break of a second.
+The voice was off air, which that recorder learned 0.1 s later. So no other recorder followed that relay, and none could disprove the break.
+
+**Fix.** A relay that is out of reach when it is first followed has not just gone. What it really lacks of a voice still shows at the voice's first packet.
+To have recorders vouch for relays whose voices are all off air was not chosen: one that lags on a scene would then hide a real break.
+
+**Tests.** "a listing from a home that is just back" in `TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt` failed before. The plan is `a-listing-comes-before-its-relay-is-in-reach.json`, and its variants held in 402 runs after.
