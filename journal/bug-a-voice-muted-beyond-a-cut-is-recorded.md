@@ -15,7 +15,10 @@ The index leaves a source out from 1 s after the first hearing of a ruling that 
 **A side with no recorder.** A mute through the API, on a side with no host or sender, at first counted only from the heal, since nobody there noted it.
 A relay that hears of such a ruling while two or more members are out of reach now sees to recorders on its side, as a host's relay does. `TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording` shows it.
 
-**A copy with no note.** For a moment after a heal, a reader could be given the far side's copy before the near side's notes were merged into it (seed 2000772 of [the seeded test](one-seeded-test.md)). So where a ruling's date falls in a stretch that is `missing` or `unheard`, the index goes by that date too. A wrong clock then withholds speech only while that stretch is named, and a date erases nothing. Reading every holder's notes was not chosen, since the near side's recorders may be down.
+**A copy with no note.** For a moment after a heal, a reader could be given the far side's copy before the near side's notes were merged into it (seed 2000772 of [the seeded test](one-seeded-test.md)). So where a ruling's date falls in a stretch that is `missing` or `unheard`, the index goes by that date too. A date erases nothing. Reading every holder's notes was not chosen, since the near side's recorders may be down.
+
+**A mute that came late.** At first a date withheld everything up to the mute's note. But a ruling can come into force long after its date, and a stretch can be named for good. Speech that everybody had heard was then not played, far beyond that stretch.
+Now a date withholds only within the named stretches, or up to a note that comes within a second of their end, as at a heal. A new recorder notes every ruling that stands, so a lost recorder's note is not needed after its stretch. `TestTheDateOfAMuteWithholdsNothingBeyondTheStretchThatIsNamed` failed before.
 
 **Limits.** Up to 10 s of pictures after an unmute beyond a cut can wait for a keyframe.
 A relay of the release before plays everything.

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -72,10 +73,15 @@ func (m Manifest) Mutes(ledger Ledger) Mutes {
 }
 
 // withheld is Mutes for a reader. Where the copy may lack a ruling's first note, as just after a heal, its date stands in for that.
-// Clocks differ, so a date erases nothing.
+// A ruling can come into force long after its date. So a date erases nothing, and withholds only within those stretches,
+// unless they lead up to a note.
 func (m Manifest) withheld(ledger Ledger) Mutes {
 	if ledger.Start == 0 || ledger.Lacks == nil {
 		return m.Mutes(ledger)
+	}
+	var lacks Windows // in milliseconds
+	for _, g := range ledger.Lacks {
+		lacks = lacks.With(Windows{{int(g.From * 1000), cmp.Or(int(g.To*1000), math.MaxInt32)}})
 	}
 	var senders []Matter
 	for _, piece := range m {
@@ -88,16 +94,35 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 	dated := map[Matter][]hearing{}
 	for _, r := range ledger.historyOf(senders) {
 		at := time.UnixMilli(int64(r.Version)).Sub(time.UnixMilli(int64(ledger.Start)))
-		if at >= 0 && slices.ContainsFunc(ledger.Lacks, func(g Gap) bool { return g.From <= (at+rulingSpread).Seconds() && (g.To == 0 || at.Seconds() < g.To) }) {
+		if at >= 0 && lacks.Within(Millis(at, at+rulingSpread+time.Millisecond)) != nil {
 			dated[r.Matter] = append(dated[r.Matter], hearing{r, at})
 		}
 	}
-	return m.withOffAir(m.mutesBy(ledger, func(_ protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
-		for _, matter := range matters {
-			hearings = append(hearings, dated[matter]...)
+	byDates := func(all bool) Mutes {
+		return m.mutesBy(ledger, func(_ protocol.SourceID, matters []Matter, hearings []hearing) []hearing {
+			noted := slices.Clone(hearings)
+			for _, matter := range matters {
+				for _, h := range dated[matter] {
+					leadsTo := func(note hearing) bool {
+						return note.Ruled == h.Ruled && Millis(h.at+rulingSpread, note.at-rulingSpread).Without(lacks) == nil
+					}
+					if all || !h.Stops || slices.ContainsFunc(noted, leadsTo) {
+						hearings = append(hearings, h)
+					}
+				}
+			}
+			return hearings
+		})
+	}
+	muted := byDates(false)
+	for source, spans := range byDates(true) {
+		for _, span := range spans {
+			for _, part := range Millis(span[0], span[1]).Within(lacks) {
+				muted[source] = append(muted[source], [2]time.Duration{time.Duration(part[0]) * time.Millisecond, time.Duration(part[1]) * time.Millisecond})
+			}
 		}
-		return hearings
-	}))
+	}
+	return m.withOffAir(muted)
 }
 
 // mutesBy takes a way to choose among the hearings on a source's matters of one topic.

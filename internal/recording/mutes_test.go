@@ -50,6 +50,37 @@ func TestACopyThatLacksTheNoteOfAMuteGoesByItsDate(t *testing.T) {
 	}
 }
 
+func TestTheDateOfAMuteWithholdsNothingBeyondTheStretchThatIsNamed(t *testing.T) {
+	const s = time.Second
+	matter := Matter{"ada", 3}
+	mute := Ruled{matter, 5000, true} // dated 4 s in
+	for name, test := range map[string]struct {
+		noted  time.Duration // she stops 0.2 s later
+		lacks  []Gap
+		silent [][2]time.Duration
+	}{
+		"it came into force late":       {15 * s, []Gap{{From: 2, To: 6}}, [][2]time.Duration{{4 * s, 6 * s}}},
+		"it came after the stop":        {0, []Gap{{From: 2, To: 6}}, [][2]time.Duration{{4 * s, 6 * s}}},
+		"a second stretch follows":      {15 * s, []Gap{{From: 2, To: 6}, {From: 8, To: 10}}, [][2]time.Duration{{4 * s, 6 * s}, {8 * s, 10 * s}}},
+		"it is noted as a stretch ends": {10500 * ms, []Gap{{From: 2, To: 8}, {From: 6, To: 10}}, [][2]time.Duration{{4 * s, Forever}}},
+	} {
+		voice, notes := shot(Stream{Track: Voice, Source: 1}, 0, 20*s, 0, AtHome), []Sample{matter.Sample(1)}
+		if test.noted != 0 {
+			voice, notes = slices.DeleteFunc(voice, func(v Sample) bool { return v.At > test.noted+200*ms }), append(notes, mute.Sample(1))
+			notes[1].At = test.noted
+		}
+		m := new(memoryCopy).add(notes, voice).manifest
+		muted := m.withheld(Ledger{Start: 1000, Lacks: test.lacks, History: func([]Matter) []Ruled { return []Ruled{mute} }})
+		for _, v := range voice {
+			has := func(span [2]time.Duration) bool { return span[0] <= v.At && v.At < span[1] }
+			if got := slices.ContainsFunc(muted[1], has); got != slices.ContainsFunc(test.silent, has) {
+				t.Errorf("%s: at %v withheld is %v, by %v", name, v.At, got, muted)
+				break
+			}
+		}
+	}
+}
+
 func mutedFrom4To11(voice ...[]Sample) *memoryCopy {
 	matter := Matter{"ada", 3}
 	notes := []Sample{matter.Sample(1), Ruled{matter, 6, true}.Sample(1), Ruled{matter, 7, false}.Sample(1)}
