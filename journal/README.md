@@ -239,6 +239,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 How each showed, who found it, its cause, its fix and its test. Those marked **Open** remain, in whole or in part: see [the known issues](../README.md#known-issues).
 
 - [400 edits of an access list stopped all moderation](bug-edits-of-a-list-stop-moderation.md)
+- [A recording named a relay as unheard, though nothing was lost](bug-a-relay-that-returns-is-named-unheard.md)
+- [After a fault, a recorded picture waited for its own layer](bug-a-recorded-picture-waits-for-its-own-layer.md)
 - [The console said that all is well, while nothing played](bug-all-is-well.md)
 - [A line that shrinks sharply passes for one with a download](bug-a-squeeze-passes-for-a-download.md)
 - [A link that was lost during a drain froze pictures for 1.2 s](bug-a-lost-link-during-a-drain.md)

@@ -70,7 +70,7 @@ A recorder that took over squeezed a face's cached pictures up to its own start,
 It also dated its first packet of a voice late, by up to 86 ms. That ended once a replay was dated by its newest sound.
 
 The lab first owed the recording nothing for a second at each end of a panel. It now owes the stage throughout, and takes its sender's face for it.
-In five runs of `panels.yaml` on shared cores that held each time. But in one, with seed 2, a face lacked 240 ms from just before a recorder's crash. Two more runs of that seed lacked nothing, and the cause is not known.
+In five runs of `panels.yaml` on shared cores that held each time. But in one, with seed 2, a face lacked 240 ms from just before a recorder's crash. [It had waited for its own layer](bug-a-recorded-picture-waits-for-its-own-layer.md), as longer lacks of that seed showed.
 
 A seek fetches every piece since a resting slide's keyframe. Faces would have made that megabytes, so such pieces are asked for without them.
 

@@ -93,7 +93,7 @@ func (c *Capture) enter(now mono.Time, s *lane, layer protocol.Layer) {
 }
 
 // open takes a layer's first pictures, once they lead up to the present. A replay passes for the present until quicker
-// frames come, so it waits for the clock to settle. The base layer fills any gap before the keyframe.
+// frames come, so it waits for the clock to settle.
 func (c *Capture) open(now mono.Time, s *lane, wait time.Duration) {
 	if len(s.doubted) > 0 {
 		clock, count := &s.source.layers[s.layer].clock, len(s.doubted)
@@ -107,7 +107,7 @@ func (c *Capture) open(now mono.Time, s *lane, wait time.Duration) {
 	if s.opening == nil {
 		return
 	}
-	clock, low := &s.source.layers[s.layer].clock, &s.source.layers[protocol.Low]
+	clock := &s.source.layers[s.layer].clock
 	if s.source.Kind == media.Camera && !clock.settled() && now.Sub(s.enteredAt) < wait {
 		return
 	}
@@ -120,13 +120,32 @@ func (c *Capture) open(now mono.Time, s *lane, wait time.Duration) {
 		s.source, s.opening = nil, nil
 		return
 	}
-	free := cmp.Or(c.laneOf(s.source, protocol.Low), s) == s
-	if from := c.dateOf(s, s.layer, frames[0]); from.Sub(s.lastAt) > Tick && from.Sub(c.began) > Tick && free {
-		base := slices.DeleteFunc(slices.Clone(low.fromKeyframe(low.recent)), func(f *media.Frame) bool { return c.dateOf(s, protocol.Low, f) >= from })
-		c.take(now, s, protocol.Low, c.current(s, protocol.Low, base))
-	}
 	s.opening = nil
 	c.take(now, s, s.layer, frames)
+}
+
+// fill takes what another layer has of the gap before a lane's keyframe. Each layer has a gate of its own, and the audience plays the first to come.
+func (c *Capture) fill(now mono.Time, s *lane, until mono.Time) {
+	if until.Sub(s.lastAt) <= Tick || until.Sub(c.began) <= Tick {
+		return
+	}
+	var best protocol.Layer
+	var filling []*media.Frame
+	from := until
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if c.laneOf(s.source, layer) != nil {
+			continue
+		}
+		st := &s.source.layers[layer]
+		frames := c.current(s, layer, slices.DeleteFunc(slices.Clone(st.fromKeyframe(st.recent)), func(f *media.Frame) bool { return c.dateOf(s, layer, f) >= until }))
+		if frames == nil {
+			continue
+		}
+		if at := max(c.dateOf(s, layer, frames[0]), s.lastAt); at <= from {
+			best, filling, from = layer, frames, at
+		}
+	}
+	c.take(now, s, best, filling)
 }
 
 // current is those of some frames that are due after the last picture, and those that they need. The first must be a keyframe.
@@ -155,14 +174,15 @@ func (c *Capture) take(now mono.Time, s *lane, layer protocol.Layer, frames []*m
 		track = recording.Face
 	}
 	for _, frame := range frames {
+		stream := recording.Stream{Track: track, Codec: frame.Packets[0].Codec, Layer: layer, Source: src.ID, Incarnation: src.Incarnation}
+		if layer == s.layer && frame.Key() && (stream != s.shown.Stream || frame.Previous != s.shown.Seq) {
+			c.fill(now, s, c.dateOf(s, layer, frame))
+		}
 		s.lastAt, s.sinceKey, st.last = max(c.dateOf(s, layer, frame), s.lastAt.Add(leastStep)), s.sinceKey+1, max(st.last, frame.LastSeq())
 		if frame.Key() {
 			s.keyAt, s.sinceKey = now, 0
 		}
-		s.shown = recording.Sample{
-			Stream: recording.Stream{Track: track, Codec: frame.Packets[0].Codec, Layer: layer, Source: src.ID, Incarnation: src.Incarnation},
-			Seq:    frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame),
-		}
+		s.shown = recording.Sample{Stream: stream, Seq: frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame)}
 		c.emit(s.lastAt, s.shown)
 	}
 }

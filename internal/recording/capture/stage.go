@@ -154,6 +154,9 @@ func (c *Capture) switchLayer(now mono.Time, s *lane, wait time.Duration) {
 			usable |= media.Only(layer)
 		}
 	}
+	if s.face && s.target.onlyHigh() && s.playable(protocol.High) && cmp.Or(c.laneOf(s.target, protocol.High), s) == s {
+		usable = media.Only(protocol.High)
+	}
 	layer := media.Highest(usable)
 	if usable == 0 || s.source == s.target && layer == s.layer {
 		s.readyAt = 0
@@ -179,6 +182,11 @@ func (src *source) lags(layer protocol.Layer) bool {
 	return src.Kind == media.Camera && slices.ContainsFunc(src.layers[:layer], func(lower stream) bool {
 		return lower.readyAt().Sub(src.layers[layer].readyAt()) > patience
 	})
+}
+
+// onlyHigh reports whether its other layers have stopped while that one goes on.
+func (src *source) onlyHigh() bool {
+	return src.layers[protocol.High].readyAt().Sub(max(src.layers[protocol.Low].readyAt(), src.layers[protocol.Medium].readyAt())) > patience
 }
 
 func (st *stream) newest() media.Seq {

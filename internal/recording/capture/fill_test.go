@@ -1,0 +1,70 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/feed"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A fault breaks every layer, and each has a keyframe gate of its own. The audience plays the first that is back.
+func TestAPictureGoesOnInTheFirstLayerThatIsBackAfterAFault(t *testing.T) {
+	const broken, step = 3 * time.Second, 50 * ms
+	for name, test := range map[string]struct {
+		track recording.Track
+		back  [protocol.LayerCount]time.Duration // after the break
+	}{
+		"a face, whose high layer is a little sooner": {recording.Face, [...]time.Duration{1400 * ms, 450 * ms, 200 * ms}},
+		"a face, whose own keyframe is lost":          {recording.Face, [...]time.Duration{1400 * ms, 1300 * ms, 200 * ms}},
+		"a face, whose keyframes are lost twice":      {recording.Face, [...]time.Duration{2500 * ms, 2400 * ms, 200 * ms}},
+		"a face, whose base layer is a little sooner": {recording.Face, [...]time.Duration{200 * ms, 450 * ms, 1300 * ms}},
+		"the stage, whose base layer is":              {recording.Camera, [...]time.Duration{200 * ms, 1300 * ms, 500 * ms}},
+		"the stage, whose medium layer is":            {recording.Camera, [...]time.Duration{450 * ms, 200 * ms, 500 * ms}},
+	} {
+		var last recording.Sample
+		var lastAt mono.Time
+		var lacking time.Duration
+		tap := newTap(func(at mono.Time, s recording.Sample) {
+			if s.Track != test.track {
+				return
+			}
+			if !s.Key && (s.Stream != last.Stream || s.Previous != last.Seq) {
+				t.Errorf("%s: %+v cannot be decoded after %+v", name, s, last)
+			}
+			if lastAt != 0 {
+				lacking += max(0, at.Sub(lastAt)-step)
+			}
+			last, lastAt = s, at
+		})
+		best := protocol.High
+		if test.track == recording.Face {
+			best = protocol.Medium
+			tap.events = append(tap.events, feed.SceneChanged{Meeting: meeting, Pin: media.PinOfScene(&protocol.Scene{Layout: protocol.PanelLayout, People: []string{"ada", "bo"}}), Version: 1})
+		}
+		tap.list(feed.Source{ID: 1, Participant: "ada", Rates: [3]units.Rate{1, 1, 1}}, 0)
+		tap.list(feed.Source{ID: 2, Participant: "bo"}, 0)
+		tap.activeSpeaker(1)
+		for at := time.Duration(0); at < 8*time.Second; at += step {
+			for layer, back := range test.back {
+				header, resumes := media.Header{Layer: protocol.Layer(layer), Timestamp: uint32(at / ms * 90)}, at == broken+back
+				if broken <= at && at < broken+back {
+					continue
+				}
+				header.Key = at == 0 || resumes
+				tap.send(1, header, []byte{0x10, 1})
+				if recent := tap.recent[[2]int{1, layer}]; resumes {
+					recent[len(recent)-1].Previous = 0
+				}
+			}
+			tap.pass(step)
+		}
+		if lacking > 200*ms || last.Layer != best || tap.now.Sub(lastAt) > 2*Tick {
+			t.Errorf("%s: it lacks %v where 200ms never came, and ends in the %v layer, %v early", name, lacking, last.Layer, tap.now.Sub(lastAt))
+		}
+	}
+}
