@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -32,12 +33,12 @@ func (d *Direction) Sample() Sample {
 	return Sample{Stream: Stream{Track: Scene, Text: string(text)}, Seq: 1}
 }
 
-// Billing says whose a source is, and what. A screen's sound counts as the screen.
-func Billing(source protocol.SourceID, kind media.Kind, ofScreen bool, participant string) Sample {
+// Billing says whose a source is, and what. A screen's sound counts as the screen. The version of the scene keeps it from being merged with an earlier one.
+func Billing(source protocol.SourceID, kind media.Kind, ofScreen bool, participant string, version uint64) Sample {
 	if ofScreen {
 		kind = media.Screen
 	}
-	return Sample{Stream: Stream{Track: Scene, Source: source, Incarnation: uint32(kind), Text: participant}, Seq: 1}
+	return Sample{Stream: Stream{Track: Scene, Source: source, Incarnation: uint32(kind), Text: participant, Language: strconv.FormatUint(version, 10)}, Seq: 1}
 }
 
 // directions are in order of time.

@@ -174,7 +174,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 		}
 	case feed.SceneChanged:
 		if e.Meeting == c.meeting {
-			c.scene.change(now, e)
+			c.changeScene(now, e)
 		}
 	case feed.CountChanged:
 		if e.Meeting == c.meeting {

@@ -26,6 +26,14 @@ func (s *scene) change(now mono.Time, e feed.SceneChanged) {
 	s.SceneChanged = e
 }
 
+// changeScene says again whose each source is, since the piece that first did may be lost.
+func (c *Capture) changeScene(now mono.Time, e feed.SceneChanged) {
+	c.scene.change(now, e)
+	for _, src := range c.sources.All() {
+		c.bill(src)
+	}
+}
+
 // lanes gives the stage, and then the faces.
 func (c *Capture) lanes(yield func(*lane) bool) {
 	if yield(&c.stage) {
@@ -51,8 +59,12 @@ func (c *Capture) noteAired(src *source) {
 	if c.scene.changedAt == c.calledAt && !c.isNew() {
 		src.airedAt = c.calledAt.Add(-Tick)
 	}
+	c.bill(src)
+}
+
+func (c *Capture) bill(src *source) {
 	if c.Author != 0 {
-		c.emit(c.calledAt, recording.Billing(src.ID, src.Kind, src.Voice.Screen, src.Participant))
+		c.emit(c.calledAt, recording.Billing(src.ID, src.Kind, src.Voice.Screen, src.Participant, c.scene.Version))
 	}
 }
 
