@@ -695,6 +695,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
+- [Backstage, the crew counted as one person](bug-the-crew-counts-as-one-backstage.md)
 - [After `recover`, rulings that only the absent had do not hold](bug-recover-does-without-rulings.md)
 - [After a `recover` and a heal, an ended meeting started and ended again](bug-a-heal-invents-webhook-dates.md)
 - [After a power cut, new relays waited for every voter](bug-joins-wait-for-every-voter.md)

@@ -167,5 +167,5 @@ func (c *Client) enter(now mono.Time, room *meeting, publications []protocol.Pub
 }
 
 func (c *Client) asMember() directory.Client {
-	return directory.Client{Outbox: &c.outbox, View: &c.subscriber, Sender: c.publisher != nil}
+	return directory.Client{Outbox: &c.outbox, View: &c.subscriber, Head: c.member.Head, Sender: c.publisher != nil}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
@@ -47,5 +48,27 @@ func TestAWatchStatesItsMovingClients(t *testing.T) {
 	}
 	if want := (feed.Watch{Meeting: room, Clients: 2, Roll: w.watch.Roll, Resumed: 2, Dropped: 1, Silent: 1}); w.watch != want {
 		t.Errorf("it states %+v, not %+v", w.watch, want)
+	}
+}
+
+func TestEverybodyIsCountedAsThemselvesInEveryPhase(t *testing.T) {
+	w := newWorld(t)
+	var house feed.Watch
+	w.request = func(request feed.Request) {
+		if watch, is := request.(feed.Watch); is && watch.Meeting == room {
+			house = watch
+		}
+	}
+	var clients []*Client
+	for _, who := range []string{"ann", "ann", "bo", "cy", "captions"} {
+		clients = append(clients, w.addViewer(Session{Meeting: room, Participant: who, Program: who == "captions"}, netem.Shape{}).client)
+	}
+	for _, phase := range []media.Phase{media.Live, media.Rehearsing, media.Held, media.Rehearsing, media.Live} {
+		for _, c := range clients {
+			c.SetPhase(w.now, phase, nil)
+		}
+		if w.run(time.Second); house.Clients != 5 || house.Programs != 1 || house.Roll.Len() != 3 {
+			t.Errorf("in phase %v it states %d clients, %d programs and %d people, not 5, 1 and 3", phase, house.Clients, house.Programs, house.Roll.Len())
+		}
 	}
 }
