@@ -64,6 +64,9 @@ type Config struct {
 	OnSound func(Sound)
 	// Voices is how many can be heard at once, up to protocol.MaxVoices. Zero means DefaultVoices.
 	Voices int
+	// LipSync gives each Sound its Date, so that it can be played in step with a picture. It is off because that takes
+	// 8 bytes of each packet. Set it to play or compose both. See journal/a-feed-out.md.
+	LipSync bool
 	// OnNotice gets the relay's messages of type Sources, Floor, Count, Status, Standing and Hands.
 	// A host also gets the Ack of each ruling that has relays in Unreached, and each HoldEnded.
 	// The client adds a Status of its own, with a Detail, when no relay says why a source has no media.
@@ -136,7 +139,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Backup: c.Backup, Slots: c.Slots, HTTPS: c.HTTPS, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Program: c.Program, Studio: c.Studio, Backup: c.Backup, Slots: c.Slots, LipSync: c.LipSync, HTTPS: c.HTTPS, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

@@ -21,6 +21,8 @@ type Frame struct {
 	Layer  protocol.Layer
 	Codec  Codec
 	Key    bool
+	// Passed says that it only leads up to a resting source's present picture. Decode it, and do not show it.
+	Passed bool
 	// Timestamp counts 90,000 a second. It takes a new base when the client changes relay.
 	Timestamp uint32
 	Data      []byte // the receiver's to keep
@@ -112,7 +114,7 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 	}
 	frame := Frame{
 		Source: last.Source, Layer: last.Origin.Layer(), Codec: Codec(codec.Name(last.Codec)),
-		Key: whole.Key, Timestamp: last.Timestamp, Data: assembled.data,
+		Key: whole.Key, Passed: last.Copy == protocol.EarlyCopy, Timestamp: last.Timestamp, Data: assembled.data,
 	}
 	for _, frame := range a.copies.sift(frame, last.Copy) {
 		a.copies.note(frame)

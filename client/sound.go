@@ -25,13 +25,15 @@ type Sound struct {
 	// Timestamp counts 48,000 a second. A gap in it is silence or loss. It may take a new base
 	// after a silence, and when the client changes relay.
 	Timestamp uint32
-	Level     uint8
-	Data      []byte // the receiver's to keep
+	// Date is the Timestamp of the Frame that its sender's camera captured with it. It is zero without Config.LipSync, or unless that camera plays.
+	Date  uint32
+	Level uint8
+	Data  []byte // the receiver's to keep
 }
 
 func (a *assembler) onSound(p *receive.Packet) {
 	if a.config.OnSound != nil {
-		sound := Sound{Source: p.Source, Timestamp: p.Timestamp, Level: uint8(p.Level), Data: slices.Clone(p.Payload)}
+		sound := Sound{Source: p.Source, Timestamp: p.Timestamp, Date: p.Date, Level: uint8(p.Level), Data: slices.Clone(p.Payload)}
 		a.callbacks.push(len(sound.Data), func() { a.config.OnSound(sound) })
 	}
 }

@@ -14,11 +14,16 @@ import (
 	"unicode/utf8"
 
 	"trunkline/client"
+	"trunkline/internal/webrtc/mixer"
 	"trunkline/protocol"
 )
 
 const (
-	feedEvery = 100 * time.Millisecond
+	// SampleRate is that of the sound which a recogniser gets.
+	SampleRate = 16000
+	// A voice starts lead ahead of what is written, which absorbs jitter. One that falls behind, or gets mostLead ahead, starts again.
+	lead, mostLead = 300 * time.Millisecond, 2 * time.Second
+	feedEvery      = 100 * time.Millisecond
 	// maxBacklog is how far a recogniser may fall behind before sound is dropped.
 	maxBacklog = 30 * time.Second
 	// A line is cut into captions of up to captionBytes. Each is left readingTime for every byte, but for two of a character at most, so none falls behind speech.
@@ -36,14 +41,18 @@ var ErrRecogniserEnded = errors.New("the recogniser has ended")
 // Captioner is a client that listens.
 type Captioner struct {
 	*client.Client
-	mixer  *mixer
+	mixer  *mixer.Mixer
 	config client.Config // of a later session
 }
 
 // Join enters the meeting of a captioner's token.
 func Join(ctx context.Context, relays []string, token string) (*Captioner, error) {
-	m := &mixer{voices: map[protocol.SourceID]*voice{}}
-	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnSound: m.add, OnActivity: func(client.News) {}}}
+	m := mixer.New(SampleRate, 1)
+	hear := func(sound client.Sound) {
+		now := m.Taken()
+		m.Add(sound.Source, sound.Timestamp, sound.Data, mixer.Window{Earliest: now, Best: now + lead, Latest: now + mostLead})
+	}
+	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnSound: hear, OnActivity: func(client.News) {}}}
 	return c, c.join(ctx)
 }
 
@@ -133,7 +142,7 @@ func (c *Captioner) feed(ctx context.Context, sound io.WriteCloser, log *slog.Lo
 		case <-ticks:
 		}
 		select {
-		case chunks <- c.mixer.takeUpTo(int(time.Since(began).Seconds() * SampleRate)):
+		case chunks <- c.mixer.TakeUpTo(time.Since(began)):
 			dropping = dropping && len(chunks) > 1
 		default:
 			if !dropping {

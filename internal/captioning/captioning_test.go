@@ -52,10 +52,10 @@ func recogniseTones(sound io.Reader, text io.WriteCloser, tones int) {
 
 func hum(speaker *client.Client, began time.Time, hertz float64, length time.Duration) {
 	const packetTime = 20 * time.Millisecond
-	encoder, samples, packet := must(opus.NewEncoder()), make([]float32, rtpRate/50), make([]byte, 1000)
+	encoder, samples, packet := must(opus.NewEncoder()), make([]float32, 48000/50), make([]byte, 1000)
 	for number := range int(length / packetTime) {
 		for i := range samples {
-			samples[i] = float32(0.3 * math.Sin(2*math.Pi*hertz*float64(number*len(samples)+i)/rtpRate))
+			samples[i] = float32(0.3 * math.Sin(2*math.Pi*hertz*float64(number*len(samples)+i)/48000))
 		}
 		must(0, speaker.WriteSound(time.Since(began), 15, packet[:must(encoder.EncodeFloat32(samples, packet))]))
 		time.Sleep(packetTime)

@@ -63,6 +63,8 @@ type Config struct {
 	Slots int
 	// Voices is how many can be heard at once.
 	Voices int
+	// LipSync asks for the Date of sound.
+	LipSync bool
 	// HTTPS has media come on the WebSocket. It needs a TunnelTransport, and no Tracks.
 	HTTPS bool
 	// Tracks has at most one of each kind.

@@ -94,7 +94,7 @@ func (c *Client) join(a attempt, hello *protocol.Message, advised bool, now mono
 		c.search.allowAgain(h.relay.URL)
 	}
 	overlap := c.stepAside(advised, now)
-	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
+	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices, Dates: c.config.LipSync}
 	for _, track := range c.config.Tracks {
 		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
 	}

@@ -14,6 +14,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/base/matroska"
 	"trunkline/internal/base/media"
+	"trunkline/internal/sys/ffmpeg"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
@@ -53,8 +54,6 @@ const (
 	soundTrack   = protocol.LayerCount
 	soundPacket  = 20 * time.Millisecond
 	soundOptions = "-map 0:a:0 -af aresample=48000:async=1000 -ac 2 -c:a libopus -b:a 96k"
-	// output is Matroska, with each packet in a cluster of its own so that none waits.
-	output = "-f matroska -live 1 -cluster_size_limit 0 -cluster_time_limit 0 -flush_packets 1 pipe:1"
 )
 
 // packet is a frame of the layer that track numbers, or a packet of the soundTrack.
@@ -114,7 +113,7 @@ func (p *Publisher) encode(ctx context.Context, k kind, input []string, filters 
 
 // transcode runs ffmpeg, and numbers the tracks of its output from zero.
 func (p *Publisher) transcode(ctx context.Context, options []string, stream io.ReadCloser, take func(packet)) error {
-	return p.FFmpeg.Run(ctx, slices.Concat(options, strings.Fields(output)), stream, func(from io.Reader) error {
+	return p.FFmpeg.Run(ctx, slices.Concat(options, strings.Fields(ffmpeg.LiveMatroska)), stream, func(from io.Reader) error {
 		return matroska.Read(from, func(b matroska.Block) { take(packet{b.Track - 1, b.At, b.Data, b.Key}) })
 	})
 }

@@ -125,7 +125,7 @@ func TestEveryFormOfRTMPPlays(t *testing.T) {
 				body, err := step.command.Marshal()
 				must(t, err)
 				send(d.chunks(20, 0, body))
-				if name, _, _, err := replies.nextCommand(); name != step.reply {
+				if name, _, _, err := replies.NextCommand(); name != step.reply {
 					t.Fatalf("%s is answered with %q, %v", step.command[0], name, err)
 				}
 			}
@@ -160,7 +160,7 @@ func TestAnRTMPEncoderThatNeverPublishesIsLogged(t *testing.T) {
 func FuzzRTMP(f *testing.F) {
 	f.Add(dialect{stream: 400, size: 128}.chunks(22, 1<<24, flvTag(picture, 0, bytes.Repeat([]byte{0x17, 1, 0, 0, 0, 0, 0, 0, 9, 0x67}, 20))))
 	f.Fuzz(func(t *testing.T, chunks []byte) {
-		_, _, _, _ = newRTMPConn(bytes.NewReader(chunks), io.Discard).nextCommand()
+		_, _, _, _ = newRTMPConn(bytes.NewReader(chunks), io.Discard).NextCommand()
 		to := &splitter{begin: func(kind, []string) io.WriteCloser {
 			stream, pipe := io.Pipe()
 			_ = stream.Close()

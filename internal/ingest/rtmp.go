@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,10 +12,11 @@ import (
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
 	"github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"golang.org/x/net/netutil"
+
+	"trunkline/internal/base/rtmp"
 )
 
 const (
@@ -57,13 +56,13 @@ func (g *Gate) takeRTMP(ctx context.Context, socket net.Conn) {
 	}
 	ctx, admitted, err := g.admit(ctx, socket.RemoteAddr(), g.opens(key))
 	if err != nil {
-		_ = conn.replies.Write(status("onStatus", "error", "NetStream.Publish.BadName", err.Error())) // which encoders show to their user
+		_ = conn.Write(status("onStatus", "error", "NetStream.Publish.BadName", err.Error())) // which encoders show to their user
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	limited.N = math.MaxInt64
 	admitted.carry(ctx, func(to *splitter) error {
-		if err := errors.Join(socket.SetDeadline(time.Time{}), conn.replies.Write(status("onStatus", "status", publishStart, "publishing"))); err != nil {
+		if err := errors.Join(socket.SetDeadline(time.Time{}), conn.Write(status("onStatus", "status", publishStart, "publishing"))); err != nil {
 			return err
 		}
 		return conn.readMedia(to)
@@ -71,24 +70,13 @@ func (g *Gate) takeRTMP(ctx context.Context, socket net.Conn) {
 }
 
 // rtmpConn is the server's end. The library's own answers too few commands, and knows few codecs.
-type rtmpConn struct {
-	counted       *bytecounter.ReadWriter
-	chunks        *chunkReader
-	replies       *message.Writer
-	window, acked uint32
-}
+type rtmpConn struct{ *rtmp.Conn }
 
-func newRTMPConn(from io.Reader, to io.Writer) *rtmpConn {
-	counted := bytecounter.NewReadWriter(struct {
-		io.Reader
-		io.Writer
-	}{from, to})
-	return &rtmpConn{counted: counted, chunks: newChunkReader(counted), replies: message.NewWriter(counted, counted.Writer, false)}
-}
+func newRTMPConn(from io.Reader, to io.Writer) rtmpConn { return rtmpConn{rtmp.NewConn(from, to)} }
 
 // open answers all that comes before publish, and returns the last part of the path that it names.
-func (c *rtmpConn) open() (key string, err error) {
-	encrypted, _, err := handshake.DoServer(c.counted, false)
+func (c rtmpConn) open() (key string, err error) {
+	encrypted, _, err := handshake.DoServer(c.Wire, false)
 	if encrypted != nil {
 		return "", errors.New("RTMPE is not supported")
 	}
@@ -97,7 +85,7 @@ func (c *rtmpConn) open() (key string, err error) {
 		var name string
 		var id float64
 		var arguments amf0.Data
-		name, id, arguments, err = c.nextCommand()
+		name, id, arguments, err = c.NextCommand()
 		if err != nil {
 			break
 		}
@@ -126,30 +114,11 @@ func (c *rtmpConn) open() (key string, err error) {
 		}
 		for _, reply := range replies {
 			if err == nil && (reply != result || id != 0 || name == "connect") { // zero asks for no result
-				err = c.replies.Write(reply)
+				err = c.Write(reply)
 			}
 		}
 	}
 	return "", err
-}
-
-// nextCommand gives at least two arguments.
-func (c *rtmpConn) nextCommand() (name string, id float64, arguments amf0.Data, err error) {
-	var m rtmpMessage
-	for err == nil && m.kind != message.TypeCommandAMF0 && m.kind != message.TypeCommandAMF3 {
-		m, err = c.next()
-	}
-	if err != nil {
-		return "", 0, nil, err
-	}
-	if m.kind == message.TypeCommandAMF3 { // which is AMF0 after a zero
-		m.body = bytes.TrimPrefix(m.body, []byte{0})
-	}
-	values, err := amf0.Unmarshal(m.body)
-	values = append(values, nil, nil, nil, nil)
-	name, _ = values[0].(string)
-	id, _ = values[1].(float64)
-	return name, id, values[2:], err
 }
 
 func addressIn(connect any) (address string) {
@@ -178,51 +147,22 @@ func status(name, level, code, description string) message.Message {
 	return command
 }
 
-// next gives the next message, and follows those that control the chunk stream.
-func (c *rtmpConn) next() (rtmpMessage, error) {
-	m, err := c.chunks.next()
-	if count := uint32(c.counted.Reader.Count()); err == nil && c.window > 0 && count-c.acked >= c.window {
-		c.acked, err = count, c.replies.Write(&message.Acknowledge{Value: count})
-	}
-	if err != nil {
-		return m, err
-	}
-	var fields [6]byte
-	copy(fields[:], m.body)
-	switch value := binary.BigEndian.Uint32(fields[:]); m.kind {
-	case message.TypeSetChunkSize:
-		c.chunks.size = max(1, value)
-	case message.TypeAbortMessage:
-		if s := c.chunks.streams[value]; s != nil {
-			c.chunks.take(s)
-		}
-	case message.TypeSetWindowAckSize:
-		c.window = value
-	case message.TypeUserControl:
-		if message.UserControlType(value>>16) == message.UserControlTypePingRequest {
-			err = c.replies.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(fields[2:])})
-		}
-	default:
-	}
-	return m, err
-}
-
 // readMedia passes on sound and pictures, until the connection fails.
-func (c *rtmpConn) readMedia(to *splitter) error {
+func (c rtmpConn) readMedia(to *splitter) error {
 	const aggregate = 22
 	for {
-		m, err := c.next()
-		parts := []rtmpMessage{m}
-		if err == nil && m.kind == aggregate {
-			parts, err = m.parts()
+		m, err := c.Next()
+		parts := []rtmp.Message{m}
+		if err == nil && m.Kind == aggregate {
+			parts, err = m.Parts()
 		}
 		if err != nil {
 			return err
 		}
 		for _, part := range parts {
 			for k := range kinds {
-				if byte(part.kind) == flvTracks[k].tag {
-					to.writeFLV(k, time.Duration(part.timestamp)*time.Millisecond, part.body)
+				if byte(part.Kind) == flvTracks[k].tag {
+					to.writeFLV(k, time.Duration(part.Timestamp)*time.Millisecond, part.Body)
 				}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/matroska"
+	"trunkline/internal/base/rtmp"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
@@ -69,11 +70,11 @@ func TestALiveFeedMayChangeItsSizeAndShape(t *testing.T) {
 					return to.writeTS(t.Context(), bytes.NewReader(slices.Concat(clips...)))
 				}
 				for i, flv := range clips {
-					tags, err := rtmpMessage{body: flv[len(flvTracks[picture].start):]}.parts()
+					tags, err := rtmp.Message{Body: flv[len(flvTracks[picture].start):]}.Parts()
 					must(t, err)
 					for _, tag := range tags {
-						if byte(tag.kind) == flvTracks[picture].tag && (i == 0 || !c.one || tag.body[1] != 0) {
-							to.writeFLV(picture, time.Duration(i*1000+int(tag.timestamp))*time.Millisecond, tag.body)
+						if byte(tag.Kind) == flvTracks[picture].tag && (i == 0 || !c.one || tag.Body[1] != 0) {
+							to.writeFLV(picture, time.Duration(i*1000+int(tag.Timestamp))*time.Millisecond, tag.Body)
 						}
 					}
 				}

@@ -3,10 +3,13 @@ package matroska
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"github.com/at-wat/ebml-go"
 	"github.com/at-wat/ebml-go/webm"
+
+	"trunkline/internal/base/media"
 )
 
 // Codec is a track's CodecID.
@@ -18,8 +21,13 @@ const (
 	H264   Codec = "V_MPEG4/ISO/AVC" // in Annex B, with the parameter sets in each keyframe
 	Opus   Codec = "A_OPUS"
 	WebVTT Codec = "D_WEBVTT/SUBTITLES"
-	ASS    Codec = "S_TEXT/ASS" // with the one style Default
+	ASS    Codec = "S_TEXT/ASS"      // with the one style Default
+	I420   Codec = "V_MS/VFW/FOURCC" // three planes, not compressed
+	PCM    Codec = "A_PCM/INT/LIT"   // 16 bits, in stereo at 48 kHz
 )
+
+// Pictures has the codecs that senders use.
+var Pictures = map[media.Codec]Codec{media.VP8: VP8, media.H264: H264}
 
 // Track describes one.
 type Track struct {
@@ -34,7 +42,7 @@ type Track struct {
 type Block struct {
 	Track int
 	At    time.Duration
-	// Duration is only for a cue, or a picture that none may follow.
+	// Duration is only for a cue, or a picture that none may follow or whose length matters.
 	Duration time.Duration
 	Key      bool
 	Data     []byte
@@ -59,8 +67,16 @@ func (t Track) entry() trackEntry {
 	case Opus:
 		e.TrackType, e.CodecPrivate, e.SeekPreRoll = audio, []byte(stereoHead), uint64(80*time.Millisecond)
 		e.Audio = &webm.Audio{SamplingFrequency: 48000, Channels: 2}
+	case PCM:
+		e.TrackType, e.Audio = audio, &webm.Audio{SamplingFrequency: 48000, Channels: 2}
 	case WebVTT:
 		e.TrackType, e.Language = subtitle, t.Language
+	case I420:
+		const planes, bits = 1, 12
+		e.CodecPrivate, _ = binary.Append(nil, binary.LittleEndian, [10]uint32{ // a BITMAPINFOHEADER
+			40, uint32(t.Width), uint32(t.Height), bits<<16 | planes, binary.LittleEndian.Uint32([]byte("I420")),
+		})
+		e.TrackType, e.Video = video, &webm.Video{PixelWidth: uint64(t.Width), PixelHeight: uint64(t.Height)}
 	case ASS:
 		e.TrackType, e.Language, e.CodecPrivate = subtitle, t.Language, []byte(plainStyle)
 	default:

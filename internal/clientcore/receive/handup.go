@@ -18,6 +18,7 @@ type Packet struct {
 	Source    protocol.SourceID
 	Origin    protocol.Origin
 	Timestamp uint32 // RTP, as the relay rewrote it for the slot
+	Date      uint32 // of sound: the Timestamp of the picture that was captured with it, or zero
 	Slot      int
 	Seq       uint16 // in the slot; for a repair, that of the original
 	Codec     media.Codec

@@ -10,16 +10,19 @@ import (
 type rtpView struct {
 	payload                       []byte
 	timestamp, ssrc, csrc, origin uint32
+	date                          uint32 // the capture time, as a timestamp of video
 	seq, transportSeq             uint16
 	payloadType                   uint8
 	levelID, level                uint8 // of the audio level extension; set the id before parse
 	copyID, copy                  uint8 // likewise
+	dateID                        uint8
 	marker                        bool
 	hasOrigin, hasTransportSeq    bool
 }
 
 const (
 	fixedHeader       = 12
+	videoRate         = 90000
 	oneByteExtensions = 0xbede // RFC 8285; a client does not offer the two-byte form
 )
 
@@ -84,6 +87,8 @@ func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) 
 			v.transportSeq, v.hasTransportSeq = binary.BigEndian.Uint16(block), true
 		case id == v.copyID:
 			v.copy = block[0]
+		case id == v.dateID && size >= 8:
+			v.date = uint32(binary.BigEndian.Uint64(block) >> 16 * videoRate >> 16)
 		case id == v.levelID:
 			v.level = block[0]
 		}

@@ -29,7 +29,7 @@ type Config struct {
 	Slots   []Slot
 	Formats []Format
 	// The ids of the header extensions.
-	OriginID, TransportSeqID, LevelID, CopyID uint8
+	OriginID, TransportSeqID, LevelID, CopyID, DateID uint8
 	// SSRC is the client's own, in RTCP.
 	SSRC uint32
 	// Send takes plain RTCP, which is valid only during the call.
@@ -109,7 +109,7 @@ func (r *Receiver) Advance(now mono.Time) {
 // HandleRTP takes a decrypted packet. One that SRTP calls
 // replayed may only fill a gap: it can be a plain resend from before SRTP's window.
 func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time) {
-	view := rtpView{levelID: r.config.LevelID, copyID: r.config.CopyID}
+	view := rtpView{levelID: r.config.LevelID, copyID: r.config.CopyID, dateID: r.config.DateID}
 	if !view.parse(data, r.config.OriginID, r.config.TransportSeqID) {
 		return
 	}

@@ -21,6 +21,7 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView) {
 	}
 	s.record(view, packet)
 	packet.Level, packet.Decodable = media.Level(view.level)&media.Silence, true
+	packet.Date = view.date
 	p := r.playout
 	if !s.stream.holds(packet) {
 		s.stream = p.streamOf(packet)
@@ -28,7 +29,7 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView) {
 	if len(earlier.Payload) > 0 {
 		present := *packet
 		packet.Origin, packet.Seq, packet.Repair = protocol.NewOrigin(protocol.Low, uint32(packet.Origin)>>24, uint32(packet.Origin)-1), packet.Seq-1, true
-		packet.Timestamp, packet.Payload = packet.Timestamp-earlier.By, earlier.Payload
+		packet.Timestamp, packet.Date, packet.Payload = packet.Timestamp-earlier.By, 0, earlier.Payload
 		p.playSound(s.stream, packet)
 		*packet = present
 	}

@@ -26,7 +26,7 @@ var drivers = strings.Fields(`
 	auth/issuers signal/server auth/signin auth/token signal/whip
 	store/disklog store/persist store/moderation store/session
 	sys/durable sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/outbound sys/polledws sys/portshare sys/schedule sys/threads sys/udp
-	webrtc/icetcp webrtc/turnserver`)
+	base/rtmp base/titles webrtc/mixer webrtc/icetcp webrtc/turnserver`)
 
 // labLogic is the part of the lab that is held to the same rule.
 var labLogic = strings.Fields("lab/agenda lab/netem")

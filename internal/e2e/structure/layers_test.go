@@ -16,7 +16,7 @@ var layers = []string{
 	"webrtc congestion inquiry auth/token auth/access recording",
 	"feed config clientcore",
 	"backbone edge store",
-	"activity hold membership visits auth ingest captioning",
+	"activity hold membership visits auth ingest stream captioning",
 	"signal recording/*",
 	"office webhook admin",
 	"relay",

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"trunkline/internal/base/matroska"
+	"trunkline/internal/base/titles"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/ffmpeg"
 )
@@ -22,7 +23,7 @@ const cardWidth, cardHeight, cardText = 1280, 720, 72
 // cards writes the names of speakers who have no camera on their black pictures. Any goroutine may call it.
 type cards struct {
 	mu    sync.Mutex
-	names typesetter
+	names titles.Typesetter
 	made  map[string][]byte
 }
 
@@ -53,7 +54,7 @@ func (c *cards) keyframe(ctx context.Context, name string) (frame []byte, _ erro
 	if c.made == nil {
 		c.made = map[string][]byte{}
 	}
-	card := c.names.paint(name, cardText, image.Pt(cardWidth, cardHeight))
+	card := c.names.Paint(name, cardText, image.Pt(cardWidth, cardHeight))
 	options := fmt.Sprintf("-f rawvideo -pix_fmt gray -s %dx%d -i pipe:0 -vf scale=out_range=tv -pix_fmt yuv420p -c:v libvpx -crf 10 -b:v 2M -f matroska pipe:1", cardWidth, cardHeight)
 	err = program.Gently().Run(ctx, strings.Fields(options), io.NopCloser(bytes.NewReader(card.Pix)), func(output io.Reader) error {
 		return matroska.Read(output, func(b matroska.Block) { frame = b.Data })

@@ -3,16 +3,14 @@ package export
 import (
 	"bytes"
 	"fmt"
-	"image"
-	"image/color"
-	"image/draw"
 	"image/png"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"trunkline/internal/base/titles"
 	"trunkline/internal/recording"
-	"trunkline/protocol"
+	"trunkline/internal/sys/ffmpeg"
 )
 
 // A scene is drawn at frameRate on black. Each frame has every shot's last picture, so none is over a frame late.
@@ -24,7 +22,7 @@ type composer struct {
 	height   int
 	// beside is a file next to which it may put its own.
 	beside string
-	names  typesetter
+	names  titles.Typesetter
 }
 
 // graph is the inputs and filters of one stretch.
@@ -40,14 +38,16 @@ func (c *composer) source(s stretch, to encoding, folder string) ([]string, erro
 	frames := (s.end - s.from - 1).Seconds() * frameRate
 	g.filters = []string{fmt.Sprintf("color=black:%dx%d:%d,trim=end_frame=%d,settb=1/1000,setpts=PTS+%d[on0]", s.track.Width, s.track.Height, frameRate, 1+int(frames-0.05), s.from.Milliseconds())}
 	for _, shot := range s.shots {
-		box := image.Rect(shot.X*s.track.Width/100, shot.Y*c.height/100, (shot.X+shot.Size)*s.track.Width/100, (shot.Y+shot.Size)*c.height/100)
+		box := titles.Place(shot.Box, c.height)
 		var err error
 		if r := s.reels[shot.Source]; len(r.pictures) > 0 && shot.Main() == (shot.Source == 0) {
-			err = g.lay(r.file(), "matroska", fitted(r, box.Dx(), box.Dy(), to.matrix), fmt.Sprintf("%d+(%d-w)/2:%d+(%d-h)/2", box.Min.X, box.Dx(), box.Min.Y, box.Dy()))
+			err = g.lay(r.file(), "matroska", ffmpeg.Fitted(int(r.turns), box.Dx(), box.Dy(), to.matrix), fmt.Sprintf("%d+(%d-w)/2:%d+(%d-h)/2", box.Min.X, box.Dx(), box.Min.Y, box.Dy()))
 		}
 		if err == nil && shot.Name != "" {
-			label, corner := c.label(shot, box)
-			err = g.lay(label, "png_pipe", "null", fmt.Sprintf("%d:%d", corner.X, corner.Y))
+			label := c.names.Label(shot.Name, box, c.height, shot.Source == 0 && !shot.Main())
+			var file bytes.Buffer
+			_ = png.Encode(&file, label) // a Buffer takes all
+			err = g.lay(file.Bytes(), "png_pipe", "null", fmt.Sprintf("%d:%d", label.Rect.Min.X, label.Rect.Min.Y))
 		}
 		if err != nil {
 			return nil, err
@@ -64,20 +64,4 @@ func (g *graph) lay(input []byte, format, filters, place string) error {
 	g.filters = append(g.filters, fmt.Sprintf("[%[1]d]%[3]s[in%[1]d];[on%[1]d][in%[1]d]overlay=%[4]s[on%[2]d]", g.inputs, g.inputs+1, filters, place))
 	g.inputs++
 	return os.WriteFile(path, input, 0o600)
-}
-
-// label is a PNG of a shot's name, and its place: in the corner, or with no camera in the middle of the box.
-func (c *composer) label(shot protocol.Shot, box image.Rectangle) ([]byte, image.Point) {
-	size, shade, margin := c.height/40, color.NRGBA{A: 170}, c.height/120
-	area := image.Rect(0, 0, min(c.names.width(shot.Name, size)*10/9+size/2, box.Dx()-2*margin), size*3/2)
-	corner := image.Pt(box.Min.X+margin, box.Max.Y-margin-area.Dy())
-	if shot.Source == 0 && !shot.Main() {
-		size, shade, area, corner = max(size, box.Dy()/10), color.NRGBA{28, 32, 42, 255}, box.Sub(box.Min), box.Min
-	}
-	picture := image.NewNRGBA(area)
-	draw.Draw(picture, area, image.NewUniform(shade), image.Point{}, draw.Src)
-	draw.DrawMask(picture, area, image.White, image.Point{}, c.names.paint(shot.Name, size, area.Size()), image.Point{}, draw.Over)
-	var file bytes.Buffer
-	_ = png.Encode(&file, picture) // a Buffer takes all
-	return file.Bytes(), corner
 }

@@ -24,8 +24,6 @@ import (
 // stretchSpan is long enough to pay for starting ffmpeg.
 const stretchSpan = 15 * time.Second
 
-var codecs = map[media.Codec]matroska.Codec{media.VP8: matroska.VP8, media.H264: matroska.H264}
-
 // reel is one source's pictures from a keyframe on, with one codec, size and rotation.
 type reel struct {
 	track    matroska.Track
@@ -162,7 +160,7 @@ func (c *cutter) take(at time.Duration, s recording.Sample) {
 // begin starts a lane's gop, and another stretch if the open one cannot have that.
 func (c *cutter) begin(at time.Duration, lane protocol.SourceID, key recording.Sample) {
 	picture, decodable := codec.Describe(key.Codec, key.Data)
-	gop := reel{track: matroska.Track{Number: matroska.PictureTrack, Codec: codecs[key.Codec], Width: picture.Width, Height: picture.Height}, turns: key.Turns}
+	gop := reel{track: matroska.Track{Number: matroska.PictureTrack, Codec: matroska.Pictures[key.Codec], Width: picture.Width, Height: picture.Height}, turns: key.Turns}
 	delete(c.gops, lane)
 	if decodable {
 		c.gops[lane] = gop
@@ -199,23 +197,17 @@ func toH264(height int) converter {
 	return func(s stretch) encoding {
 		var fit string
 		if s.shots == nil {
-			fit = fitted(s.reel, height*16/9, height, "bt709") + fmt.Sprintf(",pad=%d:%d:-1:-1,", height*16/9, height)
+			fit = ffmpeg.Fitted(int(s.turns), height*16/9, height, "bt709") + fmt.Sprintf(",pad=%d:%d:-1:-1,", height*16/9, height)
 		}
 		if s.rests() { // which editors and some players take badly
 			fit += fmt.Sprintf("tpad=stop=-1:stop_mode=clone,fps=30,trim=end=%f,", s.end.Seconds())
 		}
 		// All stretches must get the same parameter sets.
 		return encoding{
-			matroska.H264, "bt709", fit + "setsar=1,setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709",
+			matroska.H264, "bt709", fit + ffmpeg.AsHD,
 			"-chroma_sample_location left -c:v libx264 -preset superfast -crf 24 -bf 0 -level 4.2 -x264-params stitchable=1",
 		}
 	}
-}
-
-// fitted is the filters that turn a reel's pictures upright, and make them as large as a box holds.
-func fitted(r reel, width, height int, matrix string) string {
-	return strings.Repeat("transpose=clock,", int(r.turns)) +
-		fmt.Sprintf("scale=%d:%d:force_original_aspect_ratio=decrease:force_divisible_by=2:out_color_matrix=%s:out_range=tv", width, height, matrix)
 }
 
 func (r reel) file() []byte {

@@ -16,12 +16,15 @@ var ErrMissing = errors.New("this needs ffmpeg 5.1 or later, and there is none o
 
 // Program is an installed ffmpeg.
 type Program struct {
-	path   string
-	gentle bool
+	path, folder string
+	gentle       bool
 }
 
 // Gently has it run at the lowest priority, so that it holds up no relay.
-func (p Program) Gently() Program { return Program{p.path, true} }
+func (p Program) Gently() Program { return Program{p.path, p.folder, true} }
+
+// In has it run in a folder, whose name ffmpeg then cannot take for a pattern.
+func (p Program) In(folder string) Program { return Program{p.path, folder, p.gentle} }
 
 // Find looks on the PATH.
 func Find() (Program, error) {
@@ -39,7 +42,7 @@ func (p Program) Run(ctx context.Context, options []string, input io.ReadCloser,
 	defer kill()
 	command := exec.CommandContext(running, p.path, append([]string{"-hide_banner", "-nostdin", "-loglevel", "error"}, options...)...)
 	var complaints tail
-	command.Stderr = &complaints
+	command.Dir, command.Stderr = p.folder, &complaints
 	stdin, inErr := command.StdinPipe()
 	stdout, outErr := command.StdoutPipe()
 	if input != nil {

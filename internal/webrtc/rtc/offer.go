@@ -16,6 +16,8 @@ import (
 type Shape struct {
 	VideoSlots, AudioSlots int
 	Uplinks                []UplinkShape
+	// Dates asks for the capture time of sound.
+	Dates bool
 }
 
 // UplinkShape is one source that the client may send.
@@ -49,8 +51,8 @@ var (
 	offeredExtensions = Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportCC: 4, AudioLevel: 5, Origin: 6}
 )
 
-// copyID is that of an extension which only video slots have.
-const copyID = 7
+// The ids of an extension which only video slots have, and of one which only audio slots have.
+const copyID, captureTimeID = 7, 9
 
 // NewOffer makes an offer with fresh credentials.
 func NewOffer(identity *Identity, shape Shape) (*Offer, error) {
@@ -64,7 +66,9 @@ func NewOffer(identity *Identity, shape Shape) (*Offer, error) {
 		d.addSection(recvOnly, offeredFormats[:media.Opus])
 	}
 	for range shape.AudioSlots {
-		d.addSection(recvOnly, offeredFormats[media.Opus:])
+		if section := d.addSection(recvOnly, offeredFormats[media.Opus:]); shape.Dates {
+			section.Extensions.CaptureTime = captureTimeID
+		}
 	}
 	ssrcs := newSSRCSource(false)
 	for _, uplink := range shape.Uplinks {

@@ -1,4 +1,4 @@
-package ingest
+package rtmp
 
 import (
 	"bufio"
@@ -10,11 +10,11 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 )
 
-// rtmpMessage is a whole message. Its timestamp is in milliseconds.
-type rtmpMessage struct {
-	kind      message.Type
-	timestamp uint32
-	body      []byte
+// Message is a whole message. Its Timestamp is in milliseconds.
+type Message struct {
+	Kind      message.Type
+	Timestamp uint32
+	Body      []byte
 }
 
 // chunkReader joins RTMP's chunks into messages, as in section 5.3 of its specification. The library's takes only some of their forms.
@@ -38,20 +38,20 @@ func newChunkReader(from io.Reader) *chunkReader {
 	return &chunkReader{from: bufio.NewReader(from), size: 128, streams: map[uint32]*chunkStream{}}
 }
 
-func (r *chunkReader) next() (rtmpMessage, error) {
+func (r *chunkReader) next() (Message, error) {
 	const mostHeld = 64 << 20 // four of the largest
 	for r.held <= mostHeld {
 		s, err := r.header()
 		if err != nil {
-			return rtmpMessage{}, err
+			return Message{}, err
 		}
 		n, err := io.CopyN(&s.body, r.from, int64(min(r.size, s.length-uint32(s.body.Len()))))
 		r.held += int(n)
 		if err != nil || s.body.Len() == int(s.length) {
-			return rtmpMessage{s.kind, s.timestamp, r.take(s)}, err
+			return Message{s.kind, s.timestamp, r.take(s)}, err
 		}
 	}
-	return rtmpMessage{}, errors.New("too many RTMP messages are unfinished")
+	return Message{}, errors.New("too many RTMP messages are unfinished")
 }
 
 // take ends a stream's message.
@@ -121,20 +121,20 @@ func (r *chunkReader) skipRepeated(timestamp uint32) (err error) {
 	return err
 }
 
-// parts are the messages of an aggregate, which has them as FLV's tags (section 7.1.6).
-func (m rtmpMessage) parts() (parts []rtmpMessage, err error) {
+// Parts are the messages of an aggregate, which has them as FLV's tags (section 7.1.6).
+func (m Message) Parts() (parts []Message, err error) {
 	const head, tail = 11, 4
 	var offset uint32
-	for rest := m.body; len(rest) >= head; {
+	for rest := m.Body; len(rest) >= head; {
 		end, stamp := head+int(binary.BigEndian.Uint32(rest)&0xffffff), binary.BigEndian.Uint32(rest[4:])
 		if end > len(rest) {
 			return nil, errors.New("an RTMP aggregate is cut short")
 		}
 		stamp = stamp>>8 | stamp<<24
 		if parts == nil {
-			offset = m.timestamp - stamp
+			offset = m.Timestamp - stamp
 		}
-		parts = append(parts, rtmpMessage{message.Type(rest[0]), stamp + offset, rest[head:end]})
+		parts = append(parts, Message{message.Type(rest[0]), stamp + offset, rest[head:end]})
 		rest = rest[min(end+tail, len(rest)):]
 	}
 	return parts, nil

@@ -1,4 +1,4 @@
-package export
+package titles
 
 import (
 	"bytes"
@@ -17,14 +17,14 @@ import (
 	"golang.org/x/image/vector"
 )
 
-// typesetter draws names, in any script for which there is a font. Any goroutine may call it.
-type typesetter struct {
+// Typesetter draws names, in any script for which there is a font. Any goroutine may call it.
+type Typesetter struct {
 	mu    sync.Mutex
 	fonts *fontscan.FontMap
 }
 
 // shape gives a text's runs from left to right.
-func (t *typesetter) shape(name string, size int) (line shaping.Line) {
+func (t *Typesetter) shape(name string, size int) (line shaping.Line) {
 	if t.fonts == nil {
 		t.fonts = fontscan.NewFontMap(log.New(io.Discard, "", 0))
 		_ = t.fonts.UseSystemFonts("")                                  // for the scripts that the next lacks, if there are any
@@ -50,14 +50,14 @@ func widthOf(line shaping.Line) (width float32) {
 }
 
 // width is that of a name whose letters have a size.
-func (t *typesetter) width(name string, size int) int {
+func (t *Typesetter) width(name string, size int) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return int(widthOf(t.shape(name, size)))
 }
 
-// paint centres a name in an area, and shrinks it to fit.
-func (t *typesetter) paint(name string, size int, area image.Point) *image.Alpha {
+// Paint centres a name in an area, and shrinks it to fit.
+func (t *Typesetter) Paint(name string, size int, area image.Point) *image.Alpha {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	line := t.shape(name, size)

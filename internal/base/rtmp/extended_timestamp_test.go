@@ -1,4 +1,4 @@
-package ingest
+package rtmp
 
 import (
 	"bytes"
@@ -20,8 +20,8 @@ func TestLateMessagesOfGortmplibAreWhole(t *testing.T) {
 		if err := writer.Write(&rawmessage.Message{ChunkStreamID: 6, Type: 9, Timestamp: at, Body: body}); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := reader.next(); err != nil || !bytes.Equal(got.body, body) || got.timestamp != uint32(at.Milliseconds()) {
-			t.Fatalf("at %v it reads %q at %d ms: %v", at, got.body, got.timestamp, err)
+		if got, err := reader.next(); err != nil || !bytes.Equal(got.Body, body) || got.Timestamp != uint32(at.Milliseconds()) {
+			t.Fatalf("at %v it reads %q at %d ms: %v", at, got.Body, got.Timestamp, err)
 		}
 	}
 }
@@ -32,7 +32,7 @@ func TestZerosAreDataFromAnEncoderThatRepeatsNoTimestamp(t *testing.T) {
 	text, zeros := bytes.Repeat([]byte{'x'}, 128), make([]byte, 128)
 	first := []byte{6, 0xff, 0xff, 0xff, 0, 1, 128, 9, 0, 0, 0, 0, 2, 0, 0, 0}
 	wire := slices.Concat(first, text, []byte{later}, text, []byte{later}, zeros)
-	if got, err := newChunkReader(bytes.NewReader(wire)).next(); err != nil || !bytes.Equal(got.body, slices.Concat(text, text, zeros)) {
-		t.Errorf("it reads %q: %v", got.body, err)
+	if got, err := newChunkReader(bytes.NewReader(wire)).next(); err != nil || !bytes.Equal(got.Body, slices.Concat(text, text, zeros)) {
+		t.Errorf("it reads %q: %v", got.Body, err)
 	}
 }
