@@ -69,7 +69,7 @@ type Mutes map[protocol.SourceID][][2]time.Duration
 
 // Mutes is final only once the copy has every recorder's notes.
 func (m Manifest) Mutes(ledger Ledger) Mutes {
-	return m.withOffAir(m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings }))
+	return m.withOffAir(m.mutesBy(ledger, func(_ protocol.SourceID, _ []Matter, hearings []hearing) []hearing { return hearings }), m.directions())
 }
 
 // withheld is Mutes for a reader. Where the copy may lack a ruling's first note, as just after a heal, its date stands in for that.
@@ -91,10 +91,13 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 			}
 		}
 	}
+	dateOf := func(version uint64) (at time.Duration, mayLack bool) {
+		at = time.UnixMilli(int64(version)).Sub(time.UnixMilli(int64(ledger.Start)))
+		return at, at >= 0 && lacks.Within(Millis(at, at+rulingSpread+time.Millisecond)) != nil
+	}
 	dated := map[Matter][]hearing{}
 	for _, r := range ledger.historyOf(senders) {
-		at := time.UnixMilli(int64(r.Version)).Sub(time.UnixMilli(int64(ledger.Start)))
-		if at >= 0 && lacks.Within(Millis(at, at+rulingSpread+time.Millisecond)) != nil {
+		if at, mayLack := dateOf(r.Version); mayLack {
 			dated[r.Matter] = append(dated[r.Matter], hearing{r, at})
 		}
 	}
@@ -114,15 +117,15 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 			return hearings
 		})
 	}
-	muted := byDates(false)
-	for source, spans := range byDates(true) {
+	muted, directions := byDates(false), m.directions()
+	for source, spans := range m.withOffAir(byDates(true), withDated(directions, ledger.scenes(), dateOf)) {
 		for _, span := range spans {
 			for _, part := range Millis(span[0], span[1]).Within(lacks) {
 				muted[source] = append(muted[source], [2]time.Duration{time.Duration(part[0]) * time.Millisecond, time.Duration(part[1]) * time.Millisecond})
 			}
 		}
 	}
-	return m.withOffAir(muted)
+	return m.withOffAir(muted, directions)
 }
 
 // mutesBy takes a way to choose among the hearings on a source's matters of one topic.

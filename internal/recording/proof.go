@@ -18,6 +18,8 @@ type Ledger struct {
 	Retracted []protocol.ItemID
 	// History gives the rulings on some matters, oldest first. None is missing after one that it has.
 	History func([]Matter) []Ruled
+	// Scenes gives the last scene, and those before it that have stood during a recording. Some may be missing.
+	Scenes func() []Chosen
 	// Start is above the version of each ruling that was made before the recording, and of no other.
 	Start uint64
 	// Lacks are the stretches for which the copy may not have every recorder's notes.
@@ -47,6 +49,13 @@ func (l *Ledger) historyOf(matters []Matter) []Ruled {
 	return l.History(matters)
 }
 
+func (l *Ledger) scenes() []Chosen {
+	if l.Scenes == nil {
+		return nil
+	}
+	return l.Scenes()
+}
+
 // ProvenMutes are those parts of the Mutes that nothing can take back.
 func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	oldest := info.Started.Add(min(0, m.Windows().End()-ledger.Lasts))
@@ -67,18 +76,47 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 		}
 		return hearings
 	})
-	if info.Missing != nil { // scenes have no history, so any piece could have the note of a later one
-		return proven
+	directions := m.directions()
+	sure := sureScenes(firstsOf(directions), info, slices.DeleteFunc(ledger.scenes(), func(s Chosen) bool { return s.Version < since }))
+	if info.Missing == nil { // the notes alone show which scene stood
+		sure = append(sure, [2]time.Duration{-Forever, sureUntil(directions)})
 	}
-	until := sureUntil(m.directions())
-	for source, spans := range m.withOffAir(Mutes{}) {
+	for source, spans := range m.withOffAir(Mutes{}, directions) {
 		for _, span := range spans {
-			if span[0] < until {
-				proven[source] = append(proven[source], [2]time.Duration{span[0], min(span[1], until)})
+			for _, stood := range sure {
+				if from, to := max(span[0], stood[0]), min(span[1], stood[1]); from < to {
+					proven[source] = append(proven[source], [2]time.Duration{from, to})
+				}
 			}
 		}
 	}
 	return proven
+}
+
+// sureScenes has the span for which each noted scene surely stood, by a history of those that cannot have lapsed.
+func sureScenes(firsts []Direction, info Info, history []Chosen) (spans [][2]time.Duration) {
+	for i, d := range firsts {
+		place := slices.IndexFunc(history, func(s Chosen) bool { return s.Version == d.Version })
+		if place < 0 {
+			continue
+		}
+		next := Direction{at: Forever}
+		if i+1 < len(firsts) {
+			next = firsts[i+1]
+		}
+		end := next.at
+		if until := history[place].Until; until != 0 {
+			scene, replacement := Ruled{Version: d.Version, Stops: true}, Ruled{Version: until}
+			earliest := hearing{scene, d.at}.earliestEnd(info.Started, []Ruled{scene, replacement}, []hearing{{Ruled{Version: next.Version}, next.at}})
+			if next.Version != until {
+				end = min(end, earliest)
+			} else if gaps := info.Missing.Without(Before(earliest)); gaps != nil {
+				end = min(end, StartOf(gaps[0][0])-rulingSpread)
+			}
+		}
+		spans = append(spans, [2]time.Duration{d.at, end})
+	}
+	return spans
 }
 
 // sureUntil is when a scene may have lapsed, or been lost in a restore: a recorder begins under an older one, or goes back to one, and nobody notes it again.

@@ -27,6 +27,14 @@ type Direction struct {
 	at time.Duration
 }
 
+// Chosen is a scene in the ledger's history. Version and Pin are a Direction's.
+type Chosen struct {
+	Version uint64
+	Pin     []byte
+	// Until is the version of the ruling that has replaced it, or zero.
+	Until uint64
+}
+
 // Sample has no source.
 func (d *Direction) Sample() Sample {
 	text, _ := json.Marshal(d) // of plain data
@@ -53,18 +61,45 @@ func (m Manifest) directions() (all []Direction) {
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b Direction) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(all, byTime)
 	return all
 }
 
-// withOffAir adds the spans in which a scene left a source out, from when any recorder first knew of it.
-func (m Manifest) withOffAir(muted Mutes) Mutes {
-	var firsts []Direction
-	for _, d := range m.directions() {
+func byTime(a, b Direction) int { return cmp.Compare(a.at, b.at) }
+
+// firstsOf has each scene's first note, unless a later scene's came before that.
+func firstsOf(directions []Direction) (firsts []Direction) {
+	for _, d := range directions {
 		if len(firsts) == 0 || d.Version > firsts[len(firsts)-1].Version {
 			firsts = append(firsts, d)
 		}
 	}
+	return firsts
+}
+
+// withDated adds a note at the date of each change of scene whose own first note the copy may lack.
+func withDated(noted []Direction, scenes []Chosen, dateOf func(version uint64) (at time.Duration, mayLack bool)) []Direction {
+	directions, pins := slices.Clone(noted), map[uint64][]byte{}
+	for _, d := range directions {
+		pins[d.Version] = d.Pin
+	}
+	for _, s := range scenes {
+		pins[s.Version] = s.Pin
+	}
+	for _, s := range scenes {
+		for _, version := range []uint64{s.Version, s.Until} {
+			if at, mayLack := dateOf(version); mayLack {
+				directions = append(directions, Direction{Version: version, Pin: pins[version], at: at})
+			}
+		}
+	}
+	slices.SortStableFunc(directions, byTime)
+	return directions
+}
+
+// withOffAir adds the spans in which a scene left a source out, from when any recorder first knew of it.
+func (m Manifest) withOffAir(muted Mutes, directions []Direction) Mutes {
+	firsts := firstsOf(directions)
 	pins := make([]media.Pin, len(firsts))
 	for i, d := range firsts {
 		pins[i] = media.DecodePin(string(d.Pin))

@@ -107,6 +107,7 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"forgets a caption": forgetsACaption(false), "forgets a caption later": forgetsACaption(true),
 		"tells of an orphan": tellsOfAnOrphan, "hears of a relay later": hearsOfARelayLater,
 		"lists wrongly": listsWrongly, "refuses a condition": refusesACondition,
+		"forgets after a stop": forgetsWhatFollowedAStop, "forgets after lost recorders": forgetsWhatLostRecordersSentAfterAStop, "forgets off air": forgetsWhatWasOffAir,
 		"stays abandoned":           staysAbandonedThroughARestore,
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },

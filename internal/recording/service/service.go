@@ -285,8 +285,8 @@ func (s *Service) begin(meeting string, waiters []func()) {
 			wake(j.woken)
 		}
 		reach := s.reach.Load()
-		unbegun := reach.leads(s.Self, 1) && !s.Moderation.Noted(meeting, ruled.ID)             // the relay that was asked may have gone
-		if unbegun || reach.missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting)) > 0 { // as many as all recorders may be
+		unbegun := reach.leads(s.Self, 1) && !s.Moderation.Noted(meeting, ruled.ID)                                               // the relay that was asked may have gone
+		if unbegun || reach.missing() >= 2 && len(s.Moderation.RulingsOnSenders(meeting))+len(s.Moderation.Scenes(meeting)) > 0 { // as many as all recorders may be
 			j.witness()
 		}
 		return

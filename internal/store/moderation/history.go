@@ -11,12 +11,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 )
 
-// A register has only its last ruling. So a decision that replaces one on a sender, which may have stood during a
+// A register has only its last ruling. So a decision that replaces a scene, or one on a sender, which may have stood during a
 // recording, leaves a note of that. The two are committed together.
 
 // replaced is followed by the version, topic and effect of such a ruling, and a hash of its participant's name.
@@ -40,6 +41,37 @@ func (s *Store) draftOnSender(now mono.Time, w ledger.Write) (ledger.Draft, erro
 		d.Rulings = append(s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, key), Above: recorded.At}), d.Rulings...)
 	}
 	return d, err
+}
+
+// replacedSceneFormat has the versions of a scene and of what replaced it. The note's value is the scene's.
+const replacedSceneFormat = "%d until %d"
+
+func isScene(r ledger.Ruling) bool { return r.Yes && media.DecodePin(r.Value).IsScene() }
+
+// noteReplacedScene takes a write to the pin's register, and its version.
+func (s *Store) noteReplacedScene(now mono.Time, w ledger.Write, version ledger.Date) []ledger.Ruling {
+	recorded, old := s.ledger.Lookup(ledger.Question{Meeting: w.Meeting, Topic: ledger.Recording}), s.ledger.Lookup(w.Question)
+	if !isScene(old) || !recorded.Yes && recorded.At < old.At {
+		return nil
+	}
+	return s.noteWith(now, w, ledger.Write{Question: replaced.of(w.Meeting, fmt.Sprintf(replacedSceneFormat, old.At, version)), Value: old.Value})
+}
+
+// Scenes is recording.Ledger.Scenes.
+func (s *Store) Scenes(meeting string) (scenes []recording.Chosen) {
+	s.mu.Lock()
+	last := s.ledger.Lookup(pinOf(meeting))
+	s.mu.Unlock()
+	for text, note := range s.notes(replaced.of(meeting, "")) {
+		scene := recording.Chosen{Pin: []byte(note.Value)}
+		if _, err := fmt.Sscanf(text, replacedSceneFormat, &scene.Version, &scene.Until); err == nil && !note.Yes {
+			scenes = append(scenes, scene)
+		}
+	}
+	if isScene(last) && !slices.ContainsFunc(scenes, func(c recording.Chosen) bool { return c.Version >= uint64(last.At) }) { // or it has just been replaced
+		scenes = append(scenes, recording.Chosen{Version: uint64(last.At), Pin: []byte(last.Value)})
+	}
+	return scenes
 }
 
 const (

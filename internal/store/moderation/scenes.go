@@ -65,7 +65,7 @@ func (s *Store) draftPin(now mono.Time, w ledger.Write, r decision.Request) (led
 	case !staged && sets && len(older) > 0:
 		return ledger.Draft{}, fmt.Errorf("%w: no scene can be chosen until these relays are upgraded or taken out: %s", ErrInvalid, strings.Join(older, ", "))
 	}
-	var notes []ledger.Ruling
+	notes := s.noteReplacedScene(now, w, d.Version)
 	for _, participant := range append(scene.People, scene.From) {
 		if q := castingOf(w.Meeting, media.MarkOf(participant)); participant != "" {
 			notes = append(notes, ledger.Ruling{Question: q, Value: participant, At: max(d.Version, s.ledger.Lookup(q).At+1)})

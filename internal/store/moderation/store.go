@@ -184,7 +184,7 @@ func (s *Store) changed(r ledger.Ruling) {
 	if r.Topic == ledger.Recording || r.Topic == ledger.RecordingDeleted || r.Topic == ledger.Ended {
 		r.Participant = "" // it concerns everybody
 		s.tellRecorders(r.Meeting)
-	} else if mayStopSources(r.Topic) {
+	} else if mayStopSources(r.Topic) || r.Topic == ledger.Pinned {
 		s.tellRecorders(r.Meeting)
 	}
 	s.board.Touch(r.Meeting)
