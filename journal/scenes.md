@@ -26,7 +26,18 @@ Two things were not plain. A voice that is off air must not mask one on air, or 
 
 **The upgrade.** Refusing a scene beside an old relay was not enough: one can be rolled back, or be silent while the others restart. An old relay admits nobody until it has pulled the rulings, so its pulls get no answer while a scene stands.
 A relay in its first run after the upgrade also wants to have heard from every member. With the real old binary, a scene was refused, then taken, and the rolled-back relay stayed unready until it was cleared.
-Still open: an old relay that is no voter, and runs on beyond a partition while the leader restarts twice. And so many rolled back at once that they catch up from each other.
+Two cases escape that: an old relay that is no voter, and runs on beyond a partition while the leader restarts twice, and so many rolled back at once that they catch up from each other.
+Only code for old programs could close them, so the upgrade step excludes both. The first is from reading.
+
+The real binary of 0e3df26c was then tried beside this one, with Go clients, once each:
+
+| Rolled back under a scene | Seen |
+|---|---|
+| The only relay between two regions | It passed [the off-air mark](#what-was-sent-off-air) on. Beyond it the crew had all 100 frames of 4 s and the audience none, nor any older one when their sender came on air. |
+| One or two of six | They stayed unready for the 20 s until the scene was cleared. |
+| A whole region, three of six | They became ready, and a viewer heard 78 packets from off air. |
+
+An old relay takes the mark for an unknown codec, and ends the connection of a viewer who is due such a frame. That also happened just after a scene was cleared, from a cache. So the step waits 30 s, the longest that a frame is kept.
 
 ## What was sent off air
 
@@ -41,8 +52,25 @@ Caches outlast a scene. With a keyframe made 0.3 s before the change, viewers on
 If the crew asked for a keyframe just before, the next waits up to a second at the gate. `scenarios/faults/panels.yaml` had every panel on every screen within 671 ms on three seeds.
 [A still screen](bug-a-still-screen-brings-its-past.md) needed a rule of its own.
 
-What a recorder beyond a partition took is erased, as muted speech is. Scenes have no history to check the notes against, so it stays stored if a piece is missing, or if the notes look like a lapse or a restore.
-A recorder that began beyond the partition, and never heard of that very scene, looks the same. So the seeded test does not ask for this erasure, and one scripted test does.
+## What a recorder took off air
+
+A recorder beyond a partition goes on under the older scene. What it took is withheld and erased, as muted speech is. Reading suggested that some stayed stored, so each case got a test (`internal/e2e/event/erased_scenes_test.go`):
+
+| Case | Sounds played | Stored | Fix |
+|---|---|---|---|
+| The scene is chosen on a side with no recorder | 300 of 300 | All | A relay there begins to record, as for a mute. |
+| The piece that says whose a source is gets lost | 300 of 300 | All | That is noted again at each scene, with its version, or a merge drops it as a repeat. |
+| Any other piece is lost | None | All | A history of scenes |
+| A recorder begins beyond the partition, and never hears of that very scene | None | All | The same. Its notes look like a restore's. |
+| Speech after a stop: on disks after a crash, and in the bucket, also with its recorders' disks lost | None | None | None needed |
+
+The guess was that nothing was played. The seeded test had found neither of the first two.
+
+A decision that replaces a scene leaves a note of it, with both versions. So no gap in the history, as an earlier release's leader leaves, can stretch a scene. A scene that the history lacks is erased by the recorders' notes alone, as before.
+While a copy may lack a scene's first note, its date withholds within the stretches that are named.
+
+Three limits are as for a mute. What may follow a later scene in a missing piece stays stored. So does what followed the stop of a recording that 0e3df26c started, since that stop may have been refused.
+And if every copy loses the only piece with a scene's first note, the far side's speech is played from that piece's end to the next note. Those are from reading.
 
 ## Speed
 
