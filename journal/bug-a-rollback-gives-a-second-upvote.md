@@ -22,8 +22,17 @@ Two things had ruled that out before:
 
 **Cost.** In a rollback, this release's questions read `closed`, answered or not, and cannot be marked. That release's API acknowledges a `set_state` with no `version`, which shows only after the next upgrade. A host can no longer upvote a pending question.
 
-**Limit.** If hosts approve one question in both releases before either hears of the other, a voter who reaches both in that time counts twice.
+**Opened on both sides.** A seal comes too late if hosts approve one question in both releases before either hears of the other. Whoever voted on both counted twice, and so it was with two keys during a rotation.
+So a keyed vote now has an **alias**: the voter's plain name, encrypted under the key. A relay that sees an item opened in two ways pairs its votes, and takes the older of each pair back (`mergeVoters`).
+
+| Not chosen | Why |
+|---|---|
+| Pair them at each reading | The total would rise again when the key is retired, and differ between releases. |
+| Derive the keyed name from the plain one, with no alias | Release fc06ac9b would name the same person otherwise, so each upgrade would give a second vote. |
+| Key an item only once every relay has its seal | One dead relay would stop votes, or have disks show them. |
+
+That costs 8 bytes a vote. The record that mends a pair shows a disk's reader that the two names are one person's. Votes that fc06ac9b took have no alias, and are not paired.
 
 **Tried** with the real binary on three relays: upgrade, one relay back, all back, and upgrade again, with the same person voting at each step. All six items kept a total of 1: a question from before, a new one, one approved in each release, a poll and a reopened poll.
 
-**Tests.** `TestAnItemWithKeyedVotersIsClosedToTheLastReleaseAlone` and `TestAPendingQuestionGetsItsKeyFromItsApproval`.
+**Tests.** `TestAnItemWithKeyedVotersIsClosedToTheLastReleaseAlone`, `TestAPendingQuestionGetsItsKeyFromItsApproval` and `TestAQuestionThatIsApprovedOnBothSidesCountsAVoterOnce`.

@@ -3,6 +3,7 @@ package activity
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -169,7 +170,7 @@ func (r *room) tellNews(counting bool) {
 	for _, v := range news.Votes {
 		if p := voters[v.Voter]; p != nil {
 			begun := slices.DeleteFunc(slices.Clone(p.members), func(m *Member) bool { return !m.begun })
-			r.tellVotes([]board.Vote{v}, begun)
+			r.tellVotes(slices.DeleteFunc(r.votesUnder(maps.Values(p.voters)), func(own board.Vote) bool { return own.Target != v.Target }), begun)
 		}
 	}
 }

@@ -217,12 +217,11 @@ func (r *room) vote(q *request) *refusal {
 	if why != nil {
 		return cmp.Or(r.gateRunning(), why)
 	}
-	var standing board.Vote
 	key, held := r.node.findKey(p.Key)
-	voter := roll{cmp.Or(p.Born, q.who.Meeting.Generation), key}.voter(&q.who)
+	standing := roll{cmp.Or(p.Born, q.who.Meeting.Generation), key}.blank(&q.who)
 	own := r.votesOf(&q.who)
 	if i := slices.IndexFunc(own, func(v board.Vote) bool { return v.Target == q.Target }); i >= 0 {
-		standing, voter = own[i], own[i].Voter
+		standing = own[i]
 	}
 	stamp, why := r.stamp(q, standing.Stamp)
 	// With a higher version the same choice is a new vote, since it beats any that this relay has missed.
@@ -246,7 +245,7 @@ func (r *room) vote(q *request) *refusal {
 	if why := cmp.Or(r.hasRoom(useVote), r.spend(q, useVote)); why != nil {
 		return why
 	}
-	r.write(q, &board.Record{At: stamp.At, Votes: []board.Vote{{Stamp: stamp, Target: q.Target, Voter: voter, Choice: uint8(q.Choice)}}})
+	r.write(q, &board.Record{At: stamp.At, Votes: []board.Vote{{Stamp: stamp, Target: q.Target, Voter: standing.Voter, Choice: uint8(q.Choice), Alias: standing.Alias}}})
 	return nil
 }
 

@@ -195,7 +195,7 @@ func (r *room) write(q *request, change *board.Record) {
 	r.board.Apply(change)
 	r.tellSoon()
 	b, by := &r.batch, r.node.now
-	if len(b.Votes) == recordVotes || len(b.Posts)+len(b.Marks)+len(b.Rulings)+len(b.Lost) == recordRest {
+	if len(b.Votes) >= recordVotes || len(b.Posts)+len(b.Marks)+len(b.Rulings)+len(b.Lost) == recordRest {
 		r.commit()
 	}
 	if len(change.Votes) > 0 {

@@ -194,6 +194,9 @@ func (r *room) advance() mono.Time {
 	if r.rejudges {
 		r.rebuild(new(board.Record))
 	}
+	if r.current {
+		r.mergeVoters()
+	}
 	next := min(r.serveWaiting(), r.save())
 	if !r.current {
 		return min(next, r.node.now.Add(lookEvery))

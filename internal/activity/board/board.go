@@ -41,6 +41,7 @@ type Board struct {
 
 	changed, recounted ordered.Map[*entry, struct{}]
 	voted              []Vote
+	disputed           bool // TakeDisputed has something new
 }
 
 // entry is an item, or what has been said of one that has not come.
@@ -50,8 +51,10 @@ type entry struct {
 	late    bool // it was overtaken
 	blanked bool
 	lost    bool // nothing waits for it to come
-	mark    Mark
-	totals  [1 + protocol.MaxOptions]int32 // by choice
+	// opened says that a record has let it take votes, and disputed that two such name different keys.
+	opened, disputed bool
+	mark             Mark
+	totals           [1 + protocol.MaxOptions]int32 // by choice
 }
 
 // list has the shown entries of one kind.
@@ -115,7 +118,7 @@ func (e *entry) deleted() bool { return e.mark.State == protocol.ItemDeleted || 
 func (b *Board) post(p Post) {
 	e := b.entry(p.ID)
 	b.earliest = min(cmp.Or(b.earliest, p.At), p.At)
-	p.Key = b.nameKey(e, p.Key)
+	p.Key = b.nameKey(e, p.Key, p.State != protocol.ItemPending)
 	if !e.posted() {
 		e.Post, e.blanked, b.held = p, p.blank(), append(b.held, e)
 		if !e.deleted() {
@@ -143,7 +146,12 @@ func (b *Board) post(p Post) {
 }
 
 // nameKey returns the key that stands for an item.
-func (b *Board) nameKey(e *entry, key KeyID) KeyID {
+func (b *Board) nameKey(e *entry, key KeyID, opens bool) KeyID {
+	opens = opens || key != 0
+	if opens && e.opened && key != e.Key {
+		e.disputed, b.disputed = true, true
+	}
+	e.opened = e.opened || opens
 	if key != 0 && !slices.Contains(b.keys, key) {
 		b.keys = append(b.keys, key)
 	}
@@ -165,11 +173,11 @@ func (b *Board) vote(v Vote) {
 		b.ballots[v.Voter] = own
 	}
 	old := own[i]
-	if cmp.Or(v.compare(old.Stamp), cmp.Compare(v.Choice, old.Choice)) <= 0 {
+	if old.Target != 0 && v.Compare(old) <= 0 {
 		return
 	}
 	own[i] = v
-	b.voted = append(b.voted, v)
+	b.voted, b.disputed = append(b.voted, v), b.disputed || e.disputed
 	if v.Choice != old.Choice {
 		e.totals[old.Choice]--
 		e.totals[v.Choice]++
@@ -183,7 +191,7 @@ func (m Mark) replaces(old Mark) bool {
 
 func (b *Board) setMark(m Mark) {
 	e := b.entry(m.Target)
-	b.nameKey(e, m.Key)
+	b.nameKey(e, m.Key, m.State == protocol.ItemOpen || m.State == protocol.ItemAnswered)
 	if !m.replaces(e.mark) {
 		return
 	}
@@ -299,3 +307,20 @@ func (b *Board) Keys() []KeyID { return b.keys }
 
 // Votes are those of one person that stand. The caller must not change them.
 func (b *Board) Votes(voter Voter) []Vote { return b.ballots[voter] }
+
+// TakeDisputed gives the votes on items that were opened under two keys, or with and without one, if those have changed.
+// One person may have two of them.
+func (b *Board) TakeDisputed() (votes []Vote) {
+	if !b.disputed {
+		return nil
+	}
+	b.disputed = false
+	for _, own := range b.ballots {
+		for _, v := range own {
+			if b.entries[v.Target].disputed {
+				votes = append(votes, v)
+			}
+		}
+	}
+	return votes
+}

@@ -28,7 +28,7 @@ func randomRecord(random *rand.Rand) *Record {
 	case 4:
 		r.Rulings = []Ruling{Ruling{}.Amended(Amendment{protocol.Rules{Approval: flip(), SlowSeconds: random.IntN(3)}, &protocol.Rules{Approval: flip()}}, stamp)}
 	default:
-		r.Votes = []Vote{{stamp, id, Voter(random.IntN(3)), uint8(random.IntN(2))}}
+		r.Votes = []Vote{{stamp, id, Voter(random.IntN(3)), uint8(random.IntN(2)), 0}}
 	}
 	return r
 }
@@ -60,7 +60,7 @@ func TestTheFirstFormatOpens(t *testing.T) {
 			Place: protocol.Place{ID: 5, At: 8}, Kind: protocol.Poll, Participant: "p", Name: "n", Anonymous: true, Text: "t",
 			Options: []string{"a", "b"}, Language: "en", Backstage: true, State: protocol.ItemPending,
 		}, protocol.Place{ID: 4, At: 3}, false, 0, 0}},
-		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2}, {Stamp{9, 9}, 5, 3, 0}},
+		Votes:   []Vote{{Stamp{6, 7}, 5, 1, 2, 0}, {Stamp{9, 9}, 5, 3, 0, 0}},
 		Marks:   []Mark{{Stamp{6, 7}, 5, protocol.ItemClosed, 0}},
 		Rulings: []Ruling{{Stamp{6, 7}, protocol.Rules{StageChat: true, SlowSeconds: 30, Approval: true, NamedOnly: true}, [...]Stamp{{6, 7}, {6, 7}, {6, 7}, {6, 7}}}},
 	}

@@ -3,6 +3,7 @@ package board
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
@@ -40,6 +41,13 @@ type Vote struct {
 	Target protocol.ItemID
 	Voter  Voter
 	Choice uint8
+	// Alias is the plain name of a keyed Voter, encrypted under that key, or zero.
+	Alias uint64
+}
+
+// Compare orders one person's votes on one item. The highest stands.
+func (v Vote) Compare(w Vote) int {
+	return cmp.Or(v.compare(w.Stamp), cmp.Compare(v.Choice, w.Choice), cmp.Compare(v.Voter, w.Voter))
 }
 
 // Mark is a host's change to an item.
@@ -75,7 +83,8 @@ func stampOf(f *tagged.Fields) Stamp { return Stamp{f.Uint(1), f.Uint(2)} }
 
 // Encode gives the bytes that relays exchange and save. Votes are most of them, so those are packed.
 func (r *Record) Encode() []byte {
-	var votes pack.Writer
+	var votes, aliases pack.Writer
+	aliased := slices.ContainsFunc(r.Votes, func(v Vote) bool { return v.Alias != 0 })
 	for i, v := range r.Votes {
 		if i > 0 && v.Target == r.Votes[i-1].Target {
 			votes = votes.Byte(v.Choice | sameTarget)
@@ -83,6 +92,9 @@ func (r *Record) Encode() []byte {
 			votes = votes.Byte(v.Choice).Uint64(uint64(v.Target))
 		}
 		votes = votes.Uint64(uint64(v.Voter)).Uint(r.At - v.At).Int(int64(v.At - v.Version))
+		if aliased {
+			aliases = aliases.Uint64(v.Alias)
+		}
 	}
 	w := tagged.Writer(nil).Uint(1, r.At).Uint(2, r.Erased).Bytes(3, votes)
 	for _, p := range r.Posts {
@@ -104,7 +116,7 @@ func (r *Record) Encode() []byte {
 	for _, id := range r.Lost {
 		lost = lost.Uint64(uint64(id))
 	}
-	return w.Uint(7, r.Asked).Bytes(8, lost)
+	return w.Uint(7, r.Asked).Bytes(8, lost).Bytes(9, aliases)
 }
 
 // DateOf is the At of an encoded Record.
@@ -118,13 +130,14 @@ func Decode(record []byte) *Record {
 	f, _ := tagged.Parse(record)
 	r := &Record{At: f.Uint(1), Erased: f.Uint(2), Asked: f.Uint(7)}
 	var v Vote
+	aliases := pack.NewReader(f.Bytes(9))
 	for votes := pack.NewReader(f.Bytes(3)); votes.More(); {
 		choice := votes.Byte()
 		if choice&sameTarget == 0 {
 			v.Target = protocol.ItemID(votes.Uint64())
 		}
 		v.Choice, v.Voter, v.At = choice&^sameTarget, Voter(votes.Uint64()), r.At-votes.Uint()
-		v.Version = v.At - uint64(votes.Int())
+		v.Version, v.Alias = v.At-uint64(votes.Int()), aliases.Uint64()
 		if votes.OK() && v.Choice <= protocol.MaxOptions {
 			r.Votes = append(r.Votes, v)
 		}
