@@ -71,7 +71,7 @@ A check from outside, on real processes, found three faults that no seed had dra
 
 ## Cost
 
-With three voters, one silent and a second restarted within 10 s, nothing is decided until the first is back. [A fence](fencing-a-dead-voter.md) ends that if the first one's process has died, and no rule is safe otherwise.
+With three voters, one silent and a second [crashed within 10 s](bug-a-crash-beside-a-silent-voter.md), nothing is decided until the first is back.
 
 A recording's history has a note for each mute, removal or role that stood during it and was replaced. At each start, stop or deletion, the leader marks those that overlap no recording, give or take two days. They count for 90 days more, and then lapse.
 A recording is out of the reckoning once its deletion is committed, or its expiry has stood for 90 days. An expiry alone is no proof, since a relay with a longer `keep_days` takes it back.

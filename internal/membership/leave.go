@@ -77,8 +77,11 @@ func (n *Node) depart(now mono.Time) {
 		return
 	}
 	d.over = hopeless || now.Sub(d.movedAt) >= logPatience
+	if !d.over {
+		return
+	}
+	n.log.Retire(n.reaches)
 	switch {
-	case !d.over:
 	case stage > cluster.Leaving:
 		n.config.Log.Info("has left the cluster")
 	case !n.expectedBack():

@@ -30,4 +30,5 @@ func (r *Relay) depart(forGood bool) {
 			return isClosed(drained)
 		},
 	})
+	r.moderation.Retire()
 }

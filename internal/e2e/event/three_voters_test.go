@@ -1,12 +1,14 @@
 package event
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -42,4 +44,40 @@ func TestDecisionsGoOnIfOneOfThreeVotersRestartsSoonAfterAnothersDeath(t *testin
 			})
 		}
 	}
+}
+
+// restartBesideSilence restarts one of three voters 3 s after another's machine has stopped, and asks the third for a decision.
+func restartBesideSilence(t *testing.T, first int, stop func(w *world, name string)) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		name := func(i int) string { return fmt.Sprint("east-", 1+(first+i)%3) }
+		w := &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}), t}
+		w.startLed()
+		time.Sleep(10 * time.Second)
+		w.Silence(name(0))
+		time.Sleep(3 * time.Second)
+		stop(w, name(1))
+		w.Restart(name(1))
+		time.Sleep(5 * time.Second)
+		w.api(name(2), "DELETE /attendees/bo", "", http.StatusAccepted)
+		time.Sleep(20 * time.Second) // the log of members replaces the silent one
+		w.Crash(name(1))
+		w.Restart(name(1))
+		time.Sleep(5 * time.Second)
+		w.api(name(2), "DELETE /attendees/cy", "", http.StatusAccepted)
+	})
+}
+
+func TestDecisionsGoOnIfOneOfThreeVotersIsRestartedBesideASilentOne(t *testing.T) {
+	t.Parallel()
+	for first := range 3 {
+		restartBesideSilence(t, first, func(w *world, name string) {
+			signalled, cancel := context.WithCancel(w.t.Context())
+			cancel()
+			w.ok(w.Relays[name].Run(signalled))
+		})
+	}
+}
+
+func TestDecisionsGoOnIfOneOfThreeVotersCrashesBesideASilentOne(t *testing.T) {
+	known.Bug(t, "bug-a-crash-beside-a-silent-voter", "503", func(t *testing.T) { restartBesideSilence(t, 0, (*world).Crash) })
 }

@@ -50,6 +50,9 @@ func (n *Node) whenSaved(now mono.Time, task func(mono.Time)) bool {
 		return false
 	default:
 		d.waiting = append(d.waiting, task)
+		if !d.dirty { // no other save may follow
+			d.covered = len(d.waiting)
+		}
 	}
 	return true
 }

@@ -138,6 +138,9 @@ func TestTheChecksNoticeVotersThatDoNotRecover(t *testing.T) {
 		if _, err := storms["three voters, a bad disk"].run(seed, omitsRecovery); err != nil {
 			failed++
 		}
+		if (storm{3, 3, 1, false, true}).movingCuts(seed, omitsRecovery) != nil {
+			failed++
+		}
 	}
 	t.Log(failed, "runs fail")
 	if failed == 0 {

@@ -7,6 +7,7 @@
 //   - Each recovery gives it a higher incarnation. Every message carries those of all voters, and a voter that
 //     hears of a new one forgets the votes and acknowledgements that it has counted.
 //   - Voters that are dead can be fenced, so that a recovery need not wait for them (fence.go).
+//   - One of three that stops in order leaves a will with another, and then needs only that one (retire.go).
 //   - No Raft message or answer to a recovery leaves before all that it reflects is on disk.
 //   - So no commit is lost while fewer than half of the voters have an old or empty disk at once.
 //     If all restart and one stays away, only one of those may be an old disk that passes for Kept.
@@ -56,6 +57,8 @@ type Node struct {
 
 	incarnation uint64
 	fences      map[cluster.RelayID]fence
+	wills       map[cluster.RelayID]will
+	retired     bool
 	recovery    *recovery     // nil unless one is under way
 	raft        *raft.RawNode // nil unless this relay is a voter that has recovered
 	storage     *tailed       // its
@@ -76,12 +79,13 @@ const (
 const (
 	kindCall    = iota // package rpc's; the question is an incarnation or zero, and the answer a replica
 	kindVersion        // the sender's Version, and whether it wants the receiver's
-	kindRaft           // the log's generation and id, the voters' incarnations, and a message
+	kindRaft           // a header, and a message
+	kindWill           // a header, and the sender's will
 )
 
 // New starts a node from the frame that was last saved. That may be nil, or old.
 func New(config Config, frame []byte) (*Node, error) {
-	n := &Node{config: config, fences: map[cluster.RelayID]fence{}, gossip: gossip{versions: map[cluster.RelayID]Version{}}}
+	n := &Node{config: config, fences: map[cluster.RelayID]fence{}, wills: map[cluster.RelayID]will{}, gossip: gossip{versions: map[cluster.RelayID]Version{}}}
 	n.endpoint = rpc.New(func(to cluster.RelayID, datagram []byte) { config.Send(to, append([]byte{kindCall}, datagram...)) }, n.answer)
 	err := n.load(frame)
 	n.agreed = n.log.snapshot
@@ -123,6 +127,8 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveVersion(now, from, &r)
 	case kindRaft:
 		n.receiveRaft(now, from, &r)
+	case kindWill:
+		n.receiveWill(now, from, &r)
 	}
 }
 

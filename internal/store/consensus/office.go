@@ -23,7 +23,7 @@ func (n *Node) LastIndex() uint64 { return n.log.lastIndex() }
 func (n *Node) Suspect(now mono.Time) {
 	if leader := n.Leader(); leader != 0 && leader != n.config.Self {
 		_ = n.raft.ForgetLeader() // a follower always can
-		n.campaignInTurn(now)
+		n.backEarlierCampaign(now)
 		n.timers.hurried = hurriedTries
 		n.takeReady(now)
 	}

@@ -29,10 +29,13 @@ var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 type timers struct {
 	beatAt, campaignAt mono.Time
+	stoodAt            mono.Time
 	leader             cluster.RelayID
 	ledSince           mono.Time
 	heardAt            map[cluster.RelayID]mono.Time
-	hurried            int // campaigns to come
+	hurried            int             // campaigns to come
+	unanswered         *raftpb.Message // the last pre-vote that was ignored
+	unansweredAt       mono.Time
 }
 
 // Leader is the relay that this voter follows, or itself, or zero.
@@ -77,7 +80,7 @@ func (n *Node) startRaft(now mono.Time) {
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 64, // and one entry to a message
 	})
-	n.timers.leader = 0
+	n.timers.leader, n.timers.unanswered = 0, nil
 	n.putOffCampaign(now)
 }
 
@@ -125,6 +128,7 @@ func (n *Node) runTimers(now mono.Time) mono.Time {
 		return t.campaignAt
 	default:
 		n.putOffCampaign(now)
+		t.stoodAt = now
 		_ = n.raft.Campaign() // it is tried again
 	}
 	n.takeReady(now)
@@ -141,8 +145,18 @@ func (n *Node) hearsMost(now mono.Time) bool {
 	return heard > len(n.log.snapshot.Voters)/2
 }
 
+// header names the log, and the voters' incarnations.
+func (n *Node) header(kind byte) pack.Writer {
+	return n.log.incarnations.append(pack.Writer{kind}.Uint(n.log.snapshot.Generation).Uint(n.log.snapshot.Log))
+}
+
+func readHeader(r *pack.Reader) (Version, incarnations) {
+	return Version{Generation: r.Uint(), Log: r.Uint()}, readIncarnations(r)
+}
+
 func (n *Node) receiveRaft(now mono.Time, from cluster.RelayID, r *pack.Reader) {
-	of, theirs, m := Version{Generation: r.Uint(), Log: r.Uint()}, readIncarnations(r), new(raftpb.Message)
+	of, theirs := readHeader(r)
+	m := new(raftpb.Message)
 	if !r.OK() || proto.Unmarshal(r.Rest(), m) != nil || m.GetFrom() != uint64(from) {
 		return
 	}
@@ -163,13 +177,20 @@ func (n *Node) receiveRaft(now mono.Time, from cluster.RelayID, r *pack.Reader) 
 		n.timers.heardAt = map[cluster.RelayID]mono.Time{}
 	}
 	n.timers.heardAt[from] = now
-	if n.ignores(now, m) {
+	if ignored := n.ignores(now, m); m.GetType() == raftpb.MsgPreVote && (ignored || !n.givesWay(now, m)) {
+		n.timers.unanswered, n.timers.unansweredAt = m, now
+		return
+	} else if ignored {
 		return
 	}
 	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat {
 		n.noteFences(m.GetTerm(), theirs)
 	}
-	_ = n.raft.Step(m) // it refuses what no voter should send
+	canvassed := n.raft.BasicStatus().RaftState == raft.StatePreCandidate
+	_ = n.raft.Step(m)                                                                      // it refuses what no voter should send
+	if t := &n.timers; canvassed && n.raft.BasicStatus().RaftState == raft.StateCandidate { // the vote gets as long as the pre-vote had
+		t.campaignAt = t.campaignAt.Add(now.Sub(t.stoodAt))
+	}
 	if from == n.Leader() || m.GetType() == raftpb.MsgVote && n.raft.BasicStatus().GetVote() == m.GetFrom() {
 		n.putOffCampaign(now)
 	}
@@ -192,7 +213,7 @@ func (n *Node) ignores(now mono.Time, m *raftpb.Message) bool {
 
 func (n *Node) sendRaft(now mono.Time, m *raftpb.Message) {
 	body, _ := proto.Marshal(m) // it is plain data
-	datagram := n.log.incarnations.append(pack.Writer{kindRaft}.Uint(n.log.snapshot.Generation).Uint(n.log.snapshot.Log)).Fixed(body)
+	datagram := n.header(kindRaft).Fixed(body)
 	n.whenSaved(now, func(mono.Time) {
 		n.config.Send(cluster.RelayID(m.GetTo()), datagram)
 		if n.config.Busy && len(m.GetEntries()) > 0 {

@@ -18,7 +18,7 @@ import (
 //
 // Each time it needs a majority without itself that has recovered, or else all the others, or else so many whole disks
 // that any majority has two, of which one may have been rolled back. Or else those that it lacks are fenced (fence.go).
-// That goes for every configuration in that log, since any of them may be in force.
+// That goes for every configuration in that log, since any of them may be in force. One that has left a will needs only its holder (retire.go).
 
 const (
 	// patience is how long another relay may be silent at first.
@@ -32,11 +32,12 @@ type testimony struct {
 	replica
 	recovered, whole bool
 	fences           incarnations // that are settled
+	will             will         // the asker's
 }
 
 // pack adds a checksum, since a relay that restarts may answer one question twice, and the pieces can then be mixed.
 func (t *testimony) pack() rpc.Packed {
-	text := t.fences.append(t.append(nil).Bool(t.recovered).Bool(t.whole))
+	text := t.will.append(t.fences.append(t.append(nil).Bool(t.recovered).Bool(t.whole)))
 	return rpc.Pack(pack.Writer{}.Uint32(crc32.ChecksumIEEE(text)).Fixed(text))
 }
 
@@ -51,6 +52,9 @@ func unpackTestimony(answer rpc.Packed) *testimony {
 	if r.More() {
 		t.fences = readIncarnations(&r)
 	}
+	if r.More() {
+		t.will = readWill(&r)
+	}
 	if !r.OK() {
 		return nil
 	}
@@ -61,37 +65,39 @@ func unpackTestimony(answer rpc.Packed) *testimony {
 type recovery struct {
 	began       mono.Time
 	incarnation uint64 // zero in the first
+	succeeds    uint64 // the highest incarnation that the first has shown
 	heard       map[cluster.RelayID]*testimony
 	askAt       map[cluster.RelayID]mono.Time
 }
 
-func newRecovery(now mono.Time, incarnation uint64) *recovery {
-	return &recovery{now, incarnation, map[cluster.RelayID]*testimony{}, map[cluster.RelayID]mono.Time{}}
+func newRecovery(now mono.Time, incarnation, succeeds uint64) *recovery {
+	return &recovery{now, incarnation, succeeds, map[cluster.RelayID]*testimony{}, map[cluster.RelayID]mono.Time{}}
 }
 
 // recover returns when it must next be called.
 func (n *Node) recover(now mono.Time) mono.Time {
-	if !n.votes() || n.raft != nil {
+	if !n.votes() || n.raft != nil || n.retired {
 		n.recovery = nil
 		return mono.Never
 	}
 	if n.recovery == nil {
-		n.recovery = newRecovery(now, 0)
+		n.recovery = newRecovery(now, 0, 0)
 	}
 	self, best := n.config.Self, n.bestLog()
-	if n.omits != omitsRecovery && slices.ContainsFunc(best.configurations(), n.lacksWitnesses) {
+	if n.omits != omitsRecovery && slices.ContainsFunc(best.configurations(), n.lacksWitnesses) && !n.meetsWill(best) {
 		return n.askVoters(now, slices.Concat(best.configurations()...))
 	}
 	if n.recovery.incarnation == 0 {
 		n.incarnation = max(n.log.incarnations[self]+1, n.log.snapshot.Index<<indexShift)
-		n.recovery = newRecovery(now, n.incarnation)
+		n.recovery = newRecovery(now, n.incarnation, n.log.incarnations[self])
 		n.learn(now, incarnations{self: n.incarnation})
 		return n.recover(now)
 	}
 	n.log.entries, n.log.vote = best.entries, uint64(self)
 	for _, witness := range n.recovery.heard {
-		n.log.raiseTerm(witness.term, self)
+		n.log.raiseTerm(max(witness.term, witness.will.term), self)
 	}
+	clear(n.wills)
 	near := now.Sub(n.recovery.began) < electionTimeout/4 // so an election's two round trips fit a hurried wait
 	n.recovery, n.disk.dirty, n.disk.whole = nil, true, true
 	n.startRaft(now)
@@ -192,7 +198,7 @@ func (n *Node) answer(now mono.Time, call rpc.Call, question []byte) {
 	if version.sameLog(n.log.snapshot.Version) {
 		n.learn(now, incarnations{call.Peer: incarnation})
 	}
-	answer := (&testimony{n.log, n.raft != nil, n.disk.whole, n.settledFences()}).pack()
+	answer := (&testimony{n.log, n.raft != nil, n.disk.whole, n.settledFences(), n.willOf(call.Peer)}).pack()
 	send := func(now mono.Time) { n.endpoint.Answer(now, call, answer) }
 	if incarnation == 0 && n.agreed.Version == n.log.snapshot.Version {
 		send(now)

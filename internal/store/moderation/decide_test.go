@@ -191,9 +191,14 @@ func TestALeaderThatIsBelowTheFloorFetchesBeforeItDecides(t *testing.T) {
 	behind.start()
 	w.run(5 * time.Second)
 	w.leader().crash()
+	noPulls := w.lose
+	w.lose = func(from, to *relay, datagram []byte) bool { // so no other can win
+		return from != behind && to != behind || noPulls(from, to, datagram)
+	}
 	if w.run(3 * time.Second); w.leader() != behind {
 		t.Fatal("it does not lead")
 	}
+	w.lose = noPulls
 	for _, want := range []error{ErrUnavailable, ErrChanged} {
 		var got error
 		if err := behind.store.Submit(stale, func(o Outcome) { got = o.Err }); err != nil {

@@ -45,6 +45,9 @@ func (s *Store) Deciding() decision.Status {
 // Drain has another voter take the lead.
 func (s *Store) Drain() { s.do(func(mono.Time) { s.decisions.Drain() }) }
 
+// Retire is decision.Node's.
+func (s *Store) Retire() { s.do(s.decisions.Retire) }
+
 // HandedOver is ledger.Node's, as of the turn after the last call. A voter hands nothing over while the log needs it.
 func (s *Store) HandedOver() bool {
 	s.do(func(mono.Time) { s.handedOver.Store(!s.decisions.Status().Needed && s.ledger.HandedOver()) })

@@ -161,6 +161,13 @@ func (n *Node) found(now mono.Time) {
 // Drain has this relay give the lead to another voter, now and from now on.
 func (n *Node) Drain() { n.draining, n.lookedAt = true, min(n.lookedAt, 1) }
 
+// Retire ends this relay's vote, as it stops.
+func (n *Node) Retire(now mono.Time) {
+	n.view = n.config.View()
+	n.log.Retire(n.reaches)
+	n.follow(now)
+}
+
 // Status is a relay's place in the log.
 type Status struct {
 	Votes, Leads bool
