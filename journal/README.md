@@ -139,7 +139,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Activity](activity.md) | Questions, polls, chat and captions are streams that every relay folds. Keepers confirm, and a lot draws who writes an anonymous question. |
 | [The gate](the-gate.md) | A relay that is out of touch takes no post or vote, and clients keep them waiting. It replaces the census, and the carrying of posts. |
 | [Committing decisions](committing-decisions.md) | Raft commits each ruling before it takes effect, and the ledger stores it. A request counts in one term, and a lost entry cost more than batching saved. |
-| [Fencing a dead voter](fencing-a-dead-voter.md) | The living void its incarnation, so that one of them can restart. Only a closed port sets that off, since silence would trade one stall for another. |
+| [Fencing a dead voter](fencing-a-dead-voter.md) | The living void its incarnation, so that one of them can restart. Only a closed port sets that off, since silence would trade one stall for another. A voter that stops in order leaves a will instead. |
 | [Recordings under the log](recordings-under-the-log.md) | Notes are judged by the history of rulings. The tests that changed. |
 | [Streams](streams.md) | Append-only, with one writer, fetched by cursor behind media. |
 | [Facts for webhooks](facts-for-webhooks.md) | Each relay saves what happened on it, and the reporter folds that into events. |
@@ -709,6 +709,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After an outage, a stage waited for its new speaker as if it had been playing](bug-a-frozen-stage-waits-again.md)
 - [After an upgrade, one relay admitted somebody who was removed](bug-a-stripped-stamp-stays-stripped.md)
 - [After empty rejoins, an earlier token could find an older view](bug-void-records-keep-no-tombstone.md)
+- [About one new cluster in 75 decided nothing for its first seconds](bug-a-first-election-is-late.md)
+- [With three voters, a crash beside a silent one stops decisions](bug-a-crash-beside-a-silent-voter.md) **Open**
 - [After racks stop in turn, one dead relay keeps the rest waiting](bug-racks-that-stop-in-turn.md) **Open**
 - [An address list from Excel lost its first person](bug-a-list-from-excel-loses-its-first-person.md)
 - [An encoder took a person's floor at a heal, and a backup on a survivor never got it](bug-an-encoders-claim-beyond-a-cut.md)

@@ -39,7 +39,7 @@ func describe(t *testing.T) *world {
 	return &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3}), t}
 }
 
-// startLed also waits out the first election. A split vote takes longer than a host's request waits.
+// startLed also waits out the first election.
 func (w *world) startLed() {
 	w.StartAll()
 	relaytest.Await(w.t, "a leader", func() bool {
