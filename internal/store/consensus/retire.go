@@ -45,7 +45,8 @@ func (n *Node) Retire(reaches func(cluster.RelayID) bool) {
 func (n *Node) receiveWill(now mono.Time, from cluster.RelayID, r *pack.Reader) {
 	of, theirs := readHeader(r)
 	if left := readWill(r); r.OK() && of.sameLog(n.log.snapshot.Version) {
-		if n.learn(now, theirs); n.raft != nil && theirs[n.config.Self] == n.incarnation {
+		n.learn(now, theirs)
+		if n.raft != nil && theirs[n.config.Self] == n.incarnation {
 			n.wills[from] = left
 		}
 	}
