@@ -30,6 +30,7 @@ type commands struct {
 	Recording recordingCommand `cmd:"" help:"Start or stop a meeting's recording, or list or delete its recordings."`
 	Caption   captionCommand   `cmd:"" help:"Feed a meeting's sound to a speech recogniser, and post its lines as captions."`
 	Ingest    ingestCommand    `cmd:"" help:"Send a studio's feed into a meeting, from RTMP, SRT or a file. Needs ffmpeg."`
+	Stream    streamCommand    `cmd:"" help:"Send what a meeting has on air out by RTMP or SRT, or write it as HLS. Needs ffmpeg."`
 	Status    statusCommand    `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
 	Report    reportCommand    `cmd:"" help:"Write who attended a meeting and how good it was, as a page with plots or as CSV."`
 	Key       keyCommand       `cmd:"" help:"Print a new random cluster key."`
