@@ -132,6 +132,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A Raft log that trusts no disk](an-agreed-log.md) | A voter recovers from the others under a new incarnation. Snapshots spread by gossip. |
 | [Joining and leaving](joining-and-leaving.md) | The log holds only the difference from the file. A leaver hands on its last copies of sessions. |
 | [Changing a running cluster](changing-a-running-cluster.md) | Links translate relays' numbers, sessions are copied to a new cell, and keys change in place. |
+| [A feed out](a-feed-out.md) | A canvas in Go stands between each picture's decoder and one encoder, so no change of scene breaks the output. |
 | [A studio's feed](a-studios-feed.md) | A command ends RTMP and SRT, and ffmpeg makes three layers of H.264, since VP8 costs three times as much. |
 | [Playing and exporting a recording](playing-a-recording.md) | WebCodecs follows the clock of one sound track, which relays mix only where voices overlap. |
 | [Inspection](inspection.md) | The API asks all relays over the backbone, and keeps nothing. **Overturned in part:** webhooks no longer poll. |
