@@ -64,7 +64,7 @@ A recorder beyond a partition goes on under the older scene. What it took is wit
 | A recorder begins beyond the partition, and never hears of that very scene | None | All | The same. Its notes look like a restore's. |
 | Speech after a stop: on disks after a crash, and in the bucket, also with its recorders' disks lost | None | None | None needed |
 
-The guess was that nothing was played. The seeded test had found neither of the first two.
+The guess was that nothing was played. The seeded test had found neither of the first two. It now asks for this erasure too, which held in 1,100 seeds.
 
 A decision that replaces a scene leaves a note of it, with both versions. So no gap in the history, as an earlier release's leader leaves, can stretch a scene. A scene that the history lacks is erased by the recorders' notes alone, as before.
 While a copy may lack a scene's first note, its date withholds within the stretches that are named.

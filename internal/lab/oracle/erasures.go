@@ -29,7 +29,7 @@ func (j *judge) erasures() {
 		}
 	}
 	for _, s := range j.Sounds {
-		if _, by := j.silenced(s); slices.ContainsFunc(by, func(d Decision) bool { return d.Register != Scene }) { // which erases nothing
+		if _, by := j.silenced(s); len(by) > 0 {
 			j.expect(places[s.Text] == nil, 4, "a muted sound is kept", s, by, places[s.Text])
 		}
 	}
