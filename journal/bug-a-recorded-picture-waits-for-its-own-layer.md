@@ -16,3 +16,15 @@ The stage had the same fault. It changed layer only after 0.6 s, and filled a ga
 **A wrong guess** was that the merge, or the dead recorder's note of the shots, hid pictures that were stored. No copy had them.
 
 **Test.** All six rows of `TestAPictureGoesOnInTheFirstLayerThatIsBackAfterAFault` failed before. The short scenario held in 16 of 16 runs after.
+
+## The same at the ends of a panel
+
+**Seen** in those runs, with no fault. A speaker who changes between the stage and a face changes lane, and waited for a keyframe, while the audience played on.
+A change of speaker leaves a keyframe in the cache, so `panels.yaml`, which has one every 2 s, mostly hid this. With one every 9 s and far senders, all eight ends of four panels lacked 80 to 240 ms, and three broke `recording_whole`.
+
+**Fix.** The last shots stand until that keyframe has come, for at most 0.8 s, less those who have gone off air. The new scene is noted at once, so nothing more of those is played. In four runs after, no lack reached 80 ms.
+To repeat the pictures since the last keyframe on the new track was not chosen: a player would have to decode up to 10 s at once.
+
+**What failed.** A recorder that heard of the scene at a heal put the panel back for 0.7 s, since its face had pictures. Such a note is now marked `interim`, and gives way to any other of that scene.
+
+**Tests.** All nine rows of `TestASpeakerHasNoGapWhereAPanelBeginsOrEnds` failed before.

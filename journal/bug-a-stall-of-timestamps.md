@@ -32,5 +32,6 @@ To step over any lateness that outlasts 5 s was not chosen: an encoder on TCP ca
 
 **Open.** Stalls of 40 ms or less, and some of 60 ms, arrive just as a growing queue does. The voice is early until its first pause after the next review, or else gains 20 ms in 5 s. Nothing is lost. `TestStallsAsShortAsJitterPutNothingOutOfStep` is marked.
 Only the sender's reports could prove such a stall. The home would have to pass on how their timestamps have moved against their own dates.
+A report comes up to 5 s later, and speech cannot wait that long to be stored. So that would shorten the error, and not end it.
 
 **Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestRepeatedStallsAreToldFromAGrowingQueue` and `TestALinesDelayIsNotTakenForAStallOfTimestamps` guard it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`.

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -137,8 +138,11 @@ func (f *framer) stageName(at time.Duration, noted string) string {
 	return ""
 }
 
-// evidence counts the faces of a note that have pictures soon after a time, less those that have none.
+// evidence counts the faces of a note that have pictures soon after a time, less those that have none. An Interim note has the least.
 func (f *framer) evidence(d Direction, at time.Duration) (count int) {
+	if d.Interim {
+		return math.MinInt
+	}
 	for _, shot := range d.Shots {
 		switch g := shownAt(f.faces[shot.Source], at+firstFace); {
 		case shot.Main() || shot.Source == 0:

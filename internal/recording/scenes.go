@@ -23,6 +23,8 @@ type Direction struct {
 	Pin     []byte `json:"pin,omitempty"`
 	// Shots are none if the stage is all.
 	Shots []protocol.Shot `json:"shots,omitempty"`
+	// Interim says that they are the last scene's, while its recorder waits for a keyframe.
+	Interim bool `json:"interim,omitempty"`
 
 	at time.Duration
 }

@@ -36,6 +36,10 @@ func (c *Capture) see(now mono.Time, src *source, layer protocol.Layer, recent [
 		st.clock.followPicture(timestamp, arrived, stalled)
 	}
 	st.recent, st.fedAt, st.firstFedAt = recent, now, cmp.Or(st.firstFedAt, now)
+	if c.scene.handover.yields(s, st) {
+		c.leave(now, s)
+		return
+	}
 	if s == nil {
 		c.skipToStart(src, layer)
 		return

@@ -15,7 +15,9 @@ import (
 type scene struct {
 	feed.SceneChanged
 	changedAt mono.Time
-	panel     bool // it has shots, and no main one
+	panel     bool            // the stage is not wanted
+	shots     []protocol.Shot // that stand
+	handover  handover
 	noted     *recording.Direction
 }
 
@@ -87,16 +89,28 @@ func (c *Capture) shots() []protocol.Shot {
 // cast keeps the faces and the note up to date. It returns the stage's source, or else the voice whose name is on it, or neither.
 func (c *Capture) cast(now mono.Time) (picture, voice *source) {
 	shots := c.shots()
-	c.noteShots(now, shots)
-	c.castFaces(now, shots)
-	panel := len(shots) > 0 && !shots[0].Main()
+	picture, voice = c.mainShot(shots)
+	standing, panel := shots, isPanel(shots)
+	if c.handsOver(now, shots, picture) {
+		standing = c.stillOnAir()
+		if panel {
+			picture, panel = c.stage.source, false
+		}
+	}
+	c.scene.shots = standing
+	c.noteShots(now, standing)
+	c.castFaces(now, slices.Concat(shots, standing))
 	if s := &c.stage; panel && !c.scene.panel {
 		c.leave(now, s)
 		s.goneAt = now.Add(-Tick)
 	}
 	c.scene.panel = panel
+	return picture, voice
+}
+
+func (c *Capture) mainShot(shots []protocol.Shot) (picture, voice *source) {
 	switch layout := c.scene.Pin.Layout; {
-	case panel:
+	case isPanel(shots):
 		return nil, nil
 	case layout == "" || layout == protocol.SpeakerLayout || len(shots) == 0:
 		picture = c.onStage()
@@ -115,8 +129,8 @@ func (c *Capture) cast(now mono.Time) (picture, voice *source) {
 func (c *Capture) castFaces(now mono.Time, shots []protocol.Shot) {
 	var wanted []*source
 	for _, shot := range shots {
-		if !shot.Main() && shot.Source != 0 {
-			wanted = append(wanted, c.sources.Get(shot.Source))
+		if src := c.sources.Get(shot.Source); !shot.Main() && src != nil && !slices.Contains(wanted, src) {
+			wanted = append(wanted, src)
 		}
 	}
 	for _, s := range c.faces {
@@ -142,9 +156,10 @@ func (c *Capture) castFaces(now mono.Time, shots []protocol.Shot) {
 // noteShots makes its first note once any source is live, or any scene is known. That may only say that the stage is all.
 func (c *Capture) noteShots(now mono.Time, shots []protocol.Shot) {
 	s := &c.scene
-	if c.Author == 0 || s.noted == nil && !c.OnAir() && s.Version == 0 || s.noted != nil && s.noted.Version == s.Version && slices.Equal(s.noted.Shots, shots) {
+	interim := s.handover.from != nil
+	if c.Author == 0 || s.noted == nil && !c.OnAir() && s.Version == 0 || s.noted != nil && s.noted.Version == s.Version && s.noted.Interim == interim && slices.Equal(s.noted.Shots, shots) {
 		return
 	}
-	s.noted = &recording.Direction{Author: c.Author, Number: now.Sub(c.began).Milliseconds(), Version: s.Version, Pin: []byte(s.Pin.Encode()), Shots: shots}
+	s.noted = &recording.Direction{Author: c.Author, Number: now.Sub(c.began).Milliseconds(), Version: s.Version, Pin: []byte(s.Pin.Encode()), Shots: shots, Interim: interim}
 	c.emit(now.Add(-Tick), s.noted.Sample())
 }
