@@ -105,6 +105,11 @@ func start(host schedule.Host, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	language, err := protocol.ParseLanguage(config.Language)
+	if err != nil {
+		return nil, err
+	}
+	c.core.SetLanguage(language, mono.Now())
 	if config.View != nil {
 		c.setView(cloneView(*config.View), mono.Now())
 	}

@@ -67,6 +67,8 @@ type Config struct {
 	// LipSync gives each Sound its Date, so that it can be played in step with a picture. It is off because that takes
 	// 8 bytes of each packet. Set it to play or compose both. See journal/a-feed-out.md.
 	LipSync bool
+	// Language is as for Client.SetLanguage.
+	Language string
 	// OnNotice gets the relay's messages of type Sources, Floor, Count, Status, Standing and Hands.
 	// A host also gets the Ack of each ruling that has relays in Unreached, and each HoldEnded.
 	// The client adds a Status of its own, with a Detail, when no relay says why a source has no media.

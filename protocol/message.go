@@ -204,6 +204,9 @@ type Message struct {
 
 	// HasScreenSound, in a Hello, says that the relay takes that kind.
 	HasScreenSound bool `json:"has_screen_sound,omitempty"`
+	// HasLanguages, in a Hello, says that it takes interpreters, and the Language of a Join or a Listen.
+	HasLanguages bool   `json:"has_languages,omitempty"`
+	Language     string `json:"language,omitempty"`
 	// HasICEServers, in a Hello, says that GetICEServers would return some.
 	HasICEServers bool        `json:"has_ice_servers,omitempty"`
 	ICEServers    []ICEServer `json:"ice_servers,omitempty"`
@@ -278,6 +281,8 @@ type Publication struct {
 	Waited bool `json:"waited,omitempty"`
 	// Host says that its sender is one. The relay fills that in too.
 	Host bool `json:"-"`
+	// Language is that of an interpreter's token.
+	Language string `json:"-"`
 }
 
 // Source describes something that can be watched or heard.
@@ -290,6 +295,8 @@ type Source struct {
 	Layers      []Layer  `json:"layers"` // those that are live
 	// Screen says that a microphone is the sound of its sender's screen.
 	Screen bool `json:"screen,omitempty"`
+	// Language is set for an interpreter's microphone, which has no place in the picture.
+	Language string `json:"language,omitempty"`
 	// Rotation is in degrees clockwise, for a client that lacks the video orientation extension.
 	Rotation int `json:"rotation,omitempty"`
 	// Since is when it began to be sent, in Unix milliseconds. The newest has the highest.

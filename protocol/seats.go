@@ -13,4 +13,6 @@ type Seat struct {
 	Spotlit bool `json:"spotlit,omitempty"`
 	// OffAir says that the scene leaves this person out. Only the crew are told of such a seat.
 	OffAir bool `json:"off_air,omitempty"`
+	// Language is set for an interpreter, who has no place in the picture. It offers that language, also while they are muted.
+	Language string `json:"language,omitempty"`
 }

@@ -106,7 +106,9 @@ func (c cast) choose(s *Scene) (content *Source, people []string) {
 }
 
 func (c cast) find(kind Kind, participant string) *Source {
-	return c.best(func(one *Source) bool { return one.Kind == kind && !one.Screen && one.Participant == participant }, c.floor)
+	return c.best(func(one *Source) bool {
+		return one.Kind == kind && !one.Screen && one.Language == "" && one.Participant == participant
+	}, c.floor)
 }
 
 // best is the preferred one of the sources that fit, or else the newest, or nil.

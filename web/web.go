@@ -39,6 +39,7 @@ type Room struct {
 	Title     string `json:"title"`
 	Meeting   string `json:"-"` // if that is not the name
 	WatchOnly bool   `json:"watch_only,omitempty"`
+	Language  string `json:"language,omitempty"` // into which its guest interprets
 }
 
 // Register adds the page at /, and its files under /page/ and /src/.

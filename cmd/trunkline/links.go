@@ -25,7 +25,7 @@ type linksCommand struct {
 	URL      string         `help:"Where the links lead (default: the first relay of each person's region column, or of the file)."`
 	Subject  string         `placeholder:"COLUMN" help:"The column that tells people apart (default: subject, id or email)."`
 	Name     string         `placeholder:"COLUMN" help:"The column of names that others see (default: name)."`
-	Role     string         `placeholder:"COLUMN" help:"The column that says host, speaker, captioner or audience (default: role). Empty is audience."`
+	Role     string         `placeholder:"COLUMN" help:"The column that says host, speaker, interpreter, captioner or audience (default: role). Empty is audience. An interpreter needs a tag, such as ja, in the column called language."`
 	ValidFor units.Duration `default:"12h" help:"How long the links can be used, like 12h or 7d."`
 	generationFlag
 }
@@ -64,6 +64,7 @@ func (c *linksCommand) link(ctx context.Context) (*stafflist.List, error) {
 	name, nameErr := list.Column(c.Name, "name", "displayname", "fullname")
 	role, roleErr := list.Column(c.Role, "role")
 	region, _ := list.Column("", "region")
+	language, _ := list.Column("", "language")
 	if subject < 0 && subjectErr == nil {
 		subjectErr = fmt.Errorf("no column is called subject, id or email: name one of %q with --subject. If those are a title, name a column from the row of headings", list.Header)
 	}
@@ -78,6 +79,10 @@ func (c *linksCommand) link(ctx context.Context) (*stafflist.List, error) {
 			return "", fmt.Errorf("the subject is empty: fill in %q, or delete the row if it is a title or a total", list.Header[subject])
 		}
 		claims.Role = cmp.Or(token.Role(strings.ToLower(row.Cell(role))), token.Audience)
+		claims.Language = ""
+		if claims.Role == token.Interpreter { // a staff list may give everybody's
+			claims.Language = row.Cell(language)
+		}
 		signed, err := token.Issue(cluster.Key, claims)
 		if line := seen[claims.Subject]; err == nil && line != 0 {
 			err = fmt.Errorf("%q is on line %d too", claims.Subject, line)

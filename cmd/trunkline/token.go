@@ -14,12 +14,13 @@ import (
 )
 
 type tokenCommand struct {
-	Config  string      `required:"" placeholder:"FILE" help:"The cluster file."`
-	Meeting string      `xor:"meeting" help:"The meeting that the token opens."`
-	Subject string      `xor:"subject" help:"Who holds it, such as a user id."`
-	Name    string      `xor:"name" help:"The name that others see."`
-	Role    *token.Role `xor:"role" enum:"host,speaker,guest,captioner,audience" help:"One of ${enum} (default audience). The first three may send, but a guest has no screen and no backstage."`
-	Admin   bool        `xor:"meeting,subject,name,role" help:"Make a token for the API, the console, metrics and profiles instead."`
+	Config   string      `required:"" placeholder:"FILE" help:"The cluster file."`
+	Meeting  string      `xor:"meeting" help:"The meeting that the token opens."`
+	Subject  string      `xor:"subject" help:"Who holds it, such as a user id."`
+	Name     string      `xor:"name" help:"The name that others see."`
+	Role     *token.Role `xor:"role" enum:"host,speaker,guest,interpreter,captioner,audience" help:"One of ${enum} (default audience). The first three may send, but a guest has no screen and no backstage."`
+	Language string      `xor:"language" placeholder:"TAG" help:"What an interpreter speaks, such as ja or pt-BR."`
+	Admin    bool        `xor:"meeting,subject,name,role,language" help:"Make a token for the API, the console, metrics and profiles instead."`
 	// ReadOnly makes a token that can change nothing if it leaks; there is nothing to measure. It is off because an operator's
 	// token must make rulings. Turn it on for Prometheus and for a console on a wall. See journal/switches.md.
 	ReadOnly bool           `help:"With --admin: allow no changes and no profiles."`
@@ -63,7 +64,7 @@ func (c *tokenCommand) issue(ctx context.Context, cluster *config.Cluster) (stri
 	case c.Admin:
 		return token.IssueAdmin(key, token.Admin, expires)
 	default:
-		claims := token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Expires: expires}
+		claims := token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Language: c.Language, Expires: expires}
 		claims.Generation, claims.LeastGeneration = c.generationOf(ctx, cluster, "", c.Meeting)
 		return token.Issue(key, claims)
 	}

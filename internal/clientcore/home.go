@@ -46,6 +46,7 @@ type home struct {
 	company    protocol.Company // what it reached then
 	route      route
 	starved    bool
+	language   string     // as it was last told
 	office     bool       // its media comes from an office relay
 	offer      *rtc.Offer // until the Answer
 	session    *rtc.Session
@@ -139,7 +140,7 @@ func (c *Client) sendJoin(h *home, lastResort bool, now mono.Time) {
 	if !h.held {
 		join.QuietMs = uint32(min(c.playout.Quiet(now), time.Minute).Milliseconds())
 	}
-	join.Backstage = c.desiredState.backstage
+	join.Backstage, join.Language, h.language = c.desiredState.backstage, c.desiredState.language, c.desiredState.language
 	join.KeepsHand = c.desiredState.keepsHand && c.desiredState.latest(protocol.SetHand) == nil
 	join.Follows, join.Program, join.Studio, join.Backup = c.config.Follows, c.config.Program, c.config.Studio, c.config.Backup
 	join.Office = now >= c.directUntil

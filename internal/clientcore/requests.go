@@ -43,6 +43,7 @@ type desiredState struct {
 	floorFrom    *home         // which gave it
 	floorKnownTo *home         // which has said that this client has it
 	floorAskedAt mono.Time     // of a TakeFloor that has no reply
+	language     string
 	recall       bool
 	leaveBy      mono.Time
 
@@ -207,6 +208,7 @@ func (c *Client) advanceDesiredState(now mono.Time) {
 	if w.restateAt != 0 && now >= w.restateAt {
 		w.restateAt = 0
 		c.sendView(now)
+		c.sendLanguage(now)
 	}
 	if w.repostAt != 0 && now >= w.repostAt {
 		w.repostAt = 0
@@ -327,6 +329,11 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 			w.floorSince, w.floorFrom, w.floorHeld, w.floorClaim = sent.at, h, c.floorKind(), 0
 		}
 		w.floorAskedAt = 0
+	case protocol.Listen: // a relay of an earlier release refuses it, and sends the floor alone
+		if reason == protocol.RateLimited {
+			h.language, w.restateAt = unsureLanguage, now.Add(saveRetry)
+		}
+		return
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks
 		return
 	case protocol.Recall:
@@ -374,6 +381,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	} else if unsaved {
 		w.restateAt = now.Add(saveRetry)
 	}
+	c.sendLanguage(now)
 	c.settle(h, now)
 	reply.Admitted = true
 	c.reply(reply)

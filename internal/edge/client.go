@@ -125,6 +125,13 @@ func (c *Client) SetView(now mono.Time, view protocol.View) {
 	}
 }
 
+// SetLanguage chooses the interpreters that the client hears beside the floor. Empty is none, as at first.
+func (c *Client) SetLanguage(language string) {
+	if c.attached() {
+		c.subscriber.SetLanguage(language)
+	}
+}
+
 // Clog says that the client's link loses nothing but has a backlog, as TCP does. It may be called from the Link.
 func (c *Client) Clog() { c.subscriber.Clog() }
 

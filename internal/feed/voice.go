@@ -20,6 +20,8 @@ type Voice struct {
 	Measured bool
 	// Screen says that it is the sound of a shared screen. That is treated as Measured, and is nobody's speech.
 	Screen bool
+	// Language is an interpreter's, for as long as the source lasts. Such a voice is nobody's speech, and no scene takes it off air.
+	Language string
 	// Timestamp and CameraTimestamps are one instant of capture, on the RTP clocks of the microphone
 	// and of those layers of the camera that are Timed.
 	Timestamp        uint32

@@ -209,8 +209,13 @@ func (f *feeder) list(m *fedMeeting, e feed.SourceChanged) {
 func (f *feeder) announce(s *fedSource) {
 	fresh := s.SourceChanged
 	fresh.Withheld |= withBase(s.named()) &^ s.allowed & feed.LiveLayers(s.Rates)
-	if fresh != s.told {
-		s.told = fresh
+	if fresh == s.told {
+		return
+	}
+	s.told = fresh
+	if fresh.Voice.Language != "" {
+		f.send(message{Interpreter: new(fresh)})
+	} else {
 		f.send(message{Source: new(fresh)})
 	}
 }

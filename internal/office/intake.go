@@ -101,6 +101,8 @@ func (in *intake) receive(now mono.Time, m *message) {
 	switch {
 	case m.Source != nil:
 		in.list(now, *m.Source)
+	case m.Interpreter != nil:
+		in.list(now, *m.Interpreter)
 	case m.Gone != nil:
 		if s := in.sources.Get(media.KeyOf(m.Gone.Meeting, m.Gone.ID)); s != nil && s.Incarnation <= m.Gone.Incarnation {
 			s.Incarnation = m.Gone.Incarnation

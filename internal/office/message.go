@@ -38,6 +38,7 @@ type message struct {
 	Nonce         []byte
 	Reset         string // a meeting of which all that has been said may be out of date
 	Source        *feed.SourceChanged
+	Interpreter   *feed.SourceChanged // apart, so that an end which would play it to everybody skips it
 	Gone          *feed.SourceGone
 	ActiveSpeaker *feed.ActiveSpeakerChanged `json:"Floor"`
 	Count         *feed.CountChanged
@@ -54,6 +55,7 @@ type message struct {
 	Viewer   uint32
 	Attach   *shard.Attachment
 	View     *protocol.View
+	Language *string
 	Phase    *media.Phase
 	HandOver bool
 	TakeOver *[]protocol.Mark

@@ -146,6 +146,8 @@ func (u *upstream) command(m *message) {
 	case client == nil:
 	case m.View != nil:
 		client.SetView(*m.View)
+	case m.Language != nil:
+		client.SetLanguage(*m.Language)
 	case m.Phase != nil:
 		client.SetPhase(*m.Phase, nil)
 	case m.TakeOver != nil:

@@ -183,6 +183,8 @@ func (v *viewer) notify(n *edge.Notice) {
 
 func (v *viewer) SetView(view protocol.View) { v.send(message{View: &view}) }
 
+func (v *viewer) SetLanguage(language string) { v.send(message{Language: &language}) }
+
 func (v *viewer) TakeOver(marks []protocol.Mark) { v.send(message{TakeOver: &marks}) }
 
 func (v *viewer) HandOver(done func([]protocol.Mark)) {

@@ -23,9 +23,13 @@ const (
 	Chapter // somebody has taken the floor
 	Sender  // these two are in mutes.go and shares.go, and are not played
 	Ruling
-	Face  // a camera beside the stage, or in a panel
-	Scene // scenes.go has these notes
+	Face           // a camera beside the stage, or in a panel
+	Scene          // scenes.go has these notes
+	Interpretation // an interpreter's voice, which a release without languages does not play
 )
+
+// IsSound reports whether its samples are Opus packets.
+func (t Track) IsSound() bool { return t == Voice || t == Interpretation }
 
 // OnStage reports whether its samples are the stage's pictures.
 func (t Track) OnStage() bool { return t <= Screen }
@@ -52,7 +56,7 @@ type Stream struct {
 	Incarnation uint32
 	// Text is a caption, or the name of a chapter's speaker.
 	Text string
-	// Language is a caption's. Other kinds keep a second text there.
+	// Language is a caption's or an interpreter's. Other kinds keep a second text there.
 	Language string
 }
 

@@ -261,6 +261,17 @@ export const catalogue = {
   "Wow": { ja: "びっくり", "pt-BR": "Uau" },
   "Celebrate": { ja: "お祝い", "pt-BR": "Comemorar" },
 
+  // Interpreters
+  "Language that you hear": { ja: "音声の言語", "pt-BR": "Idioma do áudio" },
+  "Original sound": { ja: "オリジナル音声", "pt-BR": "Áudio original" },
+  "You can listen to an interpreter: {languages}.": { ja: "通訳を聞くことができます：{languages}", "pt-BR": "Você pode ouvir um intérprete: {languages}." },
+  "Nobody interprets into {language} just now.": { ja: "現在、{language}の通訳者はいません。", "pt-BR": "Não há intérprete para {language} no momento." },
+  "You join as {name}, to interpret into {language}.": { ja: "{name} として、{language}の通訳で参加します。", "pt-BR": "Você vai entrar como {name}, para interpretar em {language}." },
+  "You are heard by those who choose {language}.": { ja: "あなたの声は{language}を選んだ人に届いています。", "pt-BR": "Quem escolher {language} ouve você." },
+  "You and {name} are both heard in {language}.": { ja: "{language}では、あなたと {name} の両方の声が届いています。", "pt-BR": "Você e {name} estão falando ao mesmo tempo em {language}." },
+  "{name} is interpreting into {language}. Unmute to take over.": { ja: "{name} が{language}に通訳しています。交代するにはミュートを解除してください。", "pt-BR": "{name} está interpretando em {language}. Ative o microfone para assumir." },
+  "Nobody is interpreting into {language}. Unmute to begin.": { ja: "現在、{language}に通訳している人はいません。始めるにはミュートを解除してください。", "pt-BR": "Ninguém está interpretando em {language}. Ative o microfone para começar." },
+
   // Captions
   "Captions": { ja: "字幕", "pt-BR": "Legendas" },
   "Show captions": { ja: "字幕を表示", "pt-BR": "Mostrar legendas" },

@@ -10,7 +10,7 @@ import { bars, isRemoval } from "./words.js";
  * What the page's server says of itself.
  * @typedef {object} Site
  * @property {string[]} [relays] The addresses of all its cluster's relays.
- * @property {{rooms: {name: string, title: string, watch_only?: boolean}[], status: string}} [demo]
+ * @property {{rooms: {name: string, title: string, watch_only?: boolean, language?: string}[], status: string}} [demo]
  */
 
 /** @typedef {{relays: string[], token: string, backstageMark?: number}} Entry */

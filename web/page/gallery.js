@@ -142,7 +142,7 @@ export class Gallery {
     const meeting = this.#meeting;
     const { me } = meeting;
     const all = seatsOf(this.#usableSources().filter((source) => !meeting.owns(source)), meeting.seats, meeting.floor);
-    if (!me || meeting.role === "audience") return all;
+    if (!me || me.language || meeting.role === "audience") return all;
     const elsewhere = all.find((seat) => !seat.screen && seat.participant === me.participant); // one tile each, whatever else they have open
     const track = meeting.published("camera");
     const { participant, name } = me;

@@ -6,7 +6,7 @@ import { showPicture, startWords } from "./billing.js";
 import { bindChoices } from "./choices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { askEvery, awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
-import { t } from "./language.js";
+import { nameOf, t } from "./language.js";
 import { tokenIn } from "./links.js";
 import { memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
@@ -94,8 +94,8 @@ export class Lobby {
     for (const id of ["lobby-bar", "lobby-problem", "device-problem"]) setText(byId(id), "");
     this.#bill();
     if (this.#demo) {
-      const sends = !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only;
-      this.#offer(t("Open this page in a second tab to meet yourself from another region."), () => sends);
+      const room = this.#demo.rooms[this.#rooms.selectedIndex];
+      this.#offer(t("Open this page in a second tab to meet yourself from another region."), (kind) => !room?.watch_only && (kind === "microphone" || !room?.language));
     } else {
       void this.#checkInvitation();
     }
@@ -137,16 +137,16 @@ export class Lobby {
    * @param {Claims} claims
    * @param {Awaited<ReturnType<typeof checkInvitation>>} standing
    */
-  #describe({ name, participant }, { role, muted, relays, event, recording, over = false }) {
+  #describe({ name, participant, language }, { role, muted, relays, event, recording, over = false }) {
     learnRelays(relays);
     this.#bill(event);
     byId("lobby-recorded").hidden = !recording;
     this.#showOver(over, role === "host" || role === "speaker" || Boolean(event?.open));
     const sends = role !== "audience" && !over;
-    const who = { name: name || participant };
-    const note = over ? t("This event has ended.") : sends ? `${t("You join as {name}.", who)} ${banWords(bannedOf(role, muted))}`.trim() : t("You join as {name}, to watch and listen.", who);
+    const who = { name: name || participant, language: language && nameOf(language) };
+    const note = over ? t("This event has ended.") : sends ? `${language ? t("You join as {name}, to interpret into {language}.", who) : t("You join as {name}.", who)} ${banWords(bannedOf(role, muted))}`.trim() : t("You join as {name}, to watch and listen.", who);
     if (note !== byId("lobby-note").textContent && byId("device-problem").textContent === forbiddenWords) setText(byId("device-problem"), "");
-    this.#allow(note, (kind) => sends && !muted.includes(kind));
+    this.#allow(note, (kind) => sends && !muted.includes(kind) && (kind === "microphone" || !language));
   }
 
   /**
@@ -213,6 +213,7 @@ export class Lobby {
   #allow(note, allowed) {
     setText(byId("lobby-note"), note);
     byId("preview").hidden = !allowed("camera") && !allowed("microphone");
+    byId("lobby-camera").hidden = !allowed("camera") && Boolean(this.#claims()?.language);
     this.#devices.allowed = allowed;
   }
 

@@ -43,7 +43,7 @@ let tell = tellOutside;
 async function join(entry) {
   // A reload that could not join comes here by way of the lobby.
   const backstageMark = memory.inside?.token === entry.token ? memory.inside.backstageMark : undefined;
-  const joining = (meeting = new Meeting({ ...entry, backstageMark, transport: askedTransport }));
+  const joining = (meeting = new Meeting({ ...entry, backstageMark, language: memory.heard, transport: askedTransport }));
   /** @type {Room | undefined} */
   let room = undefined;
   /** @type {MediaStreamTrack | null} */

@@ -21,6 +21,7 @@
  * @property {boolean} microphone
  * @property {{camera: string, microphone: string, output: string}} chosen Device ids.
  * @property {string} language Of the page, if they have chosen one.
+ * @property {string} heard The language of the interpreter whom they have chosen.
  * @property {boolean} shortcuts
  * @property {number} volume
  * @property {{on: boolean, language: string, size: number, written: string}} captions `written` is a captioner's language.
@@ -37,7 +38,7 @@ const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, wr
 /** @type {Readonly<Memory>} */
 export const memory = {
   token: "", signingIn: null, name: "", room: "", ...outside, stagedWith: "", camera: true, microphone: true, shortcuts: true, volume: 1, even: false, relays: [],
-  anonymous: false, language: "",
+  anonymous: false, language: "", heard: "",
   chosen: { camera: "", microphone: "", output: "" },
   captions: { on: false, language: "", size: 1, written: "" },
   ...recall(),

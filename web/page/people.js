@@ -153,7 +153,9 @@ export class People {
     const seats = seatsOf(sent, [], floor);
     const video = seats.find(({ screen }) => !screen)?.video ?? seats.find(({ screen }) => screen)?.video;
     const spotlit = this.#isSpotlit(participant);
+    const { language } = [...this.#meeting.seats, ...sent].find((one) => one.language && one.participant === participant) ?? {};
     const context = {
+      language,
       full,
       backstage: this.#meeting.backstage,
       self: participant === me?.participant,
@@ -162,7 +164,7 @@ export class People {
       hasScreen: sent.some(({ kind }) => kind === "screen"),
       hasVideo: Boolean(video),
       spotlit,
-      onAir: scene && isOnAir(scene, participant),
+      onAir: language ? undefined : scene && isOnAir(scene, participant),
       shown: hasSpotlight(this.#meeting, participant),
       upstaged: spotlit && isUpstaged(sources.values(), participant),
     };

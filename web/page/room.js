@@ -1,6 +1,7 @@
 import { ArchiveError } from "./archive.js";
 import { byId, dress, element, icon, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
+import { addInterpretation } from "./interpretation.js";
 import { Keys, listKeys } from "./keys.js";
 import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
@@ -78,6 +79,7 @@ export class Room {
     keys.onchange = () => remember({ shortcuts: keys.checked });
     bindVolume(meeting);
     addTalk(meeting, (words) => this.tell(words), signal);
+    addInterpretation(meeting, (words) => this.tell(words), signal);
     showScreen("room");
     this.#heedHosts();
     byId("title").focus();
@@ -173,8 +175,10 @@ export class Room {
     setText(byId("standing"), lastingWords(this.#standing));
     byId("play-sound").hidden = !soundBlocked; // any click starts it
     setText(byId("notice"), `${state === "reconnecting" ? t("Connection lost. Reconnecting…") : ""} ${this.#notice}`.trim());
-    byId("microphone").hidden = byId("camera").hidden = watches;
-    byId("screen").hidden = watches || role === "guest" || !navigator.mediaDevices?.getDisplayMedia;
+    const unseen = watches || Boolean(this.#meeting.me?.language);
+    byId("microphone").hidden = watches;
+    byId("camera").hidden = unseen;
+    byId("screen").hidden = unseen || role === "guest" || !navigator.mediaDevices?.getDisplayMedia;
     dress(byId("screen"), "screen", sharing ? t("Stop sharing your screen") : t("Share your screen"), sharing ? "on" : "");
     dress(byId("layout"), memory.even ? "speaker" : "gallery", memory.even ? t("Show the speaker") : t("Show the gallery"));
     byId("layout").hidden = watches && Boolean(this.#meeting.scene);

@@ -21,6 +21,7 @@ const bans = {
  * @property {boolean} shown Whether viewers know of that. It takes a picture, or a seat.
  * @property {boolean} upstaged By somebody else's screen.
  * @property {boolean} [onAir] Set only while there is a scene.
+ * @property {string} [language] An interpreter's.
  * @property {boolean} [backstage]
  * @property {boolean} full Whether the list has everybody who is present.
  */
@@ -37,10 +38,10 @@ export const actions = ["hand", "floor", "screen", "camera", "microphone", "crew
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full, backstage, onAir }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, hasVideo, spotlit, shown, upstaged, full, backstage, onAir, language }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
-  const place = role === "host" ? "Host" : role === "guest" ? (backstage ? "Guest, once live" : "Guest") : onStage ? "On stage" : "In the audience";
+  const place = language && onStage ? `Interpreter (${language})` : role === "host" ? "Host" : role === "guest" ? (backstage ? "Guest, once live" : "Guest") : onStage ? "On stage" : "In the audience";
   const words = [
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",

@@ -28,22 +28,22 @@ export const keyOf = ({ kind, participant }) => `${kind === "screen" ? "screen" 
 
 /**
  * One seat for each person and each screen, in the order that they came. Of someone who has joined
- * twice, the source that has the floor counts, or else the newer. Those who send nothing come last.
+ * twice, the source that has the floor counts, or else the newer. Those who send nothing come last. An interpreter has none.
  * @param {Source[]} sources
- * @param {{participant: string, name?: string}[]} [onStage]
+ * @param {{participant: string, name?: string, language?: string}[]} [onStage]
  * @param {Source} [floor]
  * @returns {Seat[]}
  */
 export function seatsOf(sources, onStage = [], floor = undefined) {
   /** @type {Map<string, Seat>} */
   const seats = new Map();
-  for (const source of sources.filter(({ screen }) => !screen)) {
+  for (const source of sources.filter(({ screen, language }) => !screen && !language)) {
     const { kind, participant } = source;
     const screen = kind === "screen";
     const seat = seats.get(keyOf(source)) ?? { key: keyOf(source), participant, name: source.name || participant, screen, muted: !screen };
     seats.set(seat.key, kind === "microphone" ? { ...seat, microphone: source, muted: false } : { ...seat, video: seat.video && seat.video.id === floor?.id ? seat.video : source });
   }
-  for (const { participant, name } of onStage) {
+  for (const { participant, name } of onStage.filter(({ language }) => !language)) {
     const key = keyOf({ kind: "camera", participant });
     if (!seats.has(key)) seats.set(key, { key, participant, name: name || participant, muted: true });
   }

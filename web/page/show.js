@@ -93,7 +93,7 @@ export class Show {
     const meeting = this.#meeting;
     const { scene, backstage, role, me: { participant = "" } = {} } = meeting;
     this.#switcher.draw();
-    setText(byId("air-note"), role === "audience" ? "" : airWords(scene, { participant, backstage, shares: Boolean(meeting.published("screen")) }));
+    setText(byId("air-note"), role === "audience" || meeting.me?.language ? "" : airWords(scene, { participant, backstage, shares: Boolean(meeting.published("screen")) }));
     byId("air-note").classList.toggle("on", !backstage && isOnAir(scene, participant));
     const before = this.#scene;
     this.#scene = JSON.stringify(scene);

@@ -30,7 +30,7 @@ export function standingIn(meeting, wasStaged) {
     watchOnly: meeting.watchOnly,
     wasStaged,
     invitedToSpeak: meeting.me?.role === "host" || meeting.me?.role === "speaker",
-    forbidden: bannedOf(meeting.role, bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind))),
+    forbidden: bannedOf(meeting.role, bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind) && (kind === "microphone" || !meeting.me?.language))),
     spotlit: hasSpotlight(meeting, meeting.me?.participant),
     upstaged: isUpstaged(meeting.sources.values(), meeting.me?.participant),
     sends: bans.some(([kind]) => meeting.published(kind)),

@@ -54,7 +54,8 @@ export class Switcher {
     byId("scene-all").hidden = Boolean(layout);
     setText(byId("scene-from-label"), layout === "clip" ? "The feed that plays it" : "Whose screen");
     if (layout) setText(byId("scene-most"), `${byId("scene-content").hidden ? "People" : "Beside it"}, up to ${mostPeople[layout]}`);
-    const staged = host.people.listed.filter((person) => person.present && person.role !== "audience").map(({ participant }) => participant);
+    const interprets = (/** @type {string} */ participant) => [...seats, ...sources.values()].some((one) => one.language && one.participant === participant);
+    const staged = host.people.listed.filter((person) => person.present && person.role !== "audience" && !interprets(person.participant)).map(({ participant }) => participant);
     const cast = [...new Set([...staged, ...draft.people, ...(scene?.people ?? []), ...(draft.from ? [draft.from] : [])])];
     cast.sort((a, b) => this.#nameOf(a).localeCompare(this.#nameOf(b)) || a.localeCompare(b));
     this.#drawSenders(cast, draft);

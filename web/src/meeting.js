@@ -24,6 +24,7 @@ import { Voices } from "./voices.js";
  * @property {string | (() => string | Promise<string>)} token A function is called again before its token expires.
  * @property {number} [slots] How many pictures can be shown at once. The default is 10.
  * @property {number} [voices] How many people can be heard at once. The default is 3.
+ * @property {string} [language] As for `setLanguage`.
  * @property {"VP8" | "H264"} [codec] What to send video in, if this browser can. The default is VP8.
  * @property {"auto" | "webrtc" | "https"} [transport] By default a viewer whose WebRTC is missing or blocked turns to HTTPS.
  * @property {boolean} [activity] Whether to be sent questions, polls, chat, captions and reactions. The default is true.
@@ -53,7 +54,8 @@ export class Meeting extends Emitter {
   #directory = new Directory(() => this.#changeSoon());
   #pictures = new Pictures(this.#directory, () => this.#changeSoon());
   #stalls = new Stalls(() => this.#changeSoon());
-  #voices = new Voices(() => this.#changeSoon());
+  #voices = new Voices(() => this.#changeSoon(), (source) => Boolean(this.sources.get(source)?.language));
+  #language = "";
   /** @type {Map<SentKind, MediaStreamTrack>} */
   #tracks = new Map();
   #tokens;
@@ -80,15 +82,16 @@ export class Meeting extends Emitter {
   host = new HostControls((request) => this.#session.request(request), this.#directory);
 
   /** @param {Options} options */
-  constructor({ relays, token, slots = 10, voices = 3, codec = "VP8", transport = "auto", backstageMark, activity = true, resume }) {
+  constructor({ relays, token, slots = 10, voices = 3, language = "", codec = "VP8", transport = "auto", backstageMark, activity = true, resume }) {
     super();
     this.#directory.standing.backstage = backstageMark;
+    this.#noteLanguage(language);
     this.#mostTiles = slots > 0 ? slots + voices : Infinity; // with no slot, a refusal costs no picture
     this.#tokens = new Tokens(token);
     this.#relays = new Relays(relays, slots + voices === 0);
     this.#session = new Session(this.#relays, this.#tokens, {
       shape: () => ({ slots, voices, codec, sends: this.role !== "audience" || slots + voices === 0 }), // an offer needs a section
-      backstage: () => this.#directory.standing.backstage,
+      stands: () => ({ backstage: this.backstageMark, language: this.#language || undefined, interprets: Boolean(this.#claims?.language) }),
       tracks: this.#tracks,
       transport,
       receives: slots + voices > 0,
@@ -139,7 +142,7 @@ export class Meeting extends Emitter {
    * @param {SentKind} kind
    */
   mayPublish(kind) {
-    if (this.role === "guest" && kind.startsWith("screen")) return false;
+    if ((this.role === "guest" && kind.startsWith("screen")) || (this.#claims?.language && kind !== "microphone")) return false;
     return this.role !== "audience" && !this.#directory.standing.muted.some((one) => one === kind || (kind === "screen_sound" && one !== "camera"));
   }
 
@@ -221,6 +224,16 @@ export class Meeting extends Emitter {
   /** Those who are on stage in a browser, this client too, also while they send nothing. @returns {Seat[]} */
   get seats() {
     return [...this.#directory.seats.values()];
+  }
+
+  /** The tags of the languages that have an interpreter, who may be muted just now. */
+  get languages() {
+    return [...new Set([...this.seats, ...this.sources.values()].flatMap(({ language }) => language ?? []))].sort();
+  }
+
+  /** The one that is chosen, or empty. */
+  get language() {
+    return this.#language;
   }
 
   /** With a token of the same person, it lets `endSession` end this session. */
@@ -367,6 +380,13 @@ export class Meeting extends Emitter {
     await this.#session.setHand(raised).finally(() => this.#changeSoon());
   }
 
+  /** Plays a language's interpreter over the quietened floor, or with none the floor alone. @param {string} language Such as `pt-BR`. */
+  async setLanguage(language) {
+    if (this.#started) await this.#session.request({ type: "listen", language });
+    this.#noteLanguage(language);
+    this.#changeSoon();
+  }
+
   /** Plays the meeting's sound on another device. @param {string} deviceId */
   setAudioOutput(deviceId) {
     return this.#voices.setOutput(deviceId);
@@ -382,6 +402,11 @@ export class Meeting extends Emitter {
   async stats() {
     const { home } = this.#session;
     return home && !home.cause ? home.transport.stats() : undefined;
+  }
+
+  /** @param {string} language */
+  #noteLanguage(language) {
+    this.#voices.setInterpreted(Boolean((this.#language = language)));
   }
 
   /** @param {Message} message */

@@ -10,7 +10,7 @@
 /** @typedef {{mid: string, kind: SentKind, source?: number, layers?: number, since?: number, waited?: boolean}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
-/** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean, off_air?: boolean}} Seat A session that is on stage, whether or not it sends. */
+/** @typedef {{id: number, participant: string, name?: string, spotlit?: boolean, off_air?: boolean, language?: string}} Seat A session that is on stage, whether or not it sends. */
 
 /**
  * How a meeting is presented. All of it is untrusted text.
@@ -76,6 +76,7 @@
  * @property {string} codec
  * @property {Layer[]} layers Those that are live.
  * @property {boolean} [screen] It is no microphone, but the sound of its sender's screen.
+ * @property {string} [language] It is an interpreter's microphone, which has no place in the picture.
  * @property {number} [rotation] In degrees clockwise. Pictures on canvases have been turned already.
  * @property {number} [since] When it began to be sent, in milliseconds since 1970.
  */
@@ -156,6 +157,7 @@
  * @property {boolean} [has_screen_sound]
  * @property {boolean} [has_ice_servers]
  * @property {RTCIceServer[]} [ice_servers]
+ * @property {boolean} [has_languages]
  * @property {boolean} [has_https]
  * @property {boolean} [has_turn]
  * @property {RTCIceServer} [turn]

@@ -28,7 +28,7 @@ import { Transport } from "./transport.js";
  * @property {import("./https/fallback.js").Choice} transport
  * @property {boolean} receives
  * @property {boolean} [follows] The meeting's activity.
- * @property {() => number | undefined} backstage What a relay last said of that.
+ * @property {() => {backstage?: number, language?: string, interprets?: boolean}} stands `backstage` is what a relay last said of that.
  * @property {Map<SentKind, MediaStreamTrack>} tracks
  * @property {(message: Message) => void} onmessage
  * @property {(frame: Frame) => void} onframe
@@ -318,10 +318,11 @@ export class Session {
    * @param {boolean} mayRetry
    */
   async #join(door, mayRetry) {
-    if (this.#owner.backstage() && !door.hello.has_backstage) {
+    const { backstage, interprets } = this.#owner.stands();
+    if ((backstage && !door.hello.has_backstage) || (interprets && !door.hello.has_languages)) {
       door.line.close();
       this.#relays.shun(door);
-      throw new MeetingError("full", "the relay is of a release that has no backstage");
+      throw new MeetingError("full", "the relay is of a release that has no backstage, or no interpreters");
     }
     if (this.#orders.ending && !this.home?.silent) {
       await this.#orders.ending;
@@ -364,7 +365,7 @@ export class Session {
       const publish = stated.publish?.map((sent) => ({ ...sent, ...this.#places.get(sent.kind) }));
       // A packet that made no frame was not seen. A hidden page is told of no frames.
       const quiet = handover || !this.#frameAt || globalThis.document?.hidden ? undefined : Math.floor(performance.now() - this.#frameAt);
-      return { ...stated, publish, quiet_ms: quiet, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
+      return { ...stated, publish, quiet_ms: quiet, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.stands().backstage, language: this.#owner.stands().language, raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
     };
     try {
       if (!this.#leaving) await transport.send(this.#owner.tracks);

@@ -28,7 +28,7 @@ export const isMain = ({ size }) => size > panelSize;
 export function shotsOf(scene, sources, floor) {
   const newestFirst = sources.toSorted((a, b) => (b.since ?? 0) - (a.since ?? 0) || b.id - a.id);
   const find = (/** @type {Kind} */ kind, /** @type {string | undefined} */ participant) => {
-    const own = newestFirst.filter((one) => one.kind === kind && !one.screen && one.participant === participant);
+    const own = newestFirst.filter((one) => one.kind === kind && !one.screen && !one.language && one.participant === participant);
     return own.find(({ id }) => id === floor) ?? own[0];
   };
   const { layout, people = [], from } = scene ?? {};

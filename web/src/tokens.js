@@ -1,7 +1,7 @@
 import { MeetingError } from "./protocol.js";
 
 /** @import { Role } from "./protocol.js" */
-/** @typedef {{meeting: string, participant: string, name: string, role: Role, captioner?: true, expires: number}} Claims */
+/** @typedef {{meeting: string, participant: string, name: string, role: Role, captioner?: true, language?: string, expires: number}} Claims An interpreter is a speaker with a language. */
 
 /** A token is renewed when this share of its remaining life has passed. */
 const renewAt = 0.75;
@@ -24,10 +24,12 @@ export function readToken(token) {
   };
   const [meeting, participant, expires] = [only("meeting"), only("sub"), 1000 * Number(only("exp"))];
   if (Number.isNaN(expires)) throw new MeetingError("bad_token", "the token's exp claim is not a number");
-  const listed = ["host", "speaker", "guest"].find((role) => texts(claims.role).includes(role));
+  const listed = ["host", "speaker", "interpreter", "guest"].find((role) => texts(claims.role).includes(role));
   const captioner = claims.meeting_captions === true || texts(claims.role).includes("captioner");
-  const role = /** @type {Role} */ ((typeof claims.role === "string" && claims.role !== "captioner" && claims.role) || listed || "audience");
-  return { meeting, participant, name: texts(claims.name)[0] ?? "", role, ...(captioner && { captioner }), expires };
+  const stated = (typeof claims.role === "string" && claims.role !== "captioner" && claims.role) || listed || "audience";
+  const role = /** @type {Role} */ (stated === "interpreter" ? "speaker" : stated);
+  const language = stated === "interpreter" && only("meeting_language");
+  return { meeting, participant, name: texts(claims.name)[0] ?? "", role, ...(captioner && { captioner }), ...(language && { language }), expires };
 }
 
 /** The detail of the error for a text that is no whole token. */

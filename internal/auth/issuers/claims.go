@@ -50,6 +50,9 @@ func readClaims(signed string) (read token.Payload, parsed *jwt.Token, err error
 	read.Meeting, read.Subject = claims.Text("meeting"), token.FitID(claims.Text("sub"))
 	read.Name, read.Role = token.FitName(claims.Text("name")), claims.role()
 	read.Captions = slices.Contains(claims.Texts("role"), string(token.Captioner))
+	if read.Role == token.Interpreter {
+		read.Language = claims.Text("meeting_language")
+	}
 	return read, parsed, nil
 }
 
@@ -59,7 +62,7 @@ func (c Claims) role() token.Role {
 	if json.Unmarshal(c["role"], &lone) == nil && lone != "" {
 		return lone
 	}
-	for _, role := range []token.Role{token.Host, token.Speaker, token.Guest, token.Captioner} {
+	for _, role := range []token.Role{token.Host, token.Speaker, token.Interpreter, token.Guest, token.Captioner} {
 		if slices.Contains(texts(c["role"]), string(role)) {
 			return role
 		}

@@ -53,11 +53,12 @@ type Role = protocol.Role
 
 // The roles.
 const (
-	Host      = protocol.Host
-	Speaker   = protocol.Speaker
-	Guest     = protocol.Guest
-	Audience  = protocol.Audience
-	Captioner = protocol.Captioner
+	Host        = protocol.Host
+	Speaker     = protocol.Speaker
+	Guest       = protocol.Guest
+	Audience    = protocol.Audience
+	Captioner   = protocol.Captioner
+	Interpreter = protocol.Interpreter
 )
 
 // Claims is what a token says.
@@ -76,13 +77,16 @@ type Claims struct {
 	LeastGeneration uint64
 	// Captions lets the holder post them, whatever the role.
 	Captions bool
+	// Language is an Interpreter's, and nobody else's.
+	Language string
 	// Grounds and Traits, in a sign-in's token, are what the meeting's access list judges it by.
 	Grounds, Traits string
 	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
 
-func (c Claims) check() error {
+// check also gives the language its usual form.
+func (c *Claims) check() (err error) {
 	for _, text := range []struct {
 		name, value string
 		optional    bool
@@ -94,8 +98,15 @@ func (c Claims) check() error {
 			return err
 		}
 	}
-	if c.Role != Audience && c.Role != Captioner && !c.Role.MaySend() {
-		return errors.New("the role must be host, speaker, guest, captioner or audience")
+	if c.Role != Audience && c.Role != Captioner && c.Role != Interpreter && !c.Role.MaySend() {
+		return errors.New("the role must be host, speaker, guest, interpreter, captioner or audience")
+	}
+	if (c.Role == Interpreter) != (c.Language != "") {
+		return errors.New("an interpreter needs a language, such as ja or pt-BR, and no other role has one")
+	}
+	c.Language, err = protocol.ParseLanguage(c.Language)
+	if err != nil {
+		return err
 	}
 	if c.Expires.IsZero() {
 		return errors.New("the expiry is missing")
@@ -123,6 +134,7 @@ type Payload struct {
 	Generation      uint64 `json:"meeting_generation,omitempty"`
 	LeastGeneration uint64 `json:"least_meeting_generation,omitempty"`
 	Captions        bool   `json:"meeting_captions,omitempty"`
+	Language        string `json:"meeting_language,omitempty"`
 	Grounds         string `json:"meeting_grounds,omitempty"`
 	Traits          string `json:"meeting_traits,omitempty"`
 	jwt.RegisteredClaims
@@ -176,6 +188,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 		Meeting:    claims.Meeting,
 		Name:       claims.Name,
 		Role:       claims.Role,
+		Language:   claims.Language,
 		Generation: claims.Generation, LeastGeneration: claims.LeastGeneration, Captions: claims.Captions, Grounds: claims.Grounds, Traits: claims.Traits,
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
@@ -204,7 +217,7 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 // Judge is the part of Verify that follows a good signature.
 func (read *Payload) Judge(now time.Time) (Claims, error) {
 	claims := Claims{
-		Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role,
+		Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role, Language: read.Language,
 		Generation: read.Generation, LeastGeneration: read.LeastGeneration, Captions: read.Captions, Grounds: read.Grounds, Traits: read.Traits,
 	}
 	if read.ExpiresAt != nil {

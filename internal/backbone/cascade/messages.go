@@ -19,6 +19,7 @@ const (
 	_
 	kindTransfer
 	kindBreak
+	kindInterpreter // an entry with a language. A relay that would play it to everybody never hears of it.
 )
 
 // Whatever is about one source begins with these fields.
@@ -103,6 +104,7 @@ const (
 	voiceMeasured        = voiceProgramme + 1
 	voiceScreen          = voiceMeasured + 1
 	voiceBegan           = voiceScreen + 1
+	voiceLanguage        = voiceBegan + 1
 )
 
 const (

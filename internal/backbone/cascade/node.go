@@ -277,7 +277,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		if !peer.Retired() {
 			n.receiveInterest(now, from, &f)
 		}
-	case kindEntry:
+	case kindEntry, kindInterpreter:
 		n.receiveEntry(now, &f)
 	case kindDemand:
 		n.receiveDemand(now, from, &f)

@@ -11,7 +11,7 @@ import (
 // Caches outlast a scene, so a home also marks each packet that it takes off air.
 
 func (t *tables) offAir(e *entry) bool {
-	return !t.pins[e.meeting.name].Airs(e.Kind, e.Voice.Screen, e.Participant)
+	return e.Voice.Language == "" && !t.pins[e.meeting.name].Airs(e.Kind, e.Voice.Screen, e.Participant)
 }
 
 func (t *tables) sceneEvent(m *meeting) feed.SceneChanged {

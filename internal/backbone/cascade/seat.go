@@ -35,8 +35,8 @@ func (n *Node) tellSeats(m *meeting) {
 }
 
 func (n *Node) tellSeat(m *meeting, e *entry) {
-	seat := protocol.Seat{ID: e.key.id, Participant: e.Participant, Name: e.Name, Spotlit: n.pins[m.name].On(e.Participant)}
-	seat.OffAir = !n.pins[m.name].Airs(media.Camera, false, e.Participant)
+	seat := protocol.Seat{ID: e.key.id, Participant: e.Participant, Name: e.Name, Spotlit: n.pins[m.name].On(e.Participant), Language: e.Voice.Language}
+	seat.OffAir = seat.Language == "" && !n.pins[m.name].Airs(media.Camera, false, e.Participant)
 	n.onSeat(m.name, seat, e.state == live)
 }
 

@@ -114,7 +114,11 @@ func (d *directory) dropOlder(now mono.Time, m *meeting, fresh *entry) {
 }
 
 func (e *entry) marshal(now mono.Time) tagged.Writer {
-	w := tagged.Writer{kindEntry}.Text(entryMeeting, e.meeting.name).Uint32(entryHome, uint32(e.home.ID)).Uint(entryVersion, e.version).
+	kind := byte(kindEntry)
+	if e.Voice.Language != "" {
+		kind = kindInterpreter
+	}
+	w := tagged.Writer{kind}.Text(entryMeeting, e.meeting.name).Uint32(entryHome, uint32(e.home.ID)).Uint(entryVersion, e.version).
 		Uint(entryTicksLeft, uint64(max(0, e.expires.Sub(now))/tick)).Uint(entryState, uint64(e.state)).Uint(entryKindOf, uint64(e.key.kind)).
 		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if !e.listsPerson() {

@@ -87,7 +87,8 @@ func writeVoice(voice *feed.Voice) []byte {
 	for layer, timestamp := range voice.CameraTimestamps {
 		w = w.Uint32(voiceCameraTimestamp+tagged.Tag(layer), timestamp)
 	}
-	return w.Bool(voiceProgramme, voice.Programme).Bool(voiceMeasured, voice.Measured).Bool(voiceScreen, voice.Screen).Uint(voiceBegan, voice.Began)
+	return w.Bool(voiceProgramme, voice.Programme).Bool(voiceMeasured, voice.Measured).Bool(voiceScreen, voice.Screen).Uint(voiceBegan, voice.Began).
+		Text(voiceLanguage, voice.Language)
 }
 
 func readVoice(message []byte) feed.Voice {
@@ -95,7 +96,7 @@ func readVoice(message []byte) feed.Voice {
 	voice := feed.Voice{
 		Loudness: uint8(f.Uint(voiceLoudness)), Camera: protocol.SourceID(f.Uint32(voiceCamera)),
 		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp), Programme: f.Bool(voiceProgramme),
-		Measured: f.Bool(voiceMeasured), Screen: f.Bool(voiceScreen), Began: f.Uint(voiceBegan),
+		Measured: f.Bool(voiceMeasured), Screen: f.Bool(voiceScreen), Began: f.Uint(voiceBegan), Language: f.Text(voiceLanguage),
 	}
 	for layer := range voice.CameraTimestamps {
 		voice.CameraTimestamps[layer] = f.Uint32(voiceCameraTimestamp + tagged.Tag(layer))

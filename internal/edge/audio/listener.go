@@ -48,6 +48,10 @@ type Listener struct {
 	slots   []slot
 	next    uint64 // the meeting's next packet for this client
 
+	channel       *channel // nil unless it has a language, and has not stopped
+	nextInChannel uint64
+	language      string
+
 	reviewAt  mono.Time                  // for unreached
 	stopped   *Source                    // the microphone by which it was told that it gets no sound
 	unreached map[protocol.SourceID]bool // the microphones of which it has been told so
@@ -92,11 +96,13 @@ func (l *Listener) Enter(m *Meeting) {
 	if len(m.places) == 1 {
 		m.wantVoices()
 	}
+	l.enterChannel()
 }
 
 // Stop ends the client's sound. Do not Gather afterwards.
 func (l *Listener) Stop() {
 	m := l.meeting
+	l.leaveChannel()
 	if i := slices.Index(m.places, l.Place); i >= 0 {
 		m.places, m.participants = slices.Delete(m.places, i, i+1), slices.Delete(m.participants, i, i+1)
 	}
@@ -116,14 +122,25 @@ func (l *Listener) Preload() {
 }
 
 // Skip passes over what the client has yet to hear.
-func (l *Listener) Skip() { l.next = max(l.next, l.meeting.mix.count) }
+func (l *Listener) Skip() {
+	l.next = max(l.next, l.meeting.mix.count)
+	if l.channel != nil {
+		l.nextInChannel = l.channel.mix.count
+	}
+}
 
 // Gather appends what the client has yet to hear. overhead is what protection adds to a packet.
 // A resend would come too late to be played, so with redundant each packet carries the one before it too, if it can.
 func (l *Listener) Gather(now mono.Time, packets []Packet, overhead int, redundant bool) []Packet {
-	k := &l.meeting.mix
-	for l.next = max(l.next, k.count-min(k.count, soundsKept)); l.next < k.count; l.next++ {
-		next := &k.ring[l.next%soundsKept]
+	if l.channel != nil {
+		packets = l.gather(now, &l.channel.mix, &l.nextInChannel, packets, overhead, redundant)
+	}
+	return l.gather(now, &l.meeting.mix, &l.next, packets, overhead, redundant)
+}
+
+func (l *Listener) gather(now mono.Time, k *mix, place *uint64, packets []Packet, overhead int, redundant bool) []Packet {
+	for *place = max(*place, k.count-min(k.count, soundsKept)); *place < k.count; *place++ {
+		next := &k.ring[*place%soundsKept]
 		if now.Sub(next.at) > soundLife || !next.isFor(l.Participant) || !l.mayHear(next) || l.mayHaveHeard(now, next.source, next.packet) {
 			continue
 		}
@@ -141,7 +158,7 @@ func (l *Listener) mayHear(h *queued) bool {
 
 // isOwed reports whether a microphone is for this listener.
 func (l *Listener) isOwed(src *Source) bool {
-	return src.Participant != l.Participant && (!src.OffAir || l.Video.Crew())
+	return src.Participant != l.Participant && (!src.OffAir || l.Video.Crew()) && (src.Voice.Language == "" || src.Voice.Language == l.language)
 }
 
 func (l *Listener) mayHaveHeard(now mono.Time, src *Source, packet *media.Packet) bool {
@@ -158,7 +175,7 @@ func (l *Listener) mayHaveHeard(now mono.Time, src *Source, packet *media.Packet
 // A measured voice gives way to that of the stage.
 func (l *Listener) slotFor(now mono.Time, src *Source) *slot {
 	var weakest, measured *slot
-	least := src.voice.fadesAt.Add(-displaceBy)
+	least := src.strength().Add(-displaceBy)
 	for i := range l.slots {
 		s := &l.slots[i]
 		var strength mono.Time
@@ -168,6 +185,8 @@ func (l *Listener) slotFor(now mono.Time, src *Source) *slot {
 		case s.source == nil:
 		case now.Sub(s.source.voice.heardAt) > idleAfter:
 			strength = s.source.voice.heardAt.Add(-displaceBy)
+		case src.Voice.Language != "" || s.source.Voice.Language != "":
+			strength = s.source.strength()
 		case src.Voice.Measured && l.Video.OnStage(s.source.Participant):
 			continue
 		default:

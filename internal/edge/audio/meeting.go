@@ -38,6 +38,7 @@ type Meeting struct {
 	listed      []*Source // in the directory's order
 	unreachable int       // of those
 	mix         mix
+	channels    map[string]*channel // by language
 	// Of each listener.
 	places       []int32
 	participants []string
@@ -45,7 +46,7 @@ type Meeting struct {
 
 // NewMeeting takes the way to have listeners flushed for a new packet.
 func NewMeeting(dir *directory.Meeting, wake func(now mono.Time, places []int32)) *Meeting {
-	return &Meeting{directory: dir, wake: wake, sources: map[protocol.SourceID]*Source{}}
+	return &Meeting{directory: dir, wake: wake, sources: map[protocol.SourceID]*Source{}, channels: map[string]*channel{}}
 }
 
 // Source is a directory entry, and how it sounds if it is a microphone.
@@ -119,9 +120,10 @@ func (m *Meeting) wantVoices() {
 }
 
 // wantVoice asks for every microphone while anybody listens. A silent one sends nothing, and its
-// first syllable finds the way open.
+// first syllable finds the way open. An interpreter's is asked for only while its language is chosen.
 func (src *Source) wantVoice() {
-	wanted := src.Listed && src.Kind == media.Microphone && len(src.meeting.places) > 0
+	wanted := src.Listed && src.Kind == media.Microphone && len(src.meeting.places) > 0 &&
+		(src.Voice.Language == "" || src.meeting.channels[src.Voice.Language] != nil)
 	if wanted == src.voice.wanted {
 		return
 	}
@@ -138,6 +140,10 @@ func (src *Source) Take(now mono.Time, packet *media.Packet) {
 	m := src.meeting
 	sound, ok := media.ParseSound(packet.Payload)
 	if !ok || len(m.places) == 0 {
+		return
+	}
+	if src.Voice.Language != "" {
+		src.interpret(queued{source: src, packet: packet, sound: sound, at: now})
 		return
 	}
 	src.voice.Note(now, sound.Opus)

@@ -54,7 +54,7 @@ func (e *Entry) listing() *notice.Notice {
 func (e *Entry) describe() protocol.Source {
 	described := protocol.Source{
 		ID: e.Key.ID, Kind: e.Kind.Name(), Participant: e.Participant, Name: e.Name,
-		Codec: codec.Name(e.Codec), Layers: []protocol.Layer{}, Rotation: 90 * int(e.Turns), Since: e.Since, Screen: e.Voice.Screen,
+		Codec: codec.Name(e.Codec), Layers: []protocol.Layer{}, Rotation: 90 * int(e.Turns), Since: e.Since, Screen: e.Voice.Screen, Language: e.Voice.Language,
 	}
 	for layer, rate := range e.Rates {
 		if rate > 0 {

@@ -121,7 +121,7 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 	if level <= threshold || (!packet.stated || t.pub.Studio) && level != media.Silence { // a programme has quiet passages
 		m.soundAt = now
 	}
-	if packet.stated {
+	if packet.stated && t.source.Voice.Language == "" {
 		m.speech.hear(now, header.Timestamp, level, threshold)
 	}
 	m.held = slices.DeleteFunc(m.held, func(h heldSound) bool { return now.Sub(h.at) > leadIn || h.header.Seq > header.Seq })

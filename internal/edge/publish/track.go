@@ -97,7 +97,7 @@ func (pub *Publisher) Publish(publications []protocol.Publication) {
 		t.source = feed.Source{
 			Meeting: pub.Meeting.Name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: pub.Participant, Name: pub.Name, Encoder: pub.Encoder && p.Kind == protocol.Camera,
-			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound},
+			Since: p.Since, Host: p.Host, FullName: pub.FullName, Voice: feed.Voice{Screen: p.Kind == protocol.ScreenSound, Language: p.Language},
 		}
 		t.expectedAt = 0
 		if p.Waited {

@@ -131,6 +131,13 @@ func (sub *Subscriber) Start(now mono.Time, m *Meeting, member *directory.Member
 	sub.out.Listener = sound.Listen(voices, scheduler.random)
 }
 
+// SetLanguage is audio.Listener's.
+func (sub *Subscriber) SetLanguage(language string) {
+	if sub.out.Listener != nil {
+		sub.out.Listener.SetLanguage(language)
+	}
+}
+
 // Connect starts the client's media, once its Conn has a Link.
 func (sub *Subscriber) Connect(now mono.Time) {
 	sub.out.Connect()

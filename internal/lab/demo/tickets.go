@@ -31,6 +31,7 @@ var rooms = []web.Room{
 	{Name: crowdMeeting, Title: "The synthetic all-hands, to watch", WatchOnly: true},
 	{Name: "host", Meeting: eventMeeting, Title: "A town hall, as its host backstage"},
 	{Name: "attend", Meeting: eventMeeting, Title: "The town hall, in its audience", WatchOnly: true},
+	{Name: "interpret", Meeting: eventMeeting, Title: "The town hall, as its Japanese interpreter", Language: "ja"},
 }
 
 // Open starts serving the meeting page and the console. Call it once.
@@ -68,6 +69,8 @@ func (b *boxOffice) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if rooms[room].WatchOnly {
 		claims.Role = token.Audience
+	} else if language := rooms[room].Language; language != "" {
+		claims.Role, claims.Language = token.Interpreter, language
 	}
 	signed, err := token.Issue(b.cluster.Key, claims)
 	if err == nil && claims.Meeting == eventMeeting {

@@ -255,8 +255,12 @@ func (c *Capture) emitSound(now mono.Time, src *source, count int) {
 
 func soundOf(src *source, packet *media.Packet) recording.Sample {
 	sound, _ := media.ParseSound(packet.Payload) // it has been heard
+	track := recording.Voice
+	if src.Voice.Language != "" {
+		track = recording.Interpretation
+	}
 	return recording.Sample{
-		Stream: recording.Stream{Track: recording.Voice, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation},
+		Stream: recording.Stream{Track: track, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation, Language: src.Voice.Language},
 		Seq:    packet.Seq, Previous: packet.Seq - 1, Level: sound.Level, Data: append([]byte(nil), sound.Opus...),
 	}
 }

@@ -63,7 +63,7 @@ func (c *Capture) followSpeaker(now mono.Time) {
 func (c *Capture) unseenVoice(participant string) (voice *source) {
 	for _, src := range c.sources.All() {
 		switch {
-		case src.Participant != participant || src.Voice.Screen:
+		case src.Participant != participant || src.Voice.Screen || src.Voice.Language != "":
 		case src.Kind == media.Camera || src.Voice.Programme:
 			return nil
 		case src.Kind == media.Microphone:

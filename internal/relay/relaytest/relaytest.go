@@ -159,6 +159,14 @@ func (c *Cluster) TokenFor(meeting, subject string, role token.Role) string {
 	return signed
 }
 
+// InterpretersToken lets subject into Meeting for an hour, to interpret into a language.
+func (c *Cluster) InterpretersToken(subject, language string) string {
+	c.t.Helper()
+	signed, err := token.Issue(c.Config.Key, token.Claims{Meeting: Meeting, Subject: subject, Role: token.Interpreter, Language: language, Expires: time.Now().Add(time.Hour)})
+	c.must(err)
+	return signed
+}
+
 // Await polls until done is true, and fails the test after Patience.
 func Await(t testing.TB, what string, done func() bool) {
 	t.Helper()

@@ -72,7 +72,7 @@ func greeting(c *config.Cluster, name string) protocol.Message {
 		return protocol.Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: socketURL(relay.HTTP.URL)}
 	}
 	self, place := find(layout, name)
-	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasScreenSound: true, HasBackstage: true, HasHTTPS: true, HasICEServers: len(c.ICEServers) > 0}
+	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasScreenSound: true, HasBackstage: true, HasHTTPS: true, HasLanguages: true, HasICEServers: len(c.ICEServers) > 0}
 	own, _ := c.Relay(name)
 	hello.HasTURN = own.TURN() != ""
 	var unlisted [][]cluster.Relay

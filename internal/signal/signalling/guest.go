@@ -22,6 +22,8 @@ type GuestRequest struct {
 	Meeting, Token, Offer string
 	// Stage is what the guest watches. With none, it sends.
 	Stage *protocol.Tile
+	// Language has been parsed. Its interpreters take a slot for sound before any other voice.
+	Language string
 	// Closed is called once when an admitted guest ends. It must not call the Node.
 	Closed func(why protocol.Reason)
 	// Stalled, if set, is called just before that if the guest's ICE checks got through, and its handshake did not.
@@ -92,6 +94,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	if request.Stage != nil {
 		g.picture = picture{source: request.Stage.Source, follows: request.Stage.Source == 0}
 		g.media.SetView(protocol.View{Version: 1, Stage: request.Stage})
+		g.media.SetLanguage(request.Language)
 	}
 	g.review()
 	return g, nil
@@ -137,8 +140,10 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	}
 	g.Answer, g.Remote, g.ICEServers = answer, agreed.Remote, n.config.Cluster().ICEServers.For(g.claims.Subject, n.date())
 	for _, uplink := range agreed.Uplinks {
-		p := protocol.Publication{MID: uplink.MID, Kind: protocol.Microphone, Source: protocol.SourceID(max(1, n.config.Random.Uint32())), Incarnation: 1}
-		if !uplink.Audio {
+		p := protocol.Publication{MID: uplink.MID, Kind: protocol.Microphone, Source: protocol.SourceID(max(1, n.config.Random.Uint32())), Incarnation: 1, Language: g.claims.Language}
+		if !uplink.Audio && p.Language != "" {
+			return nil, refusedPicture
+		} else if !uplink.Audio {
 			p.Kind = protocol.Camera
 		}
 		g.publications = append(g.publications, p)

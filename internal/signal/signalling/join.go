@@ -90,6 +90,9 @@ func (c *Conn) join(r request) *refusal {
 		Silent:    later(n, s.confirm),
 		Troubled:  s.diary.Troubled,
 	})
+	if language, _ := protocol.ParseLanguage(m.Language); language != "" { // it has been checked
+		s.media.SetLanguage(language)
+	}
 	s.answeredAt = n.now
 	c.send(inKind(m, &protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
@@ -161,6 +164,9 @@ func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *ref
 	}
 	if len(m.Marks) > maxMarks {
 		return badRequest("more than %d marks", maxMarks)
+	}
+	if _, err := protocol.ParseLanguage(m.Language); err != nil {
+		return badRequest("%v", err)
 	}
 	if m.View != nil {
 		if why := checkView(m.View, limit); why != nil {

@@ -134,6 +134,7 @@ type Media interface {
 	Publish([]protocol.Publication)
 	SetPhase(media.Phase, []protocol.Publication)
 	SetCrew(bool)
+	SetLanguage(string)
 	Barrier(done func())
 	ExpectSpeaker(protocol.SourceID)
 	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64)

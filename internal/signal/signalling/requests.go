@@ -35,6 +35,8 @@ func (s *clientSession) handle(r request) *refusal {
 		return s.takeOver(m)
 	case protocol.SetView:
 		return s.setView(r)
+	case protocol.Listen:
+		return s.listen(m)
 	case protocol.Publish:
 		if why := s.checkPublications(m.Publish); why != nil {
 			return why
@@ -199,6 +201,8 @@ func (s *clientSession) checkPublications(publications []protocol.Publication) *
 		switch {
 		case p.Kind != protocol.Camera && p.Kind != protocol.Screen && !p.Kind.Audible():
 			return badRequest("unknown kind %q: use camera, screen, microphone or screen_sound", p.Kind)
+		case s.claims.Language != "" && p.Kind != protocol.Microphone:
+			return refusedPicture
 		case uplink < 0:
 			return badRequest("mid %q is not a sending section of the offer with VP8, H.264 or Opus", p.MID)
 		case s.uplinks[uplink].Audio != p.Kind.Audible():
@@ -215,9 +219,9 @@ func (s *clientSession) checkPublications(publications []protocol.Publication) *
 func (s *clientSession) identify(publications []protocol.Publication) []protocol.Publication {
 	identified := slices.Clone(publications)
 	for i, p := range identified {
-		hash := sha256.Sum256([]byte(s.seed + string(p.Kind)))
+		hash := sha256.Sum256([]byte(s.seed + string(p.Kind) + s.claims.Language))
 		identified[i].Source = protocol.SourceID(max(1, binary.BigEndian.Uint32(hash[:])))
-		identified[i].Incarnation = s.record.Incarnation()
+		identified[i].Incarnation, identified[i].Language = s.record.Incarnation(), s.claims.Language
 	}
 	return identified
 }

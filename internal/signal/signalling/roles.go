@@ -158,7 +158,7 @@ func (s *clientSession) tellStanding() {
 	if s.standing.Rehearses() && s.goingOffAir > 0 { // tellOffAir follows
 		return
 	}
-	s.media.SetCrew(s.standing.Role.IsCrew())
+	s.media.SetCrew(s.hasOffAir())
 	s.withheld.note(s.standing)
 	s.withheld.noteTold(s.standing)
 	told := describeStanding(protocol.Standing, s.standing)
@@ -204,6 +204,8 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 	claims, err := n.verify(m.Token)
 	if err == nil && !claims.SameHolder(s.claims) {
 		err = errors.New("the token is for another meeting or participant")
+	} else if err == nil && claims.Language != s.claims.Language {
+		err = errors.New("the token is for another language: join with it")
 	}
 	if err != nil {
 		return tokenRefusal(err)

@@ -59,7 +59,7 @@ func (n *Node) SetSeat(meeting string, seat protocol.Seat, taken bool) {
 
 // sees keeps a seat that is off air from the audience.
 func (s *clientSession) sees(seat protocol.Seat) bool {
-	return !seat.OffAir || s.standing.Role.IsCrew()
+	return !seat.OffAir || s.hasOffAir()
 }
 
 // watchSeats sends the client the seats, and from now on each change.
@@ -91,7 +91,7 @@ func (s *clientSession) sit() {
 		id := s.identify([]protocol.Publication{{Kind: "seat"}})[0]
 		s.node.config.Sit(feed.Source{
 			Meeting: s.seating.room, ID: id.Source, Incarnation: id.Incarnation, Host: s.standing.Role == protocol.Host,
-			Participant: s.claims.Subject, FullName: s.node.fullNameToList(s.claims), Name: s.claims.Name,
+			Participant: s.claims.Subject, FullName: s.node.fullNameToList(s.claims), Name: s.claims.Name, Voice: feed.Voice{Language: id.Language},
 		}, taken)
 	}
 }

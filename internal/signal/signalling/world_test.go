@@ -127,6 +127,7 @@ func (m idleMedia) Confirm(at mono.Time) { m.world.confirmed = append(m.world.co
 
 func (idleMedia) SetView(protocol.View)          {}
 func (idleMedia) Publish([]protocol.Publication) {}
+func (idleMedia) SetLanguage(string)             {}
 func (idleMedia) SetCrew(bool)                   {}
 func (idleMedia) Detach(bool)                    {}
 

@@ -86,7 +86,10 @@ func (s *sessions) create(w http.ResponseWriter, r *http.Request, watches bool) 
 	}
 	var err error
 	if watches {
+		var languageErr error
 		request.Stage, err = stageOf(r.URL.Query())
+		request.Language, languageErr = protocol.ParseLanguage(r.URL.Query().Get("language"))
+		err = errors.Join(err, languageErr)
 		if err != nil {
 			problem(w, http.StatusBadRequest, err.Error())
 			return

@@ -32,7 +32,7 @@ func (s Standing) Attendee(claims token.Claims, raisedAt uint64) attendance.Atte
 		return attendance.Attendee{}
 	}
 	who := attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raisedAt != 0, RaisedAt: raisedAt}
-	who.InvitedToSpeak = s.SentBack && claims.Role == protocol.Speaker
+	who.InvitedToSpeak = s.SentBack && (claims.Role == protocol.Speaker || claims.Role == protocol.Interpreter)
 	if s.Waits {
 		who.Role = protocol.Guest
 	}

@@ -75,8 +75,12 @@ func (s *Store) Standing(claims token.Claims) Standing {
 // ruledOn is Standing for a token that no ending bars. The caller holds the lock.
 func (s *Store) ruledOn(claims token.Claims) Standing {
 	standing, names := Standing{Role: claims.Role}, claims.Names()
-	if claims.Role == protocol.Captioner {
+	switch claims.Role {
+	case protocol.Captioner:
 		standing.Role = protocol.Audience
+	case protocol.Interpreter:
+		standing.Role = protocol.Speaker
+	default:
 	}
 	now := s.driver.Now()
 	find := func(topic ledger.Topic) (newest ledger.Ruling) {
