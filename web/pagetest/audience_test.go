@@ -30,7 +30,7 @@ func TestTheAudienceHasItsOwnControls(t *testing.T) {
 
 	t.Log("settings")
 	gil.press("Settings")
-	gil.Await("visible('#settings select').map(({ name }) => name).join() === 'output'")
+	gil.Await("visible('#settings select').map(({ name }) => name).join() === 'output,page-language'")
 	gil.Expect("Ctrl+Shift+H G F ← →", "visible('#settings kbd').map(({ innerText }) => innerText).join(' ')")
 	gil.Screenshot("audience-settings")
 	gil.Do("(() => { const [list] = visible('#settings select'); list.selectedIndex = 2; window.chosen = list.value; list.onchange(); })()")
@@ -77,7 +77,7 @@ func TestTheAudienceIsOfferedSpeakersThatTheBrowserHides(t *testing.T) {
 	p.press("Settings")
 	p.Screenshot("phone-settings")
 	p.press("Choose speakers")
-	p.Await("visible('#settings select').map(({ name }) => name).join() === 'output' && !button('Choose speakers') && !stream.active")
+	p.Await("visible('#settings select').map(({ name }) => name).join() === 'output,page-language' && !button('Choose speakers') && !stream.active")
 }
 
 func TestPagingByKeyKeepsTheFocus(t *testing.T) {
