@@ -20,8 +20,8 @@ const roundWait = 700 * time.Millisecond
 // listWait is how long a listing waits for a relay that stays in reach. Its datagrams go behind media on each trunk.
 const listWait = 3 * time.Second
 
-// headsPerAnswer keeps a datagram within its size.
-const headsPerAnswer = 40
+// These keep a datagram within its size.
+const headsPerAnswer, mostNamedAway = 40, 128
 
 // round is such a question. A relay answers once it holds the request's record, if there is one, and says how far it has written.
 type round struct {
@@ -95,8 +95,15 @@ func (r *room) askRound(q *request) mono.Time {
 		if c.listing != nil { // or repeats would fill a slow trunk
 			c.askAt = c.askAt.Add(n.now.Sub(c.began) / 2)
 		}
+		question := pack.Writer{kindRound}.Text(r.topic).Uint64(c.number).Uint(n.boot).Uint(uint64(q.cursor)).Bool(c.listing != nil)
+		if c.listing != nil && len(c.away) <= mostNamedAway {
+			question = question.Uint(uint64(len(c.away)))
+			for _, id := range c.away {
+				question = question.Uint32(uint32(id))
+			}
+		}
 		for _, relay := range c.unheard {
-			n.config.Send(relay, pack.Writer{kindRound}.Text(r.topic).Uint64(c.number).Uint(n.boot).Uint(uint64(q.cursor)).Bool(c.listing != nil))
+			n.config.Send(relay, question)
 		}
 	}
 	return min(c.askAt, q.due)
@@ -163,7 +170,7 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 	if n.terminal { // it lists more once a writer is lost
 		n.lookAgain()
 	}
-	heads := n.streams.HeadsFor(head.Topic, from)
+	heads := n.streams.HeadsFor(head.Topic, from, readReach(fields))
 	parts := len(heads)/headsPerAnswer + 1
 	answer = answer.Byte(0).Uint(uint64(parts)) // the byte is unused
 	for part := range parts {
@@ -173,6 +180,17 @@ func (n *Node) receiveRound(from cluster.RelayID, fields *pack.Reader) {
 		}
 		n.config.Send(from, w)
 	}
+}
+
+// readReach reports which relays the asker of a listing is known to reach. A terminal region names their streams too,
+// since a writer that has lost its disk may have yet to get them back.
+func readReach(fields *pack.Reader) func(cluster.RelayID) bool {
+	said := fields.More()
+	var away []cluster.RelayID
+	for range fields.Count() {
+		away = append(away, cluster.RelayID(fields.Uint32()))
+	}
+	return func(id cluster.RelayID) bool { return said && !slices.Contains(away, id) }
 }
 
 func (n *Node) receiveRoundAnswer(from cluster.RelayID, fields *pack.Reader) {

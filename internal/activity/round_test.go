@@ -98,7 +98,7 @@ func TestARegionNamesEachStreamToAnExportAtMostTwice(t *testing.T) {
 	w.run(5 * time.Second)
 	named := 0
 	for _, h := range w.hosts[3:] {
-		named += len(h.node.streams.HeadsFor(allHands.topic(), w.hosts[0].ID))
+		named += len(h.node.streams.HeadsFor(allHands.topic(), w.hosts[0].ID, nil))
 	}
 	if named > 2*len(w.hosts) || w.hosts[0].exported() != len(w.hosts) {
 		t.Errorf("it names %d streams", named)

@@ -186,13 +186,13 @@ func (n *Node) First(id ID) Cursor {
 	return 0
 }
 
-// HeadsFor has those of them that have records here, which can go to another relay.
+// HeadsFor has those of them that have records here, which can go to another relay, if only by way of a writer that it reaches.
 // It leaves to the region's first replica those of other writers that this has too.
-func (n *Node) HeadsFor(name string, to cluster.RelayID) []Head {
+func (n *Node) HeadsFor(name string, to cluster.RelayID, reaches func(writer cluster.RelayID) bool) []Head {
 	return slices.DeleteFunc(n.Heads(name), func(h Head) bool {
 		o := n.streams[h.ID].onFirst
 		onFirst := o.peer != nil && o.peer.id == n.place.first && o.end >= h.End
-		return h.End == h.First || !n.place.passesOn(h.ID, to) || onFirst && h.Relay != n.config.Self
+		return h.End == h.First || !n.place.passesOn(h.ID, to) && !reaches(h.Relay) || onFirst && h.Relay != n.config.Self
 	})
 }
 
