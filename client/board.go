@@ -13,6 +13,8 @@ type News struct {
 	// Fresh are the items that the client has not had before, on any relay. One author's new ones come in their order.
 	// So a line from before the join, or an unacknowledged one, is only added to Items, if its author's next has come.
 	Fresh []protocol.Item
+	// JoinedAt and ResumedAt are the dates of the first join and of the latest, on the clock of an item's At.
+	JoinedAt, ResumedAt uint64
 	// Reactions counts those since the last News.
 	Reactions map[protocol.Reaction]int
 }
@@ -28,10 +30,11 @@ type board struct {
 	rules   protocol.Rules
 	earlier *protocol.Place
 
-	joinedAt uint64            // the date of the first page
-	read     map[string]uint64 // the date of each author's latest item
-	lastPost protocol.Place
-	waiting  []*protocol.Interaction
+	joinedAt  uint64            // the date of the first page
+	resumedAt uint64            // and of the latest connection's
+	read      map[string]uint64 // the date of each author's latest item
+	lastPost  protocol.Place
+	waiting   []*protocol.Interaction
 }
 
 // isHistory reports whether an item is from before the join, and before one of its author's that has come. A relay that lags sends it as news.
@@ -47,6 +50,7 @@ func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 	}
 	if a.Begins {
 		b.doubted, b.earlier, b.joinedAt = maps.Clone(b.items), a.Earlier, cmp.Or(b.joinedAt, a.Version)
+		b.resumedAt = a.Version
 		clear(b.mine)
 	}
 	overtaken := a.Older && b.doubted == nil // since the pages are complete

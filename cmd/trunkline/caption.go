@@ -18,10 +18,11 @@ import (
 )
 
 type captionCommand struct {
-	URL        []string `required:"" help:"Any relay's URL. More guard against its being down."`
-	Token      string   `required:"" env:"TRUNKLINE_TOKEN" help:"The meeting's token, with the role captioner."`
-	Language   string   `default:"en" help:"That of the captions, such as pt-BR (default ${default})."`
-	Recogniser []string `arg:"" help:"After --: a command that reads 16-bit little-endian mono sound at 16 kHz, and prints a line for each utterance."`
+	URL      []string `required:"" help:"Any relay's URL. More guard against its being down."`
+	Token    string   `required:"" env:"TRUNKLINE_TOKEN" help:"The meeting's token, with the role captioner."`
+	Language string   `default:"en" help:"That of the captions, such as pt-BR (default ${default})."`
+	From     string   `placeholder:"TAG" help:"Translate the captions of this language, in place of recognising speech."`
+	Command  []string `arg:"" help:"After --: a command that reads 16-bit little-endian mono sound at 16 kHz, and prints a line for each utterance. With --from it reads a line for each caption, and prints its translation."`
 }
 
 func (c *captionCommand) Validate() error {
@@ -33,31 +34,44 @@ func (c *captionCommand) Validate() error {
 	if !activity.IsLanguage(c.Language) {
 		return errors.New("--language takes a tag, such as en or pt-BR")
 	}
+	if c.From != "" && !activity.IsLanguage(c.From) {
+		return errors.New("--from takes a tag, such as en or pt-BR")
+	}
+	if c.From != "" && captioning.IsIn(c.Language, c.From) {
+		return fmt.Errorf("--from %s would translate its own captions: give the --language to translate into", c.From)
+	}
 	return nil
+}
+
+func (c *captionCommand) join(ctx context.Context) (*captioning.Captioner, error) {
+	if c.From != "" {
+		return captioning.JoinToTranslate(ctx, c.URL, c.Token, c.From)
+	}
+	return captioning.Join(ctx, c.URL, c.Token)
 }
 
 func (c *captionCommand) Run(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	recogniser := exec.CommandContext(running, c.Recogniser[0], c.Recogniser[1:]...)
-	recogniser.Stderr = os.Stderr
-	sound, inErr := recogniser.StdinPipe()
-	text, outErr := recogniser.StdoutPipe()
-	if err := errors.Join(inErr, outErr, recogniser.Start()); err != nil {
-		return exitError{exitBadInput, fmt.Errorf("start the recogniser: %w", err)}
+	program := exec.CommandContext(running, c.Command[0], c.Command[1:]...)
+	program.Stderr = os.Stderr
+	input, inErr := program.StdinPipe()
+	text, outErr := program.StdoutPipe()
+	if err := errors.Join(inErr, outErr, program.Start()); err != nil {
+		return exitError{exitBadInput, fmt.Errorf("start the recogniser or translator: %w", err)}
 	}
-	captioner, err := captioning.Join(ctx, c.URL, c.Token)
+	captioner, err := c.join(ctx)
 	joined := err == nil
 	if joined {
-		err = captioner.Run(ctx, c.Language, sound, text, slog.Default())
+		err = captioner.Run(ctx, c.Language, input, text, slog.Default())
 		_ = captioner.Leave(context.WithoutCancel(ctx)) // or else the session expires
 	}
 	stop()
-	outcome := recogniser.Wait()
+	outcome := program.Wait()
 	switch refused, is := errors.AsType[*client.RefusedError](err); {
 	case ctx.Err() != nil, joined && is && refused.Reason == protocol.MeetingEnded:
 		return nil
-	case errors.Is(err, captioning.ErrRecogniserEnded) && recogniser.ProcessState.ExitCode() > 0:
+	case errors.Is(err, captioning.ErrRecogniserEnded) && program.ProcessState.ExitCode() > 0:
 		return fmt.Errorf("%w: %w", err, outcome)
 	}
 	return err

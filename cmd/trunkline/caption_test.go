@@ -27,3 +27,14 @@ func TestCaptionFailsWithATokenOfAnEndedMeeting(t *testing.T) {
 		t.Errorf("it exits %d with %q", code, out.String())
 	}
 }
+
+func TestCaptionRefusesATranslationThatWouldFeedItself(t *testing.T) {
+	entry := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}).Token("cap", token.Captioner)
+	for flags, want := range map[string]string{"--from en": "its own captions", "--from pt --language pt-BR": "its own captions", "--from English": "takes a tag"} {
+		var out strings.Builder
+		code := run(t.Context(), append([]string{"caption", "--url", "http://127.0.0.1:1", "--token", entry}, strings.Fields(flags+" -- cat")...), &out, &out)
+		if code != exitBadInput || !strings.Contains(out.String(), want) {
+			t.Errorf("%s exits %d with %q", flags, code, &out)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-// Package captioning feeds a meeting's sound to a speech recogniser, and posts its lines as captions.
+// Package captioning feeds a meeting's sound to a speech recogniser, or its captions to a translator, and posts that program's lines as captions.
 package captioning
 
 import (
@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -36,13 +37,17 @@ const (
 )
 
 // ErrRecogniserEnded is why Run returns when there are no more lines.
-var ErrRecogniserEnded = errors.New("the recogniser has ended")
+var ErrRecogniserEnded = errors.New("the recogniser or translator has ended")
 
 // Captioner is a client that listens.
 type Captioner struct {
 	*client.Client
-	mixer  *mixer.Mixer
 	config client.Config // of a later session
+	// feed writes the program's input until the context ends.
+	feed func(context.Context, io.WriteCloser, *slog.Logger)
+	// lines is how many the program has printed, and expected the next that feed waits for.
+	lines    atomic.Int64
+	expected int64
 }
 
 // Join enters the meeting of a captioner's token.
@@ -50,9 +55,10 @@ func Join(ctx context.Context, relays []string, token string) (*Captioner, error
 	m := mixer.New(SampleRate, 1)
 	hear := func(sound client.Sound) {
 		now := m.Taken()
-		m.Add(sound.Source, sound.Timestamp, sound.Data, mixer.Window{Earliest: now, Best: now + lead, Latest: now + mostLead})
+		m.Add(protocol.Source{ID: sound.Source}, sound.Timestamp, sound.Data, mixer.Window{Earliest: now, Best: now + lead, Latest: now + mostLead})
 	}
-	c := &Captioner{mixer: m, config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnSound: hear, OnActivity: func(client.News) {}}}
+	c := &Captioner{config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnSound: hear, OnActivity: func(client.News) {}}}
+	c.feed = func(ctx context.Context, input io.WriteCloser, log *slog.Logger) { feedSound(ctx, m, input, log) }
 	return c, c.join(ctx)
 }
 
@@ -64,11 +70,11 @@ func (c *Captioner) join(ctx context.Context) error {
 	return err
 }
 
-// Run writes the meeting's sound in real time, silence too, and posts each line that it reads. It returns why it has stopped.
-func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteCloser, text io.Reader, log *slog.Logger) error {
+// Run writes a program's input, and posts each line that it reads. It returns why it has stopped.
+func (c *Captioner) Run(ctx context.Context, language string, input io.WriteCloser, text io.Reader, log *slog.Logger) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go c.feed(ctx, sound, log)
+	go c.feed(ctx, input, log)
 	lines, ended := make(chan string), make(chan error, 1)
 	go func() { ended <- readLines(ctx, text, lines) }()
 	var readAt time.Time
@@ -87,6 +93,7 @@ func (c *Captioner) Run(ctx context.Context, language string, sound io.WriteClos
 		case err := <-ended:
 			return cmp.Or(err, ErrRecogniserEnded)
 		case line := <-lines:
+			c.lines.Add(1)
 			for _, caption := range cut(line) {
 				select {
 				case <-ctx.Done():
@@ -125,7 +132,8 @@ func refusedAs(err error, reason protocol.Reason) bool {
 	return is && refused.Reason == reason
 }
 
-func (c *Captioner) feed(ctx context.Context, sound io.WriteCloser, log *slog.Logger) {
+// feedSound writes the meeting's sound in real time, silence too.
+func feedSound(ctx context.Context, m *mixer.Mixer, sound io.WriteCloser, log *slog.Logger) {
 	chunks := make(chan []byte, maxBacklog/feedEvery)
 	defer close(chunks)
 	go func() {
@@ -142,7 +150,7 @@ func (c *Captioner) feed(ctx context.Context, sound io.WriteCloser, log *slog.Lo
 		case <-ticks:
 		}
 		select {
-		case chunks <- c.mixer.TakeUpTo(time.Since(began)):
+		case chunks <- m.TakeUpTo(time.Since(began)):
 			dropping = dropping && len(chunks) > 1
 		default:
 			if !dropping {

@@ -107,15 +107,15 @@ func (a *air) hear(sound client.Sound) {
 		a.mu.Unlock()
 		return
 	}
-	now := a.now()
+	now, source := a.now(), a.sources[sound.Source]
 	at := own.due(sound.Timestamp, now)
-	if l := a.pictureOf(a.sources[sound.Source]); l != nil && sound.Date != 0 {
+	if l := a.pictureOf(source); l != nil && sound.Date != 0 {
 		if dated := l.clock.at(sound.Date); dated > now && dated < now+3*delay { // or else the picture's clock is about to change
 			at = dated
 		}
 	}
 	a.mu.Unlock()
-	a.mixer.Add(sound.Source, sound.Timestamp, sound.Data, mixer.Window{Earliest: at - stray, Best: at, Latest: at + stray})
+	a.mixer.Add(source, sound.Timestamp, sound.Data, mixer.Window{Earliest: at - stray, Best: at, Latest: at + stray})
 }
 
 // pictureOf is the lane whose clock dates a voice, or nil.

@@ -65,7 +65,7 @@ func (c *Capture) noteAired(src *source) {
 }
 
 func (c *Capture) bill(src *source) {
-	if c.Author != 0 {
+	if c.Author != 0 && src.Voice.Language == "" { // no scene leaves an interpreter out
 		c.emit(c.calledAt, recording.Billing(src.ID, src.Kind, src.Voice.Screen, src.Participant, c.scene.Version))
 	}
 }
@@ -74,7 +74,7 @@ func (c *Capture) shots() []protocol.Shot {
 	var sources []protocol.Source
 	participants := map[media.Mark]string{}
 	for _, src := range c.sources.All() {
-		sources = append(sources, protocol.Source{ID: src.ID, Kind: src.Kind.Name(), Participant: src.Participant, Name: src.Name, Screen: src.Voice.Screen, Since: src.Since})
+		sources = append(sources, protocol.Source{ID: src.ID, Kind: src.Kind.Name(), Participant: src.Participant, Name: src.Name, Screen: src.Voice.Screen, Language: src.Voice.Language, Since: src.Since})
 		if c.scene.Pin.IsScene() {
 			participants[media.MarkOf(src.Participant)] = src.Participant
 		}

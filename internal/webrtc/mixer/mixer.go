@@ -10,6 +10,7 @@ import (
 
 	"github.com/pion/opus"
 
+	"trunkline/internal/webrtc/ducking"
 	"trunkline/protocol"
 )
 
@@ -18,6 +19,8 @@ const (
 	longestPacket = 120 * time.Millisecond
 	// forgetAfter is how long a silent voice keeps its decoder.
 	forgetAfter = time.Minute
+	// An interpreter speaks while any sample is above this, which is 40 dB below full scale.
+	audible = math.MaxInt16 / 100
 )
 
 // Mixer may be called from any goroutine. Its positions are in samples of one channel.
@@ -27,9 +30,13 @@ type Mixer struct {
 	mu      sync.Mutex
 	voices  map[protocol.SourceID]*voice
 	taken   int
-	ahead   []int32 // from taken on
+	ahead   []sum // from taken on
+	ducker  *ducking.Ducker
 	decoded []int16
 }
+
+// sum is one sample of all voices.
+type sum struct{ floor, interpreters int32 }
 
 type voice struct {
 	decoder opus.Decoder
@@ -43,7 +50,7 @@ type Window struct{ Earliest, Best, Latest time.Duration }
 
 // New takes one of Opus's rates, and one channel or two.
 func New(rate, channels int) *Mixer {
-	m := &Mixer{rate: rate, channels: channels, voices: map[protocol.SourceID]*voice{}}
+	m := &Mixer{rate: rate, channels: channels, voices: map[protocol.SourceID]*voice{}, ducker: ducking.New(rate * channels)}
 	m.decoded = make([]int16, m.samples(longestPacket)*channels)
 	return m
 }
@@ -59,15 +66,15 @@ func (m *Mixer) Taken() time.Duration {
 	return time.Duration(m.taken*1000/(m.rate/1000)) * time.Microsecond
 }
 
-// Add leaves out a packet that is too late or cannot be decoded, as if it were lost.
-func (m *Mixer) Add(source protocol.SourceID, timestamp uint32, packet []byte, within Window) {
+// Add leaves out a packet that is too late or cannot be decoded, as if it were lost. An interpreter quietens the rest.
+func (m *Mixer) Add(source protocol.Source, timestamp uint32, packet []byte, within Window) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := m.voices[source]
+	v := m.voices[source.ID]
 	if v == nil {
 		v = &voice{at: m.samples(within.Best), timestamp: timestamp}
 		v.decoder, _ = opus.NewDecoderWithOutput(m.rate, m.channels) // only other numbers fail
-		m.voices[source] = v
+		m.voices[source.ID] = v
 	}
 	v.at, v.timestamp = v.at+int(int32(timestamp-v.timestamp))/(rtpRate/m.rate), timestamp
 	if v.at < m.samples(within.Earliest) || v.at > m.samples(within.Latest) {
@@ -80,12 +87,16 @@ func (m *Mixer) Add(source protocol.SourceID, timestamp uint32, packet []byte, w
 	start, sound := (v.at-m.taken)*m.channels, m.decoded[:count*m.channels]
 	m.reach(start + len(sound))
 	for i, sample := range sound {
-		m.ahead[start+i] += int32(sample)
+		if source.Language != "" {
+			m.ahead[start+i].interpreters += int32(sample)
+		} else {
+			m.ahead[start+i].floor += int32(sample)
+		}
 	}
 }
 
 func (m *Mixer) reach(length int) {
-	m.ahead = append(m.ahead, make([]int32, max(0, length-len(m.ahead)))...)
+	m.ahead = append(m.ahead, make([]sum, max(0, length-len(m.ahead)))...)
 }
 
 // TakeUpTo returns the sound since the last call, as 16-bit little-endian numbers.
@@ -95,8 +106,9 @@ func (m *Mixer) TakeUpTo(at time.Duration) (pcm []byte) {
 	end := m.samples(at)
 	count := (end - m.taken) * m.channels
 	m.reach(count)
-	for _, sum := range m.ahead[:count] {
-		pcm = binary.LittleEndian.AppendUint16(pcm, uint16(min(max(sum, math.MinInt16), math.MaxInt16)))
+	for _, s := range m.ahead[:count] {
+		all := s.interpreters + int32(float32(s.floor)*m.ducker.Next(s.interpreters > audible))
+		pcm = binary.LittleEndian.AppendUint16(pcm, uint16(min(max(all, math.MinInt16), math.MaxInt16)))
 	}
 	m.taken, m.ahead = end, m.ahead[count:]
 	maps.DeleteFunc(m.voices, func(_ protocol.SourceID, v *voice) bool { return v.at < end-m.samples(forgetAfter) })

@@ -1,0 +1,72 @@
+package captioning
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
+)
+
+func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 1})
+		host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("ada", token.Host), OnActivity: func(client.News) {}}))
+		defer host.Close()
+		post := func(item protocol.Item) {
+			item.Kind = protocol.Caption
+			must(host.Post(t.Context(), item))
+			time.Sleep(time.Second)
+		}
+		post(protocol.Item{Language: "en", Text: "from before it came"})
+		translator := must(JoinToTranslate(relaytest.Context(t), []string{c.URL("east-1")}, c.Token("robot", token.Captioner), "EN"))
+		defer translator.Close()
+		read, input := io.Pipe()
+		text, printed := io.Pipe()
+		go func() {
+			for lines := bufio.NewScanner(read); lines.Scan(); {
+				if lines.Text() != "unanswered" {
+					_, _ = fmt.Fprintln(printed, strings.ToUpper(lines.Text()))
+				}
+			}
+		}()
+		var log strings.Builder
+		stopped := make(chan error)
+		go func() {
+			stopped <- translator.Run(t.Context(), "ja", input, text, slog.New(slog.NewTextHandler(&log, nil)))
+		}()
+
+		time.Sleep(time.Second)
+		post(protocol.Item{Language: "en", Text: "one\nand two"})
+		post(protocol.Item{Language: "enm", Text: "another language"})
+		post(protocol.Item{Language: "en", Text: "for the crew", Backstage: true})
+		c.Crash(translator.Relay().Name)
+		post(protocol.Item{Language: "en-GB", Text: "three"})
+		time.Sleep(time.Minute)
+		post(protocol.Item{Language: "en", Text: "unanswered"})
+		post(protocol.Item{Language: "en", Text: "unanswered"})
+		time.Sleep(time.Minute)
+		must(0, printed.Close())
+		if err := <-stopped; !errors.Is(err, ErrRecogniserEnded) || strings.Count(log.String(), "must flush") != 1 {
+			t.Errorf("it has stopped with %v, and logged %s", err, &log)
+		}
+		var got []string
+		for _, caption := range host.Items(protocol.Caption) {
+			if caption.Language == "ja" {
+				got = append(got, caption.Text)
+			}
+		}
+		if strings.Join(got, "|") != "ONE AND TWO|THREE" {
+			t.Errorf("the translations are %q", got)
+		}
+	})
+}
