@@ -99,6 +99,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Pins as registers](pins-as-registers.md) | The ledger keeps a pin, and the cascade only holds the floor. A spotlight follows its speaker. |
 | [Scenes](scenes.md) | A scene widens the pin. Each viewer's relay withholds what is off air, and a recording keeps each face as it was sent. |
 | [A backstage](a-backstage.md) | A rehearsal travels as another meeting, so no cache or stale relay can leak it. The page, not a relay, keeps a sign-in's state. |
+| [Organisers and cuts](organisers-and-cuts.md) | An organiser's events are rulings in a folder. A cut is whole windows, and relays serve recordings under a lease. |
 | [Copies of a recording](copies-of-a-recording.md) | Each copy takes what it lacks from the others, so one merge fills gaps, replaces recorders and repairs disks. |
 | [Other issuers' tokens](tokens-of-other-issuers.md) | A join waits for an unknown key without blocking the loop, and old keys outlast a provider's outage. |
 - [Holds, the three replies, and the tiebreaker](holds.md)

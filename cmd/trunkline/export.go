@@ -146,7 +146,7 @@ func indexOf(contents admin.Contents) *recording.Index {
 		return all
 	}
 	info := recording.Info{ID: contents.ID, State: contents.State, Duration: span(contents.Seconds), Missing: recording.WindowsOf(contents.Missing)}
-	info.Interrupted, info.Unheard = recording.WindowsOf(contents.Interrupted), contents.Unheard
+	info.Interrupted, info.Unheard, info.Cuts = recording.WindowsOf(contents.Interrupted), contents.Unheard, recording.WindowsOf(contents.Cuts)
 	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})

@@ -27,7 +27,7 @@ func (s *Service) getExport(r *http.Request) any {
 	if format != export.WebM && format != export.MP4 {
 		return &Problem{code: http.StatusBadRequest, Message: "the format is webm or mp4"}
 	}
-	index, err := s.Recordings.Index(r.Context(), meeting, id)
+	index, err := s.indexOf(r.Context(), meeting, id)
 	if err != nil {
 		return problemOf(err)
 	}
@@ -82,7 +82,7 @@ func (s *Service) export(ctx context.Context, job *export.Job, partial bool, fol
 	path := filepath.Join(folder, "file")
 	info := job.Index.Info
 	index := func(ctx context.Context) (*recording.Index, error) {
-		return s.Recordings.Index(ctx, info.Meeting, info.ID)
+		return s.indexOf(ctx, info.Meeting, info.ID)
 	}
 	switch err := cmp.Or(os.MkdirAll(folder, 0o700), job.Run(ctx, path, partial, index)); {
 	case errors.Is(err, export.ErrPartial):

@@ -88,8 +88,8 @@ func (d document) get(s *Service, r *http.Request) any {
 	}}
 }
 
-func (d document) put(s *Service, r *http.Request) any {
-	body := d.blank()
+// readBody takes JSON that a type can check.
+func readBody(r *http.Request, name string, body interface{ Check() error }) *Problem {
 	text, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxBody))
 	if err == nil {
 		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), body, json.RejectUnknownMembers(true))
@@ -98,7 +98,15 @@ func (d document) put(s *Service, r *http.Request) any {
 		err = body.Check()
 	}
 	if err != nil {
-		return &Problem{code: http.StatusBadRequest, Message: "the " + d.name + " is not valid: " + err.Error()}
+		return &Problem{code: http.StatusBadRequest, Message: "the " + name + " is not valid: " + err.Error()}
+	}
+	return nil
+}
+
+func (d document) put(s *Service, r *http.Request) any {
+	body := d.blank()
+	if problem := readBody(r, d.name, body); problem != nil {
+		return problem
 	}
 	return fresh(func(s *Service, _ *http.Request, change moderation.Request) any {
 		change.Message = &protocol.Message{Type: d.kind}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -66,6 +67,10 @@ var routes = []route{
 	{"GET", "/lines", (*Service).getLines},
 	{"GET", "/offices", (*Service).getOffices},
 	{"GET", "/people", shared((*Service).getEverybody)},
+	{"GET", "/organisers/{participant}/events", (*Service).getEvents},
+	{"POST", "/organisers/{participant}/events", (*Service).createEvent},
+	{"PUT", filingPath, filing("give an organiser an event", moderation.FileEvent)},
+	{"DELETE", filingPath, filing("take an event from an organiser", moderation.UnfileEvent)},
 	{"GET", "/meetings", (*Service).getMeetings},
 	{"GET", "/meetings/{meeting}", shared((*Service).getMeeting)},
 	{"GET", "/meetings/{meeting}/attendees", shared((*Service).getAttendees)},
@@ -98,6 +103,8 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/event", eventDocument.get},
 	{"PUT", "/meetings/{meeting}/event", eventDocument.put},
 	{"DELETE", "/meetings/{meeting}/event", ruling("delete the event", protocol.SetEvent)},
+	{"POST", "/meetings/{meeting}/reset", fresh((*Service).reset)},
+	{"POST", "/meetings/{meeting}/ticket", (*Service).issueTicket},
 	{"GET", "/meetings/{meeting}/access", accessDocument.get},
 	{"PUT", "/meetings/{meeting}/access", accessDocument.put},
 	{"DELETE", "/meetings/{meeting}/access", ruling("delete the access list", accessDocument.kind)},
@@ -112,6 +119,8 @@ var routes = []route{
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}", fresh((*Service).deleteRecording)},
 	{"PUT", "/meetings/{meeting}/recordings/{recording}/published", publication("publish a recording", moderation.PublishRecording)},
 	{"DELETE", "/meetings/{meeting}/recordings/{recording}/published", publication("hide a recording", moderation.HideRecording)},
+	{"GET", "/meetings/{meeting}/recordings/{recording}/cuts", (*Service).getCuts},
+	{"PUT", "/meetings/{meeting}/recordings/{recording}/cuts", (*Service).putCuts},
 	{"GET", "/meetings/{meeting}/activity", (*Service).getActivity},
 	{"GET", "/meetings/{meeting}/activity.csv", (*Service).getActivityCSV},
 	{"POST", "/meetings/{meeting}/activity", (*Service).postActivity},
@@ -125,17 +134,25 @@ func (s *Service) Register(mux *http.ServeMux) {
 		if route.method == http.MethodGet {
 			needed = token.Read
 		}
-		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
+		mux.Handle(route.method+" "+Prefix+route.path, s.guardFor(needed, route.openToOrganisers(), func(w http.ResponseWriter, r *http.Request) {
 			if r.PathValue("relay") != "" { // a leave takes as long as its data needs
 				_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
 			}
 			if problem := takeNames(r); problem != nil {
+				reply(w, problem)
+			} else if problem := s.checkOwner(r); problem != nil {
 				reply(w, problem)
 			} else {
 				reply(w, route.handle(s, r))
 			}
 		}))
 	}
+	mux.HandleFunc("OPTIONS "+Prefix+"/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "Authorization, If-Match, "+SequenceHeader)
+		w.Header().Set("Access-Control-Allow-Methods", "POST, PUT, DELETE")
+		w.WriteHeader(http.StatusNoContent)
+	})
 	mux.Handle("GET "+Prefix+"/openapi.yaml", s.guard(token.Read, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPI) // fails only when the reader has gone
@@ -162,21 +179,34 @@ func RefuseUnclean(next http.Handler) http.Handler {
 	})
 }
 
-// guard takes the token from a header alone. No browser adds that by itself, and no log has it.
+// guard admits only operators.
 func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerFunc {
+	return s.guardFor(needed, false, next)
+}
+
+// guardFor takes the token from a header alone. No browser adds that by itself, and no log has it. So any page may ask.
+func (s *Service) guardFor(needed token.Scope, organisers bool, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", "ETag, "+SetHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		scope, err := token.UnderAny(token.VerifyAdmin, s.Cluster().Keys(), given, time.Now())
+		bearer, err := token.UnderAny(token.VerifyAdmin, s.Cluster().Keys(), given, time.Now())
 		if !strings.EqualFold(scheme, "Bearer") {
 			err = errors.New("send \"Authorization: Bearer TOKEN\", with a token from `trunkline token --admin`")
+		} else if err == nil {
+			err = s.checkOrganiser(bearer)
 		}
 		switch {
 		case err != nil:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			reply(w, &Problem{code: http.StatusUnauthorized, Message: err.Error()})
-		case !scope.Allows(needed):
+		case bearer.Scope == token.Organise && organisers:
+			next(w, r.WithContext(context.WithValue(r.Context(), organiserKey{}, bearer)))
+		case bearer.Scope == token.Organise:
+			reply(w, &Problem{code: http.StatusForbidden, Message: "an organiser's token opens only their own events"})
+		case !bearer.Scope.Allows(needed):
 			reply(w, &Problem{code: http.StatusForbidden, Message: "this token may only read"})
 		default:
 			next(w, r)

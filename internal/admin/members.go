@@ -120,7 +120,7 @@ func (s *Service) leave(r *http.Request) any {
 // RefuseMeetingsWhile is for the end of a leave. Other relays learn first that it has left, and then tell it of no more changes.
 func RefuseMeetingsWhile(leaving func() bool, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if leaving() && strings.HasPrefix(r.URL.Path, Prefix+"/meetings/") {
+		if leaving() && (strings.HasPrefix(r.URL.Path, Prefix+"/meetings/") || strings.HasPrefix(r.URL.Path, Prefix+"/organisers/")) {
 			reply(w, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is leaving the cluster, so nothing was done: ask another"})
 			return
 		}

@@ -57,6 +57,49 @@ paths:
       responses:
         "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /organisers/{participant}/events:
+    parameters: [{$ref: "#/components/parameters/participant"}]
+    get:
+      operationId: listEvents
+      summary: An organiser's events, the newest first
+      responses:
+        "200":
+          description: The events
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, sign_in]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Organised"}}
+                  sign_in: {type: boolean, description: "The cluster has a provider, so an access list lets people in"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createEvent
+      summary: Create an event for an organiser, under a new name. A repeat with the same sequence and title gives the same one
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}}
+      parameters: [{$ref: "#/components/parameters/sequence"}]
+      responses:
+        "200": {description: The event, content: {application/json: {schema: {$ref: "#/components/schemas/Organised"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /organisers/{participant}/events/{meeting}:
+    parameters: [{$ref: "#/components/parameters/participant"}, {$ref: "#/components/parameters/meeting"}]
+    put:
+      operationId: giveEvent
+      summary: Give an organiser a meeting, which may be another's too. Only an operator may
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: takeEvent
+      summary: Take it off their list. All that the meeting has is kept
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings:
     get:
       operationId: listMeetings
@@ -401,6 +444,26 @@ paths:
         "204": {$ref: "#/components/responses/InForce"}
         "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}/cuts:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: getCuts
+      summary: The passages that are neither played nor exported
+      responses:
+        "200":
+          description: It misses no earlier decision
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cuts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setCuts
+      summary: Replace them. Each is widened to even seconds, and an empty list undoes all
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cuts"}}}}
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/recordings/{recording}/pieces/{piece}:
     parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}, {name: piece, in: path, required: true, schema: {type: string}}]
     get:
@@ -487,6 +550,25 @@ paths:
         "204": {$ref: "#/components/responses/InForce"}
         "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/reset:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    post:
+      operationId: resetEvent
+      summary: After a rehearsal, end the meeting, hide its recordings, and erase its activity and its report. If-Match names the generation
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/ticket:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    post:
+      operationId: issueTicket
+      summary: An entry token for a guest, which lasts until 12 hours after the start. With no body it is the organiser's own, as a host
+      requestBody: {content: {application/json: {schema: {type: object, properties: {name: {type: string}, role: {type: string, enum: [host, speaker, guest, captioner, audience], default: audience}}}}}}
+      responses:
+        "200": {description: The token, content: {application/json: {schema: {type: object, required: [token, expires], properties: {token: {type: string}, expires: {type: string, format: date-time}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/access:
     parameters: [{$ref: "#/components/parameters/meeting"}]
     get:
@@ -551,7 +633,7 @@ paths:
 
 components:
   securitySchemes:
-    adminToken: {type: http, scheme: bearer, bearerFormat: JWT, description: From `trunkline token --admin`}
+    adminToken: {type: http, scheme: bearer, bearerFormat: JWT, description: "From `trunkline token --admin`, or an organiser's sign-in, which opens only their own events"}
   parameters:
     meeting: {name: meeting, in: path, required: true, schema: {type: string, maxLength: 128}}
     participant: {name: participant, in: path, required: true, description: A token's subject, schema: {type: string, maxLength: 128}}
@@ -640,6 +722,24 @@ components:
       properties:
         recordings: {type: array, items: {$ref: "#/components/schemas/Contents"}}
         unreached: {type: array, items: {type: string}, description: "The relays that have not answered, and `the bucket` if that has not"}
+    Organised:
+      type: object
+      required: [meeting, live, over]
+      properties:
+        meeting: {type: string}
+        event: {$ref: "#/components/schemas/Event"}
+        live: {type: boolean, description: It is not backstage}
+        over: {type: boolean, description: It has been held}
+    Cuts:
+      type: object
+      required: [cuts]
+      properties:
+        cuts: {type: array, maxItems: 30, items: {$ref: "#/components/schemas/Cut"}}
+    Cut:
+      type: object
+      description: In seconds since the recording began. With no to_s, it goes on to the end. A recording's own reply has at_s, its place in what is played
+      required: [from_s]
+      properties: {from_s: {type: number}, to_s: {type: number}, at_s: {type: number}}
     Contents:
       type: object
       description: A list of recordings leaves out their pieces, captions and chapters
@@ -658,6 +758,11 @@ components:
           type: array
           description: What cannot be played, in seconds since the recording began. With no to_s, it goes on to the end. A recording's own reply has at_s, its place in what is played
           items: {type: object, required: [from_s], properties: {from_s: {type: number}, to_s: {type: number}, at_s: {type: number}}}
+        cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
+        blackouts:
+          type: array
+          description: Where the stage is black after a cut, which ends at resumes_s. It would keep the picture if it ended at keyframe_s
+          items: {type: object, properties: {at_s: {type: number}, duration_s: {type: number}, resumes_s: {type: number}, keyframe_s: {type: number}}}
         interrupted:
           type: array
           description: When no relay recorded, in the same terms
@@ -674,6 +779,7 @@ components:
             properties:
               name: {type: string}
               start_s: {type: number}
+              recorded_s: {type: number, description: "Its start in seconds since the recording began, as a cut has it"}
               duration_s: {type: number}
               key_piece: {type: integer, description: The place in this list from which to decode it}
               face_piece: {type: integer, description: The same for its faces}
@@ -1031,6 +1137,10 @@ components:
         peak: {type: integer, description: The most people at one time}
         present: {type: integer, description: The people who are still there}
         no_media: {type: integer, description: The people who never got sound or picture}
+        replay:
+          type: object
+          description: Those who have watched its recordings, hosts aside, and how many of them had not attended
+          properties: {people: {type: integer}, absent: {type: integer}}
         all: {$ref: "#/components/schemas/Group"}
         regions: {type: array, items: {$ref: "#/components/schemas/Group"}}
         offices: {type: array, items: {$ref: "#/components/schemas/Group"}}

@@ -37,16 +37,18 @@ type Recordings struct {
 // Contents is a recording's index. Times are in seconds.
 type Contents struct {
 	recording.Listing
-	Pieces   []Piece                `json:"pieces"`
-	Captions []Note                 `json:"captions"`
-	Chapters []Note                 `json:"chapters"`
-	Scenes   []recording.TimedShots `json:"scenes"`
+	Pieces    []Piece                `json:"pieces"`
+	Captions  []Note                 `json:"captions"`
+	Chapters  []Note                 `json:"chapters"`
+	Scenes    []recording.TimedShots `json:"scenes"`
+	Blackouts []recording.Blackout   `json:"blackouts,omitempty"`
 }
 
 // Piece is a recording.Piece.
 type Piece struct {
 	Name      string  `json:"name"`
 	Start     float64 `json:"start_s"`
+	Recorded  float64 `json:"recorded_s"`
 	Duration  float64 `json:"duration_s"`
 	KeyPiece  int     `json:"key_piece"`
 	FacePiece int     `json:"face_piece"`
@@ -82,7 +84,7 @@ func (s *Service) getRecorded(r *http.Request) any {
 
 func (s *Service) listingOf(info recording.Info) recording.Listing {
 	listing := info.Listing()
-	listing.Audience = s.Moderation.AudienceOf(info)
+	listing.Audience, listing.Cuts = s.Moderation.AudienceOf(info), s.Moderation.Cuts(info.Meeting, info.ID).Gaps()
 	return listing
 }
 
@@ -105,6 +107,11 @@ func (s *Service) getRecordings(r *http.Request) any {
 	}
 	list := &Recordings{Recordings: []recording.Listing{}, Unreached: all.Unheard}
 	for _, info := range all.Recordings {
+		if s.Moderation.Cuts(info.Meeting, info.ID) != nil && info.State != recording.Unreached {
+			if index, err := s.Recordings.Index(r.Context(), info.Meeting, info.ID); err == nil { // or it is listed at its full length
+				info.Duration, info.CutOut = index.Duration, index.CutOut
+			}
+		}
 		list.Recordings = append(list.Recordings, s.listingOf(info))
 	}
 	return list
@@ -112,17 +119,18 @@ func (s *Service) getRecordings(r *http.Request) any {
 
 func (s *Service) getContents(r *http.Request) any {
 	meeting, id, behind := r.PathValue("meeting"), r.PathValue("recording"), s.hearOfDeletions(r)
-	index, err := s.Recordings.Index(r.Context(), meeting, id)
+	index, err := s.indexOf(r.Context(), meeting, id)
 	if errors.Is(err, recording.ErrNotFound) && !s.Moderation.Deleted(meeting, id) { // it may have been started just now
 		err = cmp.Or(behind, err)
 	}
 	if err != nil {
 		return problemOf(err)
 	}
-	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters), index.Scenes()}
+	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters), index.Scenes(), index.Blackouts}
+	contents.Cuts = index.Placed(index.Cuts.Gaps())
 	contents.Missing, contents.Interrupted = index.Placed(contents.Missing), index.Placed(contents.Interrupted)
 	for _, p := range index.Pieces {
-		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece, p.FacePiece})
+		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), recording.StartOf(p.Window()).Seconds(), p.Duration.Seconds(), p.KeyPiece, p.FacePiece})
 	}
 	return contents
 }
@@ -136,7 +144,7 @@ func notesOf(notes []recording.Note) []Note {
 }
 
 func (s *Service) getPiece(r *http.Request) any {
-	piece, err := s.Recordings.Piece(r.Context(), r.PathValue("meeting"), r.PathValue("recording"), r.PathValue("piece"))
+	piece, err := s.pieceOf(r.Context(), r.PathValue("meeting"), r.PathValue("recording"), r.PathValue("piece"))
 	if err != nil {
 		return problemOf(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"trunkline/internal/auth/access"
 	"trunkline/internal/config/strictyaml"
 )
 
@@ -20,6 +21,8 @@ type SignIn struct {
 	Scopes      []string `yaml:"scopes,omitempty,flow"`
 	GroupsClaim string   `yaml:"groups_claim,omitempty"`
 	IDClaim     string   `yaml:"id_claim,omitempty"` // it names the participant
+	// Organisers has the rules for who may hold events of their own.
+	Organisers []string `yaml:"organisers,omitempty,flow"`
 
 	Secret string `yaml:"-"`
 }
@@ -47,6 +50,9 @@ func (c *checker) setSignIn(root strictyaml.Place, f *File) (err error) {
 		return at.At("client_id").Errorf("must be the id that the provider gave this application")
 	case s.SecretFile != "" && s.SecretEnv != "":
 		return at.Errorf("give secret_file or secret_env, not both")
+	}
+	if err := (&access.List{Hosts: s.Organisers}).Check(); err != nil {
+		return at.At("organisers").Errorf("%v", err)
 	}
 	s.GroupsClaim, s.IDClaim = cmp.Or(s.GroupsClaim, "groups"), cmp.Or(s.IDClaim, "sub")
 	s.Secret, err = c.readSecret(at, s.SecretFile, s.SecretEnv)

@@ -51,6 +51,9 @@ type Info struct {
 	// Interrupted has those in which no relay recorded, or not to their end.
 	Interrupted Windows   `json:"-"`
 	Unheard     []Unheard `json:"-"`
+	// Cuts has the windows that its organiser has cut out, and CutOut is by how much that has shortened Duration. Only an Index has them.
+	Cuts   Windows       `json:"-"`
+	CutOut time.Duration `json:"-"`
 	// Resumed is for the webhook: the version of its last start, unless that was its first.
 	Resumed uint64 `json:"-"`
 }
@@ -63,6 +66,8 @@ type Index struct {
 	Chapters []Note
 	// Framings are none if the stage is all, throughout.
 	Framings []Framing
+	// Blackouts follow cuts.
+	Blackouts []Blackout
 }
 
 // Piece is an entry of an Index.
@@ -88,11 +93,21 @@ type Note struct {
 
 // Index leaves out what lies after end, on the recording's clock, and deleted captions. Of the Info it sets Duration and Bytes.
 func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
-	index, muted, lastKey := new(Index), m.withheld(ledger), -1
+	return m.IndexWithout(nil, end, ledger)
+}
+
+// IndexWithout leaves out some passages too, and also sets Cuts and CutOut.
+func (m Manifest) IndexWithout(cuts Windows, end time.Duration, ledger Ledger) *Index {
+	index, muted, lastKey := &Index{Info: Info{Cuts: cuts}}, m.withheld(ledger), -1
 	retracted := m.retractions(ledger.Retracted)
 	stage, faces := m.cut(muted), m.cutFaces(muted)
 	edits, keyed := m.edits(stage, faces, muted, retracted)
+	if cuts != nil {
+		m.cutOut(cuts, edits, keyed)
+	}
 	framer := newFramer(m.directions(), stage, faces, muted)
+	var cutBefore time.Duration
+	var unheard Index // has the chapters of a passage, whose last speaker goes on after it
 	for i, s := range m {
 		edit := &edits[i]
 		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)
@@ -100,6 +115,11 @@ func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
 			continue
 		}
 		piece := Piece{Name: edit.name(), Start: index.Duration, Duration: edit.end, Bytes: s.Bytes, KeyPiece: lastKey}
+		if cuts.Has(s.Window) {
+			unheard.addNotes(piece, s, stage, muted, retracted)
+			framer.places[i], index.CutOut = len(index.Pieces), index.CutOut+edit.end
+			continue
+		}
 		if panel := framer.frame(index, &piece, i, StartOf(s.Window)); panel || lastKey < 0 {
 			piece.KeyPiece, lastKey = len(index.Pieces), -1
 		}
@@ -107,6 +127,16 @@ func (m Manifest) Index(end time.Duration, ledger Ledger) *Index {
 			lastKey = len(index.Pieces)
 		}
 		index.addNotes(piece, s, stage, muted, retracted)
+		if index.CutOut > cutBefore {
+			index.addBlackout(piece, edit, stage, end)
+		}
+		cutBefore = index.CutOut
+		if n, own := len(unheard.Chapters), len(index.Chapters); n > 0 {
+			if name := unheard.Chapters[n-1].Text; own == 0 || index.Chapters[own-1].At < piece.Start && index.Chapters[own-1].Text != name {
+				index.Chapters = append(index.Chapters, Note{At: piece.Start, Text: name})
+			}
+			unheard.Chapters = nil
+		}
 		index.Pieces, index.Duration, index.Bytes = append(index.Pieces, piece), index.Duration+edit.end, index.Bytes+int64(s.Bytes)
 	}
 	return index
@@ -154,6 +184,7 @@ func (x *Index) addNotes(piece Piece, s Summary, stage []*gop, muted Mutes, retr
 		note := Note{At: piece.Start + r.From, Text: r.Text, Language: r.Language}
 		switch {
 		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)) || retracted(&r):
+		case r.Track == Caption && x.Cuts.Quoted().Has(s.Window):
 		case r.Track == Caption:
 			x.Captions = append(x.Captions, note)
 		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):

@@ -34,7 +34,7 @@ type Library interface {
 	// Index is cheap enough to call every second. Callers share it, and must not change it. It grows while the recording is
 	// live. A repair can rename a piece, and the end of a cut can insert some, which moves the Start of the rest.
 	Index(ctx context.Context, meeting, id string) (*Index, error)
-	// Piece gives bytes for Parse. They have one picture at a time, whose stream changes only at a keyframe, and every voice.
+	// Piece gives bytes for Parse, and nothing that has been cut. They have one picture at a time, whose stream changes only at a keyframe, and every voice.
 	// Each picture can be decoded from the piece's KeyPiece on.
 	Piece(ctx context.Context, meeting, id, name string) ([]byte, error)
 }
@@ -52,8 +52,9 @@ type Listing struct {
 	Missing     []Gap     `json:"missing,omitempty"`
 	Interrupted []Gap     `json:"interrupted,omitempty"`
 	Unheard     []Unheard `json:"unheard,omitempty"`
-	// Audience is left out for the webhook.
+	// Audience and Cuts are left out for the webhook.
 	Audience Audience `json:"audience,omitempty"`
+	Cuts     []Gap    `json:"cuts,omitempty"`
 }
 
 // Gap is a stretch that is missing, in seconds since the recording began. With no To, it goes on to the end.
@@ -139,6 +140,6 @@ func inWords(gaps []Gap) string {
 func (i *Info) Listing() Listing {
 	return Listing{
 		ID: i.ID, State: i.State, Started: i.Started, Seconds: i.Duration.Round(time.Millisecond).Seconds(), Bytes: i.Bytes, Region: i.Region,
-		Holders: i.Holders, InBucket: i.InBucket, Missing: i.Missing.Gaps(), Interrupted: i.Interrupted.Gaps(), Unheard: i.Unheard,
+		Holders: i.Holders, InBucket: i.InBucket, Missing: i.Missing.Gaps(), Interrupted: i.Interrupted.Gaps(), Unheard: i.Unheard, Cuts: i.Cuts.Gaps(),
 	}
 }

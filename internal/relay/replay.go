@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"trunkline/internal/admin"
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/config"
@@ -19,6 +20,7 @@ import (
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/visits/visitlog"
 	"trunkline/protocol"
 )
 
@@ -59,6 +61,13 @@ func (r *Relay) admitViewer(ctx context.Context, signed string) (replay.Viewer, 
 	viewer := replay.Viewer{Meeting: claims.Meeting, Title: claims.Meeting, May: func(info recording.Info) bool {
 		return r.moderation.MayWatch(claims, info) && !r.moderation.Deleted(claims.Meeting, info.ID)
 	}}
+	viewer.Cuts = func(id string) recording.Windows { return r.moderation.Cuts(claims.Meeting, id) }
+	viewer.Assure = func(ctx context.Context) error { return r.moderation.Assure(ctx, claims.Meeting) }
+	viewer.Watched = func(info recording.Info) {
+		if claims.Role != protocol.Host { // who previews it
+			r.visitLog.Load().Watched(claims.Meeting, visitlog.Note{Participant: claims.Subject, Name: claims.Name, Address: access.AddressIn(claims.Traits), Recording: info.Started})
+		}
+	}
 	if event := r.moderation.Standing(claims).Event; event != nil && event.Title != "" {
 		viewer.Title = event.Title
 	}

@@ -25,6 +25,7 @@ type Sample struct {
 	Serial      uint64
 	Session     [16]byte
 	Incarnation uint32
+	Address     string
 	Closed      bool
 	// At is the present, by the clock of the Record.
 	At time.Time
@@ -110,7 +111,7 @@ func (b *Tracker) sample(visits []*visit, take func(*visit, Sample)) {
 
 // endNow is for a copy.
 func (v *visit) endNow() Sample {
-	s := Sample{Serial: v.serial, Session: v.session, Incarnation: v.incarnation, Closed: v.closed, At: v.now(), inherited: v.inherited}
+	s := Sample{Serial: v.serial, Session: v.session, Incarnation: v.incarnation, Address: v.address, Closed: v.closed, At: v.now(), inherited: v.inherited}
 	if !v.closed && (!v.connectedAt.IsZero() || s.At.Sub(v.stay.From) >= connecting) {
 		open := slices.Collect(maps.Values(v.open))
 		v.close(present)

@@ -20,6 +20,7 @@ type visit struct {
 	session     [16]byte
 	incarnation uint32
 	serial      uint64
+	address     string
 	part
 	inherited    Record // the troubles of earlier connections
 	previousName string // looked up at once, since the relay may be taken out of the file
@@ -75,7 +76,7 @@ func (v *visit) dateOf(at time.Time) time.Time {
 func (v *visit) now() time.Time { return v.dateOf(time.Now()) }
 
 func newVisit(b *Tracker, a inspect.Arrival) *visit {
-	v := &visit{tracker: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, Office: a.Office, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
+	v := &visit{tracker: b, session: a.Session, incarnation: a.Incarnation, address: a.Address, stay: Stay{Relay: b.config.Name, Office: a.Office, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
 	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},

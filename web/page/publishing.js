@@ -5,13 +5,13 @@ import { element, setText } from "./dom.js";
 
 /** @import { Archive, Summary } from "./archive.js" */
 
-const audiences = {
+export const audiences = {
   hosts: "Only hosts can watch this.",
   attendees: "Attendees can watch this until the meeting ends, and for an hour at most once it has stopped.",
   everybody: "Published to everybody who is invited.",
 };
 
-const publishing = {
+export const publishing = {
   question: "Publish this recording?",
   consequence: "Everybody who has a link to this meeting, or can sign in to it, can then watch. So can those who are invited later.",
   yes: "Publish it",
@@ -37,7 +37,7 @@ export class Publishing {
       const reply = await archive.publish(this.#recording, published).catch((error) => new Error(`That may not have worked (${error.message.trim()}).`));
       await relist().catch(() => {}); // the line stays as it was
       if (reply instanceof Error) setText(this.#problem, this.#recording.audience === (published ? "everybody" : "hosts") ? "" : reply.message); // an earlier try may have
-      else if (reply.unreached.length > 0) setText(this.#problem, `Some servers are out of reach (${reply.unreached.join(", ")}), and go on as before until they are back.`);
+      else if (reply.unreached.length > 0) setText(this.#problem, `Some servers are out of reach (${reply.unreached.join(", ")}), and play no recording until they are back.`);
     };
     this.#publish.onclick = () => confirmThen(publishing, () => void decide(true));
     this.#hide.onclick = () => void decide(false);

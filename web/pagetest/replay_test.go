@@ -60,7 +60,10 @@ func serveShow(t *testing.T, show recording.Library, hangs *atomic.Bool) (link s
 	t.Cleanup(second.Close)
 	web.Site{Relays: func() []string { return []string{first.URL, second.URL} }}.Register(mux)
 	replay.Register(mux, replay.Config{Region: region, Relays: func() []string { return nil }, Admit: func(context.Context, string) (replay.Viewer, error) {
-		return replay.Viewer{Meeting: "all-hands", Title: "Harborline: the year ahead", May: func(recording.Info) bool { return true }}, nil
+		return replay.Viewer{
+			Meeting: "all-hands", Title: "Harborline: the year ahead", May: func(recording.Info) bool { return true },
+			Cuts: func(string) recording.Windows { return nil }, Assure: func(context.Context) error { return nil }, Watched: func(recording.Info) {},
+		}, nil
 	}})
 	mux.HandleFunc("POST /v1/standing", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"reason": "meeting_ended"}`)) })
 	claims := token.Claims{Meeting: "all-hands", Subject: "gil", Role: token.Audience, Expires: time.Now().Add(time.Hour)}

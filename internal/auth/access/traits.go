@@ -27,6 +27,13 @@ func Recall(id, traits string) Person {
 	return Person{ID: id, Addresses: lines[1:], digests: strings.Fields(lines[0])}
 }
 
+// AddressIn gives the first that some Traits have, if any.
+func AddressIn(traits string) string {
+	_, addresses, _ := strings.Cut(traits, "\n")
+	first, _, _ := strings.Cut(addresses, "\n")
+	return first
+}
+
 func digestOf(group string) string {
 	sum := sha256.Sum256([]byte(bare(group)))
 	return base64.RawStdEncoding.EncodeToString(sum[:9])

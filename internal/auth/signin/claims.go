@@ -95,8 +95,12 @@ func (c claims) addresses() (vouched []string) {
 	return vouched
 }
 
-func (c claims) whyNotInvited(who access.Person) string {
-	words := fmt.Sprintf("You are signed in as %s, who is not invited to this meeting.", cmp.Or(append(who.Addresses, who.Name, who.ID)...))
+func (c claims) whyNotInvited(who access.Person, organises bool) string {
+	lack := "is not invited to this meeting"
+	if organises {
+		lack = "is not an organiser"
+	}
+	words := fmt.Sprintf("You are signed in as %s, who %s.", cmp.Or(append(who.Addresses, who.Name, who.ID)...), lack)
 	switch {
 	case c.text("_claim_names.groups") != "":
 		words += " Your account has too many groups for its provider to list. Ask the organiser to invite you by address."

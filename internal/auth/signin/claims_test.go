@@ -48,7 +48,7 @@ func TestEachProvidersClaimsGiveTheRightRole(t *testing.T) {
 			t.Fatal(name, err)
 		}
 		who := stated.person(&config.SignIn{IDClaim: "sub", GroupsClaim: cmp.Or(c.groupsClaim, "groups")})
-		if role, why := list.RoleOf(who), stated.whyNotInvited(who); role != c.role || !strings.Contains(why, c.why) {
+		if role, why := list.RoleOf(who), stated.whyNotInvited(who, false); role != c.role || !strings.Contains(why, c.why) {
 			t.Errorf("%s: the role is %q, not %q, or the refusal %q", name, role, c.role, why)
 		}
 	}

@@ -23,7 +23,7 @@ import (
 	"trunkline/internal/sys/outbound"
 )
 
-// The requests, each a form by POST.
+// The requests, each a form by POST. An organiser's have organise in place of meeting.
 const (
 	StartPath  = "/v1/sign-in/start"  // meeting, redirect_uri, state; maybe choose
 	FinishPath = "/v1/sign-in/finish" // meeting, redirect_uri, code, verifier
@@ -56,9 +56,10 @@ type refusal struct {
 func (r refusal) Error() string { return r.words }
 
 var (
-	errNoMeeting   = refusal{http.StatusNotFound, "No meeting of this name is open for signing in. Check the link."}
-	errUnavailable = refusal{http.StatusServiceUnavailable, "Signing in does not work just now. Try again in a moment."}
-	errNotAccepted = refusal{http.StatusUnauthorized, "The sign-in was not accepted, or took too long. Try again."}
+	errNoMeeting    = refusal{http.StatusNotFound, "No meeting of this name is open for signing in. Check the link."}
+	errUnavailable  = refusal{http.StatusServiceUnavailable, "Signing in does not work just now. Try again in a moment."}
+	errNotAccepted  = refusal{http.StatusUnauthorized, "The sign-in was not accepted, or took too long. Try again."}
+	errNoOrganisers = refusal{http.StatusNotFound, "Nobody can organise events here yet. Ask whoever runs this service to name organisers."}
 	// errUnanswered has no status of 500 or more, since the code is spent.
 	errUnanswered = refusal{http.StatusFailedDependency, "Your organisation's sign-in service did not say who you are. Try again in a moment."}
 )
@@ -81,7 +82,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+FinishPath, s.handler(s.finish))
 }
 
-// attempt is a request about a meeting that has an access list.
+// attempt is a request about a meeting that has an access list. An organiser's has no meeting, and the organisers as its hosts.
 type attempt struct {
 	meeting  string
 	list     access.List
@@ -116,8 +117,16 @@ func (s *Service) handler(step func(context.Context, attempt) (Reply, error)) ht
 	}
 }
 
-func (s *Service) open(ctx context.Context, field func(string) string) (attempt, error) {
+func (s *Service) open(ctx context.Context, field func(string) string) (_ attempt, err error) {
 	a, settings := attempt{meeting: field("meeting"), field: field}, s.Cluster().SignIn
+	if a.meeting == "" && field("organise") != "" {
+		if settings == nil || len(settings.Organisers) == 0 {
+			return a, errNoOrganisers
+		}
+		a.list.Hosts = settings.Organisers
+		a.provider, err = s.discovery.of(ctx, s.client, settings)
+		return a, err
+	}
 	if settings == nil || a.meeting == "" || token.CheckText("meeting", a.meeting) != nil {
 		return a, errNoMeeting
 	}
@@ -172,7 +181,12 @@ func (s *Service) finish(ctx context.Context, a attempt) (Reply, error) {
 	}
 	if role == "" || who.ID == "" {
 		s.Log.Info("a sign-in matches no rule", "meeting", a.meeting, "participant", who.ID, "addresses", who.Addresses, "groups", who.Groups)
-		return Reply{}, refusal{http.StatusForbidden, stated.whyNotInvited(who)}
+		return Reply{}, refusal{http.StatusForbidden, stated.whyNotInvited(who, a.meeting == "")}
+	}
+	if a.meeting == "" {
+		bearer := token.Bearer{Scope: token.Organise, Subject: who.ID, Name: who.Name, Traits: who.Traits() + "\n"} // never empty
+		signed, err := bearer.Issue(s.Cluster().Key, s.Rulings.Date().Add(tokenLife))
+		return Reply{Token: signed}, err
 	}
 	signed, err := token.Issue(s.Cluster().Key, token.Claims{
 		Meeting: a.meeting, Subject: who.ID, Name: who.Name, Role: role, Captions: a.list.Captions(who), Grounds: a.list.Grounds(who, a.version), Traits: who.Traits(),

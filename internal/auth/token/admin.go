@@ -22,26 +22,43 @@ const (
 	Read Scope = "read"
 	// Admin also allows changes and profiles.
 	Admin Scope = "admin"
+	// Organise allows its subject's own events, and nothing else.
+	Organise Scope = "organise"
 )
 
 // Allows reports whether a token of this scope may do what needs another.
 func (s Scope) Allows(needed Scope) bool { return s == Admin || s == needed }
 
+// Bearer is what an admin token says. Only an organiser's has more than a Scope.
+type Bearer struct {
+	Scope         Scope
+	Subject, Name string
+	// Traits, in a sign-in's token, are what the rules for organisers judge it by.
+	Traits string
+}
+
 type adminPayload struct {
-	Scope Scope `json:"scope"`
+	Scope  Scope  `json:"scope"`
+	Name   string `json:"name,omitempty"`
+	Traits string `json:"traits,omitempty"`
 	jwt.RegisteredClaims
 }
 
-// IssueAdmin returns a signed admin token.
+// IssueAdmin returns an operator's.
 func IssueAdmin(key cluster.Key, scope Scope, expires time.Time) (string, error) {
-	claims := adminPayload{scope, jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(expires)}}
+	return Bearer{Scope: scope}.Issue(key, expires)
+}
+
+// Issue returns a signed admin token.
+func (b Bearer) Issue(key cluster.Key, expires time.Time) (string, error) {
+	claims := adminPayload{b.Scope, b.Name, b.Traits, jwt.RegisteredClaims{Subject: b.Subject, ExpiresAt: jwt.NewNumericDate(expires)}}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(derive(key, adminLabel))
 }
 
-// VerifyAdmin returns an admin token's scope.
-func VerifyAdmin(key cluster.Key, token string, now time.Time) (Scope, error) {
+// VerifyAdmin returns what an admin token says.
+func VerifyAdmin(key cluster.Key, token string, now time.Time) (Bearer, error) {
 	if len(token) > maxToken {
-		return "", ErrMalformed
+		return Bearer{}, ErrMalformed
 	}
 	var read adminPayload
 	_, err := jwt.ParseWithClaims(token, &read, func(*jwt.Token) (any, error) { return derive(key, adminLabel), nil },
@@ -49,11 +66,11 @@ func VerifyAdmin(key cluster.Key, token string, now time.Time) (Scope, error) {
 		jwt.WithLeeway(ClockSkew), jwt.WithTimeFunc(func() time.Time { return now }))
 	switch {
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
-		return "", fmt.Errorf("%w, or is not an admin token", ErrSignature)
+		return Bearer{}, fmt.Errorf("%w, or is not an admin token", ErrSignature)
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return "", ErrExpired
-	case err != nil || read.Scope != Read && read.Scope != Admin:
-		return "", ErrMalformed
+		return Bearer{}, ErrExpired
+	case err != nil || read.Scope != Read && read.Scope != Admin && (read.Scope != Organise || read.Subject == ""):
+		return Bearer{}, ErrMalformed
 	}
-	return read.Scope, nil
+	return Bearer{read.Scope, read.Subject, read.Name, read.Traits}, nil
 }

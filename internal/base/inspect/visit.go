@@ -11,6 +11,8 @@ import (
 type Arrival struct {
 	Attendee
 	Meeting string
+	// Address is the one with which they have signed in, if any.
+	Address string
 	// Session is the same on all connections of one visit, and Incarnation rises.
 	Session     [16]byte
 	Incarnation uint32

@@ -15,7 +15,7 @@ func TestAMuteOnASideWithNoRecorderKeepsAVoiceOutOfTheRecording(t *testing.T) {
 	t.Parallel()
 	relaytest.Virtual(t, func(t *testing.T) {
 		w, idle := tapeFarFromMostVoters(t)
-		began := w.contents("east-1").Started
+		began := w.started("east-1")
 		w.api(idle[0], "PUT /attendees/ada/muted/microphone", "", http.StatusAccepted)
 		muted := time.Since(began)
 		w.notDecided("east-1", "DELETE /attendees/ada/muted/microphone")

@@ -87,7 +87,7 @@ func TestAStopOnASideWithNoRecorderEndsTheRecordingThere(t *testing.T) {
 				w.notDecided("east-1", request)
 				time.Sleep(4 * time.Second)
 				w.locked(func() { w.counts = false })
-				stopped := time.Since(w.contents("east-1").Started).Seconds()
+				stopped := time.Since(w.started("east-1")).Seconds()
 				w.api(idle[0], request, "", http.StatusAccepted)
 				time.Sleep(8 * time.Second)
 				var before [len(w.played)][]uint32

@@ -24,6 +24,8 @@ type plan struct {
 	Loss        float64
 	Bucket      bool
 	Steps       []step
+	// Replay has the steps that follow once all has settled. Their times count from then.
+	Replay []step `json:",omitempty"`
 }
 
 // step is a request or a fault.
@@ -65,6 +67,9 @@ func (p plan) String() string {
 	text += fmt.Sprintf(", a chain and the trunks %v, no transit in %v", p.shortcuts(), p.NoTransit)
 	for _, s := range p.Steps {
 		text += "\n" + s.String()
+	}
+	for _, s := range p.Replay {
+		text += "\nthen " + s.String()
 	}
 	return text
 }
@@ -191,5 +196,6 @@ func draw(seed uint64) plan {
 	d.drawEchoes()
 	d.scenes()
 	slices.SortStableFunc(d.Steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
+	d.Replay = drawReplay(d)
 	return d.plan
 }

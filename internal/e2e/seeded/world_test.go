@@ -108,6 +108,11 @@ func enact(t *testing.T, p plan) (o outcome) {
 	w.locked(func() { o = outcome{oracle.Judge(&w.history), w.history, slices.Clone(w.log.Bytes())} })
 	if trouble != nil {
 		o.Findings = append(o.Findings, *trouble)
+	} else if len(o.Findings) == 0 && p.Replay != nil {
+		replayed := w.replay(n)
+		o.Findings, o.Judged[3] = replayed.Findings, o.Judged[3]+replayed.Judged[3]
+		w.locked(func() { o.log = slices.Clone(w.log.Bytes()) })
+		t.Log("facts judged of its replay:", replayed.Judged[3])
 	}
 	return o
 }

@@ -36,10 +36,26 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 			unread.CompareAndSwap(false, err != nil && ctx.Err() == nil)
 			return piece, err
 		}
-		if err := watched.Write(ctx, path); err == nil || !unread.Load() || try == mostTries || !mono.Sleep(ctx, time.Second) {
+		err := watched.Write(ctx, path)
+		if err == nil {
+			err = j.checkCuts(ctx, index)
+			unread.Store(errors.Is(err, errRecut))
+		}
+		if err == nil || !unread.Load() || try == mostTries || !mono.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
+}
+
+var errRecut = errors.New("the recording has been cut again during its export")
+
+// checkCuts fails if the recording has been cut or deleted since its pieces were read.
+func (j *Job) checkCuts(ctx context.Context, index func(context.Context) (*recording.Index, error)) error {
+	now, err := index(ctx)
+	if err == nil && !slices.Equal(now.Cuts, j.Index.Cuts) {
+		return errRecut
+	}
+	return err
 }
 
 func (j *Job) awaitIndex(ctx context.Context, partial bool, index func(context.Context) (*recording.Index, error)) (err error) {

@@ -106,6 +106,16 @@ func (r *Region) Index(ctx context.Context, meeting, id string) (*recording.Inde
 	})
 }
 
+// indexWith fetches it anew if it has other cuts.
+func (r *Region) indexWith(ctx context.Context, meeting, id string, cuts recording.Windows) (*recording.Index, error) {
+	index, err := r.Index(ctx, meeting, id)
+	if err != nil || slices.Equal(index.Cuts, cuts) {
+		return index, err
+	}
+	r.indexes.forget(keyOf(meeting, id))
+	return r.Index(ctx, meeting, id)
+}
+
 func keyOf(parts ...string) string {
 	var key pack.Writer
 	for _, part := range parts {

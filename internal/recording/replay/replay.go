@@ -48,6 +48,12 @@ type Viewer struct {
 	Title   string
 	// May reports whether the token opens a recording of the meeting.
 	May func(recording.Info) bool
+	// Cuts gives a recording's, as they are now.
+	Cuts func(id string) recording.Windows
+	// Assure fails unless the relay has every decision that May and Cuts go by.
+	Assure func(context.Context) error
+	// Watched is told of each segment that is sent.
+	Watched func(recording.Info)
 	// Host is nil unless the token is a host's.
 	Host Host
 }
@@ -115,6 +121,9 @@ func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) e
 		}
 		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		viewer, err := s.config.Admit(r.Context(), token)
+		if err == nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+			err = viewer.Assure(r.Context())
+		}
 		if err == nil {
 			err = handle(w, r, viewer)
 		}
@@ -159,11 +168,20 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 	}
 	open, unreached, starting := []summary{}, 0, false
 	for _, info := range all.Recordings {
+		if viewer.May(info) && viewer.Cuts(info.ID) != nil && info.State != recording.Unreached {
+			index, err := s.index(r.Context(), viewer, info.ID)
+			if errors.Is(err, recording.ErrNotFound) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			info = index.Info
+		}
 		switch {
 		case !viewer.May(info):
 		case info.State == recording.Unreached:
 			unreached++
-		case info.Duration > 0:
+		case info.Duration > 0 || info.CutOut > 0 && viewer.Host != nil:
 			told := summarize(info)
 			if viewer.Host != nil {
 				told.Audience, told.Version = viewer.Host.AudienceOf(info)
@@ -181,12 +199,25 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 	return nil
 }
 
-func (s *Server) index(r *http.Request, viewer Viewer) (*recording.Index, error) {
-	index, err := s.config.Region.Index(r.Context(), viewer.Meeting, r.PathValue("id"))
-	if err == nil && !viewer.May(index.Info) {
-		return nil, recording.ErrNotFound
+func (s *Server) index(ctx context.Context, viewer Viewer, id string) (*recording.Index, error) {
+	index, err := s.config.Region.indexWith(ctx, viewer.Meeting, id, viewer.Cuts(id))
+	if err == nil {
+		err = viewer.check(ctx, index)
 	}
 	return index, err
+}
+
+// check comes after each wait, during which the recording may have been cut or hidden.
+func (v *Viewer) check(ctx context.Context, index *recording.Index) error {
+	switch err := v.Assure(ctx); {
+	case err != nil:
+		return err
+	case !v.May(index.Info):
+		return recording.ErrNotFound
+	case !slices.Equal(index.Cuts, v.Cuts(index.ID)):
+		return recording.ErrChanged
+	}
+	return nil
 }
 
 // publish goes by the list, so that a recording which is out of reach can be hidden.
@@ -225,6 +256,9 @@ type contents struct {
 	Back     []int    `json:"back"`
 	Captions []note   `json:"captions"`
 	Chapters []note   `json:"chapters"`
+	// Windows are the pieces' places on the recording's own clock, which a cut does not move.
+	Windows   []int                `json:"windows"`
+	Blackouts []recording.Blackout `json:"blackouts,omitempty"`
 	// FacesBack is Back for the faces.
 	FacesBack []int                  `json:"faces_back"`
 	Scenes    []recording.TimedShots `json:"scenes"`
@@ -241,8 +275,9 @@ type note struct {
 func tagOf(piece recording.Piece) uint32 { return uint32(xxh3.HashString(piece.Name)) }
 
 func contentsOf(index *recording.Index) contents {
-	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}, FacesBack: []int{}, Scenes: index.Scenes()}
+	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}, Windows: []int{}, FacesBack: []int{}, Scenes: index.Scenes()}
 	c.Missing, c.Interrupted = index.Placed(c.Missing), index.Placed(c.Interrupted)
+	c.Blackouts = index.Blackouts
 	pieces := index.Pieces
 	if c.Live {
 		pieces = pieces[:max(0, len(pieces)-unsettled)]
@@ -250,7 +285,7 @@ func contentsOf(index *recording.Index) contents {
 	}
 	for i, piece := range pieces {
 		c.Tags, c.Back = append(c.Tags, tagOf(piece)), append(c.Back, i-piece.KeyPiece)
-		c.FacesBack = append(c.FacesBack, i-piece.FacePiece)
+		c.Windows, c.FacesBack = append(c.Windows, piece.Window()), append(c.FacesBack, i-piece.FacePiece)
 	}
 	notes := func(all []recording.Note) []note {
 		told := []note{}
@@ -269,7 +304,7 @@ func contentsOf(index *recording.Index) contents {
 }
 
 func (s *Server) describe(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
-	index, err := s.index(r, viewer)
+	index, err := s.index(r.Context(), viewer, r.PathValue("id"))
 	if err != nil {
 		return err
 	}

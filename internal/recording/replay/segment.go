@@ -41,7 +41,7 @@ type frame struct {
 }
 
 func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
-	index, err := s.index(r, viewer)
+	index, err := s.index(r.Context(), viewer, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -54,9 +54,13 @@ func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 		return err
 	}
 	sound, err := s.sound(r.Context(), index, place, samples)
+	if err == nil {
+		err = viewer.check(r.Context(), index)
+	}
 	if err != nil {
 		return err
 	}
+	viewer.Watched(index.Info)
 	parts, size := [][]byte{soundHead, sound}, len(soundHead)+len(sound)
 	add := func(wanted func(recording.Track) bool) []frame {
 		frames := []frame{}
@@ -110,7 +114,7 @@ func (s *Server) sound(ctx context.Context, index *recording.Index, place int, s
 	if track, ok := mix.Copy(samples); ok {
 		return cluster(track), nil
 	}
-	return s.sounds.get(ctx, s.config.Region.life, keyOf(index.Meeting, index.ID, piece.Name, piece.Start.String()), func(ctx context.Context) ([]byte, error) {
+	return s.sounds.get(ctx, s.config.Region.life, keyOf(index.Meeting, index.ID, piece.Name, piece.Start.String(), index.Cuts.Pack()), func(ctx context.Context) ([]byte, error) {
 		before, err := s.samples(ctx, index, place-1)
 		if err == nil {
 			err = s.mixing.Acquire(ctx, 1)

@@ -29,6 +29,7 @@ type view struct {
 	at       time.Time
 	version  uint64   // of the meeting's last start or stop, then
 	holders  []source // the one that is read first, or none if the bucket is
+	cuts     recording.Windows
 	cursor   replica.Cursor
 	digest   uint64
 	name     string // of the bucket's manifest, if all of its pieces were there
@@ -57,7 +58,9 @@ func (s *Service) Piece(ctx context.Context, meeting, id, name string) ([]byte, 
 		}
 		var piece []byte
 		piece, unread = s.read(ctx, &v, edit)
-		if unread == nil || errors.Is(unread, recording.ErrNotFound) {
+		if unread == nil && edit.Betrays(s.Moderation.Cuts(meeting, id), piece) {
+			return nil, recording.ErrChanged
+		} else if unread == nil || errors.Is(unread, recording.ErrNotFound) {
 			return piece, unread
 		}
 	}
@@ -129,13 +132,13 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 	if age == 0 { // a piece was not where the view has it
 		v.name = ""
 	}
-	version := s.Moderation.Recording(meeting).Version
-	if time.Since(v.at) >= age || v.version != version || v.index.State == recording.Finishing && age <= steadily {
-		v.at = time.Time{}
+	version, cuts := s.Moderation.Recording(meeting).Version, s.Moderation.Cuts(meeting, id)
+	if time.Since(v.at) >= age || v.version != version || !slices.Equal(v.cuts, cuts) || v.index.State == recording.Finishing && age <= steadily {
+		v.at, v.cuts = time.Time{}, cuts
 		if err := s.refresh(ctx, v, info, version); err != nil {
 			return view{}, err
 		}
-		v.at, v.version = time.Now(), version
+		v.at, v.version, v.index.Cuts = time.Now(), version, cuts // also one that has no copy
 	}
 	return *v, nil
 }
@@ -256,7 +259,7 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 }
 
 func (s *Service) show(v *view, info recording.Info, end time.Duration) {
-	v.index = v.manifest.Index(end, s.Moderation.LedgerOf(info))
-	info.Duration, info.Bytes = v.index.Duration, v.index.Bytes
+	v.index = v.manifest.IndexWithout(v.cuts, end, s.Moderation.LedgerOf(info))
+	info.Duration, info.Bytes, info.CutOut = v.index.Duration, v.index.Bytes, v.index.CutOut
 	v.index.Info = info
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/inspect"
@@ -29,6 +30,7 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSessi
 		role = protocol.Captioner
 	}
 	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
+	arrival.Address = access.AddressIn(claims.Traits)
 	if s == nil {
 		arrival.Began, arrival.Incarnation = n.date(), 1
 		binary.BigEndian.PutUint64(arrival.Session[:], n.config.Random.Uint64())

@@ -108,6 +108,8 @@ func (s *Store) answer(done func(Outcome), outcome Outcome) {
 func (s *Store) begin(now mono.Time, d *deciding, patience time.Duration) error {
 	if d.By != 0 && now >= d.By {
 		return ErrStale
+	} else if err := s.checkCuts(d.asked.Write); err != nil {
+		return err
 	}
 	d.asked.Aliases = s.aliases(d.asked.Question)
 	if d.setsUp() {
@@ -197,6 +199,8 @@ func (s *Store) spread(now mono.Time, d *deciding, a decision.Answer) {
 		case o.Err != nil:
 		case w.Topic == ledger.Ended:
 			due = endingDue(d, o, issuedAt)
+		case withholds(w) && len(o.Unreached) > 0:
+			due = issuedAt.Add(assuredFor)
 		case d.setsUp():
 			s.ledger.DiscardOrphans(now, w.Meeting)
 		}

@@ -20,6 +20,8 @@ import (
 type noteKind string
 
 const (
+	// deleted is followed by an id. It is no note, but the deletion.
+	deleted noteKind = "\x00"
 	// made is followed by an id, so that a recording whose copies are all out of reach is not taken for none. Its value is the
 	// generation, the start in Unix milliseconds and the region, parted by spaces. Yes says that it has expired.
 	made noteKind = "\x01"
@@ -42,6 +44,10 @@ const (
 	begun noteKind = "\x10"
 	// published is followed by an id. It is no note, but a host's ruling: no hides the recording.
 	published noteKind = "\x11"
+	// edited is followed by an id, and is a ruling too. With yes, its value has the recording's cuts.
+	edited noteKind = "\x18"
+	// filed is a ruling in an organiser's folder (organisers.go).
+	filed noteKind = "\x19"
 )
 
 func (k noteKind) of(meeting, key string) ledger.Question {

@@ -63,7 +63,7 @@ func (s *Store) goesOn(info recording.Info) bool {
 		return true
 	}
 	_, date := s.ledger.Medians(now)
-	stopped := info.Started.Add(info.Duration) // or later, if it has gaps
+	stopped := info.Started.Add(info.Duration + info.CutOut) // or later, if it has gaps
 	if last.Abandoned || date > ledger.DateOf(stopped.Add(openAfterStop)) {
 		return false
 	}

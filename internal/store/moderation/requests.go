@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -25,6 +26,8 @@ type Request struct {
 	Pin media.Pin
 	// Document is what a SetAccess writes.
 	Document []byte
+	// Cuts is what a CutRecording writes.
+	Cuts recording.Windows
 	// Seen is the latest version that the caller knows of. With IfSeen it is the register's, and must still be.
 	Seen   uint64
 	IfSeen bool
@@ -62,6 +65,13 @@ func (r Request) write() (ledger.Write, error) {
 	switch {
 	case r.Type == protocol.SetRole && r.Role == protocol.Guest:
 		w.Value = ledger.GuestNamed(r.Name)
+	case r.Type == CutRecording:
+		w.Yes, w.Value = r.Cuts != nil, r.Cuts.Pack()
+		if len(w.Value) > ledger.MaxText {
+			return w, fmt.Errorf("%w: these cuts are too far apart to be saved, so make fewer", ErrInvalid)
+		}
+	case r.Type == FileEvent || r.Type == UnfileEvent:
+		w.Value = r.Participant
 	case w.Participant != "":
 		w.Value = strings.TrimLeftFunc(r.Name, unicode.IsControl)
 	case r.Type == protocol.PinFloor:
@@ -111,6 +121,10 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 		return deletionOf(meeting, request.Participant), true, nil
 	case PublishRecording, HideRecording:
 		return published.of(meeting, request.Participant), request.Type == PublishRecording, checkRecordingID(request.Participant)
+	case CutRecording:
+		return edited.of(meeting, request.Participant), true, checkRecordingID(request.Participant)
+	case FileEvent, UnfileEvent:
+		return filingOf(meeting, request.Participant), request.Type == FileEvent, nil
 	case protocol.SetEvent, SetAccess:
 		return ledger.Question{Meeting: meeting, Topic: documentTopics[request.Type]}, request.Event != nil && !request.Event.Open, nil
 	default:

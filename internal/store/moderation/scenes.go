@@ -57,7 +57,7 @@ func (s *Store) draftPin(now mono.Time, w ledger.Write, r decision.Request) (led
 	sets, staged := json.Unmarshal(r.Document, &scene) == nil, s.sceneOf(now, w.Meeting) != nil
 	older := s.ledger.Older()
 	if s.justUpgraded { // one that is paused or cut off would come back with its audience
-		older = s.ledger.NotNewer()
+		older = s.ledger.NotKnownToAct(ledger.Missed)
 	}
 	switch {
 	case staged && !sets && w.Value != endsScene:
@@ -75,9 +75,9 @@ func (s *Store) draftPin(now mono.Time, w ledger.Write, r decision.Request) (led
 	return d, nil
 }
 
-// needsUpgrade reports whether a ruling is a scene that stands, which a relay of release 0e3df26c would not enforce.
-func (s *Store) needsUpgrade(r ledger.Ruling) bool {
-	return r.Topic == ledger.Pinned && s.sceneOf(s.driver.Now(), r.Meeting) != nil
+// needsUpgrade reports whether a ruling is a scene or a cut that stands, which a relay of some release would not enforce.
+func (s *Store) needsUpgrade(r ledger.Ruling, release ledger.Topic) bool {
+	return release < ledger.Missed && r.Topic == ledger.Pinned && s.sceneOf(s.driver.Now(), r.Meeting) != nil || release < ledger.ActsOnCuts && s.cutStands(r)
 }
 
 // Feed is Use for an office, which is fed a meeting that this relay need not know yet. Until it does, nobody is on air here.

@@ -123,6 +123,7 @@ type Store struct {
 	events    parsed[protocol.Event]
 	lists     parsed[access.List]
 	copies    map[string]*int // by recording
+	assured   map[string]*assurance
 
 	justUpgraded bool                      // its disk may be of release 0e3df26c, which had no log of decisions
 	pinFollowers map[string]int            // by meeting
@@ -143,7 +144,7 @@ func New(config Config, driver Driver, saved, log disklog.Contents) (s *Store, e
 		config.View = func() decision.View { return decision.View{} }
 	}
 	s = &Store{replacing: map[string]bool{}, config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
-	s.events, s.lists, s.pinFollowers = parsed[protocol.Event]{}, parsed[access.List]{}, map[string]int{}
+	s.events, s.lists, s.pinFollowers, s.assured = parsed[protocol.Event]{}, parsed[access.List]{}, map[string]int{}, map[string]*assurance{}
 	s.justUpgraded = len(saved.Frames) > 0 && len(log.Frames) == 0
 	s.noteIssuers()
 	s.announce = sync.OnceFunc(func() { close(s.current) })

@@ -74,6 +74,7 @@ type Log struct {
 	writers                   map[string]*writer    // by meeting
 	debts                     map[uint64]*ownDebt   // by serial
 	debtors                   map[stream.ID]*Debtor // as far as they have been read
+	viewings                  map[viewing]mono.Time // that have been noted lately
 	fetched                   string                // the meeting that a caller follows
 	stood                     time.Duration         // since the last sweep
 	last                      bool
@@ -97,7 +98,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l := &Log{
 		config: config, self: stream.ID{Relay: cluster.IDOf(config.Name), Boot: rand.Uint64() >> 15},
-		inbox: make(chan datagram, maxInbox), reading: make(chan struct{}, 1), writers: map[string]*writer{}, debts: map[uint64]*ownDebt{}, sweptAt: mono.Now(),
+		inbox: make(chan datagram, maxInbox), reading: make(chan struct{}, 1), writers: map[string]*writer{}, debts: map[uint64]*ownDebt{}, viewings: map[viewing]mono.Time{}, sweptAt: mono.Now(),
 	}
 	l.runner = persist.New(persist.Config{
 		Log: disk, Logger: config.Log, Contents: "records of visits", Turn: l.turn,

@@ -145,6 +145,7 @@ func (l *Log) sweep(now mono.Time, flushed string) {
 		}
 		l.follow(meeting)
 	}
+	l.forgetViewings(now)
 	l.sweptAt, l.stood = now, 0
 }
 
@@ -171,7 +172,11 @@ func (w *writer) note(s *visits.Sample, date time.Time, exact, last bool) {
 		if s.Closed {
 			e.To = stay.To.Add(skew)
 		}
-		if c.arrivalEnd <= w.first || !c.arrivalAt.After(w.cutoff) || s.Closed || last {
+		unwritten := c.arrivalEnd <= w.first || !c.arrivalAt.After(w.cutoff)
+		if unwritten && s.Address != "" {
+			w.entries = append(w.entries, Note{Participant: s.Participant, Address: s.Address, At: date}.entry())
+		}
+		if unwritten || s.Closed || last {
 			e.Arrival = &Arrival{SessionOf(s.Session), s.Incarnation, s.Participant, s.Name, stay.Office, s.Role, stay.From.Add(skew), s.Joined.Add(skew)}
 		}
 	}
@@ -198,7 +203,7 @@ func (l *Log) write(meeting string, w *writer, batch Batch) {
 			continue
 		}
 		for _, e := range batch.Entries {
-			if c := w.open[e.Serial]; c != nil && e.Arrival != nil {
+			if c := w.open[e.Serial]; c != nil && e.Arrival != nil && !e.Void {
 				c.arrivalEnd, c.arrivalAt = end, batch.At.Truncate(time.Millisecond)
 			}
 		}

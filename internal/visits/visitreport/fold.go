@@ -55,6 +55,7 @@ type history struct {
 	visits  []*visit
 	batches []visitlog.Batch // without their entries
 	outages []Outage
+	notes   []visitlog.Note
 	// trimmed has the ends of connections whose beginning is gone, and refused the times in which a relay had no room.
 	trimmed, refused []Period
 	unreadable       int
@@ -92,7 +93,10 @@ func (h *history) foldStream(s visitlog.Stream) map[uint64]*connection {
 			continue
 		}
 		for _, e := range batch.Entries {
-			if e.Arrival != nil {
+			if note, is := e.Note(); is {
+				h.notes = append(h.notes, note)
+				continue
+			} else if e.Arrival != nil {
 				connections[e.Serial] = &connection{Arrival: e.Arrival, relay: batch.Relay, region: batch.Region}
 			}
 			switch c := connections[e.Serial]; {

@@ -39,10 +39,14 @@ type Report struct {
 	// Worst are the first of People who had any trouble.
 	Worst    []trouble.Person `json:"worst"`
 	Timeline []Step           `json:"timeline"`
+	Replay   Replay           `json:"replay"`
 	// People has everybody, the worst off first.
 	People []*Person `json:"-"`
 
-	programs      []*Person // which only the CSV has
+	programs      []*Person       // which only the CSV has
+	latecomers    []visitlog.Note // who have watched only the replay
+	addresses     map[string]string
+	watched       map[string]time.Time
 	mayLackPeople bool
 }
 
@@ -104,6 +108,7 @@ func Make(in Input) *Report {
 	}
 	r.addPeople(h.visits)
 	r.sumPeople()
+	r.addNotes(h)
 	r.addTimeline(h.batches)
 	r.addLacks(in, h)
 	return r

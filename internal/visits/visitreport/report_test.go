@@ -64,7 +64,7 @@ func TestAVisitGoesOnThroughAFailure(t *testing.T) {
 	if r.Visits != 3 || r.All.Seconds != 100+55+43 || r.All.RelaysLost != 1 || len(r.Lacks) != 2 || !strings.Contains(r.Lacks[0], "east-1 at 10:00:55 UTC (2 connected)") {
 		t.Errorf("got %+v", r)
 	}
-	if rows := string(r.CSV()); strings.Count(rows, ",false\n") != 3 {
+	if rows := string(r.CSV()); strings.Count(rows, ",false,,\n") != 3 {
 		t.Errorf("some are called complete:\n%s", rows)
 	}
 }

@@ -39,8 +39,8 @@ type Config struct {
 	Changed func(Ruling)
 	// Fetched says that Knows may now have another answer.
 	Fetched func()
-	// NeedsUpgrade, if set, says of a ruling that no relay of release 0e3df26c may catch up while it stands.
-	NeedsUpgrade func(Ruling) bool
+	// NeedsUpgrade, if set, says of a ruling that no relay of some release may catch up while it stands.
+	NeedsUpgrade func(_ Ruling, release Topic) bool
 	// Past is Lost, Blank or Kept, by what was found on the disk.
 	Past Past
 	// FirstStartAt is the earliest that blank tables count as a new cluster's. Till then the layout may lack the relays that have joined.
@@ -83,7 +83,7 @@ type Node struct {
 
 	gossipAt mono.Time
 	older    []cluster.RelayID
-	newer    ordered.Map[cluster.RelayID, bool] // those that have been heard with a later release
+	releases ordered.Map[cluster.RelayID, Topic] // the last topic that each has stated
 }
 
 // New starts a node from the Data of the commits on its disk, oldest first.
@@ -261,7 +261,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 	if m.kind == kindDate && n.disk.proving.proven != 0 && n.table.proven.date != 0 {
 		m.proven = n.SteadyDate(n.table.now)
 	}
-	m.topics = Missed
+	m.topics = ActsOnCuts
 	n.config.Send(to, m.encode())
 }
 

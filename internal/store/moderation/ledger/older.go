@@ -6,6 +6,9 @@ import (
 	"trunkline/internal/base/cluster"
 )
 
+// ActsOnCuts is what relays state as their last topic, from the release on which leaves cuts out of recordings.
+const ActsOnCuts = Cast
+
 // Older names the relays whose last message showed a release that decides without the log. Each relay writes to all others as it starts.
 func (n *Node) Older() (names []string) {
 	for _, id := range n.older {
@@ -16,10 +19,10 @@ func (n *Node) Older() (names []string) {
 	return names
 }
 
-// NotNewer is Older, with the relays that have not been heard at all since this one's start.
-func (n *Node) NotNewer() (names []string) {
+// NotKnownToAct names the relays that have stated an earlier topic, or have not been heard at all since this one's start.
+func (n *Node) NotKnownToAct(on Topic) (names []string) {
 	for _, id := range n.others {
-		if relay, found := n.config.Layout.Find(id); found && !n.newer.Get(id) {
+		if relay, found := n.config.Layout.Find(id); found && n.releases.Get(id) < on {
 			names = append(names, relay.Name)
 		}
 	}
@@ -27,7 +30,7 @@ func (n *Node) NotNewer() (names []string) {
 }
 
 func (n *Node) hearRelease(from cluster.RelayID, topics Topic) {
-	n.newer.Set(from, topics >= Missed)
+	n.releases.Set(from, topics)
 	if i := slices.Index(n.older, from); i < 0 && topics < Missed {
 		n.older = append(n.older, from)
 	} else if i >= 0 && topics >= Missed {
@@ -46,6 +49,6 @@ func (n *Node) doubtedOlder() []cluster.RelayID {
 
 // shutsOut reports whether a relay is to get no rulings. Without them it admits nobody.
 func (n *Node) shutsOut(relay cluster.RelayID) bool {
-	needs := n.config.NeedsUpgrade
-	return needs != nil && slices.Contains(n.older, relay) && slices.ContainsFunc(n.table.lines, func(l *line) bool { return needs(l.Ruling) })
+	needs, release := n.config.NeedsUpgrade, n.releases.Get(relay)
+	return needs != nil && release < ActsOnCuts && slices.ContainsFunc(n.table.lines, func(l *line) bool { return needs(l.Ruling, release) })
 }

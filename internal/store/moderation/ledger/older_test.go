@@ -13,11 +13,11 @@ func TestAnOlderRelayGetsNoRulingsWhileOneNeedsAnUpgrade(t *testing.T) {
 	w.mustWrite(w.relays[0], Write{Question: removal("troll"), Yes: true})
 	n := w.relays[0].node
 	for _, test := range []struct {
-		topics          Topic
-		needs, answered bool
-	}{{0, false, true}, {0, true, false}, {Missed, true, true}} {
+		topics, needs Topic
+		answered      bool
+	}{{0, 0, true}, {0, Missed, false}, {Missed, Missed, true}, {Missed, ActsOnCuts, false}, {ActsOnCuts, ActsOnCuts, true}} {
 		answered := false
-		n.config.NeedsUpgrade, n.config.Send = func(Ruling) bool { return test.needs }, func(cluster.RelayID, []byte) { answered = true }
+		n.config.NeedsUpgrade, n.config.Send = func(_ Ruling, release Topic) bool { return release < test.needs }, func(cluster.RelayID, []byte) { answered = true }
 		pull := message{kind: kindPull, before: pastTheEnd, roster: n.config.Layout.Roster, topics: test.topics}
 		if err := n.Receive(w.now, n.others[0], pull.encode()); err != nil || answered != test.answered {
 			t.Errorf("%+v: answered is %t, %v", test, answered, err)

@@ -1,0 +1,107 @@
+package event
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/auth/token"
+	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+)
+
+// played is a viewer's contents.
+type played struct {
+	Duration float64
+	Tags     []uint32
+	Windows  []int
+}
+
+// started also works beyond a partition, where the API gives nothing of a recording.
+func (w *taping) started(relay string) time.Time {
+	return must(w.Relays[relay].Recordings().Index(w.t.Context(), relaytest.Meeting, w.id)).Started
+}
+
+func TestWhatIsCutIsServedByNoPathUntilItIsRestored(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		caption := func(after time.Duration, text string) {
+			time.Sleep(after)
+			w.api("east-1", "POST /activity", fmt.Sprintf(`{"type": "post", "item": {"kind": "caption", "language": "en", "text": %q}}`, text), http.StatusOK)
+		}
+		w.start()
+		caption(time.Second, "~welcome~")
+		caption(4*time.Second, "~secret~")
+		caption(5*time.Second, "~secret, written late~")
+		caption(11*time.Second, "~goodbye~")
+		time.Sleep(2 * time.Second)
+		w.stop()
+		path, viewer, before := "/recordings/"+w.id, w.Token("eve", token.Audience), w.contents("west-1")
+		_, text := w.ask("west-2", viewer, "/"+w.id)
+		secret := fmt.Sprintf("/%s/2?tag=%d", w.id, decoded[played](text).Tags[2])
+		var said string
+		for _, s := range w.samples("west-1") {
+			if s.Track == recording.Voice && s.At < 5*time.Second {
+				said = string(s.Data)
+			}
+		}
+		everything := func() (all string) {
+			_, text := w.ask("west-2", viewer, "/"+w.id)
+			for place, tag := range decoded[played](text).Tags {
+				_, segment := w.ask("west-2", viewer, fmt.Sprintf("/%s/%d?tag=%d", w.id, place, tag))
+				all += segment
+			}
+			_, segment := w.ask("west-2", viewer, secret)
+			for _, piece := range append(w.contents("west-2").Pieces, before.Pieces...) {
+				_, data := w.try("west-2", "GET "+path+"/pieces/"+piece.Name, "")
+				all += data
+			}
+			for _, what := range []string{path, path + "/export", "/activity", "/activity.csv"} {
+				all += w.api("west-2", "GET "+what, "", http.StatusOK)
+			}
+			return all + text + segment
+		}
+		expect := func(when string, secrets bool) {
+			t.Helper()
+			all := everything()
+			if strings.Contains(all, "~secret") != secrets || strings.Contains(all, said) != secrets || strings.Count(all, "~welcome~") < 6 || strings.Count(all, "~goodbye~") < 6 {
+				t.Errorf("%s, there are %d secrets, %d of its sound, %d welcomes and %d goodbyes", when, strings.Count(all, "~secret"), strings.Count(all, said), strings.Count(all, "~welcome~"), strings.Count(all, "~goodbye~"))
+			}
+		}
+		expect("at first", true)
+		for _, bad := range []string{``, `{}`, `{"cuts": [{"from_s": 4, "to_s": 3}]}`, `{"cuts": [{"from": 4}]}`} {
+			w.api("east-1", "PUT "+path+"/cuts", bad, http.StatusBadRequest)
+		}
+		w.api("east-1", "PUT /recordings/20000101-000000-00000000/cuts", `{"cuts": []}`, http.StatusNotFound)
+		w.api("east-1", "PUT "+path+"/cuts", `{"cuts": [{"from_s": 4.5, "to_s": 7}]}`, http.StatusNoContent, "If-Match", `"0"`)
+		expect("once it is cut", false)
+		w.api("east-1", "PUT "+path+"/cuts", `{"cuts": []}`, http.StatusPreconditionFailed, "If-Match", `"0"`)
+		_, list := w.ask("west-2", viewer, "")
+		if cuts := w.api("west-3", "GET "+path+"/cuts", "", http.StatusOK); cuts != `{"cuts":[{"from_s":4,"to_s":8}]}` || !strings.Contains(list, fmt.Sprintf(`"duration":%d.`, int(before.Seconds)-4)) {
+			t.Errorf("of %v s, the cuts are %s, and the list %s", before.Seconds, cuts, list)
+		}
+		w.api("west-1", "PUT "+path+"/cuts", `{"cuts": []}`, http.StatusNoContent)
+		expect("once it is restored", true)
+	})
+}
+
+func TestARegionThatIsCutOffServesNothingThatIsWithheldMeanwhile(t *testing.T) {
+	for what, body := range map[string]string{"PUT /cuts": `{"cuts": [{"from_s": 0, "to_s": 2}]}`, "DELETE /published": "", "DELETE ": ""} {
+		t.Run(what, func(t *testing.T) {
+			inTaping(t, func(t *testing.T, w *taping) {
+				segment, viewer := w.record(), w.Token("eve", token.Audience)
+				time.Sleep(5 * time.Second)
+				w.opens("at first", segment, true, viewer)
+				w.cut("west-1", "west-2", "west-3")
+				w.api("east-1", strings.Replace(what, " ", " /recordings/"+w.id, 1), body, http.StatusAccepted)
+				for _, path := range []string{segment, "/" + w.id, ""} {
+					if code, _ := w.ask("west-2", viewer, path); code != http.StatusServiceUnavailable {
+						t.Errorf("%q gets %d", path, code)
+					}
+				}
+				w.api("west-2", "GET /recordings/"+w.id+"/export", "", http.StatusServiceUnavailable)
+			})
+		})
+	}
+}

@@ -1,0 +1,53 @@
+# Organisers and cuts
+
+**Problem.** In a trial as a producer, creating an event, its report and its export all needed the cluster key. Nobody could trim a replay, and the attendance list had opaque ids and nobody who watched later.
+
+## Whose an event is
+
+The ledger is partitioned by meeting, so nothing lists all events.
+
+| Option | Verdict |
+|---|---|
+| An owner in each event's document | A list would ask every partition, and a host's `set_event` from an older page would drop the owner. |
+| The organiser chooses the name, and the first to claim it has it | An organiser could claim `all-hands`, with its recordings and reports, or a name that the operator uses next. |
+| **A folder for each organiser, which the ledger takes for a meeting, and names that the relay makes** | Chosen. One decision files an event, and one read lists them. A name has 80 bits of a hash of the organiser and the request's sequence, so a repeat at another relay makes the same event, and nobody can make another's. |
+
+The organiser's token is an admin token with a scope of its own, so the page uses the existing API, and each new request under `/meetings/M` is theirs too. It carries their addresses and groups, and each request is judged by the present rules.
+A reset hides recordings and deletes none: pressed after the real event, it must not cost what cannot be replaced.
+
+## What a cut is
+
+| Option | Verdict |
+|---|---|
+| The player skips the passage | Every byte is still served. |
+| Rewriting the pieces | No undo, and each copy and the bucket must agree. |
+| Spans of a mute, to the millisecond | They leave silence of the same length. The player finds a piece by dividing the time by 2 s. |
+| **Whole windows, left out of the index like those with no source** | Chosen. Thirty fit one register, and a recording with none has the names that it had. |
+
+A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut, and to encode a new keyframe needs ffmpeg on every relay that plays. So the stage is black until the next keyframe, and the index says for how long. A slide that rested through the cut stays.
+A caption is written after its words, so those of the next 10 s go too. The activity's export has the same captions, and leaves them out by their dates.
+
+## Through faults
+
+A relay beyond a partition used to play on what had been hidden or deleted. Three ways were weighed.
+
+| Option | Verdict |
+|---|---|
+| Serve only while in touch | A relay is in touch again before it has the ruling. |
+| A linearizable read for each request | Two round trips to the leader for each 2 s of each viewer. |
+| **A lease of 3 s from the start of such a read** | Chosen. A relay with viewers reads once a second, and the answer is a digest. A decision that some relay has missed is answered 3 s later. |
+
+The cost is that a relay which cannot reach most voters plays and exports nothing. The page then goes to another relay.
+Caches were the other leak: an index is kept for 2 s, and a piece may wait a minute behind live media. So each index carries the cuts that it was made with, and is checked against the ledger after the last wait.
+
+The leader may be of the last release, so the relay that is asked checks that all have stated the new one. A relay that is rolled back gets no rulings while a cut stands, as for [scenes](scenes.md). As there, enough that are rolled back at once can catch up from each other.
+
+## Reports
+
+The format of a batch has no room for a field, and an earlier release counts another format as unreadable. It passes over a void entry, so an address or a viewing is the arrival of one.
+A relay notes a viewer once an hour. Noting the time watched each minute would fill a meeting's 64 MiB with 12,000 viewers of one hour.
+
+## Tests
+
+The seeded test gets a second act once the first has settled and been judged, with faults of its own. So the first act's plans and judges are unchanged. With no lease, it finds what is cut being served. With the lease, seeds 1 to 560 pass.
+Two tests asked a relay beyond a partition for a recording's start by the API. They now read it from that relay's library.
