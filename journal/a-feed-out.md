@@ -41,3 +41,15 @@ Three relays, two `ingest` feeds of test patterns (H.264 at 720p, and VP8), and 
 | Cores, of the command and of its ffmpegs | A speaker 0.20 and 0.44. A panel of two 0.22 and 0.45. A clip beside a face 0.56 and 0.52. |
 
 SRT was tried only against gosrt's listener, with ffmpeg decoding. No public service was tried.
+
+## A lobby's screen
+
+A screen needed somebody to press Join, and a new link after every ending.
+
+| Option | Verdict |
+|---|---|
+| A token that endings spare, revoked by a removal | An ending sets every ruling aside, so a revoked link would work again in the next meeting. |
+| A rule `id:` in the list's audience | A `*` beside it would keep a revoked screen in, and `--audience` would replace it. |
+| **The digest of a secret in the access list, which the page trades for an ordinary token** | Chosen. It is a sign-in with no provider. The list already outlasts endings, and already ends the sessions that it no longer upholds. A read-only token learns no link from it. |
+
+A host could make the screen a speaker, and so show the backstage in a lobby. The page then leaves until it is sent back, and `stream` exits.

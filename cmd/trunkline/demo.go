@@ -42,8 +42,8 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer func() { _ = server.Close() }()
 
-	_, err = fmt.Fprintf(stdout, "Meet at http://%s/ (open it in two tabs)\nWatch the cluster at http://%[1]s%s\nJoin as from behind a strict proxy at http://%[1]s/?transport=https\nCtrl-C stops it and prints the audit.\n",
-		listener.Addr(), console.Path)
+	_, err = fmt.Fprintf(stdout, "Meet at http://%s/ (open it in two tabs)\nWatch the cluster at http://%[1]s%s\nJoin as from behind a strict proxy at http://%[1]s/?transport=https\nShow the town hall on a lobby's screen at http://%[1]s%[3]s\nCtrl-C stops it and prints the audit.\n",
+		listener.Addr(), console.Path, demo.ScreenPath)
 	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show, Unplanned: site.Faults()}
 	options.Fleet.OnKilled = func(name string) { go site.Killed(ctx, name) }
 	began := time.Now()

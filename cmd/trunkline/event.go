@@ -9,10 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -30,6 +32,7 @@ type eventCommand struct {
 	Show      showEventCommand   `cmd:"" help:"Print a meeting's set-up and link."`
 	Live      liveCommand        `cmd:"" help:"Go live."`
 	Backstage backstageCommand   `cmd:"" help:"Give the audience the holding slide, while hosts and speakers have only each other."`
+	Screen    screenCommand      `cmd:"" help:"Print a link for a lobby's screen, which joins by itself and outlasts endings, or revoke one."`
 	Delete    deleteEventCommand `cmd:"" help:"Delete a meeting's set-up, so that nobody can sign in. A rehearsal that it began goes live."`
 }
 
@@ -87,8 +90,7 @@ func (c *setEventCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	return c.run(ctx, stdout, func(api *meetingAPI) {
 		c.set(ctx, api)
-		if api.refusal().status == http.StatusPreconditionFailed { // somebody else has changed it meanwhile
-			api.err = nil
+		if api.retries() {
 			c.set(ctx, api)
 		}
 	})
@@ -191,7 +193,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 	for _, row := range [][]string{
 		{"link", link}, {"now", now}, {"title", event.Title}, {"starts", starts}, {"message", event.Message}, {"logo", event.Logo}, {"slide", event.Slide},
 		{"hosts", strings.Join(list.Hosts, ", ")}, {"speakers", strings.Join(list.Speakers, ", ")}, {"audience", strings.Join(list.Audience, ", ")},
-		{"captioners", strings.Join(list.Captioners, ", ")}, {"not yet on", strings.Join(api.spreading.Unreached, ", ")},
+		{"captioners", strings.Join(list.Captioners, ", ")}, {"screens", strings.Join(slices.Sorted(maps.Keys(list.Screens)), ", ")}, {"not yet on", strings.Join(api.spreading.Unreached, ", ")},
 	} {
 		if row[1] != "" {
 			_, _ = fmt.Fprintln(table, row[0]+"\t"+row[1]) // Flush tells

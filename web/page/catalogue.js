@@ -139,6 +139,8 @@ export const catalogue = {
   "Starting soon": { ja: "まもなく開始します", "pt-BR": "Começa em breve" },
   "Starting in {time}": { ja: "開始まで {time}", "pt-BR": "Começa em {time}" },
   "We will be right back": { ja: "まもなく再開します", "pt-BR": "Voltamos já" },
+  "This screen's link has been revoked, or is not whole.": { ja: "この画面のリンクは取り消されたか、一部が欠けています。", "pt-BR": "O link desta tela foi revogado ou está incompleto." },
+  "A host has put this screen on stage. It shows nothing until they send it back.": { ja: "ホストがこの画面をステージに上げました。視聴者に戻されるまで何も表示されません。", "pt-BR": "Um anfitrião colocou esta tela no palco. Ela não mostra nada até voltar para a plateia." },
   "This event has ended": { ja: "このイベントは終了しました", "pt-BR": "Este evento terminou" },
   "The meeting is not live. It will start here by itself.": { ja: "会議はまだ配信されていません。始まると自動的に再生されます。", "pt-BR": "A reunião não está ao vivo. Ela começará aqui automaticamente." },
   "The meeting is live.": { ja: "会議を配信中です。", "pt-BR": "A reunião está ao vivo." },

@@ -10,6 +10,7 @@ import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { awaitReadmission, checkInvitation, fetchSite, knownRelays, learnRelays, takeInvitation } from "./entry.js";
 import { noteFormer, succeedFormer } from "./former.js";
+import { runScreen, screenOf } from "./kiosk.js";
 import { t } from "./language.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
@@ -207,4 +208,5 @@ async function start() {
 translatePage();
 const missing = missingFeature() ?? ("HTMLDialogElement" in window ? undefined : "dialogs");
 if (missing) farewell(t("This browser cannot join"), t("It lacks {feature}, or has that turned off. Use a current Chrome, Edge or Firefox.", { feature: missing }), false);
+else if (screenOf) void runScreen(askedTransport);
 else void start();

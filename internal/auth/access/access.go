@@ -18,6 +18,8 @@ type List struct {
 	Speakers   []string `json:"speakers,omitempty"`
 	Captioners []string `json:"captioners,omitempty"`
 	Audience   []string `json:"audience,omitempty"`
+	// Screens has the ScreenDigest of each by its name.
+	Screens map[string]string `json:"screens,omitempty"`
 }
 
 // Person is somebody as their identity provider describes them.
@@ -98,7 +100,7 @@ func (l *List) Check() error {
 			return fmt.Errorf("%q is no rule: use ada@example.com, *@example.com, group:NAME, id:ID or *", grant.rules[i])
 		}
 	}
-	return nil
+	return l.checkScreens()
 }
 
 func malformed(rule string) bool {

@@ -37,7 +37,11 @@ func (l *List) Judge(holder Person, grounds string, version uint64) (verdict Ver
 	}
 	for _, line := range lines[1:] {
 		role, rule, _ := strings.Cut(line, " ")
-		verdict = max(verdict, l.judge(protocol.Role(role), holder.matching(rule)))
+		if role != screenGround {
+			verdict = max(verdict, l.judge(protocol.Role(role), holder.matching(rule)))
+		} else if l.screenWith(rule) == "" {
+			return Withdrawn
+		}
 	}
 	return verdict
 }

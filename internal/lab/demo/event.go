@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/admin"
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/token"
 	"trunkline/protocol"
 )
@@ -18,13 +19,33 @@ const eventMeeting = "town-hall"
 
 // setUp gives that meeting its event, unless it has had one. site is the demo's own host and port.
 func (b *boxOffice) setUp(ctx context.Context, site string) error {
-	event, _ := json.Marshal(protocol.Event{ // of plain data
+	return b.setOnce(ctx, "event", protocol.Event{
 		Title: "Quarterly town hall", Starts: time.Now().Add(10 * time.Minute).Truncate(5 * time.Minute), Logo: "http://" + site + "/page/icon.svg",
 		Message: "Join as its host in other tabs, choose a scene, and press Go live.",
 	})
+}
+
+// ScreenPath leads to a lobby's screen that shows that meeting.
+const ScreenPath = "/lobby"
+
+// screenSecret guards nothing, since anybody who reaches the demo may come in.
+const screenSecret = "demo"
+
+func (b *boxOffice) openScreen(w http.ResponseWriter, r *http.Request) {
+	list := access.List{Screens: map[string]string{"Lobby": access.ScreenDigest(screenSecret)}}
+	if err := errors.Join(b.setUp(r.Context(), r.Host), b.setOnce(r.Context(), "access", list)); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	http.Redirect(w, r, access.ScreenLink("", eventMeeting, screenSecret), http.StatusFound)
+}
+
+// setOnce writes a part of that meeting's set-up, unless it has had one.
+func (b *boxOffice) setOnce(ctx context.Context, part string, value any) error {
+	document, _ := json.Marshal(value) // of plain data
 	bearer, err := token.IssueAdmin(b.cluster.Key, token.Admin, time.Now().Add(time.Minute))
 	for _, relay := range b.cluster.URLs() {
-		request, bad := http.NewRequestWithContext(ctx, http.MethodPut, relay+admin.Prefix+"/meetings/"+eventMeeting+"/event", bytes.NewReader(event))
+		request, bad := http.NewRequestWithContext(ctx, http.MethodPut, relay+admin.Prefix+"/meetings/"+eventMeeting+"/"+part, bytes.NewReader(document))
 		if err != nil || bad != nil {
 			return errors.Join(err, bad)
 		}

@@ -38,7 +38,9 @@ var rooms = []web.Room{
 func (s *Site) Open(cluster *config.Cluster) {
 	mux := http.NewServeMux()
 	web.Site{Relays: cluster.URLs, Demo: &web.Demo{Rooms: rooms, Status: console.Path}}.Register(mux)
-	mux.Handle("POST /tickets", http.NewCrossOriginProtection().Handler(&boxOffice{cluster: cluster}))
+	office := &boxOffice{cluster: cluster}
+	mux.Handle("POST /tickets", http.NewCrossOriginProtection().Handler(office))
+	mux.HandleFunc("GET "+ScreenPath, office.openScreen)
 	operator{s, cluster}.register(mux)
 	s.pages = mux
 	close(s.opened)
