@@ -124,7 +124,7 @@ func TestASuccessorStartsAsSoonAsDrainReturns(t *testing.T) {
 
 func TestCompletion(t *testing.T) {
 	for words, want := range map[string]string{
-		"": "\nrelay\n", "lab": "run\n", "lab run x.yaml": "--html\n", "token --role": "host\nspeaker\nguest\ncaptioner\naudience\n", "completion": "zsh\n",
+		"": "\nrelay\n", "lab": "run\n", "lab run x.yaml": "--html\n", "token --role": "host\nspeaker\nguest\ninterpreter\ncaptioner\naudience\n", "completion": "zsh\n",
 	} {
 		command(t, strings.Fields("complete -- "+words), 0, want)
 	}
