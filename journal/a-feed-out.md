@@ -40,6 +40,9 @@ Three relays, two `ingest` feeds of test patterns (H.264 at 720p, and VP8), and 
 | Sound after its flash | 0 to 30 ms in 18 of 20, and 50 and 60 where the file looped |
 | Cores, of the command and of its ffmpegs | A speaker 0.20 and 0.44. A panel of two 0.22 and 0.45. A clip beside a face 0.56 and 0.52. |
 
+Three Chromium speakers of the page's lip-sync test then took six turns with no scene, through a SIGKILL. One's pictures left 200 ms late, and another's sound.
+The sound was 26 to 69 ms late at each turn's median, which includes the browser's own error. It was within 80 ms but for two lone readings, and for up to 0.8 s at each change of turn, when one's voice was measured against another's face.
+
 SRT was tried only against gosrt's listener, with ffmpeg decoding. No public service was tried.
 
 ## A lobby's screen

@@ -122,11 +122,12 @@ func (l *lane) decode(ctx context.Context, program ffmpeg.Program, log *slog.Log
 				log.Warn("a picture cannot be decoded, and rests until its next keyframe", "error", err)
 			}
 		}()
-		_, err := pipe.Write(matroska.Head(of.Track))
+		head, err := matroska.Head(of.Track), error(nil)
 		for at := time.Duration(0); more && err == nil && first.shape == of; at += step {
 			select {
 			case fed <- coded{Frame: client.Frame{Passed: first.Passed}, at: first.at}:
-				_, err = pipe.Write(matroska.Cluster(matroska.Block{Track: 1, At: at, Duration: step, Data: first.Data}))
+				_, err = pipe.Write(append(head, matroska.Cluster(matroska.Block{Track: 1, At: at, Duration: step, Data: first.Data})...))
+				head = nil
 			default:
 				err = io.ErrNoProgress
 			}

@@ -10,6 +10,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/sys/ffmpeg"
 )
 
 var encoders = map[client.Codec]string{client.VP8: "libvpx -auto-alt-ref 0", client.H264: "libx264 -profile:v baseline"}
@@ -58,6 +59,17 @@ func TestEachFrameBecomesAPictureByItself(t *testing.T) {
 				t.Errorf("frame %d of %v is %v, with a luma of %d", n, c, l.shown.Rect.Size(), luma)
 			}
 		}
+	}
+}
+
+func TestADecoderThatCannotStartIsTriedOnceForEachKeyframe(t *testing.T) {
+	t.Parallel()
+	l, log := newLane(360, 0), new(bytes.Buffer)
+	l.add(client.Frame{Codec: client.VP8, Key: true, Data: encoded(t, "-f lavfi -i color -frames:v 1 -c:v libvpx")[0].Data}, 0, 0)
+	close(l.frames)
+	l.decode(t.Context(), ffmpeg.Program{}, slog.New(slog.NewTextHandler(log, nil)))
+	if tries := bytes.Count(log.Bytes(), []byte("\n")); tries != 1 {
+		t.Errorf("it was tried %d times", tries)
 	}
 }
 

@@ -37,6 +37,8 @@ type Streamer struct {
 	// Join is client.Join, with the token and any choice of sound filled in, and the operator's relays put first.
 	Join func(context.Context, client.Config) (*client.Client, error)
 	Log  *slog.Logger
+
+	relays []string // that the last session knew of as it began
 }
 
 // Run streams until the meeting ends, which is no error.
@@ -46,7 +48,7 @@ func (s *Streamer) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	air := newAir(s.Height, func(l *lane) { decoders.Go(func() { l.decode(ctx, s.FFmpeg, s.Log) }) })
-	c, err := s.join(ctx, air, nil)
+	c, err := s.join(ctx, air, false)
 	if err != nil {
 		return err
 	}
@@ -81,10 +83,9 @@ func (s *Streamer) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// join begins a session, in the place of any earlier one.
-func (s *Streamer) join(ctx context.Context, air *air, earlier *client.Client) (*client.Client, error) {
+func (s *Streamer) join(ctx context.Context, air *air, again bool) (*client.Client, error) {
 	config := client.Config{
-		Slots: protocol.MaxShown + 1, LipSync: true,
+		Relays: s.relays, Again: again, Slots: protocol.MaxShown + 1, LipSync: true,
 		OnFrame: air.see, OnSound: air.hear, OnNotice: func(protocol.Message) { air.notify() },
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
@@ -92,15 +93,16 @@ func (s *Streamer) join(ctx context.Context, air *air, earlier *client.Client) (
 			}
 		},
 	}
-	if earlier != nil {
-		config.Relays, config.Again = earlier.Relays(), true
-	}
 	c, err := s.Join(ctx, config)
-	if err == nil && isCrew(c) {
+	if err != nil {
+		return nil, err
+	}
+	if isCrew(c) {
 		leave(ctx, c)
 		return nil, ErrCrew
 	}
-	return c, err
+	s.relays = c.Relays()
+	return c, nil
 }
 
 func isCrew(c *client.Client) bool { return c.Role() == protocol.Speaker || c.Role() == protocol.Host }
@@ -120,8 +122,8 @@ func (s *Streamer) watch(ctx context.Context, air *air, c *client.Client) error 
 			return err
 		}
 		s.Log.Warn("the session has expired, so the stream begins another")
-		for earlier := c; err != nil; {
-			c, err = s.join(ctx, air, earlier)
+		for err != nil {
+			c, err = s.join(ctx, air, true)
 			if errors.Is(err, ErrCrew) || refusedAs(err, protocol.BadToken, protocol.Removed, protocol.MeetingEnded) || err != nil && !pause(ctx, redialAfter) {
 				return err
 			}
