@@ -803,6 +803,10 @@ components:
         speakers: {type: array, items: {type: string}}
         captioners: {type: array, items: {type: string}}
         audience: {type: array, items: {type: string}}
+        screens:
+          type: object
+          description: "Each lobby screen's name, with the SHA-256 of its secret. Its link is /?screen=MEETING#SECRET. Leaving one out revokes it."
+          additionalProperties: {type: string, pattern: "^[0-9a-f]{64}$"}
     Problem:
       type: object
       required: [error]
