@@ -62,12 +62,19 @@ func (s Site) Register(mux *http.ServeMux) {
 	}
 	mux.HandleFunc("/{link}", mendLink)
 	mux.HandleFunc("GET /m/{meeting...}", openMeeting)
+	mux.HandleFunc("GET /check", openCheck)
+	mux.HandleFunc("GET /check/{meeting...}", openCheck)
 }
 
 // openMeeting leads from a meeting's one link to the page, which signs the person in.
-func openMeeting(w http.ResponseWriter, r *http.Request) {
-	root := strings.Repeat("../", strings.Count(r.URL.EscapedPath(), "/")-1) // relative, since a proxy may add a folder
-	w.Header().Set("Location", root+"?m="+url.QueryEscape(strings.TrimSuffix(r.PathValue("meeting"), "/")))
+func openMeeting(w http.ResponseWriter, r *http.Request) { openPage(w, r, "?m=") }
+
+// openCheck leads to the page's test of the connection. Without a meeting, that takes the link's token.
+func openCheck(w http.ResponseWriter, r *http.Request) { openPage(w, r, "?check&m=") }
+
+func openPage(w http.ResponseWriter, r *http.Request, query string) {
+	root := cmp.Or(strings.Repeat("../", strings.Count(r.URL.EscapedPath(), "/")-1), "./") // relative, since a proxy may add a folder
+	w.Header().Set("Location", root+query+url.QueryEscape(strings.TrimSuffix(r.PathValue("meeting"), "/")))
 	w.WriteHeader(http.StatusFound)
 }
 

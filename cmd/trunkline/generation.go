@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/admin"
+	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
 )
 
@@ -23,10 +24,11 @@ type generationFlag struct {
 
 // generationOf is exact unless relays are unreached in an upgrade, since an old generation would void the token. Zero claims nothing.
 func (f generationFlag) generationOf(ctx context.Context, cluster *config.Cluster, given, meeting string) (exact, least uint64) {
-	urls, bearer, err := new(statusCommand).access(cluster)
+	bearer, err := issueBearer(cluster.Key, token.Read)
 	if f.Offline || err != nil {
 		return 0, 0
 	}
+	urls := cluster.URLs()
 	if len(urls) == 0 {
 		urls = urlsOf(cluster, given)
 	}

@@ -1,18 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
 
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
-	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/inspect"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/report"
@@ -22,17 +25,16 @@ import (
 
 // Bounds that catch a slip of the finger.
 const (
-	maxLoadAttendees = 50_000
-	maxLoadSenders   = 200
-	longestLoad      = time.Hour
+	maxLoadSenders = 200
 	// loadJoinRate is far below what one relay admits each second.
 	loadJoinRate = 200
 )
 
 type loadCommand struct {
-	Config    string        `xor:"url,key" placeholder:"FILE" help:"The cluster file."`
-	URL       string        `xor:"url" help:"Any relay's URL, if there is no cluster file here."`
-	KeyFile   string        `xor:"key" placeholder:"FILE" help:"The cluster key, with --url."`
+	accessFlags
+	KeyFile   string        `placeholder:"FILE" help:"The cluster key, in place of a token."`
+	Meeting   string        `placeholder:"NAME" help:"A name under which several machines fill one meeting. Each one's viewers watch its own senders, with no change of speaker."`
+	Region    string        `help:"Use only this region's relays."`
 	Attendees int           `default:"100" help:"How many watch, spread evenly over the relays (default ${default})."`
 	Senders   int           `default:"4" help:"How many send three layers (default ${default})."`
 	Tiles     uint8         `default:"8" help:"How many small pictures each attendee has beside the speaker (default ${default})."`
@@ -42,11 +44,15 @@ type loadCommand struct {
 }
 
 func (c *loadCommand) Run(ctx context.Context, stdout io.Writer) error {
-	crowdConfig, err := c.prepare(ctx)
+	meeting := cmp.Or(c.Meeting, strings.ToLower(rand.Text()[:8]))
+	api, crowdConfig, err := c.prepare(ctx, meeting)
 	if err != nil {
 		return exitError{report.ExitVoid, err}
 	}
 	fmt.Fprintln(os.Stderr, describeScenario(crowdConfig.Scenario))
+	watching, stopWatching := context.WithCancel(ctx)
+	thinnest := make(chan inspect.Line, 1)
+	go func() { thinnest <- watchLines(watching, api, admin.LoadPrefix+meeting) }()
 	var printed time.Time
 	result, err := runner.Aim(ctx, crowdConfig, func(status crowd.Status) {
 		if time.Since(printed) >= progressEvery {
@@ -54,62 +60,72 @@ func (c *loadCommand) Run(ctx context.Context, stdout io.Writer) error {
 			fmt.Fprintf(os.Stderr, "%d attendees, %d senders, %d refused, %d violations\n", status.Attendees, status.Senders, status.Refused, status.Promises.Violations())
 		}
 	})
-	return c.conclude(result, err, stdout)
+	stopWatching()
+	if result == nil {
+		return c.conclude(result, err, stdout)
+	}
+	verdict, code := loadVerdict(result, <-thinnest)
+	if err := c.publish(result, result.Figures()+verdict+"\n", stdout); err != nil {
+		return exitError{report.ExitVoid, err}
+	} else if code != 0 {
+		return exitError{code: code}
+	}
+	return nil
 }
 
-func (c *loadCommand) prepare(ctx context.Context) (prepared crowd.Config, err error) {
-	if c.Attendees < 1 || c.Attendees > maxLoadAttendees || c.Senders < 1 || c.Senders > maxLoadSenders || c.For <= 0 || c.For > longestLoad {
-		return prepared, fmt.Errorf("give 1 to %d attendees, 1 to %d senders, and a time of up to %v", maxLoadAttendees, maxLoadSenders, longestLoad)
+func (c *loadCommand) prepare(ctx context.Context, meeting string) (api clusterAPI, prepared crowd.Config, err error) {
+	if c.Attendees < 1 || c.Attendees > admin.MaxLoadTokens || c.Senders < 1 || c.Senders > maxLoadSenders || c.For <= 0 || c.For > admin.LongestLoad {
+		return api, prepared, fmt.Errorf("give 1 to %d attendees, 1 to %d senders, and a time of up to %v", admin.MaxLoadTokens, maxLoadSenders, admin.LongestLoad)
 	}
-	urls, key, err := c.access()
+	api, err = c.access()
 	if err != nil {
-		return prepared, err
+		return api, prepared, err
 	}
 	if err := c.truncate(); err != nil {
-		return prepared, err
+		return api, prepared, err
 	}
-	bearer, err := token.IssueAdmin(key, token.Read, time.Now().Add(longestLoad))
+	status, err := firstStatus(ctx, api.urls, api.bearer)
 	if err != nil {
-		return prepared, err
-	}
-	status, err := firstStatus(ctx, urls, bearer)
-	if err != nil {
-		return prepared, err
+		return api, prepared, err
 	}
 	for _, trouble := range status.Troubles() {
 		fmt.Fprintln(os.Stderr, "warning:", trouble)
 	}
-	prepared = crowd.Config{Key: key}
 	prepared.Scenario, prepared.URLs, err = c.plan(status)
-	return prepared, err
-}
-
-func (c *loadCommand) access() (urls []string, key cluster.Key, err error) {
-	if c.Config == "" {
-		if c.URL == "" || c.KeyFile == "" {
-			return nil, key, errors.New("give --config, or --url and --key-file")
-		}
-		key, err = config.ReadKey(c.KeyFile)
-		return []string{strings.TrimSuffix(c.URL, "/")}, key, err
-	}
-	described, err := config.Load(c.Config)
 	if err != nil {
-		return nil, key, err
+		return api, prepared, err
 	}
-	for _, relay := range described.Relays {
-		urls = append(urls, relay.HTTP.URL)
+	var senders, attendees admin.LoadTokens
+	ask := func(role token.Role, count int, into *admin.LoadTokens) error {
+		return api.call(ctx, http.MethodPost, fmt.Sprintf("/load/-/tokens/%s/%d?meeting=%s", role, count, url.QueryEscape(meeting)), into)
 	}
-	return urls, described.Key, nil
+	err = cmp.Or(ask(token.Speaker, c.Senders, &senders), ask(token.Audience, c.Attendees, &attendees))
+	prepared.Issued = &crowd.Issued{Senders: senders.Tokens, Attendees: attendees.Tokens, SenderPrefix: senders.Subjects}
+	return api, prepared, err
 }
 
-// plan writes a scenario for the relays that are ready, with the trunks' measured delays. The
-// meeting's name is new, so that the crowd enters nobody's real one.
+func (c *loadCommand) access() (clusterAPI, error) {
+	if c.KeyFile != "" {
+		key, err := config.ReadKey(c.KeyFile)
+		if err != nil {
+			return clusterAPI{}, err
+		}
+		c.Token, err = issueBearer(key, token.Admin)
+		if err != nil {
+			return clusterAPI{}, err
+		}
+	}
+	api, _, err := c.connect(token.Admin)
+	return api, err
+}
+
+// plan writes a scenario for the relays that are ready, with the trunks' measured delays.
 func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, error) {
 	var urls []string
 	relays, attendees, senders := map[string]int{}, map[string]int{}, map[string]int{}
 	var regions, homes []string // homes has each relay's region
 	for _, relay := range status.Relays {
-		if relay.Health == nil || !relay.Health.Ready {
+		if relay.Health == nil || !relay.Health.Ready || c.Region != "" && relay.Region != c.Region {
 			continue
 		}
 		relays[relay.Region]++
@@ -118,7 +134,9 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 		}
 		urls, homes = append(urls, config.SignalURL(relay.URL)), append(homes, relay.Region)
 	}
-	if len(urls) == 0 {
+	if len(urls) == 0 && c.Region != "" {
+		return nil, nil, fmt.Errorf("no relay of a region %q is ready", c.Region)
+	} else if len(urls) == 0 {
 		return nil, nil, errors.New("no relay is ready")
 	}
 	for i := range c.Attendees {
@@ -139,8 +157,11 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 			trunks += fmt.Sprintf("{between: [%q, %q], delay: %.0fms}, ", a, b, trunk.Ways[0].RTT/2)
 		}
 	}
-	name, joinOver := "load-"+strings.ToLower(rand.Text()[:8]), time.Second+time.Duration(c.Attendees)*time.Second/loadJoinRate
-	paging := "never"
+	name, joinOver := "load", time.Second+time.Duration(c.Attendees)*time.Second/loadJoinRate
+	mode, switching, paging := "follow", "2s", "never"
+	if c.Meeting != "" { // machines would take the floor from each other
+		mode, switching = "explicit", "never"
+	}
 	if c.PageEvery != 0 {
 		paging = c.PageEvery.String()
 	}
@@ -148,7 +169,7 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 duration: %v
 regions: %s
 trunks: [%s]
-meetings: [{name: %s, attendees: %s, senders: %s, join_over: %v, views: [{share: 100%%, mode: follow, tiles: %d, page_every: %s}]}]
-`, c.For, byRegion(relays), trunks, name, byRegion(attendees), byRegion(senders), joinOver, c.Tiles, paging))
+meetings: [{name: %s, attendees: %s, senders: %s, join_over: %v, speaker: {every: %s}, views: [{share: 100%%, mode: %s, tiles: %d, page_every: %s}]}]
+`, c.For, byRegion(relays), trunks, name, byRegion(attendees), byRegion(senders), joinOver, switching, mode, c.Tiles, paging))
 	return s, urls, err
 }

@@ -33,9 +33,10 @@ type commands struct {
 	Stream    streamCommand    `cmd:"" help:"Send what a meeting has on air out by RTMP or SRT, or write it as HLS. Needs ffmpeg."`
 	Status    statusCommand    `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
 	Report    reportCommand    `cmd:"" help:"Write who attended a meeting and how good it was, as a page with plots or as CSV."`
+	Readiness readinessCommand `cmd:"" help:"Show by office what people have found who tested their connection at /check."`
 	Key       keyCommand       `cmd:"" help:"Print a new random cluster key."`
 	Check     checkCommand     `cmd:"" help:"Check a cluster file."`
-	Load      loadCommand      `cmd:"" help:"Aim a synthetic crowd at a running cluster of yours, and audit what it sees. Exits as lab run does."`
+	Load      loadCommand      `cmd:"" help:"Aim a synthetic crowd at a running cluster of yours, and say whether it is ready. Exits 1 if not, and 2 with no verdict."`
 	Lab       labCommand       `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
 	Demo      demoCommand      `cmd:"" help:"Run a small cluster and crowd on this machine, with a meeting to join and the console."`
 

@@ -24,7 +24,7 @@ type adminFlags struct {
 
 // reach returns an admin token, and the status from the first relay that answers.
 func (f *adminFlags) reach(ctx context.Context, cluster *config.Cluster) (string, *admin.Status, error) {
-	bearer, err := token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(10*time.Minute))
+	bearer, err := issueBearer(cluster.Key, token.Admin)
 	if err != nil {
 		return "", nil, err
 	}

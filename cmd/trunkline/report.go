@@ -33,14 +33,7 @@ func (f reportFlags) truncate() error {
 // conclude prints and saves a run's report, if it has one, and returns its exit code.
 func (f reportFlags) conclude(result *report.Report, err error, stdout io.Writer) error {
 	if result != nil {
-		_, printErr := fmt.Fprint(stdout, "\n", result.Table())
-		err = errors.Join(err, printErr)
-		if f.Report != "" {
-			err = errors.Join(err, result.WriteJSON(f.Report))
-		}
-		if f.HTML != "" {
-			err = errors.Join(err, result.WriteHTML(f.HTML))
-		}
+		err = errors.Join(err, f.publish(result, result.Table(), stdout))
 	}
 	switch {
 	case err != nil:
@@ -49,4 +42,16 @@ func (f reportFlags) conclude(result *report.Report, err error, stdout io.Writer
 		return exitError{code: result.ExitCode()}
 	}
 	return nil
+}
+
+// publish prints a text, and saves the report.
+func (f reportFlags) publish(result *report.Report, text string, stdout io.Writer) error {
+	_, err := fmt.Fprint(stdout, "\n", text)
+	if f.Report != "" {
+		err = errors.Join(err, result.WriteJSON(f.Report))
+	}
+	if f.HTML != "" {
+		err = errors.Join(err, result.WriteHTML(f.HTML))
+	}
+	return err
 }

@@ -10,13 +10,11 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
-	"trunkline/internal/config"
 )
 
 // statusPatience is how long one relay gets before the next is asked.
@@ -25,32 +23,22 @@ const statusPatience = 4 * time.Second
 var errNoURL = errors.New("the cluster file lists no relay: give an address of the cluster with --url")
 
 type statusCommand struct {
-	Config     string `placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
-	URL        string `help:"Ask only the relay at this URL."`
-	Token      string `env:"TRUNKLINE_ADMIN_TOKEN" help:"An admin token, if there is no cluster file here."`
-	JSON       bool   `help:"Print the API's reply instead of tables."`
-	Restarting bool   `help:"Let relays differ in the settings that only a restart applies, while they are restarted in turn."`
+	accessFlags
+	JSON       bool `help:"Print the API's reply instead of tables."`
+	Restarting bool `help:"Let relays differ in the settings that only a restart applies, while they are restarted in turn."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
-	var cluster *config.Cluster
-	if c.Config != "" {
-		var err error
-		cluster, err = config.Load(c.Config)
-		if err != nil {
-			return exitError{exitBadInput, err}
-		}
-	}
-	urls, bearer, err := c.access(cluster)
+	api, cluster, err := c.connect(token.Read)
 	if err != nil {
-		return exitError{exitBadInput, err}
+		return err
 	}
-	status, err := firstStatus(ctx, urls, bearer)
+	status, err := firstStatus(ctx, api.urls, api.bearer)
 	if err != nil {
 		return err
 	}
 	if c.URL == "" || cluster != nil && len(cluster.Relays) == 0 {
-		status = inFull(ctx, status, bearer)
+		status = inFull(ctx, status, api.bearer)
 	}
 	if cluster != nil {
 		status.Expect(cluster)
@@ -129,26 +117,6 @@ func verifyNames(ctx context.Context, status *admin.Status) {
 		})
 	}
 	trying.Wait()
-}
-
-func (c *statusCommand) access(cluster *config.Cluster) (urls []string, bearer string, err error) {
-	if c.URL != "" {
-		urls = []string{strings.TrimSuffix(c.URL, "/")}
-	}
-	if cluster == nil {
-		if c.URL == "" || c.Token == "" {
-			err = errors.New("give --config, or --url and a token in TRUNKLINE_ADMIN_TOKEN")
-		}
-		return urls, c.Token, err
-	}
-	if urls == nil {
-		for _, relay := range cluster.Relays {
-			urls = append(urls, relay.HTTP.URL)
-		}
-	}
-	// It outlasts every try, and a clock that is a few minutes off.
-	bearer, err = token.IssueAdmin(cluster.Key, token.Read, time.Now().Add(10*time.Minute+time.Duration(len(urls))*statusPatience))
-	return urls, bearer, err
 }
 
 func firstStatus(ctx context.Context, urls []string, bearer string) (*admin.Status, error) {

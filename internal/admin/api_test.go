@@ -223,7 +223,7 @@ func TestNothingIsOpenWithoutTheRightToken(t *testing.T) {
 		requests := []string{"GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET " + admin.Prefix + "/openapi.yaml"}
 		for _, operation := range admin.Operations() {
 			filled := strings.NewReplacer(" ", " "+admin.Prefix, "{meeting}", url.PathEscape(meeting), "{participant}", "bob", "{role}", "speaker", "{kind}", "camera", "{source}", "1",
-				"{recording}", "20270201-160000-1a2b3c4d", "{piece}", "0")
+				"{recording}", "20270201-160000-1a2b3c4d", "{piece}", "0", "{count}", "1")
 			requests = append(requests, filled.Replace(operation))
 		}
 		for _, request := range requests {

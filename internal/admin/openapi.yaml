@@ -46,6 +46,30 @@ paths:
       responses:
         "200": {description: The offices, content: {application/json: {schema: {$ref: "#/components/schemas/Offices"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /checks:
+    get:
+      operationId: listChecks
+      summary: What people have found who tested their connection, by office, the worst first
+      responses:
+        "200": {description: The places, content: {application/json: {schema: {$ref: "#/components/schemas/Checks"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteChecks
+      summary: Delete those results from every relay
+      responses:
+        "204": {description: Done}
+        default: {$ref: "#/components/responses/Problem"}
+  /load/{meeting}/tokens/{role}/{count}:
+    post:
+      operationId: issueLoadTokens
+      summary: Two-hour tokens for a load test's meeting, whose name is "trunkline:load:" and the given one
+      parameters:
+        - {name: meeting, in: path, required: true, schema: {type: string, maxLength: 113}}
+        - {name: role, in: path, required: true, schema: {type: string, enum: [speaker, audience]}}
+        - {name: count, in: path, required: true, schema: {type: integer, minimum: 1, maximum: 50000}}
+      responses:
+        "200": {description: The tokens, content: {application/json: {schema: {$ref: "#/components/schemas/LoadTokens"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /people:
     get:
       operationId: rankEverybody
@@ -860,6 +884,43 @@ components:
         answered_by: {type: string}
         unreached: {$ref: "#/components/schemas/Unreached"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+    LoadTokens:
+      type: object
+      required: [subjects, tokens]
+      properties:
+        subjects: {type: string, description: Each token's subject is this and its index}
+        tokens: {type: array, items: {type: string}}
+    Checks:
+      type: object
+      required: [answered_by, unreached, incomplete, places]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        incomplete: {type: boolean, description: "Some results have not come, or had no room"}
+        places: {type: array, items: {$ref: "#/components/schemas/CheckedPlace"}}
+    CheckedPlace:
+      type: object
+      required: [name, people, ways, slow, median_rate_bps, troubled]
+      properties:
+        name: {type: string, description: "An office, an address that several people share, or the rest of a region"}
+        people: {type: integer, description: "Each counts once on each network, with their latest result"}
+        ways:
+          type: object
+          properties: {udp: {type: integer}, tcp: {type: integer}, tls: {type: integer}, https: {type: integer}, none: {type: integer}}
+        slow: {type: integer, description: Those who can watch with under 3.4 Mbps}
+        median_rate_bps: {type: integer, format: int64}
+        troubled: {type: array, maxItems: 20, description: "Those who cannot watch, and then the slowest", items: {$ref: "#/components/schemas/Check"}}
+    Check:
+      type: object
+      required: [at, participant, network, region, way, rate_bps]
+      properties:
+        at: {type: string, format: date-time}
+        participant: {type: string}
+        name: {type: string}
+        network: {type: string, description: "The public address, or with IPv6 its /64, as a prefix"}
+        region: {type: string}
+        way: {type: string, enum: [udp, tcp, tls, https, none]}
+        rate_bps: {type: integer, format: int64, description: Zero if the download failed}
     Offices:
       type: object
       required: [answered_by, unreached, offices]

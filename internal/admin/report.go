@@ -80,8 +80,12 @@ func reportPage(report *visitreport.Report) any {
 }
 
 func (s *Service) eraseReport(r *http.Request) any {
-	in, marks := s.flushVisits(r.Context(), r.PathValue("meeting"))
-	if err := s.VisitLog.Erase(r.Context(), in.Meeting, marks); err != nil {
+	return s.eraseVisits(r.Context(), r.PathValue("meeting"))
+}
+
+func (s *Service) eraseVisits(ctx context.Context, meeting string) any {
+	in, marks := s.flushVisits(ctx, meeting)
+	if err := s.VisitLog.Erase(ctx, in.Meeting, marks); err != nil {
 		problem := unavailable(err)
 		problem.Applied = errors.Is(err, visitlog.ErrUnsaved)
 		return problem

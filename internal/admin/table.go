@@ -241,8 +241,7 @@ func (s *Status) warnings() (warnings []string) {
 	warnings = append(warnings, s.officeWarnings()...)
 	for _, l := range s.Lines {
 		if l.Lowered > 0 {
-			warnings = append(warnings, fmt.Sprintf("the line of %s is too thin: its %d viewers want %.1f Mbps, and it has room for %.1f",
-				l.Address, l.Viewers, float64(l.Wanted)/1e6, float64(l.Capacity)/1e6))
+			warnings = append(warnings, DescribeThinLine(l))
 		}
 	}
 	if frozen > 0 && 100*frozen >= attendees {

@@ -34,6 +34,7 @@ func (r *Relay) newServer() *http.Server {
 	}.Register(mux)
 	r.registerSignIn(mux)
 	r.registerReplay(mux)
+	r.registerChecks(mux)
 	r.offices.Register(mux)
 	mux.Handle("GET "+protocol.Path, r.signalling)
 	mux.HandleFunc("POST /v1/standing", r.signalling.ServeStanding)

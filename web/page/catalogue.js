@@ -11,6 +11,27 @@ export const catalogue = {
   "This browser cannot join": { ja: "このブラウザーでは参加できません", "pt-BR": "Não é possível entrar com este navegador" },
   "It lacks {feature}, or has that turned off. Use a current Chrome, Edge or Firefox.": { ja: "{feature} に対応していないか、無効になっています。最新の Chrome、Edge、または Firefox をお使いください。", "pt-BR": "Ele não tem {feature}, ou esse recurso está desativado. Use uma versão atual do Chrome, Edge ou Firefox." },
 
+  // The test of the connection
+  "Test my connection": { ja: "接続をテスト", "pt-BR": "Testar minha conexão" },
+  "Test again": { ja: "もう一度テスト", "pt-BR": "Testar de novo" },
+  "Go to the meeting": { ja: "会議へ進む", "pt-BR": "Ir para a reunião" },
+  "Testing your connection…": { ja: "接続をテストしています…", "pt-BR": "Testando sua conexão…" },
+  "You can watch from here": { ja: "この場所から視聴できます", "pt-BR": "Você pode assistir daqui" },
+  "You cannot watch from here": { ja: "この場所からは視聴できません", "pt-BR": "Você não pode assistir daqui" },
+  "The test could not be made": { ja: "テストを実行できませんでした", "pt-BR": "Não foi possível fazer o teste" },
+  "Your invitation is no longer valid.": { ja: "招待は無効になっています。", "pt-BR": "Seu convite não é mais válido." },
+  "Video reaches you over UDP, which is the best way.": { ja: "映像は最適な方式である UDP で届きます。", "pt-BR": "O vídeo chega por UDP, que é a melhor forma." },
+  "UDP is blocked, so video reaches you over TCP. It may stutter on a poor line.": { ja: "UDP が遮断されているため、映像は TCP で届きます。回線が不安定だと途切れることがあります。", "pt-BR": "O UDP está bloqueado, então o vídeo chega por TCP. Ele pode travar em uma conexão ruim." },
+  "UDP is blocked, so video reaches you over TLS. It may stutter on a poor line.": { ja: "UDP が遮断されているため、映像は TLS で届きます。回線が不安定だと途切れることがあります。", "pt-BR": "O UDP está bloqueado, então o vídeo chega por TLS. Ele pode travar em uma conexão ruim." },
+  "Only HTTPS gets through. You can watch, but you cannot speak or show your camera.": { ja: "HTTPS のみ通信できます。視聴はできますが、発言やカメラの使用はできません。", "pt-BR": "Só o HTTPS funciona. Você pode assistir, mas não pode falar nem usar a câmera." },
+  "Video does not reach this browser. Try another browser or network, or ask your IT team.": { ja: "このブラウザーには映像が届きません。別のブラウザーやネットワークを試すか、IT 担当者にご相談ください。", "pt-BR": "O vídeo não chega a este navegador. Tente outro navegador ou outra rede, ou fale com a equipe de TI." },
+  "Your line's speed could not be measured.": { ja: "回線速度を測定できませんでした。", "pt-BR": "Não foi possível medir a velocidade da sua conexão." },
+  "Your line carries {mbps} Mbps, which is enough for full quality.": { ja: "回線速度は {mbps} Mbps で、最高画質での視聴に十分です。", "pt-BR": "Sua conexão tem {mbps} Mbps, o suficiente para a qualidade máxima." },
+  "Your line carries {mbps} Mbps, so pictures will be less sharp.": { ja: "回線速度は {mbps} Mbps のため、画質が下がります。", "pt-BR": "Sua conexão tem {mbps} Mbps, então a imagem será menos nítida." },
+  "Your line carries {mbps} Mbps, which is too little for video.": { ja: "回線速度は {mbps} Mbps で、映像の視聴には足りません。", "pt-BR": "Sua conexão tem {mbps} Mbps, o que é pouco para vídeo." },
+  "Your organisation has been sent this result.": { ja: "この結果は所属組織に送信されました。", "pt-BR": "Este resultado foi enviado à sua organização." },
+  "This result could not be sent to your organisation.": { ja: "この結果を所属組織に送信できませんでした。", "pt-BR": "Não foi possível enviar este resultado à sua organização." },
+
   // The lobby
   "Ready to join?": { ja: "参加しますか？", "pt-BR": "Tudo pronto para entrar?" },
   "Join a meeting": { ja: "会議に参加", "pt-BR": "Entrar em uma reunião" },

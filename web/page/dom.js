@@ -122,7 +122,7 @@ export function setChildren(parent, children) {
   children.forEach((child, index) => parent.children[index] === child || parent.insertBefore(child, parent.children[index] ?? null));
 }
 
-/** @param {"lobby" | "returning" | "room" | "farewell"} id */
+/** @param {"lobby" | "check" | "returning" | "room" | "farewell"} id */
 export function showScreen(id) {
-  for (const screen of ["loading", "lobby", "returning", "room", "farewell"]) byId(screen).hidden = screen !== id;
+  for (const screen of ["loading", "lobby", "check", "returning", "room", "farewell"]) byId(screen).hidden = screen !== id;
 }

@@ -31,8 +31,11 @@ export function learnRelays(addresses) {
   remember({ relays: knownRelays });
 }
 
-/** The known relays' base URLs, the page's own first. */
-export const relaysByHTTP = () => [...new Set(knownRelays.map((relay) => relay.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "")))];
+/** Some relays' base URLs. @param {string[]} relays */
+export const overHTTP = (relays) => [...new Set(relays.map((relay) => relay.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "")))];
+
+/** Those of the known relays, the page's own first. */
+export const relaysByHTTP = () => overHTTP(knownRelays);
 
 /** An invitation works without it, since a relay names the others. @returns {Promise<Site>} */
 export const fetchSite = () => fetch("site.json", { signal: AbortSignal.timeout(sitePatience) }).then((response) => response.json()).catch(() => ({}));

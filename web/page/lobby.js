@@ -3,6 +3,7 @@ import { MeetingError, readToken } from "../src/index.js";
 import { reasonOf } from "../src/protocol.js";
 import { malformed } from "../src/tokens.js";
 import { showPicture, startWords } from "./billing.js";
+import { testConnection } from "./check.js";
 import { bindChoices } from "./choices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { askEvery, awaitReadmission, checkInvitation, demoEntry, invitedEntry, learnRelays } from "./entry.js";
@@ -59,6 +60,7 @@ export class Lobby {
       this.#keepFields();
       this.#review();
     };
+    byId("test-connection").onclick = () => this.#test();
     byId("entry").onsubmit = (event) => {
       event.preventDefault();
       void this.#submit(join);
@@ -67,12 +69,22 @@ export class Lobby {
 
   /** @param {string} [problem] Why the person is here and not in the meeting. */
   open(problem) {
-    showScreen("lobby");
     if (linkedMeeting) this.#token.value = memory.token;
+    if (memory.checking && !problem && (this.#demo || this.#claims())) return void this.#test();
+    showScreen("lobby");
     byId("token-field").hidden = Boolean(this.#demo || linkedMeeting || this.#claims());
     this.#review();
     if (problem) setText(byId("lobby-problem"), problem);
     byId(this.#demo ? "name" : linkedMeeting || this.#claims() ? "join" : "token").focus();
+  }
+
+  async #test() {
+    if (this.#token.readOnly) return; // a join is under way
+    remember({ checking: false });
+    this.#keepFields();
+    this.#devices.stop();
+    const entry = () => (this.#demo ? demoEntry(memory.room, memory.name) : invitedEntry(memory.token));
+    await testConnection(entry, () => this.open());
   }
 
   #keepFields() {
@@ -91,6 +103,7 @@ export class Lobby {
   #review() {
     this.#reviews++;
     this.#showOver(false);
+    byId("test-connection").hidden = !this.#demo && !this.#claims();
     for (const id of ["lobby-bar", "lobby-problem", "device-problem"]) setText(byId(id), "");
     this.#bill();
     if (this.#demo) {

@@ -34,6 +34,8 @@ const parentLoadsWithin = 60_000;
 /** `?transport=https` shows the meeting as it is behind a proxy that passes nothing else. */
 const askedTransport = new URLSearchParams(location.search).get("transport") === "https" ? "https" : "auto";
 
+const asksForCheck = new URLSearchParams(location.search).has("check");
+
 const devices = new Devices();
 /** The page is being closed or reloaded, which is not the person's wish to leave. */
 let unloading = false;
@@ -121,7 +123,7 @@ async function begin(lobby) {
   const [arrival] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
   const reloaded = arrival?.type === "reload";
   const returns = reloaded || (framed && Date.now() - memory.wentAt < parentLoadsWithin);
-  remember({ wentAt: 0 });
+  remember({ wentAt: 0, checking: memory.checking || (asksForCheck && arrival?.type === "navigate") });
   try {
     if (linkedMeeting) await followLink(arrival?.type !== "navigate");
     if (memory.inside && returns) {

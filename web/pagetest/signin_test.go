@@ -104,3 +104,15 @@ func TestOneLinkSignsPeopleIn(t *testing.T) {
 	outer.Do("((frame) => frame.replaceWith(frame.cloneNode()))(document.querySelector('iframe'))")
 	outer.Await(hand + "?.ariaLabel === 'Lower your hand'")
 }
+
+func TestTheLinkOfACheckSignsPeopleIn(t *testing.T) {
+	t.Parallel()
+	open, c, provider := startChromium(t), startLoneRelay(t), mockprovider.Start(t)
+	c.restartWith(func(f *config.File) { f.SignIn = provider.SignIn })
+	c.setUp("--audience", "group:staff")
+	provider.Next("Gil", "staff")
+	intranet := relaytest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, `<!doctype html><a href="%s/check/%s">Test</a>`, c.URL("east-1"), url.PathEscape(rig.MeetingName))
+	}))
+	open(intranet).travel("document.links[0].click()", "You can watch from here")
+}

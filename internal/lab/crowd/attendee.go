@@ -42,7 +42,7 @@ func newAttendee(l *loop, script *cast.Attendee) {
 	a.random, a.bare, a.lag = l.cast.Random(cast.ForAttendee, script.Number), script.Bare, &l.strain.Lag
 	a.picks = rand.New(rand.NewPCG(a.random.Uint64(), a.random.Uint64()))
 	a.session = witness.NewAttendeeSession(l.collector, script)
-	a.thin = !l.cast.Groups[script.Group].Roomy
+	a.thin, a.choice.fixed = !l.cast.Groups[script.Group].Roomy, l.Issued != nil && !script.View.Follow
 	a.enrol(l, &script.Person, a, script.View.Access)
 	if script.Office != nil {
 		a.office = l.officeOf(script.Office)

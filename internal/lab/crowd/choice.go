@@ -19,6 +19,7 @@ type choice struct {
 	listings []listing // as senders
 	floor    protocol.SourceID
 	seats    []int // all of them, in the order picked
+	fixed    bool  // the stage keeps the opening speaker, since the floor may be another crowd's
 	panel    []int // the senders that a scene has on air
 }
 
@@ -65,7 +66,7 @@ func (c *choice) list(sender int, source protocol.Source) bool {
 // hear takes a Floor, Sources or Standing notice, and calls listed for each sender that comes or goes.
 func (c *choice) hear(message *protocol.Message, senders map[string]int, listed func(sender int, id protocol.SourceID, present bool)) {
 	if message.Type == protocol.Floor {
-		if message.Source != 0 || c.view.Follow {
+		if !c.fixed && (message.Source != 0 || c.view.Follow) {
 			c.floor = message.Source
 		}
 		return
@@ -89,6 +90,9 @@ func (c *choice) hear(message *protocol.Message, senders map[string]int, listed 
 			listing.present = false
 			listed(c.meeting.FirstSender+place, listing.id, false)
 		}
+	}
+	if c.fixed {
+		c.floor = c.listing(c.meeting.Opening).id
 	}
 }
 

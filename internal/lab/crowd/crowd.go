@@ -43,6 +43,7 @@ type Config struct {
 	Scenario  *scenario.Scenario // with its seed and audience applied
 	URLs      []string           // of the relays' WebSockets, in the order of Scenario.Relays
 	Key       cluster.Key        // to issue tokens with
+	Issued    *Issued            // in place of a key
 	Date      time.Time          // of those tokens, if the relays do not go by the real clock
 	NoGRO     bool               // clients get every packet by itself, as a browser does
 	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
@@ -52,6 +53,13 @@ type Config struct {
 	Boxes      []ports.Box // in the order of Scenario.Boxes
 	// RealNetwork says that packets can be lost on their way from the relays, where the lab does not see it.
 	RealNetwork bool
+}
+
+// Issued has tokens that a cluster gave, by each person's number. Other crowds may share the meeting.
+type Issued struct {
+	Senders, Attendees []string
+	// SenderPrefix and a sender's number make its subject.
+	SenderPrefix string
 }
 
 // Crowd is a running set of workers. Its methods may be called from any goroutine.

@@ -3,6 +3,7 @@ package crowd
 import (
 	"net/netip"
 	"slices"
+	"strconv"
 	"time"
 
 	"trunkline/internal/auth/token"
@@ -31,7 +32,11 @@ func newVenue(config Config, c *cast.Cast) *venue {
 		v.relays[url] = relay
 	}
 	for _, sender := range c.Senders {
-		v.senders[sender.Name] = sender.Number
+		name := sender.Name
+		if v.Issued != nil {
+			name = v.Issued.SenderPrefix + strconv.Itoa(sender.Number)
+		}
+		v.senders[name] = sender.Number
 	}
 	return v
 }
@@ -77,6 +82,11 @@ func (v *venue) isOutside(media netip.AddrPort) bool {
 }
 
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
+	if v.Issued != nil && role == token.Audience {
+		return v.Issued.Attendees[person.Number], nil
+	} else if v.Issued != nil {
+		return v.Issued.Senders[person.Number], nil
+	}
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,
 		Issued: v.Date, Expires: v.Date.Add(v.Scenario.Duration + tokenMargin),

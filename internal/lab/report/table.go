@@ -20,7 +20,10 @@ type table struct{ *tabwriter.Writer }
 func (t table) line(format string, args ...any) { _, _ = fmt.Fprintf(t, format+"\n", args...) }
 
 // Table returns the report for a person to read.
-func (r *Report) Table() string {
+func (r *Report) Table() string { return r.Figures() + r.Verdict() + "\n" }
+
+// Figures is the Table without its verdict.
+func (r *Report) Figures() string {
 	var text strings.Builder
 	t := table{tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)}
 	t.line("%s, seed %d: %d relays, %d attendees, %d senders, %.0f s", r.Scenario, r.Seed, r.Relays, r.Attendees, r.Senders, r.Seconds)
@@ -31,7 +34,6 @@ func (r *Report) Table() string {
 	if objections := r.Objections(); len(objections) > 0 {
 		t.line("The speed and cost figures do not count: %s.", strings.Join(objections, "; "))
 	}
-	t.line("%s", r.Verdict())
 	_ = t.Flush() // a strings.Builder never fails
 	return text.String()
 }
