@@ -9,3 +9,9 @@ The voice was off air, which that recorder learned 0.1 s later. So no other reco
 To have recorders vouch for relays whose voices are all off air was not chosen: one that lags on a scene would then hide a real break.
 
 **Tests.** "a listing from a home that is just back" in `TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt` failed before. The plan is `a-listing-comes-before-its-relay-is-in-reach.json`, and its variants held in 402 runs after.
+
+## After a recorder's pause
+
+Seed 13009699 showed a sibling. A recorder was paused for 14 s, and the speaker's relay died meanwhile. On waking it dated the break of a quiet voice to the last second, as if it had been watching.
+A break is now dated from the last look. To date back all that is noticed within a second of waking was not chosen: it could hide a real break.
+"a home that went in the recorder's pause" failed before, and `a-recorder-wakes-after-a-home-has-died.json` held in 30 runs after.

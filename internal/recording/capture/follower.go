@@ -100,7 +100,7 @@ func (f *Follower) review(now mono.Time, h *home, away bool) {
 	}
 	for _, v := range f.voices.All() {
 		if v.home == h {
-			v.review(now, gone)
+			v.review(now, f.calledAt, gone)
 		}
 	}
 }

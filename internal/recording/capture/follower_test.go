@@ -31,6 +31,7 @@ type witness struct {
 	// It runs from a time. The home passes nothing in silent, the path loses all in lost, and the home is out of reach in away.
 	from               int
 	silent, lost, away stretch
+	paused             stretch
 	movesAt            int
 	// A scene puts the voice on air at a time, or its sender is gone for good from a time.
 	airsAt, dropsAt int
@@ -66,7 +67,7 @@ func (w witness) account() (a recording.Account) {
 				Source: media.KeyOf("m", 1), Incarnation: incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: at(ms)}},
 			})
 		}
-		if ms%100 == 0 {
+		if ms%100 == 0 && !w.paused.has(ms) {
 			f.Advance(at(ms), events, map[protocol.SourceID]time.Duration{1: 0})
 			events = nil
 		}
@@ -101,6 +102,7 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 		"a loss, and a sender that is gone":             {[]witness{{self: 2, lost: stretch{7000, 7600}}, {self: 3, dropsAt: 4000}}, nil},
 		"a loss that another had before it was cut off": {[]witness{{self: 2, lost: stretch{6400, 7100}}, cutOff, {self: speakersHome, from: 8500}}, nil},
 		"a listing from a home that is just back":       {[]witness{{self: 2, airsAt: 7000, silent: stretch{7000, 20_001}, away: stretch{0, 7600}}}, nil},
+		"a home that went in the recorder's pause":      {[]witness{{self: 2, silent: stretch{3000, 20_001}, paused: stretch{5100, 15_000}, away: stretch{6000, 20_001}}}, recording.Windows{{2, 4}}},
 		"a start in the middle of a word":               {[]witness{{self: 2, from: 5000}}, nil},
 	} {
 		var joint recording.Account

@@ -82,8 +82,8 @@ func (v *voice) hear(now, at mono.Time, packet *media.Packet) {
 	}
 }
 
-// review takes whether its home has just gone out of reach.
-func (v *voice) review(now mono.Time, gone bool) {
+// review takes whether its home has gone out of reach since the last look, which is long ago after a pause.
+func (v *voice) review(now, lookedAt mono.Time, gone bool) {
 	h := v.home
 	if o := v.opening; o.first != 0 && now >= o.due {
 		h.lose(o.from, o.to)
@@ -92,7 +92,7 @@ func (v *voice) review(now mono.Time, gone bool) {
 		h.to = min(h.to, o.from)
 	}
 	if gone && v.sent(now) {
-		v.brokeAt, v.loud = v.sureUntil(now), false
+		v.brokeAt, v.loud = v.sureUntil(lookedAt), false
 	}
 	if h.away && v.brokeAt != 0 {
 		v.lose(now)
