@@ -221,8 +221,11 @@ type shownRun struct {
 	until time.Duration
 }
 
-// addedBlank, in place of a run, puts a blank at that time.
-const addedBlank = math.MaxInt32
+// These stand in place of a run.
+const (
+	addedBlank = math.MaxInt32  // puts a blank at that time
+	bridged    = addedBlank - 1 // says that the piece lacks pictures which follow from a cut
+)
 
 func (e *Edit) name() string {
 	w := pack.Writer{}.Uint64(e.Hash).Uint(uint64(e.end.Microseconds()))
@@ -264,12 +267,12 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 	if summary.Hash != e.Hash {
 		return nil, ErrChanged
 	}
-	if slices.ContainsFunc(e.shown, func(s shownRun) bool { return s.run >= len(summary.Runs) && s.run != addedBlank }) {
+	if slices.ContainsFunc(e.shown, func(s shownRun) bool { return s.run >= len(summary.Runs) && s.run < bridged }) {
 		return nil, ErrNotFound
 	}
 	played := slices.DeleteFunc(samples, func(s Sample) bool {
 		i := slices.IndexFunc(e.shown, func(shown shownRun) bool {
-			if shown.run == addedBlank {
+			if shown.run >= bridged {
 				return false
 			}
 			r := &summary.Runs[shown.run]

@@ -11,7 +11,7 @@ import (
 )
 
 // An organiser cuts passages out of what is played, in whole windows. The stored pieces stay, so a cut can be undone.
-// No picture of a passage is served, so none that follows from one is either: the stage is black until its next keyframe.
+// No picture of a passage is served, so none that follows from one is either. Package bridge makes those anew.
 
 const (
 	// MaxCuts is how many passages fit a register of the ledger.
@@ -75,6 +75,16 @@ func (w Windows) Quoted() (quoted Windows) {
 // Window is the piece's place on the recording's clock.
 func (p *Piece) Window() int { return windowOfName(p.Name) }
 
+// Bridged reports whether the piece lacks pictures that follow from a cut.
+func (e *Edit) Bridged() bool { return slices.Contains(e.shown, shownRun{run: bridged}) }
+
+// ShowsStage takes the summary of the stored piece.
+func (e *Edit) ShowsStage(s Summary) bool {
+	return slices.ContainsFunc(e.shown, func(shown shownRun) bool {
+		return shown.run == addedBlank || shown.run < len(s.Runs) && s.Runs[shown.run].Track.OnStage()
+	})
+}
+
 // Betrays reports whether a piece that was named before some cuts has anything of them.
 func (e *Edit) Betrays(cuts Windows, piece []byte) bool {
 	if !cuts.Quoted().Has(e.Window) {
@@ -98,6 +108,7 @@ func (m Manifest) cutOut(cuts Windows, edits []Edit, keyed []bool) {
 				broken[chain{r.Stream, uint32(r.Last)}] = true
 			}
 		}
+		shown := len(edits[i].shown)
 		edits[i].shown = slices.DeleteFunc(edits[i].shown, func(shown shownRun) bool {
 			if shown.run == addedBlank {
 				stale = stale || cut
@@ -105,8 +116,13 @@ func (m Manifest) cutOut(cuts Windows, edits []Edit, keyed []bool) {
 			}
 			r := s.Runs[shown.run]
 			stale = stale || cut && r.Track.OnStage()
-			return broken[chain{r.Stream, uint32(r.Last)}]
+			lost := broken[chain{r.Stream, uint32(r.Last)}]
+			keyed[i] = keyed[i] || lost && r.Track.OnStage()
+			return lost
 		})
+		if len(edits[i].shown) < shown || stale {
+			edits[i].shown = append(edits[i].shown, shownRun{run: bridged})
+		}
 		if cuts.Quoted().Has(s.Window) {
 			for j, r := range s.Runs {
 				if r.Track == Caption && !slices.Contains(edits[i].shown, shownRun{run: j}) {
@@ -120,7 +136,7 @@ func (m Manifest) cutOut(cuts Windows, edits []Edit, keyed []bool) {
 	}
 }
 
-// Blackout is how long the stage is black after a cut. Times are in seconds.
+// Blackout is how long the stage is black after a cut, where there is no ffmpeg. Times are in seconds.
 type Blackout struct {
 	// At is its place in what is played.
 	At      float64 `json:"at_s"`

@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/replica"
+	"trunkline/internal/sys/ffmpeg"
 	"trunkline/internal/sys/mono"
 )
 
@@ -35,6 +36,9 @@ type view struct {
 	name     string // of the bucket's manifest, if all of its pieces were there
 	manifest recording.Manifest
 	index    *recording.Index
+	// uncut is nil unless there are cuts, and slides has some of its pieces' pictures, by name.
+	uncut  *recording.Index
+	slides *sync.Map
 }
 
 // Index implements recording.Library.
@@ -58,6 +62,9 @@ func (s *Service) Piece(ctx context.Context, meeting, id, name string) ([]byte, 
 		}
 		var piece []byte
 		piece, unread = s.read(ctx, &v, edit)
+		if unread == nil && edit.Bridged() {
+			piece, unread = s.bridged(ctx, &v, edit, piece)
+		}
 		if unread == nil && edit.Betrays(s.Moderation.Cuts(meeting, id), piece) {
 			return nil, recording.ErrChanged
 		} else if unread == nil || errors.Is(unread, recording.ErrNotFound) {
@@ -116,7 +123,7 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 	s.mu.Lock()
 	v := s.views[key]
 	if v == nil {
-		v = &view{turn: semaphore.NewWeighted(1), rotten: new(sync.Map)}
+		v = &view{turn: semaphore.NewWeighted(1), rotten: new(sync.Map), slides: new(sync.Map)}
 		s.views[key] = v
 		time.AfterFunc(viewLife, func() {
 			s.mu.Lock()
@@ -259,7 +266,14 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 }
 
 func (s *Service) show(v *view, info recording.Info, end time.Duration) {
-	v.index = v.manifest.IndexWithout(v.cuts, end, s.Moderation.LedgerOf(info))
+	ledger := s.Moderation.LedgerOf(info)
+	v.index, v.uncut = v.manifest.IndexWithout(v.cuts, end, ledger), nil
+	if v.cuts != nil {
+		v.uncut = v.manifest.Index(end, ledger)
+		if _, err := ffmpeg.Find(); err == nil {
+			v.index.Blackouts = nil
+		}
+	}
 	info.Duration, info.Bytes, info.CutOut = v.index.Duration, v.index.Bytes, v.index.CutOut
 	v.index.Info = info
 }

@@ -73,6 +73,7 @@ type Service struct {
 	transfer  *transfer.Exchange
 	tap       *backbone.Tap
 	copying   *semaphore.Weighted
+	bridging  *semaphore.Weighted // leaves all cores but one to live media
 	leaving   atomic.Bool
 	longest   longestKeep
 	reach     atomic.Pointer[reach]
@@ -121,7 +122,7 @@ func (r *reach) missing() int {
 // Start takes up the copies on the relay's disk.
 func Start(config Config) *Service {
 	s := &Service{
-		Config: config, copying: semaphore.NewWeighted(mostWidth), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
+		Config: config, bridging: semaphore.NewWeighted(1), copying: semaphore.NewWeighted(mostWidth), disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
 		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
 		tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
