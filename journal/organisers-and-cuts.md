@@ -24,7 +24,9 @@ A reset hides recordings and deletes none: pressed after the real event, it must
 | Spans of a mute, to the millisecond | They leave silence of the same length. The player finds a piece by dividing the time by 2 s. |
 | **Whole windows, left out of the index like those with no source** | Chosen. Thirty fit one register, and a recording with none has the names that it had. |
 
-A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut, and to encode a new keyframe needs ffmpeg on every relay that plays. So the stage is black until the next keyframe, and the index says for how long. A slide that rested through the cut stays.
+A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut. The first design left the stage black until the next keyframe, which I guessed would hardly be seen. In the first real event, both cuts were followed by 8 s of black.
+So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image.
+A slide or a name card that still stands after the cut is shown. A camera's last picture is not, since its source may have ended in the cut.
 A caption is written after its words, so those of the next 10 s go too. The activity's export has the same captions, and leaves them out by their dates.
 
 ## Through faults

@@ -60,6 +60,10 @@ func (s Site) Register(mux *http.ServeMux) {
 			release.assets[name].serve(w, r, name, release.version)
 		})
 	}
+	mux.HandleFunc("GET /organise", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "./?organise") // the page's own address is the one that a provider knows
+		w.WriteHeader(http.StatusFound)
+	})
 	mux.HandleFunc("/{link}", mendLink)
 	mux.HandleFunc("GET /m/{meeting...}", openMeeting)
 	mux.HandleFunc("GET /check", openCheck)

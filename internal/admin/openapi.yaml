@@ -589,7 +589,7 @@ paths:
     post:
       operationId: issueTicket
       summary: An entry token for a guest, which lasts until 12 hours after the start. With no body it is the organiser's own, as a host
-      requestBody: {content: {application/json: {schema: {type: object, properties: {name: {type: string}, role: {type: string, enum: [host, speaker, guest, captioner, audience], default: audience}}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, properties: {name: {type: string}, role: {type: string, enum: [host, speaker, guest, interpreter, captioner, audience], default: audience}, language: {type: string}}}}}}
       responses:
         "200": {description: The token, content: {application/json: {schema: {type: object, required: [token, expires], properties: {token: {type: string}, expires: {type: string, format: date-time}}}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -785,7 +785,7 @@ components:
         cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
         blackouts:
           type: array
-          description: Where the stage is black after a cut, which ends at resumes_s. It would keep the picture if it ended at keyframe_s
+          description: Where a relay with no ffmpeg has a black stage after a cut, which ends at resumes_s. It would keep the picture if it ended at keyframe_s
           items: {type: object, properties: {at_s: {type: number}, duration_s: {type: number}, resumes_s: {type: number}, keyframe_s: {type: number}}}
         interrupted:
           type: array

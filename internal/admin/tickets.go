@@ -26,9 +26,11 @@ type Ticket struct {
 type guest struct {
 	Name string        `json:"name"`
 	Role protocol.Role `json:"role"`
+	// Language is an interpreter's.
+	Language string `json:"language"`
 }
 
-// Check leaves the role to token.Issue.
+// Check leaves the role and the language to token.Issue.
 func (g *guest) Check() error { return token.CheckText("name", g.Name) }
 
 // issueTicket makes a guest's, or with no body the organiser's own.
@@ -50,6 +52,7 @@ func (s *Service) issueTicket(r *http.Request) any {
 		claims.Subject, claims.Name, claims.Role, claims.Traits = organiser.Subject, organiser.Name, token.Host, organiser.Traits
 	} else {
 		claims.Subject, claims.Name, claims.Role = "guest-"+strings.ToLower(rand.Text()), invited.Name, invited.Role
+		claims.Language = invited.Language
 		if event := s.Moderation.Overview(meeting).Event; event != nil && event.Starts.After(from) {
 			from = event.Starts
 		} else {

@@ -7,7 +7,7 @@ import { relaysByHTTP } from "./entry.js";
  * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
  * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody", version?: number}} Summary Only a host is told `audience`, and its `version`.
  * @typedef {{at: number, text: string, language?: string, seen?: number}} Note `seen` is when a chapter's speaker comes on the stage, if that is later.
- * @typedef {Summary & {span: number, tags: number[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], captions: Note[], chapters: Note[]}} Contents
+ * @typedef {Summary & {span: number, tags: number[], windows?: number[], blackouts?: {resumes_s: number, duration_s: number, keyframe_s: number}[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], captions: Note[], chapters: Note[]}} Contents
  * @typedef {{at: number, size: number, source?: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
  * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[], faces?: Frame[]}} Segment `frames` are the stage's.
  */

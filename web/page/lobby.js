@@ -50,7 +50,7 @@ export class Lobby {
     devices.on("wish", () => this.#notePreview());
     devices.on("problem", (words) => setText(byId("device-problem"), words));
 
-    for (const id of ["name-field", "room-field", "status-link"]) byId(id).hidden = !demo;
+    for (const id of ["name-field", "room-field", "status-link", "organise-link"]) byId(id).hidden = !demo;
     byId("status-link", HTMLAnchorElement).href = demo?.status ?? "";
     this.#token.value = memory.token;
     this.#name.value = memory.name;

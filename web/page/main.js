@@ -14,10 +14,11 @@ import { runScreen, screenOf } from "./kiosk.js";
 import { t } from "./language.js";
 import { Lobby } from "./lobby.js";
 import { forget, memory, remember } from "./memory.js";
+import { organise } from "./organiser.js";
 import { giveBack } from "./outbox.js";
 import { offerRecordings } from "./replay.js";
 import { Room } from "./room.js";
-import { followLink, framed, linkedMeeting } from "./signin.js";
+import { followLink, framed, linkedMeeting, organising } from "./signin.js";
 import { translatePage } from "./translate.js";
 import { bars, failureWords, isRemoval, passes, readmittedWords, refusedLinkWords } from "./words.js";
 
@@ -185,6 +186,7 @@ async function start() {
   const [invitation, site] = await Promise.all([takeInvitation(), fetchSite()]);
   learnRelays(site.relays ?? []);
   keepCopy(Boolean(site.relays)).catch(() => {}); // a reload then needs this relay
+  if (organising) return organise();
   const lobby = new Lobby(site, devices, join);
   devices.bindButton(byId("camera"), "camera");
   devices.bindButton(byId("microphone"), "microphone");

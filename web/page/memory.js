@@ -5,6 +5,8 @@
  * @property {string} token The invitation, linked or pasted.
  * @property {{state: string, verifier: string} | null} signingIn While the page is at the identity provider.
  * @property {boolean} checking The link asks for a test of the connection, which waits for the sign-in.
+ * @property {string} organiser An organiser's token.
+ * @property {string} organised The meeting that they have chosen.
  * @property {string} name In the demo.
  * @property {string} room In the demo.
  * @property {import("./entry.js").Entry | null} inside How the person came in, until they leave or are put out.
@@ -39,7 +41,7 @@ const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, wr
 /** @type {Readonly<Memory>} */
 export const memory = {
   token: "", signingIn: null, name: "", room: "", ...outside, stagedWith: "", camera: true, microphone: true, shortcuts: true, volume: 1, even: false, relays: [],
-  anonymous: false, checking: false, language: "", heard: "",
+  anonymous: false, checking: false, organiser: "", organised: "", language: "", heard: "",
   chosen: { camera: "", microphone: "", output: "" },
   captions: { on: false, language: "", size: 1, written: "" },
   ...recall(),

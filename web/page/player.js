@@ -20,6 +20,9 @@ const soundType = 'audio/webm; codecs="opus"';
 
 export const canPlay = () => "VideoDecoder" in window && "MediaSource" in window && MediaSource.isTypeSupported(soundType);
 
+/** Whether pieces have gone or moved. A live one's last may be held back by another relay. @type {(before: Contents, after: Contents) => boolean} */
+const isRecut = ({ windows: before }, { windows: after, live }) => Boolean(after && before?.some((window, place) => (place < after.length ? after[place] !== window : !live || before.length - after.length > mostFetches)));
+
 export class Player {
   #archive;
   #sound;
@@ -37,6 +40,7 @@ export class Player {
   /** The segments whose sound is in the buffer. @type {WeakSet<Segment>} */
   #appended = new WeakSet();
   #refreshedAt = performance.now();
+  #refreshes = 0;
   #outdated = false;
   /** Whether no relay answered when they were last asked. */
   cutOff = false;
@@ -84,6 +88,13 @@ export class Player {
   /** The codec of the pictures, while this browser cannot decode them. */
   get lacks() {
     return this.#projector.lacks || this.#faces.lacks;
+  }
+
+  /** Where it stands on the recording's own clock, which no cut moves. */
+  get recordedAt() {
+    const { span, windows = [] } = this.contents;
+    const place = Math.max(0, Math.min(Math.floor(this.#sound.currentTime / span), windows.length - 1));
+    return this.#sound.currentTime + ((windows[place] ?? place) - place) * span;
   }
 
   /** @param {number} time In seconds. */
@@ -149,7 +160,7 @@ export class Player {
     if (!live && faces.place === tags.length) faces.drain();
     this.#feedSound(oldest * span, (last + 1) * span);
     const refreshEvery = this.#outdated ? retryAfter : live && duration - currentTime < 2 * ahead ? refreshNear : refreshFar;
-    if (performance.now() - this.#refreshedAt > refreshEvery) void this.#refresh();
+    if (performance.now() - this.#refreshedAt > refreshEvery) void this.refresh();
   };
 
   /** @param {(place: number) => boolean} unwanted */
@@ -179,15 +190,30 @@ export class Player {
     return undefined;
   }
 
-  async #refresh() {
+  /** Fetches the contents again. */
+  async refresh() {
     this.#refreshedAt = Infinity;
-    const before = this.contents;
-    const after = (await this.#archive.contents(before.id).catch((error) => this.#suffer(error))) ?? before;
+    const refresh = ++this.#refreshes;
+    const fetched = await this.#archive.contents(this.contents.id).catch((error) => this.#suffer(error));
+    if (refresh !== this.#refreshes || this.#closing.aborted) return;
+    const [before, after, at] = [this.contents, fetched ?? this.contents, this.recordedAt];
     [this.contents, this.#refreshedAt, this.#outdated] = [after, performance.now(), false];
+    if (isRecut(before, after)) this.#resume(at);
     const changed = (/** @type {number} */ place) => before.tags[place] !== after.tags[place];
     if ([...this.#segments.keys()].some((place) => place <= this.#projector.place && changed(place))) this.#stop();
     this.#drop(changed);
     this.#tend();
+  }
+
+  /** Drops all that was fetched, and goes on from a time on the recording's clock, or from the end of its cut. @param {number} at */
+  #resume(at) {
+    const { span, windows = [], duration } = this.contents;
+    const place = windows.findIndex((window) => (window + 1) * span > at);
+    const { paused } = this.#sound;
+    this.#drop(() => true);
+    this.#load();
+    this.seek(place < 0 ? duration : place * span + Math.max(0, at - (windows[place] ?? 0) * span));
+    if (!paused) this.#sound.play().catch(() => {}); // the button shows a refusal
   }
 
   /**

@@ -30,7 +30,7 @@ const speed = byId("replay-speed", HTMLSelectElement);
 const language = byId("replay-language", HTMLSelectElement);
 
 /** Such as 4:07 or 1:04:07. @param {number} seconds */
-function clockWords(seconds) {
+export function clockWords(seconds) {
   const [hours, minutes, rest] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
   return [...(hours ? [hours] : []), minutes, rest].map((part, i) => String(part).padStart(i ? 2 : 1, "0")).join(":");
 }
@@ -41,8 +41,8 @@ function gapWords(say, gaps = []) {
   return gaps.length ? say([...spans, ...(gaps.length > mostGaps ? [t("and more")] : [])].join(", ")) : "";
 }
 
-/** @param {Summary} recording */
-const dateWords = ({ started }) => new Date(started).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short" });
+/** @param {{started: string}} recording */
+export const dateWords = ({ started }) => new Date(started).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short" });
 
 /**
  * Fills a place with a button for each recording that a token opens, newest first. It asks again while the answer is lacking or may change.
@@ -108,9 +108,10 @@ export async function watchFromTheStart(token, id) {
 /**
  * @param {Archive} archive
  * @param {string} title
- * @param {Summary} recording
+ * @param {{id: string, started: string}} recording
+ * @param {(player: Player, signal: AbortSignal) => void} [extend] Adds to the player.
  */
-async function watch(archive, title, recording) {
+export async function watch(archive, title, recording, extend) {
   if (dialog.open) return;
   const closing = new AbortController();
   const closed = new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true })).then(() => closing.abort());
@@ -129,7 +130,11 @@ async function watch(archive, title, recording) {
     try {
       void archive.approach();
       const contents = await archive.contents(recording.id);
-      if (!closing.signal.aborted) new Controls(new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal), closing.signal, refuse);
+      if (!closing.signal.aborted) {
+        const player = new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal);
+        new Controls(player, closing.signal, refuse);
+        extend?.(player, closing.signal);
+      }
     } catch (error) {
       setText(byId("replay-note"), error instanceof ArchiveError ? refusalWords(error) : t("The recording cannot be reached. Try again in a moment."));
     }

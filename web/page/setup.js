@@ -2,7 +2,7 @@ import { byId, setText } from "./dom.js";
 import { panel } from "./panel.js";
 import { undecidedWords } from "./words.js";
 
-/** @import { Meeting } from "../src/index.js" */
+/** @import { EventDetails, Meeting } from "../src/index.js" */
 
 const texts = /** @type {const} */ (["title", "message", "logo", "slide"]);
 
@@ -10,6 +10,24 @@ const field = (/** @type {string} */ name) => byId(`event-${name}`, HTMLInputEle
 
 /** As a field for a local time takes it. @param {Date} date */
 const localText = (date) => new Date(date.getTime() - 60_000 * date.getTimezoneOffset()).toISOString().slice(0, 16);
+
+/**
+ * @param {EventDetails} event
+ * @param {Set<EventTarget | null>} [edited] The fields to leave alone.
+ */
+export function fillEvent(event, edited) {
+  const fill = (/** @type {string} */ name, /** @type {{value?: string, checked?: boolean}} */ state) => edited?.has(field(name)) || Object.assign(field(name), state);
+  for (const name of texts) fill(name, { value: event[name] ?? "" });
+  if (document.activeElement !== field("starts")) fill("starts", { value: event.starts ? localText(new Date(event.starts)) : "" }); // half a date is no input yet
+  fill("backstage", { checked: !event.open });
+  fill("record", { checked: Boolean(event.record) });
+  fill("publish", { checked: Boolean(event.publish) });
+}
+
+export function readEvent() {
+  const { value } = field("starts");
+  return { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked, record: field("record").checked, publish: field("publish").checked };
+}
 
 /** The hosts' form for the event. It follows the relay, but for the fields that this host has changed and not yet saved. */
 export class Setup {
@@ -37,18 +55,12 @@ export class Setup {
   draw() {
     const { role, event = { open: !this.#meeting.backstage } } = this.#meeting;
     this.#tab.setAvailable(role === "host");
-    const fill = (/** @type {string} */ name, /** @type {{value?: string, checked?: boolean}} */ state) => this.#edited.has(field(name)) || Object.assign(field(name), state);
-    for (const name of texts) fill(name, { value: event[name] ?? "" });
-    if (document.activeElement !== field("starts")) fill("starts", { value: event.starts ? localText(new Date(event.starts)) : "" }); // half a date is no input yet
-    fill("backstage", { checked: !event.open });
-    fill("record", { checked: Boolean(event.record) });
-    fill("publish", { checked: Boolean(event.publish) });
+    fillEvent(event, this.#edited);
   }
 
   async #save() {
     const { host, backstage, event: before = { open: true } } = this.#meeting;
-    const { value } = field("starts");
-    const event = { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked, record: field("record").checked, publish: field("publish").checked };
+    const event = readEvent();
     if (event.open !== Boolean(before.open)) await (backstage ? host.goBackstage() : host.goLive()); // so that it is only the next meeting that begins otherwise
     await host.setEvent(event);
     this.#edited.clear();

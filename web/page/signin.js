@@ -21,6 +21,9 @@ const returnedState = query.has("code") || query.has("error") ? query.get("state
 /** The meeting that the page's address names, if any. */
 export const linkedMeeting = returnedState?.slice(returnedState.indexOf(".") + 1) ?? query.get("m") ?? "";
 
+/** Whether this is the organiser's page, whose state names no meeting. */
+export const organising = returnedState ? !linkedMeeting : query.has("organise");
+
 /** The last account was not invited, so the provider is to ask for another. */
 let choose = false;
 
@@ -33,7 +36,7 @@ const leftReply = `trunkline-sign-in:${location.pathname}`;
  * @returns {Promise<{url: string, verifier: string, token: string}>}
  */
 async function ask(step, fields) {
-  const body = new URLSearchParams({ ...fields, meeting: linkedMeeting, redirect_uri: pageAddress });
+  const body = new URLSearchParams({ ...fields, ...(organising ? { organise: "1" } : { meeting: linkedMeeting }), redirect_uri: pageAddress });
   const [own, ...others] = relaysByHTTP();
   const first = Math.floor(Math.random() * others.length);
   let words = t("The meeting's servers cannot be reached. Check your connection.");
@@ -56,6 +59,7 @@ async function finish(returned, verifier) {
   const code = returned.get("code");
   if (!code) throw new SignInError(t("Your organisation has not signed you in: {why}", { why: returned.get("error_description") ?? returned.get("error") }));
   const { token } = await ask("finish", { code, verifier });
+  if (organising) return void remember({ organiser: token });
   forget();
   remember({ token });
 }
@@ -134,6 +138,15 @@ export async function followLink(returns) {
     remember({ token: "", signingIn: null });
     if (!framed && !signingIn) await signIn(); // else they have just come back from the provider
   }
+}
+
+/** Takes the provider's reply, if the organiser has just come back with one. Their token leaves the address bar too. */
+export async function finishOrganising() {
+  const { signingIn } = memory;
+  history.replaceState(null, "", "?organise");
+  remember({ signingIn: null });
+  if (returnedState?.startsWith("framed-")) passOn(returnedState);
+  else if (signingIn && signingIn.state === returnedState) await finish(query, signingIn.verifier);
 }
 
 function hasToken() {

@@ -39,7 +39,7 @@ export const malformed = "the token is malformed";
  * @param {string} token
  * @returns {Record<string, unknown>}
  */
-function claimsOf(token) {
+export function claimsOf(token) {
   try {
     const bytes = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
     const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0))), keepDigits);

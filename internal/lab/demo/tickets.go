@@ -41,6 +41,7 @@ func (s *Site) Open(cluster *config.Cluster) {
 	office := &boxOffice{cluster: cluster}
 	mux.Handle("POST /tickets", http.NewCrossOriginProtection().Handler(office))
 	mux.HandleFunc("GET "+ScreenPath, office.openScreen)
+	mux.HandleFunc("GET /tickets/organiser", operator{s, cluster}.organise)
 	operator{s, cluster}.register(mux)
 	s.pages = mux
 	close(s.opened)

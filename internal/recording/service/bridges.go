@@ -64,7 +64,7 @@ func (s *Service) picturesOf(ctx context.Context, v *view, piece recording.Piece
 	}
 	samples, err := recording.Parse(data)
 	samples = slices.DeleteFunc(samples, func(s recording.Sample) bool {
-		return !(stage && s.Track.OnStage() || faces && s.Track == recording.Face)
+		return !s.Track.IsPicture() || s.Track.OnStage() && !stage || s.Track == recording.Face && !faces
 	})
 	if !faces && len(samples) <= fewSlides {
 		for i := range samples {
