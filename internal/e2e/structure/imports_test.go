@@ -21,7 +21,7 @@ var drivers = strings.Fields(`
 	office/driver
 	hold/service membership/service
 	admin captioning ingest inquiry stream sys/logs visits/netcheck visits/orphans visits/visitlog visits/visitreport visits webhook
-	recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
+	recording/bridge recording/bucket recording/export recording/recordingtest recording/replay recording/replica recording/service recording/transfer
 	relay relay/relaytest
 	auth/issuers signal/server auth/signin auth/token signal/whip
 	store/disklog store/persist store/moderation store/session
