@@ -124,6 +124,20 @@ func TestEverySizeIsAsTheStandardLibrary(t *testing.T) {
 	try(70000, 70000)
 }
 
+// Zeros are skipped, wherever one other byte lies among them.
+func TestEveryByteOfAPaddedHeaderCounts(t *testing.T) {
+	r := rand.NewChaCha8([32]byte{})
+	for size := 1; size < 800; size += 13 {
+		for at := -1; at < size; at++ {
+			header := make([]byte, size)
+			if at >= 0 {
+				header[at] = 1 << (at % 8)
+			}
+			compare(t, noise(r, keySize), noise(r, nonceSize), header, noise(r, 40), maxTagSize, uint(r.Uint64()))
+		}
+	}
+}
+
 func FuzzAgainstTheStandardLibrary(f *testing.F) {
 	f.Add([]byte("key"), []byte("nonce"), []byte("header"), []byte("text"), uint(0), uint(0))
 	f.Add([]byte{}, []byte{}, bytes.Repeat([]byte{0xff}, 256), bytes.Repeat([]byte{0xff}, 2048), uint(4), uint(9999))

@@ -6,9 +6,10 @@ import (
 	"encoding/binary"
 	"simd/archsimd"
 	"slices"
+	"unsafe"
 )
 
-// No branch or address here depends on a key or a text, only on sizes.
+// No branch or address here depends on a key or a text, only on sizes and the header, which is sent in the clear.
 //
 // GHASH is worked out as POLYVAL of reversed blocks (RFC 8452, appendix A). The blocks of a chunk are
 // multiplied by falling powers of H, and the sum of those products is reduced once.
@@ -19,14 +20,17 @@ import (
 const (
 	blockSize  = 16
 	vectorSize = 2 * blockSize
-	stepSize   = 4 * vectorSize // as much as the registers hold
-	chunkSize  = 2 * stepSize
+	chunkSize  = 8 * vectorSize          // as much as the registers hold
 	maxPower   = chunkSize/blockSize + 1 // the last chunk has the block of sizes too
 
 	maxText = 2048
 )
 
-type vector = archsimd.Uint8x32
+type (
+	vector = archsimd.Uint8x32
+	stored = [vectorSize]byte // a vector in memory
+	chunk  [chunkSize / vectorSize]stored
+)
 
 var (
 	reversal = [vectorSize]int8(slices.Repeat([]int8{15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0}, 2))
@@ -51,7 +55,7 @@ type schedule struct {
 
 // ends has the parts of a message that fill no whole vector, padded with zeros.
 type ends struct {
-	header, text, tag [vectorSize]byte
+	header, text, tag stored
 }
 
 func (s *schedule) expand(key []byte) {
@@ -69,111 +73,126 @@ func (s *schedule) expand(key []byte) {
 	h = h.SetElem(0, low<<1^carry&1).SetElem(1, (high<<1|low>>63)^carry&modulus[0]) // H times x
 	power := archsimd.Uint64x4{}.SetLo(h)
 	for n := 1; n <= maxPower; n++ {
-		power.GetLo().AsUint8x16().StoreSlice(s.powersFrom(n))
+		power.GetLo().AsUint8x16().StoreSlice(s.powersFrom(n)[:])
 		power = reduce(multiply(power, s.powersFrom(1)))
 	}
 }
 
 // pass encrypts or decrypts, and hashes the ciphertext meanwhile: the two use different parts of a core.
-// What fills no vector is read from e, and written there.
+// What fills no vector is read from e, and written there. out is at least as long as in.
+//
+// On a core that two threads share, its time follows the count of instructions. So it steps pointers,
+// whose offsets the compiler folds, and checks no bounds.
 //
 //go:noinline
 func (s *schedule) pass(e *ends, nonce *[nonceSize]byte, out, in, header []byte, sealing bool) {
 	var (
 		sum              archsimd.Uint64x4 // of the chunks so far. It joins the next block.
 		low, mixed, high archsimd.Uint64x4 // this chunk's products
+		none             archsimd.Uint64x4
 	)
-	add := func(blocks archsimd.Uint64x4, powers []byte) {
+	add := func(blocks archsimd.Uint64x4, powers *stored) {
 		l, m, h := multiply(blocks, powers)
 		low, mixed, high = low.Xor(l), mixed.Xor(m), high.Xor(h)
 	}
-	var none archsimd.Uint64x4
 
-	// The last block to hash, reversed.
-	sizes := archsimd.Uint64x4{}.SetLo(archsimd.Uint64x2{}.SetElem(0, 8*uint64(len(in))).SetElem(1, 8*uint64(len(header))))
+	for at := 0; at < len(header); {
+		low, mixed, high = none, none, none
+		for n := blocksIn(min(len(header)-at, chunkSize)); n > 0; at, n = at+vectorSize, n-2 {
+			from := &e.header
+			if at+vectorSize <= len(header) {
+				from = vectorAt(header, at)
+			}
+			if v := archsimd.LoadUint8x32(from); at%chunkSize == 0 || !v.IsZero() { // a padded RTP header is mostly zeros
+				add(reverse(v).Xor(sum), s.powersFrom(n))
+				sum = none
+			}
+		}
+		sum = reduce(low, mixed, high)
+	}
+
 	le := binary.LittleEndian
 	// The nonce, with the first round's key.
 	start := twice(archsimd.Uint32x4{}.SetElem(0, le.Uint32(nonce[:])).SetElem(1, le.Uint32(nonce[4:])).SetElem(2, le.Uint32(nonce[8:]))).Xor(archsimd.LoadUint32x8(&s.rounds[0]).AsUint8x32())
 
-	for ; len(header) >= chunkSize; header = header[chunkSize:] {
-		powers := s.powersFrom(chunkSize / blockSize)
-		low, mixed, high = multiply(reverse(load(header)).Xor(sum), powers)
-		add(reverse(load(header[32:64])), powers[32:])
-		add(reverse(load(header[64:96])), powers[64:])
-		add(reverse(load(header[96:128])), powers[96:])
-		add(reverse(load(header[128:160])), powers[128:])
-		add(reverse(load(header[160:192])), powers[160:])
-		add(reverse(load(header[192:224])), powers[192:])
-		add(reverse(load(header[224:256])), powers[224:])
-		sum, low, mixed, high = reduce(low, mixed, high), none, none, none
-	}
-	if len(header) > 0 {
-		for at, n := 0, blocksIn(len(header)); n > 0; at, n = at+vectorSize, n-2 {
-			from := &e.header
-			if at+vectorSize <= len(header) {
-				from = (*[vectorSize]byte)(header[at : at+vectorSize])
+	// A chunk is hashed before it is decrypted, or a turn after it was encrypted. So neither waits for the other.
+	whole := len(in) &^ (chunkSize - 1)
+	if whole > 0 {
+		count, from, to := (*chunk)(unsafe.Pointer(&counts[blockSize])), (*chunk)(unsafe.Pointer(&in[0])), (*chunk)(unsafe.Pointer(&out[0]))
+		var ciphertext *chunk
+		for left := whole; ; left -= chunkSize {
+			if !sealing {
+				ciphertext = from
 			}
-			add(reverse(load(from[:])).Xor(sum), s.powersFrom(n))
-			sum = none
+			if ciphertext != nil {
+				powers := (*chunk)(unsafe.Pointer(&s.powers[blockSize]))
+				v, p, halves := reversedOperands(&ciphertext[1], &powers[1])
+				low, mixed, high = v.CarrylessMultiplyGrouped(0, 0, p), halves.CarrylessMultiplyGrouped(0, 1, halves), v.CarrylessMultiplyGrouped(1, 1, p)
+				v, p, halves = reversedOperands(&ciphertext[2], &powers[2])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				v, p, halves = reversedOperands(&ciphertext[3], &powers[3])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				v, p, halves = reversedOperands(&ciphertext[4], &powers[4])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				v, p, halves = reversedOperands(&ciphertext[5], &powers[5])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				v, p, halves = reversedOperands(&ciphertext[6], &powers[6])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				v, p, halves = reversedOperands(&ciphertext[7], &powers[7])
+				low, mixed, high = low.Xor(v.CarrylessMultiplyGrouped(0, 0, p)), mixed.Xor(halves.CarrylessMultiplyGrouped(0, 1, halves)), high.Xor(v.CarrylessMultiplyGrouped(1, 1, p))
+				add(reverse(archsimd.LoadUint8x32(&ciphertext[0])).Xor(sum), &powers[0])
+				sum = reduce(low, mixed, high)
+			}
+			if left == 0 {
+				break
+			}
+			a, b := start.Xor(archsimd.LoadUint8x32(&count[0])), start.Xor(archsimd.LoadUint8x32(&count[1]))
+			c, d := start.Xor(archsimd.LoadUint8x32(&count[2])), start.Xor(archsimd.LoadUint8x32(&count[3]))
+			w, x := start.Xor(archsimd.LoadUint8x32(&count[4])), start.Xor(archsimd.LoadUint8x32(&count[5]))
+			y, z := start.Xor(archsimd.LoadUint8x32(&count[6])), start.Xor(archsimd.LoadUint8x32(&count[7]))
+			round := func(r int) {
+				key := archsimd.LoadUint32x8(&s.rounds[r])
+				a, b, c, d = a.AESEncryptOneRound(key), b.AESEncryptOneRound(key), c.AESEncryptOneRound(key), d.AESEncryptOneRound(key)
+				w, x, y, z = w.AESEncryptOneRound(key), x.AESEncryptOneRound(key), y.AESEncryptOneRound(key), z.AESEncryptOneRound(key)
+			}
+			round(1)
+			round(2)
+			round(3)
+			round(4)
+			round(5)
+			round(6)
+			round(7)
+			round(8)
+			round(9)
+			key := archsimd.LoadUint32x8(&s.rounds[10])
+			a.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[0])).Store(&to[0])
+			b.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[1])).Store(&to[1])
+			c.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[2])).Store(&to[2])
+			d.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[3])).Store(&to[3])
+			w.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[4])).Store(&to[4])
+			x.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[5])).Store(&to[5])
+			y.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[6])).Store(&to[6])
+			z.AESEncryptLastRound(key).Xor(archsimd.LoadUint8x32(&from[7])).Store(&to[7])
+			ciphertext = to
+			if left > chunkSize {
+				count, from, to = count.next(), from.next(), to.next()
+			} else if !sealing {
+				break
+			}
 		}
-		sum, low, mixed, high = reduce(low, mixed, high), none, none, none
 	}
 
-	// n is the power for the next block. Each chunk but the last is whole.
-	at, n := 0, min(blocksIn(len(in))+1, maxPower)
-	if len(in) >= chunkSize {
-		n = chunkSize / blockSize
-	}
-	for ; at+stepSize <= len(in); at += stepSize {
-		count := (*[stepSize]byte)(counts[blockSize+at : blockSize+at+stepSize])
-		a, b, c, d := start.Xor(load(count[:])), start.Xor(load(count[32:])), start.Xor(load(count[64:])), start.Xor(load(count[96:]))
-		round := func(r int) {
-			key := archsimd.LoadUint32x8(&s.rounds[r])
-			a, b, c, d = a.AESEncryptOneRound(key), b.AESEncryptOneRound(key), c.AESEncryptOneRound(key), d.AESEncryptOneRound(key)
+	low, mixed, high = none, none, none
+	for at, n := whole, blocksIn(len(in)-whole)+1; at < len(in); at, n = at+vectorSize, n-2 {
+		keys := s.encrypt(start.Xor(archsimd.LoadUint8x32(vectorAt(counts[blockSize:], at))))
+		from, to := &e.text, &e.text
+		if size := len(in) - at; size >= vectorSize {
+			from, to = vectorAt(in, at), vectorAt(out, at)
+		} else {
+			keys = keys.And(archsimd.LoadUint8x32(vectorAt(leading[:], vectorSize-size)))
 		}
-		round(1)
-		round(2)
-		round(3)
-		round(4)
-		round(5)
-		round(6)
-		round(7)
-		round(8)
-		round(9)
-		key := archsimd.LoadUint32x8(&s.rounds[10])
-		from, to := (*[stepSize]byte)(in[at:at+stepSize]), (*[stepSize]byte)(out[at:at+stepSize])
-		w, x, y, z := load(from[:]), load(from[32:]), load(from[64:]), load(from[96:])
-		a, b = a.AESEncryptLastRound(key).Xor(w), b.AESEncryptLastRound(key).Xor(x)
-		c, d = c.AESEncryptLastRound(key).Xor(y), d.AESEncryptLastRound(key).Xor(z)
-		a.StoreSlice(to[:])
-		b.StoreSlice(to[32:])
-		c.StoreSlice(to[64:])
-		d.StoreSlice(to[96:])
-		if sealing {
-			w, x, y, z = a, b, c, d
-		}
-		powers := (*[stepSize]byte)(s.powersFrom(n))
-		add(reverse(w).Xor(sum), powers[:])
-		add(reverse(x), powers[32:])
-		add(reverse(y), powers[64:])
-		add(reverse(z), powers[96:])
-		sum = none
-		n -= stepSize / blockSize
-		if n == 0 {
-			sum, low, mixed, high = reduce(low, mixed, high), none, none, none
-			n = chunkSize / blockSize
-			if left := len(in) - at - stepSize; left < chunkSize {
-				n = blocksIn(left) + 1
-			}
-		}
-	}
-	for ; at < len(in); at, n = at+vectorSize, n-2 {
-		size, from, to := len(in)-at, &e.text, &e.text
-		if size >= vectorSize {
-			size, from, to = vectorSize, (*[vectorSize]byte)(in[at:at+vectorSize]), (*[vectorSize]byte)(out[at:at+vectorSize])
-		}
-		v, count := archsimd.LoadUint8x32(from), load(counts[blockSize+at:blockSize+at+vectorSize])
-		crypted := s.encrypt(start.Xor(count)).And(load(leading[vectorSize-size : 2*vectorSize-size])).Xor(v)
+		v := archsimd.LoadUint8x32(from)
+		crypted := keys.Xor(v)
 		crypted.Store(to)
 		if sealing {
 			v = crypted
@@ -181,8 +200,10 @@ func (s *schedule) pass(e *ends, nonce *[nonceSize]byte, out, in, header []byte,
 		add(reverse(v).Xor(sum), s.powersFrom(n))
 		sum = none
 	}
+	// The last block to hash, reversed.
+	sizes := archsimd.Uint64x4{}.SetLo(archsimd.Uint64x2{}.SetElem(0, 8*uint64(len(in))).SetElem(1, 8*uint64(len(header))))
 	add(sizes.Xor(sum), s.powersFrom(1))
-	mask := s.encrypt(start.Xor(load(counts[:])))
+	mask := s.encrypt(start.Xor(archsimd.LoadUint8x32((*stored)(counts[:]))))
 	reverse(reduce(low, mixed, high).AsUint8x32()).AsUint8x32().Xor(mask).Store(&e.tag)
 }
 
@@ -197,13 +218,21 @@ func (s *schedule) encrypt(v vector) vector {
 }
 
 // powersFrom returns the powers of H from the nth down.
-func (s *schedule) powersFrom(n int) []byte { return s.powers[(maxPower-n)*blockSize:] }
+func (s *schedule) powersFrom(n int) *stored { return vectorAt(s.powers[:], (maxPower-n)*blockSize) }
 
 // multiply returns Karatsuba's three products, for each block and its power.
-func multiply(a archsimd.Uint64x4, powers []byte) (low, mixed, high archsimd.Uint64x4) {
-	b := load(powers).AsUint64x4()
+func multiply(a archsimd.Uint64x4, powers *stored) (low, mixed, high archsimd.Uint64x4) {
+	b := archsimd.LoadUint8x32(powers).AsUint64x4()
 	halves := a.InterleaveLoGrouped(b).Xor(a.InterleaveHiGrouped(b))
 	return a.CarrylessMultiplyGrouped(0, 0, b), halves.CarrylessMultiplyGrouped(0, 1, halves), a.CarrylessMultiplyGrouped(1, 1, b)
+}
+
+// reversedOperands is reverse and the start of multiply. The compiler orders inlined code by its depth, so with those
+// it would load a whole chunk first, and spill it.
+func reversedOperands(blocks, powers *stored) (a, b, halves archsimd.Uint64x4) {
+	a = archsimd.LoadUint8x32(blocks).PermuteOrZeroGrouped(archsimd.LoadInt8x32(&reversal)).AsUint64x4()
+	b = archsimd.LoadUint8x32(powers).AsUint64x4()
+	return a, b, a.InterleaveLoGrouped(b).Xor(a.InterleaveHiGrouped(b))
 }
 
 // reduce takes such products to one block, by two Montgomery steps. The second block is zero.
@@ -216,7 +245,13 @@ func reduce(low, mixed, high archsimd.Uint64x4) archsimd.Uint64x4 {
 
 func blocksIn(size int) int { return int(uint(size+blockSize-1) / blockSize) }
 
-func load(b []byte) vector { return archsimd.LoadUint8x32((*[vectorSize]byte)(b)) }
+// vectorAt is for a vector that lies wholly in b.
+func vectorAt(b []byte, at int) *stored {
+	return (*stored)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), at))
+}
+
+// next is for a chunk that has another behind it.
+func (c *chunk) next() *chunk { return (*chunk)(unsafe.Add(unsafe.Pointer(c), chunkSize)) }
 
 func twice(v archsimd.Uint32x4) vector { return archsimd.Uint32x8{}.SetLo(v).SetHi(v).AsUint8x32() }
 

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"trunkline/internal/lab/needs"
 )
 
@@ -50,6 +52,39 @@ func TestTheVectorCodeIsPlainAVX(t *testing.T) {
 				if callee := runtime.FuncForPC(uintptr(to)).Name(); !strings.HasPrefix(callee, "runtime.panic") && !strings.HasPrefix(callee, "runtime.morestack") {
 					t.Errorf("%s calls %q, which this test does not read", name, callee)
 				}
+			}
+		}
+	}
+}
+
+// The vector code checks no bounds, so here each buffer begins or ends at a page that faults.
+func TestNothingOutsideABufferIsTouched(t *testing.T) {
+	page := os.Getpagesize()
+	fenced := func() []byte {
+		all, err := unix.Mmap(-1, 0, 3*page, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = unix.Munmap(all) })
+		if err := unix.Mprotect(all[page:2*page], unix.PROT_READ|unix.PROT_WRITE); err != nil {
+			t.Fatal(err)
+		}
+		return all[page : 2*page]
+	}
+	if !Wide() {
+		t.Skip("crypto/cipher writes behind a short tag")
+	}
+	headers, texts, packets := fenced(), fenced(), fenced()
+	aead, nonce := newWide(make([]byte, keySize), minTagSize), make([]byte, nonceSize)
+	for size := range maxText + 1 {
+		for _, place := range []func([]byte, int) []byte{
+			func(b []byte, size int) []byte { return b[:size:size] },
+			func(b []byte, size int) []byte { return b[page-size:] },
+		} {
+			header, text := place(headers, size), place(texts, size)
+			sealed := aead.Seal(place(packets, size+minTagSize)[:0], nonce, text, header)
+			if _, err := aead.Open(text[:0], nonce, sealed, header); err != nil {
+				t.Fatalf("%d bytes: %v", size, err)
 			}
 		}
 	}
