@@ -25,7 +25,7 @@ A reset hides recordings and deletes none: pressed after the real event, it must
 | **Whole windows, left out of the index like those with no source** | Chosen. Thirty fit one register, and a recording with none has the names that it had. |
 
 A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut. The first design left the stage black until the next keyframe, which I guessed would hardly be seen. In the first real event, both cuts were followed by 8 s of black.
-So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image.
+So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image. Such a piece of 720p at 30 pictures a second took 0.45 and 0.54 s through the API on a busy machine, and others 0.04 s. Its region then caches it.
 A slide or a name card that still stands after the cut is shown. A camera's last picture is not, since its source may have ended in the cut.
 A caption is written after its words, so those of the next 10 s go too. The activity's export has the same captions, and leaves them out by their dates.
 
@@ -42,7 +42,7 @@ A relay beyond a partition used to play on what had been hidden or deleted. Thre
 The cost is that a relay which cannot reach most voters plays and exports nothing. The page then goes to another relay.
 Caches were the other leak: an index is kept for 2 s, and a piece may wait a minute behind live media. So each index carries the cuts that it was made with, and is checked against the ledger after the last wait.
 
-The leader may be of the last release, so the relay that is asked checks that all have stated the new one. A relay that is rolled back gets no rulings while a cut stands, as for [scenes](scenes.md). As there, enough that are rolled back at once can catch up from each other.
+The leader may be of the last release, so the relay that is asked checks that all have stated the new one. A relay that is rolled back gets no rulings while a cut stands, as for [scenes](scenes.md). With the last release's binary, a cut was refused in a mixed cluster, its recording kept its pieces' names through the upgrade, and a rolled-back relay served nothing until the cut was undone. As for scenes, enough that are rolled back at once can catch up from each other.
 
 ## Reports
 

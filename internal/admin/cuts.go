@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
@@ -91,10 +92,13 @@ func (s *Service) pieceOf(ctx context.Context, meeting, id, name string) ([]byte
 }
 
 // withoutCutCaptions leaves out the captions that would quote a cut. An id has its recording's start, to the second below.
-// A cut to the end also takes those that follow the recording, up to the next.
-func (s *Service) withoutCutCaptions(meeting string, items []protocol.Item) []protocol.Item {
+// A cut to the end also takes those that follow the recording, up to the next recording or meeting.
+func (s *Service) withoutCutCaptions(meeting string, generation uint64, items []protocol.Item) []protocol.Item {
 	for id, cuts := range s.Moderation.AllCuts(meeting) {
-		started, _ := recording.ParseID(id) // a ruling's id is valid
+		started, _ := recording.ParseID(id)                                            // a ruling's id is valid
+		if time.UnixMilli(int64(generation)).After(started.Add(2 * token.ClockSkew)) { // an ending is dated ahead
+			continue
+		}
 		quoted, next := cuts.Quoted(), started.Add(recording.Forever)
 		for _, other := range s.Moderation.NotedRecordings(meeting) {
 			if other.ID == id {

@@ -31,7 +31,7 @@ export class Cutter {
   #outcome = new Outcome();
   #mark = button("", () => this.#markHere());
   #unmark = button("Cancel the cut", () => this.#setMark(undefined));
-  #undo = button("Undo", () => this.#change("Undone.", () => this.#earlier.at(-1) ?? this.#cuts, true));
+  #undo = button("Undo", () => this.#earlier.length > 0 && this.#change("Undone.", () => this.#earlier.at(-1) ?? this.#cuts, true));
   #list = element("ul", { ariaLabel: "What is cut" });
 
   /**
@@ -86,6 +86,9 @@ export class Cutter {
         await this.#api.call("PUT", this.#path, { body: { cuts }, version }).catch((error) => Promise.reject(error instanceof APIError && error.status === 412 ? unseen : error));
         this.#earlier = undoes ? this.#earlier.slice(0, -1) : [...this.#earlier, before];
         this.#setMark(undefined);
+      } catch (error) {
+        this.#earlier = []; // or an undo could take out a cut that is not this person's
+        throw error;
       } finally {
         await this.#load();
       }

@@ -86,7 +86,7 @@ export class Organised {
   #state = hint("");
   #api;
   #changed;
-  #live = false;
+  #question = "";
   #event;
   #access;
   #replays;
@@ -133,7 +133,7 @@ export class Organised {
   /** @param {Entry} entry */
   draw(entry) {
     if (!this.heading.textContent) this.#event.show(entry.event ?? { open: true });
-    this.#live = entry.live && !entry.over;
+    this.#question = entry.over ? "This event has been held. Reset it all the same?" : entry.live ? "This event is live. End it and reset it?" : "Reset this event?";
     setText(this.heading, entry.event?.title || entry.meeting);
     setText(this.#state, stateWords(entry));
   }
@@ -180,7 +180,7 @@ export class Organised {
       return "It is as new, and waits backstage.";
     };
     const ask = () => confirmThen({
-      question: this.#live ? "This event is live. End it and reset it?" : "Reset this event?",
+      question: this.#question,
       consequence: "Everybody is put out. Its questions, polls, chat and report are erased for good, and its recordings are hidden. If it has gone live, personal links stop working.",
       yes: "Reset it",
     }, () => void outcome.run("Resetting…", reset));

@@ -83,6 +83,16 @@ func TestWhatIsCutIsServedByNoPathUntilItIsRestored(t *testing.T) {
 		}
 		w.api("west-1", "PUT "+path+"/cuts", `{"cuts": []}`, http.StatusNoContent)
 		expect("once it is restored", true)
+
+		w.api("west-1", "PUT "+path+"/cuts", `{"cuts": [{"from_s": 4}]}`, http.StatusNoContent)
+		w.api("west-1", "DELETE ", "", http.StatusNoContent)
+		if sheet := w.api("west-2", "GET /activity.csv", "", http.StatusOK); strings.Contains(sheet, "~secret") || !strings.Contains(sheet, "~welcome~") {
+			t.Error("after the ending, the captions are", sheet)
+		}
+		caption(0, "~next week~")
+		if sheet := w.api("west-2", "GET /activity.csv", "", http.StatusOK); !strings.Contains(sheet, "~next week~") {
+			t.Error("a cut to the end takes the next meeting's captions:", sheet)
+		}
 	})
 }
 

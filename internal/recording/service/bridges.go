@@ -21,7 +21,7 @@ func (s *Service) bridged(ctx context.Context, v *view, edit recording.Edit, pie
 		return nil, recording.ErrChanged
 	}
 	place := slices.IndexFunc(v.uncut.Pieces, func(p recording.Piece) bool { return p.Window() == edit.Window })
-	if stored, _ := v.manifest.Find(edit.Window); place < 0 || stored.Hash != edit.Hash { // another copy may have other pictures
+	if stored, _ := v.stored.Find(edit.Window); place < 0 || stored.Hash != edit.Hash { // another copy may have other pictures
 		return nil, recording.ErrChanged
 	}
 	own := v.uncut.Pieces[place]
@@ -55,7 +55,7 @@ func (s *Service) picturesOf(ctx context.Context, v *view, piece recording.Piece
 		return kept.([]recording.Sample), nil
 	}
 	edit, _ := recording.ParseName(piece.Name) // the Index has made it
-	if summary, _ := v.manifest.Find(edit.Window); !faces && !edit.ShowsStage(summary) {
+	if summary, _ := v.stored.Find(edit.Window); !faces && !edit.ShowsStage(summary) {
 		return nil, nil
 	}
 	data, err := s.read(ctx, v, edit)

@@ -36,8 +36,9 @@ type view struct {
 	name     string // of the bucket's manifest, if all of its pieces were there
 	manifest recording.Manifest
 	index    *recording.Index
-	// uncut is nil unless there are cuts, and slides has some of its pieces' pictures, by name.
+	// uncut is nil unless there are cuts. stored is its own copy of the manifest, and slides has some of its pieces' pictures, by name.
 	uncut  *recording.Index
+	stored recording.Manifest
 	slides *sync.Map
 }
 
@@ -269,7 +270,7 @@ func (s *Service) show(v *view, info recording.Info, end time.Duration) {
 	ledger := s.Moderation.LedgerOf(info)
 	v.index, v.uncut = v.manifest.IndexWithout(v.cuts, end, ledger), nil
 	if v.cuts != nil {
-		v.uncut = v.manifest.Index(end, ledger)
+		v.uncut, v.stored = v.manifest.Index(end, ledger), slices.Clone(v.manifest)
 		if _, err := ffmpeg.Find(); err == nil {
 			v.index.Blackouts = nil
 		}
