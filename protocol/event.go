@@ -32,6 +32,8 @@ type Event struct {
 	// Logo and Slide are the URLs of pictures. Slide is shown while the audience waits.
 	Logo  string `json:"logo,omitempty"`
 	Slide string `json:"slide,omitempty"`
+	// Language is that of the captions and the page, for somebody whose browser asks for none that there is.
+	Language string `json:"language,omitempty"`
 	// Open has the meeting begin live. Otherwise it begins backstage, each time that it is held.
 	Open bool `json:"open,omitempty"`
 	// Record starts a recording whenever a host goes live.
@@ -52,7 +54,8 @@ func (e *Event) Check() error {
 	if e.Open && e.Record {
 		return errors.New("an event that begins live cannot be recorded on going live: have it begin backstage, or start its recording yourself")
 	}
-	return cmp.Or(checkLine("title", e.Title, maxTitle), checkLine("message", strings.ReplaceAll(e.Message, "\n", " "), maxMessage),
+	_, badLanguage := ParseLanguage(e.Language)
+	return cmp.Or(badLanguage, checkLine("title", e.Title, maxTitle), checkLine("message", strings.ReplaceAll(e.Message, "\n", " "), maxMessage),
 		checkPicture("logo", e.Logo), checkPicture("slide", e.Slide))
 }
 

@@ -56,6 +56,7 @@ type setEventCommand struct {
 	Message    *string  `help:"A line for those who wait."`
 	Logo       *string  `placeholder:"URL" help:"A picture."`
 	Slide      *string  `placeholder:"URL" help:"A picture for those who wait, in place of the title and the message."`
+	Language   *string  `placeholder:"TAG" help:"That of the captions and the page, for those whose browsers ask for none that there is."`
 	Open       *bool    `negatable:"" help:"Begin live, and not backstage."`
 	Record     *bool    `negatable:"" help:"Start a recording whenever a host goes live."`
 	Publish    *bool    `negatable:"" help:"Publish each later recording. Otherwise it is for hosts alone once the meeting has ended."`
@@ -113,7 +114,7 @@ func (c *setEventCommand) set(ctx context.Context, api *meetingAPI) {
 
 // change applies the flags that were given.
 func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err error) {
-	for field, given := range map[*string]*string{&event.Title: c.Title, &event.Message: c.Message, &event.Logo: c.Logo, &event.Slide: c.Slide} {
+	for field, given := range map[*string]*string{&event.Title: c.Title, &event.Message: c.Message, &event.Logo: c.Logo, &event.Slide: c.Slide, &event.Language: c.Language} {
 		*field = *cmp.Or(given, field)
 	}
 	for field, given := range map[*[]string][]string{&list.Hosts: c.Hosts, &list.Speakers: c.Speakers, &list.Captioners: c.Captioners, &list.Audience: c.Audience} {
@@ -192,7 +193,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
 	for _, row := range [][]string{
 		{"link", link}, {"now", now}, {"title", event.Title}, {"starts", starts}, {"message", event.Message}, {"logo", event.Logo}, {"slide", event.Slide},
-		{"hosts", strings.Join(list.Hosts, ", ")}, {"speakers", strings.Join(list.Speakers, ", ")}, {"audience", strings.Join(list.Audience, ", ")},
+		{"language", event.Language}, {"hosts", strings.Join(list.Hosts, ", ")}, {"speakers", strings.Join(list.Speakers, ", ")}, {"audience", strings.Join(list.Audience, ", ")},
 		{"captioners", strings.Join(list.Captioners, ", ")}, {"screens", strings.Join(slices.Sorted(maps.Keys(list.Screens)), ", ")}, {"not yet on", strings.Join(api.spreading.Unreached, ", ")},
 	} {
 		if row[1] != "" {

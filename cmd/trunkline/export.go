@@ -23,6 +23,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
 	"trunkline/internal/sys/durable"
+	"trunkline/protocol"
 )
 
 // piecePatience is long, since a piece may wait behind live media.
@@ -33,6 +34,7 @@ type exportCommand struct {
 	Recording string `placeholder:"ID" help:"Which of the meeting's recordings. The default is the newest."`
 	Force     bool   `help:"Replace the file if it exists."`
 	Partial   bool   `help:"Write what there is of a recording that lacks something."`
+	Language  string `placeholder:"TAG" help:"Have this language's interpreter over the quietened floor, such as ja."`
 	File      string `arg:"" help:"Where to write it: NAME.webm, or NAME.mp4, which needs ffmpeg."`
 }
 
@@ -47,7 +49,9 @@ func (c *exportCommand) Validate() error {
 	if _, err := os.Stat(c.File); err == nil && !c.Force {
 		return fmt.Errorf("%s exists: give --force to replace it", c.File)
 	}
-	return nil
+	language, err := protocol.ParseLanguage(c.Language)
+	c.Language = language
+	return err
 }
 
 func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -61,7 +65,7 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	get, progress := getterOf(api, "recordings/"+url.PathEscape(id)), rate.Sometimes{Interval: 5 * time.Second}
 	progress.Do(func() {})
-	job := &export.Job{Format: c.format(), Cores: runtime.GOMAXPROCS(0)}
+	job := &export.Job{Format: c.format(), Language: c.Language, Cores: runtime.GOMAXPROCS(0)}
 	job.Piece = func(ctx context.Context, name string) (piece []byte, err error) {
 		err = get(ctx, "/pieces/"+name, piecePatience, &piece)
 		return piece, err
@@ -78,9 +82,12 @@ func (c *exportCommand) Run(ctx context.Context, stdout io.Writer) error {
 		err := get(ctx, "", api.patience, &contents)
 		return indexOf(contents), err
 	})
-	if errors.Is(err, export.ErrPartial) {
+	switch {
+	case errors.Is(err, export.ErrPartial):
 		return fmt.Errorf("%w: give --partial for the rest", err)
-	} else if err != nil {
+	case errors.Is(err, export.ErrNoLanguage):
+		return exitError{exitBadInput, err}
+	case err != nil:
 		return err
 	}
 	if err := durable.Commit(draft, c.File); err != nil {
@@ -147,7 +154,7 @@ func indexOf(contents admin.Contents) *recording.Index {
 	}
 	info := recording.Info{ID: contents.ID, State: contents.State, Duration: span(contents.Seconds), Missing: recording.WindowsOf(contents.Missing)}
 	info.Interrupted, info.Unheard, info.Cuts = recording.WindowsOf(contents.Interrupted), contents.Unheard, recording.WindowsOf(contents.Cuts)
-	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters)}
+	index := &recording.Index{Info: info, Captions: notes(contents.Captions), Chapters: notes(contents.Chapters), Languages: contents.Languages}
 	for _, p := range contents.Pieces {
 		index.Pieces = append(index.Pieces, recording.Piece{Name: p.Name, Start: span(p.Start), Duration: span(p.Duration), KeyPiece: p.KeyPiece})
 	}

@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/recording/export"
 	"trunkline/internal/recording/replay"
 	"trunkline/internal/sys/ffmpeg"
+	"trunkline/protocol"
 )
 
 // ExportFolder is in the data directory, and has the file that is being made.
@@ -27,6 +28,10 @@ func (s *Service) getExport(r *http.Request) any {
 	if format != export.WebM && format != export.MP4 {
 		return &Problem{code: http.StatusBadRequest, Message: "the format is webm or mp4"}
 	}
+	language, err := protocol.ParseLanguage(r.URL.Query().Get("language"))
+	if err != nil {
+		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
+	}
 	index, err := s.indexOf(r.Context(), meeting, id)
 	if err != nil {
 		return problemOf(err)
@@ -35,7 +40,7 @@ func (s *Service) getExport(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	job := &export.Job{Index: index, Format: format, Cores: 1, Piece: func(ctx context.Context, name string) ([]byte, error) {
+	job := &export.Job{Index: index, Format: format, Language: language, Cores: 1, Piece: func(ctx context.Context, name string) ([]byte, error) {
 		if replay.FreeBytes(self.DataDir) < replay.DiskReserve+2*index.Bytes {
 			return nil, errNoRoom
 		}
@@ -89,6 +94,8 @@ func (s *Service) export(ctx context.Context, job *export.Job, partial bool, fol
 		return nil, &Problem{code: http.StatusConflict, Message: err.Error() + ": ask with partial=true for the rest"}
 	case errors.Is(err, ffmpeg.ErrMissing):
 		return nil, &Problem{code: http.StatusNotImplemented, Message: "on " + s.Name + ", " + err.Error()}
+	case errors.Is(err, export.ErrNoLanguage):
+		return nil, &Problem{code: http.StatusBadRequest, Message: err.Error()}
 	case errors.Is(err, export.ErrEmpty):
 		return nil, &Problem{code: http.StatusConflict, Message: err.Error()}
 	case err != nil:

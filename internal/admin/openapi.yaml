@@ -503,6 +503,7 @@ paths:
       summary: A recording as one file, which the relay makes first. 501 says that it lacks ffmpeg
       parameters:
         - {name: format, in: query, schema: {type: string, enum: [webm, mp4], default: webm}}
+        - {name: language, in: query, description: "One of the recording's languages, whose interpreters are then heard over the quietened floor", schema: {type: string}}
         - {name: partial, in: query, description: "Export a recording that lacks something, which is otherwise refused with 409", schema: {type: boolean}}
       responses:
         "200":
@@ -728,6 +729,7 @@ components:
         message: {type: string, maxLength: 500, description: Shown while the audience waits}
         logo: {type: string, maxLength: 1000, description: A picture's URL}
         slide: {type: string, maxLength: 1000, description: The URL of a picture that is shown while the audience waits}
+        language: {type: string, maxLength: 35, description: "A tag such as en, for the captions and the page of those whose browsers ask for none that there is"}
         open: {type: boolean, description: The meeting begins live. Otherwise it begins backstage}
         record: {type: boolean, description: Going live starts a recording}
         publish: {type: boolean, description: Each recording begins as published}
@@ -808,6 +810,7 @@ components:
               key_piece: {type: integer, description: The place in this list from which to decode it}
               face_piece: {type: integer, description: The same for its faces}
         captions: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        languages: {type: array, items: {type: string}, description: Those that have been interpreted into}
         chapters: {type: array, items: {$ref: "#/components/schemas/Note"}}
         scenes:
           type: array
@@ -1158,6 +1161,7 @@ components:
         name: {type: string}
         home: {type: string, description: The relay that its sender is on}
         layers: {type: array, items: {$ref: "#/components/schemas/Layer"}}
+        language: {type: string, description: An interpreter's}
         has_floor: {type: boolean}
         backstage: {type: boolean, description: Only hosts and speakers get it}
         lost: {type: boolean, description: Its sender is gone and may yet resume}

@@ -42,6 +42,7 @@ type Contents struct {
 	Chapters  []Note                 `json:"chapters"`
 	Scenes    []recording.TimedShots `json:"scenes"`
 	Blackouts []recording.Blackout   `json:"blackouts,omitempty"`
+	Languages []string               `json:"languages,omitempty"`
 }
 
 // Piece is a recording.Piece.
@@ -126,7 +127,7 @@ func (s *Service) getContents(r *http.Request) any {
 	if err != nil {
 		return problemOf(err)
 	}
-	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters), index.Scenes(), index.Blackouts}
+	contents := &Contents{s.listingOf(index.Info), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters), index.Scenes(), index.Blackouts, index.Languages}
 	contents.Cuts = index.Placed(index.Cuts.Gaps())
 	contents.Missing, contents.Interrupted = index.Placed(contents.Missing), index.Placed(contents.Interrupted)
 	for _, p := range index.Pieces {

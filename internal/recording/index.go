@@ -64,6 +64,8 @@ type Index struct {
 	Pieces   []Piece
 	Captions []Note
 	Chapters []Note
+	// Languages are those of its interpreters, in the order of their tags.
+	Languages []string
 	// Framings are none if the stage is all, throughout.
 	Framings []Framing
 	// Blackouts follow cuts.
@@ -167,9 +169,9 @@ func (m Manifest) edits(stage []*gop, faces map[protocol.SourceID][]*gop, muted 
 	for i, s := range m {
 		for j, r := range s.Runs {
 			switch from, limit := muted.resumption(s.Window, &r), muted.limit(s.Window, &r); {
-			case r.Track == Voice && from > 0:
+			case r.Track.IsSound() && from > 0:
 				edits[i].shown = append(edits[i].shown, shownRun{j, limit}, shownRun{j, from})
-			case r.Track == Voice && limit < PieceSpan:
+			case r.Track.IsSound() && limit < PieceSpan:
 				edits[i].shown = append(edits[i].shown, shownRun{j, limit})
 			case retracted(&r):
 				edits[i].shown = append(edits[i].shown, shownRun{run: j})
@@ -185,6 +187,10 @@ func (x *Index) addNotes(piece Piece, s Summary, stage []*gop, muted Mutes, retr
 		switch {
 		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)) || retracted(&r):
 		case r.Track == Caption && x.Cuts.Quoted().Has(s.Window):
+		case r.Track == Interpretation:
+			if i, known := slices.BinarySearch(x.Languages, r.Language); !known {
+				x.Languages = slices.Insert(x.Languages, i, r.Language)
+			}
 		case r.Track == Caption:
 			x.Captions = append(x.Captions, note)
 		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):
@@ -279,7 +285,7 @@ func (e *Edit) Apply(stored []byte) ([]byte, error) {
 			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last
 		})
 		early := i >= 0 && i+1 < len(e.shown) && e.shown[i+1].run == e.shown[i].run && s.At < e.shown[i+1].until
-		return early || s.isMedia() && s.Data == nil || s.At >= e.end || s.Track >= Sender && s.Track != Face || i < 0 && s.Track.IsPicture() || i >= 0 && s.At >= e.shown[i].until
+		return early || s.isMedia() && s.Data == nil || s.At >= e.end || s.Track >= Sender && !s.Track.IsPicture() && !s.Track.IsSound() || i < 0 && s.Track.IsPicture() || i >= 0 && s.At >= e.shown[i].until
 	})
 	whole := len(played) == len(samples)
 	for _, s := range e.shown {

@@ -34,7 +34,7 @@ func (m Manifest) runsNear(window int, stream Stream) (runs []Run) {
 	i, _ := m.search(window - mergeReach)
 	for ; i < len(m) && m[i].Window <= window+mergeReach; i++ {
 		for _, r := range m[i].Runs {
-			if r.Source == stream.Source && (r.is(stream) || r.Track == Voice && stream.Track == Voice) {
+			if r.Source == stream.Source && (r.is(stream) || r.Track.IsSound() && stream.Track.IsSound()) {
 				r.From, r.To = r.From+StartOf(m[i].Window), r.To+StartOf(m[i].Window)
 				runs = append(runs, r)
 			}
@@ -142,7 +142,7 @@ func fit(s Sample, at time.Duration, before, after []Run) time.Duration {
 		return at
 	}
 	last := before[len(before)-1]
-	if s.Track == Voice && len(after) > 0 && after[0].Stream == last.Stream && after[0].From-last.To <= shortHole {
+	if s.Track.IsSound() && len(after) > 0 && after[0].Stream == last.Stream && after[0].From-last.To <= shortHole {
 		return last.To + (after[0].From-last.To)*time.Duration(s.Seq-last.Last)/time.Duration(after[0].First-last.Last)
 	}
 	return max(at, last.To)

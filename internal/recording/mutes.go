@@ -194,7 +194,7 @@ func (m Manifest) sends(source protocol.SourceID, from, to time.Duration) bool {
 	return false
 }
 
-func (s Stream) isMedia() bool { return (s.Track == Voice || s.Track.IsPicture()) && !s.Blank() }
+func (s Stream) isMedia() bool { return (s.Track.IsSound() || s.Track.IsPicture()) && !s.Blank() }
 
 func (r *Run) touches(window int, span [2]time.Duration) bool {
 	return StartOf(window)+r.From < span[1] && span[0] <= StartOf(window)+r.To

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -68,8 +69,8 @@ func (r *Relay) admitViewer(ctx context.Context, signed string) (replay.Viewer, 
 			r.visitLog.Load().Watched(claims.Meeting, visitlog.Note{Participant: claims.Subject, Name: claims.Name, Address: access.AddressIn(claims.Traits), Recording: info.Started})
 		}
 	}
-	if event := r.moderation.Standing(claims).Event; event != nil && event.Title != "" {
-		viewer.Title = event.Title
+	if event := r.moderation.Standing(claims).Event; event != nil {
+		viewer.Title, viewer.Language = cmp.Or(event.Title, viewer.Title), event.Language
 	}
 	if claims.Role == protocol.Host {
 		viewer.Host = recordingsHost{r, claims}

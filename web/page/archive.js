@@ -1,13 +1,14 @@
 // A meeting's recordings, from whichever relay answers.
 
 import { relaysByHTTP } from "./entry.js";
+import { remember } from "./memory.js";
 
 /**
  * Times are in seconds.
  * @typedef {{from_s: number, to_s?: number, at_s?: number}} Gap It counts from when the recording began, and `at_s` is its place on the player's clock.
  * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody", version?: number}} Summary Only a host is told `audience`, and its `version`.
  * @typedef {{at: number, text: string, language?: string, seen?: number}} Note `seen` is when a chapter's speaker comes on the stage, if that is later.
- * @typedef {Summary & {span: number, tags: number[], windows?: number[], blackouts?: {resumes_s: number, duration_s: number, keyframe_s: number}[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], captions: Note[], chapters: Note[]}} Contents
+ * @typedef {Summary & {span: number, tags: number[], windows?: number[], blackouts?: {resumes_s: number, duration_s: number, keyframe_s: number}[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], languages?: string[], captions: Note[], chapters: Note[]}} Contents
  * @typedef {{at: number, size: number, source?: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
  * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[], faces?: Frame[]}} Segment `frames` are the stage's.
  */
@@ -54,6 +55,7 @@ export class Archive {
   async list() {
     const reply = await new Response(await this.#ask("")).json();
     this.#regions = reply.relays ?? [];
+    if (reply.language) remember({ eventLanguage: reply.language }); // which a meeting that has ended gives nowhere else
     return reply;
   }
 
@@ -93,10 +95,11 @@ export class Archive {
    * @param {number} place
    * @param {AbortSignal} signal
    * @param {boolean} withFaces One that only leads up to the stage's picture needs none.
+   * @param {string} language Of its interpreter, or empty.
    * @returns {Promise<Segment>}
    */
-  async segment({ id, tags }, place, signal, withFaces) {
-    const bytes = await this.#ask(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}${withFaces ? "" : "&no_faces"}`, { signal });
+  async segment({ id, tags }, place, signal, withFaces, language) {
+    const bytes = await this.#ask(`/${encodeURIComponent(id)}/${place}?tag=${tags[place]}${withFaces ? "" : "&no_faces"}${language && `&language=${encodeURIComponent(language)}`}`, { signal });
     let offset = 4;
     const take = (/** @type {number} */ size) => new Uint8Array(bytes, (offset += size) - size, size);
     const { head, sound, frames, faces = [] } = JSON.parse(new TextDecoder().decode(take(new DataView(bytes).getUint32(0))));

@@ -16,9 +16,9 @@ const staleAfter = 30_000;
 const changedAfter = 30_000;
 const sizes = { [t("Small")]: 0.8, [t("Medium")]: 1, [t("Large")]: 1.4, [t("Very large")]: 1.9 };
 
-/** The language that the person has chosen, or else that their browser likes best. @param {string[]} all */
+/** The language that the person has chosen, or else that their browser likes best, or else the host's default. @param {string[]} all */
 export function favourite(all) {
-  return bestOf(all, [memory.captions.language, ...wishes, ...all]) ?? "";
+  return bestOf(all, [memory.captions.language, ...wishes(), ...all]) ?? "";
 }
 
 /** The captions over the pictures, their button, and their part of the settings. */
@@ -68,6 +68,11 @@ export class Captions {
   draw() {
     const { on, size } = memory.captions;
     for (const item of this.#meeting.activity.items("caption")) this.#learn(item);
+    const eventLanguage = this.#meeting.event?.language ?? "";
+    if (eventLanguage !== memory.eventLanguage) {
+      remember({ eventLanguage });
+      this.#chooseAnew();
+    }
     this.#button.hidden = this.#settings.hidden = this.#languages.size === 0;
     dress(this.#button, "captions", on ? t("Hide captions") : t("Show captions"), on ? "on" : "");
     this.#lines.hidden = !on;
@@ -89,7 +94,13 @@ export class Captions {
     this.#languages.set(language, { since: Math.min(known?.since ?? at, at), last: caption });
     if (known) return;
     this.#language.add(languageOption(language));
-    this.#language.value = favourite([...this.#languages.keys()]);
+    this.#chooseAnew();
+  }
+
+  #chooseAnew() {
+    const best = favourite([...this.#languages.keys()]);
+    if (!sameLanguage(best, this.#language.value)) this.#lines.replaceChildren();
+    this.#language.value = best;
   }
 }
 

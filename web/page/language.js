@@ -21,10 +21,11 @@ export function bestOf(offered, wishes) {
   return wishes.map(suited).find(Boolean);
 }
 
-/** What the person reads, best first. */
-export const wishes = [memory.language, ...(globalThis.document ? navigator.languages : [])];
+/** What the person reads, best first, and then the defaults. */
+export const wishes = () => [memory.language, ...(globalThis.document ? navigator.languages : []), memory.eventLanguage, "en"];
 
-export const language = bestOf(pageLanguages, wishes) ?? "en";
+/** As the page was loaded. */
+export const language = bestOf(pageLanguages, wishes()) ?? "en";
 
 /** For dates. The browser's own, unless the person has chosen. */
 export const locale = memory.language || undefined;

@@ -13,6 +13,7 @@ import { memory, remember } from "./memory.js";
 import { offerRecordings } from "./replay.js";
 import { linkedMeeting, signIn } from "./signin.js";
 import { bannedOf, banWords } from "./standing.js";
+import { followEvent } from "./translate.js";
 import { bars, failureWords, forbiddenWords, isRemoval } from "./words.js";
 
 /** @import { Claims, EventDetails, Kind } from "../src/index.js" */
@@ -134,6 +135,7 @@ export class Lobby {
     const ask = (later = true) => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error, later)));
     const first = await ask(false);
     if (!waits()) return;
+    if (first) followEvent(first.event?.language);
     this.#describe(claims, first ?? { role: claims.role, muted: [], relays: [] }); // a relay that cannot tell leaves it to the join, which tries others too
     this.#start();
     for (await sleep(askEvery); waits(); await sleep(askEvery)) {
@@ -226,7 +228,7 @@ export class Lobby {
   #allow(note, allowed) {
     setText(byId("lobby-note"), note);
     byId("preview").hidden = !allowed("camera") && !allowed("microphone");
-    byId("lobby-camera").hidden = !allowed("camera") && Boolean(this.#claims()?.language);
+    byId("lobby-camera").hidden = !allowed("camera") && Boolean((this.#demo?.rooms[this.#rooms.selectedIndex] ?? this.#claims())?.language);
     this.#devices.allowed = allowed;
   }
 

@@ -24,6 +24,7 @@
  * @property {boolean} microphone
  * @property {{camera: string, microphone: string, output: string}} chosen Device ids.
  * @property {string} language Of the page, if they have chosen one.
+ * @property {string} eventLanguage The host's default, as last told.
  * @property {string} heard The language of the interpreter whom they have chosen.
  * @property {boolean} shortcuts
  * @property {number} volume
@@ -41,7 +42,7 @@ const outside = { inside: null, former: null, raisedAs: "", pin: { key: "" }, wr
 /** @type {Readonly<Memory>} */
 export const memory = {
   token: "", signingIn: null, name: "", room: "", ...outside, stagedWith: "", camera: true, microphone: true, shortcuts: true, volume: 1, even: false, relays: [],
-  anonymous: false, checking: false, organiser: "", organised: "", language: "", heard: "",
+  anonymous: false, checking: false, organiser: "", organised: "", language: "", eventLanguage: "", heard: "",
   chosen: { camera: "", microphone: "", output: "" },
   captions: { on: false, language: "", size: 1, written: "" },
   ...recall(),

@@ -42,6 +42,7 @@ export class Player {
   #refreshedAt = performance.now();
   #refreshes = 0;
   #outdated = false;
+  #language;
   /** Whether no relay answered when they were last asked. */
   cutOff = false;
   /** Why it cannot go on. @type {Error | undefined} */
@@ -52,8 +53,10 @@ export class Player {
    * @param {Contents} contents
    * @param {{sound: HTMLAudioElement, canvas: HTMLCanvasElement, frame: HTMLElement}} outlets
    * @param {AbortSignal} signal Closes it.
+   * @param {string} language As for `setLanguage`.
    */
-  constructor(archive, contents, { sound, canvas, frame }, signal) {
+  constructor(archive, contents, { sound, canvas, frame }, signal, language) {
+    this.#language = language;
     this.#archive = archive;
     this.contents = contents;
     this.#sound = sound;
@@ -101,6 +104,17 @@ export class Player {
   seek(time) {
     this.#stop();
     this.#sound.currentTime = Math.max(0, Math.min(time, this.contents.duration - 0.1)); // Firefox never ends a seek to the very end
+  }
+
+  /** Goes on from the same place with an interpreter, or with none. Relays mix the sound. @param {string} language */
+  setLanguage(language) {
+    const { currentTime, paused } = this.#sound;
+    this.#language = language;
+    this.#stop();
+    this.#drop(() => true);
+    this.#load();
+    this.#sound.currentTime = currentTime;
+    if (!paused) this.#sound.play().catch(() => {}); // the button shows a refusal
   }
 
   #stop() {
@@ -173,7 +187,7 @@ export class Player {
   async #fetch(place, withFaces) {
     const fetching = new AbortController();
     this.#fetches.set(place, fetching);
-    const segment = await this.#archive.segment(this.contents, place, fetching.signal, withFaces).catch((error) => (fetching.signal.aborted ? undefined : this.#suffer(error)));
+    const segment = await this.#archive.segment(this.contents, place, fetching.signal, withFaces, this.#language).catch((error) => (fetching.signal.aborted ? undefined : this.#suffer(error)));
     if (fetching.signal.aborted) return;
     this.#fetches.delete(place);
     if (segment) this.#segments.set(place, segment);

@@ -27,6 +27,7 @@ const canvas = byId("replay-picture", HTMLCanvasElement);
 const position = byId("replay-position", HTMLInputElement);
 const volume = byId("replay-volume", HTMLInputElement);
 const speed = byId("replay-speed", HTMLSelectElement);
+const heard = byId("replay-heard", HTMLSelectElement);
 const language = byId("replay-language", HTMLSelectElement);
 
 /** Such as 4:07 or 1:04:07. @param {number} seconds */
@@ -131,7 +132,7 @@ export async function watch(archive, title, recording, extend) {
       void archive.approach();
       const contents = await archive.contents(recording.id);
       if (!closing.signal.aborted) {
-        const player = new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal);
+        const player = new Player(archive, contents, { sound, canvas, frame: byId("replay-shots") }, closing.signal, memory.heard);
         new Controls(player, closing.signal, refuse);
         extend?.(player, closing.signal);
       }
@@ -148,7 +149,7 @@ const nameTheWayOut = () => setText(byId("replay-close"), byId("room").hidden ? 
 /** Empties the player. @param {string} note */
 function showOnly(note) {
   for (const id of ["replay-controls", "replay-chapters"]) byId(id).hidden = true;
-  for (const id of ["replay-chapters", "replay-captions", "replay-language", "replay-missing"]) byId(id).replaceChildren();
+  for (const id of ["replay-chapters", "replay-captions", "replay-heard", "replay-language", "replay-missing"]) byId(id).replaceChildren();
   canvas.getContext("2d")?.reset();
   delete canvas.dataset.at;
   setText(byId("replay-note"), note);
@@ -197,6 +198,10 @@ class Controls {
     sound.volume = volume.valueAsNumber = memory.volume;
     speed.onchange = hasten(0);
     hasten(0)();
+    heard.onchange = () => {
+      if (byId("room").hidden) remember({ heard: heard.value }); // else that is the meeting's choice
+      player.setLanguage(heard.value);
+    };
     language.onchange = () => remember({ captions: { ...memory.captions, language: language.value } });
 
     /** @type {Record<string, () => unknown>} */
@@ -258,7 +263,7 @@ class Controls {
   }
 
   /** Leaves the buttons that are still right, since one may have the focus. @param {Contents} contents */
-  #list({ chapters, captions, missing, interrupted }) {
+  #list({ chapters, captions, missing, interrupted, languages = [] }) {
     const gaps = [gapWords((spans) => t("Part of this recording is missing {spans}.", { spans }), missing), gapWords((spans) => t("The recording was interrupted {spans}.", { spans }), interrupted)];
     setText(byId("replay-missing"), gaps.join(" ").trim());
     const list = byId("replay-chapters");
@@ -271,6 +276,9 @@ class Controls {
     while (list.children.length > chapters.length) list.lastElementChild?.remove();
     const tags = [...new Set(captions.map((note) => note.language ?? ""))];
     if (tags.length !== language.length) language.replaceChildren(...tags.map((tag) => languageOption(tag, tag === favourite(tags))));
+    const chosen = heard.length > 0 ? heard.value : memory.heard;
+    if (heard.length !== languages.length + 1) heard.replaceChildren(new Option(t("Original sound"), ""), ...languages.map((tag) => languageOption(tag, tag === chosen)));
+    heard.hidden = languages.length === 0;
     byId("replay-caption").hidden = !tags.length;
     byId("replay-list").hidden = !chapters.length;
     byId("replay-fill").hidden = !document.fullscreenEnabled;

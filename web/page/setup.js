@@ -4,7 +4,7 @@ import { undecidedWords } from "./words.js";
 
 /** @import { EventDetails, Meeting } from "../src/index.js" */
 
-const texts = /** @type {const} */ (["title", "message", "logo", "slide"]);
+const texts = /** @type {const} */ (["title", "message", "logo", "slide", "language"]);
 
 const field = (/** @type {string} */ name) => byId(`event-${name}`, HTMLInputElement);
 

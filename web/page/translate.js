@@ -2,7 +2,7 @@
 
 import { catalogue } from "./catalogue.js";
 import { element } from "./dom.js";
-import { language, nameOf, pageLanguages, t } from "./language.js";
+import { bestOf, language, nameOf, pageLanguages, t, wishes } from "./language.js";
 import { remember } from "./memory.js";
 
 /** @import { Words } from "./language.js" */
@@ -25,6 +25,11 @@ export function translatePage() {
     place.append(element("label", {}, t("Language of this page"), select));
     if (language !== "en") place.append(element("p", { className: "faint" }, t("Translated by a language model, so it may have mistakes.")));
   }
+}
+
+/** Takes the host's default, and loads the page anew if that is to be its language. @param {string} [eventLanguage] */
+export function followEvent(eventLanguage = "") {
+  if (remember({ eventLanguage }) && bestOf(pageLanguages, wishes()) !== language) location.reload();
 }
 
 /** @param {string} tag */

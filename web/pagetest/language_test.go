@@ -1,7 +1,10 @@
 package pagetest
 
 import (
+	"fmt"
+	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -46,4 +49,40 @@ func TestThePageIsInTheLanguageOfItsReader(t *testing.T) {
 	p.stageMoves("佐藤")
 	p.press("Sair da reunião")
 	p.Await("says('Você saiu da reunião')")
+}
+
+func TestCaptionsAreTranslatedThroughACrashAndFollowTheBrowserAndThenTheHost(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
+	c.setUp("--open", "--language", "pt-BR")
+	for language, script := range map[string]string{"ja": "s/Good morning/おはようございます/", "pt-BR": "s/Good morning/Bom dia/"} {
+		translator := exec.CommandContext(t.Context(), rig.Must(rig.Build())(t), "caption", "--url", c.URL("east-2"), "--token", c.Token(language, token.Captioner),
+			"--from", "en", "--language", language, "--", "sed", "-u", script)
+		rig.Must(0, translator.Start())(t)
+		t.Cleanup(func() { _ = translator.Wait() })
+	}
+	ada := open.page(c.invitation("Ada", token.Host, "east-1")).enter()
+	mei := open.reading("ja-JP", c.invitation("Mei", token.Audience, "east-2")).enterBy("参加", "混雑")
+	jan := open.reading("de-DE", c.invitation("Jan", token.Audience, "east-3")).enterBy("Entrar", "ocupados")
+	// The translators may not have joined yet, and they leave out what came before.
+	greet := func(whom string) {
+		t.Helper()
+		for p, want := range map[*tab]string{mei: "おはようございます ", jan: "Bom dia "} {
+			shown := fmt.Sprintf("(visible('#captions:not(.on)')[0]?.click(), visible('#caption-lines p').at(-1)?.textContent === %q)", want+whom)
+			for deadline := time.Now().Add(rig.Patience); !rig.Eval[bool](p.Tab, shown); time.Sleep(time.Second) {
+				if time.Now().After(deadline) {
+					t.Fatalf("never %s%s, but %s", want, whom, rig.Eval[string](p.Tab, "document.body.innerText"))
+				}
+				ada.Do(pageMeeting+".activity.post({kind: 'caption', language: 'en', text: %s}).catch(() => {})", "Good morning "+whom)
+			}
+		}
+	}
+	greet("Ada")
+	c.Process("east-2").Kill()
+	greet("Bo")
+	mei.Expect(false, "says('Bom dia') || says('Good morning')")
+	mei.Screenshot("captions-ja")
+	jan.onAPhone()
+	jan.Await(fitsItsWidth)
+	jan.Screenshot("captions-default")
 }

@@ -20,6 +20,7 @@
  * @property {string} [message] For while the audience waits.
  * @property {string} [logo] A picture's URL.
  * @property {string} [slide] Another, for while the audience waits.
+ * @property {string} [language] That of the captions and the page, for somebody whose browser asks for none that there is.
  * @property {boolean} [open] The meeting begins live, and not backstage.
  * @property {boolean} [record] Going live starts a recording.
  * @property {boolean} [publish] Each recording begins as published. Otherwise it is for hosts alone once its meeting has ended.

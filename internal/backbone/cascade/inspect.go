@@ -50,7 +50,7 @@ func (n *Node) Presences() (presences []inspect.Presence) {
 		for _, e := range m.entries.All() {
 			if e.source != nil && e.state != ended && e.home == n.Mesh.Self() {
 				presence.Sources = append(presence.Sources, inspect.Source{
-					ID: e.ID, Incarnation: e.Incarnation, Kind: e.Kind.Name(), Participant: e.Participant, Name: e.Name,
+					ID: e.ID, Incarnation: e.Incarnation, Kind: e.Kind.Name(), Participant: e.Participant, Name: e.Name, Language: e.Voice.Language,
 					Home: e.home.Name, Layers: inspect.Layers(e.source.sending()), IsActiveSpeaker: m.activeSpeaker == e.ID, Lost: e.state == lost, Since: e.Since,
 				})
 			}

@@ -131,6 +131,8 @@ type Source struct {
 	Lost bool `json:"lost"`
 	// Since is when it began to be sent, in Unix milliseconds.
 	Since uint64 `json:"since,omitempty"`
+	// Language is an interpreter's.
+	Language string `json:"language,omitempty"`
 	// Backstage says that only hosts and speakers get it.
 	Backstage bool `json:"backstage,omitempty"`
 }

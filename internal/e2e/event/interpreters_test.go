@@ -17,6 +17,7 @@ import (
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/office/driver"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 
@@ -173,9 +174,24 @@ func TestAnInterpreterRehearsesAndIsOnAirInEveryScene(t *testing.T) {
 		w.hears(map[*listener]string{tokyo: "", kenji: "ada crew", host: "ada crew kenji"})
 		w.api("east-1", "DELETE /backstage", "", http.StatusNoContent)
 		w.hears(map[*listener]string{tokyo: "ada kenji", kenji: "ada", host: "ada crew kenji"})
+		w.ok(tokyo.SetLanguage(""))
+		w.hears(map[*listener]string{tokyo: "ada"})
+		w.ok(tokyo.SetLanguage("ja"))
 		box.Serves(1)
 		w.api("east-1", "PUT /backstage", "", http.StatusNoContent)
 		w.hears(map[*listener]string{tokyo: "", kenji: "ada crew"})
+	})
+}
+
+func TestAWHEPPlayerChoosesALanguageInItsAddress(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.interpret("east-2", "kenji", "ja")
+		shape := rtc.Shape{VideoSlots: 1, AudioSlots: 1}
+		plain, tokyo := w.playWith("west-1", token.Audience, shape, ""), w.playWith("west-1", token.Audience, shape, "?language=ja")
+		time.Sleep(5 * time.Second)
+		if plain.Load() > 0 || tokyo.Load() < 100 {
+			t.Errorf("the floor has %d packets, and the language %d", plain.Load(), tokyo.Load())
+		}
 	})
 }
 
@@ -184,6 +200,9 @@ func TestWhatIsNoLanguageIsRefused(t *testing.T) {
 		_, err := relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-1")}, Token: w.InterpretersToken("kenji", "ja"), Tracks: []client.Track{{}}})
 		if !strings.Contains(fmt.Sprint(err), "only a microphone") {
 			t.Error("an interpreter's camera gets", err)
+		}
+		if reply := w.api("east-1", "PUT /event", `{"language": "Japanese"}`, http.StatusBadRequest); !strings.Contains(reply, "such as ja") {
+			t.Error("an event gets", reply)
 		}
 		s := w.Attend("east-1", protocol.Message{Type: protocol.Join, Token: w.Token("bo", token.Audience)})
 		for _, tag := range []string{"Japanese", "jp", "und", "x-ours", "ja-u-ca-japanese", "ja ", strings.Repeat("ja-", 500)} {

@@ -198,9 +198,13 @@ func (w *world) gotNoRehearsal(people ...*person) {
 
 // play starts a WHEP player, and counts its RTP packets.
 func (w *world) play(relay string, role token.Role) *atomic.Int64 {
+	return w.playWith(relay, role, rtc.Shape{VideoSlots: 1}, "")
+}
+
+func (w *world) playWith(relay string, role token.Role, shape rtc.Shape, query string) *atomic.Int64 {
 	identity := must(rtc.NewIdentity())
-	offer := must(rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1}))
-	request := must(http.NewRequestWithContext(w.t.Context(), http.MethodPost, w.HTTP(relay)+"/whep/"+relaytest.Meeting, strings.NewReader(offer.SDP)))
+	offer := must(rtc.NewOffer(identity, shape))
+	request := must(http.NewRequestWithContext(w.t.Context(), http.MethodPost, w.HTTP(relay)+"/whep/"+relaytest.Meeting+query, strings.NewReader(offer.SDP)))
 	request.Header = http.Header{"Content-Type": {"application/sdp"}, "Authorization": {"Bearer " + w.Token("player", role)}}
 	_, answer, err := relaytest.Call(request)
 	w.ok(err)

@@ -21,6 +21,8 @@ const (
 	// two seconds, and they would spoil its audit.
 	GuestMeeting = "Demo meeting"
 	crowdMeeting = "all-hands"
+	// captionRoom's tickets also suit trunkline caption.
+	captionRoom = "caption"
 
 	ticketLife   = 12 * time.Hour
 	maxFormBytes = 4 << 10
@@ -32,6 +34,7 @@ var rooms = []web.Room{
 	{Name: "host", Meeting: eventMeeting, Title: "A town hall, as its host backstage"},
 	{Name: "attend", Meeting: eventMeeting, Title: "The town hall, in its audience", WatchOnly: true},
 	{Name: "interpret", Meeting: eventMeeting, Title: "The town hall, as its Japanese interpreter", Language: "ja"},
+	{Name: captionRoom, Meeting: eventMeeting, Title: "The town hall, as its captioner", WatchOnly: true},
 }
 
 // Open starts serving the meeting page and the console. Call it once.
@@ -70,7 +73,9 @@ func (b *boxOffice) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Meeting: cmp.Or(rooms[room].Meeting, rooms[room].Name), Subject: fmt.Sprint("guest-", number), Role: token.Host, Expires: time.Now().Add(ticketLife),
 		Name: cmp.Or(strings.TrimSpace(r.PostFormValue("name")), fmt.Sprint("Guest ", number)),
 	}
-	if rooms[room].WatchOnly {
+	if rooms[room].Name == captionRoom {
+		claims.Role = token.Captioner
+	} else if rooms[room].WatchOnly {
 		claims.Role = token.Audience
 	} else if language := rooms[room].Language; language != "" {
 		claims.Role, claims.Language = token.Interpreter, language

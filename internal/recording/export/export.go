@@ -41,11 +41,16 @@ const (
 // ErrEmpty is the error for a recording with no piece.
 var ErrEmpty = errors.New("nothing has been recorded yet")
 
+// ErrNoLanguage is the error for a Job's Language that nobody has spoken.
+var ErrNoLanguage = errors.New("the recording has no interpreter for")
+
 // Job is one export.
 type Job struct {
 	Index  *recording.Index
 	Piece  func(ctx context.Context, name string) ([]byte, error)
 	Format Format
+	// Language has been parsed. Unless it is empty, the sound has its interpreters.
+	Language string
 	// Cores is how many it may keep busy.
 	Cores int
 	// Progress, if set, is told how far it has got.
@@ -56,6 +61,9 @@ type Job struct {
 func (j Job) Write(ctx context.Context, path string) error {
 	if len(j.Index.Pieces) == 0 {
 		return ErrEmpty
+	}
+	if j.Language != "" && !slices.Contains(j.Index.Languages, j.Language) {
+		return fmt.Errorf("%w %s: it has %s", ErrNoLanguage, j.Language, cmp.Or(strings.Join(j.Index.Languages, ", "), "none"))
 	}
 	program, err := ffmpeg.Find()
 	hasPanel := slices.ContainsFunc(j.Index.Framings, func(f recording.Framing) bool { return len(f.Shots) > 0 && !f.Shots[0].Main() })
@@ -154,7 +162,7 @@ func (j Job) pieces(ctx context.Context, fail context.CancelCauseFunc) iter.Seq[
 	}
 	var names cards
 	return inParallel(ctx, fail, j.Cores, chained, func(p piece) (_ piece, err error) {
-		p.sound = mix.Track(p.before, p.samples)
+		p.sound = mix.Track(p.before, p.samples, j.Language)
 		p.samples, err = names.draw(ctx, p.samples)
 		return p, err
 	})

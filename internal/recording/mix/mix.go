@@ -3,6 +3,7 @@
 // The track has a packet for every 20 ms, silence included, because players count samples and do not follow their dates.
 // Where voices take turns, it has the senders' own packets. Only a piece in which they overlap is decoded, added up and
 // encoded again. The result depends only on that piece and the one before, so any relay can make any part.
+// A track in a language has its interpreters too, and quietens the rest while they speak.
 package mix
 
 import (
@@ -17,6 +18,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/recording"
 	"trunkline/internal/webrtc/codec"
+	"trunkline/internal/webrtc/ducking"
 )
 
 const (
@@ -26,9 +28,12 @@ const (
 	runUp = 8
 	// A voice that stays below inaudible for a whole piece is left out.
 	inaudible media.Level = 70
+	// An interpreter speaks in a packet that is louder than this.
+	speech media.Level = 40
 
 	rate          = 48000
 	packetSamples = rate / int(time.Second/packetSpan)
+	pieceSamples  = packets * packetSamples
 	mostSamples   = 6 * packetSamples // RFC 6716, section 3.2.5
 	mostBytes     = 1275
 	bitsAChannel  = 64000
@@ -41,28 +46,31 @@ type packet struct {
 	voice         recording.Stream
 	start, length int
 	data          []byte
+	level         media.Level
 }
 
 // audible moves each packet back to a multiple of its length, so that a voice lies alike in pieces that are mixed and in others.
-func audible(samples []recording.Sample) (found []packet) {
+func audible(samples []recording.Sample, language string) (found []packet) {
 	heard := map[recording.Stream]bool{}
 	for _, s := range samples {
 		length := int(toc.PacketDuration2(s.Data))
-		if s.Track != recording.Voice || codec.IsSilentOpus(s.Data) || length == 0 {
+		if !s.Track.IsSound() || s.Track == recording.Interpretation && s.Language != language || codec.IsSilentOpus(s.Data) || length == 0 {
 			continue
 		}
 		start := int(s.At * rate / time.Second)
-		found = append(found, packet{s.Stream, start - start%min(length, packetSamples), length, s.Data})
+		found = append(found, packet{s.Stream, start - start%min(length, packetSamples), length, s.Data, s.Level})
 		heard[s.Stream] = heard[s.Stream] || s.Level < inaudible
 	}
-	return slices.DeleteFunc(found, func(p packet) bool { return !heard[p.voice] || p.start >= packets*packetSamples })
+	return slices.DeleteFunc(found, func(p packet) bool { return !heard[p.voice] || p.start >= pieceSamples })
 }
 
-// Copy gives a piece's track if that needs no mixing.
-func Copy(samples []recording.Sample) (track [][]byte, ok bool) {
+// Copy gives a piece's track in no language, if that needs no mixing.
+func Copy(samples []recording.Sample) (track [][]byte, ok bool) { return inTurns(audible(samples, "")) }
+
+func inTurns(all []packet) (track [][]byte, ok bool) {
 	track = slices.Repeat([][]byte{silence}, packets)
 	var taken [packets]bool
-	for _, p := range audible(samples) {
+	for _, p := range all {
 		slot := p.start / packetSamples
 		if p.length != packetSamples || taken[slot] {
 			return nil, false
@@ -72,16 +80,18 @@ func Copy(samples []recording.Sample) (track [][]byte, ok bool) {
 	return track, true
 }
 
-// Track gives a piece's track. before is the piece before it, or nil.
-func Track(before, samples []recording.Sample) [][]byte {
-	if track, ok := Copy(samples); ok {
+// Track gives a piece's track. before is the piece before it, or nil. The language may be empty.
+func Track(before, samples []recording.Sample, language string) [][]byte {
+	both := [][]packet{audible(before, language), audible(samples, language)}
+	gains := floorGains(both)
+	if track, ok := inTurns(both[1]); ok && (gains == nil || !slices.ContainsFunc(both[1], packet.isFloor)) {
 		return track
 	}
 	const shift, stereoFlag = runUp * packetSamples, 0x04
 	var all []packet
-	for i, piece := range [][]recording.Sample{before, samples} {
-		for _, p := range audible(piece) {
-			p.start += shift + (i-1)*packets*packetSamples
+	for i, piece := range both {
+		for _, p := range piece {
+			p.start += shift + (i-1)*pieceSamples
 			if p.start >= 0 {
 				all = append(all, p)
 			}
@@ -91,11 +101,38 @@ func Track(before, samples []recording.Sample) [][]byte {
 	if slices.ContainsFunc(all, func(p packet) bool { return p.data[0]&stereoFlag != 0 }) {
 		channels = 2
 	}
-	return encode(add(all, channels), channels)[runUp:]
+	return encode(add(all, gains, channels), channels)[runUp:]
+}
+
+func (p packet) isFloor() bool { return p.voice.Track == recording.Voice }
+
+// floorGains takes two pieces, and gives a gain for each sample from the second's run-up on. It is nil if no interpreter speaks.
+func floorGains(pieces [][]packet) []float32 {
+	var speaks []bool
+	for i, piece := range pieces {
+		for _, p := range piece {
+			if p.isFloor() || p.level >= speech {
+				continue
+			} else if speaks == nil {
+				speaks = make([]bool, 2*pieceSamples+mostSamples)
+			}
+			for at := range p.length {
+				speaks[i*pieceSamples+p.start+at] = true
+			}
+		}
+	}
+	if speaks == nil {
+		return nil
+	}
+	gains, ducker := make([]float32, len(speaks)), ducking.New(rate)
+	for at := range gains {
+		gains[at] = ducker.Next(speaks[at])
+	}
+	return gains[pieceSamples-runUp*packetSamples:]
 }
 
 // add leaves out a packet that cannot be decoded, as if it were lost.
-func add(all []packet, channels int) []float32 {
+func add(all []packet, gains []float32, channels int) []float32 {
 	length := (runUp + packets) * packetSamples * channels
 	sum, decoded := make([]float32, length+mostSamples*channels), make([]float32, mostSamples*channels)
 	decoders := map[recording.Stream]*opus.Decoder{}
@@ -109,6 +146,9 @@ func add(all []packet, channels int) []float32 {
 			continue
 		}
 		for i, sample := range decoded[:count*channels] {
+			if gains != nil && p.isFloor() {
+				sample *= gains[p.start+i/channels]
+			}
 			sum[p.start*channels+i] += sample
 		}
 	}

@@ -46,7 +46,7 @@ func listen(t *testing.T, atSeams float64) {
 		if _, copied := mix.Copy(samples); copied != (place != 2 && place != 3) {
 			t.Errorf("piece %d is copied: %v", place, copied)
 		}
-		track := mix.Track(before, samples)
+		track := mix.Track(before, samples, "")
 		if len(track) != 100 {
 			t.Fatalf("piece %d has %d packets", place, len(track))
 		}
@@ -81,7 +81,7 @@ func TestAnyPacketsGiveAWholeTrack(t *testing.T) {
 			samples = append(samples, recording.Sample{Stream: recording.Stream{Track: recording.Voice}, At: at, Data: data})
 		}
 	}
-	if track := mix.Track(samples, samples); len(track) != 100 {
+	if track := mix.Track(samples, samples, ""); len(track) != 100 {
 		t.Errorf("%d packets", len(track))
 	}
 }
@@ -89,6 +89,6 @@ func TestAnyPacketsGiveAWholeTrack(t *testing.T) {
 func BenchmarkTwoVoices(b *testing.B) {
 	all := pieces(b)
 	for b.Loop() {
-		mix.Track(all[2], all[3])
+		mix.Track(all[2], all[3], "")
 	}
 }

@@ -38,14 +38,15 @@ const (
 	unsettled = 2
 	// seekSlack covers a browser's rounding of its position.
 	seekSlack = 20 * time.Millisecond
-	// Mixed sound is small, and costs far more to make than to keep.
-	soundLife, soundBudget = time.Hour, 32 << 20
+	// Mixed sound is small, and costs far more to make than to keep. All of an interpreter's is mixed, at 29 MB an hour.
+	soundLife, soundBudget = time.Hour, 192 << 20
 )
 
 // Viewer is the holder of a genuine token.
 type Viewer struct {
 	Meeting string
-	Title   string
+	// Title and Language are its event's.
+	Title, Language string
 	// May reports whether the token opens a recording of the meeting.
 	May func(recording.Info) bool
 	// Cuts gives a recording's, as they are now.
@@ -194,7 +195,7 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) err
 	if len(open) == 0 && (unreached > 0 || slices.Contains(all.Unheard, recording.TheBucket)) {
 		return errors.New("this meeting's recordings are out of reach")
 	}
-	reply := map[string]any{"title": viewer.Title, "recordings": open, "unreached": unreached, "starting": starting, "relays": s.config.Relays()}
+	reply := map[string]any{"title": viewer.Title, "language": viewer.Language, "recordings": open, "unreached": unreached, "starting": starting, "relays": s.config.Relays()}
 	_ = json.NewEncoder(w).Encode(reply) // fails only when the reader has gone
 	return nil
 }
@@ -256,6 +257,8 @@ type contents struct {
 	Back     []int    `json:"back"`
 	Captions []note   `json:"captions"`
 	Chapters []note   `json:"chapters"`
+	// Languages are those in which a segment can be asked for.
+	Languages []string `json:"languages,omitempty"`
 	// Windows are the pieces' places on the recording's own clock, which a cut does not move.
 	Windows   []int                `json:"windows"`
 	Blackouts []recording.Blackout `json:"blackouts,omitempty"`
@@ -277,7 +280,7 @@ func tagOf(piece recording.Piece) uint32 { return uint32(xxh3.HashString(piece.N
 func contentsOf(index *recording.Index) contents {
 	c := contents{summary: summarize(index.Info), Span: recording.PieceSpan.Seconds(), Tags: []uint32{}, Back: []int{}, Windows: []int{}, FacesBack: []int{}, Scenes: index.Scenes()}
 	c.Missing, c.Interrupted = index.Placed(c.Missing), index.Placed(c.Interrupted)
-	c.Blackouts = index.Blackouts
+	c.Blackouts, c.Languages = index.Blackouts, index.Languages
 	pieces := index.Pieces
 	if c.Live {
 		pieces = pieces[:max(0, len(pieces)-unsettled)]

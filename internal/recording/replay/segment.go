@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"trunkline/internal/base/matroska"
@@ -53,7 +54,11 @@ func (s *Server) segment(w http.ResponseWriter, r *http.Request, viewer Viewer) 
 	if err != nil {
 		return err
 	}
-	sound, err := s.sound(r.Context(), index, place, samples)
+	language := r.URL.Query().Get("language")
+	if !slices.Contains(index.Languages, language) { // a cut may have taken it out
+		language = ""
+	}
+	sound, err := s.sound(r.Context(), index, place, samples, language)
 	if err == nil {
 		err = viewer.check(r.Context(), index)
 	}
@@ -108,13 +113,13 @@ func (s *Server) samples(ctx context.Context, index *recording.Index, place int)
 	return recording.Parse(piece)
 }
 
-func (s *Server) sound(ctx context.Context, index *recording.Index, place int, samples []recording.Sample) ([]byte, error) {
+func (s *Server) sound(ctx context.Context, index *recording.Index, place int, samples []recording.Sample, language string) ([]byte, error) {
 	piece := index.Pieces[place]
 	cluster := func(track [][]byte) []byte { return matroska.Cluster(mix.Blocks(track, piece, 1)...) }
-	if track, ok := mix.Copy(samples); ok {
+	if track, ok := mix.Copy(samples); ok && language == "" {
 		return cluster(track), nil
 	}
-	return s.sounds.get(ctx, s.config.Region.life, keyOf(index.Meeting, index.ID, piece.Name, piece.Start.String(), index.Cuts.Pack()), func(ctx context.Context) ([]byte, error) {
+	return s.sounds.get(ctx, s.config.Region.life, keyOf(index.Meeting, index.ID, piece.Name, piece.Start.String(), index.Cuts.Pack(), language), func(ctx context.Context) ([]byte, error) {
 		before, err := s.samples(ctx, index, place-1)
 		if err == nil {
 			err = s.mixing.Acquire(ctx, 1)
@@ -123,6 +128,6 @@ func (s *Server) sound(ctx context.Context, index *recording.Index, place int, s
 			return nil, err
 		}
 		defer s.mixing.Release(1)
-		return cluster(mix.Track(before, samples)), nil
+		return cluster(mix.Track(before, samples, language)), nil
 	})
 }

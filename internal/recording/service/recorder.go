@@ -192,7 +192,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	meeting, heard := r.info.Meeting, max(started, mono.Time(r.origin.Load()))
 	defer r.Moderation.FollowPin(meeting)() // first, or it would be greeted with those who are off air
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
-		if s.Track == recording.Voice && at < heard { // from the relay's cache
+		if s.Track.IsSound() && at < heard { // from the relay's cache
 			return
 		}
 		s.Vantage = recording.Vantage(r.vantage.Load())
