@@ -121,6 +121,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Pictures on canvases](pictures-on-canvases.md) | A frame is drawn only when its source is certain. |
 | [Are we ready?](are-we-ready.md) | A test joins an empty meeting of its own, and its result is stored like a visit. |
 | [Languages](languages.md) | The token names an interpreter's language. Their entries have a message of their own, so an earlier relay never plays them to everybody. |
+| [iPhones, with no iPhone](iphones.md) | Media elements are made in the tap on Join, and borrowed by each connection. |
 | [Live over HTTPS](live-over-https.md) | The same RTP goes on the session's WebSocket, and the tunnel measures its own line. |
 | [Lip sync](lip-sync.md) | The relay dates sound by its picture, and the browser holds back whichever is early. |
 | [The meeting page](the-meeting-page.md) | The page keeps no list of its own, and a reload joins anew. **Overturned in part** by the next page. |

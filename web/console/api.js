@@ -37,6 +37,17 @@ export class Unauthorized extends Error {}
 
 /** @param {string} token Empty to forget it. */
 export const keepToken = (token) => sessionStorage.setItem(tokenKey, token);
+/** Gives a console's address the token, in the part that no server is sent. @param {string} url */
+export const withToken = (url) => `${url}#${new URLSearchParams({ token: sessionStorage.getItem(tokenKey) ?? "" })}`;
+
+/** Keeps such a token, and takes it out of the address. */
+export function takeToken() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (given === null) return;
+  keepToken(given);
+  history.replaceState(null, "", location.pathname);
+}
+
 export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
 
 /** Each request goes on to every relay. So a large cluster is asked less often, and its tabs share the replies. */

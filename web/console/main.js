@@ -3,7 +3,7 @@
 /** @import { Connection, Meeting, Status } from "./api.js" */
 import { noteFigures } from "./age.js";
 import { holdAim } from "./aim.js";
-import { getMeeting, getParticipant, getRanking, getStatus, hasToken, keepToken, refreshSeconds, Unauthorized } from "./api.js";
+import { getMeeting, getParticipant, getRanking, getStatus, hasToken, keepToken, refreshSeconds, takeToken, Unauthorized, withToken } from "./api.js";
 import { drawCluster, offerOthers, showVerdict } from "./cluster.js";
 import { drawDemo, startDemo } from "./demo.js";
 import { byId, field, show, showOptions } from "./dom.js";
@@ -136,6 +136,11 @@ byId("sign-in").onsubmit = (event) => {
   field("token").value = "";
   refresh();
 };
+byId("others").onclick = (event) => {
+  if (!(event.target instanceof HTMLAnchorElement)) return;
+  event.preventDefault();
+  location.assign(withToken(event.target.href)); // a copy of the link has none
+};
 byId("sign-out").onclick = () => signOut("");
 byId("search").oninput = () => {
   listed = fewListed;
@@ -166,6 +171,7 @@ byId("cluster").onclick = ({ target }) => {
 
 document.addEventListener("visibilitychange", () => (demo || hasToken()) && refresh());
 
+takeToken();
 if (demo) startDemo();
 if (demo || hasToken()) refresh();
 else signOut("");

@@ -75,8 +75,8 @@ export class Captions {
     }
     this.#button.hidden = this.#settings.hidden = this.#languages.size === 0;
     dress(this.#button, "captions", on ? t("Hide captions") : t("Show captions"), on ? "on" : "");
-    this.#lines.hidden = !on;
-    this.#lines.style.setProperty("--size", String(size));
+    this.#lines.hidden = !on || this.#languages.size === 0;
+    byId("pictures").style.setProperty("--size", String(size));
   }
 
   /** Whether a caption is in the chosen language, or in a region's form of it to which its captioner has changed. @param {Item} caption */

@@ -85,7 +85,7 @@ export class Gallery {
     // A presenter's face stays with their slides: first on each page of tiles, or where there are none, on the stage.
     this.#compose(presenter && byId("gallery").clientWidth === 0 ? shots : [], asAudience);
     this.#drawStage(onStage, onStage?.key === pin.key);
-    this.#drawPage(beside, presenter);
+    this.#drawPage(beside, presenter, beside.find((seat) => seat.key === this.#speaker && seat !== onStage));
   }
 
   /** @param {string[]} participants */
@@ -217,14 +217,20 @@ export class Gallery {
     this.#stage.draw(shown, follows ? {} : source ? { source, stage: true } : undefined, pinned);
   }
 
-  /** @param {Seat[]} seats @param {Seat} [first] It is on every page. */
-  #drawPage(seats, first) {
+  /**
+   * The presenter and the talker come first, and are on every page that has room for another.
+   * @param {Seat[]} seats
+   * @param {Seat} [presenter]
+   * @param {Seat} [talker] One of the seats. It keeps its place while all fit one page.
+   */
+  #drawPage(seats, presenter, talker) {
     const parent = byId("tiles");
     const box = { width: parent.clientWidth, height: parent.clientHeight };
     const focused = parent.contains(document.activeElement);
     const size = pageSize(mostTiles, Math.min(narrowest, box.width), box);
-    const kept = first && size > 1 ? [first] : [];
-    const [turning, each] = [first && size === 1 ? [first, ...seats] : seats, size - kept.length];
+    const first = [presenter, seats.length + Number(Boolean(presenter)) > size ? talker : undefined].filter((seat) => seat !== undefined);
+    const kept = first.slice(0, size - 1);
+    const [turning, each] = [[...first.slice(size - 1), ...seats.filter((seat) => !first.includes(seat))], size - kept.length];
     const pages = Math.max(1, Math.ceil(turning.length / each));
     this.#page = (this.#page + pages) % pages;
     byId("pager").classList.toggle("idle", pages === 1);

@@ -2,6 +2,7 @@
 
 import { sleep } from "../src/async.js";
 import { Meeting } from "../src/index.js";
+import { keepAwake } from "./awake.js";
 import { keepCopy } from "./copy.js";
 import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
@@ -60,13 +61,6 @@ function showWaiting(title, note) {
 
 /** The crew get what is backstage and off air. @param {string | undefined} role */
 const isCrew = (role) => role === "speaker" || role === "host";
-
-/** Asks again whenever the page comes into view, since the browser gives the lock up as it leaves. */
-function keepAwake() {
-  const ask = () => void navigator.wakeLock?.request().catch(() => {});
-  document.addEventListener("visibilitychange", ask);
-  ask();
-}
 
 /**
  * Shows the meeting until its session ends.

@@ -104,7 +104,6 @@ export class Lobby {
   #review() {
     this.#reviews++;
     this.#showOver(false);
-    byId("test-connection").hidden = !this.#demo && !this.#claims();
     for (const id of ["lobby-bar", "lobby-problem", "device-problem"]) setText(byId(id), "");
     this.#bill();
     if (this.#demo) {
@@ -172,6 +171,7 @@ export class Lobby {
     const changed = over !== this.#over;
     this.#over = over;
     byId("entry").classList.toggle("over", over);
+    byId("test-connection").hidden = over;
     byId("join").hidden = over && !mayBegin;
     byId("join").classList.toggle("primary", !over);
     if (changed && !byId("join").ariaDisabled) this.#showBusy("");
@@ -205,6 +205,7 @@ export class Lobby {
   #refuse(words, byHost = false) {
     this.#refused = true;
     this.#showOver(false);
+    byId("test-connection").hidden = true;
     this.#offer(linkedMeeting ? t("Sign in with your work account to join.") : byHost ? "" : t("Open the link in your invitation, or paste it here."));
     byId("token-field").hidden = byHost || Boolean(linkedMeeting);
     if (linkedMeeting) setText(byId("join"), t("Sign in"));

@@ -18,7 +18,10 @@ const retryAfter = 1000;
 
 const soundType = 'audio/webm; codecs="opus"';
 
-export const canPlay = () => "VideoDecoder" in window && "MediaSource" in window && MediaSource.isTypeSupported(soundType);
+/** An iPhone has only the managed kind. @type {typeof MediaSource} */
+const Source = Reflect.get(window, "MediaSource") ?? Reflect.get(window, "ManagedMediaSource");
+
+export const canPlay = () => "VideoDecoder" in window && Source?.isTypeSupported(soundType);
 
 /** Whether pieces have gone or moved. A live one's last may be held back by another relay. @type {(before: Contents, after: Contents) => boolean} */
 const isRecut = ({ windows: before }, { windows: after, live }) => Boolean(after && before?.some((window, place) => (place < after.length ? after[place] !== window : !live || before.length - after.length > mostFetches)));
@@ -29,7 +32,7 @@ export class Player {
   #projector;
   #faces;
   #closing;
-  #media = new MediaSource();
+  #media = new Source();
   /** @type {SourceBuffer | undefined} */
   #buffer;
   #hasHead = false;
@@ -123,7 +126,8 @@ export class Player {
   }
 
   #load() {
-    const media = (this.#media = new MediaSource());
+    const media = (this.#media = new Source());
+    this.#sound.disableRemotePlayback = true; // or a managed source never opens
     const url = (this.#sound.src = URL.createObjectURL(media));
     [this.#buffer, this.#hasHead, this.#appended] = [undefined, false, new WeakSet()];
     const open = () => {
@@ -131,9 +135,18 @@ export class Player {
       if (media.readyState !== "open") return; // it was closed or replaced while this event was queued
       this.#buffer = media.addSourceBuffer(soundType);
       this.#buffer.onupdateend = this.#tend;
+      this.#buffer.addEventListener("bufferedchange", (event) => this.#noteEviction(Reflect.get(event, "removedRanges")));
       this.#tend();
     };
     media.addEventListener("sourceopen", open, { once: true });
+  }
+
+  /** A managed source may drop any sound, which is then appended again. @param {TimeRanges | undefined} removed */
+  #noteEviction(removed) {
+    const { span } = this.contents;
+    for (let i = 0; removed && i < removed.length; i++) {
+      for (const [place, segment] of this.#segments) if (removed.start(i) < (place + 0.9) * span && removed.end(i) > (place + 0.1) * span) this.#appended.delete(segment);
+    }
   }
 
   /** Firefox fails a sound that it has no device for, unless it is muted. */

@@ -1,4 +1,5 @@
 import { ArchiveError } from "./archive.js";
+import { keepAwake } from "./awake.js";
 import { byId, dress, element, icon, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
 import { addInterpretation } from "./interpretation.js";
@@ -31,6 +32,8 @@ export class Room {
   #show;
   #notice = "";
   #standing;
+  /** The lasting words that the person has closed. */
+  #dismissed = "";
   #noticeTimer = 0;
   #rewound = false;
   /** The recording that was last asked about, and whether anything has been live in it. */
@@ -59,8 +62,11 @@ export class Room {
     signal.addEventListener("abort", meeting.on("lowered", () => this.tell(t("A host has lowered your hand."))));
     signal.addEventListener("abort", devices.on("wish", this.#draw));
     signal.addEventListener("abort", devices.on("problem", (words) => this.#tellProblem(words)));
+    keepAwake(signal);
     panel.onresize = this.#draw;
-    addEventListener("resize", this.#draw, { signal });
+    const resizes = new ResizeObserver(() => requestAnimationFrame(this.#draw));
+    resizes.observe(byId("pictures"));
+    signal.addEventListener("abort", () => resizes.disconnect());
     new Keys(devices, (words) => this.tell(words), signal);
     addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && this.#setTheatre(false), { signal });
     document.addEventListener("fullscreenchange", () => document.fullscreenElement || this.#setTheatre(false), { signal });
@@ -73,6 +79,11 @@ export class Room {
     byId("full-screen").onclick = () => this.#setTheatre(!inTheatre());
     byId("open-settings").onclick = () => byId("settings", HTMLDialogElement).showModal();
     byId("from-start").onclick = () => this.#rewind();
+    dress(byId("close-standing"), "close", t("Close"));
+    byId("close-standing").onclick = () => {
+      this.#dismissed = lastingWords(this.#standing);
+      this.#draw();
+    };
     byId("leave").onclick = () => meeting.leave();
     const keys = byId("shortcuts", HTMLInputElement);
     keys.checked = memory.shortcuts;
@@ -172,7 +183,10 @@ export class Room {
     byId("room").dataset.state = state;
     setText(byId("count"), peopleWords(count));
     setText(byId("relay"), state !== "connected" ? t("Reconnecting") : this.#meeting.overHTTPS ? t("via {relay}, over HTTPS", { relay: relay?.name }) : t("via {relay}", { relay: relay?.name }));
-    setText(byId("standing"), lastingWords(this.#standing));
+    const lasting = lastingWords(this.#standing);
+    if (lasting !== this.#dismissed) this.#dismissed = "";
+    setText(byId("standing"), this.#dismissed ? "" : lasting);
+    byId("close-standing").hidden = !watches || !byId("standing").textContent; // those on stage must keep seeing theirs
     byId("play-sound").hidden = !soundBlocked; // any click starts it
     setText(byId("notice"), `${state === "reconnecting" ? t("Connection lost. Reconnecting…") : ""} ${this.#notice}`.trim());
     const unseen = watches || Boolean(this.#meeting.me?.language);

@@ -15,7 +15,7 @@ const statuses = {
   source_unconfirmed: [t("This may not be their latest picture"), t("Waiting for their video")],
   source_unreachable: ["", t("Their connection is interrupted")],
   source_unknown: ["", t("Their video has ended")],
-  not_arriving: ["", t("Waiting for their video")],
+  not_arriving: ["", t("Their video is not reaching you")],
   no_slot: ["", t("Too many pictures at once")],
 };
 
@@ -43,7 +43,7 @@ const failures = {
   media_blocked: t("Your network lets no sound or video through. Try another network, or ask its administrator."),
   needs_webrtc: t("Your browser or network allows no WebRTC, and the meeting's servers are too old to play without it. Try another browser or network."),
   watch_only: t("You can only watch: your browser or network lets no camera, microphone or screen through."),
-  disconnected: t("That did not work, because you are reconnecting. Try again."),
+  disconnected: t("That did not work, because the connection was lost. Try again."),
   unconfirmed: t("That may not have worked, because a connection was lost. Try again."),
   full: t("The meeting's servers are full. Try again in a moment."),
   overloaded: busy,

@@ -57,3 +57,14 @@ func TestTheConsoleNamesTheOfficeRelayOfAViewer(t *testing.T) {
 	}))(Response.prototype.json)`)
 	p.Await("visible('.slot')[0].innerText.includes('Through the office relay of Leeds')")
 }
+
+func TestTheConsoleTakesItsTokenToAnotherRelay(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startRelays(t, "regions: {east: 2}")
+	p := c.console(open, "east-1")
+	p.Await("says('2 of 2')")
+	c.Process("east-1").Kill()
+	p.Await("says('Open east-2')")
+	p.travel("visible('#others a')[0].click()", "cannot reach east-1")
+	p.Expect("", "location.hash")
+}

@@ -30,7 +30,7 @@ const pitchMeter = `{
 	window.Audio = function () { return players[players.push(new Plain()) - 1]; };
 	window.heard = () => players.filter((player) => player.srcObject && !player.muted && !player.paused).flatMap((player) => {
 		context ??= new AudioContext({sampleRate: 48000});
-		if (!player.ear) (player.tap = context.createMediaStreamSource(player.srcObject)).connect(player.ear = new AnalyserNode(context, {smoothingTimeConstant: 0}));
+		if (player.tap?.mediaStream !== player.srcObject) (player.tap = context.createMediaStreamSource(player.srcObject)).connect(player.ear = new AnalyserNode(context, {smoothingTimeConstant: 0}));
 		const levels = new Float32Array(1024);
 		player.ear.getFloatFrequencyData(levels);
 		const peak = Math.max(...levels);

@@ -42,7 +42,7 @@ func TestABrowserThatCannotPlayIsToldWhatItLacks(t *testing.T) {
 		"delete window.RTCPeerConnection; delete window.RTCRtpReceiver": "WebRTC",
 		"delete RTCRtpReceiver.prototype.getContributingSources":        "getContributingSources",
 		"RTCRtpReceiver.getCapabilities = () => ({ codecs: [] })":       "VP8 or H.264",
-		"delete AbortSignal.any":                                        "AbortSignal.any",
+		"delete Array.prototype.toSorted":                               "toSorted",
 	} {
 		p := open.blank("delete window.VideoDecoder;" + script) // or it would play over HTTPS
 		p.Act(chromedp.Navigate(c.invitation("Gil", token.Audience, "east-1")))

@@ -121,6 +121,8 @@ func TestPeopleAreToldWhatHoldsForAsLongAsItDoes(t *testing.T) {
 	gil.reload()
 	gil.Await("says('A host has moved you to the audience')")
 	gil.Expect([]string{}, "opened")
+	gil.press("Close")
+	gil.Await("!says('A host has moved you')")
 
 	t.Log("removed, let back in, and put out with everybody")
 	host.Do(controls + ".remove('Gil')")

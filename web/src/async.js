@@ -47,3 +47,13 @@ export class Emitter {
     this.#target.dispatchEvent(new CustomEvent(name, { detail }));
   }
 }
+
+/** As `AbortSignal.any`, which iOS has only from 17.4. @param {AbortSignal[]} signals */
+export function anyOf(...signals) {
+  const any = new AbortController();
+  for (const signal of signals) {
+    if (signal.aborted) any.abort(signal.reason);
+    signal.addEventListener("abort", () => any.abort(signal.reason), { signal: any.signal });
+  }
+  return any.signal;
+}

@@ -2,6 +2,7 @@ import { Activity } from "./activity.js";
 import { Emitter } from "./async.js";
 import { playHeld } from "./autoplay.js";
 import { Directory } from "./directory.js";
+import { stock } from "./elements.js";
 import { HostControls } from "./host.js";
 import { Pictures } from "./pictures.js";
 import { storedCursor } from "./posts.js";
@@ -87,6 +88,8 @@ export class Meeting extends Emitter {
     this.#directory.standing.backstage = backstageMark;
     this.#noteLanguage(language);
     this.#mostTiles = slots > 0 ? slots + voices : Infinity; // with no slot, a refusal costs no picture
+    stock("audio", voices);
+    stock("video", 3 * slots); // for the present connection, the next, and one that has lost a race
     this.#tokens = new Tokens(token);
     this.#relays = new Relays(relays, slots + voices === 0);
     this.#session = new Session(this.#relays, this.#tokens, {

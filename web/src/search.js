@@ -1,4 +1,4 @@
-import { Deferred, sleep } from "./async.js";
+import { anyOf, Deferred, sleep } from "./async.js";
 import { admitDisplaced, admitSettled, admitSpare, admitWilling, hasStalled } from "./greeting.js";
 import { knock } from "./knock.js";
 import { Line } from "./line.js";
@@ -202,7 +202,7 @@ export class Search {
     if (refusal) skipIfShut(refusal);
     if (refusal && urls.length === 0) throw refusalOf(refusal);
     const far = urls[0] === this.#relays.fallback?.url && this.#relays.fallback?.region !== this.#relays.region;
-    const willing = this.#race(urls, spacing, admitSteady, AbortSignal.any([signal, round.signal]), far ? farPatience : spacing);
+    const willing = this.#race(urls, spacing, admitSteady, anyOf(signal, round.signal), far ? farPatience : spacing);
     return willing.finally(() => urls.splice(0)).catch((error) => {
       if (refusal && reasonOf(error) === "unreachable" && refusal.shut) throw refusalOf(refusal);
       if (reasonOf(error) !== "stranded" || !hasLastResort) throw error;
@@ -293,7 +293,7 @@ export class Search {
 function within(milliseconds, signal) {
   const timeout = new AbortController();
   void sleep(milliseconds).then(() => timeout.abort());
-  return AbortSignal.any([signal, timeout.signal]);
+  return anyOf(signal, timeout.signal);
 }
 
 /** Ranks the failures of a round by how much they tell. @param {unknown} error */

@@ -1,3 +1,4 @@
+import { borrowVideo, returnVideo } from "./elements.js";
 import { attach, copyPicture, longestLag, pollPictures, watchPictures } from "./playback.js";
 import { SkippedFrames } from "./skipped.js";
 
@@ -63,7 +64,7 @@ export class VideoSlot {
   frame;
   /** When that was drawn, or zero if it was late. */
   shownAt = 0;
-  #video = document.createElement("video");
+  #video = borrowVideo();
   #spare = document.createElement("canvas");
   #watcher;
   #unwatch;
@@ -92,7 +93,7 @@ export class VideoSlot {
     this.#skipped?.close();
     clearTimeout(this.#retry);
     this.#unwatch();
-    this.#video.srcObject = null;
+    if (this.#video.srcObject) returnVideo(this.#video);
     this.frame?.picture.close();
     this.frame = undefined;
   }

@@ -8,7 +8,7 @@ import { videoFormats } from "./encodings.js";
 const always = [
   ["WebSockets", () => WebSocket],
   ["ResizeObserver", () => ResizeObserver],
-  ["AbortSignal.any", () => AbortSignal.any],
+  ["Array.toSorted", () => Array.prototype.toSorted],
 ];
 
 /** @type {Needs} */

@@ -1,4 +1,5 @@
 import { isHeld, play } from "./autoplay.js";
+import { borrowAudio, returnAudio } from "./elements.js";
 
 /**
  * An RTCRtpReceiver, or the like. One with an `output` is silent until that plays too.
@@ -54,8 +55,8 @@ export class Voices {
   /** @param {Receiver[]} receivers Replace those that it played before. */
   play(receivers) {
     this.#receivers = receivers;
-    for (const player of this.#players) player.srcObject = null;
-    this.#players = receivers.map(({ track }) => Object.assign(new Audio(), { srcObject: new MediaStream([track]) }));
+    this.#players.forEach(returnAudio);
+    this.#players = receivers.map(({ track }) => Object.assign(borrowAudio(), { srcObject: new MediaStream([track]) }));
     this.setInterpreted(this.#interpreted);
     if (this.#output) this.setOutput(this.#output).catch(() => {}); // an unplugged device leaves the default
     for (const player of this.#allPlayers) play(player, this.#onchange);

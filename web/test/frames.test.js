@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { stock } from "../src/elements.js";
 import { tokenFor, World } from "./world.js";
 
 const screen = { id: 7, kind: "screen", participant: "ada" };
@@ -35,6 +36,7 @@ async function viewer(mock) {
       this.onframe = callback;
     },
   });
+  stock("video", 0);
   const tell = async (message) => {
     world.held.socket.tell({ type: "sources", ...message });
     await world.pass(100);

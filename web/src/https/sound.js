@@ -23,10 +23,11 @@ const startPatience = 700;
 /** One AudioContext serves all tunnels, since a browser may want a click for each. */
 class Output {
   context = new AudioContext({ sampleRate: opus.sampleRate });
+  onpause = () => {};
   #users = 0;
 
   constructor() {
-    this.context.onstatechange = () => this.context.state === "running" && playHeld();
+    this.context.onstatechange = () => (this.context.state === "running" ? playHeld() : this.onpause());
   }
 
   /** As a media element's, for autoplay.js. */
