@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,13 +33,17 @@ type scenarioFlags struct {
 	Scenario string  `arg:"" help:"The scenario file."`
 	Seed     *uint64 `placeholder:"N" help:"Use this seed instead of the scenario's."`
 	Audience float64 `default:"1" placeholder:"SHARE" help:"Run this share of the attendees, such as 0.1."`
+	Relays   float64 `default:"1" placeholder:"SHARE" help:"Run this share of each region's relays, and as many in each zone."`
 }
 
 func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 	if ok := f.Audience > 0 && f.Audience <= maxAudience; !ok {
 		return nil, fmt.Errorf("--audience is a share above 0 and at most %d: a tenth is 0.1", maxAudience)
 	}
-	s, err := scenario.Load(f.Scenario)
+	if ok := f.Relays > 0 && f.Relays <= 1; !ok {
+		return nil, errors.New("--relays is a share above 0 and at most 1: a quarter is 0.25")
+	}
+	s, err := scenario.LoadShare(f.Scenario, f.Relays)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func (c *Cast) addOffices() {
 	s := c.Scenario
 	for number := range s.Offices {
 		stated := &s.Offices[number]
-		office := Office{Office: stated, Number: number, Relay: c.firstRelay(stated.Region) + number%s.Regions[stated.Region].Relays, thinnest: stated.Line.Capacity}
+		office := Office{Office: stated, Number: number, Relay: s.RelayNear(number), thinnest: stated.Line.Capacity}
 		for _, event := range s.Events {
 			if rate := event.Set.Capacity; event.Kind == scenario.SetLine && event.Office == number && rate != nil && *rate != 0 && (office.thinnest == 0 || *rate < office.thinnest) {
 				office.thinnest = *rate

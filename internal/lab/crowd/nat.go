@@ -96,7 +96,7 @@ func (w *worker) openNATs(venue *venue, share Share) (err error) {
 	nats := map[*loop]*nat{}
 	for box, stated := range share.Scenario.Boxes {
 		script := &w.cast.Offices[stated.Office]
-		if share.Count > 1 && script.Number%(share.Count-1) != share.Index-1 {
+		if !share.Placement.Here(script.Relay) || share.Count > 1 && script.Number%(share.Count-1) != share.Index-1 {
 			continue
 		}
 		if len(w.loops) == 0 {
@@ -121,7 +121,14 @@ func (w *worker) openNATs(venue *venue, share Share) (err error) {
 }
 
 func (n *nat) open(o *office, box int) error {
+	host := ports.Loopback
+	if len(n.Hosts) > 0 {
+		host = n.Hosts[n.Placement.Self].Addr()
+	}
 	for relay, port := range n.MediaPorts {
+		if !n.Placement.Here(relay) {
+			continue
+		}
 		options := udp.Options{Timestamps: true, Buffer: socketBuffer}
 		inside, err := udp.Listen(n.Boxes[box].Towards(relay), options)
 		if err != nil {
@@ -132,7 +139,7 @@ func (n *nat) open(o *office, box int) error {
 			return err
 		}
 		for _, way := range []*natWay{
-			{o, box, relay, false, inside, outside, netip.AddrPortFrom(ports.Loopback, port)},
+			{o, box, relay, false, inside, outside, netip.AddrPortFrom(host, port)},
 			{o, box, relay, true, outside, inside, n.Boxes[box].Media},
 		} {
 			if err := n.waiter.Add(way.in, len(n.ways)); err != nil {

@@ -88,6 +88,10 @@ func (f *Fault) Resolve(census Census) {
 		f.Record.Sides = [][]string{f.Group}
 		if f.Victim != "" {
 			f.Record.Sides[0] = []string{f.Record.Relay}
+		} else if f.Drawn > 0 {
+			drawn := slices.Clone(f.Group)
+			f.random.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+			f.Record.Sides[0] = drawn[:f.Drawn]
 		}
 	}
 	f.Record.What = f.describe(cmp.Or(f.GroupName, f.victims()))
@@ -167,6 +171,8 @@ func (f *Fault) victims() string {
 	switch {
 	case f.Kind == scenario.SetLine:
 		return f.scenario.Offices[f.Office].Name
+	case f.Drawn > 0:
+		return strings.Join(f.Record.Sides[0], " ") + " (" + f.GroupName + ")"
 	case f.Group != nil:
 		return f.GroupName
 	case f.Victim != f.Record.Relay:

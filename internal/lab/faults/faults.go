@@ -151,6 +151,8 @@ func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
 func (d *director) actor(f *Fault) int {
 	if f.Victim == "" {
 		return hosts.First
+	} else if f.Box >= 0 {
+		return d.Placement.Of(d.Scenario.RelayNear(d.Scenario.Boxes[f.Box].Office))
 	}
 	return d.Placement.Of(f.Relay)
 }

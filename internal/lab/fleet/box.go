@@ -20,11 +20,11 @@ import (
 )
 
 // offices is what the fleet has for its boxes. They fetch their rosters through a proxy, which gives each relay the address of the NAT.
+// A box runs on the host of its office, and is told only of that host's relays.
 type offices struct {
-	// Boxes and BoxPorts are in the order of Scenario.Boxes.
+	// Boxes and BoxPorts are in the order of Scenario.Boxes. Those of other hosts stay down here, and have no ports.
 	Boxes    []*Relay
 	BoxPorts []ports.Box
-	listed   []config.Office
 	proxy    http.Server
 }
 
@@ -33,8 +33,8 @@ func (f *Fleet) prepareBoxes() error {
 	if len(s.Boxes) == 0 {
 		return nil
 	}
-	if len(f.Roster.Clients) < len(s.Relays()) || len(f.options.Outside) > 0 {
-		return fmt.Errorf("office relays, such as %s, need the whole lab on one host", s.Boxes[0].Name)
+	if len(f.options.Outside) > 0 {
+		return fmt.Errorf("office relays, such as %s, cannot reach a relay outside the lab", s.Boxes[0].Name)
 	}
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(ports.Loopback, 0)))
 	if err != nil {
@@ -45,9 +45,13 @@ func (f *Fleet) prepareBoxes() error {
 	go f.proxy.Serve(listener) //nolint:errcheck // it ends at Close
 	var credential driver.Credential
 	for number, stated := range s.Boxes {
+		if !f.options.Placement.Here(s.RelayNear(stated.Office)) {
+			f.BoxPorts, f.Boxes = append(f.BoxPorts, ports.Box{}), append(f.Boxes, &Relay{Name: stated.Name, fleet: f})
+			continue
+		}
 		if site := &s.Offices[stated.Office]; number == 0 || stated.Office != s.Boxes[number-1].Office {
 			credential = driver.NewCredential(nil)
-			f.listed = append(f.listed, config.Office{Name: site.Name, Region: s.Regions[site.Region].Name, SHA256: fmt.Sprintf("%x", credential.Digest())})
+			f.Roster.Offices = append(f.Roster.Offices, config.Office{Name: site.Name, Region: s.Regions[site.Region].Name, SHA256: fmt.Sprintf("%x", credential.Digest())})
 		}
 		reserved, err := ports.Reserve(ports.Loopback)
 		if err != nil {
@@ -74,9 +78,13 @@ func (f *Fleet) proxyRoster(w http.ResponseWriter, r *http.Request, box ports.Bo
 			continue
 		}
 		if roster, err := fetchRoster(r, f.Roster.Clients[number]); err == nil {
-			for i, listed := range roster.Relays {
-				towards := box.Towards(slices.IndexFunc(f.Relays, func(r *Relay) bool { return r.Name == listed.Name }))
-				roster.Relays[i].URL, roster.Relays[i].Media = "", []netip.AddrPort{towards}
+			all := roster.Relays
+			roster.Relays = nil
+			for _, listed := range all {
+				if index := slices.IndexFunc(f.Relays, func(r *Relay) bool { return r.Name == listed.Name }); f.options.Placement.Here(index) {
+					listed.URL, listed.Media = "", []netip.AddrPort{box.Towards(index)}
+					roster.Relays = append(roster.Relays, listed)
+				}
 			}
 			_ = json.NewEncoder(w).Encode(roster) // the box asks again
 			return
@@ -101,14 +109,15 @@ func fetchRoster(asked *http.Request, from netip.AddrPort) (roster office.Roster
 
 // StartBoxes starts the office relays, and waits until each has a parent. Their NATs must be open.
 func (f *Fleet) StartBoxes(ctx context.Context) error {
-	for _, box := range f.Boxes {
+	own := slices.DeleteFunc(slices.Clone(f.Boxes), func(box *Relay) bool { return box.ports == nil })
+	for _, box := range own {
 		if err := box.Start(); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	for _, box := range f.Boxes {
+	for _, box := range own {
 		for log := []byte(nil); !bytes.Contains(log, []byte(office.FedMessage)); log, _ = os.ReadFile(box.logPath()) {
 			if ctx.Err() != nil || box.State() == Down {
 				return fmt.Errorf("office relay %s has found no parent: %s", box.Name, box.lastWords())

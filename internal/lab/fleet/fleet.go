@@ -54,13 +54,14 @@ type Options struct {
 type Roster struct {
 	Key     string
 	Clients map[int]netip.AddrPort // by relay
+	Offices []config.Office        // that have boxes
 }
 
 // Fleet is the relays of one run, in the order of Scenario.Relays. Those of other hosts stay down here.
 type Fleet struct {
 	offices
 	Relays []*Relay
-	Roster Roster // has this host's relays; add the others' before Start
+	Roster Roster // has this host's relays and offices; add the others' before Start
 
 	scenario *scenario.Scenario
 	options  Options
@@ -72,7 +73,7 @@ type Fleet struct {
 
 // New reserves ports and a directory. Close releases them.
 func New(s *scenario.Scenario, options Options) (*Fleet, error) {
-	f := &Fleet{scenario: s, options: options, Roster: Roster{config.NewKey(), map[int]netip.AddrPort{}}}
+	f := &Fleet{scenario: s, options: options, Roster: Roster{Key: config.NewKey(), Clients: map[int]netip.AddrPort{}}}
 	var open context.Context
 	open, f.closing = context.WithCancel(context.Background())
 	err := f.prepare()
@@ -213,7 +214,7 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 
 func (f *Fleet) describe(advertised func(relay int) netip.AddrPort) *config.File {
 	s, links := f.scenario, f.LinkAddresses()
-	file := &config.File{Key: f.Roster.Key, Offices: f.listed, Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
+	file := &config.File{Key: f.Roster.Key, Offices: f.Roster.Offices, Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
 	for _, region := range s.Regions {
 		file.Regions = append(file.Regions, config.Region{Name: region.Name})
 	}

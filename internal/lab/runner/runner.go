@@ -181,8 +181,9 @@ func (r *run) startRelays(ctx context.Context) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.fleet.Roster.Key = rosters[hosts.First].Key
+	r.fleet.Roster.Key, r.fleet.Roster.Offices = rosters[hosts.First].Key, nil
 	for _, roster := range rosters {
+		r.fleet.Roster.Offices = append(r.fleet.Roster.Offices, roster.Offices...)
 		maps.Copy(r.fleet.Roster.Clients, roster.Clients)
 	}
 	cluster, err := r.fleet.Start(ctx, r.shaper.Advertised)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -119,7 +120,7 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		b.addAdditions(keys, event)
 		return
 	case Throttle:
-		event.Group = b.group(own, keys.Throttle)
+		event.Group, event.Drawn = b.throttled(own, keys.Throttle)
 		if event.Group == nil {
 			event.Victim = b.member(own, keys.Throttle)
 		} else {
@@ -135,6 +136,17 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		return
 	}
 	b.Events = append(b.Events, event)
+}
+
+// throttled is group, but also takes a share of all the relays, such as 5%.
+func (b *builder) throttled(at strictyaml.Place, name string) (group []string, drawn int) {
+	if !strings.HasSuffix(name, "%") {
+		return b.group(at, name), 0
+	}
+	var share units.Share
+	b.require(share.UnmarshalText([]byte(name)) == nil && share > 0, at, "a share of the relays is above 0%% and at most 100%%")
+	group = b.group(at, everyRelay)
+	return group, max(1, int(math.Round(float64(share)*float64(len(group)))))
 }
 
 // addForEach adds an event for a victim, or for each relay of a group.

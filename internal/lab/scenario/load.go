@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -72,11 +73,19 @@ type shapeKeys struct {
 }
 
 // Load reads and checks a scenario file. An error names the line and the cause.
-func Load(path string) (*Scenario, error) {
+func Load(path string) (*Scenario, error) { return LoadShare(path, 1) }
+
+// LoadShare is Load with a share of each region's relays. Each zone keeps the same number, and at least one.
+func LoadShare(path string, share float64) (*Scenario, error) {
 	f := newFile(path)
 	root, err := strictyaml.ReadFile(path, f)
 	if err != nil {
 		return nil, err
+	}
+	if zones := max(1, f.Zones); share < 1 {
+		for i, region := range f.Regions {
+			f.Regions[i].Value = min(region.Value, zones*max(1, int(math.Round(float64(region.Value)*share/float64(zones)))))
+		}
 	}
 	return f.build(root)
 }

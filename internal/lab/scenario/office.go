@@ -20,6 +20,12 @@ type Office struct {
 	Relays int // inside it
 }
 
+// RelayNear is the relay on whose host an office runs, with its attendees and its boxes.
+func (s *Scenario) RelayNear(office int) int {
+	region := s.Offices[office].Region
+	return slices.IndexFunc(s.Relays(), func(r Relay) bool { return r.Region == region }) + office%s.Regions[region].Relays
+}
+
 type officeKeys struct {
 	Name   string    `yaml:"name,required"`
 	Copies int       `yaml:"copies"`

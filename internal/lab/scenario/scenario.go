@@ -181,6 +181,7 @@ type Event struct {
 	Sibling   int
 
 	Group []string // the relays of a throttle that names a region or all, in place of a victim
+	Drawn int      // unless zero, the seed picks only so many of the Group
 	Share float64  // of a throttle: of the CPU that each used just before, and it may pass 1; of hands: of the attendees
 
 	Stop, Run time.Duration // of a stutter: the longest of each
