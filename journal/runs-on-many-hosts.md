@@ -216,3 +216,14 @@ The hosts finished about 150 s after the run's end. We think that the audit of l
 **What grows with the size.** The mean time in transit of a switch was 62, 71 and 134 ms in runs 1, 4 and 5. A relay's cost does not grow, and its memory peaked at 333, 402 and 494 MB.
 
 **A wrong guess.** That choosing hosts beforehand would do. The two that failed in run 5 were among the best 40 of 126.
+
+## A bad day at 25,000
+
+**The questions,** written before the runs. One machine of 32 cores is full at 12,000 attendees, and no run has had size, offices and an outage together.
+
+1. Does `global-bad-day.yaml` keep every promise at a quarter of its audience, in a valid run? Which of its targets does it miss, and why?
+2. What is the control on a trunk made of, in its worst second? Where does a switch spend its time in transit?
+3. What is the switch excess of `harborline-sound` when CPU is plentiful, for a target of 110 ms at p99?
+4. What do a host's cores and network carry, so that the manual can size a cluster?
+
+The first needs 27 hosts with three relays and about 1,000 attendees each, and one that audits. Two more are spares. The third runs on 15 of those afterwards.
