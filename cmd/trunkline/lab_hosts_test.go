@@ -31,10 +31,11 @@ events: [{at: 2s, crash: speaker-home}]
 `
 
 // runHosts runs a scenario on four hosts, whose clocks are hours apart where the system can do that.
-func runHosts(t *testing.T, dir string) (records []string) {
+func runHosts(t *testing.T, text string) (records []string) {
 	t.Helper()
+	dir := t.TempDir()
 	file := filepath.Join(dir, "shared.yaml")
-	if err := os.WriteFile(file, []byte(sharedScenario), 0o600); err != nil {
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	var names []string
@@ -85,7 +86,7 @@ func hasEverybody(result *report.Report, attendees int64) bool {
 }
 
 func TestLabAcrossHosts(t *testing.T) {
-	records := runHosts(t, t.TempDir())
+	records := runHosts(t, sharedScenario)
 	result := mergeFiles(t, records)
 	if !hasEverybody(&result, 26) || result.Senders != 1 || len(result.Hosts) != 4 || result.ClockError <= 0 || result.UnmatchedPackets > 0 {
 		t.Fatalf("%d packets matched no frame:\n%s", result.UnmatchedPackets, result.Table())
@@ -147,6 +148,22 @@ func TestLabAcrossHosts(t *testing.T) {
 		}
 		command(t, append([]string{"lab", "merge"}, records...), report.ExitVoid, "no whole record")
 	})
+}
+
+// The shops run on the hosts of east-1 to east-3, and the last one's is not the first to have a relay.
+func TestOfficeRelaysRunOnTheirOfficesHosts(t *testing.T) {
+	result := mergeFiles(t, runHosts(t, `
+duration: 3s
+regions: {east: 4, west: 1}
+trunks: [{between: [east, west], delay: 20ms}]
+offices: [{name: shop, copies: 3, region: east, relays: 1}]
+meetings:
+  - {name: m, attendees: {shop: 1}, join_over: 300ms, senders: {west: 1}, media: {layers: [100kbps], fps: [15]}, views: [{share: 100%, mode: follow}]}
+events: [{at: 0s, crash: shop-3-box-1, restart_after: 100ms}]
+`))
+	if len(result.Offices) != 3 || result.Promises[audit.KeepsRunning].Violations > 0 || result.Valid && len(result.Timeline) != 2 {
+		t.Errorf("after %v:\n%s", result.Timeline, result.Table())
+	}
 }
 
 func TestARelayThatEndsUnaskedBreaksAPromise(t *testing.T) {

@@ -86,7 +86,7 @@ func (c *labMatrixCommand) load() (files []string, scenarios []*scenario.Scenari
 			return nil, nil, fmt.Errorf("the reports of %s and %s would have the same name", other, file)
 		}
 		named[stem(file)] = file
-		s, err := (&scenarioFlags{Scenario: file, Seed: c.Seed, Audience: 1}).load()
+		s, err := (&scenarioFlags{Scenario: file, Seed: c.Seed, Audience: 1, Relays: 1}).load()
 		if err != nil {
 			return nil, nil, err
 		}

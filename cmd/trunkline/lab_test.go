@@ -15,6 +15,13 @@ func TestLabCheckScalesTheAudience(t *testing.T) {
 	}
 }
 
+func TestLabCheckScalesEachZonesRelays(t *testing.T) {
+	code, out, errs := runLine(t, "lab check --audience 0.25 --relays 0.25 ../../scenarios/global-bad-day.yaml")
+	if code != 0 || !strings.Contains(out, "relays 81, trunks 21, meetings 201, attendees 26500") {
+		t.Errorf("exit %d: %s%s", code, out, errs)
+	}
+}
+
 func TestLabRefusesBadInputBeforeItStarts(t *testing.T) {
 	dir := t.TempDir()
 	bad := filepath.Join(dir, "bad.yaml")
@@ -27,6 +34,7 @@ func TestLabRefusesBadInputBeforeItStarts(t *testing.T) {
 		"lab check " + bad:                           "bad.yaml:3",
 		"lab run " + bad:                             `no region "west"`,
 		run + " --audience 50":                       "a tenth is 0.1",
+		run + " --relays 0":                          "a quarter is 0.25",
 		run + " --audience NaN":                      "a tenth is 0.1",
 		run + " --report " + dir + "/no/report":      "no such file",
 		run + " --keep " + dir:                       "is not empty",

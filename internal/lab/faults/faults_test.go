@@ -127,6 +127,22 @@ func TestEachHostThrottlesItsOwnRelaysOfAGroup(t *testing.T) {
 	}
 }
 
+func TestAThrottleDrawsItsShareOfTheRelaysByTheSeed(t *testing.T) {
+	s, err := scenario.Parse("s", []byte("regions: {a: 20, b: 20}\nmeetings: [{name: m, senders: {a: 1}}]\nevents: [{at: 0s, throttle: 10%, to: 35%}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	draw := func(seed uint64) []string {
+		s.Seed = seed
+		f := Plan(s, 0)
+		f.Resolve(Census{})
+		return slices.Compact(slices.Sorted(slices.Values(f.Record.Sides[0])))
+	}
+	if first := draw(1); len(first) != 4 || slices.Equal(first, draw(2)) || !slices.Equal(first, draw(1)) {
+		t.Errorf("seed 1 drew %v, and seed 2 %v", first, draw(2))
+	}
+}
+
 func TestAStutterTakesTurnsAndLeavesTheRelayRunning(t *testing.T) {
 	done, _, _ := play(t, "{at: 0s, stutter: a-2, stop: 2ms, run: 1ms, for: 300ms}")
 	if len(done) < 4 || !slices.Equal(done, slices.Repeat([]string{"pause", "resume"}, len(done)/2)) {

@@ -234,6 +234,9 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	watchers.Go(func() {
 		<-ctx.Done()
 		r.tapes = r.operator.Finish(outer)
+		if r.recordsSome() && errors.Is(context.Cause(ctx), errOver) { // the first host reads from the others' relays
+			_, _ = r.meet(outer, "recordings") // a group that has ended says why when it is left
+		}
 		time.AfterFunc(stopPatience, r.fleet.Freeze)
 	})
 	watchers.Go(func() { stop(every(ctx, auditEvery, r.links.catchUp)) })

@@ -2,10 +2,12 @@ package runner
 
 import (
 	"context"
+	"slices"
 
 	"trunkline/internal/config"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/taping"
 )
 
@@ -17,4 +19,8 @@ func (r *run) startTaping(ctx context.Context, cluster *config.Cluster) {
 	if r.Hosts.Self == hosts.First {
 		r.operator.Start(ctx)
 	}
+}
+
+func (r *run) recordsSome() bool {
+	return slices.ContainsFunc(r.scenario.Meetings, func(m scenario.Meeting) bool { return m.Record })
 }
