@@ -15,3 +15,5 @@ To have recorders vouch for relays whose voices are all off air was not chosen: 
 Seed 13009699 showed a sibling. A recorder was paused for 14 s, and the speaker's relay died meanwhile. On waking it dated the break of a quiet voice to the last second, as if it had been watching.
 A break is now dated from the last look. To date back all that is noticed within a second of waking was not chosen: it could hide a real break.
 "a home that went in the recorder's pause" failed before, and `a-recorder-wakes-after-a-home-has-died.json` held in 30 runs after.
+
+In seed 13017626 the test was wrong. The speech that lacked lay between an ending's request and the last sound that was played, and the test looked for evidence only up to the request. It now looks up to that sound.

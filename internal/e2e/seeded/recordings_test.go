@@ -139,6 +139,11 @@ func (w *world) explainsUnheard(c contents) bool {
 			}
 		}
 		for _, s := range w.history.Sounds {
+			if slices.Contains(p.Sounds, s.Text) { // an end takes time to be decided
+				end = max(end, s.At)
+			}
+		}
+		for _, s := range w.history.Sounds {
 			if !s.Backstage && p.Started < s.At && s.At < end && !slices.Contains(p.Sounds, s.Text) && (s.HeardOn != "" || oracle.Allowed(&w.history, s)) {
 				lacks = append(lacks, s.At)
 			}
