@@ -66,7 +66,7 @@ type Want struct {
 	flowing int // its grade
 }
 
-// Demand is what an allocation uses and what it lacks. It tells the Estimator when to probe.
+// Demand is what an allocation uses and what it lacks. It tells the estimator when to probe.
 type Demand struct {
 	Used units.Rate // by what was granted
 	Next units.Rate // the least Budget.Raise that would grant more; zero when nothing is lowered

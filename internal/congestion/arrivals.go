@@ -22,7 +22,6 @@ type arrivals struct {
 	stretch     micros // by how much the last waited longer than the first
 	steps       int    // gaps that can be measured
 	even        bool   // they are all alike
-	spaced      bool   // they came one by one, as over a line, though that may be too fast to leave steps
 	// A queue delays each part more than the last. Jitter delays only the start, and a pause adds one step.
 	stretched bool
 }
@@ -63,7 +62,6 @@ func (m *meter) timeArrivals(first, last int64) (a arrivals) {
 		jitter = usualJitter
 	}
 	a.stretched = a.steps >= leastSteps && a.stretch >= shallowQueue+jitter && 2*steepest < a.stretch && 4*(end.delay()-midway.delay()) >= a.stretch
-	a.spaced = a.steps >= leastSteps || a.span >= 2*arrivalResolution*leastSteps && 2*leastSteps*widest <= a.span
 	a.most = rateOf(bytes, int64(max(a.span/2, a.span-jitter)))
 	// A pause may have squeezed the first half together.
 	a.least = min(rateOf(bytes, int64(a.span+2*(jitter+arrivalResolution))), rateOf(bytes-toMidway, int64(end.arrival-midway.arrival)))

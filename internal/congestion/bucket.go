@@ -39,9 +39,9 @@ func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed unit
 }
 
 // learnQueue takes from a train that has met the link's limit what kind of limit it is.
-func (e *Estimator) learnQueue(now mono.Time, t *train) {
+func (e *estimator) learnQueue(now mono.Time, t *train) {
 	b, h := &e.bucket, &e.history
-	e.bursts.guessed = e.bursts.guessed && t.outcome == spread && t.waited < deepQueue
+	e.guessed = e.guessed && t.outcome == spread && t.waited < deepQueue
 	if t.outcome == overflowed || t.cut {
 		e.holds = 0
 	}
@@ -64,27 +64,4 @@ func (e *Estimator) learnQueue(now mono.Time, t *train) {
 	for i := t.last + 1; i < h.next; i++ {
 		b.spent += int(h.at(i).bytes)
 	}
-}
-
-// Policer is the rate of an access link's policer that has room for all that its viewer wants, and so perhaps for others; or zero.
-func (e *Estimator) Policer() units.Rate {
-	if !e.bucket.tokens || e.capacity < e.demand.Full || e.Shared() {
-		return 0
-	}
-	return e.capacity
-}
-
-// AssumePolicer takes the place of start-up probing behind a policer that a neighbour has measured. It takes half,
-// and sends no train until the two have had time to be rationed together.
-func (e *Estimator) AssumePolicer(now mono.Time, rate units.Rate) {
-	e.capacity, e.prober = max(rate/2, minCapacity), prober{dueAt: now.Add(maxProbeGap)}
-	e.bucket = bucket{known: true, depth: rate.Bytes(trainTime), fullAt: now.Add(-maxBucketGap)}
-}
-
-// Bucket is the capacity of a link that drops what it has no room for and shows no queue, or else zero.
-func (e *TrunkEstimator) Bucket() units.Rate {
-	if !e.bucket.known {
-		return 0
-	}
-	return e.capacity
 }

@@ -11,8 +11,6 @@ const (
 	// fastSpan is how closely twice that must arrive to show a link of over fastLink.
 	fastSpan = 3 * millisecond / 2
 	fastLink = 100 * units.Mbps
-	// evenGaps is two ticks of a report's clock.
-	evenGaps = millisecond / 2
 )
 
 // bursts reads the packets that leave together, as a keyframe's do, as a train that costs nothing.
@@ -25,8 +23,6 @@ type bursts struct {
 	proved units.Rate
 	spread bool // a queue gave that rate
 	fast   bool
-	// guessed says that the capacity rests on a burst alone, which jitter may have spread while a policer had tokens.
-	guessed bool
 }
 
 func (b *bursts) sent(packet *record, index int64) {
@@ -48,13 +44,14 @@ func (b *bursts) prove(t *train) {
 }
 
 // readBurst reads the burst that awaits its report. One that a queue has long been spreading out is read before its end.
-func (e *Estimator) readBurst(now mono.Time) {
+func (e *AccessEstimator) readBurst(now mono.Time) {
 	b, h := &e.bursts, &e.history
+	b.fast = e.Fast()
 	last := min(b.last, h.newest)
 	if last <= b.first {
 		return
 	}
-	if b.first >= h.oldest && !e.trunk.probedAtStartup {
+	if b.first >= h.oldest {
 		t := e.readTrain(b.first, last, last)
 		if last < b.last && t.span < deepQueue {
 			return
@@ -74,30 +71,23 @@ func (e *Estimator) readBurst(now mono.Time) {
 }
 
 // onBursts takes a bottleneck that bursts have shown for the capacity, once keyframes could overflow it.
-func (e *Estimator) onBursts(now mono.Time) {
+func (e *AccessEstimator) onBursts(now mono.Time) {
 	if b := &e.bursts; b.spread && e.capacity == 0 && b.proved < e.needed() {
 		b.spread = false
 		e.setCapacity(now, b.proved)
-		b.guessed, e.prober = true, prober{dueAt: now.Add(leastProbeGap)}
+		e.guessed, e.prober = true, prober{dueAt: now.Add(leastProbeGap)}
 	}
 }
 
 // BurstRate is the best rate at which a burst of ordinary packets has crossed the link, or zero
 // before the first. Jitter lowers it, so it is a rate to pace by and no reason to shed a layer.
-func (e *Estimator) BurstRate() units.Rate { return e.bursts.proved }
+func (e *AccessEstimator) BurstRate() units.Rate { return e.bursts.proved }
 
 // Fast reports whether a large burst has arrived all at once. Unlike BurstRate it does not rest on
 // send times, which are early when the sender is short of CPU.
-func (e *Estimator) Fast() bool { return e.bursts.fast }
+func (e *AccessEstimator) Fast() bool { return e.bursts.fast && e.capacity == 0 }
 
 // Bottleneck reports whether a queue has spread bursts out to less than lowBandwidthRate, or evenly.
-func (e *Estimator) Bottleneck() bool {
-	return e.bursts.spread && e.bursts.proved < lowBandwidthRate || e.evenlySpaced()
-}
-
-// evenlySpaced reports whether bursts arrive at less than fastLink, and more evenly than jitter leaves them. Others may
-// share that queue, which the padding that finds a policer would overflow.
-func (e *Estimator) evenlySpaced() bool {
-	s := &e.spacing
-	return s.pairs >= 2*fewPairs && s.widest <= evenGaps && max(e.bursts.proved, s.usual.rate()) < fastLink && !e.trunk.probedAtStartup
+func (e *AccessEstimator) Bottleneck() bool {
+	return e.bursts.spread && e.bursts.proved < lowBandwidthRate || e.spacing.even() && e.bursts.proved < fastLink
 }

@@ -16,8 +16,8 @@ func TestABurstThatIsCutOffRaisesADoubt(t *testing.T) {
 		"all of it":      {0, 50, false},
 	} {
 		s := quietLink(0)
-		s.bursts.fast = true    // so it no longer reads bursts for their rate
-		for place := range 51 { // the last leaves later, and shows the losses
+		s.access.bursts.fast = true // so it no longer reads bursts for their rate
+		for place := range 51 {     // the last leaves later, and shows the losses
 			if place == 50 {
 				s.now = s.now.Add(20 * ms)
 			}

@@ -1,6 +1,8 @@
 package congestion
 
 import (
+	"cmp"
+
 	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
 )
@@ -14,9 +16,8 @@ const (
 	sureExcess = 5
 	// slowFor is how long the sum must have stayed above zero.
 	slowFor = 200 * millisecond
-	// Keyframes seldom overflow a trunk of lowBandwidthRate, or a viewer's link of headroom times its load and at least a quarter of that.
+	// Keyframes seldom overflow a trunk of lowBandwidthRate, or a lightly loaded link of a quarter of that.
 	lowBandwidthRate = 20 * units.Mbps
-	headroom         = 2
 )
 
 // delay is a CUSUM test of whether packets take longer than a rate explains.
@@ -33,8 +34,11 @@ func (d *delay) time(bytes uint16) micros { return d.perKilobyte * micros(bytes)
 
 func (d *delay) restart() { d.excess, d.took = 0, tally{} }
 
-// timePacket takes one that has arrived in order. It follows the last one unless any between them is missing.
-func (e *Estimator) timePacket(packet *record, follows bool) {
+// timePacket takes what meter.arrive has returned.
+func (e *estimator) timePacket(packet *record, follows bool) {
+	if packet == nil || packet.fate != arrived || e.updated == 0 {
+		return
+	}
 	d, noise := &e.delay, e.jitter.noise()
 	gap, own := packet.arrival-d.last, d.time(packet.bytes)
 	d.last = packet.arrival
@@ -59,24 +63,16 @@ func (e *Estimator) timePacket(packet *record, follows bool) {
 }
 
 // needed is the rate below which a link's slowness matters.
-func (e *Estimator) needed() units.Rate {
-	switch {
-	case e.capacity != 0:
-		return e.capacity
-	case e.trunk.probedAtStartup:
-		return lowBandwidthRate
-	}
-	return min(max(headroom*e.demand.Used, lowBandwidthRate/4), lowBandwidthRate)
-}
+func (e *estimator) needed() units.Rate { return cmp.Or(e.capacity, max(e.ample, lowBandwidthRate/4)) }
 
 // onDelay doubts a link whose packets have been slow for long enough.
-func (e *Estimator) onDelay(now mono.Time) {
+func (e *estimator) onDelay(now mono.Time) {
 	d := &e.delay
 	d.perKilobyte = microsOf(e.needed().Time(1 << 10))
 	if d.excess < sureExcess*e.jitter.noise() || d.last-d.since < slowFor || !e.mayDoubt(now) {
 		return
 	}
-	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.HasCrossTraffic() {
+	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.download.sure {
 		guess = max(guess, e.history.window().delivered.rate())
 		e.doubt(now, search{cause: slowPackets, guess: guess, pace: guess})
 	}

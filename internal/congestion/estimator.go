@@ -1,15 +1,15 @@
-// Package congestion decides what a trunk or an access link carries. An [Estimator] finds the link's
+// Package congestion decides what a trunk or an access link carries. An estimator finds the link's
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
 // A link is unconstrained until it shows a limit. The estimate is always a rate that the link has carried.
-// One meter reads the feedback (meter.go), and three controllers move it:
+// One meter turns feedback into rates, delays and losses (meter.go). Every link reads four signs from it:
 //
-//   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On an access link whose queue others fill, it leaves room for base layers only (crosstraffic.go, overflow.go, correlation.go, falsealarm.go).
-//   - Loss (loss.go) raises a doubt when more is lost than usual.
-//   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
+//   - Slow packets (delay.go) and more loss than usual (loss.go) raise a doubt, which trains of padding settle (search.go).
+//   - A queue of our own that stands lowers the estimate to what arrives (queue.go).
+//   - A queue that others fill leaves room for base layers only (download.go).
 //
-// What they may do depends on the link's one state (state.go). None of them runs behind a bottleneck that many viewers share. Package sharedlink decides there (sharing.go).
+// Only a train raises the estimate (raise.go). Three controllers add what their kind of link needs, and give a budget, a pace
+// and a probe: [AccessEstimator] for one client, [TrunkEstimator] between regions, and package sharedlink for an office's line.
 package congestion
 
 import (
@@ -37,184 +37,95 @@ const (
 	apart = 0.85
 )
 
-// Estimator finds a link's capacity from what was sent and what arrived. The zero value is ready,
-// and unconstrained.
-type Estimator struct {
+// estimator is what the controllers have in common. The zero value is unconstrained.
+type estimator struct {
 	meter
-	uneasyAt mono.Time // when a report last showed a queue or a run of losses
-	demand   Demand
-	sharing  sharing
-	verdict
+	estimate
+	demand Demand
+	// ample is the rate below which the slowness of a link with no estimate matters.
+	ample units.Rate
+	// vital says that a whole region waits for the link. It is probed more often, and paced at any rate that it has shown.
+	vital bool
+}
 
+// estimate is all that has been concluded from the meter.
+type estimate struct {
 	capacity units.Rate // zero when unconstrained
+	guessed  bool       // it rests on a burst alone, which jitter may have spread while a policer had tokens
 	holds    micros     // the longest wait that the link is known to allow
 	paidAt   mono.Time  // when the trains so far are within their share of the link
-	// mostTaken is the most bytes that have crossed at once.
-	mostTaken int
-	// allowedAt is when they are within a viewer's allowance.
-	allowedAt mono.Time
+	proved   units.Rate // by a long train, on a link that has shown no limit
 
-	delay        delay
-	queue        queue
-	crossTraffic crossTraffic
-	overflow     overflow
-	others       others
-	correlation  correlation
-	falseAlarm   falseAlarm
-	loss         loss
-	bursts       bursts
-	prober       prober
-	search       search
-	bucket       bucket
-	trunk        trunkCare
+	delay    delay
+	loss     loss
+	queue    queue
+	download download
+	prober   prober
+	search   search
+	bucket   bucket
 }
 
-// Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
-func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
-	packet := e.history.add(now, seq, bytes)
-	if bytes >= largePacket {
-		e.trunk.largeAt = now
-	}
+// sent records a packet, and reports whether it is one of a train.
+func (e *estimator) sent(now mono.Time, seq uint16, bytes int) (packet *record, probe bool) {
+	packet, probe = e.history.add(now, seq, bytes), e.prober.unsent > 0
 	e.bucket.spent += bytes
-	if s := &e.sharing; s.with != nil {
-		s.sent(now, packet, e.history.next-1)
-	}
-	if e.prober.unsent > 0 {
+	if probe {
 		e.prober.sent(packet, e.history.next-1)
-	} else {
-		e.bursts.sent(packet, e.history.next-1)
 	}
+	return packet, probe
 }
 
-// Arrived records that a packet arrived at a time on the far clock, which has any origin and does not wrap.
-// Within a report, call Arrived and Lost in order of seq. Repeats and unknown packets are ignored.
-func (e *Estimator) Arrived(seq uint16, at time.Duration) {
-	packet, before := e.arrive(seq, at)
-	if packet == nil {
-		return
-	}
-	if e.Shared() {
-		e.sharing.tick.arrive(packet, before)
-	}
-	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
-		e.timePacket(packet, before != nil)
-	}
-}
-
-// Update draws conclusions, and reports whether the budget changed. Call it after each report.
-func (e *Estimator) Update(now mono.Time) bool {
-	if e.report.arrived == 0 || e.history.newest < e.history.oldest {
-		return false
-	}
-	before := e.Budget()
-	report, wait := e.takeReport(now)
-	queued := wait >= standingQueue
-	e.smoothLoss(now, report, queued && !e.Shared())
-	if e.Shared() {
-		e.noteSigns(report)
-	} else if report.lost > 0 || e.sharing.strain > 0 {
-		e.onStrain(now, report)
-	}
-	if e.state == shared {
-		e.updated = now
-		return false
-	}
-	e.queue.nearlyFull = !e.trunk.probedAtStartup && e.holds >= shallowQueue && e.holds < deepQueue && wait >= e.holds/3+e.jitter.mean/2
-	e.updated = now
-	if queued || e.loss.runs >= lossRuns/2 {
-		e.uneasyAt = now
-	}
-	e.lapse(now)
-	e.noteOthers(now, report.fastestIndex)
-	e.expireSearch(now)
-	e.readProbe(now)
-	e.readBurst(now)
-	if !e.trunk.probedAtStartup || e.HasCrossTraffic() { // only a queue that overflows begins to hold a whole region to base layers
-		if e.crossTraffic.add(now, report.fastest.delay, e.delayNoise(), e.skew) {
-			e.onClimb(now)
-		}
-		e.onOverflow(now, report.fastest.delay-e.baseline.delay-e.skew, report.lost > 0)
-		e.onCorrelation(now, report)
-		e.onFalseAlarm(now, report)
-		e.keepBases(report.fastestIndex)
-	}
-	e.onQueue(now, queued)
-	e.onLoss(now, report)
+// heed draws the conclusions that all links do from a report. cut says that it looks like a policer's first loss.
+func (e *estimator) heed(now mono.Time, r report, cut bool) {
+	e.onQueue(now, r.wait >= standingQueue)
+	e.onLoss(now, r, cut)
 	e.onDelay(now)
-	e.followStartupProbe(now)
-	return e.Budget() != before
 }
 
 // setCapacity takes a measured rate, which ends any doubt. The packets in flight no longer count against the link.
-func (e *Estimator) setCapacity(now mono.Time, capacity units.Rate) {
+func (e *estimator) setCapacity(now mono.Time, capacity units.Rate) {
 	if h := &e.history; h.newest >= h.oldest {
 		newest := h.at(h.newest)
 		e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	}
 	e.capacity, e.search.cause, e.search.gap = max(capacity, minCapacity), noDoubt, 0
-	e.bursts.fast, e.bursts.guessed, e.spacing.fresh = false, false, 0
+	e.guessed, e.spacing.fresh = false, 0
 	e.loss.restart(&e.history)
 	e.loss.share = e.loss.usual
 	e.delay.restart()
 }
 
 // usable is the part of the capacity that may be used, or units.Unlimited.
-func (e *Estimator) usable() units.Rate {
+func (e *estimator) usable() units.Rate {
 	if e.capacity != 0 && e.holds < deepQueue {
 		return e.capacity.Times(shallowShare)
 	}
 	return cmp.Or(e.capacity, units.Unlimited)
 }
 
-// Budget is the argument for Allocate.
-func (e *Estimator) Budget() Budget {
-	if own := e.sharing.own; own != nil && e.state == shared {
-		return own.budget
-	}
+func (e *estimator) budget() Budget {
 	budget := Unconstrained
 	if e.capacity != 0 {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.basesOnly() || e.hasRival() || e.updated < e.trunk.startupProbe.basesUntil {
+	if e.download.until != 0 {
 		budget.Reserve = 1
 	}
 	return budget
 }
 
-// SetDemand passes on the result of Allocate.
-func (e *Estimator) SetDemand(demand Demand) {
-	e.demand = demand
-	e.onBursts(e.updated)
-	e.trunk.followLoad(e.updated, demand.Used)
-}
-
-// PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a lower one while
-// a train finds out whether the link is thin.
-func (e *Estimator) PacingRate() units.Rate {
-	pace := e.widePace()
+// pace is the capacity, less what empties a queue; or units.Unlimited. It is lower while a train finds out whether the link is thin.
+func (e *estimator) pace() units.Rate {
+	pace := e.usable()
 	if e.capacity != 0 {
-		pace = min(e.usable(), e.capacity.Times(1-min(e.queue.drain, maxPacingDrain)))
-		if e.queue.nearlyFull {
-			pace = e.usable().Times(1 - maxPacingDrain)
-		}
-		pace = e.ownShare(pace)
+		pace = min(pace, e.capacity.Times(1-min(e.queue.drain, maxPacingDrain)))
 	}
-	if e.search.cause != noDoubt {
+	if e.InDoubt() {
 		return min(pace, e.search.pace)
 	}
 	return pace
 }
 
 // Queue is the longest wait that the link is known to allow, for the Pacer.
-func (e *Estimator) Queue() time.Duration {
-	if e.widePace() < units.Unlimited {
-		return wideQueue.duration()
-	}
-	return e.holds.duration()
-}
-
-// Calm reports whether the link has shown no limit, and lately neither loss nor a queue.
-func (e *Estimator) Calm(now mono.Time) bool {
-	return e.capacity == 0 && now.Sub(e.uneasyAt) > windowSpan.duration() && !e.HasCrossTraffic() && !e.Shared()
-}
+func (e *estimator) Queue() time.Duration { return e.holds.duration() }

@@ -315,7 +315,7 @@ func TestATrunkIsMeasuredBeforeItsFirstLoad(t *testing.T) {
 		s := trunk()
 		s.wanted, s.duration, s.shape.Capacity = watching(0), time.Second, capacity
 		s.wanted[0] = media.Only(protocol.Low)
-		got := simulate(s, 1).estimator.PacingRate()
+		got := simulate(s, 1).trunk.PacingRate()
 		if got < capacity.Times(0.8) || got > capacity.Times(1.05) {
 			t.Errorf("a trunk of %v is paced at %v", capacity, got)
 		}
@@ -326,7 +326,7 @@ func TestLossIsMeasured(t *testing.T) {
 	for _, loss := range []float64{0, 0.01, 0.1} {
 		s := trunk()
 		s.shape.Loss, s.shape.Reorder = loss, 0.05
-		if got := simulate(s, 1).estimator.Loss(); math.Abs(got-loss) > 0.002+loss/5 {
+		if got := simulate(s, 1).trunk.Loss(); math.Abs(got-loss) > 0.002+loss/5 {
 			t.Errorf("a loss of %v is measured as %v", loss, got)
 		}
 	}
@@ -337,8 +337,8 @@ func TestALinkThatRecoversIsUnconstrainedAgain(t *testing.T) {
 	s.shape.Capacity, s.shape.Jitter = 0, 0
 	s.changes = []change{{time.Second, phone().shape}, {4 * time.Second, s.shape}}
 	sim := simulate(s, 1)
-	if !sim.moments[30].paced || sim.estimator.Budget() != Unconstrained || sim.estimator.NextProbe() != mono.Never {
-		t.Errorf("paced while thin: %v; budget at the end: %v", sim.moments[30].paced, sim.estimator.Budget())
+	if !sim.moments[30].paced || sim.access.Budget() != Unconstrained || sim.access.NextProbe() != mono.Never {
+		t.Errorf("paced while thin: %v; budget at the end: %v", sim.moments[30].paced, sim.access.Budget())
 	}
 }
 
@@ -351,7 +351,7 @@ func FuzzFeedback(f *testing.F) {
 		f.Add(script)
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		var e Estimator
+		var e AccessEstimator
 		now, seq, far := simZero, uint16(0), time.Duration(0)
 		e.SetDemand(Demand{Used: units.Mbps, Next: 2 * units.Mbps, Full: 3 * units.Mbps})
 		for ; len(script) >= 2; script = script[2:] {
@@ -383,7 +383,7 @@ func FuzzFeedback(f *testing.F) {
 
 // steadyReports returns a function that sends and reports 32 packets of a 3 Mbps flow.
 func steadyReports() func() {
-	var e Estimator
+	var e AccessEstimator
 	now, seq := simZero, uint16(0)
 	return func() {
 		for i := range uint16(32) {
@@ -431,13 +431,13 @@ func TestNoiseDoesNotLowerALightlyLoadedTrunk(t *testing.T) {
 func TestBurstsProveNoMoreThanTheCapacity(t *testing.T) {
 	s := home()
 	s.shape.Capacity, s.shape.Queue, s.shape.Jitter = 10*units.Mbps, 100*ms, 15*ms
-	if got := simulate(s, 1).estimator.BurstRate(); got < 6*units.Mbps || got > 10*units.Mbps {
+	if got := simulate(s, 1).access.BurstRate(); got < 6*units.Mbps || got > 10*units.Mbps {
 		t.Errorf("bursts prove %v of 10 Mbps", got)
 	}
 }
 
 func TestCautionEndsIfItsTrainIsNeverSent(t *testing.T) {
-	var e Estimator
+	var e AccessEstimator
 	now := simZero
 	for seq := range uint16(30) {
 		e.Sent(now, seq, 100)

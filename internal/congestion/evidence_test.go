@@ -8,11 +8,34 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// script drives an Estimator by hand.
+// script drives an estimator by hand.
 type script struct {
-	TrunkEstimator
+	prompted
+	state
 	now mono.Time
 	seq uint16
+}
+
+type prompted interface {
+	controller
+	NextProbe() mono.Time
+}
+
+// state is one level down, so that the controller's methods hide its own.
+type state struct {
+	*estimator
+	access *AccessEstimator
+	trunk  *TrunkEstimator
+}
+
+func newScript() *script {
+	e := new(AccessEstimator)
+	return &script{prompted: e, state: state{estimator: &e.estimator, access: e}, now: simZero}
+}
+
+func newTrunkScript() *script {
+	e := new(TrunkEstimator)
+	return &script{prompted: e, state: state{estimator: &e.estimator, trunk: e}, now: simZero}
 }
 
 // beat sends a small packet, which is reported with a delay.
@@ -57,7 +80,7 @@ func (s *script) send(fate func(i, bytes int) (time.Duration, bool)) {
 
 func TestABurstIsTimedAgainWhenTheBaselineFalls(t *testing.T) {
 	const capacity = 10 * units.Mbps
-	s := script{now: simZero}
+	s := newScript()
 	s.beat(30 * ms) // it met a queue
 	for i := range 20 {
 		s.Sent(s.now, s.seq, 1200)
@@ -66,14 +89,14 @@ func TestABurstIsTimedAgainWhenTheBaselineFalls(t *testing.T) {
 	}
 	s.now = s.now.Add(100 * ms)
 	s.Update(s.now)
-	if s.beat(0); s.BurstRate() > capacity || s.BurstRate() < capacity.Times(0.9) {
-		t.Errorf("bursts prove %v of %v", s.BurstRate(), capacity)
+	if s.beat(0); s.access.BurstRate() > capacity || s.access.BurstRate() < capacity.Times(0.9) {
+		t.Errorf("bursts prove %v of %v", s.access.BurstRate(), capacity)
 	}
 }
 
 func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 	const capacity = 600 * units.Kbps
-	s := script{now: simZero}
+	s := newScript()
 	s.beat(0)
 	s.suspect(capacity)
 	for range 2 * (searchTrains) {
@@ -93,7 +116,7 @@ func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 
 func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 	const capacity, farClock = 300 * units.Kbps, -time.Duration(simZero) - time.Minute
-	s := script{now: simZero}
+	s := newScript()
 	s.beat(farClock)
 	s.suspect(capacity)
 	s.send(func(i, bytes int) (time.Duration, bool) { return farClock + capacity.Time(bytes*i), i > 0 })
@@ -104,7 +127,7 @@ func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 
 func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
 	const capacity, held, jitter = 6 * units.Mbps, 10, 8 * ms
-	s := script{now: simZero}
+	s := newScript()
 	s.SetDemand(Demand{Used: capacity, Full: capacity})
 	s.beat(0)
 	s.suspect(capacity)
@@ -121,7 +144,7 @@ func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
 
 func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 	const capacity = 300 * units.Kbps
-	s := script{now: simZero}
+	s := newScript()
 	s.Sent(s.now, s.seq, 1200) // the baseline's own bytes leave one small packet nothing to prove
 	s.Arrived(s.seq, time.Duration(s.now))
 	s.seq++
@@ -140,7 +163,7 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 
 func TestARunOfRandomLossesSpoilsNoCheck(t *testing.T) {
 	const capacity = units.Mbps
-	s := script{now: simZero}
+	s := newScript()
 	s.beat(0)
 	s.suspect(capacity)
 	s.send(func(i, bytes int) (time.Duration, bool) { return capacity.Time(bytes * (i + 1)), i < 4 || i > 6 })
@@ -151,7 +174,7 @@ func TestARunOfRandomLossesSpoilsNoCheck(t *testing.T) {
 
 func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 	const capacity = 300 * units.Kbps
-	s := script{now: simZero}
+	s := newScript()
 	s.beat(0)
 	s.suspect(capacity)
 	for range searchTrains {
@@ -168,11 +191,11 @@ func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 }
 
 func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
-	s := script{now: simZero}
-	s.ProbeAtStartup()
+	s := newTrunkScript()
+	s.trunk.ProbeAtStartup()
 	s.beat(0)
 	s.send(func(i, _ int) (time.Duration, bool) { return time.Duration(6+2*i) * ms, i < 4 })
-	if s.InheritedEstimate().Measured {
+	if s.trunk.InheritedEstimate().Measured {
 		t.Errorf("four packets gave an estimate of %v", s.capacity)
 	}
 }
@@ -180,7 +203,7 @@ func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
 func TestJitterInAShortHeadDoesNotLowerTheEstimate(t *testing.T) {
 	const estimate, path, jitter = 750 * units.Kbps, 25 * ms, 8 * ms
 	for _, line := range []units.Rate{estimate, 500 * units.Kbps} {
-		s := script{now: simZero}
+		s := newScript()
 		for range 20 {
 			s.beat(path + line.Time(100))
 		}
@@ -189,8 +212,8 @@ func TestJitterInAShortHeadDoesNotLowerTheEstimate(t *testing.T) {
 		s.send(func(i, bytes int) (time.Duration, bool) {
 			return path + line.Time((i+1)*bytes) + min(time.Duration(i)*ms, jitter), true
 		})
-		if s.Checking() || s.capacity < line.Times(apart) || s.capacity > line {
-			t.Errorf("a line of %v is taken for %v; still in doubt: %v", line, s.capacity, s.Checking())
+		if s.InDoubt() || s.capacity < line.Times(apart) || s.capacity > line {
+			t.Errorf("a line of %v is taken for %v; still in doubt: %v", line, s.capacity, s.InDoubt())
 		}
 	}
 }

@@ -16,7 +16,7 @@ type InheritedEstimate struct {
 }
 
 func (e *TrunkEstimator) measured() bool {
-	return e.trunk.probedAtStartup && e.search.cause != unmeasured
+	return e.vital && e.search.cause != unmeasured
 }
 
 // Wide reports whether the link has been surveyed, and has shown no limit.
@@ -26,7 +26,7 @@ func (e *TrunkEstimator) Wide() bool { return e.capacity == 0 && e.measured() }
 func (e *TrunkEstimator) InheritedEstimate() InheritedEstimate {
 	inherited := InheritedEstimate{Measured: e.measured(), Capacity: e.capacity, Queue: e.holds.duration()}
 	if e.capacity == 0 {
-		inherited.Capacity, inherited.Open = e.trunk.proved, true
+		inherited.Capacity, inherited.Open = e.proved, true
 	}
 	return inherited
 }
@@ -35,8 +35,8 @@ func (e *TrunkEstimator) InheritedEstimate() InheritedEstimate {
 // A capacity is a little low, and stays as it was last told while that is near enough, so that it seldom changes.
 func (e *TrunkEstimator) Limit(told InheritedEstimate) InheritedEstimate {
 	switch {
-	case e.Wide() && e.trunk.proved != 0:
-		return InheritedEstimate{Measured: true, Capacity: e.trunk.proved, Open: true}
+	case e.Wide() && e.proved != 0:
+		return InheritedEstimate{Measured: true, Capacity: e.proved, Open: true}
 	case e.capacity == 0:
 		return InheritedEstimate{}
 	}
@@ -53,9 +53,9 @@ func (e *TrunkEstimator) Limit(told InheritedEstimate) InheritedEstimate {
 // Inherit takes the place of ProbeAtStartup, for a link that follows a Wide one on the same path. It takes
 // the load at once, and no doubt paces it until that has had time to come back.
 func (e *TrunkEstimator) Inherit(now mono.Time) {
-	if !e.trunk.probedAtStartup {
+	if !e.vital {
 		e.ProbeAtStartup()
-		e.search, e.prober, e.trunk.startupProbe = search{at: now, gap: 2 * searchGap}, prober{}, startupProbe{}
+		e.search, e.prober, e.startup = search{at: now, gap: 2 * searchGap}, prober{}, startup{}
 	}
 }
 
@@ -63,7 +63,7 @@ func (e *TrunkEstimator) Inherit(now mono.Time) {
 func (e *TrunkEstimator) Succeed(now mono.Time, inherited InheritedEstimate) {
 	e.Inherit(now)
 	if inherited.Open || inherited.Capacity == 0 {
-		e.trunk.proved, e.trunk.loadAt = inherited.Capacity, now
+		e.proved, e.loadAt = inherited.Capacity, now
 		return
 	}
 	e.capacity, e.holds, e.prober = inherited.Capacity, microsOf(inherited.Queue), prober{dueAt: now.Add(leastProbeGap)}

@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestJitterWithRandomLossIsNoDownload(t *testing.T) {
 
 func TestHeavyJitterNeverPassesForADownload(t *testing.T) {
 	for seed := range uint64(10 * jitteryRuns) {
-		if simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).estimator.had[competing] {
+		if slices.ContainsFunc(simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).moments, func(m moment) bool { return m.competing }) {
 			t.Fatalf("seed %d is taken for a download", seed)
 		}
 	}

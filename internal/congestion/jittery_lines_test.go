@@ -16,32 +16,6 @@ func (s *script) probe(link *netem.Link) {
 	s.flow(ms, ms, 1, 100, steady(0))
 }
 
-func TestAProbationLastsWhileLossesComeWithLateReports(t *testing.T) {
-	lossesComeWithLateReports(t, 0)
-}
-
-func TestLossesWithLateReportsBringAProbationBack(t *testing.T) {
-	lossesComeWithLateReports(t, 2*probation)
-}
-
-// Reports are 16 ms later in every other half second, which the jitter within each burst could explain.
-func lossesComeWithLateReports(t *testing.T, after time.Duration) {
-	for lossAt, held := range map[time.Duration]bool{750 * ms: true, 250 * ms: false} {
-		s := quietLink(4 * units.Mbps)
-		s.Estimator.suspect(s.now, probation)
-		s.loss.usual = 0.05
-		s.flow(12*time.Second, 50*ms, 4, 1000, func(elapsed time.Duration, place int) time.Duration {
-			if elapsed >= after && elapsed%time.Second == lossAt && place == 3 {
-				return lostOnTheWay
-			}
-			return []time.Duration{0, 16 * ms}[elapsed/(500*ms)%2] + []time.Duration{0, 0, 14 * ms, 14 * ms}[place]
-		})
-		if reserve := s.Budget().Reserve; reserve == 1 != held {
-			t.Errorf("with losses at %v of each second, the reserve is %v", lossAt, reserve)
-		}
-	}
-}
-
 // Taking its share for the capacity does that on 17 to 20 of these lines.
 func TestADownloadUnderJitterShedsNoBaseLayerForLong(t *testing.T) { shedsBasesOnAtMost(t, 12) }
 
@@ -68,14 +42,14 @@ func TestALineProvesItsRoomAfterCrossTraffic(t *testing.T) {
 }
 
 func TestALineProvesItsRoomAfterAProbation(t *testing.T) {
-	provesItsRoom(t, func(s *script) { s.Estimator.suspect(s.now, crossTrafficMemory) })
+	provesItsRoom(t, func(s *script) { s.download.until = s.now.Add(downloadMemory) })
 }
 
 func TestALineProvesItsRoomIfOnlyABurstHasMeasuredIt(t *testing.T) {
 	provesItsRoom(t, func(s *script) {
-		s.bursts.spread, s.bursts.proved = true, s.needed()-1
-		s.onBursts(s.now)
-		s.Estimator.suspect(s.now, crossTrafficMemory)
+		s.access.bursts.spread, s.access.bursts.proved = true, s.needed()-1
+		s.access.onBursts(s.now)
+		s.download.until = s.now.Add(downloadMemory)
 	})
 }
 
@@ -84,7 +58,7 @@ func provesItsRoom(t *testing.T, hold func(*script)) {
 	for capacity, roomy := range map[units.Rate]bool{1200 * units.Kbps: false, 20 * units.Mbps: true} {
 		s, link := quietLink(0), netem.NewLink(netem.Shape{Capacity: capacity, Policer: 50_000}, 1, 1)
 		hold(s)
-		s.flow(crossTrafficMemory+20*ms, 20*ms, 1, 100, steady(0))
+		s.flow(downloadMemory+20*ms, 20*ms, 1, 100, steady(0))
 		if raise := s.Budget().Higher().Raise; raise >= 2*units.Mbps {
 			t.Fatalf("higher layers have %v before any train", raise)
 		}

@@ -38,7 +38,7 @@ type setup struct {
 	drift    float64 // of the far clock
 }
 
-// controller is what a sender needs of an Estimator.
+// controller is what a sender needs of an estimator.
 type controller interface {
 	Sent(now mono.Time, seq uint16, bytes int)
 	Arrived(seq uint16, at time.Duration)
@@ -69,6 +69,7 @@ type moment struct {
 	switches             int
 	paced                bool
 	surveying            bool
+	competing            bool // a download is sure
 }
 
 const (
@@ -113,7 +114,7 @@ func (p *pauser) after(t mono.Time) mono.Time {
 	return t
 }
 
-// simulation drives an Estimator, Allocate and a Pacer as a relay does, on virtual time.
+// simulation drives an estimator, Allocate and a Pacer as a relay does, on virtual time.
 type simulation struct {
 	setup
 	random        *rand.Rand
@@ -122,8 +123,9 @@ type simulation struct {
 	sender, path  pauser
 	receiver      pauser
 
-	estimator TrunkEstimator // a viewer's until it probes at start-up
-	control   controller     // the estimator, unless the setup has another
+	access    AccessEstimator
+	trunk     TrunkEstimator
+	control   controller // one of those, unless the setup has another
 	pacer     Pacer
 	demand    Demand
 	wants     []Want
@@ -157,11 +159,9 @@ func simulate(s setup, seed uint64) *simulation {
 		sim.nextFrame = append(sim.nextFrame, phases)
 		sim.wants = append(sim.wants, Want{Rank: rank, Wanted: wanted})
 	}
-	if sim.control = s.other; s.other == nil {
-		sim.control = &sim.estimator
-	}
-	if s.mode == Trunk {
-		sim.estimator.ProbeAtStartup()
+	if sim.control = cmp.Or(s.other, controller(&sim.access)); s.mode == Trunk {
+		sim.control = &sim.trunk
+		sim.trunk.ProbeAtStartup()
 	}
 	sim.run()
 	return sim
@@ -194,7 +194,8 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
-		m.surveying = elapsed < longestSurvey && s.estimator.updated < s.estimator.trunk.startupProbe.basesUntil
+		m.surveying = elapsed < longestSurvey && s.trunk.updated < s.trunk.startup.basesUntil
+		m.competing = m.competing || s.access.download.sure
 		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}
 }

@@ -16,8 +16,6 @@ const (
 	lossSpan = 60 * millisecond
 	// On an access link so do cutPackets at the end of a burst, since a policer may drop nothing else until the next keyframe.
 	cutPackets = 6
-	// On a trunk that usually loses under cleanLoss, cleanLosses do that are heavyLoss of one report.
-	cleanLoss, cleanLosses = 0.005, 2
 	// heavyLoss is well above any random loss that a usable link has. Under half of it, twice as many runs are needed.
 	heavyLoss = 0.25
 	// A dense stream has more chances, so it needs one more run for each runRate of it.
@@ -36,29 +34,27 @@ const (
 
 // loss follows the lost packets. Its runs are a CUSUM test.
 type loss struct {
-	share float64 // smoothed
-	usual float64 // the same, without the times of doubt
+	share  float64 // smoothed
+	usual  float64 // the same, without the times of doubt
+	random randomLoss
 
 	next        int64   // the first packet that has not been counted
 	runs        float64 // beyond those that are excused
 	first, last int64   // the losses since runs was zero
 	excuse      float64 // beyond leastExcuse, at excusedAt
 	excusedAt   mono.Time
-	cut         bool // the latest report has shown what may be a burst cut off
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.
-func (e *Estimator) Loss() float64 { return e.loss.share }
+func (e *estimator) Loss() float64 { return e.loss.share }
 
-func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
+// smoothLoss takes a report that no queue explains.
+func (e *estimator) smoothLoss(report report) {
 	l, lost := &e.loss, float64(max(0, report.lost))
 	packets := lost + float64(report.arrived)
-	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
-	if queued {
-		return
-	}
+	weight := min(float64(report.span)/float64(lossMemory), packets/lossPackets, 0.25)
 	l.share += weight * (lost/packets - l.share)
-	e.trunk.random.follow(l.share, weight)
+	l.random.follow(l.share, weight)
 	if lost/packets < heavyLoss && e.search.cause == noDoubt && l.runs < lossRuns/2 {
 		l.usual += weight * (lost/packets - l.usual)
 	}
@@ -77,8 +73,8 @@ func (l *loss) acquit(now mono.Time, h *history) {
 	l.restart(h)
 }
 
-// count reads the packets that have been reported since it was last called. weight is randomLoss's.
-func (l *loss) count(h *history, excuse, weight, most float64) {
+// count reads the packets that have been reported since it was last called.
+func (l *loss) count(h *history, excuse, most float64) {
 	for i := max(l.next, h.oldest+1); i <= h.newest; i++ {
 		switch packet := h.at(i); {
 		case packet.probe || packet.fate == unreported:
@@ -91,11 +87,20 @@ func (l *loss) count(h *history, excuse, weight, most float64) {
 			if h.at(i-1).fate != lost {
 				l.runs = min(l.runs+1, most)
 			} else {
-				l.runs = min(l.runs+weight, most)
+				l.runs = min(l.runs+l.random.weight, most)
 			}
-			l.cut = l.cut || h.endsCutBurst(i)
 		}
 	}
+}
+
+// cutsBurst reports whether any burst since a packet has lost its end.
+func (h *history) cutsBurst(first int64) bool {
+	for i := max(first, h.oldest); i < h.newest; i++ {
+		if packet := h.at(i); packet.fate == lost && !packet.probe && h.endsCutBurst(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // endsCutBurst reports whether a lost packet ends a burst whose start arrived. A run of random loss seldom ends just there.
@@ -128,23 +133,17 @@ func (h *history) surge(rate units.Rate) (most int) {
 
 // doubtLosses starts a search for a limit at about a rate. On a link that has shown none, its train uses up more
 // of a policer's tokens than the burst did that lost packets.
-func (e *Estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
+func (e *estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
 	head := guess.Bytes(trainTime)
-	if e.capacity == 0 && !e.evenlySpaced() {
+	if e.capacity == 0 && (e.vital || !e.spacing.even()) {
 		head = max(guess.Bytes(windowSpan.duration()/2), min(e.history.surge(guess)*3/2, usualBucket))
 	}
 	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})
 }
 
-// dropsAbruptly reports whether a clean link has lost much of a report with no queue, which would give a better rate by itself.
-func (e *Estimator) dropsAbruptly(r report) bool {
-	return r.lost >= cleanLosses && float64(r.lost) >= heavyLoss*float64(r.lost+r.arrived) &&
-		max(e.loss.usual, e.trunk.random.share) < cleanLoss && r.fastest.delay-e.baseline.delay < shallowQueue
-}
-
 // enoughRuns is how many raise a doubt. A deep queue would show a limit before it dropped anything, and a train would overflow it.
-func (e *Estimator) enoughRuns() float64 {
-	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.trunk.random.runs()
+func (e *estimator) enoughRuns() float64 {
+	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + randomSpan*e.loss.random.runs()
 	if e.capacity != 0 && e.holds >= deepQueue && e.AllLoss() < leastRandom {
 		return 2 * enough
 	}
@@ -152,19 +151,15 @@ func (e *Estimator) enoughRuns() float64 {
 }
 
 // onLoss doubts a link that loses more than is excused. One that stands by, or has cross traffic, would measure what others leave over.
-func (e *Estimator) onLoss(now mono.Time, report report) {
+func (e *estimator) onLoss(now mono.Time, report report, cut bool) {
 	l, h := &e.loss, &e.history
 	enough := e.enoughRuns()
 	if report.lost > 0 || l.runs > 0 {
-		l.count(h, max(l.excused(now), randomMargin*e.trunk.random.runs()), e.trunk.random.weight, 2*enough)
+		l.count(h, max(l.excused(now), randomMargin*e.loss.random.runs()), 2*enough)
 	}
 	l.next = max(l.next, h.newest+1)
-	if e.trunk.probedAtStartup {
-		l.cut = e.dropsAbruptly(report)
-	}
-	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
-	l.cut = false
-	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.HasCrossTraffic() {
+	cut = cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
+	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.download.sure {
 		return
 	}
 	first := max(l.first, h.oldest)

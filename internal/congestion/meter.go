@@ -18,6 +18,8 @@ type meter struct {
 	jitter   jitter
 	spacing  spacing
 	waits    waits
+	// mostTaken is the most bytes that have crossed at once.
+	mostTaken int
 }
 
 // report sums up the feedback since the last Update.
@@ -25,6 +27,8 @@ type report struct {
 	arrived, lost int
 	fastest       sample
 	fastestIndex  int64
+	wait          micros        // the least of any of its packets
+	span          time.Duration // since the last
 }
 
 // lossCount has the packets that reports have named lately, but for probes, and the lost ones among them.
@@ -78,13 +82,16 @@ func (m *meter) arrive(seq uint16, at time.Duration) (packet, before *record) {
 	return packet, before
 }
 
-// takeReport returns the feedback since it was last called, and the least that its packets have waited.
-func (m *meter) takeReport(now mono.Time) (r report, wait micros) {
-	r = m.report
+// takeReport returns the feedback since it was last called, if that has named an arrival.
+func (m *meter) takeReport(now mono.Time) (r report, ok bool) {
+	if r = m.report; r.arrived == 0 || m.history.newest < m.history.oldest {
+		return r, false
+	}
 	m.report.arrived, m.report.lost = 0, min(0, r.lost) // losses that were taken back are carried over
 	m.baseline.add(now, r.fastest)
-	m.losses.fade(now.Sub(m.updated))
-	return r, r.fastest.delay - m.baseline.delay
+	r.wait, r.span, m.updated = r.fastest.delay-m.baseline.delay, now.Sub(m.updated), now
+	m.losses.fade(r.span)
+	return r, true
 }
 
 // SetSkew says how much later than the time given to Sent recent packets may have left. So much delay is no sign of a download.

@@ -21,9 +21,6 @@ const (
 	// A tail lasts tailTime. Packets that leave together leave one hole, so it goes on until it has left in tailParts.
 	tailTime  = 20 * time.Millisecond
 	tailParts = 8
-	// Whatever a viewer reports, its trains take half of its view's rate or leastTrainRate, saved up for trainSavings.
-	leastTrainRate = 1000 * units.Kbps
-	trainSavings   = 10 * time.Second
 )
 
 // prober sends trains of padding, one at a time.
@@ -63,7 +60,7 @@ func (p *prober) sent(packet *record, index int64) {
 
 // start plans a train, and returns the packets of its head. A speed of zero gives it no tail.
 func (p *prober) start(now mono.Time, head int, speed units.Rate) (packets int) {
-	head, tail := min(head, maxTrainBytes), min(speed.Bytes(tailTime), maxTrainBytes)
+	tail := min(speed.Bytes(tailTime), maxTrainBytes)
 	*p = prober{startAt: now, partAt: now, bytes: min(max(head/headPackets, minProbeBytes), maxProbeBytes)}
 	if speed != 0 {
 		p.bytes = min(max(tail/(2*tailPackets), minProbeBytes), maxProbeBytes)
@@ -82,94 +79,54 @@ func (p *prober) nextPart(now mono.Time) (packets int) {
 	return packets
 }
 
-// NextProbe is when to call Probe next, or mono.Never.
-func (e *Estimator) NextProbe() mono.Time { return min(e.nextAllowedTrain(), e.nextSounding()) }
-
-// nextAllowedTrain keeps a viewer's trains within their allowance, since its reports say when one is due and how large.
-func (e *Estimator) nextAllowedTrain() mono.Time {
-	if e.trunk.probedAtStartup || e.prober.sending() {
-		return e.nextTrain()
-	}
-	return max(e.nextTrain(), e.allowedAt.Add(-trainSavings))
-}
-
-func (e *Estimator) nextTrain() mono.Time {
-	p, doubts := &e.prober, e.search.cause != noDoubt
-	switch {
-	case e.updated == 0 || !doubts && (e.capacity == 0 || e.demand.Full == 0 && !e.trunk.inUse):
+// nextTrain is when a train or its next part is due, or mono.Never. A link that is not wanted gets none but for a doubt.
+func (e *estimator) nextTrain(wanted bool) mono.Time {
+	switch p := &e.prober; {
+	case e.updated == 0 || !e.InDoubt() && (e.capacity == 0 || !wanted):
 		return mono.Never
 	case p.sending():
 		return p.partAt.Add(p.gap)
 	case p.dueAt != 0:
 		return p.dueAt
-	case doubts: // the last one was lost, and nothing has followed it
+	case e.InDoubt(): // the last one was lost, and nothing has followed it
 		return p.startAt.Add(searchLimit / 2)
 	}
-	return p.startAt.Add(e.trainGap())
+	return e.prober.startAt.Add(e.trainGap())
 }
 
-// Probe returns how many packets of padding to send now, and the size of each. They must be the next
-// packets given to Sent, back to back, and be spent on the Pacer. The same bytes in smaller packets will do.
-func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
+// probe returns the packets that are due, and the size of each. Trains that come ahead of their turn put the later ones off.
+func (e *estimator) probe(now mono.Time, mostHead int) (packets, bytes int) {
 	p := &e.prober
-	switch {
-	case now < e.NextProbe():
-		return 0, 0
-	case now < e.nextAllowedTrain():
-		e.trunk.largeAt = now
-		return 1, maxProbeBytes
-	case p.sending():
+	if p.sending() {
 		packets = p.nextPart(now)
-	default:
-		// A train that starts behind other packets overflows sooner, so it waits once for them.
-		if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited && e.search.cause == noDoubt {
-			p.dueAt, p.waited = now.Add(wait), true
-			return 0, 0
-		}
-		packets = e.startTrain(now)
+	} else if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited && !e.InDoubt() {
+		p.dueAt, p.waited = now.Add(wait), true // one that starts behind other packets overflows sooner
+		return 0, 0
+	} else {
+		head, speed := e.shapeTrain(now)
+		packets, e.delay.outran = p.start(now, min(head, mostHead), speed), false
+		cost := max(e.capacity, e.demand.Used, minCapacity).Times(probeShare).Time(p.size)
+		e.paidAt = min(max(now, e.paidAt), now.Add(maxProbeGap)).Add(min(cost, maxBucketGap))
 	}
 	p.handedAt, p.unsent = microsOf(time.Duration(now)), packets*p.bytes-minProbeBytes/2
 	return packets, p.bytes
 }
 
-// startTrain returns the packets of its head. Trains that come ahead of their turn put the later ones off.
-func (e *Estimator) startTrain(now mono.Time) (packets int) {
-	head, speed := e.shapeTrain(now)
-	if e.Shared() {
-		head = min(head, mostSharedHead)
-	}
-	packets, e.delay.outran = e.prober.start(now, head, speed), false
-	cost := max(e.capacity, e.demand.Used, minCapacity).Times(probeShare).Time(e.prober.size)
-	e.spendAllowance(now, e.prober.size)
-	e.paidAt = min(max(now, e.paidAt), now.Add(maxProbeGap)).Add(min(cost, maxBucketGap))
-	return packets
-}
-
-func (e *Estimator) spendAllowance(now mono.Time, bytes int) {
-	e.allowedAt = max(now, e.allowedAt).Add(max(e.demand.Full/2, leastTrainRate).Time(bytes))
-}
-
-// readProbe acts on the latest train, once it has been reported.
-func (e *Estimator) readProbe(now mono.Time) {
+// readProbe acts on the latest train and returns it, once it has been reported.
+func (e *estimator) readProbe(now mono.Time) (t train, read bool) {
 	p := &e.prober
+	e.expireSearch(now)
 	if p.last == 0 || p.sending() || p.unsent > 0 || e.history.newest < p.last {
-		return
+		return t, false
 	}
 	last := p.last
-	p.last = 0
-	if p.first < e.history.oldest || p.end < p.first {
-		return
+	if p.last = 0; p.first < e.history.oldest || p.end < p.first {
+		return t, false
 	}
-	t := e.readTrain(p.first, p.end, last)
-	if s := &e.trunk.startupProbe; s.basesUntil == mono.Never && e.history.delivery(p.first, last).loss >= heavyLoss {
-		s.dropped = true
-	}
-	switch {
-	case t.shared && !e.trunk.probedAtStartup:
-		e.yield(now)
-	case e.search.cause != noDoubt:
+	if t = e.readTrain(p.first, p.end, last); e.InDoubt() {
 		e.settle(now, &t)
-	case e.capacity != 0:
+	} else if e.capacity != 0 {
 		e.raise(now, &t)
 	}
+	return t, true
 }

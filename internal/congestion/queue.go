@@ -25,12 +25,10 @@ type queue struct {
 	drain float64    // share of the capacity that is left free; zero when there is no such queue
 	wait  micros     // the latest that was seen
 	found units.Rate // the capacity when it first stood
-	// nearlyFull says that an access link's shallow queue is filling. It would overflow before it had stood for a window.
-	nearlyFull bool
 }
 
 // onQueue takes whether all packets of a report have waited.
-func (e *Estimator) onQueue(now mono.Time, queued bool) {
+func (e *estimator) onQueue(now mono.Time, queued bool) {
 	q := &e.queue
 	if q.drain > 0 && e.queueAhead(now) < shallowQueue {
 		q.drain = 0
@@ -45,7 +43,7 @@ func (e *Estimator) onQueue(now mono.Time, queued bool) {
 	}
 	rate := w.busyRate(e.loss.usual + leastExcuse)
 	switch {
-	case q.drain > 0 && e.crossTraffic.climbed() && rate < q.found.Times(apart*apart):
+	case q.drain > 0 && e.download.climb.climbed() && rate < q.found.Times(apart*apart):
 		// The less we send the less we get, so another takes what we leave.
 		e.capacity = q.found
 		e.yield(now)
@@ -53,22 +51,23 @@ func (e *Estimator) onQueue(now mono.Time, queued bool) {
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
-	case e.crossTraffic.climbed() || w.overflows() && e.hasSpare(&w, rate) && (!e.trunk.probedAtStartup || e.capacity != 0):
+	case e.download.climb.climbed() || w.overflows() && e.hasSpare(&w, rate) && (!e.vital || e.capacity != 0):
 		e.yield(now)
-	case q.drain == 0 && !e.HasCrossTraffic():
+	case q.drain == 0 && !e.download.sure:
 		e.baseline.reset(now, w.least)
+		e.download.floor.reset(now, w.least)
 	}
 }
 
 // ownsQueue reports whether a link that delivered a rate had no time to spare. Packets that left together
 // show what it can do. Without any, it must have fallen behind or dropped much.
-func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
+func (e *estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
 	case e.queue.drain > 0 && rate > e.queue.found.Times(apart): // it is as busy as when the queue was found
 		return true
 	case w.overflows() && w.backToBack(rate):
 		return true
-	case e.hasSpare(w, rate), e.HasCrossTraffic() && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
+	case e.hasSpare(w, rate), e.download.sure && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
 		return false
 	case e.capacity != 0 && rate > e.capacity.Times(apart):
 		return true
@@ -84,7 +83,7 @@ func (m *meter) hasSpare(w *window, rate units.Rate) bool {
 }
 
 // drainQueue lowers the estimate to the rate of a link that is busy, and leaves room for its queue to empty.
-func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
+func (e *estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
 	q := &e.queue
 	keptUp := w.offered.rate() < rate
 	// The end of a pause squeezes a window together, far more than a queue that empties does.
@@ -105,7 +104,7 @@ func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
 
 // baseDrain is the share of the capacity that base layers leave free too. One that is shed comes back only
 // with a keyframe, which fills the queue again. So while they all fit, they give way only to a wait that has been seen, and slowly.
-func (e *Estimator) baseDrain() float64 {
+func (e *estimator) baseDrain() float64 {
 	if e.demand.ShedBase {
 		return e.queue.drain
 	}
@@ -113,7 +112,7 @@ func (e *Estimator) baseDrain() float64 {
 }
 
 // queueAhead is how long a packet sent now would wait, if none of those in flight was dropped.
-func (e *Estimator) queueAhead(now mono.Time) micros {
+func (e *estimator) queueAhead(now mono.Time) micros {
 	h := &e.history
 	if h.newest < h.oldest || e.capacity == 0 {
 		return 0

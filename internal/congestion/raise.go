@@ -26,13 +26,13 @@ const (
 )
 
 // trainGap is the usual time from one train to the next.
-func (e *Estimator) trainGap() time.Duration {
+func (e *estimator) trainGap() time.Duration {
 	b, p := &e.bucket, &e.prober
 	policer, gap, longest := b.known && !b.small, e.paidAt.Sub(p.startAt), maxProbeGap
 	switch {
-	case e.delay.outran && !policer && !e.HasCrossTraffic():
+	case e.delay.outran && !policer && !e.download.sure:
 		return leastProbeGap
-	case e.demand.ShedBase && e.HasCrossTraffic() && e.spacing.lineRate().Times(apart*apart*apart) > e.capacity: // its pairs will bring base layers back
+	case e.demand.ShedBase && e.download.sure && e.spacing.lineRate().Times(apart*apart*apart) > e.capacity: // its pairs will bring base layers back
 		return leastProbeGap
 	case e.demand.ShedBase:
 		gap = e.capacity.Times(probeShare).Time(p.size)
@@ -41,14 +41,14 @@ func (e *Estimator) trainGap() time.Duration {
 		} else if p.gap != 0 {
 			longest = 4 * leastProbeGap
 		}
-	case e.demand.Next == 0 || e.HasCrossTraffic():
+	case e.demand.Next == 0 || e.download.sure:
 		gap, longest = max(e.demand.Used.Times(idleProbeShare), 1).Time(p.size), maxIdleProbeGap
 		if b.known {
 			return maxBucketGap
 		}
 	case b.known:
 		longest = min(2*maxProbeGap+5*e.capacity.Time(p.size), maxBucketGap)
-	case !e.trunk.probedAtStartup: // one viewer waits for it, and not a region
+	case !e.vital: // one viewer waits for it, and not a region
 		gap, longest = 2*gap, 2*longest
 	case p.gap != 0:
 		longest *= 2
@@ -57,12 +57,12 @@ func (e *Estimator) trainGap() time.Duration {
 }
 
 // shapeTrain gives the bytes of the next train's head, and the speed of its tail or zero.
-func (e *Estimator) shapeTrain(now mono.Time) (head int, speed units.Rate) {
+func (e *estimator) shapeTrain(now mono.Time) (head int, speed units.Rate) {
 	length := trainTime
 	switch {
-	case e.HasCrossTraffic(): // only the rate of the line matters, and a tail would show our share of it
+	case e.download.sure: // only the rate of the line matters, and a tail would show our share of it
 		return max(e.demand.Used, minCapacity).Bytes(4 * trainTime), 0
-	case e.search.cause != noDoubt:
+	case e.InDoubt():
 		return e.search.shape()
 	case e.bucket.known:
 		return e.bucket.shape(now, e.capacity)
@@ -73,7 +73,7 @@ func (e *Estimator) shapeTrain(now mono.Time) (head int, speed units.Rate) {
 }
 
 // raise takes a train that no doubt has called for.
-func (e *Estimator) raise(now mono.Time, t *train) {
+func (e *estimator) raise(now mono.Time, t *train) {
 	p, b, before := &e.prober, &e.bucket, e.capacity
 	if b.small && t.outcome == thinned && !t.cut && t.least > 2*before { // no shallow queue takes such a head
 		t.outcome = passed
@@ -82,11 +82,11 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	case unheard:
 		p.dueAt = p.startAt.Add(min(e.trainGap(), maxProbeGap) / 2)
 	case spread, overflowed:
-		if rate := max(t.most, minCapacity); rate < before.Times(apart) && !e.HasCrossTraffic() {
+		if rate := max(t.most, minCapacity); rate < before.Times(apart) && !e.download.sure {
 			e.doubt(now, search{cause: slowPackets, guess: rate, pace: rate})
 			return
 		}
-		if t.outcome == spread && !e.HasCrossTraffic() { // jitter that has just begun may have squeezed it together
+		if t.outcome == spread && !e.download.sure { // jitter that has just begun may have squeezed it together
 			t.least = min(t.least, t.proved.Times(1/apart))
 		}
 		e.capacity = max(before, t.least)
@@ -94,7 +94,9 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 		e.learnQueue(now, t)
 	case thinned, starved:
 		b.passed = 0
-		if !b.known && !e.HasCrossTraffic() { // the next one needs a tail
+		if e.holds.duration() > trainTime { // that has room for it, so a run of random loss is likelier
+			e.holds /= 2
+		} else if !b.known && !e.download.sure { // the next one needs a tail
 			*b, p.dueAt = bucket{known: true, small: true, depth: t.took}, now.Add(leastProbeGap)
 		}
 	case passed:
@@ -107,7 +109,7 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 		}
 		*b, e.capacity = (bucket{}), max(before, t.least)
 		if t.least >= max(releaseFactor*e.demand.Full, releaseRate) {
-			e.capacity, e.queue.drain, e.trunk.proved = 0, 0, t.least
+			e.capacity, e.queue.drain, e.proved = 0, 0, t.least
 		}
 	}
 	if e.capacity > before.Times(1/apart) {
@@ -116,10 +118,10 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 }
 
 // trim corrects an access link's estimate that is a little high, which a policer or a shallow queue does not forgive.
-func (e *Estimator) trim(t *train, before units.Rate) {
+func (e *estimator) trim(t *train, before units.Rate) {
 	switch pairs := e.spacing.usual.rate(); {
-	case e.trunk.probedAtStartup:
-	case t.outcome == overflowed && !e.HasCrossTraffic() && t.least < before.Times(1/apart): // one reading may be a tenth too high
+	case e.vital:
+	case t.outcome == overflowed && !e.download.sure && t.least < before.Times(1/apart): // one reading may be a tenth too high
 		e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
 	case t.outcome == spread && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart):
 		e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show

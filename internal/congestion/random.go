@@ -1,7 +1,7 @@
 package congestion
 
 // A link with no room drops the end of a head, which leaves all at once. Losses that are strewn over its start are random ones.
-// Once a trunk has shown much of that, only loss beyond it is a sign of a limit. Each doubt would otherwise be followed by the next.
+// Once a link has shown much of that, only loss beyond it is a sign of a limit. Each doubt would otherwise be followed by the next.
 const (
 	// leastRandom is more than a false alarm or two excuses by itself.
 	leastRandom = heavyLoss / 4
@@ -10,7 +10,7 @@ const (
 	randomSpan   = 160
 )
 
-// randomLoss is what a trunk loses at any rate, or zero if that is little.
+// randomLoss is what a link loses at any rate, or zero if that is little.
 type randomLoss struct {
 	share float64
 	// weight is one over the length of its runs. The rest of a run counts that much for each packet,
@@ -31,17 +31,17 @@ func (r *randomLoss) follow(smoothed, pace float64) {
 	}
 }
 
-// noteRandomLoss takes the head of a train that was not cut off. Such a trunk loses reports too, so it begins at what was reported.
-func (e *Estimator) noteRandomLoss(first, end int64) {
+// noteRandomLoss takes the head of a train that was not cut off. Such a link loses reports too, so it begins at what was reported.
+func (e *estimator) noteRandomLoss(first, end int64) {
 	for first < end && e.history.at(first+1).fate == unreported {
 		first++
 	}
 	middle := (first + end) / 2
-	if start := e.history.delivery(first, middle); e.trunk.probedAtStartup && start.holes >= tailHoles && start.loss >= leastRandom {
+	if start := e.history.delivery(first, middle); start.holes >= tailHoles && start.loss >= leastRandom {
 		lost := start.loss * float64(middle-first+1)
-		e.trunk.random = randomLoss{min(start.loss, e.history.delivery(first, end).loss), float64(start.holes) / lost}
+		e.loss.random = randomLoss{min(start.loss, e.history.delivery(first, end).loss), float64(start.holes) / lost}
 	}
 }
 
 // tooLossy is the share of a train's tail that random loss does not explain.
-func (e *Estimator) tooLossy() float64 { return heavyLoss + e.trunk.random.share*(1-heavyLoss) }
+func (e *estimator) tooLossy() float64 { return heavyLoss + e.loss.random.share*(1-heavyLoss) }

@@ -11,7 +11,7 @@ import (
 func TestSendRateHoldsBeyondTheLongestHistory(t *testing.T) {
 	const size = 1250
 	for _, rate := range []units.Rate{2 * units.Mbps, 400 * units.Mbps, 2 * units.Gbps} {
-		var e Estimator
+		var e AccessEstimator
 		now := mono.Time(time.Minute)
 		for seq := range rate.Bytes(time.Second) / size {
 			now = now.Add(rate.Time(size))

@@ -35,8 +35,9 @@ func steady(delay time.Duration) func(time.Duration, int) time.Duration {
 }
 
 // quietLink has carried small packets with no jitter, and has an estimate unless that is zero.
-func quietLink(capacity units.Rate) *script {
-	s := &script{now: simZero}
+func quietLink(capacity units.Rate) *script { return newScript().quiet(capacity) }
+
+func (s *script) quiet(capacity units.Rate) *script {
 	s.SetDemand(Demand{Used: units.Mbps, Full: 2 * units.Mbps, Next: 2 * units.Mbps})
 	s.flow(3*time.Second, 20*ms, 1, 100, steady(0))
 	s.capacity = capacity
@@ -90,7 +91,7 @@ func TestTrainsAreReadRightly(t *testing.T) {
 		"a queue that others share": {
 			head: func(i int) time.Duration { return []time.Duration{25*ms + time.Duration(i)*own/3, lostOnTheWay}[i/10] },
 			tail: func(i int) time.Duration { return ifEven(i, 31*ms) },
-			want: train{outcome: overflowed, shared: true, waited: 31 * millisecond},
+			want: train{outcome: overflowed, waited: 31 * millisecond},
 		},
 	} {
 		s := quietLink(0)
@@ -109,7 +110,7 @@ func TestTrainsAreReadRightly(t *testing.T) {
 		send(head, 0, c.head)
 		send(tail, own/2, c.tail)
 		got := s.readTrain(first, first+head-1, s.history.next-1)
-		if got.outcome != c.want.outcome || got.shared != c.want.shared || got.waited != c.want.waited {
+		if got.outcome != c.want.outcome || got.waited != c.want.waited {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}
@@ -144,8 +145,8 @@ func TestJitterMakesNoCrossTrafficOfAQueueThatIsOurs(t *testing.T) {
 	s := quietLink(units.Mbps)
 	s.queue = queue{drain: 0.2, found: units.Mbps}
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 200*ms + elapsed/25 })
-	if s.HasCrossTraffic() || s.capacity > units.Mbps.Times(1.05) {
-		t.Errorf("cross traffic: %v; the estimate is %v", s.HasCrossTraffic(), s.capacity)
+	if s.download.sure || s.capacity > units.Mbps.Times(1.05) {
+		t.Errorf("cross traffic: %v; the estimate is %v", s.download.sure, s.capacity)
 	}
 }
 
@@ -155,14 +156,14 @@ func TestAWaitOnALinkWithTimeToSpareIsNotOurs(t *testing.T) {
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, place int) time.Duration {
 		return 30*ms + elapsed/25 + time.Duration(place)*ms
 	})
-	if !s.HasCrossTraffic() || s.capacity < 2*units.Mbps {
-		t.Errorf("cross traffic: %v; the estimate is %v", s.HasCrossTraffic(), s.capacity)
+	if !s.download.sure || s.capacity < 2*units.Mbps {
+		t.Errorf("cross traffic: %v; the estimate is %v", s.download.sure, s.capacity)
 	}
 }
 
 func TestADelayThatClimbsIsNoCrossTrafficOnATrunk(t *testing.T) {
-	s := quietLink(0)
-	s.Inherit(s.now)
+	s := newTrunkScript().quiet(0)
+	s.trunk.Inherit(s.now)
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 30*ms + elapsed/25 })
 	if s.Budget() != Unconstrained {
 		t.Errorf("the budget is %v", s.Budget())
@@ -182,11 +183,11 @@ func TestCrossTrafficLastsWhileTheDelayKeepsClimbing(t *testing.T) {
 	s.yield(s.now)
 	for range 10 {
 		s.flow(2*time.Second, 20*ms, 1, 100, func(elapsed time.Duration, _ int) time.Duration { return elapsed / 90 })
-		if !s.HasCrossTraffic() {
+		if !s.download.sure {
 			t.Fatal("it has ended")
 		}
 	}
-	if s.flow(crossTrafficMemory, 20*ms, 1, 100, steady(0)); s.HasCrossTraffic() || s.Climbing() {
+	if s.flow(downloadMemory, 20*ms, 1, 100, steady(0)); s.download.sure || s.Climbing() {
 		t.Error("it outlasts the download")
 	}
 }
@@ -240,7 +241,7 @@ func TestATrainThatShowsNothingOrGoodNewsIsSoonFollowed(t *testing.T) {
 		t.Errorf("after a lost report, in %v", s.NextProbe().Sub(s.now))
 	}
 	s.suspect(800 * units.Kbps)
-	if s.send(func(int, int) (time.Duration, bool) { return 0, true }); s.Checking() || s.NextProbe() > s.now {
+	if s.send(func(int, int) (time.Duration, bool) { return 0, true }); s.InDoubt() || s.NextProbe() > s.now {
 		t.Errorf("after a false alarm, in %v", s.NextProbe().Sub(s.now))
 	}
 }
@@ -263,7 +264,7 @@ func TestAFewScatteredLossesRaiseNoDoubt(t *testing.T) {
 	s.flow(250*ms, 4*ms, 1, 100, func(elapsed time.Duration, _ int) time.Duration {
 		return []time.Duration{lostOnTheWay, 0}[min(1, elapsed%(48*ms))]
 	})
-	if s.Checking() {
+	if s.InDoubt() {
 		t.Error("six losses in 63 packets have")
 	}
 }
@@ -317,13 +318,13 @@ func TestAFloodIsMeasuredFromItsFirstReport(t *testing.T) {
 }
 
 func TestAFirstBurstThatAPauseHidesAndAQueueCutsOffProvesNothing(t *testing.T) {
-	s := &script{now: simZero}
+	s := newScript()
 	s.SetDemand(Demand{Used: 2 * units.Mbps, Full: 2 * units.Mbps})
 	s.flow(10*ms, 10*ms, 30, 1200, func(_ time.Duration, place int) time.Duration {
 		return []time.Duration{300 * ms, lostOnTheWay}[place/23]
 	})
-	if s.beat(290 * ms); s.Fast() || s.BurstRate() != 0 || s.PacingRate() > units.Mbps {
-		t.Errorf("fast: %v; it has proved %v, and is paced at %v", s.Fast(), s.BurstRate(), s.PacingRate())
+	if s.beat(290 * ms); s.access.Fast() || s.access.BurstRate() != 0 || s.PacingRate() > units.Mbps {
+		t.Errorf("fast: %v; it has proved %v, and is paced at %v", s.access.Fast(), s.access.BurstRate(), s.PacingRate())
 	}
 }
 
@@ -338,8 +339,8 @@ func TestALoadThatGrowsIsHeldToWhatBurstsHaveShown(t *testing.T) {
 }
 
 func TestAnIdleTrunkFindsThatItHasBecomeThin(t *testing.T) {
-	s := quietLink(0)
-	s.Inherit(s.now.Add(-time.Minute))
+	s := newTrunkScript().quiet(0)
+	s.trunk.Inherit(s.now.Add(-time.Minute))
 	link := netem.NewLink(netem.Shape{Capacity: 600 * units.Kbps, Queue: 50 * ms}, 1, 1)
 	for ends := s.now.Add(1500 * ms); s.now < ends; s.beat(ms) {
 		if s.NextProbe() != mono.Never {

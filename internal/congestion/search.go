@@ -43,14 +43,14 @@ type search struct {
 }
 
 // InDoubt reports whether a sign of a limit has yet to be settled.
-func (e *Estimator) InDoubt() bool { return e.search.cause != noDoubt }
+func (e *estimator) InDoubt() bool { return e.search.cause != noDoubt }
 
-func (e *Estimator) mayDoubt(now mono.Time) bool {
+func (e *estimator) mayDoubt(now mono.Time) bool {
 	return e.search.cause == noDoubt && now.Sub(e.search.at) >= max(searchGap, e.search.gap)
 }
 
 // doubt starts a search.
-func (e *Estimator) doubt(now mono.Time, s search) {
+func (e *estimator) doubt(now mono.Time, s search) {
 	s.at, s.gap = now, e.search.gap
 	e.search, e.prober = s, prober{dueAt: now}
 }
@@ -65,7 +65,7 @@ func (s *search) shape() (head int, speed units.Rate) {
 }
 
 // settle takes a train of a search.
-func (e *Estimator) settle(now mono.Time, t *train) {
+func (e *estimator) settle(now mono.Time, t *train) {
 	s := &e.search
 	switch t.outcome {
 	case unheard: // it counts only if the little that was reported bears a sign of slowness out
@@ -117,7 +117,7 @@ func (s *search) retry(t *train, hadTail bool) {
 }
 
 // clears reports whether a train that has got through shows a doubt to be false.
-func (e *Estimator) clears(t *train) bool {
+func (e *estimator) clears(t *train) bool {
 	switch e.search.cause {
 	case slowPackets:
 		return t.least >= e.needed().Times(apart)
@@ -126,7 +126,7 @@ func (e *Estimator) clears(t *train) bool {
 	case maybePoliced:
 		return !t.cut || e.search.guess >= mostPoliced/2
 	case manyLosses: // its tail must have been well above the load, and above the pace of keyframes if its head had no room
-		if t.cut && t.took >= 2*leastBucket && e.capacity == 0 && !e.trunk.probedAtStartup { // a whole office may be behind that policer
+		if t.cut && t.took >= 2*leastBucket && e.capacity == 0 && !e.vital { // a whole office may be behind that policer
 			return e.search.guess > lowBandwidthRate
 		}
 		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), lowBandwidthRate/2)))
@@ -135,7 +135,7 @@ func (e *Estimator) clears(t *train) bool {
 }
 
 // expireSearch ends one whose trains cannot be sent or are not reported. A survey's time runs from the first report.
-func (e *Estimator) expireSearch(now mono.Time) {
+func (e *estimator) expireSearch(now mono.Time) {
 	if s := &e.search; s.cause != noDoubt {
 		s.at = cmp.Or(s.at, now)
 		if now.Sub(s.at) > searchLimit {
@@ -145,7 +145,7 @@ func (e *Estimator) expireSearch(now mono.Time) {
 }
 
 // endSearch ends one that no train has settled. Only a train that gets through clears a link.
-func (e *Estimator) endSearch(now mono.Time) {
+func (e *estimator) endSearch(now mono.Time) {
 	if s := &e.search; s.failures >= searchTrains-1 && s.cause != maybePoliced {
 		e.setCapacity(now, min(s.guess, s.pace, e.usable()))
 		e.prober = prober{dueAt: now.Add(leastProbeGap)}
@@ -155,22 +155,18 @@ func (e *Estimator) endSearch(now mono.Time) {
 }
 
 // acquit ends a doubt, and makes its cause count for less.
-func (e *Estimator) acquit(now mono.Time, t *train) {
+func (e *estimator) acquit(now mono.Time, t *train) {
 	s := &e.search
 	cause := s.cause
 	s.cause, e.prober.dueAt = noDoubt, 0
 	switch e.delay.restart(); cause {
+	case manyLosses:
+		e.loss.acquit(now, &e.history)
+		fallthrough
 	case slowPackets:
 		s.gap = min(2*max(s.gap, searchGap), maxSearchGap)
-	case manyLosses:
-		s.gap = min(2*max(s.gap, searchGap), maxSearchGap)
-		e.loss.acquit(now, &e.history)
-	case maybePoliced:
-		e.trunk.proved = max(e.trunk.proved, t.least)
-		e.deepenStartupProbe(now, t)
-	case unmeasured:
-		e.trunk.proved = t.least // a policer has let that through on its tokens
-		e.startupProbeBucket(now, usualBucket)
+	case maybePoliced, unmeasured: // a policer may have let that through on its tokens
+		e.proved = max(e.proved, t.least)
 	}
 	if e.capacity != 0 && e.demand.Next != 0 && t.least > e.capacity.Times(1/apart) { // it may have room for more
 		e.prober.dueAt = now
@@ -178,11 +174,10 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 }
 
 // adopt takes the capacity that a search has found.
-func (e *Estimator) adopt(now mono.Time, t *train) {
+func (e *estimator) adopt(now mono.Time, t *train) {
 	before := e.capacity
-	if t.outcome == spread && before == 0 && !e.trunk.probedAtStartup && t.least > e.needed() {
+	if t.outcome == spread && before == 0 && !e.vital && t.least > e.needed() {
 		e.acquit(now, t)
-		e.bursts.prove(t)
 		return
 	}
 	switch middle := (t.least + t.most) / 2; {

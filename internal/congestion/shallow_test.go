@@ -13,7 +13,7 @@ func TestAFirstBurstUnderJitterSeldomShowsMoreThanTheLineHas(t *testing.T) {
 	high := 0
 	for seed := range uint64(runs) {
 		link := netem.NewLink(netem.Shape{Capacity: capacity, Queue: 30 * ms, Jitter: 8 * ms}, seed, 1)
-		s := &script{now: simZero}
+		s := newScript()
 		s.SetDemand(Demand{Used: 2 * units.Mbps, Full: 2 * units.Mbps})
 		for place := range 21 { // the last leaves later, and shows the losses
 			if place == 20 {

@@ -29,6 +29,8 @@ type Neighbours struct{ last *sharing } // that has sent a packet
 type sharing struct {
 	with *Neighbours // while the line is rationed
 	own  *findings   // while that is only a test
+	// rationed says that it has no bottleneck of its own too, so that it only measures.
+	rationed bool
 
 	strain               float64 // a CUSUM test of the losses
 	strainFrom, strainAt mono.Time
@@ -77,16 +79,13 @@ func (t *tickCounts) arrive(packet, before *record) {
 
 // findings is what an access link had found by itself before its line was tested.
 type findings struct {
-	verdict
-	budget   Budget
-	capacity units.Rate
-	holds    micros
-	bucket   bucket
+	estimate
+	budget Budget
 }
 
 // ConfirmShared says that the line has passed its test, so that the access link's own findings were its neighbours' doing.
 // If it is only presumed to be shared, they are kept for later.
-func (e *Estimator) ConfirmShared(presumed bool) {
+func (e *AccessEstimator) ConfirmShared(presumed bool) {
 	if s := &e.sharing; !presumed {
 		s.own = nil
 	} else if s.own != nil {
@@ -95,34 +94,48 @@ func (e *Estimator) ConfirmShared(presumed bool) {
 }
 
 // Share has the access link paced with its neighbours, or with nil alone again. Its own findings hold until ConfirmShared.
-func (e *Estimator) Share(with *Neighbours) {
+func (e *AccessEstimator) Share(with *Neighbours) {
 	own := e.sharing.own
 	e.sharing = sharing{with: with, from: e.history.next}
 	if with == nil {
 		e.baseline.longer = 0
-		e.begin(alone)
+		e.begin(false)
 		if own != nil {
-			e.verdict, e.capacity, e.holds, e.bucket = own.verdict, own.capacity, own.holds, own.bucket
+			e.download, e.capacity, e.holds, e.bucket = own.download, own.capacity, own.holds, own.bucket
 		}
 		return
 	}
-	e.sharing.own = &findings{e.verdict, e.Budget(), e.capacity, e.holds, e.bucket}
+	e.sharing.own = &findings{e.estimate, e.Budget()}
 	if e.demand.ShedBase { // it must not go without them while its neighbours get higher layers
 		e.sharing.own.budget = Budget{Keep: units.Unlimited, Raise: units.Unlimited, Reserve: 1}
 	}
 	e.baseline.longer = sharedBaseline
-	e.begin(shared)
+	e.begin(true)
+}
+
+// begin keeps only what was measured. The neighbours' traffic has shaped the rest.
+func (e *AccessEstimator) begin(rationed bool) {
+	e.waits, e.skew, e.mostTaken, e.bursts, e.nearlyFull = waits{}, 0, 0, bursts{}, false
+	e.estimate, e.sharing.rationed = estimate{loss: loss{share: e.loss.share, next: e.history.next}}, rationed
 }
 
 // Shared reports whether the access link is paced with its neighbours.
-func (e *Estimator) Shared() bool { return e.sharing.with != nil }
+func (e *AccessEstimator) Shared() bool { return e.sharing.with != nil }
 
 // Strained reports whether the access link keeps losing media though its layers are lowered, and is not thin enough to explain that.
-func (e *Estimator) Strained(now mono.Time) bool {
+func (e *AccessEstimator) Strained(now mono.Time) bool {
 	return e.sharing.strainAt != 0 && now.Sub(e.sharing.strainAt) < strainMemory
 }
 
-func (e *Estimator) onStrain(now mono.Time, r report) {
+func (e *AccessEstimator) noteNeighbours(now mono.Time, r report) {
+	if e.Shared() {
+		e.noteSigns(r)
+	} else if r.lost > 0 || e.sharing.strain > 0 {
+		e.onStrain(now, r)
+	}
+}
+
+func (e *AccessEstimator) onStrain(now mono.Time, r report) {
 	s := &e.sharing
 	if s.strain == 0 {
 		s.strainFrom = now
@@ -156,7 +169,7 @@ func (h *history) spaced(from int64, rate units.Rate) (packets, losses int) {
 	return packets, losses
 }
 
-func (e *Estimator) noteSigns(r report) {
+func (e *AccessEstimator) noteSigns(r report) {
 	s := &e.sharing
 	first := s.next
 	s.next = e.history.newest + 1
@@ -164,21 +177,21 @@ func (e *Estimator) noteSigns(r report) {
 		e.waits.take()
 		return
 	}
-	if wait := r.fastest.delay - e.baseline.delay; s.tick.arrived == 0 || wait < s.tick.wait {
-		s.tick.wait = min(max(wait, 0), historyAge)
+	if s.tick.arrived == 0 || r.wait < s.tick.wait {
+		s.tick.wait = min(max(r.wait, 0), historyAge)
 	}
 	s.tick.arrived, s.tick.lost = s.tick.arrived+r.arrived, s.tick.lost+max(0, r.lost)
 }
 
 // Restart says that the line's rate has been cut, so that the packets in flight show nothing about the new one.
-func (e *Estimator) Restart() {
+func (e *AccessEstimator) Restart() {
 	s := &e.sharing
 	s.from, s.tick.arrived, s.tick.lost = e.history.next, 0, 0
 	e.waits.take()
 }
 
 // Measure adds what has happened in the span since its last call. An access link that is not Shared keeps no count, and adds its latest window.
-func (e *Estimator) Measure(now mono.Time, span time.Duration, u *sharedlink.Usage) {
+func (e *AccessEstimator) Measure(now mono.Time, span time.Duration, u *sharedlink.Usage) {
 	u.Viewers++
 	u.Signs.Add(e.waits.take())
 	if e.Shared() {
@@ -189,7 +202,7 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *sharedlink.Usa
 		e.readBursts(&signs)
 		u.Signs.Add(signs)
 		u.Pairs.Add(t.pairs)
-		if e.state != shared {
+		if !e.sharing.rationed {
 			u.Strained++
 		}
 		return
@@ -222,7 +235,7 @@ func notePair(pairs *sharedlink.Pairs, before, packet *record) {
 	}
 }
 
-func (e *Estimator) signs() (signs sharedlink.Signs) {
+func (e *AccessEstimator) signs() (signs sharedlink.Signs) {
 	t := &e.sharing.tick
 	if t.arrived == 0 {
 		return signs
@@ -235,10 +248,10 @@ func (e *Estimator) signs() (signs sharedlink.Signs) {
 }
 
 // EndTick follows Measure. calm says that the line as a whole has lately shown no congestion.
-func (e *Estimator) EndTick(calm bool) {
+func (e *AccessEstimator) EndTick(calm bool) {
 	s := &e.sharing
 	switch signs := e.signs(); {
-	case e.state != shared || signs.Heard == 0:
+	case !s.rationed || signs.Heard == 0:
 	case calm && (signs.Queued > 0 || signs.Loss >= heavyLoss/2):
 		s.apart++
 	default:
@@ -247,6 +260,6 @@ func (e *Estimator) EndTick(calm bool) {
 	s.tick = tickCounts{}
 	if s.apart >= ownTicks {
 		s.apart = 0
-		e.begin(alone)
+		e.begin(false)
 	}
 }

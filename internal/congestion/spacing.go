@@ -11,6 +11,8 @@ const (
 	surePairs = 16
 	// Pairs that are faster than spacedRate may have been held up as one, which would hide jitter.
 	spacedRate = 50 * units.Mbps
+	// evenGaps is two ticks of a report's clock.
+	evenGaps = millisecond / 2
 )
 
 // pace is a moving mean of the sizes of packets, and of the gaps before them.
@@ -57,6 +59,12 @@ func (s *spacing) lineRate() units.Rate {
 	return min(s.usual.rate(), s.latest.rate())
 }
 
+// even reports whether pairs arrive at less than fastLink, and more evenly than jitter leaves them. Others may
+// share that queue, which the padding that finds a policer would overflow.
+func (s *spacing) even() bool {
+	return s.pairs >= 2*fewPairs && s.widest <= evenGaps && s.usual.rate() < fastLink
+}
+
 // delayNoise is the mean of the jitter that others' traffic cannot have caused.
 func (m *meter) delayNoise() micros {
 	s := &m.spacing
@@ -64,16 +72,6 @@ func (m *meter) delayNoise() micros {
 		return s.widest
 	}
 	return max(m.jitter.mean, min(s.widest, mostJitter))
-}
-
-// pairsFrom adds up the pairs from a packet on.
-func (h *history) pairsFrom(first int64) (pairs tally) {
-	for i := first + 1; i <= h.newest; i++ {
-		if before, packet := h.at(i-1), h.at(i); paired(before, packet) {
-			pairs.add(packet.bytes, packet.arrival-before.arrival)
-		}
-	}
-	return pairs
 }
 
 func paired(before, packet *record) bool {

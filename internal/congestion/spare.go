@@ -33,7 +33,7 @@ func (p *spareProbe) sent(packet *record, index int64) {
 }
 
 // ProbeShared plans the bursts that a grant asks for, once all shards have had time to slow down. Measure reports the result.
-func (e *Estimator) ProbeShared(now mono.Time, grant *sharedlink.Grant) {
+func (e *AccessEstimator) ProbeShared(now mono.Time, grant *sharedlink.Grant) {
 	p := &e.sharing.spare
 	*p = spareProbe{depth: p.depth, rate: grant.Rate, count: len(p.bursts), dueAt: now.Add(sharedlink.Tick / 2)}
 	if now < e.allowedAt.Add(-trainSavings) {
@@ -44,7 +44,7 @@ func (e *Estimator) ProbeShared(now mono.Time, grant *sharedlink.Grant) {
 }
 
 // SharedBurst returns the bytes of padding that are due. They must be the next given to Sent, and be spent on no Pacer.
-func (e *Estimator) SharedBurst(now mono.Time) int {
+func (e *AccessEstimator) SharedBurst(now mono.Time) int {
 	p := &e.sharing.spare
 	switch p.unsent = 0; {
 	case p.begun == p.count || now < p.dueAt:
@@ -65,7 +65,7 @@ func (e *Estimator) SharedBurst(now mono.Time) int {
 }
 
 // readBursts adds what they have shown, once they are reported.
-func (e *Estimator) readBursts(signs *sharedlink.Signs) {
+func (e *AccessEstimator) readBursts(signs *sharedlink.Signs) {
 	p, h := &e.sharing.spare, &e.history
 	if p.count == 0 || p.begun < p.count || h.newest < p.bursts[p.count-1].last {
 		return

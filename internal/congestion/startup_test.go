@@ -24,7 +24,7 @@ func TestASurveyFindsDeepAndFastPolicers(t *testing.T) {
 	}{{3 * units.Mbps, 60_000}, {3 * units.Mbps, 700_000}, {40 * units.Mbps, 100_000}, {120 * units.Mbps, 200_000}} {
 		s := trunk()
 		s.wanted, s.duration, s.shape.Capacity, s.shape.Policer = watching(0), 2*time.Second, policer.rate, policer.depth
-		if found := simulate(s, 1).estimator.Bucket(); found < policer.rate.Times(0.8) || found > policer.rate.Times(1.1) {
+		if found := simulate(s, 1).trunk.Bucket(); found < policer.rate.Times(0.8) || found > policer.rate.Times(1.1) {
 			t.Errorf("a policer of %v with %v is taken for one of %v", policer.rate, policer.depth, found)
 		}
 	}

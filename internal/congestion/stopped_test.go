@@ -13,7 +13,7 @@ import (
 func TestASenderThatIsStoppedInATrainFindsNoThinnerLink(t *testing.T) {
 	const capacity, size = 3450 * units.Kbps, 1000
 	path := netem.NewLink(netem.Shape{Capacity: capacity, Queue: 20 * ms}, 1, 1)
-	var e Estimator
+	var e AccessEstimator
 	var fates []netem.Fate
 	send := func(now mono.Time) {
 		e.Sent(now, uint16(len(fates)), size)

@@ -33,32 +33,28 @@ type train struct {
 	proved      units.Rate // by its head, which no jitter can raise
 	waited      micros     // the longest that the link is shown to allow
 	cut         bool       // the end of its head was dropped
-	shared      bool       // its head crossed a queue much faster than its tail got into it, so others have the rest
-	took        int        // bytes of the head that crossed
-	span        micros     // from the first of those to the last
+	loss        float64
+	took        int    // bytes of the head that crossed
+	span        micros // from the first of those to the last
 	last        int64
 }
 
 // readTrain reads the packets from first to last. Those up to end are its head.
-func (e *Estimator) readTrain(first, end, last int64) train {
+func (e *estimator) readTrain(first, end, last int64) train {
 	h := &e.history
 	head, cut := e.timeArrivals(first, end), h.delivery(end-(end-first)/4, end).loss >= nearlyAll
-	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
+	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last, loss: h.delivery(first, last).loss}
 	if !cut {
 		e.noteRandomLoss(first, end)
 	}
 	e.mostTaken = max(e.mostTaken, t.took)
 	// Behind cross traffic a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
-	if head.stretched || head.steps >= leastSteps && (e.HasCrossTraffic() || cut && end == last && head.even) {
+	if head.stretched || head.steps >= leastSteps && (e.download.sure || cut && end == last && head.even) {
 		t.takeSpacing(&head)
 	}
 	switch {
 	case end < last:
 		e.readTail(&t, first, end, last)
-		if head.spaced && head.least.Times(apart*apart) > t.most {
-			t.shared = t.outcome == overflowed && (t.waited >= shallowQueue && head.steps >= leastSteps || e.Climbing()) ||
-				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.probedAtStartup && e.othersQueued()
-		}
 	case t.outcome == spread:
 	case h.delivery(first, last).unheard:
 		t.outcome = unheard
@@ -73,7 +69,7 @@ func (t *train) takeSpacing(a *arrivals) {
 	t.most = max(t.least, a.most)
 }
 
-func (e *Estimator) readTail(t *train, first, end, last int64) {
+func (e *estimator) readTail(t *train, first, end, last int64) {
 	h, jitter := &e.history, e.jitter.mean
 	whole, tail := e.timeArrivals(first, last), h.delivery(end, last)
 	t.least = max(t.least, whole.proved)

@@ -267,7 +267,7 @@ func TestABurstWhoseReportIsLostIsSentAgain(t *testing.T) {
 	v.mute = true
 	w.run(300 * ms)
 	v.mute = false
-	estimator := inner[congestion.Estimator](v.client, "subscriber.access.estimator")
+	estimator := inner[congestion.AccessEstimator](v.client, "subscriber.access.estimator")
 	before := estimator.BurstRate()
 	if w.run(time.Second); before != 0 || estimator.BurstRate() < units.Mbps {
 		t.Errorf("bursts had proved %v, and now prove %v of 1,400 kbps", before, estimator.BurstRate())

@@ -28,7 +28,7 @@ const (
 // control fits the layers into one connection's uplink. Until that shows a limit, every packet
 // leaves as it is written, within what a relay takes.
 type control struct {
-	estimator congestion.Estimator
+	estimator congestion.AccessEstimator
 	pacer     congestion.Pacer
 	enabled   bool
 	prober    int  // the track whose repair stream carries probes

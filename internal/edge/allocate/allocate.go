@@ -1,4 +1,4 @@
-// Package allocate divides a viewer's budgets among the pictures of its view. It has two pure functions, and no state.
+// Package allocate divides a viewer's budgets among the pictures of its view. It has only pure functions, and no state.
 //
 // Layers chooses each picture's layer and frame rate, a few times a second. The relay's CPU comes first, then the viewer's
 // part of a shared access link, and then its own bandwidth estimate. Under each, every base layer goes before any higher one.

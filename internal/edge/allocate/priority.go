@@ -26,15 +26,19 @@ const (
 	yieldTime = 150 * time.Millisecond
 	// A picture that has yet to appear can wait better than one that is playing, by freshGrace.
 	freshGrace = 250 * time.Millisecond
+	// See EvenAt. The first is under a frame at 15 a second, and the second over one.
+	mostEvening, evenGap = 60 * time.Millisecond, 75 * time.Millisecond
 )
 
 // Link is the state of a viewer's access link in one flush.
 type Link struct {
 	Pace    units.Rate
 	Limited bool // it has shown a limit
-	Guarded bool // it may drop the end of a burst, as a policer does
-	Late    bool // it is long since the viewer had all that was ready, so the next flush may be as far off
-	Shared  bool
+	// Punctual says that it is also flushed on time, so that a frame can wait for an instant.
+	Punctual bool
+	Guarded  bool // it may drop the end of a burst, as a policer does
+	Late     bool // it is long since the viewer had all that was ready, so the next flush may be as far off
+	Shared   bool
 	// Of a shared link: nobody behind it gets a higher layer, and a new stage must wait for those that play.
 	BasesOnly, StagesPlayOn bool
 }
@@ -85,4 +89,15 @@ func Priority(now mono.Time, f *Frame, link *Link) (priority pace.Priority, sinc
 		since = since.Add(freshGrace)
 	}
 	return priority, since
+}
+
+// EvenAt is when the newest frame of a base layer may start on a limited link, given when it came and when the last one ended.
+//
+// A keyframe takes most of a frame's time there, and is the likeliest to need a repair. Together these freeze the picture before it.
+// So while keyframes are frequent, other frames wait for as long as one takes, and all arrive about equally late. One that is overdue does not wait.
+func EvenAt(now mono.Time, layer *Layer, pace units.Rate, bytes int, ready, finishedAt mono.Time) mono.Time {
+	if now.Sub(layer.KeyAt) > rareKeys {
+		return ready
+	}
+	return min(ready.Add(min(pace.Time(layer.KeyBytes-bytes), mostEvening)), finishedAt.Add(evenGap))
 }

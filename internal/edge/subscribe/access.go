@@ -44,6 +44,7 @@ type accessLink struct {
 	limited   bool
 	slow      bool // it is not limited, but a burst could overflow it
 	hurried   bool // its frames wait for no company, since repairs and keyframes need the time
+	punctual  bool // it is limited, has its line to itself, and is flushed on time
 	mute      bool // the client has reported nothing yet, and should have
 	unread    bool // the relay is too late to tell whether the client reports
 	pauseFrom mono.Time
@@ -57,7 +58,7 @@ type accessLink struct {
 	lookups ratelimit.Bucket // of packets asked for
 	losses  ratelimit.Bucket // of packets lost while TWCC is paused
 
-	estimator congestion.Estimator
+	estimator congestion.AccessEstimator
 	seat      seat
 	stream    transport.Stream // nil, or it takes the estimator's place
 }
@@ -139,7 +140,7 @@ func (a *accessLink) setPace() {
 
 // state is what the order of a flush's frames depends on.
 func (a *accessLink) state(late bool) allocate.Link {
-	link := allocate.Link{Pace: a.pace, Limited: a.limited, Guarded: a.guarded(), Late: late, Shared: a.estimator.Shared()}
+	link := allocate.Link{Pace: a.pace, Limited: a.limited, Punctual: a.punctual, Guarded: a.guarded(), Late: late, Shared: a.estimator.Shared()}
 	if link.Shared {
 		link.BasesOnly, link.StagesPlayOn = a.seat.grant.BasesOnly(), !a.seat.grant.Roomy()
 	}

@@ -50,8 +50,8 @@ func (s *Scheduler) flushFirst(now mono.Time, place int32) {
 // Hurried reports whether somebody's new stage is waiting for Poll.
 func (s *Scheduler) Hurried() bool { return len(s.first) > 0 }
 
-// takeFirst returns a batch of those who go first. Who has waited longest is at its head.
-func (s *Scheduler) takeFirst(now mono.Time) []int32 {
+// takeFirst fills a batch up with those who go first, from who has waited longest.
+func (s *Scheduler) takeFirst(now mono.Time, begun []int32) []int32 {
 	if s.cadence.busy {
 		for place, wake := range s.wakes {
 			if wake < now.Add(-frameHold) && now.Sub(s.flushedAt[place]) > stageDue {
@@ -61,9 +61,9 @@ func (s *Scheduler) takeFirst(now mono.Time) []int32 {
 	}
 	slices.SortFunc(s.first, func(a, b int32) int { return cmp.Or(cmp.Compare(s.flushedAt[a], s.flushedAt[b]), cmp.Compare(a, b)) })
 	s.first = slices.Compact(s.first)
-	due, taken := s.due[:0], 0
+	due, taken := begun, 0
 	for ; taken < len(s.first) && len(due) < pollBatch; taken++ {
-		if place := s.first[taken]; s.subscribers[place] != nil {
+		if place := s.first[taken]; s.subscribers[place] != nil && !slices.Contains(begun, place) {
 			due = append(due, place)
 		}
 	}

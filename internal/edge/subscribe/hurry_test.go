@@ -19,7 +19,7 @@ func TestInALateShardWhoHasWaitedLongestGoesFirst(t *testing.T) {
 	for _, newStage := range []int32{0, 3, 1, 0} {
 		s.flushFirst(now, newStage)
 	}
-	if got := s.takeFirst(now); !slices.Equal(got, []int32{2, 1, 3, 0}) {
+	if got := s.takeFirst(now, nil); !slices.Equal(got, []int32{2, 1, 3, 0}) {
 		t.Errorf("the order is %v", got)
 	}
 }

@@ -60,7 +60,7 @@ func (sub *Subscriber) reallocate(now mono.Time) {
 	sub.reallocateAt = now.Add(notice.ReviewInterval)
 	sub.member.Review(now)
 	sub.allocate(now)
-	sub.access.hurried = sub.scheduler.shed == shedding.Nothing && (sub.access.limited || sub.losesOften(now))
+	sub.setHurry(now)
 	if muteAt := sub.access.muteAt(); muteAt > now {
 		sub.reallocateAt = min(sub.reallocateAt, muteAt)
 	}

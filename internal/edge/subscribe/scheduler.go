@@ -2,6 +2,7 @@ package subscribe
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -55,6 +56,7 @@ type Scheduler struct {
 	busy   bool // see SetBusy
 	urgent bool // the flushes under way are of those who go first
 
+	punctual punctual
 	lateness time.Duration // see TakeLateness
 
 	links         sharedLinks
@@ -90,6 +92,7 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 }
 
 func (s *Scheduler) remove(place int32) {
+	s.punctual.set(place, false)
 	s.subscribers[place], s.wakes[place], s.vacant = nil, mono.Never, append(s.vacant, place)
 }
 
@@ -99,8 +102,9 @@ func (s *Scheduler) DropFlush() { s.batch = fanout.Batch{} }
 // Poll flushes a batch of those that are due, and returns when to call it again.
 // It goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Scheduler) Poll(now mono.Time) mono.Time {
-	next, due := mono.Never, s.takeFirst(now)
-	s.urgent = len(due) > 0
+	next, punctual := mono.Never, s.punctual.take(now, s.wakes, s.due[:0])
+	due := s.takeFirst(now, punctual)
+	s.urgent = len(due) > len(punctual)
 	if s.urgent {
 		next = now
 	}
@@ -111,7 +115,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		}
 		if wake := s.wakes[s.cursor]; wake > now {
 			next = min(next, wake)
-		} else {
+		} else if !slices.Contains(punctual, int32(s.cursor)) {
 			due = append(due, int32(s.cursor))
 			if len(due) == pollBatch {
 				next = now

@@ -158,6 +158,12 @@ func (r *round) place(now mono.Time, s *slot, rank int32) (pace.Item, bool) {
 		return item, false
 	case !r.Contended():
 		return item, true
+	case r.Punctual && s.Playing == protocol.Low && s.Sent == 0 && !s.Frame.Key() && s.stream().Newest <= s.Last:
+		base := allocate.Layer{KeyBytes: s.stream().KeyBytes(), KeyAt: s.stream().KeyAt()}
+		if at := allocate.EvenAt(now, &base, r.Pace, s.Frame.Bytes, s.Frame.Ready, s.finishedAt); now < at {
+			r.next = min(r.next, at)
+			return item, false
+		}
 	}
 	frame := allocate.Frame{
 		First: rank == 0, Stage: s.stage, StandsIn: s == r.standIn, Layer: s.Playing, Target: s.Target, Resend: resend,
@@ -189,7 +195,7 @@ func (r *round) holdsBack(now mono.Time, s *slot, priority pace.Priority) bool {
 	return true
 }
 
-// late reports whether it is long since the client was last sent all that there was.
+// late reports whether it is long since the client was last sent all that there was. On a punctual link that is only the pacer's doing.
 func (sub *Subscriber) late(now mono.Time) bool {
-	return sub.completeAt != 0 && now.Sub(sub.completeAt) > lateAfter
+	return !sub.access.punctual && sub.completeAt != 0 && now.Sub(sub.completeAt) > lateAfter
 }

@@ -50,6 +50,9 @@ func (st *Stream) Flat() bool { return st.Measured() && st.temporal.top == 0 }
 // KeyAt is when its last keyframe came.
 func (st *Stream) KeyAt() mono.Time { return st.temporal.keyAt }
 
+// KeyBytes is its size.
+func (st *Stream) KeyBytes() int { return st.temporal.keyBytes }
+
 // after returns the frame to send after the one that ends at last, or nil if the cache has lost it.
 func (st *Stream) after(last media.Seq) *media.Frame {
 	var key *media.Frame
