@@ -45,7 +45,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
 | [Office relays](office-relays.md) | Only media moves into an office. Its relay links to every near one, and gets a meeting only against their passes. |
 | [Shared lines](shared-lines.md) | One relay rations all of a region's viewers at an address, from their pooled reports. The estimator has one state. |
-| [A shared policer](a-shared-policer.md) | An office is rationed at the policer that its first viewer has measured, and bursts check that. No detector could go. |
+| [A shared policer](a-shared-policer.md) | An office is rationed at the policer that its first viewer has measured, and bursts check that. No detector could go. **Overturned in part:** four have since become one. |
+| [One sign of a download](one-sign-of-a-download.md) | A controller for each kind of link reads one meter. One test of losses replaces four detectors. |
+| [Phones on a busy relay](phones-on-a-busy-relay.md) | Thin lines are flushed first, and their frames are spaced evenly around keyframes. |
 | [Transient queues](transient-queues.md) | Viewers wait for each other long before their line is full, so it is rationed before it overflows. |
 
 ## Media to clients
@@ -620,7 +622,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stopping relay answered a bare 503 for rulings that were in force](bug-a-stopping-relays-503-is-in-force.md)
 - [A test for a shared line wiped what each last mile had found](bug-a-test-for-a-shared-line-wipes-findings.md)
 - [A test's S3 store lost its ports](bug-a-test-store-lost-its-ports.md)
-- [A thin, lossy line settles late, and recovers late](bug-a-thin-line-settles-late.md) **Open**
+- [A thin, lossy line rarely settles late in a squeeze](bug-a-thin-line-settles-late.md) **Open**
 - [On a thin line over HTTPS, a tile stood for a second beside higher layers](bug-a-thin-line-on-https.md) **Open**
 - [At 60 kbps over HTTPS, a new connection starts 3 s behind](bug-a-new-tunnel-on-a-very-thin-line.md) **Open**
 - [A tile that played kept its status after a change of room](bug-a-status-outlives-a-change-of-room.md)

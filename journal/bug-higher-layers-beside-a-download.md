@@ -1,5 +1,7 @@
 # Beside a download, higher layers went on while base packets overflowed
 
+The detectors of this page have since become [one](one-sign-of-a-download.md), and their own two tests have gone.
+
 **Found by.** The review before this round, with a Reno-like flow beside a third of the viewers. An outside check then saw tiles stop for up to 8.5 s on a 20 Mbps line.
 
 We drew one last mile to a run, with a CUBIC or Reno flow that begins at the join or 6 s later, and logged each report.

@@ -105,37 +105,11 @@ func TestAStarvedShardLeavesNoSlotOutOnAnOpenLink(t *testing.T) {
 	}
 }
 
-// A few bytes more or less decide whether a run meets the limits that thinLink returns, so those are counted over many.
 func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 	t.Parallel()
-	var met [4]int
 	for draws := range 40 {
-		settled, squeezed, recovered := thinLink(t, draws)
-		for i, held := range []bool{settled, squeezed, recovered, settled && squeezed && recovered} {
-			if held {
-				met[i]++
-			}
-		}
-	}
-	if met[0] < 14 || met[1] < 18 || met[3] < 1 {
-		t.Errorf("of 40 runs, %d settled in 3 s, %d played on a squeezed line, %d recovered in 5 s, and %d did all", met[0], met[1], met[2], met[3])
-	}
-}
-
-func TestAThinLinkAlwaysSettlesAndRecoversInTime(t *testing.T) {
-	known.Bug(t, "bug-a-thin-line-settles-late", "settled in 3 s", func(t *testing.T) {
-		for draws := range 40 {
-			if settled, _, recovered := thinLink(t, draws); !settled || !recovered {
-				t.Errorf("run %d: settled in 3 s: %t; recovered in 5 s: %t", draws, settled, recovered)
-			}
-		}
-	})
-}
-
-func TestALineThatShrinksSharplyPlaysItsStage(t *testing.T) {
-	for draws := range 40 {
-		if _, squeezed, _ := thinLink(t, draws); !squeezed {
-			t.Fatalf("run %d is not playing what fits, 6 s into the squeeze", draws)
+		if settled, squeezed, recovered := thinLink(t, draws); !settled || !squeezed || !recovered {
+			t.Errorf("run %d: settled in 3 s: %t; played on a squeezed line: %t; recovered in 5 s: %t", draws, settled, squeezed, recovered)
 		}
 	}
 }
