@@ -60,7 +60,8 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 	if r.wait < standingQueue || e.Shared() {
 		e.smoothLoss(r)
 	}
-	if e.noteNeighbours(now, r); e.sharing.rationed {
+	e.noteNeighbours(now, r)
+	if e.sharing.rationed {
 		return false
 	}
 	e.nearlyFull = e.holds >= shallowQueue && e.holds < deepQueue && r.wait >= e.holds/3+e.jitter.mean/2
@@ -124,7 +125,8 @@ func (e *AccessEstimator) Probe(now mono.Time) (packets, bytes int) {
 	if e.Shared() {
 		mostHead = mostSharedHead
 	}
-	if packets, bytes = e.probe(now, mostHead); starts && packets > 0 {
+	packets, bytes = e.probe(now, mostHead)
+	if starts && packets > 0 {
 		e.spendAllowance(now, e.prober.size)
 	}
 	return packets, bytes

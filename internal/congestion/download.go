@@ -99,7 +99,8 @@ func (e *estimator) weigh(now mono.Time, r report) {
 	d, noise, lost := &e.download, e.delayNoise(), min(max(0, r.lost), signLosses)
 	own := d.floor.delay + e.history.ownWait(r.fastestIndex, cmp.Or(e.spacing.lineRate(), e.needed())) + e.skew
 	if d.climb.above(own) < leastWait/2+5*noise/4 && (lost == 0 || r.fastest.delay-own < leastWait+3*noise/2) {
-		if d.evidence -= lost; !d.sure {
+		d.evidence -= lost
+		if !d.sure {
 			d.evidence = max(d.evidence, 0)
 		} else if d.evidence <= -refutingLosses { // the line has a limit of its own, which a search must find
 			d.sure, d.refuted = false, true

@@ -84,7 +84,8 @@ func (m *meter) arrive(seq uint16, at time.Duration) (packet, before *record) {
 
 // takeReport returns the feedback since it was last called, if that has named an arrival.
 func (m *meter) takeReport(now mono.Time) (r report, ok bool) {
-	if r = m.report; r.arrived == 0 || m.history.newest < m.history.oldest {
+	r = m.report
+	if r.arrived == 0 || m.history.newest < m.history.oldest {
 		return r, false
 	}
 	m.report.arrived, m.report.lost = 0, min(0, r.lost) // losses that were taken back are carried over

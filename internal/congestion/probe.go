@@ -120,10 +120,12 @@ func (e *estimator) readProbe(now mono.Time) (t train, read bool) {
 		return t, false
 	}
 	last := p.last
-	if p.last = 0; p.first < e.history.oldest || p.end < p.first {
+	p.last = 0
+	if p.first < e.history.oldest || p.end < p.first {
 		return t, false
 	}
-	if t = e.readTrain(p.first, p.end, last); e.InDoubt() {
+	t = e.readTrain(p.first, p.end, last)
+	if e.InDoubt() {
 		e.settle(now, &t)
 	} else if e.capacity != 0 {
 		e.raise(now, &t)

@@ -37,7 +37,8 @@ func (e *TrunkEstimator) ProbeAtStartup() {
 // followStartup takes the doubt that there was before a report, and any train that it has brought.
 func (e *TrunkEstimator) followStartup(now mono.Time, was cause, t *train) {
 	s, head := &e.startup, 0
-	if s.dropped = s.dropped || t.loss >= heavyLoss; s.basesUntil != mono.Never || e.InDoubt() {
+	s.dropped = s.dropped || t.loss >= heavyLoss
+	if s.basesUntil != mono.Never || e.InDoubt() {
 		return
 	}
 	switch {

@@ -41,7 +41,8 @@ type TrunkEstimator struct {
 
 // Sent records a packet.
 func (e *TrunkEstimator) Sent(now mono.Time, seq uint16, bytes int) {
-	if e.sent(now, seq, bytes); bytes >= largePacket {
+	e.sent(now, seq, bytes)
+	if bytes >= largePacket {
 		e.largeAt = now
 	}
 }
@@ -87,7 +88,8 @@ func (e *TrunkEstimator) Budget() Budget {
 
 // SetDemand passes on its result.
 func (e *TrunkEstimator) SetDemand(demand Demand) {
-	if e.demand, e.inUse = demand, e.vital; e.inUse {
+	e.demand, e.inUse = demand, e.vital
+	if e.inUse {
 		most := max(e.load, wideRate, e.proved.Times(1/wideRoom)).Times(1 + loadGrowth*min(max(0, e.updated.Sub(e.loadAt)), time.Second).Seconds())
 		e.load, e.loadAt = min(demand.Used, most), e.updated
 	}
