@@ -51,5 +51,6 @@ A relay notes a viewer once an hour. Noting the time watched each minute would f
 
 ## Tests
 
-The seeded test gets a second act once the first has settled and been judged, with faults of its own. So the first act's plans and judges are unchanged. With no lease, it finds what is cut being served. With the lease, seeds 1 to 560 pass.
+The seeded test gets a second act once the first has settled and been judged, with faults of its own. So the first act's plans and judges are unchanged. With no lease, it finds what is cut being served. With the lease, seeds 1 to 560 and 7001 to 7200 pass, of which about one in six has that act.
+Its judge first wanted every relay to have the same windows, and seed 7061 failed. There, one copy has an empty piece for 2 s backstage, and another none. So that rule now counts the windows that have sound. No window of a cut may be served, empty or not.
 Two tests asked a relay beyond a partition for a recording's start by the API. They now read it from that relay's library.

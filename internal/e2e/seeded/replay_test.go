@@ -40,8 +40,8 @@ type replay struct {
 	*world
 	oracle.Replay
 	id, viewer string
-	tags       []uint32
-	names      []string
+	played
+	names []string
 }
 
 // played is a viewer's contents.
@@ -68,9 +68,12 @@ func (w *world) replay(n *nemesis) *oracle.Verdict {
 	if len(before.Windows) < 2 || len(stored.Pieces) != len(before.Windows) {
 		return new(oracle.Verdict)
 	}
-	r.tags, r.Windows = before.Tags, before.Windows
-	for _, piece := range stored.Pieces {
+	r.played = before
+	for i, piece := range stored.Pieces {
 		r.names = append(r.names, piece.Name)
+		if got := w.api(first.Relay, "GET /recordings/"+r.id+"/pieces/"+piece.Name, ""); got.code != http.StatusOK || texts.Match(got.body) {
+			r.Spoken = append(r.Spoken, r.Windows[i])
+		}
 	}
 	return r.enact(n)
 }
@@ -163,6 +166,6 @@ func (r *replay) watch(s step) {
 		})
 	}
 	place, call := s.Pick%len(r.Windows), r.begin(s)
-	r.see(call, r.asViewer(s.Relay, fmt.Sprintf("/%d?tag=%d", place, r.tags[place])), oracle.Viewing{Windows: r.Windows[place : place+1], ByViewer: true})
+	r.see(call, r.asViewer(s.Relay, fmt.Sprintf("/%d?tag=%d", place, r.Tags[place])), oracle.Viewing{Windows: r.Windows[place : place+1], ByViewer: true})
 	asking.Wait()
 }
