@@ -66,7 +66,7 @@ type Service struct {
 	Config
 	exchange  *inquiry.Exchange
 	started   time.Time
-	exporting atomic.Pointer[Progress] // nil unless it makes one
+	exporting atomic.Pointer[exporting] // nil unless it makes one
 	recent    recentReplies
 }
 

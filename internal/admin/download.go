@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"trunkline/internal/recording"
@@ -32,6 +33,10 @@ func (s *Service) getExport(r *http.Request) any {
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
 	}
+	wait, badWait := strconv.ParseUint(cmp.Or(r.URL.Query().Get("wait_s"), "0"), 10, 16)
+	if badWait != nil {
+		return &Problem{code: http.StatusBadRequest, Message: "wait_s is a whole number of seconds"}
+	}
 	index, err := s.indexOf(r.Context(), meeting, id)
 	if err != nil {
 		return problemOf(err)
@@ -46,17 +51,18 @@ func (s *Service) getExport(r *http.Request) any {
 		}
 		return s.Recordings.Piece(ctx, meeting, id, name)
 	}}
+	partial, folder := r.URL.Query().Get("partial") == "true", filepath.Join(self.DataDir, ExportFolder)
+	e := s.takeTurn(r, func(ctx context.Context, e *exporting) { e.file, e.problem = s.export(ctx, e, job, partial, folder) })
+	if e == nil {
+		return &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
+	}
 	return func(w http.ResponseWriter) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // which a server's writers all allow
-		file, problem := s.export(r.Context(), job, r.URL.Query().Get("partial") == "true", filepath.Join(self.DataDir, ExportFolder))
-		if problem != nil {
-			reply(w, problem)
-			return
-		}
-		defer func() { _ = file.Close() }()
-		w.Header().Set("Content-Type", "video/"+string(format))
-		w.Header().Set("Content-Disposition", "attachment; filename="+index.ID+"."+string(format))
-		http.ServeContent(w, r, "", time.Time{}, file)
+		s.serveExport(w, r, e, time.Duration(wait)*time.Second, func(file *os.File) {
+			w.Header().Set("Content-Type", "video/"+string(format))
+			w.Header().Set("Content-Disposition", "attachment; filename="+index.ID+"."+string(format))
+			http.ServeContent(w, r, "", time.Time{}, file)
+		})
 	}
 }
 
@@ -68,27 +74,27 @@ type Progress struct {
 }
 
 func (s *Service) getProgress(r *http.Request) any {
-	if p := s.exporting.Load(); p != nil && p.meeting == r.PathValue("meeting") && p.id == r.PathValue("recording") {
-		return p
+	if e := s.exporting.Load(); e != nil {
+		if p := e.progress.Load(); p != nil && p.meeting == r.PathValue("meeting") && p.id == r.PathValue("recording") {
+			return p
+		}
 	}
 	return &Problem{code: http.StatusNotFound, Message: s.Name + " is not exporting that recording"}
 }
 
 // export returns a file that has no name any more.
-func (s *Service) export(ctx context.Context, job *export.Job, partial bool, folder string) (*os.File, *Problem) {
-	if !s.exporting.CompareAndSwap(nil, &Progress{job.Index.Meeting, job.Index.ID, 0, job.Index.Duration.Seconds()}) {
-		return nil, &Problem{code: http.StatusServiceUnavailable, Message: "this relay is busy with another export"}
-	}
-	defer s.exporting.Store(nil)
+func (s *Service) export(ctx context.Context, e *exporting, job *export.Job, partial bool, folder string) (*os.File, *Problem) {
 	job.Progress = func(done time.Duration) {
-		s.exporting.Store(&Progress{job.Index.Meeting, job.Index.ID, done.Seconds(), job.Index.Duration.Seconds()})
+		e.progress.Store(&Progress{job.Index.Meeting, job.Index.ID, done.Seconds(), job.Index.Duration.Seconds()})
 	}
+	job.Progress(0)
 	defer func() { _ = os.RemoveAll(folder) }()
 	path := filepath.Join(folder, "file")
 	info := job.Index.Info
 	index := func(ctx context.Context) (*recording.Index, error) {
 		return s.indexOf(ctx, info.Meeting, info.ID)
 	}
+	e.stands = func(ctx context.Context) error { return job.CheckCuts(ctx, index) }
 	switch err := cmp.Or(os.MkdirAll(folder, 0o700), job.Run(ctx, path, partial, index)); {
 	case errors.Is(err, export.ErrPartial):
 		return nil, &Problem{code: http.StatusConflict, Message: err.Error() + ": ask with partial=true for the rest"}

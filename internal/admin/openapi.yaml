@@ -505,7 +505,11 @@ paths:
         - {name: format, in: query, schema: {type: string, enum: [webm, mp4], default: webm}}
         - {name: language, in: query, description: "One of the recording's languages, whose interpreters are then heard over the quietened floor", schema: {type: string}}
         - {name: partial, in: query, description: "Export a recording that lacks something, which is otherwise refused with 409", schema: {type: boolean}}
+        - {name: wait_s, in: query, description: "Answer 202 if the file takes longer. The export goes on if the same request comes again within 15 s", schema: {type: integer}}
       responses:
+        "202":
+          description: Ask again. It is this far, in seconds of the recording
+          content: {application/json: {schema: {type: object, required: [done_s, of_s], properties: {done_s: {type: number}, of_s: {type: number}}}}}
         "200":
           description: With the voices mixed, captions and chapters
           content: {video/webm: {schema: {type: string, format: binary}}, video/mp4: {schema: {type: string, format: binary}}}

@@ -7,9 +7,6 @@ import { relaysByHTTP } from "./entry.js";
 const patience = 12_000;
 const triesFor = 20_000;
 const pause = 300;
-/** How often an export's relay is asked how far it is, and how many questions it may leave unanswered. */
-const progressEvery = 1000;
-const mostSilences = 4;
 
 /** An answer that every relay would give, or the last of those that failed. */
 export class APIError extends Error {
@@ -77,37 +74,37 @@ export class API {
 
   /**
    * Has a relay make a recording's file, and fetches it. If the relay fails, the next begins anew.
-   * @param {string} path
-   * @param {string} progressPath
+   * @param {string} path It has `wait_s`.
    * @param {(step: "making" | "fetching", share: number) => void} tell
    * @param {AbortSignal} signal
    */
-  export(path, progressPath, tell, signal) {
+  export(path, tell, signal) {
     return this.#atAny(async (relay) => {
       const silent = new AbortController();
-      let [silences, making] = [0, true];
-      const watch = setInterval(async () => {
-        const reply = await fetch(relay + progressPath, { headers: this.#authorization, signal: AbortSignal.timeout(3 * progressEvery) }).then((response) => response.json()).catch(() => undefined);
-        silences = reply ? 0 : silences + 1;
-        if (silences > mostSilences) silent.abort();
-        if (making && reply?.of_s) tell("making", reply.done_s / reply.of_s);
-      }, progressEvery);
+      let watch = 0;
+      const heard = () => {
+        clearTimeout(watch);
+        watch = setTimeout(() => silent.abort(), 2 * patience);
+      };
+      const ask = () => (heard(), checked(fetch(relay + path, { headers: this.#authorization, signal: AbortSignal.any([signal, silent.signal]) })));
       try {
         tell("making", 0);
-        const response = await checked(fetch(relay + path, { headers: this.#authorization, signal: AbortSignal.any([signal, silent.signal]) }));
+        let response = await ask();
+        for (; response.status === 202; response = await ask()) {
+          const { done_s: done, of_s: whole } = await response.json();
+          tell("making", done / whole || 0);
+        }
         let fetched = 0;
-        making = false;
         const counted = new TransformStream({
           transform(chunk, out) {
-            silences = 0;
-            tell("fetching", (fetched += chunk.length) / Number(response.headers.get("Content-Length")) || 0);
+            heard();
+            tell("fetching", (fetched += chunk.length) / Number(response.headers.get("Content-Length") ?? Infinity));
             out.enqueue(chunk);
           },
         });
         return await new Response(response.body?.pipeThrough(counted)).blob();
       } finally {
-        making = false;
-        clearInterval(watch);
+        clearTimeout(watch);
       }
     }, signal);
   }

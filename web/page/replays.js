@@ -126,7 +126,7 @@ class Replay {
     void this.#download.run("", async () => {
       [this.#downloading, this.#meter.hidden] = [new AbortController(), false];
       try {
-        save(await this.#of.api.export(this.#path(`/export?format=${format}&partial=${whatThereIs}`), this.#path("/export/progress"), tell, this.#downloading.signal), name);
+        save(await this.#of.api.export(this.#path(`/export?format=${format}&partial=${whatThereIs}&wait_s=1`), tell, this.#downloading.signal), name);
         return `Saved as ${name}.`;
       } catch (error) {
         if (this.#downloading.signal.aborted) return "Cancelled.";

@@ -3,6 +3,7 @@ package event
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/sys/memnet"
 )
 
 // played is a viewer's contents.
@@ -114,4 +116,42 @@ func TestARegionThatIsCutOffServesNothingThatIsWithheldMeanwhile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALongExportIsAskedForInTurnsAndEndsWithNobodyAsking(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.start()
+		time.Sleep(50 * time.Second)
+		w.stop()
+		time.Sleep(15 * time.Second)
+		plain := "GET /recordings/" + w.id + "/export"
+		whole, inTurns := w.api("east-1", plain, "", http.StatusOK), plain+"?wait_s=1"
+		far := slices.DeleteFunc(slices.Clone(west), func(relay string) bool { return slices.Contains(w.onDisk(), relay) })[0]
+		for _, other := range w.Config.Relays { // so that each round of pieces takes a while
+			relaytest.Network(t).SetPath(other.Link.Listen.AddrPort, must(w.Config.Relay(far)).Link.Listen.AddrPort, memnet.Path{Delay: 350 * time.Millisecond})
+		}
+		w.api(far, inTurns+"s", "", http.StatusBadRequest)
+		code, file := http.StatusAccepted, w.api(far, inTurns, "", http.StatusAccepted)
+		if !strings.Contains(file, `"of_s":5`) {
+			t.Error("the progress is", file)
+		}
+		w.api(far, plain, "", http.StatusServiceUnavailable)
+		for code == http.StatusAccepted {
+			code, file = w.try(far, inTurns, "")
+		}
+		if code != http.StatusOK || len(file) != len(whole) {
+			t.Errorf("it ends with %d and %d bytes of %d", code, len(file), len(whole))
+		}
+
+		t.Log("it is cut while its file waits")
+		w.api(far, inTurns, "", http.StatusAccepted)
+		time.Sleep(8 * time.Second)
+		w.api("east-1", "PUT /recordings/"+w.id+"/cuts", `{"cuts": [{"from_s": 44}]}`, http.StatusNoContent)
+		w.api(far, inTurns, "", http.StatusServiceUnavailable)
+
+		w.api(far, inTurns, "", http.StatusAccepted)
+		time.Sleep(16 * time.Second)
+		w.api(far, plain+"/progress", "", http.StatusNotFound)
+		w.api(far, plain, "", http.StatusOK)
+	})
 }

@@ -38,7 +38,7 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 		}
 		err := watched.Write(ctx, path)
 		if err == nil {
-			err = j.checkCuts(ctx, index)
+			err = j.CheckCuts(ctx, index)
 			unread.Store(errors.Is(err, errRecut))
 		}
 		if err == nil || !unread.Load() || try == mostTries || !mono.Sleep(ctx, time.Second) {
@@ -49,8 +49,8 @@ func (j *Job) Run(ctx context.Context, path string, partial bool, index func(con
 
 var errRecut = errors.New("the recording has been cut again during its export")
 
-// checkCuts fails if the recording has been cut or deleted since its pieces were read.
-func (j *Job) checkCuts(ctx context.Context, index func(context.Context) (*recording.Index, error)) error {
+// CheckCuts fails if the recording has been cut or deleted since its pieces were read.
+func (j *Job) CheckCuts(ctx context.Context, index func(context.Context) (*recording.Index, error)) error {
 	now, err := index(ctx)
 	if err == nil && !slices.Equal(now.Cuts, j.Index.Cuts) {
 		return errRecut
