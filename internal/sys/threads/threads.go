@@ -22,7 +22,8 @@ const (
 	// keepFor is how long a thread stays after it was last needed. A change stops all goroutines for a moment.
 	keepFor = 3 * time.Second
 	// A collection can take all of a small quota's period, so under a quota the heap grows rareCollections times as far between two.
-	rareCollections = 3
+	// On a busy machine it grows busyCollections times as far, so that a lull comes before the goal.
+	rareCollections, busyCollections = 3, 2
 	// So many goroutines are a rush of handshakes, for whose turns on few threads the loops would wait.
 	rushGoroutines = 200
 )
@@ -46,12 +47,16 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64, conten
 		select {
 		case <-ctx.Done():
 		case next := <-quotas:
-			if next > 0 && limit == 0 {
+			// A busy machine stops nobody for an overdraft, and there small pages would cost more than huge ones take to clear.
+			rationed := next > 0 && !contended()
+			hugepages.Allow(!rationed)
+			switch {
+			case rationed:
 				debug.SetGCPercent(gcPercent * rareCollections)
-				hugepages.Allow(false)
-			} else if next == 0 {
+			case next > 0:
+				debug.SetGCPercent(gcPercent * busyCollections)
+			default:
 				debug.SetGCPercent(gcPercent)
-				hugepages.Allow(true)
 			}
 			limit = next
 			if capped() {

@@ -3,6 +3,8 @@ package threads
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,4 +35,27 @@ func TestARushGetsAThreadForEachLoopUnlessTheQuotaIsReal(t *testing.T) {
 			expect("after", 2)
 		})
 	}
+}
+
+func TestTheHeapGrowsFurthestUnderARealQuota(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer debug.SetGCPercent(debug.SetGCPercent(50))
+	synctest.Test(t, func(t *testing.T) {
+		var contended atomic.Bool
+		quotas := make(chan float64)
+		go Follow(t.Context(), func() int { return 1 }, quotas, contended.Load)
+		for _, step := range []struct {
+			cores     float64
+			contended bool
+			percent   uint64
+		}{{1, true, 100}, {1, false, 150}, {1, true, 100}, {0, false, 50}} {
+			contended.Store(step.contended)
+			quotas <- step.cores
+			synctest.Wait()
+			percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+			if metrics.Read(percent); percent[0].Value.Uint64() != step.percent {
+				t.Errorf("%+v: GOGC is %d", step, percent[0].Value.Uint64())
+			}
+		}
+	})
 }
