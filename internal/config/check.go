@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 	"regexp"
+	"unicode/utf8"
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/wire"
@@ -11,7 +12,10 @@ import (
 )
 
 // validName keeps names safe to put in logs, URLs and file names.
-var validName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]{0,62}$`)
+// Its length is checked apart: a counted repeat of these classes compiles to 1.5 MB.
+var validName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]*$`)
+
+const longestName = 63
 
 // checker builds a Cluster, and remembers what must be unique in it.
 type checker struct {
@@ -102,7 +106,7 @@ func (f *File) fillRelays(root strictyaml.Place) error {
 
 // CheckName says why a region or a relay cannot have this name, if it cannot.
 func CheckName(at strictyaml.Place, name string) error {
-	if !validName.MatchString(name) {
+	if !validName.MatchString(name) || utf8.RuneCountInString(name) > longestName {
 		return at.Errorf("%q is not a name: use 1 to 63 letters, digits, dots, hyphens or underscores, starting with a letter or digit", name)
 	}
 	return nil

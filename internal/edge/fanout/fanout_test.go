@@ -224,3 +224,19 @@ func TestALostPacketIsResentByRTXAndThenAsItWas(t *testing.T) {
 		t.Errorf("%x was resent as %x", v.packets[1], again)
 	}
 }
+
+func TestAKeyframesRoomIsNotKept(t *testing.T) {
+	var ready Prepared
+	for i := range 100 {
+		packet := &media.Packet{Header: media.Header{Codec: media.VP8, Last: true, Key: i%5 == 0}, Payload: make([]byte, 100)}
+		if packet.Key {
+			packet.Payload = make([]byte, 1100)
+		}
+		ready.Add(&media.Frame{Packets: []*media.Packet{packet}, Bytes: len(packet.Payload)})
+	}
+	for _, f := range ready {
+		if cap(f.payloads) >= 1100 {
+			t.Errorf("a frame of %d bytes holds %d", f.Bytes, cap(f.payloads))
+		}
+	}
+}

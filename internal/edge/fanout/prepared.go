@@ -25,9 +25,9 @@ type PreparedFrame struct {
 
 	original *media.Frame
 	packets  []prepared
-	payloads []byte
-	size     int  // of the payloads, as rewritten
-	noted    bool // the headers' length differs from packet to packet
+	payloads []byte // empty, with room for the next frame here
+	size     int    // of the payloads, as rewritten
+	noted    bool   // the headers' length differs from packet to packet
 }
 
 // prepared is what all viewers get alike of a packet.
@@ -51,9 +51,12 @@ func (p *Prepared) Add(frame *media.Frame) {
 	f := &p[copy(p[:], p[1:])]
 	*f = PreparedFrame{
 		Frame: *frame, Last: frame.LastSeq(), Head: switching.HeadOf(frame), Tail: frame.Packets[len(frame.Packets)-1], original: frame,
-		packets: oldest.packets[:0], payloads: slices.Grow(oldest.payloads[:0], frame.Bytes+len(frame.Packets)*(1+transport.MaxPadding)),
+		packets: oldest.packets[:0], payloads: oldest.payloads,
 	}
-	room := f.payloads
+	room := slices.Grow(f.payloads, frame.Bytes+len(frame.Packets)*(1+transport.MaxPadding))
+	if !frame.Key() { // or each place would come to hold a keyframe's room
+		f.payloads = room
+	}
 	for _, packet := range frame.Packets {
 		next := read(packet)
 		payload, _ := codec.Detach(packet)
