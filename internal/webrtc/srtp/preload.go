@@ -4,6 +4,7 @@ import "trunkline/internal/sys/preload"
 
 // PreloadSending reads the memory that ProtectRTP uses.
 func (c *Context) PreloadSending() {
+	preload.Of(&c.sentSSRCs)
 	preload.Of(&c.rtpOut)
 	preload.Slice(c.sent)
 	preload.Opaque(c.rtpOut.gcm)

@@ -17,9 +17,10 @@ func extend(highest uint64, seq uint16) uint64 {
 }
 
 // window remembers which recent indexes of one SSRC have arrived, in a ring of bits (RFC 6479).
+// The word of the highest is kept apart, since packets in order need no other.
 type window struct {
-	highest uint64
-	seen    [windowWords]uint64
+	highest, newest uint64
+	older           *[windowWords]uint64
 }
 
 // windows keeps its SSRCs apart from their windows, so that a search reads one cache line.
@@ -42,16 +43,21 @@ func (ws *windows) admit(w *window, ssrc uint32, index uint64) error {
 			return ErrInvalid
 		}
 		ws.ssrcs.Add(ssrc)
-		ws.windows = append(ws.windows, window{highest: index})
+		ws.windows = append(ws.windows, window{highest: index, older: new([windowWords]uint64)})
 		w = &ws.windows[len(ws.windows)-1]
 	}
-	if index > w.highest {
-		for step := range min(index/64-w.highest/64, windowWords) {
-			w.seen[(index/64-step)%windowWords] = 0
+	if index/64 >= w.highest/64+windowWords {
+		*w.older, w.newest = [windowWords]uint64{}, 0
+	} else {
+		for passed := w.highest / 64; passed < index/64; passed++ {
+			w.older[passed%windowWords], w.newest = w.newest, 0
 		}
-		w.highest = index
 	}
-	word, bit := &w.seen[index/64%windowWords], uint64(1)<<(index%64)
+	w.highest = max(w.highest, index)
+	word, bit := &w.newest, uint64(1)<<(index%64)
+	if index/64 < w.highest/64 {
+		word = &w.older[index/64%windowWords]
+	}
 	if w.highest-index >= windowSize || *word&bit != 0 {
 		return ErrReplayed
 	}

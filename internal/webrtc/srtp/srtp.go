@@ -9,7 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+
+	"trunkline/internal/base/places"
 )
 
 // Profile is a DTLS-SRTP protection profile, by its registered number.
@@ -53,19 +54,14 @@ type Context struct {
 	profile        Profile
 	rtcpIndex      uint32 // one count for all SSRCs
 	nonce          [12]byte
-	sent           []sentStream
-	lastSent       int // in sent
+	sentSSRCs      places.Index
+	sent           []uint64 // the highest index of each
 	rtpOut, rtpIn  transform
 	received       windows
 	rtcpOut        transform
 	rtcpIn         transform
 	receivedRTCP   windows
 	associatedData [rtcpHeaderSize + indexSize]byte
-}
-
-type sentStream struct {
-	ssrc    uint32
-	highest uint64
 }
 
 // NewContext derives a Context from the keying material that DTLS exports (RFC 5764, section 4.2).
@@ -119,15 +115,12 @@ func (c *Context) ProtectRTP(dst, header, payload []byte) []byte {
 }
 
 func (c *Context) sentIndex(ssrc uint32, seq uint16) uint64 {
-	if len(c.sent) == 0 || c.sent[c.lastSent].ssrc != ssrc {
-		c.lastSent = slices.IndexFunc(c.sent, func(s sentStream) bool { return s.ssrc == ssrc })
-		if c.lastSent < 0 {
-			c.lastSent, c.sent = len(c.sent), append(c.sent, sentStream{ssrc: ssrc, highest: uint64(seq)})
-		}
+	place := c.sentSSRCs.Find(ssrc)
+	if place < 0 {
+		place, c.sent = c.sentSSRCs.Add(ssrc), append(c.sent, uint64(seq))
 	}
-	stream := &c.sent[c.lastSent]
-	index := extend(stream.highest, seq)
-	stream.highest = max(stream.highest, index)
+	index := extend(c.sent[place], seq)
+	c.sent[place] = max(c.sent[place], index)
 	return index
 }
 
