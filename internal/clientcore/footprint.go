@@ -15,6 +15,15 @@ func (c *Client) QuietUntil() mono.Time {
 	return c.due
 }
 
+// AdvanceBefore is for a driver that would rather not come again before next. Each packet puts the probe of a silent
+// home off, but only Advance moves the Deadline, which would else call the driver back five times a second for nothing.
+func (c *Client) AdvanceBefore(now, next mono.Time) {
+	if c.due < next {
+		c.due = min(c.due, now)
+		c.Advance(now)
+	}
+}
+
 // Footprint adds the memory that receiving media uses now, for a driver of many clients to preload.
 func (c *Client) Footprint(l *preload.List) {
 	preload.Add(l, &c.home)
@@ -23,7 +32,8 @@ func (c *Client) Footprint(l *preload.List) {
 	if h == nil || !h.connected {
 		return
 	}
-	preload.Add(l, h)
+	preload.AddUpTo(l, h, &h.relay)
+	preload.Add(l, &h.sealed)
 	if conn, ok := h.link.(*rtc.Conn); ok {
 		conn.ReceivingFootprint(l)
 	}

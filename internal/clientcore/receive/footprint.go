@@ -4,12 +4,10 @@ import "trunkline/internal/sys/preload"
 
 // Footprint adds the memory that a packet in order, and the feedback on it, use now.
 func (r *Receiver) Footprint(l *preload.List) {
-	preload.Add(l, r)
+	preload.AddUpTo(l, r, &r.room.slots)
 	preload.Add(l, &r.playout.hooks)
 	r.arrivals.Footprint(l)
-	if len(r.slots) > len(r.room.slots) {
-		preload.AddSlice(l, r.slots)
-	}
+	preload.AddSlice(l, r.slots)
 	for i := range r.slots {
 		preload.Add(l, r.slots[i].stream)
 	}

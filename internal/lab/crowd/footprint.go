@@ -47,8 +47,8 @@ func (l *lane) addFootprint(list *preload.List) {
 }
 
 func (a *attendee) addFootprint(l *preload.List) {
-	preload.Add(l, a)
-	preload.Add(l, a.viewer)
+	preload.Add(l, &a.viewer)
+	preload.Add(l, &a.reviewAt)
 	a.viewer.Footprint(l)
 	a.ears.Footprint(l)
 	if a.home.witness != nil {

@@ -13,7 +13,7 @@ import (
 func (m *member) visit(now mono.Time) {
 	m.loop.lags.AddDuration(m.lag, now.Sub(m.due))
 	if m.playAt <= now && !m.hurry(now) {
-		m.play(now)
+		m.playOnSocket(now)
 	}
 	m.answer(now)
 }
@@ -46,9 +46,17 @@ func (m *member) sweep(now mono.Time) {
 		return
 	}
 	if m.sweepAt <= now {
-		m.play(now)
+		m.playOnSocket(now)
 	}
 	m.answer(now)
+}
+
+// playOnSocket is play for a member whose socket costs a system call to read, and so is not read for a timer that media has put off.
+func (m *member) playOnSocket(now mono.Time) {
+	m.play(now)
+	if m.heard == now && m.client != nil && m.home != nil && m.home.connected && !m.sends {
+		m.client.AdvanceBefore(m.clock, m.clock.Add(relaxedSweep))
+	}
 }
 
 func (m *member) answer(now mono.Time) {

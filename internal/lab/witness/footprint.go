@@ -4,6 +4,9 @@ import "trunkline/internal/sys/preload"
 
 // Footprint adds the memory, outside v itself, that HandUp uses now.
 func (v *Viewer) Footprint(l *preload.List) {
+	preload.AddUpTo(l, v, &v.room)
+	preload.Add(l, &v.attendee.Office)
+	preload.AddSlice(l, v.sources[:min(len(v.sources), len(v.room))])
 	for _, s := range v.watched {
 		preload.Add(l, s)
 	}
@@ -11,10 +14,8 @@ func (v *Viewer) Footprint(l *preload.List) {
 
 // Footprint adds the memory that Offered uses now.
 func (m *LastMile) Footprint(l *preload.List) {
-	preload.Add(l, m)
-	if len(m.slots) > usualSlots {
-		preload.AddSlice(l, m.slots)
-	}
+	preload.AddUpTo(l, m, &m.room)
+	preload.AddSlice(l, m.slots)
 	for i := range m.slots {
 		if place := int(m.slots[i].place); place < len(m.sources) {
 			preload.Add(l, &m.sources[place])

@@ -15,6 +15,11 @@ func (l List) Read() { readEach(l) }
 // Add appends what p points to, if anything.
 func Add[T any](l *List, p *T) { l.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// AddUpTo appends a struct's fields that lie before one.
+func AddUpTo[T, F any](l *List, p *T, field *F) {
+	l.add(unsafe.Pointer(p), min(unsafe.Sizeof(*p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p))))
+}
+
 // AddSlice appends the elements of s.
 func AddSlice[T any](l *List, s []T) {
 	l.add(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
