@@ -133,8 +133,7 @@ export class Lobby {
     const waits = () => review === this.#reviews && !byId("lobby").hidden;
     const ask = (later = true) => checkInvitation(token).catch((error) => void (waits() && bars(error) && this.#bar(error, later)));
     const first = await ask(false);
-    if (!waits()) return;
-    if (first) followEvent(first.event?.language);
+    if (!waits() || (first && followEvent(first.event?.language))) return;
     this.#describe(claims, first ?? { role: claims.role, muted: [], relays: [] }); // a relay that cannot tell leaves it to the join, which tries others too
     this.#start();
     for (await sleep(askEvery); waits(); await sleep(askEvery)) {

@@ -27,9 +27,11 @@ export function translatePage() {
   }
 }
 
-/** Takes the host's default, and loads the page anew if that is to be its language. @param {string} [eventLanguage] */
+/** Takes the host's default, and says whether the page is being loaded anew in it. @param {string} [eventLanguage] */
 export function followEvent(eventLanguage = "") {
-  if (remember({ eventLanguage }) && bestOf(pageLanguages, wishes()) !== language) location.reload();
+  const turns = remember({ eventLanguage }) && bestOf(pageLanguages, wishes()) !== language;
+  if (turns) location.reload();
+  return turns;
 }
 
 /** @param {string} tag */

@@ -6,17 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
 )
 
-// reading opens a page in a browser whose person reads some languages.
+// reading opens a page in a browser whose person reads some languages. It must not come out in English.
 func (open opener) reading(tags, url string) *tab {
 	p := open.blank(`Object.defineProperty(navigator, "languages", {value: "` + tags + `".split(",")})`)
-	p.Act(chromedp.Navigate(url))
-	p.Await("visible('#join:not([aria-disabled])').length")
+	// It may load itself anew, in the host's language.
+	p.TurnUntil("document.documentElement.lang !== 'en' && visible('#join:not([aria-disabled])').length > 0", "location.assign(%s)", url)
 	return p
 }
 
