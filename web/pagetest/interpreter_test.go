@@ -107,8 +107,7 @@ func TestAListenerHearsTheInterpreterOverTheFloorThroughACrash(t *testing.T) {
 
 	t.Log("the replay begins in the chosen language, and can change it")
 	byHTTPS.Do(replayHelpers)
-	byHTTPS.press("Watch from the start")
-	byHTTPS.Await("sound.currentTime > 0")
+	byHTTPS.Await("sound.currentTime > 0 || void ready('Watch from the start')?.click()") // which is refused until it has a piece
 	byHTTPS.Do(hearing)
 	byHTTPS.Await("hears(700) || hears(900)")
 	byHTTPS.Screenshot("interpreted-replay")
