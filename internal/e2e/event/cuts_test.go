@@ -99,8 +99,12 @@ func TestWhatIsCutIsServedByNoPathUntilItIsRestored(t *testing.T) {
 }
 
 func TestARegionThatIsCutOffServesNothingThatIsWithheldMeanwhile(t *testing.T) {
-	for what, body := range map[string]string{"PUT /cuts": `{"cuts": [{"from_s": 0, "to_s": 2}]}`, "DELETE /published": "", "DELETE ": ""} {
-		t.Run(what, func(t *testing.T) {
+	t.Parallel()
+	for name, request := range map[string][2]string{
+		"a cut": {"PUT /cuts", `{"cuts": [{"from_s": 0, "to_s": 2}]}`}, "a hiding": {"DELETE /published"}, "a deletion": {"DELETE "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			what, body := request[0], request[1]
 			inTaping(t, func(t *testing.T, w *taping) {
 				segment, viewer := w.record(), w.Token("eve", token.Audience)
 				time.Sleep(5 * time.Second)
