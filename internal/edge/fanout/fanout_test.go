@@ -3,9 +3,11 @@ package fanout
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/pion/rtp"
 
@@ -227,16 +229,17 @@ func TestALostPacketIsResentByRTXAndThenAsItWas(t *testing.T) {
 
 func TestAKeyframesRoomIsNotKept(t *testing.T) {
 	var ready Prepared
-	for i := range 100 {
-		packet := &media.Packet{Header: media.Header{Codec: media.VP8, Last: true, Key: i%5 == 0}, Payload: make([]byte, 100)}
-		if packet.Key {
-			packet.Payload = make([]byte, 1100)
-		}
-		ready.Add(&media.Frame{Packets: []*media.Packet{packet}, Bytes: len(packet.Payload)})
+	add := func(packets int, key bool) {
+		packet := &media.Packet{Header: media.Header{Codec: media.VP8, Key: key}, Payload: make([]byte, 1000)}
+		ready.Add(&media.Frame{Packets: slices.Repeat([]*media.Packet{packet}, packets), Bytes: packets * len(packet.Payload)})
 	}
-	for _, f := range ready {
-		if cap(f.payloads) >= 1100 {
-			t.Errorf("a frame of %d bytes holds %d", f.Bytes, cap(f.payloads))
-		}
+	add(7, true)
+	room := weak.Make(&ready[len(ready)-1].packets[0].payload[0])
+	for range ready {
+		add(1, false)
 	}
+	if runtime.GC(); room.Value() != nil {
+		t.Error("it is held after the keyframe has gone")
+	}
+	runtime.KeepAlive(&ready)
 }

@@ -48,6 +48,7 @@ func read(packet *media.Packet) prepared {
 // Add lays a frame out in place of the oldest. It must not be one that a Stream sends as Flat.
 func (p *Prepared) Add(frame *media.Frame) {
 	oldest := p[0]
+	clear(oldest.packets) // those beyond the next frame's would pin their room
 	f := &p[copy(p[:], p[1:])]
 	*f = PreparedFrame{
 		Frame: *frame, Last: frame.LastSeq(), Head: switching.HeadOf(frame), Tail: frame.Packets[len(frame.Packets)-1], original: frame,
