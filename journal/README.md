@@ -858,6 +858,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [When two webhook outboxes met, one was dropped whole](bug-two-outboxes-meet.md)
 - [While a spotlit person's camera was off, viewers had different stages](bug-a-spotlight-with-no-camera.md)
 - [With 65 canvases the browser library showed nothing](bug-too-many-canvases.md)
+- [A paused recorder called its recording incomplete](bug-a-pause-passes-for-a-stuck-disk.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay cut off and its partner's disk lost, reads gave no warning](bug-one-holder-away-and-one-wiped.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)

@@ -30,6 +30,16 @@ func (u *unsaved) remove(p *piece) {
 	u.pieces = slices.DeleteFunc(u.pieces, func(other *piece) bool { return other == p })
 }
 
+// firstFrom gives the first window from one on that has a piece.
+func (u *unsaved) firstFrom(window int) (first int, found bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if i := slices.IndexFunc(u.pieces, func(p *piece) bool { return p.window >= window }); i >= 0 {
+		return u.pieces[i].window, true
+	}
+	return 0, false
+}
+
 // windows gives those that they will cover, and of those the ones that will have no piece.
 func (u *unsaved) windows() (covered, silent recording.Windows) {
 	u.mu.Lock()

@@ -82,7 +82,8 @@ func (r *recorder) ranIn(window int) *[2]time.Duration {
 
 // noteStuck tells the ledger of a piece that the disk has long failed to take. A restart would leave no other trace of it.
 func (r *recorder) noteStuck() {
-	if window := int(r.awaited.Load()); len(r.pieces) > 0 && r.clock()-recording.StartOf(window) > settle && !r.stuck.Has(window) {
+	window, waits := r.unsaved.firstFrom(int(r.awaited.Load())) // a pause leaves windows with no piece
+	if waits && len(r.pieces) > 0 && r.clock()-recording.StartOf(window) > settle && !r.stuck.Has(window) {
 		r.stuck = recording.Window(window)
 		r.Moderation.NoteTakenUp(r.info, window, false)
 	}
