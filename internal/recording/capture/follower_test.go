@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -35,6 +36,7 @@ type witness struct {
 	movesAt            int
 	// A scene puts the voice on air at a time, or its sender is gone for good from a time.
 	airsAt, dropsAt int
+	unmuted         bool // at airsAt, by no scene
 }
 
 func (w witness) account() (a recording.Account) {
@@ -49,7 +51,7 @@ func (w witness) account() (a recording.Account) {
 			incarnation, home = 2, 7
 		}
 		listed := feed.SourceChanged{Source: feed.Source{Meeting: "m", ID: 1, Incarnation: incarnation, Kind: media.Microphone}}
-		if ms == w.airsAt && ms > 0 {
+		if ms == w.airsAt && ms > 0 && !w.unmuted {
 			events = append(events, feed.SceneChanged{Meeting: "m"}, listed)
 		}
 		if ms == w.dropsAt && ms > 0 {
@@ -117,4 +119,13 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 			t.Errorf("%s: the windows %v are named, want %v. Broken is %v, and Followed %v", name, named, c.named, joint.Broken, joint.Followed)
 		}
 	}
+}
+
+func TestAPacketThatIsLostAtAnUnmuteIsNoBreak(t *testing.T) {
+	known.Bug(t, "bug-a-lost-first-packet-is-named-unheard", "is named", func(t *testing.T) {
+		account := witness{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7020}}.account()
+		if breaks := account.Breaks(); breaks != nil {
+			t.Errorf("%v is named", breaks)
+		}
+	})
 }
