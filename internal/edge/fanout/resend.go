@@ -66,7 +66,7 @@ func (w *Writer) Original(packet Sent) (seq uint16, last bool) {
 func (w *Writer) Resend(now mono.Time, s *Stream, packet Sent) int {
 	// Pion plays a packet that came by RTX, but asks on until it has it on the stream's own SSRC.
 	r, useRTX := w.history.at(packet.number), s.HasRTX(packet.Packet.Codec) && !w.history.repaired(packet.number)
-	r.flags += oneResend
+	r.flags, s.Resent = r.flags+oneResend, true
 	if useRTX && !packet.Padding && packet.Size+transport.RTXPrefix <= transport.MaxDatagram {
 		again := *r
 		again.flags, again.padding = onRTX, 0

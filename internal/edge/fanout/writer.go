@@ -79,6 +79,7 @@ type Stream struct {
 	Track
 	formats         [codecCount]transport.Format
 	index           uint8  // among the Writer's
+	Resent          bool   // a packet has been, since its owner cleared this
 	seq, rtxSeq     uint16 // of the next packets
 	packets, octets uint32 // for sender reports
 	forgotten       uint32 // how many of its packets are known to have left the history

@@ -58,6 +58,9 @@ func (s *slot) borrow(now mono.Time) mono.Time {
 	}
 	streams, cutAt := &s.source.streams, s.cutAt(now)
 	due := [...]mono.Time{protocol.Low: min(cutAt, s.fallbackAt()), protocol.Medium: cutAt}
+	if s.Playing == media.NoLayer && s.awaitsSpaced(now) && s.entry(now, s.Target) == nil {
+		due[protocol.Low] = now
+	}
 	if s.Target == protocol.Medium || s.sub.access.limited || !s.served().Has(protocol.Medium) {
 		due[protocol.Medium] = mono.Never
 	} else if cutAt != mono.Never && (!streams[protocol.Low].gateShut(now) || !streams[s.Target].gateShut(now)) {

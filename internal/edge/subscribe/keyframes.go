@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/edge/notice"
 	"trunkline/internal/feed"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A client's own keyframe requests are granted keyAskBurst at once for each slot, and then one every
@@ -27,6 +28,7 @@ const waveSpan = 100 * time.Millisecond
 type keyRequests struct {
 	wanted, granted      bool
 	idle                 bool      // it asks only because a resting source has sent nothing
+	habitual             bool      // it has asked lately too, and the relay has given up no packet
 	from                 uint32    // how many packets it had been sent before the last keyframe
 	at                   mono.Time // when it should have had that
 	limit                ratelimit.Bucket
@@ -44,12 +46,18 @@ func (k *keyRequests) futile(now mono.Time) bool {
 // RequestKeyframe takes a PLI or FIR about the slot with an SSRC.
 func (sub *Subscriber) RequestKeyframe(now mono.Time, ssrc uint32) {
 	if s := sub.slotBySSRC(ssrc); s != nil {
+		before := s.keys
 		sub.requestKeyframe(now, s)
+		s.keys.habitual = before.habitual
+		if !before.wanted {
+			s.keys.habitual = before.askedAt != 0 && now.Sub(before.askedAt) < keyAskBurst*keyAskInterval
+		}
 	}
 }
 
 // requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.
 func (sub *Subscriber) requestKeyframe(now mono.Time, s *slot) {
+	s.keys.habitual = false
 	sending := s.Frame != nil && s.Frame.Key()
 	if s.Playing != media.NoLayer && !s.keys.wanted && !sending && now.Sub(s.keys.at) > keyInFlight {
 		s.keys.wanted, s.keys.granted, s.keys.idle = true, false, s.source.MayRest() && now.Sub(s.sentAt) > feed.RestsAfter
@@ -72,7 +80,7 @@ func (sub *Subscriber) askKeyframes(now mono.Time) {
 		if s.Target == media.NoLayer {
 			continue
 		}
-		if s.Target != s.Playing && s.entry(now, s.Target) == nil {
+		if s.Target != s.Playing && !s.spaced(now, s.Target) && s.entry(now, s.Target) == nil {
 			s.source.askKeyframe(now, s.Target)
 		}
 		// A layer that is to be lowered is not worth a keyframe, unless the lower one does not come.
@@ -82,7 +90,9 @@ func (sub *Subscriber) askKeyframes(now mono.Time) {
 				depth = keyAskInterval
 			}
 			s.keys.granted = s.keys.granted || s.keys.limit.Take(now, keyAskInterval, depth)
-			if s.keys.granted {
+			if s.repairsOnBase(now) {
+				s.source.askKeyframe(now, protocol.Low)
+			} else if s.keys.granted && (s.keys.idle || !s.spaced(now, s.Playing)) {
 				s.source.askKeyframe(now, s.Playing)
 			}
 		}

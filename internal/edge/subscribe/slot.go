@@ -149,7 +149,7 @@ func (s *slot) beginNext(now mono.Time) bool {
 		slices.ContainsFunc(s.source.streams[protocol.Low].Recent, func(f *media.Frame) bool { return f.Previous == s.Last }) {
 		s.Playing, s.paused, s.sub.reallocateAt = protocol.Low, false, now
 	}
-	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.playOn(now) {
+	if s.Target != s.Playing && s.Target != media.NoLayer && s.start(now, s.Target) || s.repairsOnBase(now) && s.start(now, protocol.Low) || s.playOn(now) {
 		s.borrowed = 0
 		return true
 	}
@@ -225,7 +225,7 @@ func (s *slot) commit(now mono.Time, frame *media.Frame, head switching.Head) {
 		s.sub.out.Pad(now, &s.Stream, frame.Packets[0], 1, false)
 	}
 	if head.Key {
-		s.keys.wanted, s.keys.at, s.keys.from = false, now, s.Packets()
+		s.keys.wanted, s.keys.at, s.keys.from, s.Resent = false, now, s.Packets(), false
 		s.shortfall.NoteKeyframe(now)
 	}
 }

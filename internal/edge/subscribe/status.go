@@ -122,7 +122,7 @@ func (s *slot) silentSince() mono.Time {
 
 // staysLow reports whether the slot has played below its target for too long to go untold.
 func (s *slot) staysLow(now mono.Time) bool {
-	return s.Playing < s.Target && (s.shortfall.Overdue(now) || s.cameLowered(now))
+	return s.Playing < s.Target && (s.shortfall.Overdue(now) || s.cameLowered(now) || s.awaitsSpaced(now) && s.entry(now, s.Target) == nil)
 }
 
 // staysLate reports whether the slot has had only stale frames to send, for as long as a stall takes to be told.

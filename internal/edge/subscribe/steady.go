@@ -10,7 +10,7 @@ import (
 
 // steady reports whether the slot has only to go on with the next frame of its layer.
 func (s *slot) steady() bool {
-	return s.Playing == s.Target && s.Playing != media.NoLayer && s.Steady() && len(s.owed) == 0 && s.borrowed == 0 && !s.Trickles
+	return s.Playing == s.Target && s.Playing != media.NoLayer && s.Steady() && len(s.owed) == 0 && s.borrowed == 0 && !s.Trickles && !s.keys.wanted
 }
 
 // sendSteady serves slots in their order, until one needs the queue. It returns how many are done.
