@@ -15,9 +15,10 @@ const layers = {
     { rid: "m", maxBitrate: 500_000, maxFramerate: 30 },
     { rid: "h", maxBitrate: 1_500_000, maxFramerate: 30 },
   ],
+  // With temporal layers, Chromium leaves a slide's text blurred.
   screen: [
-    { rid: "l", maxBitrate: 250_000, maxFramerate: 5 },
-    { rid: "m", maxBitrate: 2_000_000, maxFramerate: 30 },
+    { rid: "l", maxBitrate: 250_000, maxFramerate: 5, scalabilityMode: "L1T1" },
+    { rid: "m", maxBitrate: 2_000_000, maxFramerate: 30, scalabilityMode: "L1T1" },
   ],
 };
 
