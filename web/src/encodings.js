@@ -84,6 +84,16 @@ export function withoutStereo(answer, music) {
 }
 
 /**
+ * Chromium answers a request for one layer's keyframe with keyframes of all, unless the answer's format says otherwise.
+ * Every section says it, since a payload type must mean the same throughout a bundle.
+ * @param {string} answer
+ */
+export function withKeyframesByLayer(answer) {
+  const format = /^(a=rtpmap:(\d+) (?:VP8|H264)\/90000\r\n)(?:a=fmtp:\2 (.*)\r\n)?/gm;
+  return answer.replace(format, (_, map, type, parameters) => `${map}a=fmtp:${type} ${parameters ? `${parameters};` : ""}x-google-per-layer-pli=1\r\n`);
+}
+
+/**
  * Takes the orientation extension out of an answer's sections on which we send. A phone or tablet then
  * turns its camera's pixels itself, which viewers in Firefox need, since that lacks the extension.
  * @param {string} answer

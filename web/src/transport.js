@@ -1,5 +1,5 @@
 import { Deferred } from "./async.js";
-import { encodingsFor, videoFormats, withoutSentOrientation, withoutStereo, withStereo } from "./encodings.js";
+import { encodingsFor, videoFormats, withKeyframesByLayer, withoutSentOrientation, withoutStereo, withStereo } from "./encodings.js";
 import { captureTimeExtension, LipSync } from "./lips.js";
 import { Playout } from "./playout.js";
 import { doubleLossySound } from "./redundancy.js";
@@ -135,6 +135,7 @@ export class Transport {
   accept(sdp) {
     sdp &&= this.passage.restrict(sdp);
     if (sdp && this.#addedStereo) sdp = withoutStereo(sdp, this.#uplinks.get("screen_sound")?.mid);
+    if (sdp && this.sends) sdp = withKeyframesByLayer(sdp);
     if (sdp && matchMedia("(pointer: coarse)").matches) sdp = withoutSentOrientation(sdp); // a phone, which is turned
     return this.#inTurn(() => this.#connection.setRemoteDescription({ type: "answer", sdp }));
   }
