@@ -301,8 +301,7 @@ export class Meeting extends Emitter {
    * @param {Wish} [wish]
    */
   show(canvas, wish = {}) {
-    if (!this.#pictures.show(canvas, wish)) return;
-    for (const { frame } of this.#session.home?.transport.slots ?? []) if (frame && frame === this.#lastFrames.get(frame.source)) this.#pictures.draw(frame);
+    if (this.#pictures.show(canvas, wish)) this.#drawAgain();
   }
 
   /** @param {HTMLCanvasElement} canvas */
@@ -407,6 +406,11 @@ export class Meeting extends Emitter {
     return home && !home.cause ? home.transport.stats() : undefined;
   }
 
+  /** Draws the last frame of a source, or of all. @param {number} [source] */
+  #drawAgain(source) {
+    for (const { frame } of this.#session.home?.transport.slots ?? []) if (frame && frame === this.#lastFrames.get(source ?? frame.source)) this.#pictures.draw(frame);
+  }
+
   /** @param {string} language */
   #noteLanguage(language) {
     this.#voices.setInterpreted(Boolean((this.#language = language)));
@@ -420,6 +424,7 @@ export class Meeting extends Emitter {
     const listed = [...this.#lastFrames.keys()].filter((id) => this.sources.has(id));
     this.#directory.apply(message);
     for (const id of listed) if (!this.sources.has(id)) this.#lastFrames.delete(id); // the next share has the same id
+    if (message.type === "floor" && message.source && this.#watched.includes(message.source)) this.#drawAgain(message.source); // from its tile
     if (message.type === "hand_lowered") {
       this.raiseHand(false).catch(() => {}); // the next relay says so again
       this.emit("lowered", undefined);

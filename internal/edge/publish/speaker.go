@@ -49,7 +49,7 @@ type speech struct {
 	statedAt mono.Time
 	began    mono.Time // when it was first stated
 
-	louderSince, claimedAt mono.Time
+	louderSince, expectedAt, claimedAt mono.Time
 }
 
 func (s *speech) hear(now mono.Time, timestamp uint32, level, threshold media.Level) {
@@ -117,9 +117,14 @@ func (m *microphone) claimSpeaker(now mono.Time) {
 	if holders != 0 {
 		needed = talkOverFor
 	}
-	if !held && now.Sub(s.claimedAt) >= speakerHold && now.Sub(s.louderSince) >= needed {
+	switch left := needed - now.Sub(s.louderSince); {
+	case held || now.Sub(s.claimedAt) < speakerHold:
+	case left <= 0:
 		s.claimedAt = now
 		t.pub.TakeFloor(0, own.Camera, 0, 0)
+	case left <= longestRivalry && now.Sub(s.expectedAt) >= speakerHold: // its keyframes are made meanwhile
+		s.expectedAt = now
+		t.pub.ExpectSpeaker(own.Camera)
 	}
 }
 
