@@ -45,6 +45,9 @@ const (
 
 	// Keyframe takes the place of a request by RTCP, for a sender whose Join says KeyframeMessages: MID, RID.
 	Keyframe Type = "keyframe"
+	// PauseLayer tells such a sender that nobody watches a layer, so it need not send that until a ResumeLayer: MID, RID.
+	PauseLayer  Type = "pause_layer"
+	ResumeLayer Type = "resume_layer"
 	// Sequence asks a sender whose Join says SequenceMessages where the packets of a MID begin that may be forwarded again.
 	Sequence Type = "sequence"
 

@@ -31,7 +31,7 @@ const FrameSpan = CacheSpan + 600*time.Millisecond
 type Request any
 
 // Event is what a shard gets: SourceChanged, SourceGone, ActiveSpeakerChanged, SceneChanged, CountChanged,
-// KeyframeWanted, SenderDoubted, Vouched, Farthest, Displaced, Broken or *Frames.
+// KeyframeWanted, HighWatched, SenderDoubted, Vouched, Farthest, Displaced, Broken or *Frames.
 type Event any
 
 // Watch states a shard's part in a meeting. The first one is answered with the meeting's sources,
@@ -184,6 +184,13 @@ type KeyframeWanted struct {
 	Incarnation uint32
 	Layer       protocol.Layer
 	After       media.Seq
+}
+
+// HighWatched tells a source's shard that nobody has wanted its high layer for long, or that somebody does again.
+type HighWatched struct {
+	Source      media.SourceKey
+	Incarnation uint32
+	Watched     bool
 }
 
 // Broken tells that a fault has taken a packet of a stream for good. Its next frame will be a keyframe, which has been asked for.

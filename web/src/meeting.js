@@ -12,7 +12,7 @@ import { Session } from "./session.js";
 import { shotsOf } from "./shots.js";
 import { Stalls } from "./stalls.js";
 import { readToken, Tokens } from "./tokens.js";
-import { isSound, kinds } from "./transport.js";
+import { isSound, kinds, Transport } from "./transport.js";
 import { Voices } from "./voices.js";
 
 /** @import { Wish } from "./pictures.js" */
@@ -419,6 +419,8 @@ export class Meeting extends Emitter {
   /** @param {Message} message */
   #receive(message) {
     if (message.activity) return this.activity.apply(message.activity);
+    const transport = this.#session.home?.transport;
+    if (transport instanceof Transport) transport.heedPause(message);
     if (message.type === "answer") this.activity.noteAnswer();
     const before = this.role;
     const listed = [...this.#lastFrames.keys()].filter((id) => this.sources.has(id));

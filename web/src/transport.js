@@ -51,6 +51,8 @@ export class Transport {
   #changes = Promise.resolve();
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
+  /** The camera's layer that nobody watches. @type {string | undefined} */
+  #paused;
   #hasServers = false;
   #reachedAtClose = false;
   #addedStereo = false;
@@ -175,6 +177,17 @@ export class Transport {
     if (sender === this.#uplinks.get("screen")?.sender) this.#restingScreen.noteNeed();
   }
 
+  /**
+   * Pauses or resumes a layer of the camera, if a message says so.
+   * @param {import("./protocol.js").Message} message
+   */
+  heedPause({ type, rid }) {
+    if (type !== "pause_layer" && type !== "resume_layer") return;
+    this.#paused = type === "pause_layer" ? rid : undefined;
+    const sender = this.#uplinks.get("camera")?.sender;
+    this.#inTurn(() => sender?.track && this.#encode(sender, "camera", sender.track)).catch(() => {}); // the relay then takes the layer for stopped
+  }
+
   /** Whether makeKeyframe works in this browser. One that knows the option reads it before it refuses the rest. */
   get makesKeyframes() {
     let read = false;
@@ -222,14 +235,21 @@ export class Transport {
    */
   async #sendTrack(sender, kind, track) {
     if (sender.track === track) return;
-    if (track && !isSound(kind)) {
-      const parameters = sender.getParameters();
-      const wanted = encodingsFor(kind, track.getSettings());
-      parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index]));
-      await sender.setParameters(parameters);
-    }
+    if (track && !isSound(kind)) await this.#encode(sender, kind, track);
     await sender.replaceTrack(track);
     if (kind === "screen") this.#restingScreen.noteNeed();
+  }
+
+  /**
+   * @param {RTCRtpSender} sender
+   * @param {"camera" | "screen"} kind
+   * @param {MediaStreamTrack} track
+   */
+  #encode(sender, kind, track) {
+    const parameters = sender.getParameters();
+    const wanted = encodingsFor(kind, track.getSettings());
+    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index], kind === "camera" && encoding.rid === this.#paused && { active: false }));
+    return sender.setParameters(parameters);
   }
 
   /** A track repeats its last frame for each new sink. */

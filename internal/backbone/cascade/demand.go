@@ -143,6 +143,7 @@ func (fw *forwarder) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fie
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
 func (fw *forwarder) reconcile(now mono.Time, s *source) {
 	fw.turn(now, s)
+	fw.tellUnwatched(now, s)
 	before := s.asked.carried(s.isActiveSpeaker())
 	wanted, formerly := s.combined(s.parent), s.combined(s.former)
 	if s.parent != nil && s.meeting != "" && s.parent.Peer != fw.Mesh.NextHop(s.home()) {
@@ -203,7 +204,7 @@ func (fw *forwarder) relist(now mono.Time, s *source) {
 				b.marks[layer] = mark{needsKeyframe: s.incarnation != 0}
 			}
 		}
-		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
+		s.incarnation, s.streams, s.high = s.entry.Incarnation, [protocol.LayerCount]stream{}, interestInHigh{}
 		s.back = s.parent == nil
 	}
 	fw.announce(s)
@@ -253,6 +254,7 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 			n.needKeyframe(now, s, layer, 0)
 		}
 	}
+	n.tellUnwatched(now, s)
 	if s.lacksStandIn() {
 		n.needKeyframe(now, s, protocol.Low, 0)
 	}

@@ -36,7 +36,8 @@ type source struct {
 	streams       [protocol.LayerCount]stream
 	early         []earlyPacket
 	speakerUntil  mono.Time
-	expectedUntil mono.Time          // see expectSpeaker
+	expectedUntil mono.Time // see expectSpeaker
+	high          interestInHigh
 	announced     feed.SourceChanged // to the taps; zero for nothing
 }
 

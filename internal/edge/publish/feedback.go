@@ -79,6 +79,9 @@ func (pub *Publisher) serve(now mono.Time) mono.Time {
 
 // passGate asks for a keyframe if one is due, and returns when to call again.
 func (u *uplink) passGate(now mono.Time) mono.Time {
+	if u.waking(now) {
+		return u.wokenAt.Add(wakeSpan)
+	}
 	if u.gate.pass(now) {
 		u.askSender(now)
 	}

@@ -80,6 +80,7 @@ func (t *track) seat() (moved []*uplink) {
 		if layer == u.layer {
 			continue
 		}
+		u.allowPause(false)
 		u.gate.restart()
 		u.layer, u.rebased, u.start, u.still = layer, false, 0, still{}
 		if layer != media.NoLayer {

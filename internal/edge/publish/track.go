@@ -264,6 +264,9 @@ func (t *track) measure(now mono.Time) {
 	}
 	rates := t.source.Rates
 	for i, u := range t.layers {
+		if u.paused(now) {
+			continue
+		}
 		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames || u.leftBehind(now) {
 			rates[i], u.meter = 0, meter{}
 		} else if u.meter.ends != 0 {

@@ -37,6 +37,7 @@ type uplink struct {
 	still
 	recall
 	lag
+	pause
 	tally  tally
 	octets octetTally
 
@@ -73,6 +74,7 @@ type arrival struct {
 
 // restart forgets a publication. The encoder goes on, so its parameter sets still hold.
 func (u *uplink) restart() {
+	u.allowPause(false)
 	u.gate.restart()
 	sets := u.framer.ParameterSets
 	*u = uplink{track: u.track, Encoding: u.Encoding, layer: u.layer, gate: u.gate, pace: u.pace, reports: u.reports, firs: u.firs}
