@@ -9,6 +9,7 @@ import { keepCopy } from "./copy.js";
 import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { awaitReadmission, checkInvitation, fetchSite, knownRelays, learnRelays, takeInvitation } from "./entry.js";
+import { foresee } from "./foresight.js";
 import { noteFormer, succeedFormer } from "./former.js";
 import { runScreen, screenOf } from "./kiosk.js";
 import { t } from "./language.js";
@@ -91,7 +92,12 @@ async function join(entry) {
   const publishAll = () => Promise.all([...devices.tracks.keys()].map((kind) => joining.mayPublish(kind) && publish(kind)));
   await publishAll();
   await joining.setAudioOutput(devices.output);
-  await joining.join();
+  const endForesight = foresee(joining);
+  try {
+    await joining.join();
+  } finally {
+    endForesight(); // in the room's own task, so that the relay is told of one change
+  }
   remember({ inside: entry });
   room = new Room(joining, devices);
   tell = room.tell.bind(room);
