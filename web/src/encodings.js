@@ -35,7 +35,12 @@ const pixelsForTwo = 480 * 270;
 export function encodingsFor(kind, { width = 1280, height = 720 }) {
   const pixels = width * height;
   const top = Math.min(layers[kind].length - 1, pixels >= 4 * pixelsForTwo ? 2 : pixels >= pixelsForTwo ? 1 : 0);
-  return layers[kind].map((layer, index) => ({ ...layer, active: index <= top, scaleResolutionDownBy: 2 ** Math.max(0, top - index) }));
+  return layers[kind].map((layer, index) => {
+    const scale = 2 ** Math.max(0, top - index);
+    // Chromium shrinks a camera when it is short of CPU. Going by factors alone, it would shrink every layer and drop the top one too.
+    const size = kind === "camera" && { scaleResolutionDownTo: { maxWidth: Math.ceil(width / scale), maxHeight: Math.ceil(height / scale) } };
+    return { ...layer, active: index <= top, scaleResolutionDownBy: scale, ...size };
+  });
 }
 
 /**
