@@ -142,10 +142,10 @@ func TestUnwatched(t *testing.T) {
 // Chromium is told that its encoder is overused, and then that it has room, as its own detector would.
 func TestStarvedSender(t *testing.T) {
 	m := newMeeting(t)
-	s := m.speaker("ann", chromedp.Flag("force-fieldtrials", "WebRTC-ForceSimulatedOveruseIntervalMs/5000-11000-60000/"))
+	s := m.speaker("ann", chromedp.Flag("force-fieldtrials", "WebRTC-ForceSimulatedOveruseIntervalMs/15000-26000-90000/"))
 	s.Do("probe.takeFloor()")
 	viewer, at := m.enter(m.browser())
-	time.Sleep(time.Minute)
+	time.Sleep(100 * time.Second)
 	width := 0
 	for _, f := range frames(viewer, at) {
 		if s.onStage(f) && f.Width != width {
