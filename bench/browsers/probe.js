@@ -110,8 +110,11 @@
 
     /** Adds a counter up over the layers that are sent. @param {string} counter */
     async sent(counter) {
-      const all = [...((await this.meeting.stats())?.values() ?? [])];
-      return all.reduce((sum, one) => sum + (one.type === "outbound-rtp" && one.kind === "video" ? one[counter] : 0), 0);
+      return (await this.#outbound()).reduce((sum, layer) => sum + layer[counter], 0);
+    }
+
+    async layers() {
+      return (await this.#outbound()).flatMap(({ rid, frameWidth, framesPerSecond }) => (framesPerSecond ? `${rid} ${frameWidth} px ${framesPerSecond} fps` : [])).sort().join(", ");
     }
 
     /** Presses the page's Join. */
@@ -158,6 +161,10 @@
         Object.assign(video.style, { position: "fixed", left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px` });
         document.body.append(video);
       }
+    }
+
+    async #outbound() {
+      return [...((await this.meeting.stats())?.values() ?? [])].filter(({ type, kind }) => type === "outbound-rtp" && kind === "video");
     }
 
     /** @param {MediaStreamTrack} track */

@@ -142,10 +142,12 @@ func TestUnwatched(t *testing.T) {
 // Chromium is told that its encoder is overused, and then that it has room, as its own detector would.
 func TestStarvedSender(t *testing.T) {
 	m := newMeeting(t)
-	s := m.speaker("ann", chromedp.Flag("force-fieldtrials", "WebRTC-ForceSimulatedOveruseIntervalMs/15000-26000-90000/"))
+	s := m.speaker("ann", chromedp.Flag("force-fieldtrials", "WebRTC-ForceSimulatedOveruseIntervalMs/15000-50000-90000/"))
 	s.Do("probe.takeFloor()")
 	viewer, at := m.enter(m.browser())
-	time.Sleep(100 * time.Second)
+	for range 10 {
+		t.Logf("%.2f cores, sending %s", cores(s.Tab, 10*time.Second), rig.Eval[string](s.Tab, "probe.layers()"))
+	}
 	width := 0
 	for _, f := range frames(viewer, at) {
 		if s.onStage(f) && f.Width != width {
