@@ -49,8 +49,8 @@
     now = now;
     /** @type {AudioParam | undefined} */
     #volume;
-    /** @type {HTMLCanvasElement | undefined} */
-    #slide;
+    #screen = penOf(Object.assign(document.createElement("canvas"), slideSize));
+    #painting = 0;
     #draws = true;
 
     /** @param {string} token */
@@ -94,17 +94,19 @@
 
     /** Joins with a screen of ten frames a second. @param {string} token */
     async share(token) {
-      const pen = penOf(Object.assign(document.createElement("canvas"), slideSize));
       this.turnTo(0);
-      setInterval(() => this.#slide && pen.drawImage(this.#slide, 0, 0), 100);
       this.meeting = await newMeeting(token);
-      await this.meeting.publish("screen", pen.canvas.captureStream().getTracks()[0] ?? null);
+      await this.meeting.publish("screen", this.#screen.canvas.captureStream().getTracks()[0] ?? null);
       await this.meeting.join();
     }
 
     /** @param {number} number */
     turnTo(number) {
-      this.#slide = slide(number);
+      const picture = slide(number);
+      const paint = () => this.#screen.drawImage(picture, 0, 0);
+      paint();
+      clearInterval(this.#painting);
+      this.#painting = setInterval(paint, 100);
       return now();
     }
 

@@ -24,7 +24,6 @@ const layers = {
 
 /** Chromium encodes two layers only from this many pixels, and three only from four times as many. */
 const pixelsForTwo = 480 * 270;
-const anySize = { maxWidth: 4096, maxHeight: 4096 };
 
 /**
  * The simulcast layers of a track, lowest first. A small picture has fewer that are active, so that
@@ -36,12 +35,7 @@ const anySize = { maxWidth: 4096, maxHeight: 4096 };
 export function encodingsFor(kind, { width = 1280, height = 720 }) {
   const pixels = width * height;
   const top = Math.min(layers[kind].length - 1, pixels >= 4 * pixelsForTwo ? 2 : pixels >= pixelsForTwo ? 1 : 0);
-  return layers[kind].map((layer, index) => {
-    const scale = 2 ** Math.max(0, top - index);
-    // Chromium shrinks a camera when it is short of CPU. Going by factors alone, it would shrink every layer and drop the top one too.
-    const size = scale === 1 ? anySize : { maxWidth: Math.ceil(width / scale), maxHeight: Math.ceil(height / scale) };
-    return { ...layer, active: index <= top, scaleResolutionDownBy: scale, ...(kind === "camera" && { scaleResolutionDownTo: size }) };
-  });
+  return layers[kind].map((layer, index) => ({ ...layer, active: index <= top, scaleResolutionDownBy: 2 ** Math.max(0, top - index) }));
 }
 
 /**

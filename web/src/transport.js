@@ -1,4 +1,5 @@
 import { Deferred } from "./async.js";
+import { Effort } from "./effort.js";
 import { encodingsFor, videoFormats, withKeyframesByLayer, withoutSentOrientation, withoutStereo, withStereo } from "./encodings.js";
 import { captureTimeExtension, LipSync } from "./lips.js";
 import { Playout } from "./playout.js";
@@ -51,8 +52,9 @@ export class Transport {
   #changes = Promise.resolve();
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
-  /** The camera's layer that nobody watches. @type {string | undefined} */
-  #paused;
+  /** Nobody watches the camera's third layer. */
+  #paused = false;
+  #effort = new Effort();
   #hasServers = false;
   #reachedAtClose = false;
   #addedStereo = false;
@@ -63,7 +65,8 @@ export class Transport {
     const microphone = this.#uplinks.get("microphone");
     if (microphone) doubleLossySound(microphone.sender).catch(() => {}); // it is tried again
     this.#readStats().catch(() => {}); // and so is this
-    this.#repeatScreen().catch(() => {}); // and this
+    this.#repeatScreen().catch(() => {}); // and these
+    this.#weighEffort().catch(() => {});
   }, upkeepEvery);
 
   /**
@@ -178,14 +181,13 @@ export class Transport {
   }
 
   /**
-   * Pauses or resumes a layer of the camera, if a message says so.
+   * Pauses or resumes the camera's third layer, if a message says so.
    * @param {import("./protocol.js").Message} message
    */
   heedPause({ type, rid }) {
-    if (type !== "pause_layer" && type !== "resume_layer") return;
-    this.#paused = type === "pause_layer" ? rid : undefined;
-    const sender = this.#uplinks.get("camera")?.sender;
-    this.#inTurn(() => sender?.track && this.#encode(sender, "camera", sender.track)).catch(() => {}); // the relay then takes the layer for stopped
+    if (rid !== "h" || (type !== "pause_layer" && type !== "resume_layer")) return;
+    this.#paused = type === "pause_layer";
+    this.#limitCamera().catch(() => {}); // the relay then takes the layer for stopped
   }
 
   /** Whether makeKeyframe works in this browser. One that knows the option reads it before it refuses the rest. */
@@ -235,21 +237,40 @@ export class Transport {
    */
   async #sendTrack(sender, kind, track) {
     if (sender.track === track) return;
-    if (track && !isSound(kind)) await this.#encode(sender, kind, track);
+    if (track && !isSound(kind)) {
+      const parameters = sender.getParameters();
+      const wanted = this.#encodingsOf(kind, track);
+      parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index]));
+      if (kind === "camera") parameters.degradationPreference = wanted[1]?.active ? "maintain-resolution" : "maintain-framerate"; // see effort.js
+      await sender.setParameters(parameters);
+    }
     await sender.replaceTrack(track);
     if (kind === "screen") this.#restingScreen.noteNeed();
   }
 
   /**
-   * @param {RTCRtpSender} sender
    * @param {"camera" | "screen"} kind
    * @param {MediaStreamTrack} track
    */
-  #encode(sender, kind, track) {
-    const parameters = sender.getParameters();
-    const wanted = encodingsFor(kind, track.getSettings());
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index], kind === "camera" && encoding.rid === this.#paused && { active: false }));
-    return sender.setParameters(parameters);
+  #encodingsOf(kind, track) {
+    const encodings = encodingsFor(kind, track.getSettings());
+    if (encodings[2]?.active) Object.assign(encodings[2], this.#effort.limit, this.#paused && { active: false });
+    return encodings;
+  }
+
+  #limitCamera() {
+    const sender = this.#uplinks.get("camera")?.sender;
+    return this.#inTurn(() => {
+      if (!sender?.track) return undefined;
+      const parameters = sender.getParameters();
+      Object.assign(parameters.encodings[2] ?? {}, this.#encodingsOf("camera", sender.track)[2]);
+      return sender.setParameters(parameters);
+    });
+  }
+
+  async #weighEffort() {
+    const sender = this.#uplinks.get("camera")?.sender;
+    if (sender?.track && this.#effort.update([...(await sender.getStats()).values()])) await this.#limitCamera();
   }
 
   /** A track repeats its last frame for each new sink. */

@@ -129,6 +129,7 @@ Object.assign(window, {
   /** Changes the camera's encoder. A busy machine may then lower its frame rate, but not the widths that tell layers apart. */
   async tune(change = () => {}, tries = 5) {
     const sender = connections.at(-1).getSenders().find(({ track }) => track === window.meeting.published("camera"));
+    sender.getStats = async () => new Map(); // or the library would hear of that, and give the top layer up
     const parameters = sender.getParameters();
     change(parameters.encodings);
     try {
