@@ -89,6 +89,7 @@ type relay struct {
 	frames        [protocol.LayerCount][]*media.Frame
 	asked         [protocol.LayerCount]int // keyframes
 	key           [protocol.LayerCount]bool
+	unwatched     bool           // its sender's high layer
 	gated         bool           // its sender is not asked for keyframes
 	paused        media.LayerSet // its sender leaves these out
 	repeats       bool           // all that it sends is a resting picture
@@ -280,6 +281,8 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 				r.send(feed.SenderHeard{Source: e.Source, At: r.world.now})
 			}
 		})
+	case feed.HighWatched:
+		r.unwatched = !e.Watched
 	case feed.KeyframeWanted:
 		r.asked[e.Layer]++
 		r.key[e.Layer] = !r.gated
