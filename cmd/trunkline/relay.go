@@ -64,6 +64,7 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}
+	running.OwnProcess()
 	go threads.Follow(ctx, running.Loops, running.Quotas(), running.Contended)
 	go func() {
 		for range hangups {

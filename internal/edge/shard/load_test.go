@@ -8,7 +8,7 @@ import (
 )
 
 func TestALoopThatIsShortOfCPUWakesLessAndSavesNoLater(t *testing.T) {
-	for name, e := range map[string]economy{"under a quota": {limit: 0.1}, "contended": {contended: true, need: fullLoad}} {
+	for name, e := range map[string]economy{"under a quota": {limit: 0.1}, "contended and shedding": {contended: true, need: fullLoad, share: 0.8}} {
 		timing, usual := e.timing(), schedule.Usual
 		if timing.Tick < shortTick || timing.Slice <= usual.Slice || timing.Patience > usual.Patience || !e.oneThread() || e.quota() == 0 {
 			t.Errorf("%s it has %+v, one thread: %t, and tells of %v cores", name, timing, e.oneThread(), e.quota())

@@ -84,6 +84,8 @@ type Pool struct {
 	governor   shedding.Governor
 	queued     time.Duration // schedule.QueuedTime, at the Governor's last sample
 	economy    economy
+	prefer     func(steps int) // see SetPrefer
+	steps      int             // that it was last given
 	closed     bool
 }
 

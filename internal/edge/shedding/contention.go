@@ -12,6 +12,9 @@ const (
 	// A relay is contended once it waits for over contendedWaiting of the time, until that has been under roomyWaiting for roomyFor.
 	contendedWaiting, roomyWaiting = 0.3, 0.15
 	roomyFor                       = 3 * time.Second
+	// Over queueWaiting its work is at the cost of others'. What it does about that shortens its waits, so this holds for queueFor.
+	queueWaiting = 0.08
+	queueFor     = 10 * time.Second
 	// Under spareWaiting there is a core for more work.
 	spareWaiting = 0.2
 	// Over shutWaiting, and for shutFor after, one more attendee would be at the cost of the others.
@@ -23,6 +26,7 @@ const (
 type contention struct {
 	waiting                   float64 // a mean over about waitingSpan
 	contendedUntil, shutUntil mono.Time
+	queuesUntil               mono.Time
 	need                      float64 // the most cores that it has needed while contended
 	hasCut                    bool    // it has given layers up since it became contended
 	full                      bool    // it has given medium layers up since it last sent all
@@ -40,6 +44,9 @@ func (c *contention) follow(s span, waiting, need float64, share Share) {
 	if now >= c.contendedUntil {
 		c.need, c.hasCut = 0, false
 	}
+	if c.waiting > queueWaiting {
+		c.queuesUntil = now.Add(queueFor)
+	}
 	if c.waiting > shutWaiting {
 		c.shutUntil = now.Add(shutFor)
 	}
@@ -54,6 +61,9 @@ func waitingIn(s span, sample Sample) float64 {
 
 // Contended reports whether the relay has lately waited much for a core.
 func (g *Governor) Contended() bool { return g.span.to.at < g.contention.contendedUntil }
+
+// Queues reports whether the relay has lately waited for a core more than now and then.
+func (g *Governor) Queues() bool { return g.span.to.at < g.contention.queuesUntil || g.Contended() }
 
 // NearItsLimit reports whether a contended relay has had to give layers up, though it may have taken them back.
 func (g *Governor) NearItsLimit() bool { return g.contention.hasCut }

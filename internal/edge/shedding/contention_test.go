@@ -165,3 +165,18 @@ func TestOneBadBurstCostsAContendedRelayNoLayer(t *testing.T) {
 		t.Errorf("it is contended: %t, up to %v late, and gives up %v", r.Contended(), r.worst, r.least.Step())
 	}
 }
+
+func TestARelayQueuesBeforeItIsContendedAndForgetsThatSlowly(t *testing.T) {
+	r := newRelay(0.1)
+	alone := r.Queues()
+	r.contend(0.2, always)
+	if r.run(10 * time.Second); alone || !r.Queues() || r.Contended() {
+		t.Errorf("it queued alone: %t; with others: %t, and is contended: %t", alone, r.Queues(), r.Contended())
+	}
+	r.stopped = nil
+	r.run(5 * time.Second)
+	soon := r.Queues()
+	if r.run(10 * time.Second); !soon || r.Queues() {
+		t.Errorf("5 s after the others have gone it queues: %t, and after 15 s: %t", soon, r.Queues())
+	}
+}

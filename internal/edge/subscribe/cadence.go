@@ -67,6 +67,7 @@ func (s *Scheduler) FlushForSound(now mono.Time, places []int32) {
 	for _, place := range places {
 		if !s.givenUp(place) {
 			s.flushWithin(now, place, s.cadence.sound)
+			s.burst.limit(place, s.flushedAt[place].Add(s.cadence.sound))
 		}
 	}
 }

@@ -15,8 +15,6 @@ import (
 // each client, so that its next sweep would be longer still. So clients with a new stage, or one that is about to
 // freeze, go first. Such a flush is cut down to what keeps pictures moving, and the rest waits for one that is on time.
 const (
-	// manyClients is how many make a change of speaker a burst.
-	manyClients = 32
 	// hurrySpan is the time in which the new keyframe comes and is repaired.
 	hurrySpan = 150 * time.Millisecond
 	// In a shard that is late, a client goes first once it has waited for stageDue.
@@ -31,17 +29,16 @@ func (s *Scheduler) SetQuota(quota bool) { s.quota = quota }
 
 // ActiveSpeakerChanged moves the stages that follow the active speaker.
 func (m *Meeting) ActiveSpeakerChanged(now mono.Time) {
-	if len(m.subscribers) >= manyClients {
-		m.scheduler.HurriedUntil = now.Add(hurrySpan)
-	}
 	for _, sub := range m.subscribers {
 		sub.activeSpeakerChanged(now)
 	}
+	m.beginBurst(now)
 }
 
 // flushFirst has a client with a new stage served before the others.
 func (s *Scheduler) flushFirst(now mono.Time, place int32) {
 	s.wakes[place] = min(s.wakes[place], now)
+	s.burst.end(place)
 	if s.cadence.busy {
 		s.first = append(s.first, place)
 	}
@@ -54,7 +51,7 @@ func (s *Scheduler) Hurried() bool { return len(s.first) > 0 }
 func (s *Scheduler) takeFirst(now mono.Time, begun []int32) []int32 {
 	if s.cadence.busy {
 		for place, wake := range s.wakes {
-			if wake < now.Add(-frameHold) && now.Sub(s.flushedAt[place]) > stageDue {
+			if wake < now.Add(-frameHold) && s.burst.givesWay[place] <= now && now.Sub(s.flushedAt[place]) > stageDue {
 				s.first = append(s.first, int32(place))
 			}
 		}

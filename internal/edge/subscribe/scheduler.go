@@ -48,8 +48,9 @@ type Scheduler struct {
 	due         [pollBatch]int32
 	flushed     []int32 // by the last Poll
 
-	// HurriedUntil is the end of the last change of speaker that reached manyClients.
+	// HurriedUntil is the end of the last change of speaker that concerned a good part of the shard, while it was busy.
 	HurriedUntil mono.Time
+	burst        burst
 	// first are the places of the clients whose stage is about to change. They are served before all others.
 	first  []int32
 	quota  bool // see SetQuota
@@ -85,13 +86,14 @@ func (s *Scheduler) add(now mono.Time, sub *Subscriber) (place int32) {
 		place = int32(len(s.subscribers))
 		s.subscribers, s.wakes = append(s.subscribers, sub), append(s.wakes, mono.Never)
 		s.skews, s.sendBy = append(s.skews, skew{}), append(s.sendBy, mono.Never)
-		s.flushedAt = append(s.flushedAt, 0)
+		s.flushedAt, s.burst.givesWay = append(s.flushedAt, 0), append(s.burst.givesWay, 0)
 	}
 	s.flushedAt[place] = now
 	return place
 }
 
 func (s *Scheduler) remove(place int32) {
+	s.burst.end(place)
 	s.punctual.set(place, false)
 	s.subscribers[place], s.wakes[place], s.vacant = nil, mono.Never, append(s.vacant, place)
 }
@@ -113,7 +115,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		if s.cursor >= len(s.wakes) {
 			s.cursor = 0
 		}
-		if wake := s.wakes[s.cursor]; wake > now {
+		if wake := s.dueAt(s.cursor); wake > now {
 			next = min(next, wake)
 		} else if !slices.Contains(punctual, int32(s.cursor)) {
 			due = append(due, int32(s.cursor))
@@ -128,7 +130,7 @@ func (s *Scheduler) Poll(now mono.Time) mono.Time {
 		if i%preloadBatch == 0 {
 			s.preload(due[i:min(i+preloadBatch, len(due))])
 		}
-		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.flushedAt[place])))
+		s.lateness = max(s.lateness, now.Sub(max(s.dueAt(int(place)), s.flushedAt[place])))
 		s.wakes[place], s.flushedAt[place] = s.subscribers[place].run(now, (*Subscriber).flush), now
 		next = min(next, s.wakes[place])
 		if s.urgent { // its tiles may wait on

@@ -49,10 +49,10 @@ type pick struct {
 	slot  *slot
 }
 
-// SetView replaces the view, unless its version is lower than the present one. It keeps the view.
-func (v *layout) SetView(now mono.Time, view protocol.View) {
+// setView reports whether it has taken the view.
+func (v *layout) setView(now mono.Time, view protocol.View) bool {
 	if view.Version < v.view.Version {
-		return
+		return false
 	}
 	if !v.Follows() {
 		v.followed = v.meeting.ActiveSpeaker
@@ -71,9 +71,7 @@ func (v *layout) SetView(now mono.Time, view protocol.View) {
 	} else {
 		v.assign(now)
 	}
-	if view.Stage != nil {
-		v.timer.scheduler.flushFirst(now, v.timer.place)
-	}
+	return true
 }
 
 // Follows reports whether the stage follows the floor.

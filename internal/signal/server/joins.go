@@ -70,6 +70,7 @@ func (s *Server) joinOne(now mono.Time) bool {
 	if slices.ContainsFunc(r.frames, func(f frame) bool { return isJoin(f) && f.Message.Resume != "" }) {
 		s.first.loop.Hurry(now.Add(resumeHurry))
 	}
+	s.first.loop.Postpone(now) // a join waits for its save
 	s.handle(now, r)
 	return !s.joins.empty()
 }

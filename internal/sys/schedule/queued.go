@@ -48,10 +48,7 @@ func (q *runQueue) time(now mono.Time) time.Duration {
 		return q.total
 	}
 	q.readAt = now
-	if started := q.started(); started != q.listed {
-		q.listed = started
-		q.list()
-	}
+	q.list()
 	for id, t := range q.threads {
 		_, rest, _ := bytes.Cut(readStart(int(t.schedstat.Fd()), q.text[:]), space)
 		second, _, _ := bytes.Cut(rest, space)
@@ -67,7 +64,13 @@ func (q *runQueue) time(now mono.Time) time.Duration {
 	return q.total
 }
 
+// list adds the threads that are new.
 func (q *runQueue) list() {
+	started := q.started()
+	if started == q.listed {
+		return
+	}
+	q.listed = started
 	entries, _ := os.ReadDir(q.tasks) // those that are known go on counting
 	for _, entry := range entries {
 		if id := entry.Name(); q.threads[id] == nil {

@@ -79,6 +79,7 @@ type Loop struct {
 	watching  Attention
 	wakeBy    mono.Time
 	calmAt    mono.Time // when the tasks that are not patient last had nothing due
+	postponed mono.Time // see Postpone
 	slept     Sleep
 	woken     bool      // since this turn began
 	silent    bool      // the sleep before this turn has seen that no wake-up came
@@ -170,6 +171,9 @@ func (l *Loop) Timing() Timing {
 // WakeBy ends the sleep after this turn at an instant, though that is within a tick. Only a task may call it.
 func (l *Loop) WakeBy(at mono.Time) { l.wakeBy = min(l.wakeBy, at) }
 
+// Postpone has the patient tasks sit out until an instant, in place of the last. Only a task may call it.
+func (l *Loop) Postpone(until mono.Time) { l.postponed = until }
+
 // Called reports whether a wake-up has come in this turn, so that long work should let the turn end. Only a task may call it.
 func (l *Loop) Called(now mono.Time) bool {
 	if !l.woken && !l.timing.Scarce && now.Sub(l.wakeUpsAt) >= Usual.Slice {
@@ -244,7 +248,9 @@ func (l *Loop) turn(began mono.Time) (found bool, next mono.Time) {
 	if next > now {
 		l.calmAt = now
 	}
-	if next > now || now.Sub(l.calmAt) > l.timing.Patience {
+	if now < l.postponed {
+		next = min(next, l.postponed)
+	} else if next > now || now.Sub(l.calmAt) > l.timing.Patience {
 		next = min(next, l.runTasks(true))
 	}
 	if l.stopped || l.woken {
