@@ -40,6 +40,8 @@ const (
 	// So near its limit it grows by cautiousGrowth and cautiousJoins in a second or so. Beyond that its Load is growingLoad, which refuses them.
 	cautiousGrowth, cautiousJoins = 1.05, 2
 	growingLoad                   = 0.85
+	// To grow by rushGrowth and cautiousJoins in that time is a rush.
+	rushGrowth = 1.02
 )
 
 // TightLoad is the Load of a relay that waits for cores or reaches a quota, and keeps up. It takes who comes, and nobody is sent to it.

@@ -54,6 +54,7 @@ type Governor struct {
 
 	pressure   pressure
 	contention contention
+	rush       rush
 	cutAt      mono.Time
 	behindAt   mono.Time // it was last halfway to a cut
 
@@ -166,6 +167,8 @@ type Sample struct {
 	Loops  int
 	// Grouped says that a control group has set a quota, whose stops the kernel may count as time on a run queue.
 	Grouped bool
+	// Rush says that clients have lately come in numbers.
+	Rush bool
 }
 
 // Measure ends a span.
@@ -199,6 +202,7 @@ func (g *Governor) Measure(sample Sample) {
 	case !limited && g.given > 0 && g.calmFor >= riseEvery:
 		g.rise()
 	}
+	g.followRush(sample.Rush)
 	g.cutIfLate(sample.Late)
 }
 

@@ -1,0 +1,63 @@
+# A burst goes first
+
+**Problem.** With the whole all-hands on 32 cores, a new speaker took 130 to 150 ms at p50 and 360 to 500 at p99. The aim is 150 at p99.
+Earlier changes to the order of a relay's work [had shown nothing](brief-flushes.md#method), each by itself.
+
+## Method
+
+Whole runs differ by more than a change gains, and a draw for each relay hides what relays do to each other. So in a throwaway build **all relays changed variant together before each switch**, by a shared word of memory.
+One run of `harborline` without faults, of 130 to 164 s on a 32-core EPYC, gives each of eight variants up to ten switches. Those in which the host withheld over 1.5 core-seconds are left out, and no relay might cut layers.
+One bad switch sets a p99, so p90 is the steadier figure. Compare only within a run. Relays also counted their work by the time since they heard of the switch.
+
+## Where the time went
+
+| ms since a relay heard | 0 | 40 | 80 | 120 | 160 | 200 | 240 | 800 |
+|---|---|---|---|---|---|---|---|---|
+| Its CPU in 40 ms. The machine has about 14 for each. | 18 | 16 | 14 | 14 | 13 | 13 | 12 | 10 |
+| Views taken, % of viewers | 52 | 26 | 11 | 6 | 2 | 1 | 1 | 0 |
+| Keyframes sent | 14 | 40 | 18 | 9 | 9 | 4 | 2 | 0 |
+| Flushes | 80 | 80 | 68 | 68 | 73 | 76 | 66 | 81 |
+| WebSocket writes | 93 | 7 | 12 | 21 | 21 | 20 | 12 | 3 |
+
+Of 228 flushes in the first 120 ms, only 72 carried the keyframe. A view caused one even when its keyframe had not come.
+Relays near the speaker then saved and acknowledged while far ones had yet to send it. Half of the relays were contended, so they slept through wake-ups for up to 24 ms at each hop.
+
+**The floor.** A notice, a view and a keyframe cost about 105 µs. On 17 cores that is 74 ms for all, of which the first 28 pass while the keyframe is made.
+With free CPU the p99 is 93 to 100 ms, so a machine that did nothing else would give about 140.
+
+## Each change
+
+Excess in ms. "Frozen" is seconds of frozen pictures at the median switch.
+
+| Run | Variant | p50 | p90 | p99 | Notice | Frozen |
+|---|---|---|---|---|---|---|
+| 1 | Before | 131 | 262 | 417 | 65 | 2,182 |
+| 1 | **Priority by clients** | 132 | 223 | 336 | 55 | 2,071 |
+| 1 | A: **routine flushes give way; a contended relay hears wake-ups;** a relay saves after its own keyframes | 107 | 191 | 410 | 38 | 2,327 |
+| 1 | B: A, and priority by clients | 106 | 189 | 357 | 37 | 2,231 |
+| 1 | B, and seven steps more until the keyframe has left | 100 | 175 | 463 | 50 | 2,580 |
+| 1 | B, and the kernel's slices at 0.7 ms | 107 | 228 | 518 | 44 | 3,213 |
+| 1 | B, and **saves wait 300 ms** | 92 | 157 | 238 | 37 | 1,317 |
+| 2 | C: that, and seven steps more | 89 | 147 | 219 | 46 | 1,478 |
+| 2 | **C with four steps, as kept** | 84 | 137 | 205 | 40 | 1,160 |
+| 2 | That without priority by clients | 95 | 162 | 244 | 43 | 1,879 |
+| 2 | No priority at all, as without the privilege | 102 | 194 | 290 | 33 | 2,547 |
+| 2 | C, but no flush gives way | 93 | 170 | 256 | 56 | 1,679 |
+| 2 | C with a tick of 24 ms, not 12 | 98 | 158 | 251 | 56 | 1,550 |
+| 2 | C, and saves wait 170 ms | 84 | 143 | 288 | 45 | 1,683 |
+
+In a third run, on a host that withheld more, these gained nothing over C, which had a p90 of 148: a second thread for Go's scheduler (174, and 0.5 cores more), a thread for each shard too (180), and the keyframe with no tiles (280).
+
+**The price is the acknowledgement.** Where a relay queues for cores, none comes for 300 ms after a switch. Its p99 was 400 ms already, and is now about 460. People wait for the picture and not for that.
+A join ends the wait, so a failover is no slower. A floor that flaps starts one such wait a second.
+
+**Priority is relative and small.** A relay takes at most ten steps, only while it queues, and never if it was started with a positive niceness. It can only matter among processes of one control group.
+Lowering the small relays would need no privilege, but could not be undone, and would lose to every other program.
+
+**No head count.** A switch used to hurry a shard from 32 clients on. It now does so when the shard is [busy](delay-only-when-busy.md) and the meeting has a quarter of its clients.
+
+## Wrong guesses
+
+- That more priority in the burst is better. It starves the gateways that have yet to hear of the speaker, and the relays that have just finished.
+- That the disk's system call held up the only thread. More threads did not make early saves harmless.
+- That saves are too cheap to matter. With their acknowledgements they are about 4% of a relay, but all within the burst.
