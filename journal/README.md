@@ -184,6 +184,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The speaker's way](the-speakers-way.md) | The speaker's frames ring each next relay. The lab's crowd could not be made much cheaper. |
 | [The burst at a switch](the-burst-at-a-switch.md) | No part is large, so cut several and order the rest: news first, by a bell, then stages, then tiles. |
 | [A switch on a full machine](a-switch-on-a-full-machine.md) | Who has waited longest goes first, so fewer pictures freeze. More threads and wakes lost, and the switch is no shorter. |
+| [A burst goes first](a-burst-goes-first.md) | On a shared machine routine flushes and saves wait for the new speaker, and priority follows load. That halves the switch, and acknowledgements pay. |
 | [Brief flushes](brief-flushes.md) | A late shard sends one frame of each picture first, and new tiles start from the cache. Fewer pictures freeze, and at full size the switch is no shorter. |
 | [The cost of a visit](the-cost-of-a-visit.md) | The stage's frames call for one sweep, runs are chosen by cost, and histories are paged. It reached 0.86 of the CPU, not 0.6. |
 | [The whole cost of a relay](the-whole-cost-of-a-relay.md) | A profile with the kernel's share. Frames are laid out once for all viewers, and a turn makes no empty system calls. It reached 0.83, not 0.6. |

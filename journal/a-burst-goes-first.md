@@ -56,6 +56,25 @@ Lowering the small relays would need no privilege, but could not be undone, and 
 
 **No head count.** A switch used to hurry a shard from 32 clients on. It now does so when the shard is [busy](delay-only-when-busy.md) and the meeting has a quarter of its clients.
 
+**Cuts after the joins.** A contended relay that had cut layers in a rush kept that for about 8 s, or cut at the first switch for lateness left over from it. It is now judged anew when the rush ends, at most every 30 s.
+Only a model shows that: neither of the runs below had a cut.
+
+## Result
+
+In turn with the commit before, on a quiet host. Each figure is one run. Flushes then gave way for 130 ms, not 102.
+
+| | Before | After |
+|---|---|---|
+| `harborline`, 30 s with no faults: switch p50 / p99, ms | 143 / 415, just void | 88 / 221 |
+| Asked-layer share; frozen share p99 | 0.982; 0.062 | 0.994; 0.020 |
+| Acknowledgement p99, ms; relays' cores | 359; 12.2 | 444; 12.1 |
+| `big-relay`, 20 s: switch p99; acknowledgement p99 | 90; 145 | 102; 87 |
+| `crowded-machine`, two seeds: frozen seconds; violations | 40, 13; 6, 0 | 13, 48; 0, 9 |
+| `short-of-cpu`, 60 s: frozen seconds; the stage's share | 111; 0.974 | 120; 0.961 |
+
+A fourth run of variants, on a slower host, had a p90 of 219 as built, and 177 to 212 for all of these, so none shows a gain: saves at a random time up to 630 ms; more priority for any late shard; brief flushes only in the first 150 ms; slices of 1 ms; a hurried tick of 8 ms.
+Giving way for 95 ms in place of 130 froze least, 1,278 against 1,716 to 2,322, so it is now 102.
+
 ## Wrong guesses
 
 - That more priority in the burst is better. It starves the gateways that have yet to hear of the speaker, and the relays that have just finished.

@@ -33,11 +33,11 @@ func TestInABurstARoutineFlushGivesWayButFreezesNothing(t *testing.T) {
 	w, v := newBurst(t, true, false, 1)
 	start, pressed := w.now, w.shard.Pressed(w.now)
 	w.run(time.Second) // its notice is lost
-	if first := v.frames(1, start)[0].at.Sub(start); !pressed || w.shard.Pressed(w.now) || first < 120*ms {
+	if first := v.frames(1, start)[0].at.Sub(start); !pressed || w.shard.Pressed(w.now) || first < 95*ms {
 		t.Errorf("the shard was pressed: %t, and still is: %t. The next flush came after %v", pressed, w.shard.Pressed(w.now), first)
 	}
 	for _, id := range []protocol.SourceID{1, 3} {
-		if gap := v.longestGap(id, start.Add(-time.Second)); gap > 150*ms {
+		if gap := v.longestGap(id, start.Add(-time.Second)); gap > 140*ms {
 			t.Errorf("source %d stood for %v", id, gap)
 		}
 	}
@@ -51,7 +51,7 @@ func TestInABurstOneFlushDoesForTheViewAndItsKeyframe(t *testing.T) {
 	start, high := w.now, &w.cameras[1].layers[protocol.High]
 	high.off = true
 	v.watch(2, 3)
-	w.run(60 * ms)
+	w.run(50 * ms)
 	if early := v.frames(3, start); len(early) > 0 || !w.shard.Pressed(w.now) {
 		t.Fatalf("before the keyframe, %d frames of a tile left, and the shard is pressed: %t", len(early), w.shard.Pressed(w.now))
 	}

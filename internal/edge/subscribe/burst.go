@@ -14,8 +14,8 @@ import (
 const (
 	// burstShare is the least part.
 	burstShare = 0.25
-	// giveWayFor is counted from a client's last flush. It leaves a sweep two frames before a picture freezes.
-	giveWayFor = 130 * time.Millisecond
+	// giveWayFor is counted from a client's last flush. It is half of a freeze.
+	giveWayFor = stageDue
 	// A burst presses for up to pressFor, until all but stragglerShare have their stage. Those may have lost the notice.
 	pressFor       = 250 * time.Millisecond
 	stragglerShare = 0.05

@@ -17,6 +17,8 @@ const (
 	// keyframeRate is what those keyframes may take of each viewer's link, unless they would be over longestSpacing apart.
 	keyframeRate   = 250 * units.Kbps
 	longestSpacing = 6 * time.Second
+	// spacedFrom is how many people it takes.
+	spacedFrom = 32
 )
 
 // spaced reports whether the slot must not ask for a keyframe of a layer yet. A client that has moved had the layer, and does not wait.
@@ -27,7 +29,7 @@ func (s *slot) spaced(now mono.Time, layer protocol.Layer) bool {
 	src, st := s.source, &s.source.streams[layer]
 	switch size := st.KeyBytes(); {
 	case size < feed.LargeFrame || now.Sub(st.KeyAt()) >= min(keyframeRate.Time(size), longestSpacing):
-	case len(st.Recent) == 0 || st.broken(now) || !s.offered().Has(protocol.Low) || src.meeting.Count() < manyClients:
+	case len(st.Recent) == 0 || st.broken(now) || !s.offered().Has(protocol.Low) || src.meeting.Count() < spacedFrom:
 	case s.sub.arrivedAt != 0 && now.Sub(s.sub.arrivedAt) < basesFirstSpan:
 	default:
 		return true
