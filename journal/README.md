@@ -211,6 +211,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The crowd's floor](the-crowds-floor.md) | The crowd could not be halved. When it is behind, it serves losses and due reports first. |
 | [Wide AES-GCM](wide-aes-gcm.md) | One fused pass in Go, 256 bits wide, takes half of `crypto/cipher`'s time. One old SSE move made the first version six times slower than it on Intel. |
 | [The rest of the cost](the-rest-of-the-cost.md) | The shaper rests, and the crowd reads ahead in plain Go. The lab missed its aim, and the relay had no large item left. |
+| [What an attendee still costs](what-an-attendee-still-costs.md) | Switches drawn at random for each relay give each change's gain to 1%. None is over 5%, and half of the machine's work is the kernel and the cipher. |
 | [A cheaper crowd](a-cheaper-crowd.md) | The lab takes a tenth less for each byte. Over half of its cost is AES, the kernel and the shaper. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
 | [Control on a trunk](control-on-a-trunk.md) | Records of visits trickle between regions, and a report hurries them. |

@@ -36,16 +36,30 @@ A further 32 bytes cost us 3.7 ns, which is 1.5 times that floor, on cores that 
 | Tried, at 870 bytes | Gain | Kept |
 |---|---|---|
 | The last vectors' rounds unrolled, and the sizes kept in a register | 175 to 155 ns | Yes |
-| Unsafe pointers in place of bounds checks | 0 to 10% | No: a relay would gain under 1% |
+| Unsafe pointers in place of bounds checks | 0 to 10% | [Later](#fewer-instructions) |
 | No copies of the ends of header and text, as masked loads could give | At most 10 ns | No |
 | One call for a batch | Leaving out `VZEROUPPER`, which is what a batch would share, gained 0 to 4 ns | No: it stays a `cipher.AEAD` |
 | A second path of 512 bits | 10% on the Zen 4, in two passes | No: with one path, any machine tests what all run |
 
 Counter blocks come from a table, which saves two instructions a vector. It ends at 2,048 bytes, and a longer text goes to `crypto/cipher`.
 
+## Fewer instructions
+
+In a running relay the samples lay evenly over the loop's 215 instructions for 128 bytes, of which 88 did the work. Two threads share a core there, so the count is what matters.
+A chunk of 256 bytes now takes about 275, and a header's zeros, which are most of the padding, are skipped. The header is sent in the clear, so that branch tells nothing.
+
+| 870 bytes on the Xeon, in ns to seal / open | The best of 25 | Their median |
+|---|---|---|
+| Before | 167 / 165 | 292 / 222 |
+| Eight vectors at a time, hashed a turn later, in slices | 183 / 161 | 268 / 242 |
+| **That with pointers that step, and loads in order** | 154 / 140 | 192 / 189 |
+
+Go folds a constant offset into a load only from a pointer that the loop carries. It also orders inlined code by its depth, so the first form loaded a whole chunk and spilled it.
+In small runs of the lab the cipher fell from 14.8 to 12.5% of a relay. [The gain at full size](what-an-attendee-still-costs.md) is measured apart.
+
 ## What guards it
 
-Published answers; every size of text to 2,200 and of header to 1,200 against `crypto/cipher`, in place and with a bit flipped; a fuzz target; and a comparison with `crypto/cipher` as each process starts, after which a mismatch is logged and the standard code is used.
+Published answers; every size of text to 2,200 and of header to 1,200 against `crypto/cipher`, in place and with a bit flipped; headers of zeros with one other byte in each place; buffers that begin or end at a forbidden page; a fuzz target; and a comparison with `crypto/cipher` as each process starts, after which a mismatch is logged and the standard code is used.
 It is constant-time by construction, which no timing test has confirmed. A later Go than 1.26 gets `crypto/cipher` until the code has been checked against that release's `archsimd`.
 
 **Found on the way:** with a tag of under 16 bytes, Go 1.26.8's own `Seal` can write up to three bytes behind its result. Links have tags of 12, so keep nothing right behind their packets.
