@@ -131,6 +131,8 @@ func (s *Service) createEvent(r *http.Request) any {
 		folder, meeting := moderation.FolderOf(organiser), nameOf(organiser, change.Sequence, event.Title)
 		if err := s.Moderation.Sync(r.Context(), folder); err != nil {
 			return unavailable(err)
+		} else if s.Moderation.Unfiled(folder, meeting) { // it may be somebody else's by now
+			return &Problem{code: http.StatusPreconditionFailed, Message: "this request has made its event, which has since left the list: send a new " + SequenceHeader}
 		}
 		if !s.Moderation.Files(folder, meeting) {
 			if len(s.Moderation.Filed(folder)) >= maxEvents {

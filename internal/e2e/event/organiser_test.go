@@ -2,6 +2,7 @@ package event
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -176,6 +177,45 @@ func TestAReportHasAddressesAndThoseWhoWatchedTheReplay(t *testing.T) {
 			if rows[who] != want {
 				t.Errorf("%s has %q, and not %q", who, rows[who], want)
 			}
+		}
+	})
+}
+
+func TestARepeatedCreationChangesNoEventThatWasTakenAway(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const hers = "/organisers/olga/events"
+		issue := func(b token.Bearer) string { return must(b.Issue(w.Config.Key, time.Now().Add(time.Hour))) }
+		olga, operator := issue(token.Bearer{Scope: token.Organise, Subject: "olga"}), issue(token.Bearer{Scope: token.Admin})
+		name := decoded[admin.Organised](w.as(olga, "east-1", "POST "+hers, `{"title": "Results"}`, http.StatusOK, admin.SequenceHeader, "page:1")).Meeting
+		w.as(operator, "east-1", "DELETE "+hers+"/"+name, "", http.StatusNoContent)
+		for i := range 20 { // after which her first request is forgotten
+			w.as(operator, "east-1", "PUT /meetings/"+name+"/event", fmt.Sprintf(`{"title": "Draft %d"}`, i), http.StatusNoContent, admin.SequenceHeader, fmt.Sprintf("tab-%d:1", i))
+		}
+		w.as(olga, "west-1", "POST "+hers, `{"title": "Results", "open": true, "publish": true}`, http.StatusPreconditionFailed, admin.SequenceHeader, "page:1")
+		if event := w.as(operator, "west-1", "GET /meetings/"+name+"/event", "", http.StatusOK); !strings.Contains(event, "Draft 19") {
+			t.Error("the event is now", event)
+		}
+	})
+}
+
+func TestAnOrganiserReachesNoRecordingOfAnotherMeetingByItsID(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		segment := w.record()
+		olga := must(token.Bearer{Scope: token.Organise, Subject: "olga"}.Issue(w.Config.Key, time.Now().Add(time.Hour)))
+		own := "/meetings/" + decoded[admin.Organised](w.as(olga, "east-1", "POST /organisers/olga/events", `{"title": "Mine"}`, http.StatusOK)).Meeting
+		path := own + "/recordings/" + w.id
+		for _, what := range []string{"", "/cuts", "/export", "/pieces/" + w.contents("east-1").Pieces[0].Name} {
+			w.as(olga, "east-1", "GET "+path+what, "", http.StatusNotFound)
+		}
+		w.opens("with her own ticket", segment, false, decoded[admin.Ticket](w.as(olga, "east-1", "POST "+own+"/ticket", "", http.StatusOK)).Token)
+		w.Crash(w.other(w.onDisk()...)) // so nothing proves that her meeting has no such recording
+		time.Sleep(15 * time.Second)
+		for _, what := range []string{"PUT %s/cuts", "DELETE %s/published", "DELETE %s"} {
+			w.as(olga, w.onDisk()[0], fmt.Sprintf(what, path), `{"cuts": [{"from_s": 0}]}`, http.StatusNoContent)
+		}
+		time.Sleep(15 * time.Second)
+		if code, _ := w.ask(w.onDisk()[0], w.Token("eve", token.Audience), segment); code != http.StatusOK {
+			t.Error("its own viewer gets", code)
 		}
 	})
 }

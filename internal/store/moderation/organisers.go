@@ -36,6 +36,14 @@ func (s *Store) Files(folder, meeting string) bool {
 	return s.ledger.Lookup(filingOf(folder, meeting)).Yes
 }
 
+// Unfiled reports whether an event has been taken out of such a folder.
+func (s *Store) Unfiled(folder, meeting string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ruling := s.ledger.Lookup(filingOf(folder, meeting))
+	return ruling.At != 0 && !ruling.Yes
+}
+
 // Filed lists its events' meetings, the newest first.
 func (s *Store) Filed(folder string) (meetings []string) {
 	newestFirst := func(a, b ledger.Ruling) int { return int(b.At) - int(a.At) }
