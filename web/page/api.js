@@ -1,6 +1,6 @@
 // The admin API as an organiser has it, from whichever relay answers.
 
-import { sleep } from "../src/async.js";
+import { anyOf, sleep } from "../src/async.js";
 import { relaysByHTTP } from "./entry.js";
 
 /** In milliseconds: how long a relay has for a request, how long the relays are tried in turn, and the pause between two. */
@@ -86,7 +86,7 @@ export class API {
         clearTimeout(watch);
         watch = setTimeout(() => silent.abort(), 2 * patience);
       };
-      const ask = () => (heard(), checked(fetch(relay + path, { headers: this.#authorization, signal: AbortSignal.any([signal, silent.signal]) })));
+      const ask = () => (heard(), checked(fetch(relay + path, { headers: this.#authorization, signal: anyOf(signal, silent.signal) })));
       try {
         tell("making", 0);
         let response = await ask();

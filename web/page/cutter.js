@@ -29,6 +29,9 @@ export class Cutter {
   /** Where the passage begins that is being marked. @type {number | undefined} */
   #from;
   #outcome = new Outcome();
+  /** Each press waits for those before it. A failure drops the ones that wait, so its words stay. */
+  #last;
+  #failures = 0;
   #mark = button("", () => this.#markHere());
   #unmark = button("Cancel the cut", () => this.#setMark(undefined));
   #undo = button("Undo", () => this.#earlier.length > 0 && this.#change("Undone.", () => this.#earlier.at(-1) ?? this.#cuts, true));
@@ -51,7 +54,7 @@ export class Cutter {
     byId("replay-controls").after(bar);
     signal.addEventListener("abort", () => bar.remove());
     this.#setMark(undefined);
-    void this.#outcome.run("", () => this.#load());
+    this.#last = this.#outcome.run("", () => this.#load());
   }
 
   /** @param {number | undefined} from */
@@ -63,8 +66,8 @@ export class Cutter {
 
   #markHere() {
     const [from, here] = [this.#from, this.#player.recordedAt];
-    if (from === undefined) this.#setMark(here);
-    else this.#cut({ from_s: Math.min(from, here), to_s: Math.max(from, here) });
+    if (from !== here) this.#setMark(from === undefined ? here : undefined);
+    if (from !== undefined) this.#cut({ from_s: Math.min(from, here), to_s: Math.max(from, here) });
   }
 
   /** @param {Gap} cut */
@@ -78,14 +81,14 @@ export class Cutter {
    * @param {() => Gap[]} wanted
    */
   #change(words, wanted, undoes = false) {
-    void this.#outcome.run("Saving…", async () => {
+    const failures = this.#failures;
+    const save = async () => {
       const [before, cuts, { body, version }] = [this.#cuts, wanted(), await this.#api.get(this.#path)];
       const unseen = new Error("somebody else has changed the cuts, so look at them again");
       try {
         if (JSON.stringify(body.cuts) !== JSON.stringify(before)) throw unseen;
         await this.#api.call("PUT", this.#path, { body: { cuts }, version }).catch((error) => Promise.reject(error instanceof APIError && error.status === 412 ? unseen : error));
         this.#earlier = undoes ? this.#earlier.slice(0, -1) : [...this.#earlier, before];
-        this.#setMark(undefined);
       } catch (error) {
         this.#earlier = []; // or an undo could take out a cut that is not this person's
         throw error;
@@ -93,7 +96,9 @@ export class Cutter {
         await this.#load();
       }
       return words;
-    });
+    };
+    const counted = () => save().catch((error) => (this.#failures++, Promise.reject(error)));
+    this.#last = this.#last.then(() => (failures === this.#failures ? this.#outcome.run("Saving…", counted) : undefined));
   }
 
   async #load() {
@@ -106,7 +111,7 @@ export class Cutter {
 
   /** @param {Gap} cut */
   #itemFor(cut) {
-    const replace = (/** @type {string} */ words, /** @type {Gap[]} */ ...rest) => () => this.#change(words, () => [...this.#cuts.filter((other) => other !== cut), ...rest]);
+    const replace = (/** @type {string} */ words, /** @type {Gap[]} */ ...rest) => () => this.#change(words, () => [...this.#cuts.filter((other) => other.from_s !== cut.from_s), ...rest]);
     const item = element("li", {}, cutWords(cut), Object.assign(button("Restore", replace("Restored.")), { ariaLabel: `Restore: ${cutWords(cut)}` }));
     const black = this.#player.contents.blackouts?.find(({ resumes_s: at }) => at === cut.to_s);
     if (!black || black.duration_s < briefBlackout) return item;

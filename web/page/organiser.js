@@ -81,7 +81,7 @@ class Events {
   }
 
   #creator() {
-    const title = element("input", { required: true, maxLength: 200, autocomplete: "off", dir: "auto" });
+    const title = element("input", { required: true, pattern: ".*\\S.*", maxLength: 200, autocomplete: "off", dir: "auto" });
     const outcome = new Outcome();
     let sequence = this.#api.nextSequence(); // until one is made, so that a second press makes no twin
     const create = async () => {

@@ -129,6 +129,8 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	at(1, "Start here", "The start, up to 0:02")
 	at(5, "Cut from here", "Cut from 0:07 to here")
 	at(9, "Cut from 0:07", "0:06 to 0:12")
+	olga.Do("(button('End here').click(), button('Undo').click())") // while the first is being saved
+	olga.Await("says('Undone.') && !says('The end, from')")
 	at(9, "End here", "The end, from 0:16")
 	olga.Await(length + " === 8")
 	olga.key("Undo")
