@@ -62,6 +62,21 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 | The scripted relay in `web/test/world.js` | As strict. It now applies a request that it answers with `no_quorum`, which no older test uses. |
 | The tests that moved to `web/pagetest` | As strict. A comparison that ignores case and the new package's name shows no changed check, wait or limit. CI runs both packages. |
 
+## Changed after fc06ac9b, and read by somebody else
+
+| Test or judge | Verdict |
+|---|---|
+| `TestAStillScreenComesOnAirWithoutItsPast` | Stricter, but for one rightly replaced check. A sender that makes no keyframe now gives no picture, since its only one would bring the past. The test wants a notice then, and reads the recording too. |
+| The oracle's erasures | Stricter: they now cover what a scene took off air. |
+| `explainsUnheard` | Rightly replaced. A recording that plays a later sound had not ended, so a sound that it lacks before that is evidence. Another rule judges what is played after an end. |
+| A replay is the recording less its cuts | Too loose, and tightened. It ignored windows with only pictures, and any that the first relay lacked. It now counts each in which any relay has more than a blank. Where its failed seeds' relays differed again, it was in such an empty window. |
+| `TestALeaderThatIsBelowTheFloorFetchesBeforeItDecides` | As strict. Only who wins the election is now forced. |
+| `TestTheChecksNoticeVotersThatDoNotRecover` | Weakened, and tightened. It added up two kinds of run, so either could have lost its teeth. Each must now fail: 3 and 10 of 10 do. |
+| The two tests of a far mute and a far stop | As strict. They only read the start's date elsewhere. |
+| The audience's settings, and the interpreter's page | As strict: one exact list has one more entry, and the other test is new. |
+| `TestABrowserThatCannotPlayIsToldWhatItLacks` | Rightly replaced, since `AbortSignal.any` is no longer needed. The organiser's download still called it, and no longer does. |
+| `TestAShowGoesOutWholeByAllThreeWays` | It forgives missing pictures and most of the lip sync if the program says that it cannot keep up, and nothing checked that. A test on virtual time now ties the warning and each missing picture to a stalled encoder. |
+
 ## On two cores
 
 In two runs of `go test ./...` on two cores of a busy machine, no `guard` test failed. The browser package took 499 and 580 of its 600 s.

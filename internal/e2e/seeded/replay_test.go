@@ -11,6 +11,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/oracle"
+	"trunkline/internal/recording"
 )
 
 // Once all else has settled and been judged, a recording is cut, hidden and watched, under faults of its own.
@@ -69,13 +70,30 @@ func (w *world) replay(n *nemesis) *oracle.Verdict {
 		return new(oracle.Verdict)
 	}
 	r.played = before
-	for i, piece := range stored.Pieces {
+	for _, piece := range stored.Pieces {
 		r.names = append(r.names, piece.Name)
-		if got := w.api(first.Relay, "GET /recordings/"+r.id+"/pieces/"+piece.Name, ""); got.code != http.StatusOK || texts.Match(got.body) {
-			r.Spoken = append(r.Spoken, r.Windows[i])
+	}
+	r.findFilled()
+	return r.enact(n)
+}
+
+// findFilled reads every relay's pieces, since copies may differ. One that cannot be read counts as filled.
+func (r *replay) findFilled() {
+	for _, relay := range r.world.names {
+		var stored contents
+		r.api(relay, "GET /recordings/"+r.id, "").decode(&stored)
+		for _, piece := range stored.Pieces {
+			window := (&recording.Piece{Name: piece.Name}).Window()
+			if slices.Contains(r.Filled, window) {
+				continue
+			}
+			samples, err := recording.Parse(r.api(relay, "GET /recordings/"+r.id+"/pieces/"+piece.Name, "").body)
+			if err != nil || slices.ContainsFunc(samples, func(s recording.Sample) bool { return !s.Blank() }) {
+				r.Filled = append(r.Filled, window)
+			}
 		}
 	}
-	return r.enact(n)
+	slices.Sort(r.Filled)
 }
 
 func (r *replay) enact(n *nemesis) *oracle.Verdict {

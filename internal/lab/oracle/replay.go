@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Replay is what was decided of a finished recording, and what was served of it. Spoken are the windows that have any sound. Of an empty one, some copies have a piece and some none.
+// Replay is what was decided of a finished recording, and what was served of it. Filled are the windows that have anything to play at any relay. Of an empty one, some copies have a piece and some none.
 type Replay struct {
-	Spoken   []int
+	Filled   []int
 	Edits    []Edit
 	Viewings []Viewing
 }
@@ -63,11 +63,11 @@ func JudgeReplay(r *Replay) *Verdict {
 		if v.Shut {
 			j.expect(v.ByViewer && slices.ContainsFunc(audiences, func(e Edit) bool { return !e.Published }), 3, "what is published is shut", v, audiences)
 		} else if v.Whole {
-			spoken := slices.DeleteFunc(slices.Clone(v.Windows), func(window int) bool { return !slices.Contains(r.Spoken, window) })
+			filled := slices.DeleteFunc(slices.Clone(v.Windows), func(window int) bool { return !slices.Contains(r.Filled, window) })
 			fits := func(e Edit) bool {
-				return slices.Equal(spoken, slices.DeleteFunc(slices.Clone(r.Spoken), e.leavesOut))
+				return slices.Equal(filled, slices.DeleteFunc(slices.Clone(r.Filled), e.leavesOut))
 			}
-			j.expect(slices.ContainsFunc(cuts, fits), 3, "a replay is not the recording less its cuts", r.Spoken, v, cuts)
+			j.expect(slices.ContainsFunc(cuts, fits), 3, "a replay is not the recording less its cuts", r.Filled, v, cuts)
 		}
 	}
 	return &j.Verdict

@@ -133,18 +133,18 @@ func TestHistoriesAreLinearizableThroughRandomFaults(t *testing.T) {
 }
 
 func TestTheChecksNoticeVotersThatDoNotRecover(t *testing.T) {
-	failed := 0
+	storming, moving := 0, 0
 	for seed := range *seeds {
 		if _, err := storms["three voters, a bad disk"].run(seed, omitsRecovery); err != nil {
-			failed++
+			storming++
 		}
 		if (storm{3, 3, 1, false, true}).movingCuts(seed, omitsRecovery) != nil {
-			failed++
+			moving++
 		}
 	}
-	t.Log(failed, "runs fail")
-	if failed == 0 {
-		t.Error("no run fails")
+	t.Log(storming, "storms fail, and", moving, "runs with moving cuts")
+	if storming == 0 || moving == 0 {
+		t.Error("one kind of run never fails")
 	}
 }
 
