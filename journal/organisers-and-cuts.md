@@ -10,7 +10,7 @@ The ledger is partitioned by meeting, so nothing lists all events.
 |---|---|
 | An owner in each event's document | A list would ask every partition, and a host's `set_event` from an older page would drop the owner. |
 | The organiser chooses the name, and the first to claim it has it | An organiser could claim `all-hands`, with its recordings and reports, or a name that the operator uses next. |
-| **A folder for each organiser, which the ledger takes for a meeting, and names that the relay makes** | Chosen. One decision files an event, and one read lists them. A name has 80 bits of a hash of the organiser and the request's sequence, so a repeat at another relay makes the same event, and nobody can make another's. |
+| **A folder for each organiser, which the ledger takes for a meeting, and names that the relay makes** | Chosen. One decision files an event, and one read lists them. A name has 80 bits of a hash of the organiser and the request's sequence, so a repeat at another relay makes the same event, and nobody can make another's. A repeat is refused once the event has left the folder: after 16 other callers, it replaced the set-up of an event that had been handed over. |
 
 The organiser's token is an admin token with a scope of its own, so the page uses the existing API, and each new request under `/meetings/M` is theirs too. It carries their addresses and groups, and each request is judged by the present rules.
 A reset hides recordings and deletes none: pressed after the real event, it must not cost what cannot be replaced.
@@ -27,7 +27,8 @@ A reset hides recordings and deletes none: pressed after the real event, it must
 A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut. The first design left the stage black until the next keyframe, which I guessed would hardly be seen. In the first real event, both cuts were followed by 8 s of black.
 So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image. Such a piece of 720p at 30 pictures a second took 0.45 and 0.54 s through the API on a busy machine, and others 0.04 s. Its region then caches it.
 A slide or a name card that still stands after the cut is shown. A camera's last picture is not, since its source may have ended in the cut.
-A caption is written after its words, so those of the next 10 s go too. The activity's export has the same captions, and leaves them out by their dates.
+A caption or an interpreter has the words later, so those of the next 10 s go too. A listener has the floor meanwhile. Advice to end a cut late was the other option, and fails silently.
+The activity's export and a joiner's first page have the same captions, and leave them out by their dates.
 
 ## Through faults
 
@@ -40,6 +41,8 @@ A relay beyond a partition used to play on what had been hidden or deleted. Thre
 | **A lease of 3 s from the start of such a read** | Chosen. A relay with viewers reads once a second, and the answer is a digest. A decision that some relay has missed is answered 3 s later. |
 
 The cost is that a relay which cannot reach most voters plays and exports nothing. The page then goes to another relay.
+That is the least that the guarantee needs wherever the other side can decide. In a trial it also stopped a pair at any crash, and refused the lobby of a meeting with no recording. Neither is needed.
+One of two voters has every entry that is committed anywhere. So it serves with no lease while its log has no ruling that its ledger lacks. After a restart its disk may have been rolled back, and it waits for the other.
 Caches were the other leak: an index is kept for 2 s, and a piece may wait a minute behind live media. So each index carries the cuts that it was made with, and is checked against the ledger after the last wait.
 
 The leader may be of the last release, so the relay that is asked checks that all have stated the new one. A relay that is rolled back gets no rulings while a cut stands, as for [scenes](scenes.md). With the last release's binary, a cut was refused in a mixed cluster, its recording kept its pieces' names through the upgrade, and a rolled-back relay served nothing until the cut was undone. As for scenes, enough that are rolled back at once can catch up from each other.
@@ -52,5 +55,7 @@ A relay notes a viewer once an hour. Noting the time watched each minute would f
 ## Tests
 
 The seeded test gets a second act once the first has settled and been judged, with faults of its own. So the first act's plans and judges are unchanged. With no lease, it finds what is cut being served. With the lease, seeds 1 to 560 and 7001 to 7200 pass, of which about one in six has that act.
-Its judge first wanted every relay to have the same windows, and seed 7061 failed. There, one copy has an empty piece for 2 s backstage, and another none. So that rule now counts the windows that have sound. No window of a cut may be served, empty or not.
+Its judge first wanted every relay to have the same windows, and seed 7061 failed. There, one copy has an empty piece for 2 s backstage, and another none. So that rule counts the windows in which any relay has more than a blank. No window of a cut may be served, empty or not.
 Two tests asked a relay beyond a partition for a recording's start by the API. They now read it from that relay's library.
+
+A second person's trial, in Chromium with a bucket, an interpreter and a crash, found no picture of a cut in either export. It did find that a press during a save was dropped, and the page then said "Cut.". Presses now wait their turn.

@@ -248,6 +248,9 @@ func (r *room) page(k pageKey) page {
 		a = r.board.OlderPage(left, k.sight)
 	} else {
 		a, left = r.board.FirstPage(k.sight)
+		if without, m := r.node.config.WithoutCutCaptions, meetingOf(r.topic); without != nil {
+			a.Items = without(m.Name, m.Generation, a.Items)
+		}
 	}
 	if a.Complete && k.partial { // a client drops nothing by itself then
 		a.Gone = r.board.Gone(k.sight)

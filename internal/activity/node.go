@@ -70,7 +70,9 @@ type Config struct {
 	Older func() bool
 	// CaptionDeleted, if set, is told of each that a host deletes here.
 	CaptionDeleted func(meeting string, id protocol.ItemID)
-	Random         *rand.Rand
+	// WithoutCutCaptions, if set, takes those that quote a recording's cuts out of what a newcomer gets.
+	WithoutCutCaptions func(meeting string, generation uint64, items []protocol.Item) []protocol.Item
+	Random             *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)
 	// Save and Discard are stream.Config's. The outcome of a Save goes to Saved.

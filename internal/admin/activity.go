@@ -81,7 +81,7 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
-	all.Items = s.withoutCutCaptions(meeting, generation, all.Items)
+	all.Items = s.Moderation.WithoutCutCaptions(meeting, generation, all.Items)
 	return &Activity{Coverage{Unreached: ack.Unreached}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
 }
 

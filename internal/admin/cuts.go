@@ -5,9 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
-	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
@@ -89,28 +87,4 @@ func (s *Service) indexOf(ctx context.Context, meeting, id string) (*recording.I
 
 func (s *Service) pieceOf(ctx context.Context, meeting, id, name string) ([]byte, error) {
 	return assured(ctx, s, meeting, id, func() ([]byte, error) { return s.Recordings.Piece(ctx, meeting, id, name) })
-}
-
-// withoutCutCaptions leaves out the captions that would quote a cut. An id has its recording's start, to the second below.
-// A cut to the end also takes those that follow the recording, up to the next recording or meeting.
-func (s *Service) withoutCutCaptions(meeting string, generation uint64, items []protocol.Item) []protocol.Item {
-	for id, cuts := range s.Moderation.AllCuts(meeting) {
-		started, _ := recording.ParseID(id)                                            // a ruling's id is valid
-		if time.UnixMilli(int64(generation)).After(started.Add(2 * token.ClockSkew)) { // an ending is dated ahead
-			continue
-		}
-		quoted, next := cuts.Quoted(), started.Add(recording.Forever)
-		for _, other := range s.Moderation.NotedRecordings(meeting) {
-			if other.ID == id {
-				started = other.Started
-			} else if other.ID > id && other.Started.Before(next) {
-				next = other.Started
-			}
-		}
-		items = slices.DeleteFunc(slices.Clone(items), func(item protocol.Item) bool {
-			at := time.UnixMilli(int64(item.At))
-			return item.Kind == protocol.Caption && !at.Before(started) && at.Before(next) && quoted.Has(recording.WindowOf(at.Sub(started)))
-		})
-	}
-	return items
 }

@@ -186,7 +186,7 @@ func (x *Index) addNotes(piece Piece, s Summary, stage []*gop, muted Mutes, retr
 		note := Note{At: piece.Start + r.From, Text: r.Text, Language: r.Language}
 		switch {
 		case r.From >= min(piece.Duration, muted.limit(s.Window, &r)) || retracted(&r):
-		case r.Track == Caption && x.Cuts.Quoted().Has(s.Window):
+		case r.Track.quotes() && x.Cuts.Quoted().Has(s.Window):
 		case r.Track == Interpretation:
 			if i, known := slices.BinarySearch(x.Languages, r.Language); !known {
 				x.Languages = slices.Insert(x.Languages, i, r.Language)

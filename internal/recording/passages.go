@@ -16,8 +16,8 @@ import (
 const (
 	// MaxCuts is how many passages fit a register of the ledger.
 	MaxCuts = 30
-	// captionLag is how long after its words a caption may be written. So those that follow a passage by less go with it.
-	captionLag = 10 * time.Second
+	// quoteLag is how long after its words a caption or an interpreter may have them. What follows a passage by less goes with it.
+	quoteLag = 10 * time.Second
 )
 
 // CutsOf gives the windows that some passages touch.
@@ -64,10 +64,13 @@ func UnpackCuts(packed string) (cuts Windows) {
 	return cuts
 }
 
-// Quoted has the windows whose captions may have words of some cuts.
+// quotes reports whether a track repeats what has been said.
+func (t Track) quotes() bool { return t == Caption || t == Interpretation }
+
+// Quoted has the windows whose captions and interpreters may have words of some cuts.
 func (w Windows) Quoted() (quoted Windows) {
 	for _, r := range w {
-		quoted = quoted.With(Windows{{r[0], r[1] + min(WindowOf(captionLag), endless-r[1])}})
+		quoted = quoted.With(Windows{{r[0], r[1] + min(WindowOf(quoteLag), endless-r[1])}})
 	}
 	return quoted
 }
@@ -91,7 +94,7 @@ func (e *Edit) Betrays(cuts Windows, piece []byte) bool {
 		return false
 	}
 	samples, _ := Parse(piece) // Apply has made it
-	return cuts.Has(e.Window) || slices.ContainsFunc(samples, func(s Sample) bool { return s.Track == Caption })
+	return cuts.Has(e.Window) || slices.ContainsFunc(samples, func(s Sample) bool { return s.Track.quotes() })
 }
 
 // cutOut takes the pictures that depend on a passage out of some edits, and ends the stage's picture where one has changed it.
@@ -125,8 +128,8 @@ func (m Manifest) cutOut(cuts Windows, edits []Edit, keyed []bool) {
 		}
 		if cuts.Quoted().Has(s.Window) {
 			for j, r := range s.Runs {
-				if r.Track == Caption && !slices.Contains(edits[i].shown, shownRun{run: j}) {
-					edits[i].shown = append(edits[i].shown, shownRun{run: j})
+				if r.Track.quotes() {
+					edits[i].shown = append(slices.DeleteFunc(edits[i].shown, func(shown shownRun) bool { return shown.run == j }), shownRun{run: j})
 				}
 			}
 		}

@@ -8,10 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/client"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/config"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/memnet"
+	"trunkline/protocol"
 )
 
 // played is a viewer's contents.
@@ -158,4 +161,71 @@ func TestALongExportIsAskedForInTurnsAndEndsWithNobodyAsking(t *testing.T) {
 		w.api(far, plain+"/progress", "", http.StatusNotFound)
 		w.api(far, plain, "", http.StatusOK)
 	})
+}
+
+func TestWhatTrailsACutReachesNoListenerAndNoJoiner(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.interpret("west-2", "kenji", "ja")
+		w.start()
+		for _, text := range []string{"welcome", "secret", "secret, written late", "goodbye"} {
+			w.api("east-1", "POST /activity", fmt.Sprintf(`{"type": "post", "item": {"kind": "caption", "language": "en", "text": %q}}`, text), http.StatusOK)
+			time.Sleep(7 * time.Second)
+		}
+		w.stop()
+		path, before := "/recordings/"+w.id, w.contents("west-1")
+		w.api("east-1", "PUT "+path+"/cuts", `{"cuts": [{"from_s": 6, "to_s": 10}]}`, http.StatusNoContent)
+		times := interpreted(w.samples("west-1"), "ja")
+		if next, _ := slices.BinarySearch(times, 6*time.Second); next < 100 || next == len(times) || times[next].Truncate(time.Second) != 16*time.Second {
+			t.Errorf("%d packets precede the cut, and then come %v", next, times[next:min(next+1, len(times))])
+		}
+		w.api("west-1", "GET "+path+"/pieces/"+before.Pieces[5].Name, "", http.StatusConflict)
+		joiner := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("west-3")}, Token: w.Token("lee", token.Audience), OnActivity: func(client.News) {}}))
+		defer joiner.Close()
+		relaytest.Await(t, "the captions", func() bool { return len(joiner.Items(protocol.Caption)) > 0 })
+		if got := joiner.Items(protocol.Caption); len(got) != 2 || got[0].Text != "welcome" || got[1].Text != "goodbye" {
+			t.Errorf("a joiner gets %+v", got)
+		}
+	})
+}
+
+func TestALobbyBeyondAPartitionIsAnsweredIfThereIsNothingToWithhold(t *testing.T) {
+	inWorld(t, func(t *testing.T, world *world) {
+		w := &taping{world: world}
+		w.api("east-1", "PUT /event", `{"title": "Results"}`, http.StatusNoContent)
+		w.cut(west...)
+		time.Sleep(10 * time.Second)
+		if code, list := w.ask("west-2", w.Token("eve", token.Audience), ""); code != http.StatusOK || !strings.Contains(list, `"title":"Results"`) {
+			t.Errorf("it gets %d: %s", code, list)
+		}
+	})
+}
+
+func TestEitherRelayOfAPairPlaysAloneAndNothingThatIsCut(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"east-1", "east-2"}, {"east-2", "east-1"}} {
+		relaytest.Virtual(t, func(t *testing.T) {
+			w, far, near := &taping{world: &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}), t}}, pair[0], pair[1]
+			w.StartAll()
+			time.Sleep(10 * time.Second)
+			w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
+			w.start()
+			time.Sleep(8 * time.Second)
+			w.api(near, "DELETE /recording", "", http.StatusNoContent)
+			time.Sleep(15 * time.Second)
+			path, viewer := "/recordings/"+w.id, w.Token("eve", token.Audience)
+			for _, relay := range pair {
+				w.ask(relay, viewer, "/"+w.id)
+			}
+			w.api(far, "PUT "+path+"/cuts", `{"cuts": [{"from_s": 0, "to_s": 2}]}`, http.StatusNoContent)
+			w.Crash(far)
+			time.Sleep(10 * time.Second)
+			w.api(near, "GET "+path+"/export", "", http.StatusOK)
+			if code, text := w.ask(near, viewer, "/"+w.id); code != http.StatusOK || decoded[played](text).Windows[0] != 1 {
+				t.Errorf("without %s, a viewer gets %d: %s", far, code, text)
+			}
+			w.Restart(near) // its disk may have been rolled back
+			time.Sleep(10 * time.Second)
+			w.api(near, "GET "+path+"/export", "", http.StatusServiceUnavailable)
+		})
+	}
 }

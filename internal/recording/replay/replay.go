@@ -122,7 +122,7 @@ func (s *Server) guard(handle func(http.ResponseWriter, *http.Request, Viewer) e
 		}
 		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		viewer, err := s.config.Admit(r.Context(), token)
-		if err == nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+		if err == nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.URL.Path != Path {
 			err = viewer.Assure(r.Context())
 		}
 		if err == nil {
@@ -164,6 +164,9 @@ func summarize(info recording.Info) summary {
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, viewer Viewer) error {
 	all, err := s.config.Region.List(r.Context(), viewer.Meeting)
+	if err == nil && len(all.Recordings) > 0 { // or there is nothing to withhold, and a lobby need not wait for the voters
+		err = viewer.Assure(r.Context())
+	}
 	if err != nil {
 		return err
 	}

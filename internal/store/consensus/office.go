@@ -36,3 +36,18 @@ func (n *Node) Transfer(now mono.Time, to cluster.RelayID) {
 		n.takeReady(now)
 	}
 }
+
+// Utmost is the state once all of this relay's entries are committed. It reports false unless this is one of just two voters,
+// and so has every entry that is committed anywhere.
+func (n *Node) Utmost() (state []byte, known bool) {
+	if n.raft == nil || len(n.log.snapshot.Voters) != 2 || len(n.log.configurations()) != 1 {
+		return nil, false
+	}
+	state = n.log.snapshot.State
+	for _, entry := range n.log.entries {
+		if len(entry.GetData()) > 0 {
+			state = n.config.Apply(state, entry.GetIndex(), entry.GetData())
+		}
+	}
+	return state, true
+}

@@ -11,7 +11,7 @@ import (
 
 // What is cut, hidden or deleted must not be served by a relay that has missed the decision. So a relay serves a meeting's
 // recordings only under a lease, which runs from the start of a linearizable read. Such a decision is answered once every
-// relay has it, or else when their leases are over.
+// relay has it, or else when their leases are over. One of two voters needs no lease, since nothing is decided without it.
 
 const (
 	assuredFor = 3 * time.Second
@@ -31,6 +31,10 @@ func (s *Store) Assure(ctx context.Context, meeting string) error {
 	result, renew := make(chan error, 1), false
 	s.mu.Lock()
 	now, a := s.driver.Now(), s.assured[meeting]
+	if s.decisions.MissesNothing() && s.ledger.Knows(now, meeting) {
+		s.mu.Unlock()
+		return nil
+	}
 	if a == nil {
 		a = new(assurance)
 		s.assured[meeting] = a

@@ -3,8 +3,11 @@ package moderation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
+	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
@@ -26,8 +29,8 @@ func (s *Store) Cuts(meeting, id string) recording.Windows {
 	return nil
 }
 
-// AllCuts has those of a meeting's recordings that have any, by id.
-func (s *Store) AllCuts(meeting string) map[string]recording.Windows {
+// allCuts has those of a meeting's recordings that have any, by id.
+func (s *Store) allCuts(meeting string) map[string]recording.Windows {
 	all := map[string]recording.Windows{}
 	for id, ruling := range s.notes(edited.of(meeting, "")) {
 		if ruling.Yes {
@@ -35,6 +38,30 @@ func (s *Store) AllCuts(meeting string) map[string]recording.Windows {
 		}
 	}
 	return all
+}
+
+// WithoutCutCaptions leaves out the captions that would quote a cut. An id has its recording's start, to the second below.
+// A cut to the end also takes those that follow the recording, up to the next recording or meeting.
+func (s *Store) WithoutCutCaptions(meeting string, generation uint64, items []protocol.Item) []protocol.Item {
+	for id, cuts := range s.allCuts(meeting) {
+		started, _ := recording.ParseID(id)                                            // a ruling's id is valid
+		if time.UnixMilli(int64(generation)).After(started.Add(2 * token.ClockSkew)) { // an ending is dated ahead
+			continue
+		}
+		quoted, next := cuts.Quoted(), started.Add(recording.Forever)
+		for _, other := range s.NotedRecordings(meeting) {
+			if other.ID == id {
+				started = other.Started
+			} else if other.ID > id && other.Started.Before(next) {
+				next = other.Started
+			}
+		}
+		items = slices.DeleteFunc(slices.Clone(items), func(item protocol.Item) bool {
+			at := time.UnixMilli(int64(item.At))
+			return item.Kind == protocol.Caption && !at.Before(started) && at.Before(next) && quoted.Has(recording.WindowOf(at.Sub(started)))
+		})
+	}
+	return items
 }
 
 // checkCuts is done by the request's own relay, since the leader may be of an earlier release. While a cut stands,

@@ -84,6 +84,12 @@ func (n *Node) serialOf(m ledger.Mark) uint64 {
 // complete reports whether the ledger has every ruling of this relay's snapshot.
 func (n *Node) complete() bool { return n.serialOf(n.config.Ledger.Mark()) >= max(1, n.state.last) }
 
+// MissesNothing reports whether the ledger has every decision so far, as one of two voters can tell by itself.
+func (n *Node) MissesNothing() bool {
+	utmost, known := n.log.Utmost()
+	return known && n.complete() && parseState(utmost).last == n.state.last
+}
+
 // pull asks the other voters in turn, the leader first.
 func (n *Node) pull(now mono.Time) {
 	t, l, voters := &n.table, n.leader, n.log.Snapshot().Voters
