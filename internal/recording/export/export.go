@@ -39,7 +39,7 @@ const (
 )
 
 // ErrEmpty is the error for a recording with no piece.
-var ErrEmpty = errors.New("nothing has been recorded yet")
+var ErrEmpty = errors.New("nothing has been recorded yet, or all of it is cut")
 
 // ErrNoLanguage is the error for a Job's Language that nobody has spoken.
 var ErrNoLanguage = errors.New("the recording has no interpreter for")
