@@ -321,6 +321,29 @@ func TestRelaysThatWakeBeyondAPartitionTakeNoVoteAndShowNoEarlierList(t *testing
 	}
 }
 
+func TestPostsThatAHealBringsToAnEmptyListWaitForWordOfAnEnding(t *testing.T) {
+	for ends, want := range map[bool][]string{true: nil, false: {"earlier"}} {
+		w := newWorld(t, 1, 3, 2)
+		w.run(2 * holdOverTrunks)
+		w.part(betweenRegions)
+		w.hosts[0].open("ann", protocol.Host).expect("", chat("earlier"))
+		w.run(settle)
+		ending := w.hosts[0].node.date()
+		if ends {
+			tell(ending, w.hosts[:3]...)
+		}
+		next := w.hosts[3].openAt(ending+1, "cy")
+		w.run(settle)
+		w.apart = never
+		if w.run(settle); ends { // the post is there first
+			tell(ending, w.hosts...)
+		}
+		if w.run(2 * holdOverTrunks); !slices.Equal(next.order, want) || !ends && !next.complete {
+			t.Errorf("with an ending %t, a later token is shown %q, complete %t", ends, next.order, next.complete)
+		}
+	}
+}
+
 // openAt is for somebody whose token has a date.
 func (h *host) openAt(issued uint64, participant string) *tab {
 	t := h.open(participant, protocol.Audience)

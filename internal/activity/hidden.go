@@ -19,17 +19,18 @@ func (r *room) hiddenUpTo(who *Who) uint64 {
 	return 0
 }
 
-// sendNews leaves out for each member the items that are hidden from it.
+// sendNews leaves out for each member the items that are hidden from it. It may have had all that the relay knew of, and is then to begin again.
 func (r *room) sendNews(a protocol.Activity, to []*Member) {
-	if len(a.Items) > 0 && slices.ContainsFunc(to, func(m *Member) bool { return m.partial }) {
+	if len(a.Items) > 0 && (r.doubts() || r.node.hasEnded(r.topic)) {
 		to = slices.DeleteFunc(slices.Clone(to), func(m *Member) bool {
-			if !m.partial {
-				return false
-			}
 			hidden := r.hiddenUpTo(&m.Who)
 			if a.Items[0].At > hidden {
 				return false
 			}
+			if !m.partial && m.owed == 0 {
+				r.broadcast.wanting = append(r.broadcast.wanting, m)
+			}
+			m.partial = true
 			r.send(r.encode(withoutUpTo(hidden, a)), []*Member{m})
 			return true
 		})
