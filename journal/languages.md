@@ -54,7 +54,13 @@ A relay mixes the replay, so the player needs no second element to keep in step.
 
 The English is the key, so the source reads as before, and one line of the catalogue has all languages of a phrase. `tsc` refuses a phrase that is not in it. A test fails on a missing translation, a blank that differs, or a phrase that is no longer shown. Words that never pass through the catalogue escape all that, so a browser test walks the Japanese page and looks for Latin words.
 
+## A translation belongs to its caption
+
+A host who deleted a caption left it standing in every other language. The translator could have deleted its own, but it may be gone by then, and a captioner may delete nothing. A board could have hidden them, but the disks, the recordings and earlier releases all go by marks. So any relay that has both the deletion and the translation writes the mark, whichever came first.
+
+A translator's lines have no ids. To count them would go wrong for good after one skipped line, so it gets one caption at a time. The price is 10 s for a line that it skips, and one that answers later than that has its line tied to the next caption.
+
 ## Wrong guesses
 
 - That a client's fresh items begin at its join. The first test translated the whole meeting's captions again, so `News` now has the join's date.
-- That a translator could skip its own participant's captions, to prevent loops. A recogniser and a translator often share a token. Only a translation into the language that it reads is refused.
+- That a translator could skip its own participant's captions, to prevent loops. A recogniser and a translator often share a token. A translation now names its caption, and translators skip those that do.

@@ -116,6 +116,8 @@ type Item struct {
 	Text        string   `json:"text,omitempty"`
 	Options     []string `json:"options,omitempty"`  // of a poll
 	Language    string   `json:"language,omitempty"` // of a caption, as in BCP 47
+	// Of is the caption that this one translates. It is deleted with that.
+	Of ItemID `json:"of,omitzero"`
 	// Backstage keeps it from the audience for good.
 	Backstage bool      `json:"backstage,omitempty"`
 	State     ItemState `json:"state,omitempty"`

@@ -45,7 +45,7 @@ func draft(q *request) (item protocol.Item, why *refusal) {
 	case protocol.Poll:
 		item.Options, why = options(given.Options)
 	case protocol.Caption:
-		item.Language, item.Backstage = strings.ToLower(given.Language), item.Backstage || q.who.Held
+		item.Language, item.Of, item.Backstage = strings.ToLower(given.Language), given.Of, item.Backstage || q.who.Held
 		if !IsLanguage(given.Language) {
 			why = refuse(protocol.BadRequest, "a caption needs a language, such as en or pt-BR")
 		}
@@ -279,14 +279,29 @@ func (r *room) setState(q *request) *refusal {
 	if p.State == protocol.ItemPending {
 		p.Key = cmp.Or(p.Key, r.node.keyForVotes())
 	}
-	r.write(q, &board.Record{At: stamp.At, Marks: []board.Mark{{Stamp: stamp, Target: q.Target, State: q.State, Key: p.Key}}})
-	if tell := r.node.config.CaptionDeleted; tell != nil && p.Kind == protocol.Caption && q.State == protocol.ItemDeleted {
-		tell(q.who.Meeting.Name, q.Target)
-	}
+	r.mark(q, p.Kind, board.Mark{Stamp: stamp, Target: q.Target, State: q.State, Key: p.Key})
 	if q.State == protocol.ItemClosed {
 		r.node.spread(q)
 	}
 	return nil
+}
+
+func (r *room) mark(q *request, kind protocol.ItemKind, m board.Mark) {
+	r.write(q, &board.Record{At: m.At, Marks: []board.Mark{m}})
+	if tell := r.node.config.CaptionDeleted; tell != nil && kind == protocol.Caption && m.State == protocol.ItemDeleted {
+		tell(meetingOf(r.topic).Name, m.Target)
+	}
+}
+
+// deleteOrphans deletes the translations of deleted captions. Any relay may be the first to have both.
+func (r *room) deleteOrphans() {
+	for r.hasRoom(useHosting) == nil {
+		id, at := r.board.TakeOrphan(), r.dateAbove(0)
+		if id == 0 {
+			return
+		}
+		r.mark(new(request), protocol.Caption, board.Mark{Stamp: board.Stamp{Version: at, At: at}, Target: id, State: protocol.ItemDeleted})
+	}
 }
 
 // maxSlowSeconds is an hour.

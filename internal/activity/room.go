@@ -197,7 +197,11 @@ func (r *room) advance() mono.Time {
 	if r.current {
 		r.mergeVoters()
 	}
-	next := min(r.serveWaiting(), r.save())
+	next := r.serveWaiting()
+	if r.current {
+		r.deleteOrphans()
+	}
+	next = min(next, r.save())
 	if !r.current {
 		return min(next, r.node.now.Add(lookEvery))
 	}

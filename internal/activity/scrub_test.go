@@ -58,3 +58,26 @@ func TestAnItemThatWasCarriedLeavesBothGenerations(t *testing.T) {
 	operator.expect("", setState(id, protocol.ItemDeleted))
 	w.expectOnNoDisk("a password")
 }
+
+func TestADeletedCaptionTakesItsTranslationsAlong(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	retracted := map[protocol.ItemID]bool{}
+	for _, h := range w.hosts {
+		h.node.config.CaptionDeleted = func(_ string, id protocol.ItemID) { retracted[id] = true }
+	}
+	ann, robot, viewer := w.hosts[0].open("ann", protocol.Host), w.hosts[4].open("robot", protocol.Captioner), w.hosts[2].open("cy", protocol.Audience)
+	translate := func(of protocol.ItemID, text string) protocol.ItemID {
+		return robot.expect("", post(protocol.Item{Kind: protocol.Caption, Language: "es", Text: text, Of: of})).ID
+	}
+	secret := ann.expect("", caption("a password")).ID
+	translate(ann.expect("", caption("hello")).ID, "hola")
+	early := translate(secret, "una clave")
+	second := translate(early, "uma senha")
+	ann.expect("", setState(secret, protocol.ItemDeleted))
+	late := translate(secret, "un secreto")
+	w.expectOnNoDisk("una clave", "uma senha", "un secreto")
+	if len(viewer.items) != 2 || len(retracted) != 4 || !retracted[early] || !retracted[second] || !retracted[late] {
+		t.Errorf("a viewer has %v, and recordings lose %v", viewer.items, retracted)
+	}
+	w.hosts[5].open("di", protocol.Audience).expectOrder("hello", "hola")
+}

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -45,9 +44,9 @@ type Captioner struct {
 	config client.Config // of a later session
 	// feed writes the program's input until the context ends.
 	feed func(context.Context, io.WriteCloser, *slog.Logger)
-	// lines is how many the program has printed, and expected the next that feed waits for.
-	lines    atomic.Int64
-	expected int64
+	// originals is nil for a recogniser. It has each caption before a translator does, and answered tells that a line has followed.
+	originals chan protocol.ItemID
+	answered  chan struct{}
 }
 
 // Join enters the meeting of a captioner's token.
@@ -78,6 +77,7 @@ func (c *Captioner) Run(ctx context.Context, language string, input io.WriteClos
 	lines, ended := make(chan string), make(chan error, 1)
 	go func() { ended <- readLines(ctx, text, lines) }()
 	var readAt time.Time
+	caption := protocol.Item{Kind: protocol.Caption, Language: language}
 	for {
 		select {
 		case <-ctx.Done():
@@ -92,15 +92,19 @@ func (c *Captioner) Run(ctx context.Context, language string, input io.WriteClos
 			}
 		case err := <-ended:
 			return cmp.Or(err, ErrRecogniserEnded)
+		case caption.Of = <-c.originals:
 		case line := <-lines:
-			c.lines.Add(1)
-			for _, caption := range cut(line) {
+			select {
+			case c.answered <- struct{}{}:
+			default:
+			}
+			for _, caption.Text = range cut(line) {
 				select {
 				case <-ctx.Done():
 				case <-time.After(time.Until(readAt)):
 				}
-				readAt = time.Now().Add(readingTime * time.Duration(min(len(caption), 2*utf8.RuneCountInString(caption))))
-				if err := c.post(ctx, language, caption, log); err != nil {
+				readAt = time.Now().Add(readingTime * time.Duration(min(len(caption.Text), 2*utf8.RuneCountInString(caption.Text))))
+				if err := c.post(ctx, caption, log); err != nil {
 					return err
 				}
 			}
@@ -109,10 +113,9 @@ func (c *Captioner) Run(ctx context.Context, language string, input io.WriteClos
 }
 
 // post fails only if no later caption would be taken either.
-func (c *Captioner) post(ctx context.Context, language, text string, log *slog.Logger) error {
+func (c *Captioner) post(ctx context.Context, caption protocol.Item, log *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, postPatience)
 	defer cancel()
-	caption := protocol.Item{Kind: protocol.Caption, Language: language, Text: text}
 	_, err := c.Post(ctx, caption)
 	for refusedAs(err, protocol.RateLimited) && ctx.Err() == nil {
 		time.Sleep(postAgain)

@@ -14,7 +14,7 @@ import (
 const (
 	// mostWaiting is how many captions wait for a translator that does not read them.
 	mostWaiting = 32
-	// answerWithin is how long a translator may print nothing before the log says so.
+	// answerWithin is how long a translator may print nothing before it gets the next caption.
 	answerWithin = 10 * time.Second
 )
 
@@ -24,12 +24,13 @@ func IsIn(tag, language string) bool {
 }
 
 // JoinToTranslate is Join for a captioner whose program reads the new captions of one language, a line each, in place of the sound.
+// It skips translations, so two can work between the same languages.
 func JoinToTranslate(ctx context.Context, relays []string, token, from string) (*Captioner, error) {
-	waiting := make(chan string, mostWaiting)
+	waiting := make(chan protocol.Item, mostWaiting)
 	take := func(news client.News) {
 		for _, item := range news.Fresh {
 			stale := item.At <= news.JoinedAt || item.At+uint64(postPatience.Milliseconds()) < news.ResumedAt
-			if stale || item.Kind != protocol.Caption || item.Backstage || !IsIn(item.Language, from) {
+			if stale || item.Kind != protocol.Caption || item.Backstage || item.Of != 0 || !IsIn(item.Language, from) {
 				continue
 			}
 			if len(waiting) == mostWaiting {
@@ -38,33 +39,47 @@ func JoinToTranslate(ctx context.Context, relays []string, token, from string) (
 				default:
 				}
 			}
-			waiting <- strings.ReplaceAll(item.Text, "\n", " ") + "\n"
+			waiting <- item
 		}
 	}
-	c := &Captioner{config: client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnActivity: take}}
+	c := &Captioner{
+		config:    client.Config{Relays: relays, Token: token, Program: true, Slots: 1, OnActivity: take},
+		originals: make(chan protocol.ItemID), answered: make(chan struct{}, 1),
+	}
 	c.feed = func(ctx context.Context, input io.WriteCloser, log *slog.Logger) {
 		defer func() { _ = input.Close() }()
-		for {
+		for warned := false; ; {
 			select {
 			case <-ctx.Done():
 				return
-			case line := <-waiting:
-				c.expectAnswer(ctx, log)
-				_, _ = io.WriteString(input, line) // a translator that has ended also ends its lines
+			case caption := <-waiting:
+				silent := !c.ask(ctx, caption, input)
+				if silent && !warned { // most programs hold their lines back when they write to a pipe
+					log.Warn("the translator prints nothing: it must flush a line for each, as with python -u or stdbuf -oL", "after", answerWithin)
+				}
+				warned = silent
 			}
 		}
 	}
 	return c, c.join(ctx)
 }
 
-// expectAnswer warns once for each silence. Most programs hold their lines back when they write to a pipe.
-func (c *Captioner) expectAnswer(ctx context.Context, log *slog.Logger) {
-	if lines := c.lines.Load(); c.expected <= lines {
-		c.expected = lines + 1
-		time.AfterFunc(answerWithin, func() {
-			if ctx.Err() == nil && c.lines.Load() == lines {
-				log.Warn("the translator prints nothing: it must flush each line, as with python -u or stdbuf -oL", "after", answerWithin)
-			}
-		})
+// ask reports false if no line follows in time. A translator has one caption at a time, so whatever it prints is of that one.
+func (c *Captioner) ask(ctx context.Context, caption protocol.Item, input io.Writer) bool {
+	select {
+	case c.originals <- caption.ID:
+	case <-ctx.Done():
 	}
+	select {
+	case <-c.answered: // a further line for the last
+	default:
+	}
+	_, _ = io.WriteString(input, strings.ReplaceAll(caption.Text, "\n", " ")+"\n") // a translator that has ended also ends its lines
+	select {
+	case <-c.answered:
+	case <-ctx.Done():
+	case <-time.After(answerWithin):
+		return false
+	}
+	return true
 }

@@ -47,6 +47,7 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 
 		time.Sleep(time.Second)
 		post(protocol.Item{Language: "en", Text: "one\nand two"})
+		post(protocol.Item{Language: "en", Text: "a translation", Of: 1})
 		post(protocol.Item{Language: "enm", Text: "another language"})
 		post(protocol.Item{Language: "en", Text: "for the crew", Backstage: true})
 		c.Crash(translator.Relay().Name)
@@ -55,6 +56,16 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 		post(protocol.Item{Language: "en", Text: "unanswered"})
 		post(protocol.Item{Language: "en", Text: "unanswered"})
 		time.Sleep(time.Minute)
+		for _, text := range []string{"a password", "four"} {
+			must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: text}))
+		}
+		time.Sleep(time.Minute)
+		for _, caption := range host.Items(protocol.Caption) {
+			if caption.Text == "a password" {
+				must(0, host.SetState(t.Context(), caption.ID, protocol.ItemDeleted))
+			}
+		}
+		time.Sleep(time.Second)
 		must(0, printed.Close())
 		if err := <-stopped; !errors.Is(err, ErrRecogniserEnded) || strings.Count(log.String(), "must flush") != 1 {
 			t.Errorf("it has stopped with %v, and logged %s", err, &log)
@@ -65,7 +76,7 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 				got = append(got, caption.Text)
 			}
 		}
-		if strings.Join(got, "|") != "ONE AND TWO|THREE" {
+		if strings.Join(got, "|") != "ONE AND TWO|THREE|FOUR" {
 			t.Errorf("the translations are %q", got)
 		}
 	})

@@ -61,6 +61,7 @@ export class Captions {
     this.#learn(item);
     if (!this.#isChosen(item) || this.#meeting.activity.ageOf(item) > staleAfter) return;
     const line = this.#lines.appendChild(Object.assign(textOf(item), { lang: item.language }));
+    line.dataset.id = item.id;
     if (this.#lines.children.length > mostLines) this.#lines.firstElementChild?.remove();
     setTimeout(() => line.remove(), lineLasts);
   }
@@ -68,6 +69,7 @@ export class Captions {
   draw() {
     const { on, size } = memory.captions;
     for (const item of this.#meeting.activity.items("caption")) this.#learn(item);
+    for (const line of [...this.#lines.children]) if (this.#meeting.activity.isDeleted(line.getAttribute("data-id") ?? "")) line.remove();
     const eventLanguage = this.#meeting.event?.language ?? "";
     if (eventLanguage !== memory.eventLanguage) {
       remember({ eventLanguage });

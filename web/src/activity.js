@@ -22,6 +22,7 @@ import { Posts, Tries } from "./posts.js";
  * @property {boolean} [anonymous]
  * @property {string[]} [options]
  * @property {string} [language]
+ * @property {string} [of] The id of the caption that this one translates.
  * @property {boolean} [backstage] The audience never sees it.
  * @property {ItemState} [state] Absent while it is open.
  * @property {number[]} [votes] The total of each option, or a question's upvotes.

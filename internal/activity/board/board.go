@@ -34,6 +34,7 @@ type Board struct {
 	births   []uint64
 	keys     []KeyID
 	held     []*entry // posted, and not yet shown
+	orphans  []*entry // translations of deleted items
 	lists    map[protocol.ItemKind]*list
 	spoke    map[string]uint64 // the date of each participant's last chat line
 	last     map[string]*entry // each participant's latest that is shown
@@ -54,6 +55,7 @@ type entry struct {
 	// opened says that a record has let it take votes, and disputed that two such name different keys.
 	opened, disputed bool
 	mark             Mark
+	translations     []*entry
 	totals           [1 + protocol.MaxOptions]int32 // by choice
 }
 
@@ -126,6 +128,11 @@ func (b *Board) post(p Post) {
 		}
 		if p.Kind == protocol.Chat {
 			b.spoke[p.Participant] = max(b.spoke[p.Participant], p.At)
+		}
+		if p.Of != 0 {
+			original := b.entry(p.Of)
+			original.translations = append(original.translations, e)
+			b.noteOrphans(original)
 		}
 		if p.Born != 0 && !slices.Contains(b.births, p.Born) {
 			b.births = append(b.births, p.Born)
@@ -200,6 +207,25 @@ func (b *Board) setMark(m Mark) {
 		b.lists[e.Kind].standing--
 	}
 	b.touch(e)
+	b.noteOrphans(e)
+}
+
+func (b *Board) noteOrphans(original *entry) {
+	if original.mark.State == protocol.ItemDeleted {
+		b.orphans, original.translations = append(b.orphans, original.translations...), nil
+	}
+}
+
+// TakeOrphan gives a translation that has outlasted its original, or zero.
+func (b *Board) TakeOrphan() protocol.ItemID {
+	for len(b.orphans) > 0 {
+		e := b.orphans[0]
+		b.orphans = b.orphans[1:]
+		if !e.deleted() {
+			return e.ID
+		}
+	}
+	return 0
 }
 
 func byPlace(a, b *entry) int { return a.Compare(b.Place) }

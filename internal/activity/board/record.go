@@ -100,7 +100,8 @@ func (r *Record) Encode() []byte {
 	for _, p := range r.Posts {
 		post := tagged.Writer(nil).Uint64(1, uint64(p.ID)).Uint(2, p.At).Text(3, string(p.Kind)).Text(4, p.Participant).Text(5, p.Name).
 			Bool(6, p.Anonymous).Text(7, p.Text).Text(8, p.Language).Bool(9, p.Backstage).Bool(10, p.State == protocol.ItemPending).
-			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(16, p.Born).Uint64(18, uint64(p.Key)) // stored ones may have 15 and 17
+			Uint64(11, uint64(p.After.ID)).Uint(12, p.After.At).Bool(14, p.Overtakes).Uint(16, p.Born).Uint64(18, uint64(p.Key)).
+			Uint64(19, uint64(p.Of)) // stored ones may have 15 and 17
 		for _, option := range p.Options {
 			post = post.Item(13, []byte(option))
 		}
@@ -188,6 +189,7 @@ func decodePost(f *tagged.Fields) Post {
 		Item: protocol.Item{
 			Place: protocol.Place{ID: protocol.ItemID(f.Uint64(1)), At: f.Uint(2)}, Kind: protocol.ItemKind(f.Text(3)),
 			Participant: f.Text(4), Name: f.Text(5), Anonymous: f.Bool(6), Text: f.Text(7), Language: f.Text(8), Backstage: f.Bool(9),
+			Of: protocol.ItemID(f.Uint64(19)),
 		},
 		After: protocol.Place{ID: protocol.ItemID(f.Uint64(11)), At: f.Uint(12)}, Overtakes: f.Bool(14),
 		Born: f.Uint(16), Key: KeyID(f.Uint64(18)),
