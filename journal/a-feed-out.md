@@ -43,7 +43,10 @@ Three relays, two `ingest` feeds of test patterns (H.264 at 720p, and VP8), and 
 Three Chromium speakers of the page's lip-sync test then took six turns with no scene, through a SIGKILL. One's pictures left 200 ms late, and another's sound.
 The sound was 26 to 69 ms late at each turn's median, which includes the browser's own error. It was within 80 ms but for two lone readings, and for up to 0.8 s at each change of turn, when one's voice was measured against another's face.
 
-SRT was tried only against gosrt's listener, with ffmpeg decoding. No public service was tried.
+The two lone readings were of 1 s. A picture that starts from a cached keyframe is up to that old, and a voice that was dated by it was put as far back. A test reproduces that, and such a clock now dates no voice for 0.5 s. The six turns were not run again.
+
+Against ffmpeg 5.1's SRT listener, with a passphrase, 28 readings were within 15 ms, by frames of 40 ms. That run had a SIGKILL, an interval, and a SIGSTOP of 135 s, after which the stream began a new session. Nothing of a feed that was off air came out.
+But HLS had its tracks 134 s apart after the stop. Pictures were left out while it caught up, and ffmpeg took the gap for a jump of the clock. One a second now stays. No public service was tried.
 
 ## A lobby's screen
 

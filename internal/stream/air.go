@@ -109,7 +109,7 @@ func (a *air) hear(sound client.Sound) {
 	}
 	now, source := a.now(), a.sources[sound.Source]
 	at := own.due(sound.Timestamp, now)
-	if l := a.pictureOf(source); l != nil && sound.Date != 0 {
+	if l := a.pictureOf(source); l != nil && sound.Date != 0 && now >= l.settlesAt {
 		if dated := l.clock.at(sound.Date); dated > now && dated < now+3*delay { // or else the picture's clock is about to change
 			at = dated
 		}

@@ -3,6 +3,8 @@ package stream
 import (
 	"bytes"
 	"image"
+	"io"
+	"log/slog"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 	"github.com/pion/opus"
 
 	"trunkline/client"
+	"trunkline/internal/base/matroska"
 	"trunkline/protocol"
 )
 
@@ -28,15 +31,17 @@ func TestAVoiceGoesWithItsPictureHoweverLateThatComes(t *testing.T) {
 	for name, c := range map[string]struct {
 		sound client.Sound
 		want  time.Duration
+		key   bool
 	}{
-		"dated":      {client.Sound{Source: 2, Date: 3*pictureRate/10 - 1001}, delay + early},
-		"undated":    {client.Sound{Source: 2}, delay},
-		"not listed": {client.Sound{Source: 3}, 3 * time.Second},
+		"dated":                          {client.Sound{Source: 2, Date: 3*pictureRate/10 - 1001}, delay + early, false},
+		"undated":                        {client.Sound{Source: 2}, delay, false},
+		"not listed":                     {client.Sound{Source: 3}, 3 * time.Second, false},
+		"beside a keyframe from a cache": {client.Sound{Source: 2, Date: pictureRate - 1001}, delay, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			a := newAir(360, func(*lane) {})
 			a.set(ana, (*protocol.Scene)(nil).Shots(ana, 1))
-			a.see(client.Frame{Source: 1, Timestamp: stamp})
+			a.see(client.Frame{Source: 1, Timestamp: stamp, Key: c.key})
 			c.sound.Data = packet[:size]
 			a.hear(c.sound)
 			pcm := a.mixer.TakeUpTo(3 * time.Second)
@@ -73,5 +78,28 @@ func TestASceneWaitsForItsPicturesButNotForEver(t *testing.T) {
 		after(delay, 2)
 		a.set(nil, nil)
 		after(delay, 0)
+	})
+}
+
+func TestAnEncoderThatWasHeldUpStillGetsAPictureEachSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Streamer{Quality: Quality{Height: 360, FPS: 5}, Log: slog.New(slog.DiscardHandler)}
+		over := make(chan struct{})
+		input, pipe := io.Pipe()
+		go func() { pipe.CloseWithError(s.compose(newAir(360, nil), over, pipe)) }()
+		time.AfterFunc(35*time.Second, func() { close(over) })
+		time.Sleep(30 * time.Second)
+		var last time.Duration
+		must(t, matroska.Read(input, func(b matroska.Block) {
+			if b.At-last > time.Second {
+				t.Errorf("at %v, the last picture is that of %v", b.At, last)
+			}
+			if b.Track == pictureTrack {
+				last = b.At
+			}
+		}))
+		if last < 34*time.Second {
+			t.Errorf("the pictures end at %v", last)
+		}
 	})
 }

@@ -20,7 +20,8 @@ const (
 	pictureTrack, soundTrack = 1, 2
 	// keyframeEvery is what the public services ask for, and so the length of an HLS segment.
 	keyframeEvery = 2 * time.Second
-	// mostBehind is how far the encoder may fall behind before pictures are left out. Sound never is.
+	// mostBehind is how far the encoder may fall behind before pictures are left out. Sound never is, nor one picture a second:
+	// ffmpeg takes a gap of 10 s in one track for a jump of the clock, and would part the two for good.
 	mostBehind = 1500 * time.Millisecond
 	// priming is the silence with which AAC begins. Matroska's times include it.
 	priming = 1024 * time.Second / soundRate
@@ -84,7 +85,7 @@ func (s *Streamer) compose(air *air, over <-chan struct{}, to io.Writer) error {
 		case <-time.After(start + end - air.now()):
 		}
 		blocks := []matroska.Block{{Track: soundTrack, At: at, Key: true, Data: air.mixer.TakeUpTo(start + end)}}
-		if views := air.viewsAt(start + (at+end)/2); air.now()-start-end < mostBehind {
+		if views := air.viewsAt(start + (at+end)/2); air.now()-start-end < mostBehind || n%s.FPS == 0 {
 			blocks = append(blocks, matroska.Block{Track: pictureTrack, At: at, Key: true, Data: canvas.draw(views)})
 		} else {
 			slow.Do(func() { s.Log.Warn("this machine cannot keep up, so pictures are left out: lower --height or --fps") })

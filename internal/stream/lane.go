@@ -23,6 +23,8 @@ const (
 	mostWaiting = 8192
 	// mostDecoded bounds the pictures that wait for an encoder which is slow or stuck.
 	mostDecoded = 120
+	// catchUp is how long a picture that begins with a cached keyframe takes to reach the present.
+	catchUp = 500 * time.Millisecond
 	// A decoder is told that its frames are step apart. It repeats a picture for any that it cannot decode, so the nth is the nth frame's.
 	step = 40 * time.Millisecond
 	// It must give each picture at once, since a slide may be the last for minutes.
@@ -38,10 +40,11 @@ type lane struct {
 	frames chan coded
 
 	// These are under the air's lock.
-	clock    clock
-	shape    shape // of its last keyframe, or zero until the next
-	shown    picture
-	wantedAt time.Duration
+	clock     clock
+	shape     shape // of its last keyframe, or zero until the next
+	shown     picture
+	wantedAt  time.Duration
+	settlesAt time.Duration // until then its clock dates no voice
 
 	mu      sync.Mutex
 	decoded []picture
@@ -75,7 +78,10 @@ func (l *lane) add(frame client.Frame, now time.Duration, turns int) {
 			l.shape = shape{matroska.Track{Number: 1, Codec: matroska.Pictures[formats[frame.Codec]], Width: p.Width, Height: p.Height}, turns}
 		}
 	}
-	at := l.clock.due(frame.Timestamp, now)
+	expected, at := l.clock.at(frame.Timestamp), l.clock.due(frame.Timestamp, now)
+	if frame.Key && (at-expected).Abs() > stray {
+		l.settlesAt = now + catchUp
+	}
 	if l.shape == (shape{}) {
 		return
 	}
