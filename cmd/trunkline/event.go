@@ -51,19 +51,20 @@ type (
 
 type setEventCommand struct {
 	meetingFlags
-	Title      *string  `help:"What people see in place of the meeting's name."`
-	Starts     *string  `placeholder:"TIME" help:"Such as '2027-02-01 16:00' in this machine's time zone, or 2027-02-01T16:00:00+01:00."`
-	Message    *string  `help:"A line for those who wait."`
-	Logo       *string  `placeholder:"URL" help:"A picture."`
-	Slide      *string  `placeholder:"URL" help:"A picture for those who wait, in place of the title and the message."`
-	Language   *string  `placeholder:"TAG" help:"That of the captions and the page, for those whose browsers ask for none that there is."`
-	Open       *bool    `negatable:"" help:"Begin live, and not backstage."`
-	Record     *bool    `negatable:"" help:"Start a recording whenever a host goes live."`
-	Publish    *bool    `negatable:"" help:"Publish each later recording. Otherwise it is for hosts alone once the meeting has ended."`
-	Hosts      []string `placeholder:"RULE" help:"Who may sign in as a host: ada@example.com, *@example.com, group:NAME, id:ID or *."`
-	Speakers   []string `placeholder:"RULE" help:"Who may sign in as a speaker."`
-	Captioners []string `placeholder:"RULE" help:"Who may sign in to type captions."`
-	Audience   []string `placeholder:"RULE" help:"Who may sign in to watch."`
+	Title        *string  `help:"What people see in place of the meeting's name."`
+	Starts       *string  `placeholder:"TIME" help:"Such as '2027-02-01 16:00' in this machine's time zone, or 2027-02-01T16:00:00+01:00."`
+	Message      *string  `help:"A line for those who wait."`
+	Logo         *string  `placeholder:"URL" help:"A picture."`
+	Slide        *string  `placeholder:"URL" help:"A picture for those who wait, in place of the title and the message."`
+	Language     *string  `placeholder:"TAG" help:"That of the captions and the page, for those whose browsers ask for none that there is."`
+	Open         *bool    `negatable:"" help:"Begin live, and not backstage."`
+	Record       *bool    `negatable:"" help:"Start a recording whenever a host goes live."`
+	Publish      *bool    `negatable:"" help:"Publish each later recording. Otherwise it is for hosts alone once the meeting has ended."`
+	Hosts        []string `placeholder:"RULE" help:"Who may sign in as a host: ada@example.com, *@example.com, group:NAME, id:ID or *."`
+	Speakers     []string `placeholder:"RULE" help:"Who may sign in as a speaker."`
+	Interpreters []string `placeholder:"TAG=RULE" help:"Who may sign in to interpret, and into which language, as in ja=kenji@example.com."`
+	Captioners   []string `placeholder:"RULE" help:"Who may sign in to type captions."`
+	Audience     []string `placeholder:"RULE" help:"Who may sign in to watch."`
 }
 
 func (c *showEventCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -117,7 +118,7 @@ func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err 
 	for field, given := range map[*string]*string{&event.Title: c.Title, &event.Message: c.Message, &event.Logo: c.Logo, &event.Slide: c.Slide, &event.Language: c.Language} {
 		*field = *cmp.Or(given, field)
 	}
-	for field, given := range map[*[]string][]string{&list.Hosts: c.Hosts, &list.Speakers: c.Speakers, &list.Captioners: c.Captioners, &list.Audience: c.Audience} {
+	for field, given := range map[*[]string][]string{&list.Hosts: c.Hosts, &list.Speakers: c.Speakers, &list.Interpreters: c.Interpreters, &list.Captioners: c.Captioners, &list.Audience: c.Audience} {
 		if given == nil {
 			given = *field
 		}
@@ -175,7 +176,7 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 		return api.err
 	}
 	link, now, starts := api.urls[0]+"/m/"+url.PathEscape(f.Meeting), "live", ""
-	if cluster.SignIn == nil || len(list.Hosts)+len(list.Speakers)+len(list.Captioners)+len(list.Audience) == 0 {
+	if cluster.SignIn == nil || len(list.Hosts)+len(list.Speakers)+len(list.Interpreters)+len(list.Captioners)+len(list.Audience) == 0 {
 		link = "none: it needs sign_in in the cluster file, and --hosts, --speakers or --audience"
 	}
 	if phase.Backstage {
@@ -194,7 +195,8 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 	for _, row := range [][]string{
 		{"link", link}, {"now", now}, {"title", event.Title}, {"starts", starts}, {"message", event.Message}, {"logo", event.Logo}, {"slide", event.Slide},
 		{"language", event.Language}, {"hosts", strings.Join(list.Hosts, ", ")}, {"speakers", strings.Join(list.Speakers, ", ")}, {"audience", strings.Join(list.Audience, ", ")},
-		{"captioners", strings.Join(list.Captioners, ", ")}, {"screens", strings.Join(slices.Sorted(maps.Keys(list.Screens)), ", ")}, {"not yet on", strings.Join(api.spreading.Unreached, ", ")},
+		{"interpreters", strings.Join(list.Interpreters, ", ")}, {"captioners", strings.Join(list.Captioners, ", ")},
+		{"screens", strings.Join(slices.Sorted(maps.Keys(list.Screens)), ", ")}, {"not yet on", strings.Join(api.spreading.Unreached, ", ")},
 	} {
 		if row[1] != "" {
 			_, _ = fmt.Fprintln(table, row[0]+"\t"+row[1]) // Flush tells

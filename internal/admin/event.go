@@ -66,13 +66,12 @@ var (
 	accessDocument = document{"access list", moderation.SetAccess, `{}`, func() interface{ Check() error } { return new(access.List) }}
 )
 
-func (d document) get(s *Service, r *http.Request) any {
-	meeting, body := r.PathValue("meeting"), d.blank()
+func (d document) read(s *Service, r *http.Request, body any) (version uint64, set bool, _ *Problem) {
 	if _, _, problem := s.readDecided(r, d.kind); problem != nil {
-		return problem
+		return 0, false, problem
 	}
-	text, version, err := s.Moderation.Document(meeting, d.kind)
-	set := len(text) > 0
+	text, version, err := s.Moderation.Document(r.PathValue("meeting"), d.kind)
+	set = len(text) > 0
 	if !set {
 		text = []byte(d.unset)
 	}
@@ -80,7 +79,16 @@ func (d document) get(s *Service, r *http.Request) any {
 		err = json.Unmarshal(text, body)
 	}
 	if err != nil {
-		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+		return 0, false, &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	return version, set, nil
+}
+
+func (d document) get(s *Service, r *http.Request) any {
+	body := d.blank()
+	version, set, problem := d.read(s, r, body)
+	if problem != nil {
+		return problem
 	}
 	return versioned{version, func(w http.ResponseWriter) {
 		w.Header().Set(SetHeader, strconv.FormatBool(set))
@@ -108,7 +116,12 @@ func (d document) put(s *Service, r *http.Request) any {
 	if problem := readBody(r, d.name, body); problem != nil {
 		return problem
 	}
-	return fresh(func(s *Service, _ *http.Request, change moderation.Request) any {
+	return fresh(func(s *Service, r *http.Request, change moderation.Request) any {
+		if list, is := body.(*access.List); is && list.Screens == nil {
+			if problem := s.keepScreens(r, list, &change); problem != nil {
+				return problem
+			}
+		}
 		change.Message = &protocol.Message{Type: d.kind}
 		change.Event, _ = body.(*protocol.Event)
 		change.Scene, _ = body.(*protocol.Scene)
@@ -116,4 +129,17 @@ func (d document) put(s *Service, r *http.Request) any {
 		reply, _ := s.rule("set the "+d.name, change)
 		return reply
 	})(s, r)
+}
+
+// keepScreens gives a list the screens of the last. The change then depends on that one, or it could undo a revocation.
+func (s *Service) keepScreens(r *http.Request, list *access.List, change *moderation.Request) *Problem {
+	var last access.List
+	version, _, problem := accessDocument.read(s, r, &last)
+	if len(last.Screens) > 0 {
+		list.Screens = last.Screens
+		if !change.IfSeen {
+			change.Seen, change.IfSeen = version, true
+		}
+	}
+	return problem
 }

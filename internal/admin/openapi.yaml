@@ -832,11 +832,12 @@ components:
       properties:
         hosts: {type: array, items: {type: string}}
         speakers: {type: array, items: {type: string}}
+        interpreters: {type: array, items: {type: string}, description: "A language and = before each rule, as in ja=kenji@example.com"}
         captioners: {type: array, items: {type: string}}
         audience: {type: array, items: {type: string}}
         screens:
           type: object
-          description: "Each lobby screen's name, with the SHA-256 of its secret. Its link is /?screen=MEETING#SECRET. Leaving one out revokes it."
+          description: "Each lobby screen's name, with the SHA-256 of its secret. Its link is /?screen=MEETING#SECRET. Leaving one out revokes it. With no screens at all, and not {}, they stay as they are, or the reply is 412."
           additionalProperties: {type: string, pattern: "^[0-9a-f]{64}$"}
     Problem:
       type: object
@@ -1133,6 +1134,7 @@ components:
         text: {type: string}
         options: {type: array, items: {type: string}}
         language: {type: string}
+        of: {type: string, description: "The caption that this one translates, and is deleted with"}
         backstage: {type: boolean}
         state: {$ref: "#/components/schemas/ItemState"}
         votes: {type: array, items: {type: integer}, description: "The total of each option, or a question's upvotes"}

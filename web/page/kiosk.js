@@ -88,7 +88,8 @@ export async function runScreen(transport) {
   const secret = takeSecret();
   addEventListener("hashchange", () => location.reload());
   document.body.classList.add("kiosk");
-  remember({ shortcuts: false, even: false, heard: query.get("language") ?? "", captions: { ...memory.captions, on: true } });
+  const language = query.get("language") ?? "";
+  remember({ shortcuts: false, even: false, heard: language, captions: { ...memory.captions, on: true, language } });
   keepAwake();
   const { relays } = await fetchSite();
   learnRelays(relays ?? []);

@@ -15,7 +15,7 @@ import { button, hint, linkField, Outcome, row, save, section } from "./tasks.js
 /** An ending alone takes 6 s. In milliseconds. */
 const endingPatience = 45_000;
 
-const roles = { hosts: "Hosts", speakers: "Speakers", captioners: "Captioners", audience: "Audience" };
+const roles = { hosts: "Hosts", speakers: "Speakers", interpreters: "Interpreters, as ja=kenji@example.com", captioners: "Captioners", audience: "Audience" };
 
 /** @param {Entry} entry */
 export function stateWords({ event, live, over }) {

@@ -23,7 +23,7 @@ func TestALobbysScreenNeedsNobody(t *testing.T) {
 	event("set", "--title", hostileName, "--audience", "*")
 	link := event("screen", "--name", "Oslo lobby")
 	event("set", "--audience", "*@example.com", "--speakers", "*")
-	screen := open(link)
+	screen := open(strings.Replace(link, "#", "&language=es#", 1))
 	screen.Do(helpers)
 	const controls = "visible('button:not(#play-sound), input, select').length"
 	screen.Await("visible('#holding-title')[0]?.innerText === %s", hostileName)
@@ -39,6 +39,9 @@ func TestALobbysScreenNeedsNobody(t *testing.T) {
 	}
 	hana := hold("Hana")
 	screen.Screenshot("kiosk-live")
+	hana.Do(pageMeeting + ".activity.post({kind: 'caption', language: 'en', text: 'Hello'})")
+	hana.Do(pageMeeting + ".activity.post({kind: 'caption', language: 'es', text: 'Hola'})")
+	screen.Await("says('Hola') && !says('Hello')")
 
 	t.Log("on stage, it would get what is off air")
 	hana.Do(pageMeeting + ".host.setRole('screen:Oslo lobby', 'speaker')")

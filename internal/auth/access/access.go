@@ -14,12 +14,14 @@ import (
 //
 // A rule is an address, "*@" and a domain, "group:" and a group, "id:" and a participant, or "*" for all whom the provider signs in.
 type List struct {
-	Hosts      []string `json:"hosts,omitempty"`
-	Speakers   []string `json:"speakers,omitempty"`
-	Captioners []string `json:"captioners,omitempty"`
-	Audience   []string `json:"audience,omitempty"`
-	// Screens has the ScreenDigest of each by its name.
-	Screens map[string]string `json:"screens,omitempty"`
+	Hosts    []string `json:"hosts,omitempty"`
+	Speakers []string `json:"speakers,omitempty"`
+	// Interpreters has a language and "=" before each rule.
+	Interpreters []string `json:"interpreters,omitempty"`
+	Captioners   []string `json:"captioners,omitempty"`
+	Audience     []string `json:"audience,omitempty"`
+	// Screens has the ScreenDigest of each by its name. A list that is saved with nil keeps those of the last.
+	Screens map[string]string `json:"screens,omitzero"`
 }
 
 // Person is somebody as their identity provider describes them.
@@ -33,23 +35,46 @@ type Person struct {
 }
 
 type grant struct {
-	role  protocol.Role
-	rules []string
+	role     protocol.Role
+	rules    []string
+	language string // an interpreter's
 }
+
+// ground is the grant's name in Grounds.
+func (g grant) ground() string { return strings.TrimSuffix(string(g.role)+":"+g.language, ":") }
 
 // grants has the highest role first.
 func (l *List) grants() []grant {
-	return []grant{{protocol.Host, l.Hosts}, {protocol.Speaker, l.Speakers}, {protocol.Captioner, l.Captioners}, {protocol.Audience, l.Audience}}
+	grants := []grant{{protocol.Host, l.Hosts, ""}, {protocol.Speaker, l.Speakers, ""}}
+	for _, entry := range l.Interpreters {
+		language, rule := splitInterpreter(entry)
+		grants = append(grants, grant{protocol.Interpreter, []string{rule}, language})
+	}
+	return append(grants, grant{protocol.Captioner, l.Captioners, ""}, grant{protocol.Audience, l.Audience, ""})
+}
+
+// splitInterpreter gives no language for one that is malformed.
+func splitInterpreter(entry string) (language, rule string) {
+	tag, rule, _ := strings.Cut(entry, "=")
+	if language, err := protocol.ParseLanguage(strings.TrimSpace(tag)); err == nil && rule != "" {
+		return language, strings.TrimSpace(rule)
+	}
+	return "", entry
 }
 
 // RoleOf gives the highest role that a rule gives somebody, or none.
-func (l *List) RoleOf(p Person) protocol.Role {
+func (l *List) RoleOf(p Person) protocol.Role { return l.grantOf(p).role }
+
+// LanguageOf is empty unless that role is the interpreter's. The first rule that matches counts.
+func (l *List) LanguageOf(p Person) string { return l.grantOf(p).language }
+
+func (l *List) grantOf(p Person) grant {
 	for _, grant := range l.grants() {
 		if slices.ContainsFunc(grant.rules, p.matches) {
-			return grant.role
+			return grant
 		}
 	}
-	return ""
+	return grant{}
 }
 
 // Captions reports whether somebody is named as a captioner, whatever their role.
@@ -96,6 +121,9 @@ func sameAddress(a, b string) bool { return len(a) == len(b) && strings.EqualFol
 // Check names a rule that can match nobody.
 func (l *List) Check() error {
 	for _, grant := range l.grants() {
+		if grant.role == protocol.Interpreter && grant.language == "" {
+			return fmt.Errorf("%q names no interpreter: give a language and a rule, as in ja=kenji@example.com", grant.rules[0])
+		}
 		if i := slices.IndexFunc(grant.rules, malformed); i >= 0 {
 			return fmt.Errorf("%q is no rule: use ada@example.com, *@example.com, group:NAME, id:ID or *", grant.rules[i])
 		}

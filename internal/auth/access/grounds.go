@@ -13,7 +13,7 @@ func (l *List) Grounds(p Person, version uint64) string {
 	lines := []string{strconv.FormatUint(version, 10)}
 	for _, grant := range l.grants() {
 		if i := slices.IndexFunc(grant.rules, p.matches); i >= 0 && (len(lines) == 1 || grant.role == protocol.Captioner) {
-			lines = append(lines, string(grant.role)+" "+grant.rules[i])
+			lines = append(lines, grant.ground()+" "+grant.rules[i])
 		}
 	}
 	return strings.Join(lines, "\n")
@@ -38,7 +38,7 @@ func (l *List) Judge(holder Person, grounds string, version uint64) (verdict Ver
 	for _, line := range lines[1:] {
 		role, rule, _ := strings.Cut(line, " ")
 		if role != screenGround {
-			verdict = max(verdict, l.judge(protocol.Role(role), holder.matching(rule)))
+			verdict = max(verdict, l.judge(role, holder.matching(rule)))
 		} else if l.screenWith(rule) == "" {
 			return Withdrawn
 		}
@@ -46,12 +46,12 @@ func (l *List) Judge(holder Person, grounds string, version uint64) (verdict Ver
 	return verdict
 }
 
-func (l *List) judge(role protocol.Role, holder Person) Verdict {
+func (l *List) judge(ground string, holder Person) Verdict {
 	verdict := Withdrawn
 	for _, g := range l.grants() {
-		switch asMuch := g.role == role || g.role == protocol.Host || role == protocol.Audience; {
+		switch asMuch := g.ground() == ground || g.role == protocol.Host || ground == string(protocol.Audience); {
 		case !asMuch || !slices.ContainsFunc(g.rules, holder.matches):
-		case g.role == role:
+		case g.ground() == ground:
 			return Upheld
 		default:
 			verdict = Moved

@@ -189,7 +189,8 @@ func (s *Service) finish(ctx context.Context, a attempt) (Reply, error) {
 		return Reply{Token: signed}, err
 	}
 	signed, err := token.Issue(s.Cluster().Key, token.Claims{
-		Meeting: a.meeting, Subject: who.ID, Name: who.Name, Role: role, Captions: a.list.Captions(who), Grounds: a.list.Grounds(who, a.version), Traits: who.Traits(),
+		Meeting: a.meeting, Subject: who.ID, Name: who.Name, Role: role, Language: a.list.LanguageOf(who), Captions: a.list.Captions(who),
+		Grounds: a.list.Grounds(who, a.version), Traits: who.Traits(),
 		Issued: s.Rulings.Date(), Expires: s.Rulings.Date().Add(tokenLife), Generation: s.Rulings.Generation(a.meeting),
 	})
 	return Reply{Token: signed}, err

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/auth/access"
 	"trunkline/internal/auth/signin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
@@ -154,5 +155,39 @@ func TestASessionEndsWithItsPlaceOnTheList(t *testing.T) {
 		w.api("east-1", "DELETE /access", "", http.StatusAccepted)
 		w.awaitEnd(promoted, protocol.BadToken)
 		w.awaitEnd(covered, protocol.BadToken)
+	})
+}
+
+func TestAnInterpreterSignsInAndScreensOutlastANewList(t *testing.T) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) {
+		w, provider := describe(t), mockprovider.Start(t)
+		w.Amend(func(f *config.File) { f.SignIn = provider.SignIn })
+		w.startLed()
+		for _, bad := range []string{"kenji@firm.example", "ja=", "=*", "j_a=*", "ja=kenji"} {
+			w.api("east-1", "PUT /access", `{"interpreters": ["`+bad+`"]}`, http.StatusBadRequest)
+		}
+		screen := func() int {
+			form := url.Values{"meeting": {relaytest.Meeting}, "secret": {"secret"}}
+			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, w.HTTP("west-1")+signin.ScreenPath, strings.NewReader(form.Encode())))
+			request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+			code, _, _ := relaytest.Call(request)
+			return code
+		}
+		w.api("east-1", "PUT /access", `{"screens": {"Oslo": "`+access.ScreenDigest("secret")+`"}}`, http.StatusNoContent)
+		w.api("west-2", "PUT /access", `{"interpreters": ["es=ana@firm.example", "PT-br = kenji@firm.example"], "audience": ["*"]}`, http.StatusNoContent)
+		provider.Next("Kenji")
+		signed := w.signInStep("east-1", signin.FinishPath, w.visitProvider("east-1"), http.StatusOK).Token
+		if got := must(token.Verify(w.Config.Key, signed, time.Now())); got.Role != token.Interpreter || got.Language != "pt-BR" {
+			t.Errorf("the token says %+v", got)
+		}
+		w.api("east-1", "PUT /access", `{"interpreters": ["pt-BR=*@firm.example"]}`, http.StatusNoContent)
+		if got := w.refusalOf("west-2", signed); got != "" || screen() != http.StatusOK {
+			t.Errorf("under a list that still names them, the token gets %q, and the screen %d", got, screen())
+		}
+		w.api("east-1", "PUT /access", `{"interpreters": ["ja=kenji@firm.example"], "screens": {}}`, http.StatusNoContent)
+		if got := w.refusalOf("west-2", signed); got != protocol.BadToken || screen() != http.StatusForbidden {
+			t.Errorf("for another language, the token gets %q, and a revoked screen %d", got, screen())
+		}
 	})
 }
