@@ -18,6 +18,8 @@
 
 The page's first version gave up in one of about ten runs on a busy machine, on a cluster that had just started. We did not catch the error. Each step now tries again for 8 s.
 
+Behind token buckets of 0.2, 1, 3, 5 and 20 Mbps, Chromium measured 0.21, 0.94, 2.8, 4.8 and 19. With a queue of 1 s, 1 Mbps read as 0.55: nothing was delivered in the last second, most likely behind one lost packet. That wait is now left out.
+
 ## `load`
 
 An admin token gets tokens only for meetings whose names begin with `trunkline:load:`, so it still opens no real one.

@@ -6,6 +6,7 @@ import { reasonOf } from "../src/protocol.js";
 import { byId, setText, showScreen } from "./dom.js";
 import { overHTTP } from "./entry.js";
 import { t } from "./language.js";
+import { rateOf } from "./rate.js";
 
 /** @import { Entry } from "./entry.js" */
 /** @typedef {"udp" | "tcp" | "tls" | "https" | "none"} Way */
@@ -131,7 +132,6 @@ function wayOf(stats) {
 }
 
 /**
- * Times the later half of a download, when TCP has sped up.
  * @param {Response} response
  * @returns {Promise<number>} In bits a second.
  */
@@ -139,13 +139,10 @@ async function measure({ body }) {
   const reader = /** @type {ReadableStream<Uint8Array>} */ (body).getReader();
   const began = performance.now();
   const timer = setTimeout(() => reader.cancel(), measureFor);
-  const marks = [{ at: began, bytes: 0 }];
-  let bytes = 0;
-  for (let chunk; !(chunk = await reader.read()).done; ) marks.push({ at: performance.now(), bytes: (bytes += chunk.value.length) });
+  const marks = [];
+  for (let chunk, bytes = 0; !(chunk = await reader.read()).done; ) marks.push({ at: performance.now() - began, bytes: (bytes += chunk.value.length) });
   clearTimeout(timer);
-  const ended = performance.now();
-  const half = marks.findLast((mark) => mark.at <= (began + ended) / 2 && mark.bytes <= bytes / 2) ?? { at: began, bytes: 0 };
-  return Math.round((8000 * (bytes - half.bytes)) / Math.max(1, ended - half.at));
+  return rateOf(marks, performance.now() - began);
 }
 
 /** @param {number} rate */

@@ -23,3 +23,26 @@ export function stageNews(before, now) {
   ];
   return sentences.filter(Boolean).join(" ");
 }
+
+/** In milliseconds. Going live empties the crew's stage for a moment. */
+const settlesIn = 1000;
+
+/**
+ * Gives what takes the seats at each drawing, and says what has changed since it last spoke. An empty stage must first last.
+ * @param {(words: string) => void} say
+ */
+export function stageReporter(say) {
+  /** @type {Seat[]} */
+  let told = [];
+  let timer = 0;
+  const report = (/** @type {Seat[]} */ seats) => {
+    const words = stageNews(told, seats);
+    clearTimeout(timer);
+    [told, timer] = [seats, 0];
+    if (words) say(words);
+  };
+  return (/** @type {Seat[]} */ seats) => {
+    if (seats.some(({ own }) => !own)) report(seats);
+    else timer ||= setTimeout(() => report([]), settlesIn);
+  };
+}

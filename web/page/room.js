@@ -6,7 +6,7 @@ import { addInterpretation } from "./interpretation.js";
 import { Keys, listKeys } from "./keys.js";
 import { t } from "./language.js";
 import { memory, remember } from "./memory.js";
-import { stageNews } from "./news.js";
+import { stageReporter } from "./news.js";
 import { panel } from "./panel.js";
 import { People } from "./people.js";
 import { hasBegun, watchFromTheStart } from "./replay.js";
@@ -41,6 +41,7 @@ export class Room {
   /** What the devices last said. */
   #problem = "";
   #closing = new AbortController();
+  #report = stageReporter((words) => this.#closing.signal.aborted || announce(words));
 
   /**
    * @param {Meeting} meeting
@@ -178,7 +179,6 @@ export class Room {
     const { state, role, relay, count, handRaised, soundBlocked } = this.#meeting;
     const sharing = this.#devices.wanted("screen");
     const { activeElement } = document;
-    const before = this.#gallery.seats;
     const watches = role === "audience";
     byId("room").dataset.state = state;
     setText(byId("count"), peopleWords(count));
@@ -206,7 +206,7 @@ export class Room {
     this.#gallery.draw(this.#show.previews);
     this.#people.draw();
     listKeys();
-    announce(stageNews(before, this.#gallery.seats));
+    this.#report(this.#gallery.seats);
     if (activeElement?.closest("[hidden]") && byId("room").contains(activeElement)) byId("pictures").focus();
   };
 }

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { tokenIn } from "../page/links.js";
-import { stageNews } from "../page/news.js";
+import { stageNews, stageReporter } from "../page/news.js";
+import { rateOf } from "../page/rate.js";
 import { hasTurned } from "../page/rows.js";
 import { pinOf, seatsOf, stageOf } from "../page/seats.js";
 import { faultWords } from "../page/words.js";
@@ -68,4 +69,23 @@ test("devices with one fault are named together, and with two each by itself", (
 test("an offer asks for stereo once", () => {
   const offer = "a=fmtp:111 minptime=10;useinbandfec=1\r\na=fmtp:109 maxplaybackrate=48000;stereo=1;useinbandfec=1\r\n";
   assert.equal(withStereo(offer), offer.replace("fec=1", "fec=1;stereo=1"));
+});
+
+test("a stage that is empty for a moment is no news", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const said = [];
+  const report = stageReporter((words) => said.push(words));
+  const ada = seatsOf([source("Ada", "camera")]);
+  for (const [seats, lasts] of [[ada, 0], [ada, 2000], [[], 400], [ada, 2000], [[], 2000]]) {
+    report(seats);
+    t.mock.timers.tick(lasts);
+  }
+  assert.deepEqual(said, ["Ada is on stage.", "The stage is empty."]);
+});
+
+test("a download that ends in a wait for a lost packet has its line's rate", () => {
+  const marks = [23, 44, 60, 75, 85, 104, 118, 130, 144].map((kB, i) => ({ at: Math.min(250 * (i + 1), 2147), bytes: 1000 * kB })); // behind 500 kbps and a queue of 1 s
+  assert.equal(Math.round(rateOf(marks, 3000) / 1e5), 5);
+  assert.ok(rateOf([{ at: 10, bytes: 50_000 }], 3000) < 300_000, "one that stops at once has not");
+  assert.equal(rateOf([], 3000), 0);
 });
