@@ -128,8 +128,8 @@ func TestUnwatched(t *testing.T) {
 	m := newMeeting(t)
 	speakers := m.cast(0)
 	viewer, _ := m.enter(m.browser())
-	for turn, way := range []string{"takeFloor", "speak", "takeFloor", "speak"} {
-		s := speakers[(turn+1)%2]
+	for turn := range min(*turns, 4) {
+		s, way := speakers[(turn+1)%2], []string{"takeFloor", "speak"}[turn%2]
 		time.Sleep(32 * time.Second)
 		began, before := time.Now(), rig.Eval[float64](s.Tab, "probe.sent('bytesSent')")
 		used := cores(s.Tab, 5*time.Second)
