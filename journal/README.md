@@ -66,6 +66,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Delay only when busy](delay-only-when-busy.md) | A relay pairs frames and pads more by how much its loops are awake, and not by its clients. |
 | [Splitting the edge](splitting-the-edge.md) | Publishing, subscribing, sound and notices are packages of their own, and 419 runs prove that no packet changed. |
 | [Splitting three nodes](splitting-three-nodes.md) | The quorum, the mesh and the cascade are made of parts that name what they use. |
+| [Large keyframes](large-keyframes.md) | They are spaced by their size, and newcomers play the base layer meanwhile. |
 | [Starting a slot](edge-starting-a-slot.md) | Replay from the cache when that beats a new keyframe, and let the base layer stand in. |
 | [Asking the home](asking-the-home.md) | After a client moves, the sender's relay says which sources and packets are new. |
 | [Ranking layers](ranking-layers.md) | Start in the offer's order, and correct it by the sizes of the pictures. |
@@ -120,6 +121,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Leaving a draining relay](leaving-a-draining-relay.md) | The old relay plays each stream up to its next keyframe, and the new one starts there. |
 | [Failover in a browser](failover-in-a-browser.md) | Arriving media counts as a sign of life. **Overturned in part:** there is now a spare connection. |
 | [Back in half a second](back-in-half-a-second.md) | A spare WebSocket, deflated SDP, and one keyframe for all who move. |
+| [What browsers get](what-browsers-get.md) | Sharper slides, quicker joins and switches, a paused high layer, and a starved camera that keeps 640 pixels. |
 | [Pictures on canvases](pictures-on-canvases.md) | A frame is drawn only when its source is certain. |
 | [Are we ready?](are-we-ready.md) | A test joins an empty meeting of its own, and its result is stored like a visit. |
 | [Languages](languages.md) | The token names an interpreter's language. Their entries have a message of their own, so an earlier relay never plays them to everybody. |

@@ -35,5 +35,5 @@ None of these broke a promise. One slow switch sets a p99: a draft had 1,388 ms 
 ## What is left
 
 Clients that move now cause most extra keyframes. A relay takes newcomers up to the very limit beyond which it moves its own clients, so ordinary leavers set off single moves: about half of the keyframes of a real run with no fault.
-HYS
+In one trial a relay began to move clients only 2% and two people beyond that limit. Those keyframes went, and the stage share rose from 0.977 to 0.982, and the asked-layer share from 0.979 to 0.986. Load spread ended at 1.08, against 1.06 at the start of other runs.
 Sending a large frame on before it is whole would save the sender's line, about 40 ms of each gap.
