@@ -27,10 +27,10 @@ var networkCount atomic.Uint32
 const oneThread = "TRUNKLINE_TEST_ON_ONE_THREAD"
 
 // Go's default transport, and its clones, dial through Dial. Its idle connections have no common limit,
-// since one test must not close another's.
+// since one test must not close another's. They end before a relay would close them, which could be at the instant of a request.
 func init() {
 	transport := http.DefaultTransport.(*http.Transport)
-	transport.DialContext, transport.MaxIdleConns = Dial, 0
+	transport.DialContext, transport.MaxIdleConns, transport.IdleConnTimeout = Dial, 0, 9*time.Second
 }
 
 // Virtual runs a test on virtual time and a network in memory, so that the load on the machine changes nothing.
