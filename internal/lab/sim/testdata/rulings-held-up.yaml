@@ -1,6 +1,6 @@
-# Both sides of a cut take rulings, and one that was held up reaches the side that lacks its caller's next.
+# A request that was held up arrives after its caller's next. It is long enough for that on any seed.
 seed: 2
-duration: 30s
+duration: 120s
 regions: {east: 3, west: 3}
 trunks: [{between: [east, west], delay: 30ms}]
 meetings:
