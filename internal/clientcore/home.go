@@ -258,6 +258,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.resume = message.Resume
 		return
 	case protocol.Move:
+		if message.Relay != nil { // a call to the spare, which has crossed the Join
+			return
+		}
 		h.told, h.company = stateAfter(message), message.Company
 		if h.phase == joining {
 			c.settle(h, now)

@@ -104,6 +104,7 @@ export class Home {
     void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
+      if (message.type === "move" && message.relay) return; // a call to the spare, which has crossed the join
       if (message.type === "move" || message.type === "stay") {
         this.#noteStanding(message);
         if (this.stranded) this.#moved.resolve(false);
