@@ -47,7 +47,7 @@ func (l *lag) follow(now mono.Time, gap time.Duration) {
 	late := l.unread > longestQueue
 	stall := l.takeStall(now, gap)
 	l.behind = fallBehind(l.behind, stall, gap)
-	if l.load > fullLoad {
+	if l.load > fullLoad || l.load > tightLoad && l.rationed() { // near its quota even an idle relay can take no work
 		l.until[short] = now.Add(stallSpan)
 	}
 	if stall > 0 && l.behind >= tick || l.load > tightLoad {

@@ -67,6 +67,17 @@ func TestOnlyARelayThatLagsBesideABetterOneIsOut(t *testing.T) {
 	}
 }
 
+func TestARelayThatIsNearItsQuotaIsNoRelief(t *testing.T) {
+	for _, hasQuota := range []bool{false, true} {
+		w := newMachine()
+		w.relays[2].SetStrain((tightLoad+fullLoad)/2, false)
+		w.relays[2].SetHalting(w.now, hasQuota)
+		if w.ration(12*tick, 0, 2); w.relays[0].Stranded(w.now) == hasQuota {
+			t.Errorf("the only relay that keeps up has a quota, and gets the others' clients: %t", hasQuota)
+		}
+	}
+}
+
 func TestARelayThatKeepsUpByStoppingPicturesIsOutAndThenLast(t *testing.T) {
 	w := newMachine()
 	m := w.relays[0]
