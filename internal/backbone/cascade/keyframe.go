@@ -33,6 +33,9 @@ type need struct {
 	rest          position
 	bridged       bool // as in mark
 	opening       bool // of a voice, for a recorder
+	// scene is the newest version of the meeting's pin that a relay behind it has asked under, since sceneAt.
+	scene   uint64
+	sceneAt mono.Time
 }
 
 // mark is where a branch stands in one stream.
@@ -107,7 +110,7 @@ func (s *source) lacksStandIn() bool {
 	return false
 }
 
-func (fw *forwarder) receiveNeed(from *neighbour, f *tagged.Fields) {
+func (fw *forwarder) receiveNeed(now mono.Time, from *neighbour, f *tagged.Fields) {
 	s := fw.sources.Get(readKey(f))
 	incarnation, layer, rest, after := uint32(f.Uint(needIncarnation)), protocol.Layer(f.Uint(needLayer)), f.Bool(needRest), readSeq(f, needAfter)
 	had := position{after, f.Uint(needMissing)}
@@ -125,6 +128,9 @@ func (fw *forwarder) receiveNeed(from *neighbour, f *tagged.Fields) {
 		m.needsRest, m.had, m.bridged, m.opening = true, had, f.Bool(needBridged), f.Bool(needOpening)
 	} else {
 		m.askKeyframe(after, f.Bool(needBridged))
+		if need := &s.streams[layer].need; f.Uint(needScene) > need.scene {
+			need.scene, need.sceneAt = f.Uint(needScene), now
+		}
 	}
 	fw.touch(s)
 }
@@ -247,7 +253,7 @@ func (fw *forwarder) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if st.keyframe > need.keyframeAfter {
 		need.keyframe = false
 	}
-	if !home && s.parent == nil {
+	if !home && s.parent == nil || home && fw.awaitsScene(now, s, need) {
 		return
 	}
 	ask := func(to *neighbour, rest bool, had position) {
@@ -255,6 +261,9 @@ func (fw *forwarder) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged || to == s.former)
 		if need.opening {
 			w = w.Bool(needOpening, true)
+		}
+		if scene := max(need.scene, fw.sceneOf(s)); scene != 0 && !rest {
+			w = w.Uint(needScene, scene)
 		}
 		to.Link.SendMessage(w, link.Urgent)
 	}

@@ -127,6 +127,7 @@ const (
 	needMissing
 	needBridged
 	needOpening
+	needScene
 )
 
 const (

@@ -284,7 +284,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 	case kindWithheld:
 		n.receiveWithheld(from, &f)
 	case kindNeed:
-		n.receiveNeed(from, &f)
+		n.receiveNeed(now, from, &f)
 	case kindTransfer:
 		n.receiveTransfer(now, from, &f)
 	case kindBreak:

@@ -18,6 +18,20 @@ func (t *tables) sceneEvent(m *meeting) feed.SceneChanged {
 	return feed.SceneChanged{Meeting: m.name, Pin: t.pins[m.name].Pin, Version: t.pins[m.name].version}
 }
 
+// sceneOf is the version of the pin that this relay has for a source's meeting, or zero.
+func (t *tables) sceneOf(s *source) uint64 {
+	if s.entry == nil {
+		return 0
+	}
+	return t.pins[s.entry.meeting.name].version
+}
+
+// awaitsScene reports whether a home had better not ask for a keyframe yet. Whoever needs it knows of a later scene,
+// which may put the source on air. A keyframe from before that would be of no use to the audience, and have shut the gate.
+func (t *tables) awaitsScene(now mono.Time, s *source, n *need) bool {
+	return n.scene > t.sceneOf(s) && now.Sub(n.sceneAt) < feed.KeyframeInterval && t.offAir(s.entry)
+}
+
 // changeScene has the pictures that come on air at this home make keyframes, which are then here before anybody has asked.
 func (n *Node) changeScene(m *meeting) {
 	n.tell(m, n.sceneEvent(m))
