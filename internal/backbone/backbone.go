@@ -71,7 +71,9 @@ type Config struct {
 	OnStranded func(bool)
 	// OnSick, unless nil, names a neighbour whose clients should be called here.
 	OnSick func(relay string)
-	Log    *slog.Logger
+	// OnDeath, unless nil, names another relay's Process that has died.
+	OnDeath func(process uint64)
+	Log     *slog.Logger
 }
 
 // Backbone is a running cascade. Its methods may be called from any goroutine.
@@ -353,11 +355,19 @@ func (b *Backbone) report(now mono.Time) {
 			b.config.OnSick(sick.Name)
 		}
 	}
+	for _, process := range b.node.Mesh.TakeDeaths() {
+		if b.config.OnDeath != nil {
+			b.config.OnDeath(process)
+		}
+	}
 	b.recovering.Store(b.node.Mesh.Recovering(now))
 	b.apart.Store(b.node.Mesh.Apart())
 	closeIf(b.ready, b.node.Mesh.Joined(now))
 	closeIf(b.drained, b.draining && b.node.Mesh.Drained())
 }
+
+// Process is the mesh's number for this one, which never changes.
+func (b *Backbone) Process() uint64 { return b.node.Mesh.Process() }
 
 func closeIf(signal chan struct{}, condition bool) {
 	if !condition {

@@ -210,7 +210,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 		Loop:   r.loop,
 		Layout: linked.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, OnSick: r.callClientsOf, Log: r.log,
-		OnSender: r.visits.NoteSender,
+		OnSender: r.visits.NoteSender, OnDeath: r.noteDeath,
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)
@@ -249,7 +249,7 @@ func (r *Relay) assemble(host schedule.Host, c, linked *config.Cluster, self con
 	r.offices = driver.NewHub(driver.HubConfig{Name: r.name, Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Lines: r.lines, Use: r.moderation.Feed, Log: r.log})
 	started, err := server.Start(signalling.Config{
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
-		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
+		Cluster: r.cluster.Load, Name: self.Name, Process: b.Process(), Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Activity: signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation}, Offices: r.offices.Logic,
 		GrantTURN: r.turn.Grant, Refresh: r.moderation.Refresh,
 		Answerer: func() rtc.Answerer { return r.whereabouts.Load().answerer },
@@ -286,6 +286,14 @@ func (r *Relay) setStranded(stranded bool) {
 	r.stranded = stranded
 	r.mu.Unlock()
 	r.tellStranded()
+}
+
+func (r *Relay) noteDeath(process uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.signalling != nil {
+		r.signalling.NoteDeath(process)
+	}
 }
 
 func (r *Relay) callClientsOf(relay string) {

@@ -92,6 +92,7 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 		return
 	}
 	relay.buried = [...]uint64{process, relay.buried[0]}
+	m.deaths = append(m.deaths, process)
 	for _, t := range m.trunks {
 		if relay == t.lastEnd || relay == t.farGateway {
 			t.goneAt = now
@@ -110,6 +111,15 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 			peer.Link.SendMessage(notice, link.Urgent)
 		}
 	}
+}
+
+// Process is the number by which a notice would name this one.
+func (m *Mesh) Process() uint64 { return m.process }
+
+// TakeDeaths returns the processes whose deaths have become known since the last call.
+func (m *Mesh) TakeDeaths() (processes []uint64) {
+	processes, m.deaths = m.deaths, nil
+	return processes
 }
 
 // returnTickets gives back those of the packets that an ended link's peer cannot have had.

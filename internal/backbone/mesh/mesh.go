@@ -82,6 +82,7 @@ type Mesh struct {
 	*gateways
 
 	process    uint64   // see bury
+	deaths     []uint64 // see TakeDeaths
 	notices    [][]byte // of deaths, in the packet that is being received
 	scratch    link.Scratch
 	unread     time.Duration // how long the packet that is being received lay in the socket

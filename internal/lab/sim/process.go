@@ -346,6 +346,9 @@ func (p *process) tellStanding(now mono.Time) {
 	for _, sick := range p.cascade.Mesh.TakeCalls() {
 		p.signalling.CallClientsOf(now, sick.Name)
 	}
+	for _, process := range p.cascade.Mesh.TakeDeaths() {
+		p.signalling.NoteDeath(process, p.now())
+	}
 }
 
 func (p *process) drain(now mono.Time) {

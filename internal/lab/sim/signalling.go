@@ -32,7 +32,7 @@ var (
 func (p *process) startSignalling(random *rand.Rand) {
 	h := p.host
 	p.signalling = signalling.New(signalling.Config{
-		Cluster: func() *config.Cluster { return p.cluster }, Name: h.Name,
+		Cluster: func() *config.Cluster { return p.cluster }, Name: h.Name, Process: p.cascade.Mesh.Process(),
 		Answerer: func() rtc.Answerer { return rtc.Answerer{Identity: must(identity()), UDP: candidates} },
 		Reach: func() signalling.Reach {
 			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company(), Recovering: p.cascade.Mesh.Recovering(p.now())}

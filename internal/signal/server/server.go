@@ -109,6 +109,12 @@ func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
 	s.post(func(now mono.Time) { s.node.ReceivePlacement(now, from, payload) })
 }
 
+// NoteDeath is the Node's. It does not block.
+func (s *Server) NoteDeath(process uint64) {
+	by := mono.Now() // a turn's own time may be from before the news
+	s.post(func(mono.Time) { s.node.NoteDeath(process, by) })
+}
+
 // CallClientsOf is the Node's. It does not block.
 func (s *Server) CallClientsOf(relay string) {
 	s.post(func(now mono.Time) { s.node.CallClientsOf(now, relay) })

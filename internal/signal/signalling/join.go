@@ -76,13 +76,14 @@ func (c *Conn) join(r request) *refusal {
 	s.setEntitled(shown.entitled)
 	s.beginHand(s.statesHand(m))
 	s.bind()
+	quietMs := max(m.QuietMs, n.deadForMs(s.record.ServedBy(s.soleSender()), r.readAt))
 
 	// The shard must know the session before the client's first check arrives.
 	s.media = c.attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, FullName: n.fullNameToList(claims), Name: claims.Name, Phase: s.standing.Phase(),
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
 		SequenceMessages: m.SequenceMessages, ConfirmsLive: m.ConfirmsLive, Studio: m.Studio, Backup: m.Backup, Program: s.isProgram(),
-		GoneIn: m.GoneIn, StoodMs: m.StoodMs, QuietMs: m.QuietMs, Waited: n.now.Sub(r.readAt),
+		GoneIn: m.GoneIn, StoodMs: m.StoodMs, QuietMs: quietMs, Waited: n.now.Sub(r.readAt),
 		Notify:    c.socket.Notify,
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },

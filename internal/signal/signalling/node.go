@@ -53,6 +53,7 @@ type Node struct {
 
 	confirmations confirmations
 	evacuation    evacuation
+	deaths        []death // oldest first
 	steeredAt     mono.Time
 	halting       bool // it was short of CPU then
 

@@ -28,6 +28,7 @@ type Config struct {
 	// Cluster gives the present cluster file. Call Reload after it changes.
 	Cluster func() *config.Cluster
 	Name    string // of this relay
+	Process uint64 // by which other relays tell of its death
 	// Answerer has the shards' certificate, and the addresses at which clients reach them now.
 	Answerer func() rtc.Answerer
 	// GrantTURN gives credentials for the relay's own TURN server, at that URL.
@@ -111,6 +112,7 @@ type Session interface {
 	Rebegin(time.Time)
 	Alive(time.Time)
 	Reached(version uint64)
+	ServedBy(process uint64) (previous uint64)
 	Carry(session.Hand) (previous session.Hand)
 	Bind(session.Terms) (changed bool)
 	Write(state session.State, done func(error))

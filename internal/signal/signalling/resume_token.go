@@ -105,6 +105,7 @@ func (s *clientSession) restate() mono.Time {
 		s.setEntitled(s.node.date())
 		s.record.Alive(s.entitled)
 		s.record.Reached(s.savedVersion)
+		s.record.ServedBy(s.soleSender())
 		s.sendResumeToken()
 	}
 	return s.restateAt

@@ -37,6 +37,7 @@ func must[T any](value T, err error) T {
 
 // world is one Node on virtual time. It is also the Node's stores and shards, as far as the tests use them.
 type world struct {
+	servedBy         uint64
 	attachment       shard.Attachment // the last
 	reached          uint64
 	confirmed        []mono.Time

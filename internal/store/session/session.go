@@ -186,6 +186,14 @@ func (s *Session) Reached(version uint64) {
 	s.claims.saved = max(s.claims.saved, version)
 }
 
+// ServedBy has the session's tokens name the process that sends all its media, or none. It returns the one that they named before.
+func (s *Session) ServedBy(process uint64) (previous uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	previous, s.claims.process = s.claims.process, process
+	return previous
+}
+
 // Carry has the session's tokens state a hand, which so keeps its place where it cannot be saved. It returns the one that they stated before.
 func (s *Session) Carry(hand Hand) (previous Hand) {
 	s.mu.Lock()

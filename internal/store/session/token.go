@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms | [draw | [0 | saved]]]]]]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | 0 | [terms | [draw | [0 | saved | [process]]]]]]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved; a token that names none means its id
@@ -39,6 +39,8 @@ type claims struct {
 	terms Terms
 	draw  byte   // see Redraw
 	saved uint64 // see Reached
+	// process is the one that sends the client all its media, or zero. See ServedBy.
+	process uint64
 }
 
 // Terms are those on which a session is held. A relay must know them before it answers a resume, even beyond a cut.
@@ -85,7 +87,8 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	drawn := c.draw != 0 || c.saved != 0
+	reached := c.saved != 0 || c.process != 0
+	drawn := c.draw != 0 || reached
 	bound := c.terms != Terms{} || drawn
 	dated := c.alive != 0 || bound
 	held := c.holder != holderHash{} || c.hand != Hand{} || dated
@@ -110,8 +113,11 @@ func (keys tokenKeys) sign(c *claims) string {
 	if drawn {
 		body = body.Byte(c.draw)
 	}
-	if c.saved != 0 {
+	if reached {
 		body = body.Uint(0).Uint(c.saved)
+	}
+	if c.process != 0 {
+		body = body.Uint64(c.process)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -157,6 +163,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	}
 	if r.More() {
 		_, c.saved = r.Uint(), r.Uint()
+	}
+	if r.More() {
+		c.process = r.Uint64()
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

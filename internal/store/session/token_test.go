@@ -88,3 +88,13 @@ func TestATokenSaysWhenItsClientWasAlive(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenNamesTheProcessThatServesItsClient(t *testing.T) {
+	keys, c := deriveTokenKeys([]cluster.Key{{1}}), someClaims(t)
+	c.process = 1<<63 | 1
+	for _, c.saved = range []uint64{0, 4} {
+		if got, err := keys.verify(keys.sign(&c)); err != nil || got != c {
+			t.Errorf("%+v comes back as %+v, %v", c, got, err)
+		}
+	}
+}
