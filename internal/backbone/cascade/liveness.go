@@ -52,7 +52,7 @@ type vouching struct {
 
 type question struct {
 	since    mono.Time
-	answered bool // it is kept only to space the next
+	answered bool // it is kept to space the next, and for a better answer
 	tries    []mono.Time
 	// As of the last try.
 	via         *neighbour
@@ -109,8 +109,8 @@ func (in *inquirer) advanceVouching(now mono.Time) mono.Time {
 		switch s := in.sources.Get(key); {
 		case s == nil || s.entry == nil || s.entry.state == ended || len(s.entry.meeting.watches) == 0:
 			v.open.Delete(key)
-		case q.answered:
-			if len(q.tries) == 0 || now.Sub(q.tries[len(q.tries)-1]) >= s.questionGap() {
+		case q.answered: // if that was of a try which was held up, the last one's answer will date a keyframe later
+			if len(q.tries) == 0 || now.Sub(q.tries[len(q.tries)-1]) >= max(s.questionGap(), 2*in.Mesh.Delay(s.entry.home)+questionRetry) {
 				v.open.Delete(key)
 			}
 		case s.entry.state == lost || now < q.since:

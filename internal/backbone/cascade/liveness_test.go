@@ -121,3 +121,19 @@ func TestAHomeDoesNotVouchForASenderThatItNoLongerHears(t *testing.T) {
 		t.Error("it was not vouched for when it was heard again")
 	}
 }
+
+func TestATryThatWasHeldUpDoesNotHaveTheLastWord(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	home, far := w.relays["a0"], w.relays["b0"]
+	home.publish(1, 1)
+	far.watch(protocol.Low)
+	w.run(time.Second)
+	first := w.now
+	w.longer = map[[2]string]time.Duration{{"a0", "b0"}: 260 * time.Millisecond}
+	far.askHome()
+	w.run(100 * time.Millisecond)
+	w.longer[[2]string{"a0", "b0"}] = 170 * time.Millisecond
+	if w.run(2 * time.Second); len(far.vouched) < 2 || far.vouched[len(far.vouched)-1].Asked <= first.Add(200*time.Millisecond) {
+		t.Errorf("it asked at %d and again later, and the answers are %v", first, far.vouched)
+	}
+}
