@@ -15,4 +15,5 @@ type Shares map[string]int
 const AllShares = 100
 
 // Reserve has a Token, and maybe Resume. It asks a relay to keep a connection open with no Join, for a client to use when its own relay fails.
+// With Relay it is a second spare, which is only for the loss of that Relay's region.
 const Reserve Type = "reserve"

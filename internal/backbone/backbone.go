@@ -69,8 +69,8 @@ type Config struct {
 	OnSender func(meeting, participant string, connected bool)
 	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
 	OnStranded func(bool)
-	// OnSick, unless nil, names a neighbour whose clients should be called here.
-	OnSick func(relay string)
+	// OnSick, unless nil, names a neighbour, or only a region, whose clients should be called here.
+	OnSick func(relay, region string)
 	// OnDeath, unless nil, names another relay's Process that has died.
 	OnDeath func(process uint64)
 	Log     *slog.Logger
@@ -352,7 +352,7 @@ func (b *Backbone) report(now mono.Time) {
 	}
 	for _, sick := range b.node.Mesh.TakeCalls() {
 		if b.config.OnSick != nil {
-			b.config.OnSick(sick.Name)
+			b.config.OnSick(sick.Name, sick.Region)
 		}
 	}
 	for _, process := range b.node.Mesh.TakeDeaths() {

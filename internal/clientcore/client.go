@@ -36,6 +36,7 @@ type Client struct {
 	relays      relayList
 	search      search
 	spare       spare
+	abroad      spare     // see spares
 	homingAt    mono.Time // when to try its own region; zero unless it is abroad
 	backoff     backoff
 	lastConn    ConnID
@@ -136,7 +137,8 @@ func (c *Client) Advance(now mono.Time) {
 	c.sender.Advance(now)
 	c.advanceDesiredState(now)
 	c.advanceSearch(now)
-	c.advanceSpare(now)
+	c.advanceSpare(&c.spare, now)
+	c.advanceSpare(&c.abroad, now)
 	c.advanceHoming(now)
 	c.advanceStalls(now)
 	c.schedule()
@@ -146,7 +148,7 @@ func (c *Client) schedule() {
 	if c.ended {
 		return
 	}
-	c.due = min(c.sender.Deadline(), c.desiredState.deadline(), c.search.deadline(), c.spareDeadline(), cmp.Or(c.homingAt, mono.Never))
+	c.due = min(c.sender.Deadline(), c.desiredState.deadline(), c.search.deadline(), c.spareDeadline(&c.spare), c.spareDeadline(&c.abroad), cmp.Or(c.homingAt, mono.Never))
 	if c.home != nil {
 		c.due = min(c.due, c.home.deadline(), c.pathsDeadline(c.home))
 	}
@@ -172,8 +174,8 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, message, now)
 		return
-	} else if c.spare.id == conn {
-		c.handleSpareMessage(message, now)
+	} else if s := c.spareOn(conn); s != nil {
+		c.handleSpareMessage(s, message, now)
 		return
 	} else if !c.handleGreeting(conn, message, now) {
 		return
@@ -189,8 +191,8 @@ func (c *Client) HandleClosed(conn ConnID, why error, now mono.Time) {
 		c.loseHome(fmt.Errorf("the connection closed: %w", why), now)
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, &protocol.Message{Type: protocol.Closed}, now)
-	} else if c.spare.id == conn {
-		c.failSpare(why)
+	} else if s := c.spareOn(conn); s != nil {
+		c.failSpare(s, why)
 		c.schedule()
 	} else {
 		c.failAttempt(conn, why, now)
@@ -217,7 +219,7 @@ func (c *Client) end(err error) {
 	}
 	c.playout.Mute()
 	c.stopSearch(why)
-	c.dropSpare(why)
+	c.dropSpares(why)
 	c.hangUpFormer(why)
 	c.hangUpHome(why)
 	ended := c.config.Hooks.Ended

@@ -22,7 +22,8 @@ type failoverTranscript struct {
 type failoverStep struct {
 	Set          map[string]condition
 	Tell, Call   *protocol.Message
-	AfterMs      int `json:"after_ms"`
+	CallAbroad   *protocol.Message `json:"call_abroad"`
+	AfterMs      int               `json:"after_ms"`
 	State        state
 	Home, Spare  string
 	Ended        protocol.Reason
@@ -99,6 +100,9 @@ func (step *failoverStep) play(w *world) {
 	}
 	if step.Call != nil {
 		w.tell(w.client.spare.id, *step.Call)
+	}
+	if step.CallAbroad != nil {
+		w.tell(w.client.abroad.id, *step.CallAbroad)
 	}
 	if within := time.Duration(step.AfterMs) * time.Millisecond; step.Ended != "" {
 		w.wantRefused(within, step.Ended)

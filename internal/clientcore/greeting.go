@@ -50,6 +50,10 @@ func (c *Client) isOnlyChoice(conn ConnID) bool {
 func (c *Client) weighLastResort(from attempt) bool {
 	s, near := &c.search, c.relays.isNear(from.relay)
 	s.metStrandedNear = s.metStrandedNear || near
+	if from.leftOver && !near {
+		s.allowAgain(from.relay.URL)
+		return false
+	}
 	if s.lastResort || c.served() || !c.established || !c.isOnlyChoice(from.id) {
 		return true
 	}

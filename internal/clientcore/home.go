@@ -116,7 +116,8 @@ func (c *Client) join(a attempt, hello *protocol.Message, advised bool, now mono
 	}
 	h.hear(now)
 	h.paths.suspect = c.relays.suspects(relay, now)
-	c.dropSpare(errNotSpare)
+	c.dropSpares(errNotSpare)
+	c.relays.demote(c.search.left) // which is no place for the next spare
 	c.relays.lot = c.random.IntN(protocol.AllShares)
 	c.relays.drawFallback(hello.Shares, relay)
 	c.home = h

@@ -30,7 +30,7 @@ func (c *Client) leaveOffice(h *home, now mono.Time) {
 func (c *Client) loseOffice(h *home, why error, now mono.Time) {
 	c.search.allowAgain(h.relay.URL)
 	if !c.spare.reserved || c.spare.relay.Region != h.relay.Region {
-		c.dropSpare(errNotSpare)
+		c.dropSpare(&c.spare, errNotSpare)
 		c.relays.fallback, h.phase = h.relay, joining
 	}
 	c.loseHome(why, now)

@@ -58,8 +58,9 @@ func (l *relayList) lastShunnedURL() string {
 }
 
 // demote puts a relay behind its neighbours.
-func (l *relayList) demote(relay protocol.Relay) {
-	for i := l.index(relay); i >= 0 && i+1 < len(l.order) && l.order[i+1].Value().Region == relay.Region; i++ {
+func (l *relayList) demote(url string) {
+	first := slices.IndexFunc(l.order, func(h unique.Handle[protocol.Relay]) bool { return h.Value().URL == url })
+	for i := first; i >= 0 && i+1 < len(l.order) && l.order[i+1].Value().Region == l.order[i].Value().Region; i++ {
 		l.order[i], l.order[i+1] = l.order[i+1], l.order[i]
 	}
 }

@@ -103,6 +103,8 @@ type attempt struct {
 	relay   protocol.Relay
 	purpose purpose
 	dialed  mono.Time
+	// leftOver marks one from before a last resort's round, in which a stranded relay of the nearest region will come first.
+	leftOver bool
 	// A spare has said Hello already, which took so long.
 	hello *protocol.Message
 	took  time.Duration
@@ -124,9 +126,13 @@ func (s *search) deadline() mono.Time {
 
 // startSearch looks for another relay than the home, which may still be serving.
 func (c *Client) startSearch(from protocol.Relay, now mono.Time) {
+	c.beginRounds(from, now)
+	c.useSpare(now)
+}
+
+func (c *Client) beginRounds(from protocol.Relay, now mono.Time) {
 	c.search = search{mode: inRounds, round: round{left: from.URL}, nextDial: now, choosyUntil: now.Add(choosySpan), attempts: c.search.attempts}
 	c.markBusyRelays()
-	c.useSpare(now)
 }
 
 // markBusyRelays keeps a round from dialling the relays that the client is connected to already.
@@ -300,6 +306,9 @@ func (c *Client) endRound(now mono.Time) {
 	if s.metOverloaded && !lastResort { // each dial adds to the load
 		c.backoff.strike(now)
 		pause += c.backoff.extra(now)
+	}
+	for i := range s.attempts {
+		s.attempts[i].leftOver = lastResort && s.metStrandedNear
 	}
 	s.round, s.nextDial = round{retrying: true, lastResort: lastResort}, now
 	if !lastResort {

@@ -20,7 +20,7 @@ func withSpare(t *testing.T, test func(w *world)) {
 
 func (w *world) wantSpare(name string) {
 	w.t.Helper()
-	if s := w.client.spare; !s.reserved || s.relay.Name != name || len(w.conns) != 2 {
+	if s := w.client.spare; !s.reserved || s.relay.Name != name || len(w.conns) != 3 || w.client.abroad.relay.Region != "west" {
 		w.t.Fatalf("the spare is %+v, want one to %s; dialled %v", s, name, w.dials)
 	}
 }
@@ -31,7 +31,7 @@ func TestASpareSavesTheDial(t *testing.T) {
 		w.crash("east-1")
 		w.wantHome(oneWay+3*2*oneWay+2*oneWay, "east-3") // the reset, a join, two trips of DTLS, and the world's ticks
 		w.wantHome(2*sparePause+soon, "east-3")
-		w.wantSpare(w.dials[2])
+		w.wantSpare("east-2")
 	})
 }
 
@@ -40,7 +40,7 @@ func TestASilentHomeIsLeftOnlyForASpareThatAnswers(t *testing.T) {
 		withSpare(t, func(w *world) {
 			w.relay("east-1").paused, w.relay("east-3").paused = true, paused
 			w.wantHome(time.Second, want)
-			if joins := w.take(protocol.Join); len(joins) != 2 || paused != (len(w.dials) > 2) {
+			if joins := w.take(protocol.Join); len(joins) != 2 || paused != (len(w.dials) > 3) {
 				t.Errorf("%d joins, and dialled %v", len(joins), w.dials)
 			}
 		})

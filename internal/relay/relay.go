@@ -296,11 +296,11 @@ func (r *Relay) noteDeath(process uint64) {
 	}
 }
 
-func (r *Relay) callClientsOf(relay string) {
+func (r *Relay) callClientsOf(relay, region string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.signalling != nil {
-		r.signalling.CallClientsOf(relay)
+		r.signalling.CallClientsOf(relay, region)
 	}
 }
 

@@ -42,7 +42,7 @@ export class Home {
   thin = false;
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
-  /** A neighbour has called the client away, and its ping has had no answer in time. */
+  /** Another relay has called the client away, and its ping has had no answer in time. */
   called = false;
   /** Its WebSocket works, and its media does not get through. */
   blocked = false;
@@ -209,15 +209,22 @@ export class Home {
     this.#hurriedFor = wanted ? 0 : undefined;
   }
 
-  /** Takes a neighbour's word that this relay is sick. That cannot tell a partition from sickness, so a prompt pong outweighs it. */
-  async weighCall() {
+  /**
+   * Takes another relay's word that this one is sick. That cannot tell a partition from sickness, so a prompt pong outweighs it.
+   * @param {import("./protocol.js").Relay} sick With no name, its whole region.
+   */
+  async weighCall({ name }) {
     const { line } = this.door;
+    if (!name) return this.connected && !this.cause && this.#liveness.quiet && !line.parting ? this.#followCall() : undefined;
     if (this.#weighsCall || this.state !== "settled" || line.parting) return;
     this.#weighsCall = true;
     const patience = callPatience + this.#liveness.extra + (Number.isFinite(line.roundTrip) ? line.roundTrip : 0);
     const late = await Promise.race([line.ping(), sleep(patience).then(() => true)]);
     this.#weighsCall = false;
-    if (!late || this.state !== "settled" || line.parting) return;
+    if (late && this.state === "settled" && !line.parting) this.#followCall();
+  }
+
+  #followCall() {
     this.called = true;
     this.#noteStanding({ type: "move", reason: "stranded", company: { relays: 0, regions: 1 } });
     this.#onchange();

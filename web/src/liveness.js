@@ -6,6 +6,8 @@ const overloadedPingAfter = 1000;
 const pongPatience = 250;
 /** It counts as lost after this much more, which covers a queue that has grown since the round trip was measured. */
 const lostAfter = 1500;
+/** A call from abroad comes with every cut of a trunk, so it is followed only once a ping has had this long and a round trip. */
+const regionPatience = 100;
 const longestRoundTrip = 1000;
 const mostExtra = 3200;
 
@@ -27,6 +29,8 @@ export class Liveness {
   #pingedAt;
   /** How far beyond its patience the ping was at the last check. */
   #overdue = -Infinity;
+  /** By the last check, a ping has had `regionPatience`. */
+  quiet = false;
 
   /**
    * @param {number} [silences] How many relays in a row have gone silent. After a few, the cause is
@@ -47,9 +51,10 @@ export class Liveness {
       // Only the second late check counts: if the page itself stood still, the answer is next in its queue.
       const overdue = this.#overdue;
       this.#overdue = now - this.#pingedAt - (pongPatience + this.extra + 2 * Math.min(roundTrip, longestRoundTrip));
+      this.quiet = this.#overdue >= regionPatience - pongPatience - Math.min(roundTrip, longestRoundTrip);
       return overdue >= lostAfter ? "lost" : overdue >= 0 ? "silent" : "waiting";
     }
-    this.#overdue = -Infinity;
+    [this.#overdue, this.quiet] = [-Infinity, false];
     this.#pingedAt = now - heardAt >= (this.overloaded ? overloadedPingAfter : pingAfter) ? now : undefined;
     return this.#pingedAt === undefined ? "alive" : "ping";
   }

@@ -138,6 +138,12 @@ export class Relays {
     return order.find((url) => url !== line.url && url !== relay.url);
   }
 
+  /** The URL to try if a home's whole region fails, unless `after` leads out of it already. @param {Door} home */
+  abroad({ relay }) {
+    if (relay.region !== this.region || this.urlsIn(this.region).length < 2) return undefined;
+    return this.known.find(({ region, url }) => region !== this.region && url !== this.fallback?.url)?.url;
+  }
+
   /** Whether a client is on another region's relay, and not because no media got through from its own. @param {Door} home */
   longsForHome({ relay }) {
     return relay.region !== this.region && !this.urlsIn(this.region).some((url) => this.blocks(url));

@@ -101,11 +101,10 @@ export class Search {
 
   /**
    * The same for a spare, which may be overloaded: it answers a ping only once it has room again.
-   * @param {Door} home
+   * @param {string | undefined} url
    * @param {AbortSignal} signal
    */
-  async spareFor(home, signal) {
-    const url = this.#relays.after(home);
+  async spareAt(url, signal) {
     const door = await this.#dialOne(url, signal, admitSpare);
     if (!door && !signal.aborted) this.#relays.demote(url);
     return door;

@@ -112,7 +112,7 @@ export class Session {
     this.#fallback = new Fallback(owner.transport, owner.receives);
     relays.needsHTTPS = () => this.#fallback.tunnels(owner.tracks.size > 0);
     this.#search = new Search(relays);
-    this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }), () => void this.home?.weighCall());
+    this.#spare = new Spare(relays, this.#search, () => ({ token: tokens.current, resume: this.#resume }), (sick) => void this.home?.weighCall(sick));
     this.#tokens = tokens;
     this.#owner = owner;
     this.#orders.onholdended = (ended) => owner.onmessage(ended);
@@ -162,7 +162,7 @@ export class Session {
     this.joined.reject(cause);
     this.#orders.end(cause);
     this.#round.abort();
-    this.#spare.take()?.line.close();
+    this.#spare.close();
     this.#homing.stop();
     this.#fallback.stop();
     this.#tokens.stop();
@@ -246,7 +246,7 @@ export class Session {
     } else if (this.home?.blocked) {
       this.#relays.block(this.home.door);
     }
-    const spare = this.#spare.take();
+    const spare = this.#spare.take(this.home?.called);
     if (spare && (this.home?.cause || this.home?.called)) return this.#join(spare, mayRetry);
     if (!this.home?.silent && !this.home?.sick) spare?.line.close();
     if (this.home?.successor) return this.#join(this.home.successor, mayRetry);
@@ -262,7 +262,7 @@ export class Session {
   }
 
   #keepSpare() {
-    if (this.home && this.state === "settled") void this.#spare.keep(this.home.door);
+    if (this.home && this.state === "settled") this.#spare.keep(this.home.door);
   }
 
   /** Moves as the home advises. A client on a thin line stays, since it could not move without a gap. @param {Message} advice */
@@ -329,6 +329,7 @@ export class Session {
       if (this.#cause) return door.line.close();
     }
     this.#orders.turnTo(undefined);
+    this.#spare.close();
     const placeHolder = door.hello.reason === "full" ? this.home : undefined; // closed before the join, its place could go to a newcomer
     const handover = this.#stepAside(placeHolder);
     this.#relays.drawFallback(door.hello, door.relay);
@@ -440,7 +441,7 @@ export class Session {
   }
 
   #noteChange() {
-    if (this.state === "settled" || (this.state === "homeless" && this.#search.metOverloaded)) this.#round.abort();
+    if (this.state === "settled" || this.home?.called || (this.state === "homeless" && this.#search.metOverloaded)) this.#round.abort();
     this.#changed.resolve();
     this.#changed = new Deferred();
     this.#owner.onchange();

@@ -1,5 +1,6 @@
 import { sleep } from "./async.js";
 
+/** @import { Relay } from "./protocol.js" */
 /** @import { Door, Relays } from "./relays.js" */
 /** @import { Search } from "./search.js" */
 
@@ -9,23 +10,28 @@ const mostDoublings = 4;
 /** A ping has this long and a round trip before other relays are dialled. All times are in milliseconds. */
 const pingPatience = 100;
 
-/** Keeps a WebSocket open to the relay that the client would dial first if its home failed. It saves that dial's round trips. */
+/**
+ * Keeps a WebSocket open to the relay that the client would dial first if its home failed, which saves that dial's round trips.
+ * A second one leads abroad, and over that the client is called if its whole region falls silent.
+ */
 export class Spare {
   #relays;
   #search;
   #credentials;
   #oncall;
-  /** @type {Door | undefined} */
-  #door;
-  /** The home for which one is being kept. @type {Door | undefined} */
+  /** @type {{first?: Door, abroad?: Door}} */
+  #doors = {};
+  /** The one that has brought the last call. @type {Door | undefined} */
+  #caller;
+  /** The home for which they are being kept. @type {Door | undefined} */
   #home;
-  #keeping = new AbortController();
+  #dialling = new AbortController();
 
   /**
    * @param {Relays} relays
    * @param {Search} search
    * @param {() => {token: string, resume: string}} credentials
-   * @param {() => void} oncall Called when the spare's relay says that the home is silent or lags.
+   * @param {(sick: Relay) => void} oncall Called when a spare's relay says that a relay or a region is silent or lags.
    */
   constructor(relays, search, credentials, oncall) {
     this.#oncall = oncall;
@@ -34,35 +40,55 @@ export class Spare {
     this.#credentials = credentials;
   }
 
-  /** Keeps one from now on. One that still leads to the right relay stays. @param {Door} home */
-  async keep(home) {
-    if (this.#home === home && (!this.#door || this.#door.line.url === this.#relays.after(home))) return;
+  /** Keeps them from now on. One that still leads to the right relay stays. @param {Door} home */
+  keep(home) {
+    if (this.#home === home && (!this.#doors.first || this.#doors.first.line.url === this.#relays.after(home))) return;
     this.take()?.line.close();
     this.#home = home;
-    const { signal } = this.#keeping;
-    for (let failures = 0; ; failures++) {
-      await sleep(pause * 2 ** Math.min(failures, mostDoublings) * (1 + Math.random()));
-      const door = await this.#search.spareFor(home, signal);
-      const reserved = await door?.line.request({ type: "reserve", ...this.#credentials() }).catch(() => undefined);
-      if (door && reserved && !signal.aborted) {
-        door.line.onmessage = ({ type, relay }) => type === "move" && relay?.name === home.relay.name && !signal.aborted && this.#oncall();
-        [this.#door, failures] = [door, 0];
-        await door.line.closed.promise;
-        if (signal.aborted) return; // it has been taken
-        this.#door = undefined;
-      }
-      door?.line.close();
-      if (signal.aborted) return;
-    }
+    void this.#hold("first", home, this.#dialling.signal);
+    void this.#hold("abroad", home, this.#dialling.signal);
   }
 
-  /** Gives it up to the caller, and keeps none any more. */
-  take() {
-    const door = this.#door;
-    this.#door = this.#home = undefined;
-    this.#keeping.abort();
-    this.#keeping = new AbortController();
+  /** Gives up the first, or the one that has called, and dials no more. The other may still bring a call. */
+  take(called = false) {
+    const which = called && this.#caller && this.#caller === this.#doors.abroad ? "abroad" : "first";
+    const door = this.#doors[which];
+    this.#doors[which] = this.#home = undefined;
+    this.#dialling.abort();
+    this.#dialling = new AbortController();
     return door;
+  }
+
+  close() {
+    for (const door of [this.take(), this.#doors.abroad]) door?.line.close();
+    this.#doors = {};
+  }
+
+  /**
+   * @param {"first" | "abroad"} which
+   * @param {Door} home
+   * @param {AbortSignal} signal
+   */
+  async #hold(which, home, signal) {
+    const [doors, relay] = [this.#doors, which === "abroad" ? { region: home.relay.region } : undefined];
+    for (let failures = 0; ; failures++) {
+      await doors[which]?.line.closed.promise;
+      if (signal.aborted) return;
+      doors[which] = undefined;
+      await sleep(pause * 2 ** Math.min(failures, mostDoublings) * (1 + Math.random()));
+      const door = await this.#search.spareAt(relay ? this.#relays.abroad(home) : this.#relays.after(home), signal);
+      const reserved = await door?.line.request({ type: "reserve", ...this.#credentials(), relay }).catch(() => undefined);
+      if (!door || !reserved || signal.aborted) {
+        door?.line.close();
+        continue;
+      }
+      [doors[which], failures] = [door, 0];
+      door.line.onmessage = ({ type, relay: sick }) => {
+        if (type !== "move" || !sick || this.#doors[which] !== door || (sick.name ? sick.name !== home.relay.name : sick.region !== home.relay.region)) return;
+        this.#caller = door;
+        this.#oncall(sick);
+      };
+    }
   }
 }
 

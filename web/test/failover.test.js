@@ -33,6 +33,7 @@ async function play(world, session, step, where) {
   Object.assign(world, { requests: [], dials: [] });
   if (step.tell) world.held.socket.tell(step.tell);
   if (step.call) spareOf(world).tell(step.call);
+  if (step.call_abroad) [...world.sockets].find((socket) => socket.abroad).tell(step.call_abroad);
   await world.pass(step.after_ms);
   const joins = world.requests.filter(({ type }) => type === "join");
   const spare = spareOf(world);

@@ -133,7 +133,7 @@ export class World {
     if (type === "join" || type === "renew") held.token = token;
     if (type === "mute" || type === "unmute") held.muted[participant] = type === "mute";
     if (type === "pin_floor" || type === "unpin_floor") held.pinned = request.source;
-    if (type === "reserve") socket.reserved = true;
+    if (type === "reserve") socket[request.relay ? "abroad" : "reserved"] = true;
     if (type === "leave") held.left = true;
   }
 }

@@ -45,29 +45,30 @@ type gateways struct {
 
 type trunk struct {
 	election
-	turn              uint64                       // of this relay's zone
-	far               int                          // the other region
-	chosen            *Peer                        // this relay's link, if it is in the best pair
-	lastEnd           *Relay                       // this side's end of the active link, or of the last
-	goneAt            mono.Time                    // when either was last known to have died, or the far one to have stopped
-	lostAt            mono.Time                    // when a gateway last fell silent
-	farWholeAt        mono.Time                    // when every link last said that the far part is its whole region
-	spurns            bool                         // the far side last said that it favours another part
-	spurnsNow         bool                         // a live link says so
-	mergeEnds         mono.Time                    // a little after a part at either end last grew
-	hopeUntil         mono.Time                    // see noteHope
-	wideAt            mono.Time                    // when an active link was last reported to be wide
-	limit             congestion.InheritedEstimate // as an active link last reported it, at limitAt
-	limitAt           mono.Time
-	lowBandwidthUntil mono.Time                    // see lowBandwidthRate
-	inherited         congestion.InheritedEstimate // of a link that has retired, while that lives
-	dialled           int
-	dialledAt         mono.Time
-	shortAt           mono.Time // since when this relay has been a candidate, or zero
-	cost              cost
-	reached           places    // the greatest far part that this part has links with
-	unlinked          RegionSet // the neighbours of that part's region which it has no link with
-	reachedAt         mono.Time
+	turn               uint64                       // of this relay's zone
+	far                int                          // the other region
+	chosen             *Peer                        // this relay's link, if it is in the best pair
+	lastEnd            *Relay                       // this side's end of the active link, or of the last
+	goneAt             mono.Time                    // when either was last known to have died, or the far one to have stopped
+	lostAt             mono.Time                    // when a gateway last fell silent
+	farWholeAt         mono.Time                    // when every link last said that the far part is its whole region
+	spurns             bool                         // the far side last said that it favours another part
+	spurnsNow          bool                         // a live link says so
+	mergeEnds          mono.Time                    // a little after a part at either end last grew
+	hopeUntil          mono.Time                    // see noteHope
+	wideAt             mono.Time                    // when an active link was last reported to be wide
+	limit              congestion.InheritedEstimate // as an active link last reported it, at limitAt
+	limitAt            mono.Time
+	lowBandwidthUntil  mono.Time                    // see lowBandwidthRate
+	inherited          congestion.InheritedEstimate // of a link that has retired, while that lives
+	linkedAt, calledAt mono.Time                    // when the part last had a link across it, and last called the far region's clients
+	dialled            int
+	dialledAt          mono.Time
+	shortAt            mono.Time // since when this relay has been a candidate, or zero
+	cost               cost
+	reached            places    // the greatest far part that this part has links with
+	unlinked           RegionSet // the neighbours of that part's region which it has no link with
+	reachedAt          mono.Time
 }
 
 // rank orders the relays at both ends of a trunk.

@@ -33,6 +33,8 @@ const (
 	leastRecovery = 10 * time.Second
 	// callEvery spaces the calls for a sick neighbour's clients.
 	callEvery = tick
+	// A lost region's clients are called for regionCalls. By then they are looking by themselves.
+	regionCalls = 5 * tick
 )
 
 // rank is where a relay stands among its neighbours.
@@ -47,8 +49,11 @@ type rank struct {
 	shared bool // at its last stop most of its neighbours were stopping too
 	spell  spell
 
-	calls []*Relay
+	calls []Call
 }
+
+// Call names a neighbour that is silent or lags, or else a region with which no link is left. Their clients should be called here.
+type Call struct{ Name, Region string }
 
 // judge ends a turn's evidence.
 func (h *health) judge(now mono.Time) {
@@ -173,13 +178,20 @@ func (h *health) watchNeighbours(now mono.Time) {
 		}
 		lags := status.health >= lagging && (status.draining || h.voteOn(p.Relay) == lagVote)
 		if (silent || lags) && now.Sub(p.calledAt) >= callEvery {
-			p.calledAt, r.calls = now, append(r.calls, p.Relay)
+			p.calledAt, r.calls = now, append(r.calls, Call{Name: p.Name})
+		}
+	}
+	for _, t := range h.trunks {
+		if len(t.pairs) > 0 {
+			t.linkedAt = now
+		} else if t.linkedAt != 0 && now.Sub(t.linkedAt) < regionCalls && now.Sub(t.calledAt) >= callEvery {
+			t.calledAt, r.calls = now, append(r.calls, Call{Region: h.roster.names[t.far]})
 		}
 	}
 }
 
-// TakeCalls returns the neighbours that have been found silent or lagging since the last call. Their clients should be called here.
-func (h *health) TakeCalls() (sick []*Relay) {
+// TakeCalls returns those that have become due since the last call.
+func (h *health) TakeCalls() (sick []Call) {
 	sick, h.detector.rank.calls = h.detector.rank.calls, nil
 	return sick
 }

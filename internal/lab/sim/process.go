@@ -344,7 +344,7 @@ func (p *process) tellStanding(now mono.Time) {
 	}
 	p.stranded, p.company = stranded, company
 	for _, sick := range p.cascade.Mesh.TakeCalls() {
-		p.signalling.CallClientsOf(now, sick.Name)
+		p.signalling.CallClientsOf(now, sick.Name, sick.Region)
 	}
 	for _, process := range p.cascade.Mesh.TakeDeaths() {
 		p.signalling.NoteDeath(process, p.now())

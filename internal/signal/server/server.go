@@ -116,8 +116,8 @@ func (s *Server) NoteDeath(process uint64) {
 }
 
 // CallClientsOf is the Node's. It does not block.
-func (s *Server) CallClientsOf(relay string) {
-	s.post(func(now mono.Time) { s.node.CallClientsOf(now, relay) })
+func (s *Server) CallClientsOf(relay, region string) {
+	s.post(func(now mono.Time) { s.node.CallClientsOf(now, relay, region) })
 }
 
 // mostToldAtOnce bounds the writes of one SetStranded. Later turns make the rest.

@@ -39,7 +39,8 @@ type Conn struct {
 	triesOffice bool   // its media may come from an office relay
 	office      Office // and does from this one, unless it is nil
 
-	reservedBy *token.Claims // nil unless it is held in reserve
+	reservedBy  *token.Claims // nil unless it is held in reserve
+	secondSpare bool          // and only for the loss of its client's region
 
 	limiter, costly *rate.Limiter
 	excess          int // messages over the rate, less those within it since

@@ -49,6 +49,7 @@ type Node struct {
 	watchers, senders int
 	departing         int // the strangers and watchers that have been sent elsewhere
 	reserved          int
+	secondSpares      int // of those
 	reservations      map[holder]int
 
 	confirmations confirmations

@@ -11,6 +11,9 @@ import (
 // A client of another relay may hold a connection here in reserve, to join on without dialling if its own relay fails.
 // The relay closes it as soon as its hello would be another, so the client can go by the one that it has.
 
+// Second spares get one in so many places, since a neighbour fails more often than a region.
+const secondSpareShare = 4
+
 var refusedRegreeted = &refusal{protocol.TimedOut, "the cluster has changed since the hello"}
 
 // reserve stops counting a connection as a handshake.
@@ -26,6 +29,9 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	if why := n.obstacle(&n.reserved, false); why != nil {
 		return why
 	}
+	if m.Relay != nil && n.secondSpares >= limits.MaxAttendees/secondSpareShare {
+		return refusedFull
+	}
 	who := holder{shown.claims.Meeting, shown.claims.Subject}
 	if c.reservedBy != nil || n.reservations[who] >= limits.MaxConnectionsPerSubject {
 		return &refusal{protocol.Full, "this token's subject has all the connections in reserve that it may"}
@@ -34,6 +40,9 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	n.strangers.Remove(c.stranger)
 	n.endHandshake(c)
 	n.reserved++
+	if c.secondSpare = m.Relay != nil; c.secondSpare {
+		n.secondSpares++
+	}
 	n.reservations[who]++
 	c.reservedBy, c.opened = &shown.claims, n.now
 	c.ack(m.ID)
@@ -48,6 +57,9 @@ func (c *Conn) endReservation() {
 	n, who := c.node, holder{c.reservedBy.Meeting, c.reservedBy.Subject}
 	c.reservedBy = nil
 	n.reserved--
+	if c.secondSpare {
+		n.secondSpares--
+	}
 	n.reservations[who]--
 	if n.reservations[who] == 0 {
 		delete(n.reservations, who)
@@ -79,17 +91,18 @@ func (c *Conn) keepReserved() mono.Time {
 	return c.opened.Add(restateEvery).Ceil(time.Second)
 }
 
-// CallClientsOf tells the connections in reserve that a neighbour is silent or lags. It sends that relay nobody from now on.
-func (n *Node) CallClientsOf(now mono.Time, name string) {
+// CallClientsOf tells the connections in reserve that a neighbour is silent or lags, and sends that relay nobody from now on.
+// With no name, it tells them that a region is silent.
+func (n *Node) CallClientsOf(now mono.Time, name, region string) {
 	n.now = now
 	n.board.Forget(cluster.IDOf(name))
 	if state := n.placementState(); !state.Serving || state.Spare <= 0 {
 		return
 	}
-	message := &protocol.Message{Type: protocol.Move, Relay: &protocol.Relay{Name: name}}
+	message := &protocol.Message{Type: protocol.Move, Relay: &protocol.Relay{Name: name, Region: region}}
 	text := Encode(message)
 	for c := range n.all() {
-		if conn, signalled := c.(*Conn); signalled && conn.reservedBy != nil {
+		if conn, signalled := c.(*Conn); signalled && conn.reservedBy != nil && (name == "" || !conn.secondSpare) {
 			conn.socket.Send(message, text)
 		}
 	}

@@ -70,3 +70,25 @@ func TestARelayThatWouldRefuseAJoinClosesItsReserve(t *testing.T) {
 		w.reserve(w.token("ada")).want(7, reason)
 	}
 }
+
+func TestSecondSparesHaveAShareOfThePlacesAndAreCalledOnlyForARegion(t *testing.T) {
+	w := readyWorld(t)
+	w.node.config.Cluster().Limits.MaxAttendees = secondSpareShare
+	second := func(name string) *peer {
+		p := &peer{world: w}
+		p.conn = w.node.Open(w.now, p)
+		p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.Reserve, ID: 7, Token: w.token(name), Relay: &protocol.Relay{Region: "west"}}})
+		return p
+	}
+	abroad, near := second("ada"), w.reserve(w.token("bob"))
+	abroad.want(7, "")
+	second("cy").want(7, protocol.Full)
+	if w.node.CallClientsOf(w.now, "east-2", ""); abroad.has(protocol.Move) || !near.has(protocol.Move) {
+		t.Error("a neighbour's clients are not those on the first spares")
+	}
+	if w.node.CallClientsOf(w.now, "", "west"); !abroad.has(protocol.Move) {
+		t.Error("a region's clients were not called")
+	}
+	abroad.conn.Disconnected()
+	second("cy").want(7, "")
+}
