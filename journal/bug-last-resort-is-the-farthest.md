@@ -7,7 +7,7 @@
 **Cause.** The Go client took a last resort on the hello that ended its round. That is the slowest, here 300 ms away, while its own region's relay was as good.
 The browser library waited 3 s for the paused relay's hello before it took any.
 
-**Fix.** The Go client goes back to a near relay that has said `stranded`. The browser ends the round within 600 ms of its last dial, once it has met one.
+**Fix.** The Go client goes back to a near relay that has said `stranded`. Nor does it take a far one whose dial is left over from the round before. The browser ends the round within 600 ms of its last dial, once it has met one.
 
 **Tests.** `TestTheNearestOfStrandedRelaysIsTheLastResort`, `every-relay-left-is-stranded-7102114` in `TestRegressions`, and `web/test/session.test.js`.
 

@@ -48,5 +48,5 @@ After a silent zone (seed 42) stages had 1,008 / 1,741, and the worst stream 2,1
 
 - **A tile has nothing to borrow.** It waits for what is left of 1,080 ms, a frame and the way, so up to 1.4 s. A large meeting renews base keyframes every 1.5 s,
   which keeps their gates shut most of the time: in harborline.yaml a third of the tiles that a crash hits wait over 800 ms.
-- **A client with no marks** cannot use a keyframe that may be older than its move, which hits 8% of its streams. Nor does its stage start a higher layer while a tile waits, as `base_last` demands. Those are all the stages over 800 ms.
+- **A client with no marks** cannot use a keyframe that may be older than its move, which hit 8% of its streams until [its token named its relay](the-slowest-resumes.md). Nor does its stage start a higher layer while a tile waits, as `base_last` demands. Those are all the stages over 800 ms.
 - An office relay is not told of a break, so its viewers borrow after 500 ms.

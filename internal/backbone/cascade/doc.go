@@ -23,6 +23,7 @@
 //     relay waits until the last relay's request is a whole interval old.
 //   - Returned tickets assume that "port unreachable" means a dead process, and that no later packet in the region has
 //     overtaken the refused one. No stall causes either, but a firewall that rejects link packets would.
+//     So does the word that a dead relay's client has had nothing since, which also takes it to show its latest token.
 //   - A home's word that a source is live assumes that the sender's line holds no packet for as long as two clients take to
 //     move, and that a screen's sender closes a connection that it has left. The kernel dates packets, so a stall does not count.
 //   - A complete list of marks covers 2 s if clocks run at about one rate. A delay only makes a stream start at a newer keyframe.
