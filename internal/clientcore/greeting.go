@@ -115,7 +115,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	c.followSilence(now)
 	s := &c.search
 	index := s.find(conn)
-	if index < 0 {
+	if index < 0 || hello.Type == protocol.Move { // a call may cross the ping of a spare
 		return false
 	}
 	winner := s.attempts[index]

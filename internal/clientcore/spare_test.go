@@ -83,3 +83,16 @@ func TestASenderTellsItsNextRelayWhenItWasLastAskedForAKeyframe(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatCrossesTheSparesPingDoesNotEndIt(t *testing.T) {
+	withSpare(t, func(w *world) {
+		spare, dials := w.client.spare.id, len(w.dials)
+		for w.relay("east-1").paused = true; w.client.state() != doubted; {
+			w.run(time.Millisecond)
+		}
+		w.tell(spare, protocol.Message{Type: protocol.Move, Relay: &protocol.Relay{Name: "east-1"}})
+		if w.wantHome(soon, "east-3"); len(w.dials) > dials {
+			t.Errorf("dialled %v", w.dials)
+		}
+	})
+}
