@@ -6,6 +6,7 @@ We traced the slowest clients of `scenarios/stragglers/waits-*.yaml`, and of the
 | Cause | Change |
 |---|---|
 | **A call crossed the join.** A neighbour repeats it every 100 ms. One that was on its way read as the new home's own `move`, so the client moved twice. The chance was a round trip in 100 ms. | Both clients ignore a call on their home. |
+| **A call crossed the spare's ping,** and the Go client took it for a bad hello. It hung up on its best relay for that round. Calls from abroad made three old regressions fail on 30 to 65% of seeds, which showed it. | It ignores a call there too. |
 | **A client with no marks could not use the crash's keyframes.** They are asked for at the death, and it can prove only that it has had nothing since its join. | The resume token **names the process** that served it, and a death notice names one too. It has had nothing since that notice. A token names none while media could outlast the process: behind an office relay, or in an overlap. |
 | **A question to a source's home went the long way round,** and so dated its keyframe too early. The retry's answer came after the question was forgotten. | An answered question is kept for its last try. |
 | **A silent region's clients waited out** their home, their spare and three dials. They joined abroad after 0.74 s, or 1.2 s on a phone. | A **second spare leads abroad**. A relay that has lost its last link with a region calls over it. |
@@ -51,3 +52,5 @@ On real processes, with 0.6 of the audience on four cores of a shared machine:
 - **A phone** needs 0.6 s for ICE and DTLS, and may then wait for the gate. Those are nearly all the other streams over 1.5 s.
 - **A crash just after a change of speaker** finds both higher gates shut, and in a large meeting often the base layer's too.
 - A silent region's changes [are refused as unsaved](bug-a-dead-cell-refuses-every-change.md). Those were all the refused changes of both scenarios. A zone's loss refused none.
+- **Two squeezed trunks came back late by chance.** While the second spare drew a random number of its own, every later draw changed. `many-voices-on-1500-kbps` then had a tile back after 3.04 s, and `squeeze-swings` a recovery of 6.9 s.
+  No client moves in either. Before any change, 50 seeds of the second had up to 4.9 s. The spare now draws nothing, so both run as they did, and the cause is not fixed. In the first, the trunk's estimate stayed low for 2.7 s.

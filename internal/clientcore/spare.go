@@ -67,7 +67,11 @@ func (c *Client) advanceSpare(s *spare, now mono.Time) {
 		c.failSpare(s, errNoHello)
 	case s.due == 0:
 		pause := sparePause << min(s.failures, mostSpareDoublings)
-		s.due = now.Add(pause + time.Duration(c.random.Int64N(int64(pause))))
+		spread := pause * time.Duration(c.relays.lot) / protocol.AllShares // which is as even as a draw
+		if s == &c.spare {
+			spread = time.Duration(c.random.Int64N(int64(pause)))
+		}
+		s.due = now.Add(pause + spread)
 	default:
 		relay, _ := c.nextRelay(s)
 		c.lastConn++
