@@ -35,7 +35,8 @@ func (c *Client) followCall(h *home, now mono.Time) {
 	if h.callDue == 0 || now < h.callDue {
 		return
 	}
-	if h.callDue = 0; c.state() == settled && c.search.mode == idle {
+	h.callDue = 0
+	if c.state() == settled && c.search.mode == idle {
 		c.answerCall(&c.spare, now)
 	}
 }

@@ -40,7 +40,8 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	n.strangers.Remove(c.stranger)
 	n.endHandshake(c)
 	n.reserved++
-	if c.secondSpare = m.Relay != nil; c.secondSpare {
+	c.secondSpare = m.Relay != nil
+	if c.secondSpare {
 		n.secondSpares++
 	}
 	n.reservations[who]++
