@@ -52,4 +52,4 @@ We expected the overlap to matter most. It is the keyframe: a client with no mar
   Of 800 harsh simulated seeds 15 failed before, and 12 after, under the narrower excuse. Four of those are new, and the three that we read were of this kind.
   A relay that has found itself near its quota now counts as short. That took 300 harsh seeds from 9 failures to 5, and mended 5042, 5088 and 5161.
 - Harsh seed 8800348, a gateway with short stops, is now a regression. An earlier form of this change still failed it on some other seed.
-- `stay`, `prefer` and `fallback` are still messages of their own, and each client still ranks relays: [here is why](the-slowest-resumes.md#not-built).
+- `stay`, `prefer` and `fallback` are still messages of their own, and each client still ranks relays: [here is why](waits-for-the-gate.md#not-built).
