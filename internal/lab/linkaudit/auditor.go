@@ -168,7 +168,7 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 		if a.strays[c.Header] == nil {
 			a.strays[c.Header] = new(path)
 		}
-		a.follow(c, w, a.strays[c.Header])
+		a.follow(c, w, a.strays[c.Header], true)
 		return
 	}
 	p := &f.paths[place]
@@ -179,13 +179,14 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 			a.figures.SilentPackets++
 		}
 	}
-	a.follow(c, w, p)
+	f.source.sentBy[c.From] = true
+	a.follow(c, w, p, f.source.sentBy[c.To])
 	floor := a.delays[a.relays[f.Relay].Region][a.relays[c.To].Region]
 	if f.Layer != protocol.Low || !c.Outcome.reaches() || c.Arrives.Sub(f.At)-floor >= audit.PlayAge {
 		return
 	}
 	relay, number, starts := int(c.To), f.first+int64(place), f.Key && place == 0 || f.Sound != 0
-	held := f.source.heldAt(relay)
+	held := &f.source.chains[relay]
 	held.owed.add(c.Arrives, number, starts, true)
 	if c.Outcome == Lost && w != nil && w.losesMuch() {
 		return
@@ -244,8 +245,8 @@ func (a *Auditor) source(key media.SourceKey) *source {
 	s := a.sources[key]
 	if s == nil {
 		s = &source{
-			key: key, asked: map[int]*[protocol.LayerCount]asking{}, chains: map[int]*holding{},
-			regions: make([]inflow, len(a.scenario.Regions)),
+			key: key, asked: map[int]*[protocol.LayerCount]asking{}, chains: make([]holding, len(a.relays)),
+			regions: make([]inflow, len(a.scenario.Regions)), sentBy: make([]bool, len(a.relays)),
 		}
 		for layer := range s.streams {
 			s.streams[layer].frames = map[uint32]*frame{}

@@ -59,13 +59,6 @@ type holding struct {
 	whole chain // for attendees: it grows with each frame, and heavy loss breaks it
 }
 
-func (s *source) heldAt(relay int) *holding {
-	if s.chains[relay] == nil {
-		s.chains[relay] = &holding{}
-	}
-	return s.chains[relay]
-}
-
 // add returns the stretch that a stall has ended, or an empty one.
 func (c *chain) add(at mono.Time, number int64, startsKeyframe, endsFrame bool) (over stretch) {
 	if number > c.newest {
@@ -185,7 +178,7 @@ func (a *Auditor) cutSince(x, y int, from mono.Time) bool {
 // decodableAt reports whether a relay has had a source's base layer whole since an instant. One that
 // could have had it from the sender's home in its own region has no excuse for not fetching it.
 func (a *Auditor) decodableAt(s *source, relay int, from mono.Time) bool {
-	if c := s.chains[relay]; c != nil && c.owed.covers(from, a.now) {
+	if s.chains[relay].owed.covers(from, a.now) {
 		return true
 	}
 	if !s.sending.covers(from, a.now) {

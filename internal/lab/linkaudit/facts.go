@@ -58,10 +58,11 @@ type source struct {
 	switches []*SwitchTrace                       // the recent ones that gave it the floor
 	lastUsed mono.Time
 
-	home    int     // the relay that its sender sends to
-	sending stretch // of its base layer, to that relay
-	chains  map[int]*holding
+	home    int       // the relay that its sender sends to
+	sending stretch   // of its base layer, to that relay
+	chains  []holding // by relay
 	regions []inflow
+	sentBy  []bool // by relay: it has sent some packet on
 }
 
 // stream holds the recent frames of one layer.

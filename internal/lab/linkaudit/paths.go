@@ -64,8 +64,8 @@ func (p path) parentOf(sender process, at mono.Time) int32 {
 }
 
 // follow adds a crossing to its packet's path, and checks that it does not lead back. A copy that
-// is sent back counts even if the path then drops it.
-func (a *Auditor) follow(c *Crossing, w *way, p *path) {
+// is sent back counts even if the path then drops it. Most hops lead to a relay that has sent none of the source, and need no search.
+func (a *Auditor) follow(c *Crossing, w *way, p *path, toSender bool) {
 	if *p == nil && len(a.spare) > 0 {
 		*p, a.spare = a.spare[len(a.spare)-1], a.spare[:len(a.spare)-1]
 	}
@@ -76,6 +76,9 @@ func (a *Auditor) follow(c *Crossing, w *way, p *path) {
 	*p = append(*p, h)
 	tally := a.promises[audit.NoLoops]
 	tally.Checked++
+	if !toSender && w == nil {
+		return
+	}
 	if h.outcome == Delivered && slices.ContainsFunc(*p, sentItOn) {
 		a.figures.SecondArrivals++
 	}

@@ -70,20 +70,27 @@ func (b *inbox) feed(auditor *linkaudit.Auditor, end mono.Time) mono.Time {
 	until := b.complete()
 	until = min(end, until-until%slotLength)
 	b.mutex.Lock()
-	facts, starts := b.facts, slices.Sorted(maps.Keys(b.slots))
+	facts := b.facts
 	b.facts = linkaudit.Facts{}
+	var due []*slot
+	for _, start := range slices.Sorted(maps.Keys(b.slots)) {
+		if start < until {
+			due = append(due, b.slots[start])
+			delete(b.slots, start)
+		}
+	}
 	b.mutex.Unlock()
 
-	auditor.Learn(facts)
-	for _, start := range starts {
-		if start >= until {
-			break
+	sorted := make(chan *slot, len(due))
+	go func() { // on a core of its own, since the auditor can fill one
+		defer close(sorted)
+		for _, s := range due {
+			slices.SortFunc(s.crossings, func(x, y linkaudit.Crossing) int { return cmp.Compare(x.At, y.At) })
+			sorted <- s
 		}
-		b.mutex.Lock()
-		s := b.slots[start]
-		delete(b.slots, start)
-		b.mutex.Unlock()
-		slices.SortFunc(s.crossings, func(x, y linkaudit.Crossing) int { return cmp.Compare(x.At, y.At) })
+	}()
+	auditor.Learn(facts)
+	for s := range sorted {
 		for i := 0; i < len(s.crossings) && s.crossings[i].At < until; i++ {
 			auditor.Observe(&s.crossings[i])
 		}
