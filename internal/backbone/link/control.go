@@ -26,6 +26,7 @@ const (
 	controlChunk   // of the stream of messages
 	controlPoliced // the rate of a policer that the sender has found on its way, in kbps
 	controlHalting // the sender needs HaltingLease
+	controlAhead   // which bytes of messages have come beyond a gap
 )
 
 const (
@@ -128,6 +129,7 @@ func (l *Link) sendControl(now mono.Time) {
 	section := l.scratch.packet[:0] // free until the packet begins
 	w = w.Bytes(controlArrivals, l.arrivals.report(now, section))
 	w = w.Bytes(controlLosses, l.reportLosses(now, section))
+	w = w.Bytes(controlAhead, l.inbox.appendAhead(section))
 	w = l.outbox.appendChunk(now, w, l.RTT())
 	l.transmit(now, l.begin(wire.Control), w)
 
@@ -172,6 +174,7 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 	if l.outbox.acknowledge(now, int64(acked), l.RTT()) {
 		l.wakeAt(now)
 	}
+	l.outbox.noteAhead(int64(acked), f.Bytes(controlAhead))
 	l.expect(now, window.Nearest(l.decoder.End(), uint32(end), 16))
 	if f.Has(controlArrivals) {
 		l.receiveArrivals(now, new(pack.NewReader(f.Bytes(controlArrivals))))

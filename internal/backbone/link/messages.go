@@ -85,6 +85,7 @@ type outbox struct {
 	paidUntil    mono.Time // when the repeats so far have been earned
 	overdrawn    bool
 	sendings     []sending // oldest first
+	ahead        []span    // that the peer has beyond acked, in order
 }
 
 // sending says when the bytes up to an offset were sent.
@@ -128,14 +129,15 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 	if o.sent == o.acked || now >= o.resendAt {
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
+	gapEnd := o.skipAhead()
 	from := o.sent
 	o.overdrawn = o.paidUntil > now.Add(repeatBurst)
 	if o.repeating() {
-		from = max(o.acked, min(o.sent, o.end()-maxRepeated))
+		from, gapEnd = max(o.acked, min(o.sent, o.end()-maxRepeated)), o.end()
 		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
-	end := min(o.end(), o.acked+o.window, from+int64(maxBody-len(w)-chunkOverhead))
+	end := min(gapEnd, o.acked+o.window, from+int64(maxBody-len(w)-chunkOverhead))
 	if end <= from {
 		return w
 	}

@@ -1,0 +1,34 @@
+package link
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/base/wire"
+	"trunkline/internal/lab/netem"
+)
+
+// As when a new gateway is sent the directory.
+func TestOnlyTheLostBytesOfABurstAreSentAgain(t *testing.T) {
+	const messages, size = 1000, 100
+	var sent int
+	for seed := range uint64(20) {
+		p := newPair(t, netem.Shape{Delay: 40 * time.Millisecond, Loss: 0.02, Burst: 1}, seed, true)
+		p.run(time.Second)
+		before := p.a.bytes[wire.Control]
+		for range messages {
+			p.a.SendMessage([]byte(strings.Repeat("x", size)), Urgent)
+		}
+		for p.a.Delivered() < p.a.Queued() && p.a.Alive(p.now) {
+			p.run(time.Millisecond)
+		}
+		sent += p.a.bytes[wire.Control] - before
+		if len(p.b.messages) != messages {
+			t.Fatalf("seed %d: %d messages came", seed, len(p.b.messages))
+		}
+	}
+	if overhead := float64(sent) / (20 * messages * size); overhead > 1.4 {
+		t.Errorf("control was %.2f times the messages", overhead)
+	}
+}
