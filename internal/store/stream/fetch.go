@@ -121,6 +121,10 @@ func (n *Node) ask(now mono.Time, r *localCopy) mono.Time {
 		if at := p.window.opensAt(); at > now {
 			return at
 		}
+		trickles := n.trickles(now, r, p)
+		if trickles && p.trickleAt > now {
+			return p.trickleAt.Add(trickleBurst)
+		}
 		draft, cost := &p.window.draft, spanCost+len(r.id.Topic)
 		if draft.size+cost >= payload {
 			n.sendDraft(now, p)
@@ -128,6 +132,9 @@ func (n *Node) ask(now mono.Time, r *localCopy) mono.Time {
 		}
 		lacking.to = min(lacking.to, lacking.from+Cursor(payload-draft.size-cost))
 		r.claim(lacking.to)
+		if trickles {
+			p.trickle(now, cost+int(lacking.to-lacking.from))
+		}
 		draft.wants, draft.size = append(draft.wants, want{r, lacking}), draft.size+cost+int(lacking.to-lacking.from)
 	}
 }

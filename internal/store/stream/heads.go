@@ -67,7 +67,7 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 	case kind == kindSynced:
 		n.receiveSynced(from, &r)
 	case kind == kindAskSynced:
-		n.receiveAskSynced(from, &r)
+		n.receiveAskSynced(now, from, &r)
 	case kind == kindAreSynced:
 		n.receiveAreSynced(from, &r)
 	case kind == kindHeads && p != nil:

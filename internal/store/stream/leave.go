@@ -80,7 +80,8 @@ func (n *Node) heirs() (heirs []cluster.RelayID) {
 	return heirs
 }
 
-func (n *Node) receiveAskSynced(from cluster.RelayID, fields *pack.Reader) {
+func (n *Node) receiveAskSynced(now mono.Time, from cluster.RelayID, fields *pack.Reader) {
+	n.Hurry(now.Add(pollEvery))
 	answer := pack.Writer{kindAreSynced}
 	for len(fields.Rest()) > 0 {
 		id, end := readID(fields), Cursor(fields.Uint())

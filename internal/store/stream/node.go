@@ -90,6 +90,9 @@ type Config struct {
 	Discard func(failure error) bool
 	// Bulky lets a replica be CaughtUp with its own region alone. Set it where a full trunk could take long over a backlog.
 	Bulky bool
+	// Trickles, if set, says which topics come slowly from beyond the next regions, but for a Hurry. Set it for
+	// what is written in bursts and seldom read. See journal/control-on-a-trunk.md.
+	Trickles func(topic string) bool
 }
 
 // Node is one relay's copies. After any input, call Advance.
@@ -114,6 +117,7 @@ type Node struct {
 	wanted      ordered.Map[ID, *localCopy] // may lack what a peer has
 	requests    uint64                      // the last id
 	tendAt      mono.Time
+	hurryUntil  mono.Time
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
 	handOver    *handOver                // nil unless it is leaving

@@ -44,7 +44,7 @@ type peer struct {
 	// told says that it has listed all its streams once, and whole that it has caught up as a replica.
 	told, whole, partial, silent bool
 	heardAt                      mono.Time
-	polledAt, pollAt             mono.Time
+	polledAt, pollAt, trickleAt  mono.Time
 	window                       window
 	// listed is how far this replica must sync each stream to have caught up with the peer.
 	listed map[*localCopy]Cursor

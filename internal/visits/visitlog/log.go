@@ -3,7 +3,7 @@
 //   - A meeting is a topic. Each relay commits a Batch of its own connections at a time, so no record passes between writers.
 //   - A connection is written when it opens and closes, and when its trouble has doubled. A bad hour thus costs a dozen entries.
 //   - A stream that ends with connections open, and is not Last, shows a relay that failed. A reader can so say what it lacks.
-//   - A reader first has every relay Flush, and waits for all that the Marks name.
+//   - Records trickle beyond the next regions. A reader first has every relay Flush, which hurries them, and waits for all that the Marks name.
 //   - Records go by date: after Retention, or up to an erasure. That is a record in a second topic, so no old disk undoes it.
 //     A writer follows that topic, and writes its open connections anew. It may hear late, so a closing entry is whole by itself.
 package visitlog
@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,7 +107,8 @@ func Open(config Config) (*Log, error) {
 	})
 	l.streams = stream.New(stream.Config{
 		Self: l.self.Relay, Boot: l.self.Boot, Send: config.Send, MaxBytes: maxBytes, SaveEvery: saveEvery, Scrub: true, Discard: disk.Discard, Bulky: true,
-		Save: func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
+		Trickles: func(topic string) bool { return strings.HasPrefix(topic, visitsOf) },
+		Save:     func(frame []byte, snapshot bool) { l.runner.Save(quorum.Commit{Data: frame, Snapshot: snapshot}) },
 	}, contents.Frames)
 	l.runner.Start()
 	return l, nil
