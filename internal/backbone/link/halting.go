@@ -71,7 +71,7 @@ func (l *Link) rests(now mono.Time) bool {
 
 // stir notes a packet that leaves or comes. Media and probes need feedback, and word of their end, at the usual pace.
 func (l *Link) stir(now mono.Time, kind wire.Type) {
-	if kind == wire.Control || kind == wire.Datagram {
+	if kind == wire.Control || kind == wire.Datagram || kind == wire.Bundle {
 		return
 	}
 	if l.rests(now) {

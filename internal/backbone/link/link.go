@@ -72,6 +72,7 @@ type Link struct {
 	queue         queue // of media
 	repairs       queue
 	bulk          bulk
+	bundler       bundler
 	sent          history
 	guard         guard
 	controlBudget controlBudget
@@ -161,6 +162,8 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 		l.receiveFEC(now, packet[wire.PrefixSize:readable], body)
 	case wire.Datagram:
 		l.handler.Datagram(now, body)
+	case wire.Bundle:
+		l.receiveBundle(now, body)
 	default:
 	}
 }
@@ -172,6 +175,7 @@ func (l *Link) Flush(now mono.Time) {
 	}
 	l.due = mono.Never
 	l.flushControl(now)
+	l.flushBundle(now)
 	if now < l.heldUntil {
 		l.wakeAt(l.heldUntil)
 		return
@@ -183,9 +187,14 @@ func (l *Link) Flush(now mono.Time) {
 	}
 }
 
-// SendDatagram sends at once, and once. It ignores what would not fit a packet.
+// SendDatagram sends once, and but for a rush on a trunk at once. It ignores what would not fit a packet.
 func (l *Link) SendDatagram(now mono.Time, datagram []byte) {
-	if l.Alive(now) && wire.PrefixSize+len(datagram)+wire.TagSize <= wire.MaxDatagram {
+	switch {
+	case !l.Alive(now) || len(datagram) > maxBody:
+	case l.bundles(now, datagram):
+		l.bundle(now, datagram)
+	default:
+		l.sendBundle(now)
 		l.transmit(now, l.begin(wire.Datagram), datagram)
 	}
 }
@@ -193,6 +202,7 @@ func (l *Link) SendDatagram(now mono.Time, datagram []byte) {
 // Close ends the link, and tells the peer so that it need not wait out the lease.
 func (l *Link) Close(now mono.Time) {
 	const tries = 3
+	l.sendBundle(now)
 	for range tries {
 		l.transmit(now, l.begin(wire.Control), tagged.Writer(nil).Bool(controlClose, true))
 	}

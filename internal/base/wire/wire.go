@@ -72,6 +72,7 @@ const (
 	Probe                // padding, to measure capacity
 	Datagram             // sessions being saved, from any relay to any other
 	WakeUp               // wakes a relay for the urgent packets before it; it says nothing, and is not sealed
+	Bundle               // several datagrams, on a trunk
 )
 
 // WakeUpPacket returns the one packet of type WakeUp.

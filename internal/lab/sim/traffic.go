@@ -31,7 +31,7 @@ func (n *network) count(from *host, packet []byte, onTrunk bool) {
 		traffic.Trunks += bytes
 	case control:
 		traffic.Local += bytes
-	case prefix.Type == wire.Datagram:
+	case prefix.Type == wire.Datagram, prefix.Type == wire.Bundle:
 		traffic.Sessions += bytes
 	case !onTrunk:
 		second := int(elapsed / time.Second)
