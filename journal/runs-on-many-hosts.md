@@ -227,3 +227,8 @@ The hosts finished about 150 s after the run's end. We think that the audit of l
 4. What do a host's cores and network carry, so that the manual can size a cluster?
 
 The first needs 27 hosts with three relays and about 1,000 attendees each, and one that audits. Two more are spares. The third runs on 15 of those afterwards.
+
+The first two runs were void, since the hypervisor withheld up to five of a host's eight cores. It had withheld almost none from a load that never slept. That left two more:
+
+5. Is what it withholds the time that it takes to wake a halted core? Then cores that poll while idle would give a valid run.
+6. What do 5,000 joins a second, and then 17 decisions a second, cost on 81 relays?
