@@ -65,7 +65,9 @@ type Mark struct {
 func (l *Log) Flush(meeting string) (mark Mark) {
 	l.do(func() {
 		l.sweep(mono.Now(), meeting)
-		l.streams.Hurry(mono.Now().Add(fetchPatience))
+		if meeting != "" { // or only the Boot is wanted
+			l.streams.Hurry(mono.Now().Add(fetchPatience))
+		}
 		mark = Mark{Boot: l.self.Boot, Visits: l.unread(visitsOf + meeting), Erasures: l.unread(erasuresOf + meeting), Region: l.streams.RegionHeads(visitsOf + meeting)}
 		if w := l.writers[meeting]; w != nil {
 			mark.Stuck, mark.Open = w.stuck, w.oldestArrival()
