@@ -14,6 +14,7 @@ import (
 const (
 	// These are the most bytes in sending. A trunk needs more, for its round trip.
 	localWindow, trunkWindow = 32 << 10, 512 << 10
+	stalledWindow            = 4 << 10
 	// Beyond a burst of localWindow, a trunk's messages take messageShare of its pace at most, and no more than mostMessageRate.
 	messageShare    = 0.5
 	mostMessageRate = 8 * units.Mbps
@@ -80,6 +81,7 @@ type outbox struct {
 	sent         int64
 	urgentEnd    int64
 	repeats      int
+	timeouts     int // since the last acknowledgement
 	repeatAt     mono.Time
 	resendAt     mono.Time
 	paidUntil    mono.Time // when the repeats so far have been earned
@@ -96,6 +98,14 @@ type sending struct {
 
 func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
 
+// mostInFlight spares a peer that has stalled from being sent the whole window again in each round trip.
+func (o *outbox) mostInFlight() int64 {
+	if o.timeouts > 1 && len(o.ahead) == 0 {
+		return stalledWindow
+	}
+	return o.window
+}
+
 // sendFrom is when the rate allows more bytes.
 func (o *outbox) sendFrom() mono.Time {
 	if o.spent <= localWindow {
@@ -111,7 +121,7 @@ func (o *outbox) repeating() bool {
 // due is when the outbox needs a control packet of its own.
 func (o *outbox) due() mono.Time {
 	switch {
-	case o.sent-o.acked < o.window && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
+	case o.sent-o.acked < o.mostInFlight() && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
 		return o.sendFrom()
 	case o.sent == o.acked:
 		return mono.Never
@@ -127,6 +137,9 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 		return w
 	}
 	if o.sent == o.acked || now >= o.resendAt {
+		if o.sent > o.acked {
+			o.timeouts++
+		}
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
 	gapEnd := o.skipAhead()
@@ -137,7 +150,7 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
-	end := min(gapEnd, o.acked+o.window, from+int64(maxBody-len(w)-chunkOverhead))
+	end := min(gapEnd, o.acked+o.mostInFlight(), from+int64(maxBody-len(w)-chunkOverhead))
 	if end <= from {
 		return w
 	}
@@ -157,7 +170,7 @@ func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) b
 		return false
 	}
 	o.unacked = o.unacked[received-o.acked:]
-	o.acked, o.sent = received, max(o.sent, received)
+	o.acked, o.sent, o.timeouts = received, max(o.sent, received), 0
 	// The next bytes' round trip began when they left, and not with this acknowledgement. But while
 	// acknowledgements keep coming, those bytes are more likely queued than lost.
 	o.sendings = slices.DeleteFunc(o.sendings, func(f sending) bool { return f.end <= received })

@@ -32,3 +32,18 @@ func TestOnlyTheLostBytesOfABurstAreSentAgain(t *testing.T) {
 		t.Errorf("control was %.2f times the messages", overhead)
 	}
 }
+
+func TestAPeerThatStallsIsNotSentABurstOverAndOver(t *testing.T) {
+	const messages, size = 300, 100
+	p := newPair(t, netem.Shape{Delay: 5 * time.Millisecond}, 1, true)
+	p.run(time.Second)
+	p.a.path.SetShape(netem.Shape{Delay: 300 * time.Millisecond})
+	before := p.a.bytes[wire.Control]
+	for range messages {
+		p.a.SendMessage([]byte(strings.Repeat("x", size)), Urgent)
+	}
+	p.run(time.Second)
+	if sent := p.a.bytes[wire.Control] - before; sent > 4*messages*size || len(p.b.messages) != messages {
+		t.Errorf("%d messages came, in %d bytes", len(p.b.messages), sent)
+	}
+}
