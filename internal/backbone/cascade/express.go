@@ -22,7 +22,7 @@ const (
 
 // express follows the dealing of a packet that has just come.
 func (fw *forwarder) express(now mono.Time, s *source, c *cached, takers []*branch) {
-	if !c.trail.ActiveSpeaker || c.trail.Replay || c.Kind == media.Microphone || s.entry.meeting.heads.total < expressAudience {
+	if !c.trail.ActiveSpeaker || c.trail.Replay || c.Kind == media.Microphone || !c.trail.Express {
 		return
 	}
 	if fw.isHome(s) {

@@ -83,6 +83,7 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 	if arrival.trail.Late > wire.MaxLate {
 		return
 	}
+	arrival.trail.Express = s.entry.meeting.heads.total >= expressAudience
 	st := &s.streams[arrival.Layer]
 	c := st.add(arrival)
 	if c == nil {

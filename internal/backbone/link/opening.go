@@ -13,7 +13,7 @@ const firstFrameSpan = 40 * time.Millisecond
 // speakerPassesGuardInterval reports whether the speaker's packets and their FEC go ahead of base packets that wait for silence.
 // They do if those can still have all of it afterwards, and for a new speaker's first frame.
 func (l *Link) speakerPassesGuardInterval(now mono.Time, bases *window.Window[queued]) bool {
-	if l.guard.lean || l.queue[classSpeaker].Len() == 0 && (l.guard.keyframe < 1 || !l.guard.wantsRow(now)) {
+	if l.guard.lean || l.queue[classExpress].Len()+l.queue[classSpeaker].Len() == 0 && (l.guard.keyframe < 1 || !l.guard.wantsRow(now)) {
 		return false
 	}
 	if now.Sub(l.guardInterval.openedAt) < firstFrameSpan {

@@ -20,6 +20,7 @@ const (
 	classAudio class = iota
 	classBase
 	classBaseReplay // a newcomer's second of backlog must not hold up the streams that play
+	classExpress    // a large meeting's speaker does not wait for those of fifty small ones
 	classSpeaker
 	classOther
 	classCount
@@ -54,6 +55,8 @@ func classOf(header *wire.MediaHeader) class {
 		return classBaseReplay
 	case header.Layer == protocol.Low:
 		return classBase
+	case header.ActiveSpeaker && header.Express:
+		return classExpress
 	case header.ActiveSpeaker:
 		return classSpeaker
 	}
@@ -107,8 +110,9 @@ func (l *Link) next(from class) *window.Window[queued] {
 
 // SendMedia queues a packet. The payload must not change afterwards.
 func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
-	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
-	if header.Key && classOf(header) == classSpeaker && header.Source != l.guardInterval.speaker {
+	c := classOf(header)
+	l.queue.push(c, queued{header: *header, payload: payload, at: now})
+	if header.Key && (c == classExpress || c == classSpeaker) && header.Source != l.guardInterval.speaker {
 		l.guardInterval.speaker, l.guardInterval.openedAt = header.Source, now
 	}
 	if l.trunk || isUrgent(header) {
@@ -161,7 +165,7 @@ func (l *Link) flushMedia(now mono.Time) {
 				inGuardInterval = true
 				break
 			}
-			line = l.next(classSpeaker)
+			line = l.next(classExpress)
 		}
 		if l.guard.wantsRow(now) {
 			l.guard.spend(l.sendFEC(now, l.sent.recent(now), repairReserve))
@@ -192,7 +196,7 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendFEC(now, item.repair, 0)
 		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
-			if c := classOf(&item.header); c >= classSpeaker {
+			if c := classOf(&item.header); c >= classExpress {
 				l.guardInterval.higherAt = now
 			} else if c != classAudio {
 				behindBase = true

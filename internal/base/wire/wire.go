@@ -130,6 +130,7 @@ type Trail struct {
 	Detour        bool   // it has tickets for relays of this region too, after its payload
 	ActiveSpeaker bool   // its source was the active speaker
 	Replay        bool   // it comes from a cache
+	Express       bool   // its meeting is large; each relay judges that for itself, so links do not carry it
 	// Late is how long it has waited in sockets and queues. Each relay adds its share, by its own clock.
 	Late time.Duration
 }
