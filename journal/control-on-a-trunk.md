@@ -33,8 +33,9 @@ A ruling is pushed to every relay, twice, and again each 100 ms until it is answ
 | Option | Verdict |
 |---|---|
 | One relay of each region passes a push on, and gathers the answers | Not built. Each protocol would need its own, with a second way for older relays and for a dead delegate. |
-| **In a rush, a link writes each datagram as its difference from the last** | Chosen. It knows nothing of their meaning, and 300 pushes take under a tenth of their bytes. A datagram waits 5 ms at most, and only in a rush. |
+| **In a rush, a link writes each datagram as its difference from the last** | Chosen. It knows nothing of their meaning, and 300 pushes take a ninth of their bytes. A datagram waits 5 ms at most, and only in a rush. |
 
+A receiver asks for bundles after the first rush, so other links and older relays see no new byte. At first every control packet said so, and those two bytes failed four tests of thin or lossy trunks.
 On 81 relays, 17 decisions a second then did not show in any trunk's worst second. One loss now takes many datagrams, so a datagram that follows its twin starts a new bundle.
 
 ## Messages

@@ -14,20 +14,41 @@ import (
 // common with that one's start, how many with its end, and those between.
 const (
 	// A rush is more than loneDatagrams in one rushSpan. A bundle waits no longer than bundleWait.
-	loneDatagrams = 8
+	loneDatagrams = 16
 	rushSpan      = 20 * time.Millisecond
 	bundleWait    = 5 * time.Millisecond
+	// inviteFor outlasts a few lost control packets.
+	inviteFor = 3 * trunkHeartbeat
 	// mostBundled is the longest datagram that is worth it.
 	mostBundled = maxBody / 2
 )
 
+// rushMeter counts datagrams since an instant.
+type rushMeter struct {
+	since     mono.Time
+	datagrams int
+}
+
+// count reports whether one more is part of a rush.
+func (m *rushMeter) count(now mono.Time) bool {
+	if passed := now.Sub(m.since); passed >= rushSpan {
+		lasts := m.datagrams > 2*loneDatagrams && passed < 2*rushSpan
+		*m = rushMeter{since: now}
+		if lasts {
+			m.datagrams = loneDatagrams
+		}
+	}
+	m.datagrams++
+	return m.datagrams > loneDatagrams
+}
+
 type bundler struct {
-	understood bool // by the peer
-	rushSince  mono.Time
-	rush       int // datagrams since then
-	body       pack.Writer
-	last       []byte // the latest datagram in body
-	due        mono.Time
+	invited        bool // by the peer, as an older relay never does
+	inviteUntil    mono.Time
+	sent, received rushMeter
+	body           pack.Writer
+	last           []byte // the latest datagram in body
+	due            mono.Time
 }
 
 // add reports false if the bundle is full. So it does for a datagram that is sent twice against loss.
@@ -50,19 +71,14 @@ func (b *bundler) add(datagram []byte) bool {
 
 // bundles reports whether a datagram that is to be sent now had better wait for others.
 func (l *Link) bundles(now mono.Time, datagram []byte) bool {
-	b := &l.bundler
-	if !b.understood || len(datagram) > mostBundled {
-		return false
+	return l.bundler.invited && len(datagram) <= mostBundled && l.bundler.sent.count(now)
+}
+
+// noteLone takes a datagram that has come by itself. After a rush of those, the next control packets ask for bundles.
+func (l *Link) noteLone(now mono.Time, datagram []byte) {
+	if b := &l.bundler; l.trunk && len(datagram) <= mostBundled && b.received.count(now) {
+		b.inviteUntil = now.Add(inviteFor)
 	}
-	if since := now.Sub(b.rushSince); since >= rushSpan {
-		lasts := b.rush > 2*loneDatagrams && since < 2*rushSpan
-		b.rushSince, b.rush = now, 0
-		if lasts {
-			b.rush = loneDatagrams
-		}
-	}
-	b.rush++
-	return b.rush > loneDatagrams
 }
 
 func (l *Link) bundle(now mono.Time, datagram []byte) {

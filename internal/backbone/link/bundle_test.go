@@ -17,6 +17,11 @@ func rush(t *testing.T, trunk bool, datagrams []string, prepare func(*pair)) *en
 	t.Helper()
 	p := newPair(t, netem.Shape{Delay: 20 * time.Millisecond}, 1, trunk)
 	p.run(time.Second)
+	for range 2 * loneDatagrams { // the first rush has the peer ask for bundles
+		p.a.SendDatagram(p.now, nil)
+	}
+	p.run(time.Second)
+	p.a.bytes = [8]int{}
 	prepare(p)
 	var came []string
 	p.b.onDatagram = func(_ mono.Time, payload []byte) {
@@ -38,8 +43,8 @@ func TestARushOfDatagramsSharesPackets(t *testing.T) {
 		toAll = append(toAll, fmt.Sprintf("from%04d%100s", relay*7919%10000, "a ruling"))
 	}
 	sent := func(e *end) int { return e.bytes[wire.Datagram] + e.bytes[wire.Bundle] }
-	older := rush(t, true, toAll, func(p *pair) { p.a.bundler.understood = false })
-	if a := rush(t, true, toAll, func(*pair) {}); 10*sent(a) > sent(older) || older.bytes[wire.Bundle] > 0 {
+	older := rush(t, true, toAll, func(p *pair) { p.a.bundler.invited = false })
+	if a := rush(t, true, toAll, func(*pair) {}); 8*sent(a) > sent(older) || older.bytes[wire.Bundle] > 0 {
 		t.Errorf("they took %d bytes, and %d to an older relay", sent(a), sent(older))
 	}
 	if rush(t, true, toAll[:loneDatagrams], func(*pair) {}).bytes[wire.Bundle]+rush(t, false, toAll, func(*pair) {}).bytes[wire.Bundle] > 0 {

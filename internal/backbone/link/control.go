@@ -27,7 +27,7 @@ const (
 	controlPoliced // the rate of a policer that the sender has found on its way, in kbps
 	controlHalting // the sender needs HaltingLease
 	controlAhead   // which bytes of messages have come beyond a gap
-	controlBundles // the sender reads them
+	controlBundles // the sender asks for them from now on
 )
 
 const (
@@ -125,7 +125,7 @@ func (l *Link) sendControl(now mono.Time) {
 		Bool(controlHalting, l.pulse.halting.self).Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
 	if l.trunk {
-		w = w.Uint(controlPoliced, uint64(l.estimator.Bucket()/units.Kbps)).Bool(controlBundles, true)
+		w = w.Uint(controlPoliced, uint64(l.estimator.Bucket()/units.Kbps)).Bool(controlBundles, now < l.bundler.inviteUntil)
 	}
 	section := l.scratch.packet[:0] // free until the packet begins
 	w = w.Bytes(controlArrivals, l.arrivals.report(now, section))
@@ -181,7 +181,7 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 		l.receiveArrivals(now, new(pack.NewReader(f.Bytes(controlArrivals))))
 	}
 	if l.trunk {
-		l.bundler.understood = f.Bool(controlBundles)
+		l.bundler.invited = l.bundler.invited || f.Bool(controlBundles)
 		l.receivePoliced(now, units.Rate(uint32(f.Uint(controlPoliced)))*units.Kbps)
 	}
 	if f.Has(controlLosses) {

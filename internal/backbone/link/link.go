@@ -161,6 +161,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	case wire.FEC:
 		l.receiveFEC(now, packet[wire.PrefixSize:readable], body)
 	case wire.Datagram:
+		l.noteLone(now, body)
 		l.handler.Datagram(now, body)
 	case wire.Bundle:
 		l.receiveBundle(now, body)
