@@ -1,5 +1,5 @@
 # Six regions take rulings apart, so that some conditional write meets a rival that it has not seen.
-seed: 4
+seed: 5
 duration: 40s
 regions: {a: 3, b: 3, c: 3, d: 3, e: 3, f: 3}
 trunk_defaults: {delay: 20ms}
