@@ -367,7 +367,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A mute that was refused and undone erased a voice that everybody had heard](bug-an-undone-mute-erases-a-voice.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
 - [A new webhook reporter could take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md)
-- [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
+- [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md)
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
 - [A packet that was sent during a mute was shown after the unmute](bug-a-muted-packet-comes-late.md)

@@ -62,6 +62,25 @@ and in one run of 20 a viewer that had skipped its start-up probe lost four base
 - We took a lone viewer behind a policer to be handled well. Under 2 ms of jitter its own start-up probe passed for a download, and it had base layers only for 3 s.
   A fast link with a small socket buffer cuts that probe off in the same way.
 
+## Newcomers who come together
+
+A first viewer takes half a second to measure the policer, and the region 300 ms more to hear. Whoever came meanwhile probed too. Their trains spoiled each other, and went on after the first second.
+
+| Cause | Fix |
+|---|---|
+| A viewer that had all it wanted sent another train at 0.8 s, whose tail dropped base packets. | A policer gets an early train only if something does not fit. |
+| Viewers went on probing after the region knew the rate, and each newcomer took half of the line for higher layers. | They stop, and keep to base layers for 700 ms. So does one whose trains are still cut off after 550 ms. |
+| The drain was paced at 20 Mbps, so a policer of that rate lost no tokens. | It goes at three quarters of what a burst has proved. |
+| Strain from before the ration, or a newcomer's late burst, passed for separate lines. | Neither counts. |
+| Pairs in a probe's burst passed for a line three times as wide. Base layers' rate on trust stayed for higher ones. | Pairs do not move a policer's rate, and higher layers keep within it. |
+| A stage's layer that lagged was stopped, and its base keyframe was a second away while neighbours had higher layers. | On a shared line it plays until it is replaced. |
+| On a full line a tile lost frames at the client, and then skipped at the relay. Only the skips counted towards its notice. | There the first skip is told. |
+
+With all 32 offices and no fault, 13 of 24 simulated seeds from 101 broke `base_last` as people joined. Now 2 do, by five packets each. We did not measure each fix alone.
+On the seeds that guided the work, 9 of 24 still failed until trains were kept out of those 700 ms and needed a lack of room. Then 3 did.
+
+**Not built.** To elect one viewer of an address to probe would end the rest. It needs a message for every new address, and holds back joins behind a VPN.
+
 ## Phones
 
 On 1.4 Mbps with 1% of loss, half of the frozen time came from false doubts. Three losses in 24 packets started a search, which slowed the pace and sent a train that filled the whole 150 ms queue.

@@ -20,9 +20,10 @@ On 2,400 drawn lines of 0.6 to 3.5 Mbps, 12 slots came late before and none afte
 With a 30 ms queue, 8 ms of jitter and sound, a line still lost four or five base packets in a second now and then. Its first burst had read up to a quarter too high, and under jitter no later probe was sure enough to lower that.
 On a shallow queue each probe now also lowers the estimate to the rate of the line's pairs, if that is near (`TestAnEstimateThatIsALittleHighComesDown`).
 
-`open/shallow-queues-on-thin-lines.yaml`, of 60 lines, failed on 18 of 700 seeds before and on 6 after, and on 2 of 500 others. Its asked-layer share fell from 0.795 to 0.793.
+`shallow-queues-on-thin-lines.yaml`, of 60 lines, failed on 18 of 700 seeds before and on 6 after, and on 2 of 500 others. Its asked-layer share fell from 0.795 to 0.793.
 
-**Still open.** That file shows the rest on about one seed in a hundred, about 2 s after a join.
+**The rest** showed on about one seed in a hundred, about 2 s after a join. Since [the estimator's split](one-sign-of-a-download.md) and its quieter start-up, no base packet overflowed on seeds 1 to 600. We did not trace which change did that.
+Seed 601 had another breach. The last speaker's layer was stopped for lagging, and the next one's higher layer began before its base keyframe came. Such a stop now holds higher layers back, as any shed base layer does.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.
 
 In three of four traced runs the first burst had read a quarter too high. But no margin against that helped, so none was kept:
@@ -34,4 +35,4 @@ In three of four traced runs the first burst had read a quarter too high. But no
 | Taking 85% of its first burst's rate | 3 of 800 | 0.66 |
 | Lowering that rate to the pairs' at each report | 2 of 800 | 0.56 |
 
-**Shown by** `TestShallowQueuesOnThinLinesNeverBreakAPromise`.
+**Test.** `TestShallowQueuesOnThinLinesBreakNoPromise`.

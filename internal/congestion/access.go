@@ -10,6 +10,10 @@ import (
 const (
 	// Keyframes seldom overflow a link of headroom times its load.
 	headroom = 2
+	// Trains that a policer still cuts off after quickStartup have met others', which newcomers behind one policer do.
+	quickStartup, longestStartup = 550 * time.Millisecond, 2 * time.Second
+	// rationedWithin is how long a region takes to ration a line, once it has two viewers.
+	rationedWithin = 700 * time.Millisecond
 	// Whatever a viewer reports, its trains take half of its view's rate or leastTrainRate, saved up for trainSavings.
 	leastTrainRate = 1000 * units.Kbps
 	trainSavings   = 10 * time.Second
@@ -19,10 +23,11 @@ const (
 // The zero value is ready, and unconstrained.
 type AccessEstimator struct {
 	estimator
-	bursts    bursts
-	sharing   sharing
-	uneasyAt  mono.Time // when a report last showed a queue or a run of losses
-	allowedAt mono.Time // when the trains so far are within their allowance
+	bursts     bursts
+	sharing    sharing
+	uneasyAt   mono.Time // when a report last showed a queue or a run of losses
+	allowedAt  mono.Time // when the trains so far are within their allowance
+	quietUntil mono.Time // see AssumePolicer
 	// nearlyFull says that a shallow queue is filling. It would overflow before it had stood for a window.
 	nearlyFull bool
 }
@@ -73,12 +78,20 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))
 		e.bucket, e.prober = bucket{known: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-downloadMemory)}, prober{dueAt: now}
 	}
-	if t, read := e.readProbe(now); read && t.outcome == spread && e.capacity == 0 {
+	t := e.readProbe(now)
+	if t.outcome == spread && e.capacity == 0 {
 		e.bursts.prove(&t)
 	}
+	if age := now.Sub(e.heardAt); t.cut && t.waited < shallowQueue && age > quickStartup && age < longestStartup {
+		e.basesUntil = now.Add(startupLinger)
+	}
 	e.readBurst(now)
-	if e.download.isNew(now) && !e.Fast() && e.Policer() == 0 && e.cutShort() {
-		e.download.suspect(now)
+	switch d := &e.download; {
+	case now.Sub(e.heardAt) >= newFor || d.sure:
+	case e.Policer() != 0: // that explains a burst that was cut short
+		d.until = 0
+	case d.until == 0 && !e.Fast() && e.cutShort():
+		d.suspect(now)
 	}
 	e.watchDownload(now, r)
 	e.heed(now, r, r.lost > 0 && e.history.cutsBurst(e.loss.next))
@@ -87,7 +100,7 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 
 // Budget is the argument for Allocate.
 func (e *AccessEstimator) Budget() Budget {
-	if own := e.sharing.own; own != nil && e.sharing.rationed {
+	if own := e.sharing.own; own != nil && e.sharing.rationed && e.updated >= e.basesUntil {
 		return own.budget
 	}
 	return e.budget()
@@ -112,7 +125,7 @@ func (e *AccessEstimator) NextProbe() mono.Time {
 	if e.prober.sending() {
 		return e.nextTrain(true)
 	}
-	return max(e.nextTrain(e.demand.Full != 0), e.allowedAt.Add(-trainSavings))
+	return max(e.nextTrain(e.demand.Full != 0), e.allowedAt.Add(-trainSavings), e.quietUntil)
 }
 
 // Probe returns how many packets of padding to send now, and the size of each. They must be the next
@@ -150,8 +163,10 @@ func (e *AccessEstimator) Policer() units.Rate {
 }
 
 // AssumePolicer takes the place of start-up probing behind a policer that a neighbour has measured. It takes half,
-// and sends no train until the two have had time to be rationed together.
+// and sends no train or higher layer until the two have had time to be rationed together.
 func (e *AccessEstimator) AssumePolicer(now mono.Time, rate units.Rate) {
-	e.capacity, e.prober = max(rate/2, minCapacity), prober{dueAt: now.Add(maxProbeGap)}
+	e.quietUntil = now.Add(rationedWithin)
+	e.basesUntil = max(e.basesUntil, e.quietUntil)
+	e.capacity, e.search, e.prober = max(rate/2, minCapacity), search{}, prober{dueAt: now.Add(maxProbeGap)}
 	e.bucket = bucket{known: true, depth: rate.Bytes(trainTime), fullAt: now.Add(-maxBucketGap)}
 }

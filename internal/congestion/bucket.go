@@ -28,6 +28,8 @@ type bucket struct {
 	passed int       // tails in a row that got through
 }
 
+func (b *bucket) policer() bool { return b.known && !b.small }
+
 // shape gives the bytes of the next train's head, and the speed of its tail.
 func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed units.Rate) {
 	earned := capacity.Times(1 / apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap))

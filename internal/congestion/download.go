@@ -39,12 +39,7 @@ type download struct {
 	floor    baseline // it outlasts a download's cycle
 	climb    staircase
 
-	newUntil, climbingUntil mono.Time
-}
-
-func (d *download) isNew(now mono.Time) bool {
-	d.newUntil = cmp.Or(d.newUntil, now.Add(newFor))
-	return now < d.newUntil && d.until == 0
+	climbingUntil mono.Time
 }
 
 func (d *download) suspect(now mono.Time) { d.until = max(d.until, now.Add(probation)) }
@@ -127,7 +122,7 @@ func (e *estimator) keepBases(now mono.Time, since int64) {
 	if !e.demand.ShedBase || e.capacity == 0 {
 		return
 	}
-	if now < d.newUntil {
+	if now.Sub(e.heardAt) < newFor {
 		pairs = e.spacing.pairs
 	}
 	share := !d.sure && !d.refuted && e.mostTaken < leastBucket && e.holds < deepQueue && pairs >= 2*fewPairs && e.spacing.lineRate() > e.capacity.Times(muchFaster)

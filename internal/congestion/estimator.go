@@ -46,6 +46,8 @@ type estimator struct {
 	ample units.Rate
 	// vital says that a whole region waits for the link. It is probed more often, and paced at any rate that it has shown.
 	vital bool
+	// basesUntil ends the start-up, in which trains may overflow the link, so that it carries only base layers.
+	basesUntil mono.Time
 }
 
 // estimate is all that has been concluded from the meter.
@@ -109,7 +111,7 @@ func (e *estimator) budget() Budget {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.download.until != 0 {
+	if e.download.until != 0 || e.updated < e.basesUntil {
 		budget.Reserve = 1
 	}
 	return budget

@@ -55,7 +55,7 @@ func (e *TrunkEstimator) Limit(told InheritedEstimate) InheritedEstimate {
 func (e *TrunkEstimator) Inherit(now mono.Time) {
 	if !e.vital {
 		e.ProbeAtStartup()
-		e.search, e.prober, e.startup = search{at: now, gap: 2 * searchGap}, prober{}, startup{}
+		e.search, e.prober, e.basesUntil = search{at: now, gap: 2 * searchGap}, prober{}, 0
 	}
 }
 

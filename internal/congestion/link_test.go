@@ -194,7 +194,7 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
-		m.surveying = elapsed < longestSurvey && s.trunk.updated < s.trunk.startup.basesUntil
+		m.surveying = elapsed < longestSurvey && s.trunk.updated < s.trunk.basesUntil
 		m.competing = m.competing || s.access.download.sure
 		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}

@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/base/units"
@@ -9,15 +10,15 @@ import (
 
 // meter turns feedback into rates, delays and losses. It decides nothing, and all controllers read the same one.
 type meter struct {
-	history  history
-	report   report
-	baseline baseline
-	updated  mono.Time // when the last report was read
-	skew     micros    // see SetSkew
-	losses   lossCount
-	jitter   jitter
-	spacing  spacing
-	waits    waits
+	history          history
+	report           report
+	baseline         baseline
+	heardAt, updated mono.Time // when the first report was read, and the last
+	skew             micros    // see SetSkew
+	losses           lossCount
+	jitter           jitter
+	spacing          spacing
+	waits            waits
 	// mostTaken is the most bytes that have crossed at once.
 	mostTaken int
 }
@@ -91,6 +92,7 @@ func (m *meter) takeReport(now mono.Time) (r report, ok bool) {
 	m.report.arrived, m.report.lost = 0, min(0, r.lost) // losses that were taken back are carried over
 	m.baseline.add(now, r.fastest)
 	r.wait, r.span, m.updated = r.fastest.delay-m.baseline.delay, now.Sub(m.updated), now
+	m.heardAt = cmp.Or(m.heardAt, now)
 	m.losses.fade(r.span)
 	return r, true
 }

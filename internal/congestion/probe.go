@@ -86,7 +86,7 @@ func (e *estimator) nextTrain(wanted bool) mono.Time {
 		return mono.Never
 	case p.sending():
 		return p.partAt.Add(p.gap)
-	case p.dueAt != 0:
+	case p.dueAt != 0 && (e.InDoubt() || e.vital || !e.bucket.policer() || e.demand.Full > e.capacity.Times(raiseShare)): // a train costs a policer's media, so it needs a reason
 		return p.dueAt
 	case e.InDoubt(): // the last one was lost, and nothing has followed it
 		return p.startAt.Add(searchLimit / 2)
@@ -112,17 +112,17 @@ func (e *estimator) probe(now mono.Time, mostHead int) (packets, bytes int) {
 	return packets, p.bytes
 }
 
-// readProbe acts on the latest train and returns it, once it has been reported.
-func (e *estimator) readProbe(now mono.Time) (t train, read bool) {
+// readProbe acts on the latest train and returns it, once it has been reported. Else that is zero.
+func (e *estimator) readProbe(now mono.Time) (t train) {
 	p := &e.prober
 	e.expireSearch(now)
 	if p.last == 0 || p.sending() || p.unsent > 0 || e.history.newest < p.last {
-		return t, false
+		return t
 	}
 	last := p.last
 	p.last = 0
 	if p.first < e.history.oldest || p.end < p.first {
-		return t, false
+		return t
 	}
 	t = e.readTrain(p.first, p.end, last)
 	if e.InDoubt() {
@@ -130,5 +130,5 @@ func (e *estimator) readProbe(now mono.Time) (t train, read bool) {
 	} else if e.capacity != 0 {
 		e.raise(now, &t)
 	}
-	return t, true
+	return t
 }

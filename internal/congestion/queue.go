@@ -65,8 +65,6 @@ func (e *estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
 	case e.queue.drain > 0 && rate > e.queue.found.Times(apart): // it is as busy as when the queue was found
 		return true
-	case w.overflows() && w.backToBack(rate):
-		return true
 	case e.hasSpare(w, rate), e.download.sure && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
 		return false
 	case e.capacity != 0 && rate > e.capacity.Times(apart):

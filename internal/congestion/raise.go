@@ -28,7 +28,7 @@ const (
 // trainGap is the usual time from one train to the next.
 func (e *estimator) trainGap() time.Duration {
 	b, p := &e.bucket, &e.prober
-	policer, gap, longest := b.known && !b.small, e.paidAt.Sub(p.startAt), maxProbeGap
+	policer, gap, longest := b.policer(), e.paidAt.Sub(p.startAt), maxProbeGap
 	switch {
 	case e.delay.outran && !policer && !e.download.sure:
 		return leastProbeGap

@@ -18,9 +18,8 @@ const (
 )
 
 type startup struct {
-	basesUntil mono.Time // mono.Never while it runs
-	deep       bool      // it has come to its last train
-	dropped    bool      // a train has lost much
+	deep    bool // it has come to its last train
+	dropped bool // a train has lost much
 }
 
 // ProbeAtStartup makes e look for a low-bandwidth link before traffic overflows it: now with trains of padding, and from
@@ -30,7 +29,7 @@ func (e *TrunkEstimator) ProbeAtStartup() {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
 		e.vital, e.ample, e.capacity, e.queue, e.download, e.bucket = true, lowBandwidthRate, 0, queue{}, download{}, bucket{}
 		e.doubt(e.updated, search{cause: unmeasured, guess: wideRate, pace: holdRate})
-		e.search.at, e.prober.dueAt, e.startup = 0, 1, startup{basesUntil: mono.Never}
+		e.search.at, e.prober.dueAt, e.basesUntil = 0, 1, mono.Never
 	}
 }
 
@@ -38,19 +37,19 @@ func (e *TrunkEstimator) ProbeAtStartup() {
 func (e *TrunkEstimator) followStartup(now mono.Time, was cause, t *train) {
 	s, head := &e.startup, 0
 	s.dropped = s.dropped || t.loss >= heavyLoss
-	if s.basesUntil != mono.Never || e.InDoubt() {
+	if e.basesUntil != mono.Never || e.InDoubt() {
 		return
 	}
 	switch {
 	case e.capacity != 0 && s.dropped:
-		s.basesUntil = now.Add(startupLinger)
+		e.basesUntil = now.Add(startupLinger)
 		return
 	case e.capacity == 0 && was == unmeasured:
 		head = usualBucket
 	case e.capacity == 0 && !s.deep && t.took != 0 && !t.cut:
 		head, s.deep = deepBucket-usualBucket, true
 	default:
-		s.basesUntil = now
+		e.basesUntil = now
 		return
 	}
 	e.doubt(now, search{cause: maybePoliced, guess: wideRate, head: head, pace: max(holdRate, e.demand.Used.Times(wideRoom))})

@@ -67,7 +67,7 @@ func (e *TrunkEstimator) Update(now mono.Time) bool {
 		e.download = download{}
 	}
 	cause := e.search.cause
-	t, _ := e.readProbe(now)
+	t := e.readProbe(now)
 	e.followStartup(now, cause, &t)
 	if e.download.sure { // only a queue that overflows begins to hold a whole region to base layers
 		e.watchDownload(now, r)
@@ -80,7 +80,7 @@ func (e *TrunkEstimator) Update(now mono.Time) bool {
 // Budget is the argument for Allocate.
 func (e *TrunkEstimator) Budget() Budget {
 	budget := e.budget()
-	if e.hasRival() || e.updated < e.startup.basesUntil {
+	if e.hasRival() {
 		budget.Reserve = 1
 	}
 	return budget

@@ -34,13 +34,11 @@ func rateOf(bytes int, microseconds int64) units.Rate {
 // window sums up the newest arrivals.
 type window struct {
 	whole     bool
-	offered   tally      // all packets, over the time of sending
-	delivered tally      // those that arrived, over the time of arriving; gaps whose reports were lost do not count
-	adjacent  tally      // those that arrived right after the packet before, over the gaps to it
-	together  tally      // of those, the larger ones that left with it
-	large     int        // packets of video that arrived
-	quickest  units.Rate // of any of those, over the gap since the arrival before
-	longest   micros     // of adjacent's gaps
+	offered   tally  // all packets, over the time of sending
+	delivered tally  // those that arrived, over the time of arriving; gaps whose reports were lost do not count
+	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
+	together  tally  // of those, the larger ones that left with it
+	longest   micros // of adjacent's gaps
 	lost      int
 	stretch   micros // by how much the delay has grown
 	least     sample // of the delays
@@ -49,11 +47,6 @@ type window struct {
 // overflows reports whether much more was lost than chance explains.
 func (w *window) overflows() bool {
 	return w.lost >= lossRuns && float64(w.lost) > heavyLoss*float64(w.offered.count)
-}
-
-// backToBack reports whether the arrivals have left no room for others' packets. Losses leave gaps, unless the queue is all ours.
-func (w *window) backToBack(rate units.Rate) bool {
-	return w.large >= fewPairs && rate > w.quickest.Times(apart*apart)
 }
 
 // stalled reports whether one gap is much of the window. A machine on the way has stood still then, which a busy link does not.
@@ -86,9 +79,6 @@ func (h *history) window() (w window) {
 			if !unknown {
 				w.delivered.add(after.bytes, gap)
 				w.delivered.bytes += overtook
-				if after.bytes > 2*smallPacket {
-					w.large, w.quickest = w.large+1, max(w.quickest, rateOf(int(after.bytes), int64(gap)))
-				}
 			}
 			if afterIndex == i+1 {
 				w.adjacent.add(after.bytes, gap)

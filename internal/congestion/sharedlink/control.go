@@ -90,15 +90,12 @@ func (c *controller) step(now mono.Time, u *Usage) {
 	}
 	c.delivered += (u.Delivered - c.delivered) / 3
 	c.follow(u)
-	if c.state.Budgeted() {
-		c.widen(now, u.Pairs)
-	}
 	c.signs.Add(u.Signs)
-	if c.state == Shared {
-		c.narrow(now)
-	}
-	if c.state == Shared && c.policer != 0 {
+	if c.state == Shared && c.policer != 0 { // its bursts change what pairs show, and its rate does not
 		c.check(now, u)
+	} else if c.state.Budgeted() {
+		c.widen(now, u.Pairs)
+		c.narrow(now)
 	}
 	switch {
 	case !c.state.Budgeted():
@@ -107,7 +104,7 @@ func (c *controller) step(now mono.Time, u *Usage) {
 		c.testQueues(now)
 	case c.state == Testing:
 		c.test(now)
-	case 2*u.Strained > u.Viewers:
+	case 2*u.Strained > u.Viewers && (!c.presumed || now.Sub(c.since) > reportLife): // or else shards have yet to hear of the ration
 		c.state, c.since, c.before, c.policer = Separate, now, c.random, 0
 	case c.policer != 0 && u.Viewers == 1 && now.Sub(c.since) > reportLife:
 		c.state, c.since = Open, now

@@ -106,7 +106,7 @@ func (w *width) follow(pairs Pairs) float64 {
 // make it only seem narrower, so this takes no rung away: losses show a line that is too narrow for that.
 func (c *controller) narrow(now mono.Time) {
 	w := &c.width
-	if !w.narrowed || w.steady.Count < 4*leastPairs {
+	if c.state != Shared || !w.narrowed || w.steady.Count < 4*leastPairs {
 		return
 	}
 	w.narrowed = false

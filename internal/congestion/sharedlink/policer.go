@@ -102,6 +102,9 @@ func (c *controller) growPoliced(now mono.Time, viewers int) bool {
 	if !c.presumed && c.level < Levels && (p.raised || now.Sub(p.at) >= gap) && now.Sub(c.since) >= probePause {
 		c.probes, p.at, p.raised = c.probes+1, now, false
 	}
+	if c.level > BaseLevels { // base layers may have had more on trust
+		c.rate = min(c.rate, c.policer.Times(keepShare))
+	}
 	c.pace = c.rate
 	if !short && now.Sub(p.at) < probePause {
 		c.pace = c.rate.Times(probeShare)

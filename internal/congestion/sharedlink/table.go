@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/cluster"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
 )
@@ -152,7 +153,12 @@ func findReport(reports []report, from uint32) (i int, found bool) {
 
 // Receive takes what another relay gave to Config.Send.
 func (t *Table) Receive(now mono.Time, from cluster.RelayID, payload []byte) {
-	for usage, decided := range parse(payload) {
+	lines, _ := tagged.Parse(payload)
+	for line := range lines.Messages(tagLine) {
+		usage, decided, ok := parse(&line)
+		if !ok {
+			continue
+		}
 		e := t.entry(usage.Key)
 		e.relays = e.file(e.relays, report{uint32(from), now, usage})
 		if decided.version > e.version {

@@ -1,9 +1,11 @@
 package sharedlink
 
 import (
-	"iter"
+	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/pack"
@@ -11,57 +13,9 @@ import (
 	"trunkline/internal/base/units"
 )
 
-// A datagram repeats tagLine. Each is a message with the other tags: a relay's usage, and the newest decision that it has.
-const (
-	tagLine tagged.Tag = iota + 1
-	tagKey
-	tagViewers
-	tagStrained
-	tagDemand
-	tagSent
-	tagDelivered
-	tagUnderCuts
-	tagHeard
-	tagLossy
-	tagQueued
-	tagWait
-	tagLoss
-	tagVersion
-	tagCuts
-	tagState
-	tagRate
-	tagCapacity
-	tagPace
-	tagLevel
-	tagLoad
-	tagOverhead
-	tagCalm
-	tagSpaced
-	tagSpacedLost
-	tagPairTime
-	tagKnee
-	tagBefore
-	tagPairs
-	tagEarly
-	tagPolicer
-)
-
-// tagEarly is a message about the first signs of a shared link, with these tags.
-const (
-	tagQueuing tagged.Tag = iota + 1
-	tagRising
-	tagBursts
-	tagWaited
-	tagWaitedBefore
-	tagWidest
-	tagPolicerSeen
-	tagProbes
-	tagSpare
-	tagPresumed
-	tagTaken
-	tagLeastTaken
-	tagMostTaken
-)
+// A datagram repeats tagLine. Each is a message of a relay's usage, and the newest decision that it has.
+// Within that, tagEarly is a message about the first signs of a shared link. All other tags are in numbers.
+const tagLine, tagKey, tagDemand, tagPairs, tagEarly tagged.Tag = 1, 2, 5, 29, 30
 
 const (
 	mostPayload = 1100
@@ -69,67 +23,86 @@ const (
 	million = 1e6
 )
 
+// number is a field that is sent as one.
+type number struct {
+	get func() uint64
+	set func(uint64)
+}
+
+// scaled is sent in a unit, and read as most at most.
+func scaled[T ~int | ~int64 | ~uint8 | ~uint64](p *T, unit T, most uint64) number {
+	return number{func() uint64 { return uint64(*p / unit) }, func(v uint64) { *p = T(min(v, most)) * unit }}
+}
+
+func count(p *int) number          { return scaled(p, 1, math.MaxUint32) }
+func serial(p *uint64) number      { return scaled(p, 1, math.MaxUint64) }
+func rate(p *units.Rate) number    { return scaled(p, 1, uint64(units.Unlimited)) }
+func span(p *time.Duration) number { return scaled(p, time.Microsecond, math.MaxUint32) }
+
+func fraction(p *float64) number {
+	return number{func() uint64 { return uint64(*p * million) }, func(v uint64) { *p = float64(min(v, math.MaxUint32)) / million }}
+}
+
+func flag(p *bool) number {
+	return number{func() uint64 { return protowire.EncodeBool(*p) }, func(v uint64) { *p = v != 0 }}
+}
+
+// numbers returns the fields of both messages, each at its tag.
+func numbers(u *Usage, d *decision) (line, early []number) {
+	s := &u.Signs
+	line = []number{
+		3: count(&u.Viewers), 4: count(&u.Strained), 6: rate(&u.Sent), 7: rate(&u.Delivered), 8: serial(&u.Cuts),
+		9: count(&s.Heard), 10: count(&s.Lossy), 11: count(&s.Queued), 12: span(&s.Wait), 13: fraction(&s.Loss),
+		14: serial(&d.version), 15: serial(&d.cuts), 16: scaled(&d.state, 1, math.MaxUint8), 17: rate(&d.rate), 18: rate(&d.capacity),
+		19: rate(&d.pace), 20: fraction(&d.level), 21: rate(&d.load), 22: rate(&d.overhead), 23: flag(&d.calm),
+		24: count(&s.Spaced), 25: count(&s.SpacedLost), 26: span(&u.PairTime), 27: rate(&d.knee), 28: fraction(&d.before), 31: rate(&d.policer),
+	}
+	return line, []number{
+		1: count(&u.Queuing), 2: flag(&u.Rising), 3: count(&s.Bursts), 4: count(&s.Waited), 5: fraction(&d.waited), 6: rate(&u.Widest), 7: rate(&u.Policer),
+		8: serial(&d.probes), 9: rate(&s.Spare), 10: flag(&d.presumed), 11: count(&s.Taken.Bursts), 12: count(&s.Taken.Least), 13: count(&s.Taken.Most),
+	}
+}
+
+func write(numbers []number) (w tagged.Writer) {
+	for tag, n := range numbers {
+		if n.get != nil {
+			w = w.Uint(tagged.Tag(tag), n.get())
+		}
+	}
+	return w
+}
+
+func read(f *tagged.Fields, numbers []number) {
+	for tag, n := range numbers {
+		if n.set != nil {
+			n.set(f.Uint(tagged.Tag(tag)))
+		}
+	}
+}
 func encode(u *Usage, d *decision) []byte {
 	var demand pack.Writer
 	for _, rate := range u.Demand {
 		demand = demand.Uint(uint64(rate))
 	}
 	pairs := pack.Writer(nil).Uint(u.Pairs.Count).Uint(u.Pairs.SizeSquares).Uint(u.Pairs.Products).Uint(u.Pairs.GapSquares)
-	early := tagged.Writer(nil).Uint(tagQueuing, uint64(u.Queuing)).Bool(tagRising, u.Rising).Uint(tagWidest, uint64(u.Widest)).Uint(tagPolicerSeen, uint64(u.Policer)).
-		Uint(tagProbes, d.probes).Uint(tagSpare, uint64(u.Signs.Spare)).Bool(tagPresumed, d.presumed).
-		Uint(tagTaken, uint64(u.Signs.Taken.Bursts)).Uint(tagLeastTaken, uint64(u.Signs.Taken.Least)).Uint(tagMostTaken, uint64(u.Signs.Taken.Most)).
-		Uint(tagBursts, uint64(u.Signs.Bursts)).Uint(tagWaited, uint64(u.Signs.Waited)).Uint(tagWaitedBefore, uint64(d.waited*million))
 	key, _ := u.Key.MarshalBinary() // it never fails
-	return tagged.Writer(nil).Item(tagLine, tagged.Writer(nil).
-		Bytes(tagKey, key).Uint(tagViewers, uint64(u.Viewers)).Uint(tagStrained, uint64(u.Strained)).Bytes(tagDemand, demand).
-		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).Bytes(tagEarly, early).
-		Uint(tagHeard, uint64(u.Signs.Heard)).Uint(tagLossy, uint64(u.Signs.Lossy)).Uint(tagQueued, uint64(u.Signs.Queued)).
-		Uint(tagWait, uint64(u.Signs.Wait.Microseconds())).Uint(tagLoss, uint64(u.Signs.Loss*million)).
-		Uint(tagSpaced, uint64(u.Signs.Spaced)).Uint(tagSpacedLost, uint64(u.Signs.SpacedLost)).Uint(tagPairTime, uint64(u.PairTime.Microseconds())).
-		Uint(tagBefore, uint64(d.before*million)).Uint(tagKnee, uint64(d.knee)).Uint(tagVersion, d.version).Uint(tagCuts, d.cuts).Uint(tagState, uint64(d.state)).
-		Uint(tagRate, uint64(d.rate)).Uint(tagCapacity, uint64(d.capacity)).Uint(tagPace, uint64(d.pace)).
-		Uint(tagLevel, uint64(d.level*million)).Uint(tagLoad, uint64(d.load)).Uint(tagOverhead, uint64(d.overhead)).Bool(tagCalm, d.calm).
-		Uint(tagPolicer, uint64(d.policer)))
+	line, early := numbers(u, d)
+	return tagged.Writer(nil).Item(tagLine, write(line).Bytes(tagKey, key).Bytes(tagDemand, demand).Bytes(tagPairs, pairs).Bytes(tagEarly, write(early)))
 }
 
-// parse passes over what is malformed.
-func parse(payload []byte) iter.Seq2[Usage, decision] {
-	return func(yield func(Usage, decision) bool) {
-		lines, _ := tagged.Parse(payload)
-		for f := range lines.Messages(tagLine) {
-			count := func(tag tagged.Tag) int { return int(uint32(f.Uint(tag))) }
-			rate := func(tag tagged.Tag) units.Rate { return units.Rate(min(f.Uint(tag), uint64(units.Unlimited))) }
-			u := Usage{
-				Viewers: count(tagViewers), Strained: count(tagStrained), Sent: rate(tagSent), Delivered: rate(tagDelivered), Cuts: f.Uint(tagUnderCuts),
-				PairTime: time.Duration(count(tagPairTime)) * time.Microsecond,
-				Signs: Signs{
-					Heard: count(tagHeard), Lossy: count(tagLossy), Queued: count(tagQueued), Spaced: count(tagSpaced), SpacedLost: count(tagSpacedLost),
-					Wait: time.Duration(count(tagWait)) * time.Microsecond, Loss: float64(f.Uint(tagLoss)) / million,
-				},
-			}
-			demand := pack.NewReader(f.Bytes(tagDemand))
-			for priority := range u.Demand {
-				u.Demand[priority] = units.Rate(demand.Uint())
-			}
-			pairs := pack.NewReader(f.Bytes(tagPairs))
-			u.Pairs = Pairs{pairs.Uint(), pairs.Uint(), pairs.Uint(), pairs.Uint()}
-			d := decision{
-				version: f.Uint(tagVersion), cuts: f.Uint(tagCuts), state: State(f.Uint(tagState)), level: float64(count(tagLevel)) / million,
-				rate: rate(tagRate), capacity: rate(tagCapacity), before: float64(count(tagBefore)) / million, knee: rate(tagKnee), pace: rate(tagPace),
-				load: rate(tagLoad), overhead: rate(tagOverhead), calm: f.Bool(tagCalm), policer: rate(tagPolicer),
-			}
-			early, _ := tagged.Parse(f.Bytes(tagEarly))
-			small := func(tag tagged.Tag) int { return int(uint32(early.Uint(tag))) }
-			signRate := func(tag tagged.Tag) units.Rate { return units.Rate(min(early.Uint(tag), uint64(units.Unlimited))) }
-			u.Queuing, u.Rising, u.Signs.Bursts, u.Signs.Waited = small(tagQueuing), early.Bool(tagRising), small(tagBursts), small(tagWaited)
-			u.Widest, d.waited = signRate(tagWidest), float64(small(tagWaitedBefore))/million
-			u.Policer, u.Signs.Spare, d.probes = signRate(tagPolicerSeen), signRate(tagSpare), early.Uint(tagProbes)
-			u.Signs.Taken, d.presumed = Taken{small(tagTaken), small(tagLeastTaken), small(tagMostTaken)}, early.Bool(tagPresumed)
-			if u.Key.UnmarshalBinary(f.Bytes(tagKey)) == nil && demand.OK() && !yield(u, d) {
-				return
-			}
-		}
+// parse reports false of a message that is malformed.
+func parse(f *tagged.Fields) (u Usage, d decision, ok bool) {
+	line, early := numbers(&u, &d)
+	signs, _ := tagged.Parse(f.Bytes(tagEarly))
+	read(f, line)
+	read(&signs, early)
+	demand, pairs := pack.NewReader(f.Bytes(tagDemand)), pack.NewReader(f.Bytes(tagPairs))
+	for level := range u.Demand {
+		u.Demand[level] = units.Rate(demand.Uint())
 	}
+	u.Pairs = Pairs{pairs.Uint(), pairs.Uint(), pairs.Uint(), pairs.Uint()}
+	ok = u.Key.UnmarshalBinary(f.Bytes(tagKey)) == nil && demand.OK()
+	return u, d, ok
 }
 
 // outbox gathers one tick's datagrams to the other relays of the region.

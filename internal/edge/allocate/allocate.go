@@ -257,8 +257,8 @@ func (r *Result) stopOldLayers(now mono.Time, view []Picture, budget *Budget) {
 			continue
 		}
 		unafforded := !p.Afforded.Has(p.Playing) && (r.Shed || now.Sub(p.ChangedAt) > unaffordedFor || budget.FlushedAt.Sub(p.SentAt) > switching.LongestGap)
-		lags := budget.Limited != 0 && p.ReadyAt != 0 && now.Sub(p.ReadyAt)+(Spare(budget.Limited, r.Used)+p.layer(p.Target).Rate).Time(p.Unsent) > 2*Freeze
+		lags := budget.Limited != 0 && !budget.Shared && p.ReadyAt != 0 && now.Sub(p.ReadyAt)+(Spare(budget.Limited, r.Used)+p.layer(p.Target).Rate).Time(p.Unsent) > 2*Freeze
 		p.Stop = p.Target == media.NoLayer || p.Withheld.Has(p.Playing) || p.Playing > p.Target && (total > room || unafforded || lags)
-		r.Shed = r.Shed || p.Stop && (unafforded || p.Target != media.NoLayer && total > room)
+		r.Shed = r.Shed || p.Stop && (unafforded || p.Target != media.NoLayer && (total > room || lags))
 	}
 }

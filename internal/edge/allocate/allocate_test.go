@@ -153,3 +153,16 @@ func TestTheOrderOfFrames(t *testing.T) {
 		}
 	}
 }
+
+// Its neighbours keep their higher layers, and its base layer may be a second away.
+func TestOnASharedLinkALayerThatLagsPlaysUntilItIsReplaced(t *testing.T) {
+	for shared, stops := range map[bool]bool{false: true, true: false} {
+		view, budget := newView(0), budgetOf(units.Unlimited)
+		budget.Limited, budget.Shared, budget.Levels = 300*units.Kbps, shared, sharedlink.BaseLevels
+		view[0].Offered, view[0].Playing, view[0].ReadyAt, view[0].Unsent = media.Only(protocol.Low), protocol.Medium, now.Add(-500*ms), 10_000
+		shed := Layers(now, view, &budget).Shed // which keeps higher layers from starting before it is back
+		if view[0].Target != protocol.Low || view[0].Stop != stops || shed != stops {
+			t.Errorf("shared: %t; %+v", shared, view[0])
+		}
+	}
+}

@@ -134,11 +134,16 @@ func (s *Shortfall) NoteKeyframe(now mono.Time) {
 	}
 }
 
+// Broken reports whether the picture has had no whole run since its last break.
+func (s *Shortfall) Broken(sentAt mono.Time) bool {
+	return s.breaks.last != 0 && sentAt.Sub(s.breaks.last) < wholeRun
+}
+
 // KeepsBreaking reports whether the picture has gone from break to break, or stood again after one, for as long as a stall takes to be told.
 func (s *Shortfall) KeepsBreaking(now, sentAt mono.Time) bool {
 	b := s.breaks
 	again := b.repeated || now.Sub(sentAt) >= wholeRun
-	return b.last != 0 && again && now.Sub(b.since) > StalledAfter && sentAt.Sub(b.last) < wholeRun
+	return s.Broken(sentAt) && again && now.Sub(b.since) > StalledAfter
 }
 
 // Retrying reports whether the notice of a lower layer stands though the layer that is due plays, since that has started before and has not lasted.

@@ -120,6 +120,8 @@ func (a *accessLink) setPace() {
 		if proved < slowRate {
 			burst = slowBurst
 		}
+	} else if a.startup.drainAt != 0 && a.startup.drained < drainBytes { // a policer as wide as the pace would lose no tokens
+		open = max(open, min(proved*3/4, fastRate))
 	}
 	a.pace = min(a.estimator.PacingRate(), a.streamCapacity())
 	a.limited = a.pace < max(open, openRate)

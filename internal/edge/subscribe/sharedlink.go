@@ -83,12 +83,28 @@ func (sub *Subscriber) SetAddress(now mono.Time, address netip.Addr) {
 	}
 	l.members, sub.access.seat = append(l.members, sub), seat{sharedLink: l}
 	if l.grant.Policer != 0 && !l.grant.State.Budgeted() {
-		sub.access.estimator.AssumePolicer(now, l.grant.Policer)
-		sub.access.seat.policedAt = now
-		sub.vote()
+		sub.assumePolicer(now, l.grant.Policer)
 	}
 	sub.followGrant(now, len(l.members)-1)
 	l.setPace()
+}
+
+func (sub *Subscriber) assumePolicer(now mono.Time, rate units.Rate) {
+	sub.access.estimator.AssumePolicer(now, rate)
+	sub.access.seat.policedAt = now
+	sub.vote()
+}
+
+// hearPolicer follows a grant. Those that are still looking for the policer would only spoil each other's trains.
+func (l *sharedLink) hearPolicer(now mono.Time, grant *sharedlink.Grant) {
+	if l.grant.Policer != 0 || grant.Policer == 0 || grant.State.Budgeted() {
+		return
+	}
+	for _, sub := range l.members {
+		if a := &sub.access; a.seat.policedAt == 0 && (a.estimator.InDoubt() || now.Sub(sub.connectedAt) < drainSpan) {
+			sub.assumePolicer(now, grant.Policer)
+		}
+	}
 }
 
 func (sub *Subscriber) leaveSharedLink() {
@@ -177,9 +193,14 @@ func (ls *sharedLinks) tick(now mono.Time) {
 	}
 	ls.grants = ls.exchange(now, ls.usage)
 	for _, grant := range ls.grants {
-		if l := ls.all[grant.Key]; l != nil && grant.Idle && !l.grant.State.Budgeted() {
+		l := ls.all[grant.Key]
+		if l == nil {
+			continue
+		}
+		l.hearPolicer(now, &grant)
+		if grant.Idle && !l.grant.State.Budgeted() {
 			l.grant = grant
-		} else if l != nil {
+		} else {
 			l.asked = true
 			l.follow(now, grant)
 			ls.watch(l)
@@ -246,7 +267,7 @@ func (l *sharedLink) follow(now mono.Time, grant sharedlink.Grant) {
 	if grant.Cuts != l.grant.Cuts {
 		l.cutAt = now
 	}
-	asks := grant.Probes != l.grant.Probes
+	asks := grant.Probes != l.grant.Probes && l.grant.State.Budgeted() // a late burst would find the tokens back
 	l.grant = grant
 	for place, sub := range l.members {
 		sub.followGrant(now, place)

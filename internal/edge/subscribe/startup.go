@@ -137,12 +137,14 @@ func (sub *Subscriber) makeUpLoad(now mono.Time, padded *slot) mono.Time {
 func (sub *Subscriber) drainPolicer(now mono.Time, padded *slot) mono.Time {
 	a, u := &sub.access, &sub.access.startup
 	switch {
-	case u.drained >= drainBytes || now.Sub(u.at) > drainSpan || a.estimator.BurstRate() == 0 || a.estimator.InDoubt():
+	case u.drained >= drainBytes || now.Sub(u.at) <= drainSpan && (a.estimator.BurstRate() == 0 || a.estimator.InDoubt()):
 		return mono.Never
-	case a.estimator.Bottleneck() || sub.scheduler.shed != shedding.Nothing || u.drainAt == 0 && !sub.scheduler.policerProbes.Take(now, drainCost, time.Second):
+	case now.Sub(u.at) > drainSpan || a.estimator.Bottleneck() || sub.scheduler.shed != shedding.Nothing || u.drainAt == 0 && !sub.scheduler.policerProbes.Take(now, drainCost, time.Second):
 		u.drained = drainBytes
 		return mono.Never
 	case now >= u.drainAt:
+		u.drainAt = now
+		a.setPace()
 		u.drained += sub.pad(now, padded, drainBytes-u.drained, true)
 		u.drainAt = max(a.pacer.Idle(), now.Add(pace.Step))
 	}

@@ -105,7 +105,7 @@ func (s *slot) runStatus(now mono.Time) notice.Status {
 		return s.shortfall.Told()
 	case s.staysLate(now):
 		return notice.Status{Layer: s.Playing, Reason: s.sub.scheduler.causeOfDelay()}
-	case s.shortfall.KeepsBreaking(now, s.sentAt):
+	case s.shortfall.KeepsBreaking(now, s.sentAt), s.lastOnFullLink() && s.shortfall.Broken(s.sentAt): // there it has been losing frames unseen too
 		return notice.Status{Layer: s.Playing, Reason: s.causeOfBreaks()}
 	default:
 		return notice.Status{}

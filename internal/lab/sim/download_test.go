@@ -55,7 +55,9 @@ func TestADownloadAtAJoinNeverBreaksAPromise(t *testing.T) {
 	known.Bug(t, "bug-higher-layers-beside-a-download", "base packets overflowed", alwaysHolds("open/download-at-a-join"))
 }
 
-func TestShallowQueuesOnThinLinesNeverBreakAPromise(t *testing.T) {
+func TestShallowQueuesOnThinLinesBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-late-stage-on-a-thin-line", "base packets overflowed", alwaysHolds("open/shallow-queues-on-thin-lines"))
+	if failed := failures(t, "shallow-queues-on-thin-lines", 12); failed > 0 {
+		t.Errorf("%d of 12 seeds do", failed)
+	}
 }

@@ -53,3 +53,11 @@ func TestAStartUpProbeThatIsCutOffPassesForNoDownload(t *testing.T) {
 		t.Errorf("the layers asked for played for %.3f of the time", share)
 	}
 }
+
+// Their trains used to go on for seconds, and spoil each other. That failed 13 of these seeds.
+func TestNewcomersWhoProbeOnePolicerTogetherSeldomLoseBasePackets(t *testing.T) {
+	t.Parallel()
+	if failed := failures(t, "policed-offices-fill-up", 32); failed > 8 {
+		t.Errorf("%d of 32 seeds break a promise", failed)
+	}
+}
