@@ -121,7 +121,9 @@ func (a *accessLink) setPace() {
 			burst = slowBurst
 		}
 	} else if a.startup.drainAt != 0 && a.startup.drained < drainBytes { // a policer as wide as the pace would lose no tokens
+		most := open.Bytes(burst) // longer bursts would hold its neighbours up
 		open = max(open, min(proved*3/4, fastRate))
+		burst = open.Time(most)
 	}
 	a.pace = min(a.estimator.PacingRate(), a.streamCapacity())
 	a.limited = a.pace < max(open, openRate)
@@ -130,7 +132,7 @@ func (a *accessLink) setPace() {
 	} else {
 		a.pace = open
 	}
-	a.slow = burst == slowBurst
+	a.slow = burst == slowBurst && a.estimator.BurstRate() < slowRate
 	if a.stream != nil { // a clog stops nothing that the pacer has passed
 		burst = min(burst, a.pace.Time(a.stream.Window()/4))
 	}
