@@ -19,7 +19,7 @@
 - The round after a partition had always waited 0.7 s, for what a dead relay wrote. With every post behind it that showed, and it was needless: the answers list those records too.
 - A room first caught up only when somebody posted. So the first post after each start paid a round trip, and a partition within the first minute refused it at once. A room with members now catches up by itself.
 - A relay that woke in a partition took itself to be in touch for a moment, and then dated the partition from that moment. Tokens from during its pause saw the old lists. The date now moves only for a room that has caught up.
-- Somebody who joined an empty list beyond a partition counted as having all, and so got every later item. At the heal the ended meeting's posts came before the ending (seed 13027707). News is now judged for every member while a room doubts.
+- Somebody who joined an empty list beyond a partition counted as having all, and so got every later item. At the heal the ended meeting's posts came before the ending (seed 13027707). News is now judged for every member while a room doubts. The kept plan `a-heal-brings-a-post-before-its-ending` shows it with a chat line, in most runs without that.
 - An erasure seemed safe on either side, since it only takes away. The seeded test showed a relay confirm one without the next meeting, whose posts are dated ahead with its ending. It is now refused out of touch, and first fetches every generation.
 - Reach was taken to be transitive. A voter in a region with `transit: false` counted for both ends of a dead trunk, and a closed poll took a vote. The adverts show who runs beyond such a region, so the side whose name comes later now cedes its votes, gives up the lead of decisions, and replaces no voter. If the first side is then lost, that region offers its copies, or the other could not catch up. Keeping voters out of such regions was not chosen: a mesh may have no others, and three regions would no longer outlast one. [The seeded test](one-seeded-test.md#uneven-partitions) tries that with several such regions, and pairs of relays that lose only each other.
 
