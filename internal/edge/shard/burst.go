@@ -9,7 +9,7 @@ import (
 )
 
 // The system shares cores by thread, whatever each has to do. So a relay that queues for them asks for a share by its clients,
-// and for more until it has sent a new speaker's first picture. It saves its clients' views only after that.
+// and for more until it has sent a new speaker's first picture. With no core to spare, it saves its clients' views only after that.
 // journal/a-burst-goes-first.md has what each gains.
 
 const (
@@ -33,7 +33,7 @@ func (p *Pool) SetPrefer(prefer func(steps int)) {
 func (l *loop) followBurst(now mono.Time) {
 	if at := l.shard.BurstAt(); at != l.burstAt {
 		l.burstAt = at
-		if l.economy.queues && l.first {
+		if l.economy.crowded && l.first {
 			l.schedule.Postpone(at.Add(savesWait))
 		}
 	}

@@ -26,7 +26,7 @@ const (
 type contention struct {
 	waiting                   float64 // a mean over about waitingSpan
 	contendedUntil, shutUntil mono.Time
-	queuesUntil               mono.Time
+	queuesUntil, crowdedUntil mono.Time
 	need                      float64 // the most cores that it has needed while contended
 	hasCut                    bool    // it has given layers up since it became contended
 	full                      bool    // it has given medium layers up since it last sent all
@@ -47,6 +47,9 @@ func (c *contention) follow(s span, waiting, need float64, share Share) {
 	if c.waiting > queueWaiting {
 		c.queuesUntil = now.Add(queueFor)
 	}
+	if c.waiting > spareWaiting {
+		c.crowdedUntil = now.Add(queueFor)
+	}
 	if c.waiting > shutWaiting {
 		c.shutUntil = now.Add(shutFor)
 	}
@@ -64,6 +67,9 @@ func (g *Governor) Contended() bool { return g.span.to.at < g.contention.contend
 
 // Queues reports whether the relay has lately waited for a core more than now and then.
 func (g *Governor) Queues() bool { return g.span.to.at < g.contention.queuesUntil || g.Contended() }
+
+// Crowded reports whether the machine has lately had no core to spare.
+func (g *Governor) Crowded() bool { return g.span.to.at < g.contention.crowdedUntil || g.Contended() }
 
 // NearItsLimit reports whether a contended relay has had to give layers up, though it may have taken them back.
 func (g *Governor) NearItsLimit() bool { return g.contention.hasCut }

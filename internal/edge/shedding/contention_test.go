@@ -169,9 +169,13 @@ func TestOneBadBurstCostsAContendedRelayNoLayer(t *testing.T) {
 func TestARelayQueuesBeforeItIsContendedAndForgetsThatSlowly(t *testing.T) {
 	r := newRelay(0.1)
 	alone := r.Queues()
-	r.contend(0.2, always)
-	if r.run(10 * time.Second); alone || !r.Queues() || r.Contended() {
-		t.Errorf("it queued alone: %t; with others: %t, and is contended: %t", alone, r.Queues(), r.Contended())
+	r.contend(0.14, always)
+	if r.run(10 * time.Second); alone || !r.Queues() || r.Crowded() {
+		t.Errorf("it queued alone: %t; with others: %t, and is crowded: %t", alone, r.Queues(), r.Crowded())
+	}
+	r.contend(0.26, always)
+	if r.run(10 * time.Second); !r.Crowded() || r.Contended() {
+		t.Errorf("with more others it is crowded: %t, and contended: %t", r.Crowded(), r.Contended())
 	}
 	r.stopped = nil
 	r.run(5 * time.Second)
