@@ -48,7 +48,7 @@ Excess in ms. "Frozen" is seconds of frozen pictures at the median switch.
 
 In a third run, on a host that withheld more, these gained nothing over C, which had a p90 of 148: a second thread for Go's scheduler (174, and 0.5 cores more), a thread for each shard too (180), and the keyframe with no tiles (280).
 
-**The price is the acknowledgement.** Where a relay queues for cores, none comes for 300 ms after a switch. Its p99 was 400 ms already, and is now about 460. People wait for the picture and not for that.
+**The price is the acknowledgement.** Where a relay has lately waited for a core a fifth of the time, none comes for 300 ms after a switch. Its p99 was 400 ms already, and is now about 460. People wait for the picture and not for that.
 A join ends the wait, so a failover is no slower. A floor that flaps starts one such wait a second.
 
 **Priority is relative and small.** A relay takes at most ten steps, only while it queues, and never if it was started with a positive niceness. It can only matter among processes of one control group.
@@ -57,7 +57,7 @@ Lowering the small relays would need no privilege, but could not be undone, and 
 **No head count.** A switch used to hurry a shard from 32 clients on. It now does so when the shard is [busy](delay-only-when-busy.md) and the meeting has a quarter of its clients.
 
 **Cuts after the joins.** A contended relay that had cut layers in a rush kept that for about 8 s, or cut at the first switch for lateness left over from it. It is now judged anew when the rush ends, at most every 30 s.
-Only a model shows that: neither of the runs below had a cut.
+Only a model shows that gain. On a host that withheld 86 core-seconds, three relays still kept cuts from the joins for about 14 s, and 5,916 switches were missed.
 
 ## Result
 
@@ -74,6 +74,17 @@ In turn with the commit before, on a quiet host. Each figure is one run. Flushes
 
 A fourth run of variants, on a slower host, had a p90 of 219 as built, and 177 to 212 for all of these, so none shows a gain: saves at a random time up to 630 ms; more priority for any late shard; brief flushes only in the first 150 ms; slices of 1 ms; a hurried tick of 8 ms.
 Giving way for 95 ms in place of 130 froze least, 1,278 against 1,716 to 2,322, so it is now 102.
+
+A fifth had 182 as built, 171 with three steps more for gateways, and 170 with collections kept out of the burst. Those are within the noise, and were not kept.
+It also tried to serve slow lines first, but its round trip from feedback took 96% of the viewers for slow, so that is untested.
+
+**Saves first waited from 8% of queueing on,** as in the runs above. Half the audience then had a switch p99 of 126 ms, and acknowledgements of 343. On hosts that were 40% busy those took 358.
+With a fifth, one run of half the audience had 148 and 303, on a host that withheld 25 core-seconds: so acknowledgements still pay on a machine with room. One member of a cell that waits can hold up the others' too.
+The one full-size run with a fifth is the one that cut layers. **No whole run with faults is valid:** the host withheld about 750 core-seconds of both, and both broke promises.
+
+## What is left
+
+The slowest 1% now wait 123 ms for the notice and 72 to be served, and half of them are homes. The notice waits for a core at each hop. Frozen pictures are due about equally to frames that reach a relay late, to late flushes, and to both.
 
 ## Wrong guesses
 
