@@ -518,6 +518,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A post went to an ended meeting on the word of a voter with an empty disk](bug-a-wiped-voter-vouches-for-a-meeting.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A voice's first packet is lost, and the recording names 2 s as unheard](bug-a-lost-first-packet-is-named-unheard.md) **Open**
+- [If a scene's first note is lost, speech from off air is played or kept](bug-a-lost-note-of-a-scene.md) **Open**
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)

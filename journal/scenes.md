@@ -69,8 +69,7 @@ The guess was that nothing was played. The seeded test had found neither of the 
 A decision that replaces a scene leaves a note of it, with both versions. So no gap in the history, as an earlier release's leader leaves, can stretch a scene. A scene that the history lacks is erased by the recorders' notes alone, as before.
 While a copy may lack a scene's first note, its date withholds within the stretches that are named.
 
-Three limits are as for a mute. What may follow a later scene in a missing piece stays stored. So does what followed the stop of a recording that 0e3df26c started, since that stop may have been refused.
-And if every copy loses the only piece with a scene's first note, the far side's speech is played from that piece's end to the next note. Those are from reading.
+Two limits remain [if a scene's first note is lost](bug-a-lost-note-of-a-scene.md). From reading, what followed the stop of a recording that 0e3df26c started also stays stored, since that stop may have been refused. The fault model's rule on releases covers that.
 
 ## Speed
 
