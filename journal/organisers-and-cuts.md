@@ -25,7 +25,7 @@ A reset hides recordings and deletes none: pressed after the real event, it must
 | **Whole windows, left out of the index like those with no source** | Chosen. Thirty fit one register, and a recording with none has the names that it had. |
 
 A picture after a cut follows from a keyframe in it. To send those frames unshown would serve what was cut. The first design left the stage black until the next keyframe, which I guessed would hardly be seen. In the first real event, both cuts were followed by 8 s of black.
-So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image. Such a piece of 720p at 30 pictures a second took 0.45 and 0.54 s through the API on a busy machine, and others 0.04 s. Its region then caches it.
+So a relay has ffmpeg decode from that keyframe, and encode only the later pictures. Each piece gets a keyframe of its own, since two relays' encoders need not agree. Black remains where there is no ffmpeg, as in the container image. Such a piece of 720p at 30 pictures a second took 0.45 and 0.54 s through the API on a busy machine, and others 0.04 s. Its region then caches it. A viewer waits for it, so it has the usual priority, as mixing has. At the lowest, on a core with two busy threads, its tests were not done in 25 s, against 3.2 s.
 A slide or a name card that still stands after the cut is shown. A camera's last picture is not, since its source may have ended in the cut.
 A caption or an interpreter has the words later, so those of the next 10 s go too. A listener has the floor meanwhile. Advice to end a cut late was the other option, and fails silently.
 The activity's export and a joiner's first page have the same captions, and leave them out by their dates.

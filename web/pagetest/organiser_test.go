@@ -104,10 +104,10 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	gil.press("Questions")
 	gil.typeIn("#questions textarea", "=What of "+hostileName+"?")
 	gil.Do("visible('#questions form')[0].requestSubmit()")
-	olga.Await("/ · 0:(0[6-9]|[1-5]\\d) · being recorded/.test(document.body.innerText)")
+	olga.Await("/ · (0:(1[4-9]|[2-5]\\d)|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)") // past 0:12.5, whose picture is looked at below
 	c.Process("east-1").Kill()
 	gil.stageMoves("Ada")
-	olga.Await("/ · (0:[2-5]\\d|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)")
+	olga.Await("/ · (0:(2[5-9]|[3-5]\\d)|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)")
 	stage.press("Host controls")
 	stage.press("End the meeting")
 	stage.press("End it for everyone")
