@@ -69,7 +69,7 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 | `TestAStillScreenComesOnAirWithoutItsPast` | Stricter, but for one rightly replaced check. A sender that makes no keyframe now gives no picture, since its only one would bring the past. The test wants a notice then, and reads the recording too. |
 | The oracle's erasures | Stricter: they now cover what a scene took off air. |
 | `explainsUnheard` | Rightly replaced. A recording that plays a later sound had not ended, so a sound that it lacks before that is evidence. Another rule judges what is played after an end. |
-| A replay is the recording less its cuts | Too loose, and tightened. It ignored windows with only pictures, and any that the first relay lacked. It now counts each in which any relay has more than a blank. Where its failed seeds' relays differed again, it was in such an empty window. |
+| A replay is the recording less its cuts | Too loose, and tightened. It ignored windows with only pictures, and any that the first relay lacked. It now counts each in which any relay has more than a blank. In three failed seeds, relays differed by an empty window. In 13017861 they differed by a soundless one, in a stretch that the recording names as lacking, so only sound counts there. |
 | `TestALeaderThatIsBelowTheFloorFetchesBeforeItDecides` | As strict. Only who wins the election is now forced. |
 | `TestTheChecksNoticeVotersThatDoNotRecover` | Weakened, and tightened. It added up two kinds of run, so either could have lost its teeth. Each must now fail: 3 and 10 of 10 do. |
 | The two tests of a far mute and a far stop | As strict. They only read the start's date elsewhere. |

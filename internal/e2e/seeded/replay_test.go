@@ -78,7 +78,9 @@ func (w *world) replay(n *nemesis) *oracle.Verdict {
 }
 
 // findFilled reads every relay's pieces, since copies may differ. One that cannot be read counts as filled.
+// In a stretch that the recording names as lacking something, only sound counts.
 func (r *replay) findFilled() {
+	named := r.playOne(step{Relay: r.world.names[0]}, r.id)
 	for _, relay := range r.world.names {
 		var stored contents
 		r.api(relay, "GET /recordings/"+r.id, "").decode(&stored)
@@ -88,7 +90,9 @@ func (r *replay) findFilled() {
 				continue
 			}
 			samples, err := recording.Parse(r.api(relay, "GET /recordings/"+r.id+"/pieces/"+piece.Name, "").body)
-			if err != nil || slices.ContainsFunc(samples, func(s recording.Sample) bool { return !s.Blank() }) {
+			middle := named.Started + recording.StartOf(window) + recording.PieceSpan/2
+			lacks := slices.ContainsFunc(named.Lacks, func(span oracle.Span) bool { return span.From <= middle && middle < span.To })
+			if err != nil || slices.ContainsFunc(samples, func(s recording.Sample) bool { return s.Track.IsSound() || !lacks && !s.Blank() }) {
 				r.Filled = append(r.Filled, window)
 			}
 		}
