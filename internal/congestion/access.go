@@ -76,7 +76,7 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 	if e.download.lapse(now, e.capacity == 0 || e.guessed) && e.demand.Used != 0 {
 		// Base layers have shown nothing of its room, and the signs may have been a policer's under jitter.
 		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))
-		e.bucket, e.prober = bucket{known: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-downloadMemory)}, prober{dueAt: now}
+		e.bucket, e.prober = bucket{known: true, presumed: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-downloadMemory)}, prober{dueAt: now}
 	}
 	t := e.readProbe(now)
 	if t.outcome == spread && e.capacity == 0 {
@@ -135,7 +135,7 @@ func (e *AccessEstimator) Probe(now mono.Time) (packets, bytes int) {
 		return 0, 0
 	}
 	mostHead, starts := maxTrainBytes, !e.prober.sending()
-	if e.Shared() {
+	if e.Shared() || e.bucket.presumed {
 		mostHead = mostSharedHead
 	}
 	packets, bytes = e.probe(now, mostHead)

@@ -19,13 +19,15 @@ const (
 // bucket is a link that drops what it has no room for, and shows no queue to time: a policer, or a shallow queue.
 // A policer lets anything through on the tokens that it has saved, so a train's head must first use them up.
 type bucket struct {
-	known  bool
-	small  bool      // it is a shallow queue
-	tokens bool      // a train has surely crossed on a policer's
-	depth  int       // the bytes that it is known to take at once
-	fullAt mono.Time // when it last had no room
-	spent  int       // bytes sent since
-	passed int       // tails in a row that got through
+	known bool
+	// presumed says that it has dropped nothing yet. Its signs may have been the bursts of neighbours on one line.
+	presumed bool
+	small    bool      // it is a shallow queue
+	tokens   bool      // a train has surely crossed on a policer's
+	depth    int       // the bytes that it is known to take at once
+	fullAt   mono.Time // when it last had no room
+	spent    int       // bytes sent since
+	passed   int       // tails in a row that got through
 }
 
 func (b *bucket) policer() bool { return b.known && !b.small }
@@ -60,7 +62,7 @@ func (e *estimator) learnQueue(now mono.Time, t *train) {
 	default:
 		b.depth, b.small = max(b.depth, t.took, e.capacity.Bytes(trainTime/2)), b.small && t.waited > 0
 	}
-	b.known, b.passed, b.spent = true, 0, 0
+	b.known, b.presumed, b.passed, b.spent = true, false, 0, 0
 	b.tokens = b.tokens || t.cut && t.proved > tokensFaster*t.most
 	b.fullAt = now.Add((h.at(t.last).sent - microsOf(time.Duration(now))).duration())
 	for i := t.last + 1; i < h.next; i++ {

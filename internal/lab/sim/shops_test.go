@@ -1,0 +1,9 @@
+package sim_test
+
+import "testing"
+
+// A viewer took its neighbours' bursts for a download, and then looked for a policer with a megabyte of padding at once.
+func TestAViewersProbesDoNotOverflowARoomyLine(t *testing.T) {
+	t.Parallel()
+	runFile(t, "testdata/packed-shops.yaml")
+}
