@@ -40,6 +40,11 @@ func (fw *forwarder) express(now mono.Time, s *source, c *cached, takers []*bran
 	}
 }
 
+// hasLargeFloor reports whether an entry has the newest claim to a large meeting's floor.
+func (e *entry) hasLargeFloor() bool {
+	return e.speakerAt != 0 && e.speakerAt >= e.meeting.claim.at && e.meeting.heads.total >= expressAudience
+}
+
 // flowsAbove reports whether a branch also gets a higher layer, whose wake-up serves for both.
 func (s *source) flowsAbove(now mono.Time, b *branch, layer protocol.Layer) bool {
 	return layer < protocol.High && b.carried(true).Has(protocol.High) && now.Sub(s.streams[protocol.High].newestAt) < homeSpan

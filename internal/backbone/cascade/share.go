@@ -56,6 +56,9 @@ func (d *directory) shareEntry(now mono.Time, e *entry) {
 	}
 	for _, to := range d.neighbours {
 		switch owed := d.isOwed(now, e, to, wanting); {
+		case owed && e.isNewsTo(to) && e.hasLargeFloor():
+			to.tell(e, marshalled())
+			to.Link.SendAgain(now)
 		case owed && !to.Link.Backlogged():
 			to.tell(e, marshalled())
 		case owed && e.isNewsTo(to):

@@ -61,6 +61,15 @@ func (l *Link) SendMessage(message []byte, urgency Urgency) {
 	}
 }
 
+// SendAgain follows an urgent message for which many wait. On a busy trunk the usual repeats would not make up for
+// a loss among the bytes before it, so all of those are sent twice.
+func (l *Link) SendAgain(now mono.Time) {
+	o := &l.outbox
+	if size := len(o.unacked); l.trunk && !o.lowBandwidth && size <= localWindow && (size > maxRepeated || o.overdrawn) {
+		o.againAt = now.Add(urgentGap)
+	}
+}
+
 // Queued is how many bytes of messages have been queued so far.
 func (l *Link) Queued() int64 { return l.outbox.end() }
 
@@ -84,6 +93,7 @@ type outbox struct {
 	timeouts     int // since the last acknowledgement
 	repeatAt     mono.Time
 	resendAt     mono.Time
+	againAt      mono.Time // see SendAgain
 	paidUntil    mono.Time // when the repeats so far have been earned
 	overdrawn    bool
 	sendings     []sending // oldest first
@@ -125,6 +135,8 @@ func (o *outbox) due() mono.Time {
 		return o.sendFrom()
 	case o.sent == o.acked:
 		return mono.Never
+	case o.againAt != 0:
+		return max(o.sendFrom(), o.againAt)
 	case o.repeating() && o.repeats > 0:
 		return max(o.sendFrom(), min(o.repeatAt, o.resendAt))
 	}
@@ -141,6 +153,9 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 			o.timeouts++
 		}
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
+	}
+	if o.againAt != 0 && now >= o.againAt && o.sent >= min(o.urgentEnd, o.acked+o.mostInFlight()) {
+		o.sent, o.againAt, o.repeats = o.acked, 0, 0
 	}
 	gapEnd := o.skipAhead()
 	from := o.sent
@@ -168,6 +183,9 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) bool {
 	if received <= o.acked || received > o.end() {
 		return false
+	}
+	if received >= o.urgentEnd {
+		o.againAt = 0
 	}
 	o.unacked = o.unacked[received-o.acked:]
 	o.acked, o.sent, o.timeouts = received, max(o.sent, received), 0

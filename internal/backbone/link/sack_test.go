@@ -47,3 +47,27 @@ func TestAPeerThatStallsIsNotSentABurstOverAndOver(t *testing.T) {
 		t.Errorf("%d messages came, in %d bytes", len(p.b.messages), sent)
 	}
 }
+
+func TestAMessageThatManyWaitForIsNotHeldUpByALossBeforeIt(t *testing.T) {
+	const delay, before, tries = 40 * time.Millisecond, 50, 200
+	late := func(again bool) (count int) {
+		p := newPair(t, netem.Shape{Delay: delay, Loss: 0.02, Burst: 1}, 1, true)
+		for range tries {
+			p.run(time.Second)
+			p.b.messages = nil
+			for range before + 1 {
+				p.a.SendMessage(make([]byte, 200), Urgent)
+			}
+			if again {
+				p.a.SendAgain(p.now)
+			}
+			if p.run(2 * delay); len(p.b.messages) <= before {
+				count++
+			}
+		}
+		return count
+	}
+	if with, without := late(true), late(false); with > tries/50 || without < tries/10 {
+		t.Errorf("of %d, %d were late, and %d when sent once", tries, with, without)
+	}
+}
