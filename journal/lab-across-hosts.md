@@ -35,6 +35,9 @@ One host is a group of one. It makes the same record and the same merge, so ever
   400 relays had that fault, and so did four of the all-hands. The test of four hosts now checks where clients land, and fails without the call.
 - **The audit fell behind by being behind.** One list held all waiting crossings, and was copied as it grew. At full size the first host was killed, most
   likely for memory. Lists of 5 ms each brought the next run through in 8.5 GB.
+- **The audit grew with the square of the relays.** Each hop searched its packet's earlier ones for a loop: 1,750 ns a crossing with 318 relays, so it ended 150 s late. A hop to a relay that has never sent that source on needs no search,
+  which gave 440 to 480 in `BenchmarkGlobal`. Sorting has its own core. The full size has about 1.7 million crossings a second, so that should just keep up.
+- **Office relays had needed one host.** Each now runs on its office's host, and is told only of that host's relays, so no media crosses the hosts' network unseen. The price is three links where it would have 64.
 - **A resume with no marks can repeat a keyframe**, if the new relay's whole feed is seconds behind the old one's. One client saw that in the run that drowned. Relays now [ask the source's home](asking-the-home.md).
 
 ## Wrong guesses

@@ -232,3 +232,58 @@ The first two runs were void, since the hypervisor withheld up to five of a host
 
 5. Is what it withholds the time that it takes to wake a halted core? Then cores that poll while idle would give a valid run.
 6. What do 5,000 joins a second, and then 17 decisions a second, cost on 81 relays?
+
+### The runs of the bad day
+
+"Bad day" is `global-bad-day.yaml --audience 0.25 --relays 0.25` on 28 hosts. "Rush" is that with all joins in 5 s, no events, 25 s long, and 17 mutes a second through the API.
+The all-hands is `harborline-sound` with `lan: {real: true}` on 15 hosts. Each build had its own machines, and also logged its trunks' control by kind.
+
+| # | Run | Build | Idle cores | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99 | Asked layer | Stage share | Worst resume | Attendees a core | Control, Mbps |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Bad day, seed 301 | A | halt | 390 | void | 13.5 / 233 | 13,349 `resume_3s`, 4,810 `explicit_refusal`, 211 `base_last`, 8 `acks_survive`, 1 `one_copy`, 1 `recording_whole` | 222 / miss | 0.879 | 0.891 | never | 717 | 11.5 |
+| 2 | All-hands, seed 302 | A | halt | 670 | void | 9.9 / 89 | 279 `resume_3s`, 22 `explicit_refusal`, 10 `base_last` | 89 / miss | 0.981 | 0.986 | 1,683 | 738 | 1.7 |
+| 3 | Bad day, seed 301 | B | poll | 188 | void | 7.9 / 746 | 23,272 `resume_3s`, 2,605 `explicit_refusal`, 138 `base_last`, 6 `acks_survive` | 117 / miss | 0.946 | 0.927 | 14,574 | 739 | 8.4 |
+| 4 | Rush, seed 303 | B | poll | 100 | void | 22.6 / 373 | 50,590 `resume_3s`, 3,804 `explicit_refusal`, 153 `base_last`, 31 `acks_survive`, 5 `messages_survive`, 1 `recording_whole` | 125 / miss | 0.830 | 0.860 | | 738 | 25.5 |
+| 5 | All-hands, seed 302 | B | poll | 67 | valid | 1.3 / 99 | 0 | 71 / 137 | 0.999 | 0.999 | 1,602 | 842 | 1.5 |
+| 6 | Bad day, seed 301 | C | poll | 44 | void: one request was 310 ms late | 2.6 / 109 | 19 `base_last` | 83 / 258 | 1.000 | 0.994 | 2,528 | 831 | 4.1 |
+| 7 | Rush, seed 303 | C | poll | 20 | valid | 3.6 / 77 | 3 `base_last` | 78 / 670 | 1.000 | 0.996 | | 813 | 4.2 |
+
+A is `6adc09eb` with the lab's new keys. B adds [the first changes to control](control-on-a-trunk.md). C is `aac99ca3` with all of those, and [the express class](beside-small-meetings.md).
+Office relays serve 4% of the attendees, and their CPU is not counted.
+
+### What the hypervisor withholds
+
+Mostly the time that it takes to wake a halted core. Each of 32 hosts ran one region of 1,000 attendees twice, for 13 s. The median host lost 8 core-seconds and the worst 69.
+With `/dev/cpu_dma_latency` held at 0, so that idle cores poll, those were 0 and 11. It also explains why a load that never sleeps had not shown which hosts were bad.
+About one host in seven still loses whole cores at times. That run, polled and done twice, found most of them before run 6. Done once, it missed the one that spoilt run 3.
+
+### What was traced
+
+- **Runs 1 to 4.** In runs 3 and 4 every violation that a host counted by itself is of one host, which had lost five or six cores. In run 2 all kept examples are of the worst host's region. The examples of `acks_survive` are all refusals with `no_quorum`.
+- **A slow machine keeps its trunks.** In run 3 that host had three relays of `eu-central`. Two found their links bad, but the third kept one trunk and took another, for 14 s. Six regions behind it missed their switches, which is most of `resume_3s`. **This is the product's, and is not fixed.**
+- **`recording_whole` in run 1** was the lab's. The other hosts froze their relays while the first still read the recording. Fixed.
+- **`base_last` in runs 6 and 7.** All are on shops' lines, which were a third full, and each such line had dropped a multiple of 750 kB. A viewer took its neighbours' bursts for a download. When that lapsed it looked for a policer, with a megabyte of padding at once.
+  The simulator shows it only with busy relays. A policer that is only presumed now gets trains of 64 kB. We first suspected newcomers, and then the lab's dates; and forgetting the policer's saved tokens changed nothing.
+- **The slowest switches of run 6** [heard of the speaker late](beside-small-meetings.md).
+- **Its worst resumes** are of the silent zone.
+
+### What was not
+
+- The one `one_copy` of run 1: 69 kB entered an office's line again, in a region whose host had three cores withheld.
+- In run 4, five `messages_survive` were totals one vote behind, in the failing host's region, and the recording lacked 840 ms.
+- Why the crowd was once late in run 6. It was on the host of a throttled relay.
+- In run 6 the p99 of acknowledgements was 358 ms, against 228 in run 3. And three throttled relays of run 3 still had under ten attendees a minute later.
+
+### Joins, decisions and streams
+
+| Question | Where | Result |
+|---|---|---|
+| 5,300 joins a second, over all relays | Run 7 | None refused, and a join's p99 was 620 ms. |
+| 5,000 a second through one link | The simulator, 10,000 attendees on 30 relays | None refused, 354 ms at p99, and the fullest relay 1% over the mean. |
+| The same at a real relay's door, with no TLS and no join | One machine, beside 250 viewers | 120 µs each, and a hello within 162 ms at p99. **With its cores contended it took 1,300 a second,** and some waited 10 s. |
+| 17 decisions a second | Run 7 | All 319 that were sent before its end were done, in 0.8 s at the median and 1.3 at p99. |
+| The same on 304 relays | Virtual time, eight regions | In force within 342 ms at p99. |
+| A week of 5,000 meetings a day, on four relays each | `store/stream` alone, with its limit raised | 140,000 streams take 125 MB a relay, 13 ms in each second, and 12 s at a restart. |
+
+**The limit of streams stays.** Looking at all streams less often, and going on where a listing stopped, cut that 13 ms to 1.7 and a restart's CPU to a third. But each turn of a replica that catches up visits every stream that it lacks, so an empty disk would take minutes.
+And such a firm would next meet the limits in bytes, at 4 kB of chat a meeting. Old meetings need a store outside memory, which was not built.
