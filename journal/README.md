@@ -216,7 +216,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [What an attendee still costs](what-an-attendee-still-costs.md) | Switches drawn at random for each relay give each change's gain to 1%. None is over 5%, and half of the machine's work is the kernel and the cipher. |
 | [A cheaper crowd](a-cheaper-crowd.md) | The lab takes a tenth less for each byte. Over half of its cost is AES, the kernel and the shaper. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
-| [Control on a trunk](control-on-a-trunk.md) | Records of visits trickle between regions, and a report hurries them. |
+| [Control on a trunk](control-on-a-trunk.md) | Records of visits trickle beyond the next regions, and a rush of datagrams shares packets. |
+| [A large meeting beside small ones](beside-small-meetings.md) | Its speaker has a class of its own on a trunk, and its notice is sent twice. |
 | [Runs on many hosts](runs-on-many-hosts.md) | No decision: every such run. |
 
 ## Finding faults
