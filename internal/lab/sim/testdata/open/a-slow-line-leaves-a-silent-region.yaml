@@ -1,5 +1,5 @@
 name: a-slow-line-leaves-a-silent-region
-seed: 5
+seed: 293
 duration: 8s
 regions: {east: 5, west: 1, north: 1, south: 1}
 trunk_defaults: {loss: 1%}
