@@ -9,7 +9,7 @@
 | All speakers shared one queue on a trunk, so the all-hands' keyframe waited behind fifty others. | A speaker in a meeting of 100 or more has a class of its own, below base layers. | In the simulator, beside 40 meetings, its excess p99 on four seeds fell from 93, 38, 98 and 95 ms to 35, 37, 37 and 37. |
 | Messages are in order. One lost packet among the small meetings' entries held the notice up for a round trip, while the keyframe was already there. | After such a meeting's change of speaker, a busy trunk sends all that is unacknowledged once more. | Behind 10 kB and at 2% loss, at most 2% of notices are late, where over 10% were. |
 
-The second was nine tenths of the slowest 1% once the first was mended. It costs at most 32 kB for each change and trunk.
+The second was nine tenths of the slowest 1% once the first was mended. In the next run the slowest 1% heard of the speaker after 47 ms, and not 226. It costs at most 32 kB for each change and trunk.
 
 | Not built | Why |
 |---|---|

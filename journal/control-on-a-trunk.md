@@ -45,12 +45,12 @@ Skipping those too would make a loss among them cost another round trip, so it w
 
 ## What still passes 2 Mbps
 
-The bad day's worst second is 4.1 Mbps.
+The bad day's worst second was 4.1 Mbps, at its start, and in the next run 3.7. There one way had 2.3 Mbps, at the throttle.
 
 | When | What |
 |---|---|
-| The first seconds, on the Atlantic trunk | 50 meetings begin at once, with their entries, visits and rounds. No other way of any trunk passed 1.8 Mbps. |
+| The first seconds, on the Atlantic trunk | 50 meetings begin at once, with their entries, visits and rounds. In that first run no other way passed 1.8 Mbps. |
 | A recording | Its copy in a second region counts as control, at 0.2 to 0.8 Mbps. |
-| A crash | The next regions' records of visits, 1.3 Mbps. They grow with a region's audience. |
+| A fault | The next regions' records of visits, 1.3 Mbps. They grow with a region's audience. |
 | A roll call | All regions' rolls cross in one second: 0.5 Mbps, and by arithmetic 2 at 100,000. |
 | Clients that move in crowds | Each relay asks each source's home. Beside a failing host that was 3,700 questions a second. |

@@ -236,7 +236,7 @@ The first two runs were void, since the hypervisor withheld up to five of a host
 ### The runs of the bad day
 
 "Bad day" is `global-bad-day.yaml --audience 0.25 --relays 0.25` on 28 hosts. "Rush" is that with all joins in 5 s, no events, 25 s long, and 17 mutes a second through the API.
-The all-hands is `harborline-sound` with `lan: {real: true}` on 15 hosts. Each build had its own machines, and also logged its trunks' control by kind.
+The all-hands is `harborline-sound` with `lan: {real: true}` on 15 hosts. Each build had its own machines. All but D also logged their trunks' control by kind. The nine runs cost 123 core-hours.
 
 | # | Run | Build | Idle cores | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99 | Asked layer | Stage share | Worst resume | Attendees a core | Control, Mbps |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -247,9 +247,11 @@ The all-hands is `harborline-sound` with `lan: {real: true}` on 15 hosts. Each b
 | 5 | All-hands, seed 302 | B | poll | 67 | valid | 1.3 / 99 | 0 | 71 / 137 | 0.999 | 0.999 | 1,602 | 842 | 1.5 |
 | 6 | Bad day, seed 301 | C | poll | 44 | void: one request was 310 ms late | 2.6 / 109 | 19 `base_last` | 83 / 258 | 1.000 | 0.994 | 2,528 | 831 | 4.1 |
 | 7 | Rush, seed 303 | C | poll | 20 | valid | 3.6 / 77 | 3 `base_last` | 78 / 670 | 1.000 | 0.996 | | 813 | 4.2 |
+| 8 | Bad day, seed 301 | D | poll | 44 | void: one request was 253 ms late | 3.9 / 94 | 8 `base_last`, 2 `resume_3s` | 98 / 390 | 1.000 | 0.993 | 1,877 | 728 | 3.7 |
+| 9 | All-hands, seed 302 | D | poll | 49 | valid | 1.8 / 77 | 0 | 76 / 131 | 0.999 | 0.998 | 1,631 | 777 | 1.6 |
 
 A is `6adc09eb` with the lab's new keys. B adds [the first changes to control](control-on-a-trunk.md). C is `aac99ca3` with all of those, and [the express class](beside-small-meetings.md).
-Office relays serve 4% of the attendees, and their CPU is not counted.
+D is `fc9f03d9`, on hosts that took about a fifth more CPU for one region than C's. Office relays serve 4% of the attendees, and their CPU is not counted.
 
 ### What the hypervisor withholds
 
@@ -266,13 +268,33 @@ About one host in seven still loses whole cores at times. That run, polled and d
   The simulator shows it only with busy relays. A policer that is only presumed now gets trains of 64 kB. We first suspected newcomers, and then the lab's dates; and forgetting the policer's saved tokens changed nothing.
 - **The slowest switches of run 6** [heard of the speaker late](beside-small-meetings.md).
 - **Its worst resumes** are of the silent zone.
+- **Seven `base_last` in run 8, and nine tenths of its slowest switches,** are of one switch, at 78 s. That speaker's keyframe was asked for only after 335 ms, which fits the limit of one a second.
+  Near regions were served sooner, so from the cache. We think that three such replays at once overflowed each shop's queue. It is not reproduced. **Not fixed.** The probes' overflows did not return.
+- **The other three of run 8** came within a second of the throttle, in `eu-central`. Two viewers of its throttled relay had a tile back after 3.2 s, with a notice. One on a neighbour lacked a base layer for a second. **Not fixed.**
 
 ### What was not
 
 - The one `one_copy` of run 1: 69 kB entered an office's line again, in a region whose host had three cores withheld.
 - In run 4, five `messages_survive` were totals one vote behind, in the failing host's region, and the recording lacked 840 ms.
-- Why the crowd was once late in run 6. It was on the host of a throttled relay.
-- In run 6 the p99 of acknowledgements was 358 ms, against 228 in run 3. And three throttled relays of run 3 still had under ten attendees a minute later.
+- Why the crowd was once late in runs 6 and 8. Each time it was on one host, and another one. **So no run of the bad day is valid,** and the next step has not been earned.
+- The p99 of acknowledgements was 358 and 395 ms in runs 6 and 8, against 228 in run 3 and 147 in run 9.
+- In run 8 all four throttled relays still had under ten attendees a minute later, and in run 3 three did.
+
+### For sizing
+
+From runs 8 and 9. The last column is arithmetic, and has not run. A machine has 8 cores and three relays, one of each zone, and the lab took more of it than they did.
+
+| | 1,000 | 12,000 | 26,500 | 106,000 |
+|---|---|---|---|---|
+| Relays; machines | 3; 1 | 48; 14 | 81; 27 | 318; 106 |
+| Relays' cores, on average | 0.7 to 1.0 | 15 | 32 to 36 | 130 to 145 |
+| The largest relay, MB | | 170 | 389; the median 128 | |
+| To viewers, with overhead, Gbps | | 40 | 75 | 300 |
+| Regions; trunks | 1; 0 | 8; 10 | 16; 21 | 16; 21 |
+| The fullest way of a trunk, Mbps | | 27 | 11, or 69 to 128 with 50 small meetings | The same |
+
+The first column is the short run that chose the hosts. The busiest relay averaged 0.8 cores. In run 6 a machine with the Atlantic gateway sent 0.4 Gbps to other machines, the lab's own traffic included.
+Trunks follow the senders and not the audience. Each region lists two to four, to its nearest, so that none hangs on one. For half the audience, use 58 hosts, and for all of it 107.
 
 ### Joins, decisions and streams
 
