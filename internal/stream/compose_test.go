@@ -13,7 +13,7 @@ import (
 
 // The test with real encoders forgives gaps where the log has this warning, so the warning must be true.
 func TestPicturesAreLeftOutOnlyWhileTheEncoderIsFarBehind(t *testing.T) {
-	for stall, lost := range map[time.Duration]int{0: 0, mostBehind - 100*time.Millisecond: 0, mostBehind + time.Second + 20*time.Millisecond: 25} {
+	for stall, lost := range map[time.Duration]int{0: 0, mostBehind - 100*time.Millisecond: 0, mostBehind + time.Second + 20*time.Millisecond: 24} { // one a second stays
 		synctest.Test(t, func(t *testing.T) {
 			var log strings.Builder
 			s, over := &Streamer{Quality: Quality{Height: 36, FPS: 25}, Log: slog.New(slog.NewTextHandler(&log, nil))}, make(chan struct{})
