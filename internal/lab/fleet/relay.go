@@ -188,8 +188,17 @@ func (r *Relay) end(signal syscall.Signal) <-chan struct{} {
 	return r.life.ended
 }
 
-// Pause sends SIGSTOP. The process goes on when every pause has been resumed.
-func (r *Relay) Pause() (resume func()) { return r.hold(1) }
+// Pause returns once SIGSTOP has taken effect. The process goes on when every pause has been resumed.
+func (r *Relay) Pause() (resume func()) {
+	resume = r.hold(1)
+	r.mutex.Lock()
+	life := r.life
+	r.mutex.Unlock()
+	if life != nil {
+		awaitStop(life.process.Pid)
+	}
+	return resume
+}
 
 // hold stops the process until it is released, and counts as so many pauses.
 func (r *Relay) hold(pauses int) (release func()) {

@@ -1,0 +1,4 @@
+package fleet
+
+// awaitStop does not wait here.
+func awaitStop(int) {}
