@@ -14,6 +14,7 @@ func TestARelayThatIsOutOfTouchCostsPostsAndVotesOnlyTime(t *testing.T) {
 	gil := c.attend(open, "Gil", token.Host, "east-1")
 	const activity = "(" + pageMeeting + ").activity"
 	gil.Do(activity + ".post({ kind: 'poll', text: 'Where?', options: ['Lisbon', 'Toronto'] })")
+	gil.Await(activity + ".items('poll').length === 1")
 	others := map[string]bool{"east-1": true, "east-2": true, "east-3": true}
 	delete(others, c.relayOf(gil).Name)
 	for name := range others {
@@ -24,6 +25,7 @@ func TestARelayThatIsOutOfTouchCostsPostsAndVotesOnlyTime(t *testing.T) {
 	gil.say("One")
 	gil.say("Two")
 	gil.openTab("Polls")
+	gil.Await("visible('.option').length === 2")
 	gil.Do("visible('.option')[1].click()")
 	gil.Await("says('Your vote is waiting')")
 	gil.Do("void " + activity + ".post({ kind: 'caption', language: 'en', text: 'Hello' }).catch(() => {})")

@@ -50,8 +50,8 @@ func TestABrowserWhoseRelayDiesJoinsOnItsSpareWithNoDial(t *testing.T) {
 	viewer.Do(`(window.sent = [], window.WebSocket = class extends WebSocket {
 		send(text) {
 			super.send(text);
-			const { type } = JSON.parse(text);
-			if (type === "reserve") this.addEventListener("message", () => (this.spare = window.reserved = true));
+			const { type, relay: forRegion } = JSON.parse(text);
+			if (type === "reserve" && !forRegion) this.addEventListener("message", () => (this.spare = window.reserved = true));
 			if (type === "join") sent.push({ spare: Boolean(this.spare), short: text.length < 14000 }); // TCP's first flight
 		}
 	}, true)`)
