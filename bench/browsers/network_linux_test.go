@@ -14,9 +14,9 @@ import (
 // All programs are at one address. Each of the others is a mirror: what is sent there comes back from there, over a shaped path.
 // So the address that a relay advertises sets the way to it, for signalling as for media.
 const (
-	here     = "10.77.0.1"
-	lastMile = "10.77.0.2"
-	trunk    = "10.77.0.3"
+	here     = "10.99.0.1"
+	lastMile = "10.99.0.2"
+	trunk    = "10.99.0.3"
 )
 
 // paths are by the mirror's last byte.

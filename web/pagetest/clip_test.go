@@ -20,7 +20,7 @@ const ears = `(() => {
 	const context = new AudioContext(), { play } = HTMLMediaElement.prototype;
 	const splitter = new ChannelSplitterNode(context), sides = [0, 1].map((side) => splitter.connect(new AnalyserNode(context), side));
 	HTMLAudioElement.prototype.play = function () {
-		if (this.srcObject) (this.heard ??= context.createMediaStreamSource(this.srcObject)).connect(splitter);
+		if (this.srcObject && this.heard?.mediaStream !== this.srcObject) (this.heard = context.createMediaStreamSource(this.srcObject)).connect(splitter);
 		return play.call(this);
 	};
 	const samples = new Float32Array(2048);

@@ -131,7 +131,9 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	at(9, "Cut from 0:07", "0:06 to 0:12")
 	olga.Do("(button('End here').click(), button('Undo').click())") // while the first is being saved
 	olga.Await("says('Undone.') && !says('The end, from')")
-	at(9, "End here", "The end, from 0:16")
+	// The player may yet have to take that in, so the seek and the press are one step.
+	olga.Await("Math.abs("+length+" - %s) < 0.01 && ("+sound+".currentTime = 9, "+sound+".currentTime === 9) && (button('End here').click(), true)", whole-8)
+	olga.Await("says('The end, from 0:16') && !says('Saving')")
 	olga.Await(length + " === 8")
 	olga.key("Undo")
 	olga.Await("!says('The end, from') && Math.abs("+length+" - %s) < 0.01", whole-8)

@@ -93,7 +93,7 @@ func TestTheSidePanelSaysWhatIsSo(t *testing.T) {
 	gil.say("Two")
 	gil.Await("says('slowed the chat')")
 	hana.Do(pageMeeting + ".activity.setRules({})")
-	gil.Await("!says('slowed the chat') && visible('textarea')[0].value === 'Two'")
+	gil.Await("!says('slowed the chat') && visible('textarea')[0].value.trim() === 'Two'")
 
 	t.Log("a host writes captions, and changes their region")
 	hana.press("Write captions")
@@ -141,7 +141,7 @@ func TestALineForTheStageIsNotMadePublicUnasked(t *testing.T) {
 	hana.press("Move to audience: Sam")
 	sam.Await("says('moved you to the audience')")
 	sam.say("Skip the layoffs")
-	sam.Await("says('may post backstage') && visible('textarea')[0].value === 'Skip the layoffs'")
+	sam.Await("says('may post backstage') && visible('textarea')[0].value.trim() === 'Skip the layoffs'") // Enter's character can come after the refusal
 	sam.tick("Send to the crew only")
 	sam.say("Thank you")
 	sam.reads("#chat", "Thank you")
