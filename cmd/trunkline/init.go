@@ -36,7 +36,7 @@ func (c *initCommand) Run(stdout io.Writer) error {
 The file describes three relays on this machine. Try them:
 
   for name in east-1 east-2 west-1; do trunkline relay --config %[1]q --name $name & done
-  sleep 2; trunkline status --config %[1]q
+  trunkline status --config %[1]q --wait 1m
   echo "http://127.0.0.1:7012/#token=$(trunkline token --config %[1]q --meeting test --subject ada --role host)"
   trunkline token --config %[1]q --admin   # for http://127.0.0.1:7012/console/
 `, file, key)

@@ -15,17 +15,23 @@ import (
 
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/config"
 )
 
-// statusPatience is how long one relay gets before the next is asked.
-const statusPatience = 4 * time.Second
+const (
+	// statusPatience is how long one relay gets before the next is asked.
+	statusPatience = 4 * time.Second
+	// statusEvery is the pause between the questions of --wait.
+	statusEvery = 500 * time.Millisecond
+)
 
 var errNoURL = errors.New("the cluster file lists no relay: give an address of the cluster with --url")
 
 type statusCommand struct {
 	accessFlags
-	JSON       bool `help:"Print the API's reply instead of tables."`
-	Restarting bool `help:"Let relays differ in the settings that only a restart applies, while they are restarted in turn."`
+	JSON       bool          `help:"Print the API's reply instead of tables."`
+	Restarting bool          `help:"Let relays differ in the settings that only a restart applies, while they are restarted in turn."`
+	Wait       time.Duration `help:"Keep asking for up to this long, until all is well, as after a start. Only the last answer is printed."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -33,19 +39,18 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	status, err := firstStatus(ctx, api.urls, api.bearer)
+	deadline := time.Now().Add(c.Wait)
+	status, err := c.ask(ctx, api, cluster)
+	for (err != nil || len(status.Troubles()) > 0) && time.Now().Before(deadline) {
+		select {
+		case <-ctx.Done():
+			deadline = time.Time{}
+		case <-time.After(statusEvery):
+			status, err = c.ask(ctx, api, cluster)
+		}
+	}
 	if err != nil {
 		return err
-	}
-	if c.URL == "" || cluster != nil && len(cluster.Relays) == 0 {
-		status = inFull(ctx, status, api.bearer)
-	}
-	if cluster != nil {
-		status.Expect(cluster)
-	}
-	verifyNames(ctx, status)
-	if c.Restarting {
-		status.ExpectRestarts()
 	}
 	if c.JSON {
 		encoder := json.NewEncoder(stdout)
@@ -58,6 +63,25 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{code: exitFailed}
 	}
 	return err
+}
+
+// ask gets the cluster's status, and compares it with the cluster file, if there is one.
+func (c *statusCommand) ask(ctx context.Context, api clusterAPI, cluster *config.Cluster) (*admin.Status, error) {
+	status, err := firstStatus(ctx, api.urls, api.bearer)
+	if err != nil {
+		return nil, err
+	}
+	if c.URL == "" || cluster != nil && len(cluster.Relays) == 0 {
+		status = inFull(ctx, status, api.bearer)
+	}
+	if cluster != nil {
+		status.Expect(cluster)
+	}
+	verifyNames(ctx, status)
+	if c.Restarting {
+		status.ExpectRestarts()
+	}
+	return status, nil
 }
 
 // inFull asks the other relays if one of an older release has answered, since that leaves out the risks that they report.

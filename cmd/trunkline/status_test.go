@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/admin"
@@ -61,4 +62,29 @@ func TestStatusHasTheRisksThatAnOlderRelayLeavesOut(t *testing.T) {
 	older := serve(&admin.Status{Coverage: admin.Coverage{AnsweredBy: "east-1"}, Relays: []admin.Relay{{Name: "east-2", URL: newer, Health: new(inspect.Health)}}})
 	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east"})
 	command(t, []string{"status", "--config", c.File(), "--url", older}, exitFailed, "one copy")
+}
+
+// A relay that starts gives no answer, and then one with troubles, before all is well.
+func TestStatusWaitsOutAStartAndPrintsOnlyTheLastAnswer(t *testing.T) {
+	var asked atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		health := new(inspect.Health)
+		switch asked.Add(1) {
+		case 1:
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		case 2:
+			health.Risks = []string{"it is still fetching sessions"}
+		}
+		_ = json.NewEncoder(w).Encode(admin.Status{Coverage: admin.Coverage{AnsweredBy: "east-1"}, Relays: []admin.Relay{{Name: "east-1", Health: health}}})
+	}))
+	defer server.Close()
+	status := []string{"status", "--url", server.URL, "--token", "any", "--wait"}
+
+	var printed strings.Builder
+	if code := run(t.Context(), append(status, "1h"), &printed, &printed); code != 0 || asked.Load() != 3 || strings.Contains(printed.String(), "TROUBLE") {
+		t.Errorf("it exits %d after %d questions:\n%s", code, asked.Load(), &printed)
+	}
+	asked.Store(1)
+	command(t, append(status, "1ns"), exitFailed, "TROUBLE: east-1: it is still fetching sessions")
 }
