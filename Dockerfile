@@ -1,5 +1,5 @@
 FROM golang:1.26 AS build
-ARG VERSION=devel
+ARG VERSION
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Builds a release's archives, Debian packages and checksums. It needs Go, GNU tar and dpkg-deb.
-#   packaging/release.sh 0.1.0 [DIR]
-# TARGETS picks the platforms.
+#   packaging/release.sh [VERSION [DIR]]
+# The version is by default that of the source. TARGETS picks the platforms.
 set -euo pipefail
 umask 022
-version=${1:-}
+version=${1:-$(sed -n 's/^const Number = "\(.*\)"$/\1/p' "$(dirname "$0")/../internal/sys/version/version.go")}
 if [[ ! $version =~ ^[0-9]+\.[0-9]+\.[0-9]+([~+][0-9A-Za-z.]+)?$ ]]; then
-	echo "usage: $0 VERSION [DIR], with a version like 0.1.0 or 0.1.0~rc1" >&2
+	echo "usage: $0 [VERSION [DIR]], with a version like 1.2.3 or 1.2.3~rc1" >&2
 	exit 2
 fi
 mkdir -p "${2:-dist}"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs a Debian package as docs/deployment.md says, runs the unit's commands as its user, and purges it.
 # It needs root and overlayfs, and works in namespaces of its own, so this machine stays as it was.
-#   packaging/test-install.sh dist/trunkline_0.1.0_amd64.deb
+#   packaging/test-install.sh dist/trunkline_*_amd64.deb
 set -euo pipefail
 deb=$(realpath "${1:?give the package}")
 [[ ${INSIDE:-} ]] || INSIDE=1 exec unshare --mount --net --pid --fork --kill-child --mount-proc "$0" "$deb"
