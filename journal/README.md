@@ -7,6 +7,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [Other products](other-products.md) | The sources of the README's table of Teams, Zoom and LiveKit. |
 | [Prior art](prior-art.md) | One link for each trunk, elected before media flows. No central controller, standby tree or QUIC. |
 | [Trees and demand](trees-and-demand.md) | Demand can name "whoever speaks", so a switch needs no message upstream. **Overturned in part:** tickets now guard a change of parent. |
 | [Electing gateways](gateway-election.md) | Both ends rank their idle links by one rule, so an election needs no terms and no round trip. |
@@ -229,6 +230,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [A quick CI](a-quick-ci.md) | Every step runs at once, and priorities decide who waits. |
 | [A steady gate](a-steady-gate.md) | Whole relays on virtual time, costs counted in CPU, a probe for what needs real time, and the faults planted to prove them. |
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
+| [What early fixes cost](what-early-fixes-cost.md) | The price of each fix of 0.3.0 and 0.4.0. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
 | [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md), [a twelfth](twelfth-check.md) and [a thirteenth](thirteenth-check.md) | The promises, checked by recorders that share no code with the lab. |
