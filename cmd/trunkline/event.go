@@ -28,7 +28,7 @@ import (
 )
 
 type eventCommand struct {
-	Set       setEventCommand    `cmd:"" help:"Set a meeting up, or change what the flags name. It then begins backstage."`
+	Set       setEventCommand    `cmd:"" help:"Set a meeting up, or change what the flags name. A new event begins backstage."`
 	Show      showEventCommand   `cmd:"" help:"Print a meeting's set-up and link."`
 	Live      liveCommand        `cmd:"" help:"Go live."`
 	Backstage backstageCommand   `cmd:"" help:"Give the audience the holding slide, while hosts and speakers have only each other."`

@@ -68,7 +68,7 @@ func TestStatusHasTheRisksThatAnOlderRelayLeavesOut(t *testing.T) {
 func TestStatusWaitsOutAStartAndPrintsOnlyTheLastAnswer(t *testing.T) {
 	var asked atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		health := new(inspect.Health)
+		health := &inspect.Health{Ready: true}
 		switch asked.Add(1) {
 		case 1:
 			w.WriteHeader(http.StatusBadGateway)
@@ -82,7 +82,7 @@ func TestStatusWaitsOutAStartAndPrintsOnlyTheLastAnswer(t *testing.T) {
 	status := []string{"status", "--url", server.URL, "--token", "any", "--wait"}
 
 	var printed strings.Builder
-	if code := run(t.Context(), append(status, "1h"), &printed, &printed); code != 0 || asked.Load() != 3 || strings.Contains(printed.String(), "TROUBLE") {
+	if code := run(t.Context(), append(status, "1m"), &printed, &printed); code != 0 || asked.Load() != 3 || strings.Contains(printed.String(), "TROUBLE") {
 		t.Errorf("it exits %d after %d questions:\n%s", code, asked.Load(), &printed)
 	}
 	asked.Store(1)
