@@ -48,7 +48,7 @@ type Meeting struct {
 	SenderCount int // turnover included
 	Opening     int // the sender that has the floor before the first switch
 	Switches    []Switch
-	Panelists   [][]int // the senders of each of the Panels
+	Panelists   [][]int // the senders of each of the Panels: the speaker first
 	// Follows says that its attendees take part. Polls has the number of each poll's item, by its event's.
 	Follows bool
 	Items   []Item
@@ -59,6 +59,8 @@ type Meeting struct {
 type Switch struct {
 	At     time.Duration
 	Sender int
+	// Directed says that a scene gives the floor, to a screen or back from it. Whoever spoke goes on speaking.
+	Directed bool
 }
 
 // Person is what senders and attendees have in common.
@@ -74,10 +76,11 @@ type Person struct {
 	Leaves  time.Duration // from the run's start; zero for one that stays
 }
 
-// Sender is one camera. One that replaces another takes its seat.
+// Sender is one camera, or a screen, which has no sound and a seat of its own. One that replaces another takes its seat.
 type Sender struct {
 	Person
-	Seat int
+	Seat   int
+	Screen bool
 }
 
 // Attendee is one viewer.

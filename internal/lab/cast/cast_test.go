@@ -3,6 +3,7 @@ package cast
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,22 @@ func TestTheFloorGoesToAnotherSenderThatIsThere(t *testing.T) {
 	}
 	if len(phases) != 7 {
 		t.Errorf("switches fell in %d of the 7 parts of a frame", len(phases))
+	}
+}
+
+func TestAScreenHasTheFloorForItsSceneAndGivesItBack(t *testing.T) {
+	const s = time.Second
+	script := example(1).Scenario
+	script.Meetings[0].Panels = []scenario.Panel{{At: 5 * s, Until: 10 * s}, {At: 10 * s, Until: 20 * s, Layout: protocol.ScreenLayout}, {At: 20 * s, Until: 30 * s}}
+	c := New(script)
+	m := c.Meetings[0]
+	presenter, screen := m.Panelists[1][0], m.Panelists[1][1]
+	i := slices.IndexFunc(m.Switches, func(change Switch) bool { return change.Directed })
+	if want := []Switch{{10 * s, screen, true}, {20 * s, presenter, true}}; !slices.Equal(m.Switches[i:i+2], want) || m.Switches[i-1].Sender != presenter || m.Switches[i+2].At < 20*s {
+		t.Errorf("the switches are %v, want %v between two others", m.Switches[i-1:i+3], want)
+	}
+	if shared := c.Senders[screen]; !shared.Screen || shared.Joins != 7*s || shared.Leaves != 23*s || m.Panelists[2][0] != presenter {
+		t.Errorf("the screen is %+v, and the panels are %v", shared, m.Panelists)
 	}
 }
 

@@ -4,16 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/lab/scenario"
 	"trunkline/protocol"
 )
 
-// panelLead is how long before a panel its senders are settled.
-const panelLead = 3 * time.Second
-
 // seatPanels chooses the senders of the panels that are soon to begin.
 func (s *stage) seatPanels(at time.Duration) {
-	for m := s.meeting; len(m.Panelists) < len(m.Panels) && m.Panels[len(m.Panelists)].At-panelLead <= at; {
+	for m := s.meeting; len(m.Panelists) < len(m.Panels) && m.Panels[len(m.Panelists)].At-scenario.PanelLead <= at; {
 		senders := []int{s.seated[s.speaker]}
+		if panel := m.Panels[len(m.Panelists)]; panel.Layout == protocol.ScreenLayout {
+			m.Panelists = append(m.Panelists, append(senders, s.shareScreen(panel)))
+			continue
+		}
 		for _, seat := range s.random.Perm(len(s.seated)) {
 			if seat != s.speaker && len(senders) < protocol.MaxShown {
 				senders = append(senders, s.seated[seat])
@@ -21,6 +23,16 @@ func (s *stage) seatPanels(at time.Duration) {
 		}
 		m.Panelists = append(m.Panelists, senders)
 	}
+}
+
+// shareScreen adds a screen at the speaker's first relay. No other switch comes until it has given the floor back.
+func (s *stage) shareScreen(panel scenario.Panel) int {
+	speaker := s.seated[s.speaker]
+	person := s.Senders[speaker].Person
+	person.Founder, person.Joins, person.Leaves = false, panel.At-scenario.PanelLead, panel.Until+scenario.PanelLead
+	screen := s.add(Sender{Person: person, Seat: len(s.seated), Screen: true})
+	s.meeting.Switches = append(s.meeting.Switches, Switch{panel.At, screen, true}, Switch{panel.Until, speaker, true})
+	return screen
 }
 
 // panelsNear gives the senders of those that are on at a time, or nearly.

@@ -73,13 +73,17 @@ func (c *choice) hear(message *protocol.Message, senders map[string]int, listed 
 	}
 	if message.Type == protocol.Standing {
 		c.panel = nil
-		for _, name := range cmp.Or(message.Scene, new(protocol.Scene)).People {
+		scene := cmp.Or(message.Scene, new(protocol.Scene))
+		for _, name := range scene.People {
 			c.panel = append(c.panel, senders[name])
+		}
+		if scene.From != "" {
+			c.panel = append(c.panel, senders[scene.From])
 		}
 		return
 	}
 	for _, source := range message.Sources {
-		if sender, known := senders[source.Participant]; known && source.Kind == protocol.Camera && c.list(sender, source) {
+		if sender, known := senders[source.Participant]; known && !source.Kind.Audible() && c.list(sender, source) {
 			listed(sender, source.ID, true)
 		}
 	}

@@ -55,7 +55,7 @@ type Virtual struct {
 
 // NewVirtual returns a crowd that waits for a timeline.
 func NewVirtual(config Config, world World) *Virtual {
-	c := cast.New(config.Scenario)
+	c := cast.New(config.Scenario.WithoutPanels()) // nobody sets them here
 	v := &Virtual{world: world, lines: map[*call]Line{}}
 	v.loop = &loop{venue: newVenue(config, c), collector: witness.NewCollector(c), lastAck: make([]int64, len(c.Relays)), virtual: v, grid: 1}
 	for i := range c.Senders {

@@ -169,6 +169,10 @@ func (r *Report) writeFigures(t table) {
 		t.line("Recording\tready in %.0f ms, lacking at most %.0f ms, sound and picture %s ms apart at p99", made.Ready, made.Lacking, number(made.Skew.P99, 0, "-"))
 		if panels := made.Panels; panels.Count > 0 {
 			t.line("Panels\ton an attendee's screen in p50 %s, p99 %s and at most %s ms", number(panels.P50, 0, "-"), number(panels.P99, 0, "-"), number(panels.Max, 0, "-"))
+			for _, change := range made.Changes {
+				t.line("  at %v s\tp50 %s, p99 %s and at most %s ms; %d of %d missed it", change.At,
+					number(change.Reach.P50, 0, "-"), number(change.Reach.P99, 0, "-"), number(change.Reach.Max, 0, "-"), change.Misses, change.Reach.Count)
+			}
 		}
 	}
 	if sound := r.Sound; sound != nil {

@@ -39,14 +39,11 @@ type meetingKeys struct {
 		Every units.Duration `yaml:"every"`
 		Skew  float64        `yaml:"skew"`
 	} `yaml:"speaker"`
-	Views        []viewKeys `yaml:"views"`
-	SenderAccess shapeKeys  `yaml:"sender_access"`
-	Activity     Activity   `yaml:"activity"`
-	Record       bool       `yaml:"record"`
-	Panels       []struct {
-		At  units.Duration `yaml:"at,required"`
-		For units.Duration `yaml:"for,required"`
-	} `yaml:"panels"`
+	Views        []viewKeys  `yaml:"views"`
+	SenderAccess shapeKeys   `yaml:"sender_access"`
+	Activity     Activity    `yaml:"activity"`
+	Record       bool        `yaml:"record"`
+	Panels       []panelKeys `yaml:"panels"`
 }
 
 // SetDefaults implements strictyaml.Defaulter.
@@ -105,13 +102,8 @@ func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
 	meeting.Attendees, meeting.InOffices = b.attendees(at.At("attendees"), keys.Attendees)
 	meeting.Activity = b.activity(at.At("activity"), keys.Activity)
 	meeting.Record = keys.Record
-	var free time.Duration
-	for i, keys := range keys.Panels {
-		panel := Panel{keys.At.Std(), keys.At.Std() + b.finite(at.At("panels", i, "for"), keys.For)}
-		b.require(meeting.Record && slices.Max(meeting.Senders) > 0, at.At("panels"), "need senders, and record: true")
-		b.require(free <= panel.At && panel.At < panel.Until && panel.Until <= b.Duration, at.At("panels", i), "must follow the last, and end within the run")
-		meeting.Panels, free = append(meeting.Panels, panel), panel.Until
-	}
+	meeting.Panels = b.panels(at.At("panels"), keys.Panels)
+	b.require(len(meeting.Panels) == 0 || meeting.Record && slices.Max(meeting.Senders) > 0, at.At("panels"), "need senders, and record: true")
 	b.require(slices.Max(b.Audience(&meeting))+slices.Max(meeting.Senders) > 0, at, "the meeting has neither attendees nor senders")
 	if !b.require(keys.Copies >= 1 && keys.Copies <= maxCopies, at.At("copies"), "must be from 1 to %d", maxCopies) {
 		return

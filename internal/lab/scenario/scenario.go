@@ -76,8 +76,14 @@ type Meeting struct {
 	Panels           []Panel // in order
 }
 
-// Panel is a time in which a scene has the speaker and three more senders on air, and all the others off it.
-type Panel struct{ At, Until time.Duration }
+// Panel is a time in which a scene has the speaker on air, with a screen or three more senders, and all the others off it.
+type Panel struct {
+	At, Until time.Duration
+	Layout    protocol.Layout
+}
+
+// PanelLead is how long before a panel its senders are settled. A screen is shared for so long before and after its own.
+const PanelLead = 3 * time.Second
 
 // Media describes what each sender sends.
 type Media struct {

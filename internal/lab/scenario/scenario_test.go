@@ -115,6 +115,8 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"30s", "0s", ":18:", "or never"},
 		{"[100kbps, 400kbps]", "[400kbps, 100kbps]", ":19:", "lowest rate first"},
 		{"keyframe_ratio: 8", "fps: [30]", ":19:", "each of the 2 layers"},
+		{"join_over: 9s", "panels: [{at: 5s, for: 5s, layout: grid}]", ":15:", "panel, speaker or screen"},
+		{"join_over: 9s", "panels: [{at: 1s, for: 4s}, {at: 5s, for: 5s, layout: screen}]", ":15:", "straight before and after"},
 		{"75%", "70%", "", "add up to 95%"},
 		{"mode: follow", "mode: auto", ":23:", "explicit or follow"},
 		{"stage: none", "stage: top", ":23:", "high or none"},

@@ -34,12 +34,16 @@ func (o *Operator) direct(ctx context.Context, tape *witness.Tape, people *cast.
 	}
 	meeting := &people.Meetings[tape.Meeting]
 	for i, panel := range meeting.Panels {
-		scene := protocol.Scene{Layout: protocol.PanelLayout}
+		scene := protocol.Scene{Layout: panel.Layout}
 		for _, sender := range meeting.Panelists[i] {
-			scene.People = append(scene.People, people.Senders[sender].Name)
+			if sender := &people.Senders[sender]; sender.Screen {
+				scene.From = sender.Name
+			} else {
+				scene.People = append(scene.People, sender.Name)
+			}
 		}
 		text, _ := json.Marshal(scene) // of plain data
-		tape.Panels = append(tape.Panels, witness.TapedPanel{Senders: meeting.Panelists[i], Set: ask(panel.At, http.MethodPut, text...)})
+		tape.Panels = append(tape.Panels, witness.TapedPanel{Layout: panel.Layout, Senders: meeting.Panelists[i], Set: ask(panel.At, http.MethodPut, text...)})
 		if i > 0 && meeting.Panels[i-1].Until == panel.At {
 			tape.Panels[i-1].Ended = tape.Panels[i].Set
 		}

@@ -113,7 +113,11 @@ func (o *Operator) read(ctx context.Context, tape *witness.Tape) error {
 	for _, scene := range contents.Scenes {
 		shots := witness.Taped[[]protocol.SourceID]{At: time.Duration(scene.At * float64(time.Second))}
 		for _, shot := range scene.Shots {
-			shots.Sample = append(shots.Sample, shot.Source)
+			if shot.Main() {
+				shots.Sample = append(shots.Sample, witness.StagePlace)
+			} else if shot.Source != 0 {
+				shots.Sample = append(shots.Sample, shot.Source)
+			}
 		}
 		tape.Shots = append(tape.Shots, shots)
 	}

@@ -4,42 +4,58 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
-// During a panel, recording_whole is owed each panelist's face, and nothing of anybody else. The stage is owed throughout, and its sender's face will do.
+// During a panel, recording_whole is owed each picture of its layout, in a place, and nothing of anybody else.
+// The stage is owed throughout, and its sender's face will do.
 
 // TapedPanel is a panel as its requests went. Each of those lasted from the first time to the second.
 type TapedPanel struct {
+	Layout     protocol.Layout
 	Senders    []int
 	Set, Ended [2]mono.Time
 }
 
+// PanelChange is how long one panel took to reach each attendee. It is calm if no fault touched its first seconds.
+type PanelChange struct {
+	At     float64       `json:"at_s"`
+	Calm   bool          `json:"calm"`
+	Reach  audit.Summary `json:"reach_ms"`
+	Misses int64         `json:"misses"`
+}
+
 // panelWatch is an attendee's part.
 type panelWatch struct {
-	due     mono.Time // by the script
+	reached []time.Duration // the times of those that it has played whole
+	present time.Duration   // the time of the one that it awaits
 	awaited []int
 	faces   map[int]*playhead
 }
 
 // ToldOfPanel takes the senders that are on air from now on, or none for all.
 func (v *Viewer) ToldOfPanel(at mono.Time, senders []int) {
-	if len(v.panel.awaited) > 0 && at.Sub(v.panel.due) > deadline {
-		v.collector.records.Panels.Miss()
-	}
-	v.panel = panelWatch{faces: map[int]*playhead{}}
+	v.panel = panelWatch{reached: v.panel.reached, faces: map[int]*playhead{}}
 	for _, sender := range senders {
 		v.panel.faces[sender] = new(v.collector.played(v.attendee).face(sender))
 	}
 	for i, panel := range v.meeting.Panels {
-		due := v.collector.instant(panel.At)
-		if slices.Equal(senders, v.meeting.Panelists[i]) && v.arrived < due && due <= at && len(v.wants) >= len(senders) {
-			v.panel.due, v.panel.awaited = due, slices.Clone(senders)
+		if slices.Equal(senders, v.meeting.Panelists[i]) && v.awaitsPanel(i, at) && !slices.Contains(v.panel.reached, panel.At) {
+			v.panel.present, v.panel.awaited = panel.At, slices.Clone(senders)
 		}
 	}
+}
+
+// awaitsPanel reports whether a panel has changed who is on air by an instant, while the attendee was there with slots for them all.
+func (v *Viewer) awaitsPanel(i int, by mono.Time) bool {
+	m := v.meeting
+	due, same := v.collector.instant(m.Panels[i].At), i > 0 && m.Panels[i-1].Until == m.Panels[i].At && slices.Equal(m.Panelists[i-1], m.Panelists[i])
+	return !same && v.arrived < due && due <= by && len(v.wants) >= len(m.Panelists[i])
 }
 
 func (v *Viewer) playFace(sender int, at, captured mono.Time) {
@@ -51,9 +67,45 @@ func (v *Viewer) playFace(sender int, at, captured mono.Time) {
 	if i := slices.Index(v.panel.awaited, sender); i >= 0 {
 		v.panel.awaited = slices.Delete(v.panel.awaited, i, i+1)
 		if len(v.panel.awaited) == 0 {
-			v.collector.records.Panels.AddDuration(at.Sub(v.panel.due))
+			v.panel.reached = append(v.panel.reached, v.panel.present)
+			v.collector.records.panel(v.panel.present).AddDuration(at.Sub(v.collector.instant(v.panel.present)))
 		}
 	}
+}
+
+// closePanels counts those that never reached the attendee, whether it was told of them or not.
+func (v *Viewer) closePanels(at mono.Time) {
+	for i, panel := range v.meeting.Panels {
+		if v.awaitsPanel(i, at.Add(-deadline)) && !slices.Contains(v.panel.reached, panel.At) {
+			v.collector.records.panel(panel.At).Miss()
+		}
+	}
+}
+
+func (r *Records) panel(at time.Duration) *audit.Distribution {
+	if r.Panels == nil {
+		r.Panels = map[time.Duration]*audit.Distribution{}
+	}
+	if r.Panels[at] == nil {
+		r.Panels[at] = new(audit.Distribution)
+	}
+	return r.Panels[at]
+}
+
+func (r *Records) mergePanels(other *Records) {
+	for at, reach := range other.Panels {
+		r.panel(at).Merge(reach)
+	}
+}
+
+func (r *Records) panelFigures(timeline audit.Timeline) (_ audit.Summary, changes []PanelChange) {
+	var all audit.Distribution
+	for _, at := range slices.Sorted(maps.Keys(r.Panels)) {
+		all.Merge(r.Panels[at])
+		due := timeline.Start.Add(at)
+		changes = append(changes, PanelChange{at.Seconds(), timeline.Calm(due, due.Add(deadline)), r.Panels[at].Summary(), r.Panels[at].Misses})
+	}
+	return all.Summary(), changes
 }
 
 func (p *Played) face(sender int) (head playhead) {
@@ -84,18 +136,32 @@ func (p *TapedPanel) holds(at mono.Time) bool {
 	return p.Set[1].Add(stageGrace) < at && at < p.Ended[0]
 }
 
+// faces gives those who are shown beside the stage, or in its stead.
+func (p *TapedPanel) faces() []int {
+	switch p.Layout {
+	case protocol.SpeakerLayout:
+		return nil
+	case protocol.ScreenLayout:
+		return p.Senders[:1]
+	}
+	return p.Senders
+}
+
+// showsStage reports whether a picture of the stage is the floor's, and during a panel whether it has a place.
+func (j *tapeJudge) showsStage(picture Taped[synth.Tag]) bool {
+	at, places := picture.Sample.Captured, j.placesAt(picture.At)
+	directed := slices.ContainsFunc(j.Panels, func(p TapedPanel) bool { return p.holds(at) })
+	return j.mayHaveStage(picture.Sample.Sender, at) && (!directed || len(places) == 0 || slices.Contains(places, StagePlace))
+}
+
 // checkPanels adds to the stage the faces that stand in for it.
 func (j *tapeJudge) checkPanels(stage map[int]*Playing) {
 	has := map[int]map[int]*Playing{}
 	for sender, pictures := range j.facesBySender() {
-		placed := map[mono.Time]bool{}
-		for _, picture := range pictures {
-			placed[picture.Sample.Captured] = j.laysOut(picture)
-		}
-		has[sender] = j.checkPictures(pictures, func(_ int, at mono.Time) bool { return placed[at] })
+		has[sender] = j.checkPictures(pictures, j.laysOut)
 	}
 	for _, panel := range j.Panels {
-		for _, sender := range panel.Senders {
+		for _, sender := range panel.faces() {
 			for tick := range has[sender] {
 				if panel.mayHold(tick) {
 					playingAt(stage, tick, sender)
@@ -126,11 +192,14 @@ func (j *tapeJudge) checkOffAir(panel *TapedPanel) {
 
 // laysOut reports whether a face has a place at a time in the recording.
 func (t *Tape) laysOut(picture Taped[synth.Tag]) bool {
-	var sources []protocol.SourceID
+	return slices.Contains(t.placesAt(picture.At), picture.Sample.Source)
+}
+
+func (t *Tape) placesAt(at time.Duration) (sources []protocol.SourceID) {
 	for _, shots := range t.Shots {
-		if shots.At <= picture.At {
+		if shots.At <= at {
 			sources = shots.Sample
 		}
 	}
-	return slices.Contains(sources, picture.Sample.Source)
+	return sources
 }

@@ -30,9 +30,12 @@ type Tape struct {
 	Sounds   []Taped[synth.Sound]
 	Faces    []Taped[synth.Tag]
 	Panels   []TapedPanel
-	// Shots has the sources of the faces that the recording lays out, from each time on.
+	// Shots has the sources of the faces that the recording lays out from each time on, and any StagePlace. With none, the stage is all.
 	Shots []Taped[[]protocol.SourceID]
 }
+
+// StagePlace stands for the main shot, which shows the stage, whoever has it.
+const StagePlace protocol.SourceID = 0
 
 // Taped is a sample at its time in a recording.
 type Taped[T any] struct {
@@ -61,8 +64,9 @@ type RecordingFigures struct {
 	Lacking float64 `json:"lacking_ms_max"`
 	// Skew is how far each picture is from its speaker's sound.
 	Skew audit.Summary `json:"skew_ms"`
-	// Panels is how long each took to reach each attendee.
-	Panels audit.Summary `json:"panel_ms"`
+	// Panels is how long each took to reach each attendee, and Changes has them one by one.
+	Panels  audit.Summary `json:"panel_ms"`
+	Changes []PanelChange `json:"panels,omitempty"`
 }
 
 func tapeTickOf(at mono.Time) int { return int(at / mono.Time(tapeTick)) }
@@ -175,7 +179,7 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 	var all Records
 	for _, records := range hosts {
 		all.mergePlayed(records)
-		all.Panels.Merge(&records.Panels)
+		all.mergePanels(records)
 	}
 	var figures RecordingFigures
 	var skew audit.Distribution
@@ -186,7 +190,7 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 			tally.Violate("the recording of %s: %s", j.meeting.Name, tape.Failure)
 			continue
 		}
-		stage := j.checkPictures(j.Pictures, j.mayHaveStage)
+		stage := j.checkPictures(j.Pictures, j.showsStage)
 		j.checkPanels(stage)
 		j.checkWhole("the stage", j.Stage, stage, stageGrace)
 		j.checkWhole("speech", j.Speech, j.checkSounds(), 0)
@@ -197,7 +201,8 @@ func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *aud
 		}
 		figures.Ready, figures.Lacking = max(figures.Ready, audit.Millis(tape.Ready.Sub(tape.Stop))), max(figures.Lacking, audit.Millis(j.lacking))
 	}
-	figures.Skew, figures.Panels = skew.Summary(), all.Panels.Summary()
+	figures.Skew = skew.Summary()
+	figures.Panels, figures.Changes = all.panelFigures(timeline)
 	return &figures
 }
 
@@ -206,7 +211,7 @@ func (j *tapeJudge) violate(at mono.Time, format string, args ...any) {
 }
 
 // checkPictures gives the senders of the decodable ones that belong, by tick.
-func (j *tapeJudge) checkPictures(pictures []Taped[synth.Tag], belongs func(sender int, at mono.Time) bool) map[int]*Playing {
+func (j *tapeJudge) checkPictures(pictures []Taped[synth.Tag], belongs func(Taped[synth.Tag]) bool) map[int]*Playing {
 	type stream struct {
 		sender int
 		layer  protocol.Layer
@@ -228,7 +233,7 @@ func (j *tapeJudge) checkPictures(pictures []Taped[synth.Tag], belongs func(send
 		playing, frames[own] = own, tag.Frame
 		if decodable>>1&tag.Needs == tag.Needs {
 			decodable |= 1
-			if belongs(tag.Sender, tag.Captured) {
+			if belongs(picture) {
 				playingAt(has, tapeTickOf(tag.Captured), tag.Sender)
 			}
 		}
@@ -256,7 +261,7 @@ func (j *tapeJudge) checkOrder() {
 			continue
 		}
 		if back := last.Sub(picture.Sample.Captured); back >= mostLacking {
-			j.violate(last, "goes back by %v", back)
+			j.violate(last, "goes back by %v, to sender %d's %s layer, at %v of its own time", back, picture.Sample.Sender, picture.Sample.Layer, picture.At)
 		}
 		last = picture.Sample.Captured
 	}

@@ -109,6 +109,37 @@ func TestARecordingMayKeepTheLastSpeakerForASecond(t *testing.T) {
 	}
 }
 
+func TestRecordingWholeIsOwedAScreenAndItsFace(t *testing.T) {
+	const face, screen = 1, 2
+	for want, spoil := range map[string]func(*Tape){
+		"":                               func(*Tape) {},
+		"lacks 200ms of sender 1's face": func(tape *Tape) { tape.Faces = slices.Delete(tape.Faces, 100, 105) },
+		"lacks 200ms of the stage":       func(tape *Tape) { tape.Pictures = slices.Delete(tape.Pictures, 100, 105) },
+		"of the stage": func(tape *Tape) { // which is stored, but has no place
+			tape.Shots = append(tape.Shots, Taped[[]protocol.SourceID]{5 * time.Second, []protocol.SourceID{face}})
+		},
+	} {
+		records, start, stop := new(Records), mono.Time(time.Second), mono.Time(11*time.Second)
+		tape := &Tape{Start: start, Stop: stop, Shots: []Taped[[]protocol.SourceID]{{0, []protocol.SourceID{StagePlace, face}}}}
+		tape.Panels = []TapedPanel{{Layout: protocol.ScreenLayout, Senders: []int{face, screen}, Set: [2]mono.Time{start, start}, Ended: [2]mono.Time{stop, stop}}}
+		records.played(0).stay(start, stop)
+		beside, stage := records.played(0).face(face), records.played(0).stage()
+		for i := range uint32(250) {
+			at := time.Duration(i) * tapeTick
+			tape.Faces = append(tape.Faces, Taped[synth.Tag]{at, synth.Tag{Sender: face, Source: face, Frame: i, Captured: start.Add(at)}})
+			tape.Pictures = append(tape.Pictures, Taped[synth.Tag]{at, synth.Tag{Sender: screen, Source: screen, Frame: i, Captured: start.Add(at)}})
+			beside.play(face, start.Add(at))
+			stage.play(screen, start.Add(at))
+		}
+		spoil(tape)
+		var tally audit.Tally
+		JudgeTapes(&cast.Cast{Meetings: []cast.Meeting{{Meeting: new(scenario.Meeting), Opening: screen}}}, audit.Timeline{}, []*Tape{tape}, &tally, records)
+		if got := strings.Join(tally.Examples, "; "); (got == "") != (want == "") || !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestRecordingWholeIsOwedEachFaceOfAPanel(t *testing.T) {
 	for want, spoil := range map[string]func(*Tape){
 		"":                               func(*Tape) {},

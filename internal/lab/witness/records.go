@@ -24,10 +24,10 @@ type Records struct {
 	Sound    SoundRecords
 	Outage   OutageRecords
 	Messages MessageRecords
-	Played   map[int]*Played    // by recorded meeting
-	Panels   audit.Distribution // from each one's time in the script, until an attendee has been told and has played all its senders
-	Offices  []OfficeRecords    // as in Cast.Offices
-	Hands    audit.Distribution // the wait for each one's acknowledgement
+	Played   map[int]*Played                       // by recorded meeting
+	Panels   map[time.Duration]*audit.Distribution // by each one's time in the script: from then until an attendee has been told and has played all its senders
+	Offices  []OfficeRecords                       // as in Cast.Offices
+	Hands    audit.Distribution                    // the wait for each one's acknowledgement
 
 	Tracks  []Track
 	Homes   []Home
@@ -251,7 +251,7 @@ func (r *Records) Merge(other *Records) {
 	r.Messages.merge(&other.Messages)
 	r.mergePlayed(other)
 	r.Hands.Merge(&other.Hands)
-	r.Panels.Merge(&other.Panels)
+	r.mergePanels(other)
 	for i := range other.Offices {
 		r.Offices[i].merge(&other.Offices[i])
 	}

@@ -177,11 +177,14 @@ func (j *judge) seatUnfilled(seat int, w window) bool {
 	})
 }
 
-// speakers returns those who had the floor.
+// speakers returns those who had the floor. For sound, a screen's is left with whoever speaks beside it.
 func (j *judge) speakers(w window) []int {
 	meeting := &j.cast.Meetings[w.attendee.Meeting]
 	speakers := []int{meeting.Opening}
 	for _, next := range meeting.Switches {
+		if next.Directed && w.of == Sound {
+			continue
+		}
 		if at := j.instant(next.At); at <= w.From {
 			speakers[0] = next.Sender
 		} else if at <= w.To {

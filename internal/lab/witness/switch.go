@@ -72,7 +72,7 @@ func (w *switchWatch) moveOn(v *Viewer, now mono.Time) {
 		*w = switchWatch{
 			next: w.next + 1, at: at, speaker: coming.Sender, previous: w.speaker, layer: v.meeting.Layer(v.attendee.View.Stage),
 			viewDue: w.viewDue, viewSent: w.viewSent,
-			sampling: !v.attendee.View.Gallery && v.admitted != 0 && v.admitted <= at,
+			sampling: !coming.Directed && !v.attendee.View.Gallery && v.admitted != 0 && v.admitted <= at,
 			sample: SwitchSample{
 				Attendee: int32(v.attendee.Number), Switch: int32(w.next), Relays: [2]int32{int32(v.lastRelay)},
 				Notice: Never, Asked: Never, FirstPacket: Never, FirstFrame: Never, AnyFrame: Never,

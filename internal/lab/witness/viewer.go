@@ -346,7 +346,7 @@ func (v *Viewer) Close(at mono.Time) {
 	v.switches.finish(v, at, at >= v.collector.instant(v.collector.cast.Scenario.Duration))
 	v.closeSlots(at)
 	v.closeStage(at)
-	v.ToldOfPanel(at, nil)
+	v.closePanels(at)
 	v.countSeat(at)
 	if stays := v.attendee.Leaves == 0 || at < v.collector.instant(v.attendee.Leaves); stays {
 		v.countStay()
