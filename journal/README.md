@@ -7,6 +7,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
+| [Rules in detail](rules-in-detail.md) | The finer rules of each page of the manual. |
 | [Other products](other-products.md) | The sources of the README's table of Teams, Zoom and LiveKit. |
 | [Prior art](prior-art.md) | One link for each trunk, elected before media flows. No central controller, standby tree or QUIC. |
 | [Trees and demand](trees-and-demand.md) | Demand can name "whoever speaks", so a switch needs no message upstream. **Overturned in part:** tickets now guard a change of parent. |
@@ -235,6 +236,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
 | [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md), [a twelfth](twelfth-check.md) and [a thirteenth](thirteenth-check.md) | The promises, checked by recorders that share no code with the lab. |
 | [A review of the tests](review-of-tests.md), [of loosened ones](loosened-tests.md) and [of changed ones](changed-tests.md) | Whether changed tests are as strict as before. |
+| [Figures of earlier releases](figures-of-earlier-releases.md) | Outages, offices, thin lines, one relay and large clusters, as the manual had them. |
 | [The all-hands after these changes](tenth-runs.md) | It costs what it did. A busy host spoiled most of the second comparison. |
 | [The all-hands after the speed work](eleventh-runs.md) | Full size is valid, and misses its speed targets. Half size takes 0.84 of the CPU, activity adds 22%, and a silent region broke `resume_3s`. |
 | [The all-hands with recordings and offices](twelfth-runs.md) | Full size freezes less at the same cost. Large relays, outages, offices and one recording broke promises. |
