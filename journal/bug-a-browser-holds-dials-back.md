@@ -1,5 +1,7 @@
 # A browser held the library's dials back, and pictures came up to 13 s late
 
+**What still happens.** If a relay hangs behind a shared address, or soon after an outage, a browser can be 8 s late. Late means beyond the promised 3 s.
+
 **Found by.** A tester of the clients, with Chromium on real relays.
 
 | When | Cause | Fix |

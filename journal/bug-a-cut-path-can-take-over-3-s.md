@@ -1,5 +1,7 @@
 # Getting past a relay with one cut path took over 3 s
 
+**What still happens.** If only a client's media or only its WebSocket is cut, recovery can take over 3 s, or 7 s on a full line.
+
 **Overturned in part.** Viewers now get [heartbeats](heartbeats-for-pings.md), and do not ping.
 
 **Found by.** The author and a tester of the fix for [one cut path](bug-one-path-is-cut.md).

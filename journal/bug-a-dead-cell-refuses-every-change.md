@@ -1,5 +1,7 @@
 # The sessions of a dead region have every change refused
 
+**What still happens.** While most of a session's relays are dead or cut off, and not removed, its changes take effect but are refused as unsaved.
+
 **Open, and it cannot be known.** `TestALargeOutageThatLastsSavesEveryChange` shows it.
 
 **Found by.** A run of `harborline-outages` at 0.4 of its audience, seed 913, with 9,223 refused changes. It came with [the fix for earlier tokens](bug-an-earlier-token-beyond-a-cut.md).

@@ -1,5 +1,7 @@
 # A few who leave a draining relay have a gap of over 300 ms
 
+**What still happens.** In about one rolling restart of 12, a few viewers have a gap of up to 0.5 s. If all relays drain at once, or rarely otherwise, it can be 1.3 s.
+
 **Open.** No promise breaks.
 
 **Found by.** The simulator's test of `rolling-restart.yaml`, whose one seed began to give a p99 of 301 ms after changes to head counts and sessions.

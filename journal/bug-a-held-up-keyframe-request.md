@@ -1,5 +1,7 @@
 # A keyframe request that was held up came within a second of the next
 
+**What still happens.** If a keyframe request is held up and nothing shows that, the next can reach the sender within a second.
+
 **Open** only where nothing shows the delay.
 
 **Found by.** The outside check, in [three](seventh-check.md) [of its](ninth-check.md) [runs](tenth-check.md): requests 846 to 993 ms apart, mostly while its own process stalled. That had been put down to the check.

@@ -1,5 +1,7 @@
 # A policed last mile with jitter dropped a few base packets beside higher layers
 
+**What still happens.** A steady rate limit rarely loses a few base packets.
+
 **Found by.** A tester of the fixes for last miles.
 
 **How it showed.** 100 viewers watch a stage and two tiles through 1 Mbps policers with a bucket of 50 kB and 15 ms of jitter. In many runs of 25 s, one or two of them lost 4 to 15 of about 120 base packets in a second, while they were sent a higher layer.

@@ -1,5 +1,7 @@
 # After a removal and a restart, sessions got `no_quorum` for good
 
+**What still happens.** If one of a session's three relays is removed without leaving while another restarts, the client must restate the session.
+
 **Found by.** The outside check of the promises. It came with [the fix for cuts during a move](bug-a-cut-during-a-move-leaves-a-token-good.md).
 
 **Showed.** One relay of a cell of three left the file, and a second restarted. Its sessions that were held in other regions saved nothing more, and ended two minutes later.

@@ -1,5 +1,7 @@
 # A packet that was sent during a mute was shown after the unmute
 
+**What still happens.** If ffmpeg's input pauses just before an unmute by WHIP, it is heard up to 5 s late.
+
 Mended for the Go client, which states its sequence numbers, and for [a browser](#a-browser), which makes a new connection. For any other sender it is [mended by an ICE check](#a-lag-that-stands), or else by timestamps.
 
 **Found by.** A tester in [the ninth check](ninth-check.md#testers).

@@ -1,5 +1,7 @@
 # At 60 kbps over HTTPS, a new connection starts 3 s behind
 
+**What still happens.** At 60 kbps over HTTPS, a new connection starts 3 s behind.
+
 **Found by.** The client's test of a slow reader on HTTPS, in 4 of 80 runs. Its proxy held 21 to 25 kB, each time just after a lost connection.
 
 **Cause.** A tunnel's first window is 24 kB, which is 3.3 s of that line. The queue has drained 3 s later.

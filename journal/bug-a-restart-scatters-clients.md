@@ -1,5 +1,7 @@
 # When all relays restart during a cut, Go clients land beyond it
 
+**What still happens.** If all relays restart during a cut, `ingest` and other Go clients can resume beyond it, and are apart from their own region until it heals.
+
 **Open.** The last release does the same.
 
 **Found by.** The recorder's `hop-disks`, which broke `resume_3s` on both seeds that we ran with 24 viewers.

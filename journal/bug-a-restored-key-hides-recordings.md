@@ -1,5 +1,7 @@
 # A restore from before two key rotations does not play the bucket's later recordings
 
+**What still happens.** After a restore from before two key rotations, the bucket's later recordings are `unreached` until you claim them. A second cluster from the same backup and prefix can take the first one's for its own.
+
 **Found by** a tester of the operator's tools. A cluster was restored with a key that it had since replaced twice. It answered that it had no recordings.
 
 **Cause.** A key's lineage in the bucket names the keys before it, and only the next one. The last key's recordings were taken for another cluster's.

@@ -1,5 +1,7 @@
 # A recording's sound has a seam where mixing begins or ends
 
+**What still happens.** Where voices begin or cease to overlap, a recording's volume is slightly off for 40 ms.
+
 **Open.** On a steady tone, the two packets after such a change are up to 1.5 dB off. All others are within 0.5 dB.
 
 **Cause.** [Pieces with one voice are copied, and the others encoded anew](playing-a-recording.md#voices). A decoder carries its state across that change, from one encoder's packets to another's. The stored voices are whole.

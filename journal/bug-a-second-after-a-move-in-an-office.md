@@ -1,5 +1,7 @@
 # Base layers suffer for a second when an office's viewers move
 
+**What still happens.** When an office relay dies or returns, mostly behind a rate limit, base packets can be lost, and a tile can freeze for 5 s.
+
 **Open.**
 
 **Found by.** The lab's [office relays](office-relays.md).

@@ -1,5 +1,7 @@
 # After a removal, an earlier token could find an older view
 
+**What still happens.** If every relay that heard of a leave is lost, the session can go on.
+
 **Found by.** The seeded test that was written for [the fix for removals and restarts](bug-a-move-waits-for-good.md). The code before that fix failed 10 of its first 6,000 seeds.
 
 | Showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A shared line overflows before it is known, and its tiles return slowly
 
+**What still happens.** An office's line that is shallow, narrowed or filled at once loses base packets for a few seconds. When it widens, tiles can return 20 s late.
+
 **Found by.** The lab's offices, once [shared lines](shared-lines.md) were rationed. **Still open.** `open/shared-line-overflows-first.yaml` shows the first.
 
 | What happens | Cause |

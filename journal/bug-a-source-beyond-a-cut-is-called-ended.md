@@ -1,5 +1,7 @@
 # A live source beyond a cut was called ended
 
+**What still happens.** A listener who resumes in a cut-off region gets no notice of microphones that the region has never heard of.
+
 **Open** for microphones.
 
 **Found by.** A tester of the promises, on real processes, 3 times of 3.

@@ -1,5 +1,7 @@
 # A stall of a sender's timestamps put the recording out of step
 
+**What still happens.** If a sender's timestamps often stall for under 80 ms, its recorded voice can be early until it pauses.
+
 **How it showed.** A WHIP sender's sound paused for 2 s with no gap in its timestamps, as after a phone call. Flashes and beeps at 0, 6, 12, 18 and 24 s were exported with the beeps at 0, 6, 10, 16 and 22, and 2 s of pictures were squeezed to follow them.
 
 **Cause.** A recorder took any lateness under 4 s for delay, and stepped 20 ms in 5 s. The picture took its dates from the sound.

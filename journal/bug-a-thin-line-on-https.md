@@ -1,5 +1,7 @@
 # On a thin line over HTTPS, a tile stood for a second beside higher layers
 
+**What still happens.** On a thin, lossy line over HTTPS, a tile rarely stands for a second beside higher layers.
+
 **Found by.** `scenarios/https.yaml` in the simulator, on 1 of 30 fresh seeds. The line had 1,400 kbps and lost 1% of its packets.
 
 **Cause.** Not traced. The likely one is that a tunnel sends higher layers until its window is full, and then begins no frame of any layer. A tile that has lost a base frame waits for a keyframe.

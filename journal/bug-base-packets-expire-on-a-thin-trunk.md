@@ -1,5 +1,7 @@
 # On a thin trunk, large keyframes kept a base layer from playing
 
+**What still happens.** With under 500 kbps between two regions, large keyframes can freeze a picture for over 3 s.
+
 **Found by.** The simulator's sweep: 7 of 2,500 `-thin` seeds failed, all with keyframes of twelve frames on a trunk of 300 to 450 kbps.
 
 **Cause.** Such a keyframe holds the trunk for half a second. With a replay behind it, base packets waited 700 ms and were dropped. The gap drew another keyframe, and so on each second.

@@ -1,5 +1,7 @@
 # On a thin trunk, control packets and dials crowd the base layers out
 
+**What still happens.** With about 300 kbps between two regions, or many voices on 1.5 Mbps, a picture beside voices can freeze for over 3 s.
+
 **Found by.** The review of the release at cb3363e.
 
 **How it showed.** A trunk was squeezed to 300 kbps. Control took up to 380 kbps of it, and a tile stood for over 3 s.

@@ -1,5 +1,7 @@
 # Beside a download, higher layers went on while base packets overflowed
 
+**What still happens.** A download on the same line can cost base packets, or stop tiles for over 3 s. On a trunk it costs base packets as it begins.
+
 The detectors of this page have since become [one](one-sign-of-a-download.md), and their own two tests have gone.
 
 **Found by.** The review before this round, with a Reno-like flow beside a third of the viewers. An outside check then saw tiles stop for up to 8.5 s on a 20 Mbps line.

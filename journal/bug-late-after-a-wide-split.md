@@ -1,5 +1,7 @@
 # After a partition through several regions, pictures are late or wait for its end
 
+**What still happens.** If the network splits several regions, pictures are back up to 1.3 s late, or only when it heals. Late means beyond the promised 3 s.
+
 **Open.** `TestOpenBugs` shows it with two files.
 
 **Found by.** The simulator's sweep: 4 of the 1,420 partitions among the splits' seeds 1 to 2,000.

@@ -1,5 +1,7 @@
 # A long cut of the webhook reporter and both its deputies repeated events under new ids
 
+**What still happens.** While a new cluster lists a relay that has never started, webhook events wait.
+
 **Overturned in part** by [facts](facts-for-webhooks.md): there are no notes, and an event waits only for a majority. The last section holds today.
 
 **Found by.** A review of the fixes to tokens, rulings and webhooks.

@@ -1,5 +1,7 @@
 # An encoder that makes no keyframe can have no picture after an unmute
 
+**What still happens.** An encoder that ignores keyframe requests can lack a picture after a mute or a time off air, until its next keyframe.
+
 Open, but for a slide that is partly lost just before the mute.
 
 **Found by.** The fix for [a resting source after an unmute](bug-resting-source-after-an-unmute.md), and two testers of it and of the attempts below.

@@ -1,5 +1,7 @@
 # Behind trunks that lag by seconds, a client that keeps moving can miss a notice
 
+**What still happens.** If regions lag by seconds and a client keeps changing relay, a picture can freeze or be lowered with no notice.
+
 **Open.**
 
 **Found by.** The simulator's sweep: 8 of lag seeds 1,000,001 to 1,000,800. That mode adds three faults to each seed's own.

@@ -1,5 +1,7 @@
 # A policer that begins with saved tokens costs base packets beside higher layers
 
+**What still happens.** A rate limit that begins suddenly loses base packets for a round trip.
+
 **Found by.** The review of the release at cb3363e.
 
 It is mended where a trunk's policer has room for the base layers, and open elsewhere. `TestOpenBugs` shows that with `policer-below-the-base-layers.yaml`.

@@ -1,5 +1,7 @@
 # A quota that is below a relay's fixed work still breaks deadlines
 
+**What still happens.** On a quarter of its usual CPU, or when a crash overfills it, a relay's media and answers are late or stop.
+
 **Open.**
 
 **Found by.** The review of the release at cb3363e, and the simulator's sweep.

@@ -1,5 +1,7 @@
 # A few random scenarios still break a deadline, for causes that are not traced
 
+**What still happens.** If several relays fail together, or a route is full, a picture can be 1.5 s late, and rarely over 4 s. A full route can also lack base packets for a second. Late means beyond the promised 3 s.
+
 **Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](earlier-measurements.md#random-scenarios) have the counts.
 
 **Open.** `TestOpenBugs` runs the files that are named here. In the first, several relays fail within moments. [Three like it are mended](bug-stranded-while-it-dials.md).

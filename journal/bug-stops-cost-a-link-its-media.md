@@ -1,5 +1,7 @@
 # Rare faults of a relay that is stopped now and then
 
+**What still happens.** If a relay keeps being paused, a picture can freeze for 4 s.
+
 **Open** for the first below.
 
 **Found by.** The simulator's sweep.

@@ -1,5 +1,7 @@
 # A lab that dropped packets blamed relays for their repairs
 
+**What still happens.** In a void run, the lab can blame a relay for repairing a packet that the lab itself dropped.
+
 **Found by.** A full-size run in which the clients' sockets dropped 140,598 packets: [13 alarms of `ordered_once`](seventh-check.md#the-all-hands), each for a packet that came late or again and had not been asked for.
 
 **Reproduction.** The simulator never dropped a packet ahead of the audit. Now it can, in spells of 1 ms to 4 s (`-run TestFullSockets`). 3 of the first 400 seeds gave that alarm.

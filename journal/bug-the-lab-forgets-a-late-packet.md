@@ -1,5 +1,7 @@
 # On a host that stalls, the lab counts late packets and refusals as wrong answers
 
+**What still happens.** If its host stalls for over 5 s, the lab counts late packets against `one_copy`.
+
 **Open,** in the lab.
 
 **Found by.** A void run of `offices.yaml`, seed 912, on a busy host: 7 breaches of `one_copy` and 36 of `acks_survive`.

@@ -1,5 +1,7 @@
 # Too many relays on a core lose their links
 
+**What still happens.** Dozens of relays on one core lose their links.
+
 Four causes are mended. It is open where a relay has about a fiftieth of a core, or less.
 
 **Found by.** A run of `global.yaml` at `--audience 0.05`, with 400 relays on one 32-core machine. Their logs had 15,317 lost links in 220 s.

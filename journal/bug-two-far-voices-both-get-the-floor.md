@@ -1,5 +1,7 @@
 # Two who begin to speak together, far apart, both get the floor
 
+**What still happens.** If two people begin to speak together, over 320 ms of round trip apart or on relays whose clocks differ, one is shown only for a moment.
+
 **Open** only beyond a round trip of 320 ms, or beyond 140 ms where the relays' clocks are tens of milliseconds apart.
 
 **Found by.** A tester of the core, on real relays.
