@@ -93,7 +93,7 @@ func (r *room) completeLists() {
 		if m.room == nil {
 			return true
 		}
-		if r.hiddenUpTo(&m.Who) != 0 || !r.node.streams.Current(r.topic) || r.node.streams.Partial(r.topic) {
+		if r.hiddenUpTo(&m.Who) != 0 || !r.node.streams.Current(r.topic) || r.node.streams.Partial(r.topic) || r.mayMissCuts() {
 			return false
 		}
 		m.begun, b.newcomers, b.regroup = false, append(b.newcomers, m), true
@@ -114,7 +114,7 @@ func (r *room) tell() mono.Time {
 		r.regroup()
 		r.tellNews(now >= b.countedAt.Add(countEvery))
 		r.tellNewcomers()
-		b.due = held || r.board.Recounted() || b.reactions != counts{} || len(b.newcomers) > 0
+		b.due = held || r.board.Untold() || b.reactions != counts{} || len(b.newcomers) > 0
 		if b.due || len(r.node.outbox) > before {
 			b.toldAt = now
 		}
@@ -137,13 +137,13 @@ func (r *room) regroup() {
 }
 
 func (r *room) tellNews(counting bool) {
-	b, news, rules := &r.broadcast, r.board.TakeNews(counting), r.board.Rules().Rules
+	b, news, rules := &r.broadcast, r.board.TakeNews(counting, r.awaitsCuts), r.board.Rules().Rules
 	for sight, audience := range b.audiences {
 		if len(audience) == 0 {
 			continue
 		}
 		if late := news.Late(board.Sight(sight)); len(late) > 0 {
-			r.sendNews(protocol.Activity{Older: true, Items: late}, audience)
+			r.sendUncut(protocol.Activity{Older: true, Items: late}, audience)
 		}
 		a := news.For(board.Sight(sight))
 		if counting {
@@ -156,7 +156,7 @@ func (r *room) tellNews(counting bool) {
 			b.countedAt = r.node.now
 		}
 		if len(a.Items)+len(a.Gone)+len(a.Totals)+len(a.Reactions) > 0 || a.Rules != nil {
-			r.sendNews(a, audience)
+			r.sendUncut(a, audience)
 		}
 	}
 	b.rules = rules
@@ -203,23 +203,27 @@ type pageKey struct {
 	owed    int
 	hidden  uint64
 	partial bool
+	// uncut is for a recorder. unsure leaves out all captions that may have been cut.
+	uncut, unsure bool
 }
 
 // tellNewcomers gives each the next page that it has waited for. A page is as the board is now, so it undoes no news.
 func (r *room) tellNewcomers() {
 	b, now, pages := &r.broadcast, r.node.now, map[pageKey]page{}
+	unsure := len(b.newcomers) > 0 && r.mayMissCuts()
 	b.newcomers = slices.DeleteFunc(b.newcomers, func(m *Member) bool {
 		if m.room == nil {
 			return true
 		}
-		k := pageKey{sight: m.sight(), owed: m.owed, hidden: r.hiddenUpTo(&m.Who), partial: m.partial}
-		if k.hidden != 0 && !m.begun && r.node.touch.in && now.Sub(m.pagedAt) < firstPageWait { // it will soon know
+		k := pageKey{sight: m.sight(), owed: m.owed, hidden: r.hiddenUpTo(&m.Who), partial: m.partial, uncut: m.isOperator()}
+		k.unsure = !m.begun && !k.uncut && unsure
+		if (k.hidden != 0 || k.unsure) && !m.begun && r.node.touch.in && now.Sub(m.pagedAt) < firstPageWait { // it will soon know
 			return false
 		}
 		if !m.begun {
 			k.owed, k.partial = 0, r.node.streams.Partial(r.topic)
 		}
-		k.partial = k.partial || k.hidden != 0
+		k.partial = k.partial || k.hidden != 0 || k.unsure
 		if _, made := pages[k]; !made {
 			pages[k] = r.page(k)
 		}
@@ -248,8 +252,11 @@ func (r *room) page(k pageKey) page {
 		a = r.board.OlderPage(left, k.sight)
 	} else {
 		a, left = r.board.FirstPage(k.sight)
-		if without, m := r.node.config.WithoutCutCaptions, meetingOf(r.topic); without != nil {
-			a.Items = without(m.Name, m.Generation, a.Items)
+		if k.unsure {
+			a.Items = slices.DeleteFunc(a.Items, r.isPast)
+		}
+		if !k.uncut {
+			a.Items = r.withoutCuts(a.Items)
 		}
 	}
 	if a.Complete && k.partial { // a client drops nothing by itself then

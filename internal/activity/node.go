@@ -70,8 +70,10 @@ type Config struct {
 	Older func() bool
 	// CaptionDeleted, if set, is told of each that a host deletes here.
 	CaptionDeleted func(meeting string, id protocol.ItemID)
-	// WithoutCutCaptions, if set, takes those that quote a recording's cuts out of what a newcomer gets.
+	// WithoutCutCaptions, if set, takes out those that quote a recording's cuts. KnowsCuts then reports whether it has all of
+	// a meeting's, and otherwise has them fetched.
 	WithoutCutCaptions func(meeting string, generation uint64, items []protocol.Item) []protocol.Item
+	KnowsCuts          func(meeting string) bool
 	Random             *rand.Rand
 	// Send offers a datagram to another relay's Receive. It must not keep it.
 	Send func(to cluster.RelayID, datagram []byte)

@@ -153,7 +153,7 @@ func (r *room) rebuild(first *board.Record) {
 	}
 	r.board.Apply(&r.batch)
 	r.board.Show(r.node.overdue, math.MaxInt)
-	r.board.TakeNews(true)
+	r.board.TakeNews(true, func(protocol.Item) bool { return false })
 	r.board.Posted = r.charge
 	r.restartMembers()
 }

@@ -81,6 +81,13 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
+	if isCaption := func(item protocol.Item) bool { return item.Kind == protocol.Caption }; slices.ContainsFunc(all.Items, isCaption) {
+		if err := s.Moderation.Assure(r.Context(), meeting); err != nil && len(ack.Unreached) == 0 {
+			return nil, unavailable(err)
+		} else if err != nil { // any may have been cut, and the reply says that it lacks something
+			all.Items = slices.DeleteFunc(slices.Clone(all.Items), isCaption)
+		}
+	}
 	all.Items = s.Moderation.WithoutCutCaptions(meeting, generation, all.Items)
 	return &Activity{Coverage{Unreached: ack.Unreached}, generation, append([]uint64{}, kept...), all.Version, *all.Rules, append([]protocol.Item{}, all.Items...)}, nil
 }

@@ -73,16 +73,24 @@ type News struct {
 	Votes []Vote
 }
 
-// TakeNews returns what has changed since the last call. Without totals, it leaves those for a later one.
-func (b *Board) TakeNews(totals bool) News {
+// TakeNews returns what has changed since the last call. Without totals, it leaves those for a later one, as it does the items that wait.
+func (b *Board) TakeNews(totals bool, waits func(protocol.Item) bool) News {
 	news := News{Votes: b.voted}
 	b.voted = nil
+	var waiting []*entry
 	for e := range b.changed.Drain() {
-		if e.late && !e.deleted() {
+		switch {
+		case !e.deleted() && waits(e.Item):
+			waiting = append(waiting, e)
+		case !e.deleted() && e.late:
 			news.late = append(news.late, e)
-		} else {
+		default:
 			news.changed = append(news.changed, e)
 		}
+	}
+	for _, e := range waiting {
+		e.late = e.late || slices.ContainsFunc(news.changed, func(told *entry) bool { return told.Participant == e.Participant && told.At > e.At })
+		b.touch(e)
 	}
 	if totals {
 		for e := range b.recounted.Drain() {
@@ -92,8 +100,11 @@ func (b *Board) TakeNews(totals bool) News {
 	return news
 }
 
-// Recounted reports whether there are totals to take.
-func (b *Board) Recounted() bool { return b.recounted.Len() > 0 }
+// Untold reports whether there are items or totals to take.
+func (b *Board) Untold() bool { return b.changed.Len()+b.recounted.Len() > 0 }
+
+// HasCaptions reports whether any has been shown.
+func (b *Board) HasCaptions() bool { return len(b.lists[protocol.Caption].entries) > 0 }
 
 // For is the part of the news that somebody may see.
 func (n News) For(sight Sight) protocol.Activity {

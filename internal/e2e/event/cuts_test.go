@@ -229,3 +229,53 @@ func TestEitherRelayOfAPairPlaysAloneAndNothingThatIsCut(t *testing.T) {
 		})
 	}
 }
+
+func (w *taping) caption(relay, text string) {
+	w.t.Helper()
+	w.api(relay, "POST /activity", fmt.Sprintf(`{"type": "post", "item": {"kind": "caption", "language": "en", "text": %q}}`, text), http.StatusOK)
+}
+
+func TestNoCaptionThatIsCutIsGivenBeyondAPartitionOrAtItsHeal(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		invited := w.Token("lee", token.Audience) // a later one would show nothing earlier
+		time.Sleep(70 * time.Second)
+		w.start()
+		w.caption("east-1", "welcome")
+		time.Sleep(4 * time.Second)
+		w.caption("east-1", "secret")
+		time.Sleep(2 * time.Second)
+		w.cut(west...)
+		time.Sleep(4 * time.Second)
+		w.caption("east-1", "secret, in the partition")
+		time.Sleep(12 * time.Second)
+		w.caption("east-1", "goodbye")
+		w.api("east-1", "PUT /recordings/"+w.id+"/cuts", `{"cuts": [{"from_s": 4, "to_s": 8}]}`, http.StatusAccepted)
+		var told []string
+		joiner := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("west-3")}, Token: invited, OnActivity: func(client.News) {}}))
+		defer joiner.Close()
+		expect := func(when, want string) {
+			t.Helper()
+			for range 200 {
+				time.Sleep(50 * time.Millisecond)
+				told = nil
+				for _, caption := range joiner.Items(protocol.Caption) {
+					told = append(told, caption.Text)
+				}
+				if strings.Contains(fmt.Sprint(told), "secret") {
+					break
+				}
+			}
+			if got := strings.Join(told, "|"); got != want {
+				t.Fatalf("%s, a joiner has %q", when, got)
+			}
+		}
+		expect("beyond the partition", "")
+		w.caption("west-1", "live")
+		expect("with a new caption", "live")
+		if sheet := w.api("west-2", "GET /activity", "", http.StatusOK); strings.Contains(sheet, "secret") {
+			t.Error("the export has", sheet)
+		}
+		w.cut()
+		expect("after the heal", "welcome|goodbye|live")
+	})
+}

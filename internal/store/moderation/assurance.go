@@ -28,12 +28,24 @@ type assurance struct {
 
 // Assure returns nil at an instant when this relay has every decision that has been answered as withholding a recording of a meeting.
 func (s *Store) Assure(ctx context.Context, meeting string) error {
-	result, renew := make(chan error, 1), false
+	result := make(chan error, 1)
+	if s.lease(meeting, result) {
+		return nil
+	}
+	return s.await(ctx, result, ErrUnavailable)
+}
+
+// Assured is Assure that does not wait. After false, ask again.
+func (s *Store) Assured(meeting string) bool { return s.lease(meeting, nil) }
+
+// lease reports whether one holds, and renews it. If none does, result gets the renewal's outcome, unless it is nil.
+func (s *Store) lease(meeting string, result chan<- error) bool {
+	renew := false
 	s.mu.Lock()
 	now, a := s.driver.Now(), s.assured[meeting]
 	if s.decisions.MissesNothing() && s.ledger.Knows(now, meeting) {
 		s.mu.Unlock()
-		return nil
+		return true
 	}
 	if a == nil {
 		a = new(assurance)
@@ -43,19 +55,18 @@ func (s *Store) Assure(ctx context.Context, meeting string) error {
 		a.reading, renew = true, true
 	}
 	holds := a.holds(now) && s.ledger.Knows(now, meeting)
-	if !holds && a.reading {
+	switch {
+	case holds || result == nil:
+	case a.reading:
 		a.waiting = append(a.waiting, result)
-	} else if !holds {
+	default:
 		result <- errUnfetched
 	}
 	s.mu.Unlock()
 	if renew {
 		s.Refresh(meeting, func(err error) { s.do(func(end mono.Time) { s.renewed(end, meeting, now, err) }) })
 	}
-	if holds {
-		return nil
-	}
-	return s.await(ctx, result, ErrUnavailable)
+	return holds
 }
 
 func (a *assurance) holds(now mono.Time) bool { return a.since != 0 && now.Sub(a.since) < assuredFor }
