@@ -38,6 +38,8 @@ func (s *Service) getCuts(r *http.Request) any {
 		return problemOf(err)
 	} else if s.lacksRecording(r) {
 		return problemOf(recording.ErrNotFound)
+	} else if err := s.Recordings.Recall(r.Context(), meeting, id); errors.Is(err, recording.ErrWithheld) { // a bucket that is down stops no cut
+		return problemOf(err)
 	}
 	reading, _ := s.Moderation.Read(meeting, &protocol.Message{Type: moderation.CutRecording, Participant: id}) // the id is valid
 	return versioned{reading.Version, &Cuts{append([]recording.Gap{}, s.Moderation.Cuts(meeting, id).Gaps()...)}}
@@ -54,9 +56,18 @@ func (s *Service) putCuts(r *http.Request) any {
 		}
 		change.Message = &protocol.Message{Type: moderation.CutRecording, Participant: r.PathValue("recording")}
 		change.Cuts, _ = recording.CutsOf(body.Cuts) // it has been checked
-		reply, _ := s.rule("cut a recording", change)
+		reply, _ := s.ruleOnRecording(r.Context(), "cut a recording", change)
 		return reply
 	})(s, r)
+}
+
+// ruleOnRecording is rule for what the bucket keeps too.
+func (s *Service) ruleOnRecording(ctx context.Context, what string, change moderation.Request) (reply any, done bool) {
+	o := s.decide(what, change)
+	if o.Err == nil {
+		o.Unreached = slices.Concat(o.Unreached, s.Recordings.Mirror(ctx, change.Meeting, change.Participant))
+	}
+	return replyTo(o), o.Err == nil
 }
 
 // assured reads a recording, and gives the result only if no cut or deletion has come since.

@@ -82,18 +82,25 @@ func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
 
 // rule makes a change and logs it.
 func (s *Service) rule(what string, change moderation.Request) (reply any, done bool) {
+	o := s.decide(what, change)
+	return replyTo(o), o.Err == nil
+}
+
+func (s *Service) decide(what string, change moderation.Request) moderation.Outcome {
 	o := s.Moderation.Do(change)
 	if errors.Is(o.Err, moderation.ErrInvalid) {
-		return &Problem{code: http.StatusBadRequest, Message: o.Err.Error()}, false
+		return o
 	}
 	s.Log.Info("admin request", "to", what, "meeting", change.Meeting, "participant", change.Participant,
 		"which", string(change.Role)+string(change.Kind), "source", change.Pin.Source, "saved", o.Err == nil, "unreached", len(o.Unreached))
-	return replyTo(o), o.Err == nil
+	return o
 }
 
 // replyTo gives one of three replies: done, not done, or with 504 unknown. A hold is not done, but applied.
 func replyTo(o moderation.Outcome) any {
 	switch lifted := errors.Is(o.Err, hold.ErrLifted); {
+	case errors.Is(o.Err, moderation.ErrInvalid):
+		return &Problem{code: http.StatusBadRequest, Message: o.Err.Error()}
 	case errors.Is(o.Err, moderation.ErrChanged) || errors.Is(o.Err, moderation.ErrUndone) || errors.Is(o.Err, moderation.ErrSuperseded):
 		return versioned{o.Version, &Problem{code: http.StatusPreconditionFailed, Message: o.Err.Error()}}
 	case errors.Is(o.Err, hold.ErrHeld):

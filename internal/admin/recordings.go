@@ -19,6 +19,9 @@ type Archive interface {
 	NeverHad(ctx context.Context, meeting, id string) bool
 	// Purge removes a deleted recording from the bucket.
 	Purge(ctx context.Context, meeting, id string) error
+	// Recall has the ledger take the cuts and the hiding that only the bucket has. Mirror gives the bucket the ledger's.
+	Recall(ctx context.Context, meeting, id string) error
+	Mirror(ctx context.Context, meeting, id string) (unreached []string)
 }
 
 // Recorded says whether a meeting is being recorded.
@@ -176,7 +179,7 @@ func publication(what string, kind protocol.Type) func(*Service, *http.Request) 
 		if s.Recordings.NeverHad(r.Context(), change.Meeting, change.Participant) || s.Moderation.Deleted(change.Meeting, change.Participant) {
 			return problemOf(recording.ErrNotFound)
 		}
-		reply, _ := s.rule(what, change)
+		reply, _ := s.ruleOnRecording(r.Context(), what, change)
 		return reply
 	})
 }

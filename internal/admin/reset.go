@@ -63,7 +63,7 @@ func (s *Service) hideRecordings(r *http.Request, change moderation.Request) any
 		if s.Moderation.AudienceOf(info) == recording.Hosts {
 			continue
 		}
-		if reply, done := s.rule("hide a recording", step(change, change.Meeting, &protocol.Message{Type: moderation.HideRecording, Participant: info.ID})); !done {
+		if reply, done := s.ruleOnRecording(r.Context(), "hide a recording", step(change, change.Meeting, &protocol.Message{Type: moderation.HideRecording, Participant: info.ID})); !done {
 			return reply
 		}
 	}

@@ -16,6 +16,9 @@ var (
 	ErrChanged  = errors.New("that piece has been replaced: get the index again")
 )
 
+// ErrWithheld says that the bucket may know of cuts or a hiding that the ledger has lost.
+var ErrWithheld = errors.New("the bucket's record of what is cut or hidden is not in force yet")
+
 // Catalogue lists a meeting's recordings, oldest first.
 type Catalogue struct {
 	Recordings []Info

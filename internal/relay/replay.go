@@ -102,8 +102,10 @@ func (h recordingsHost) Publish(id string, published bool, version *uint64) ([]s
 	h.relay.log.Info("a host's request", "to", request.Type, "meeting", h.claims.Meeting, "host", h.claims.Subject, "recording", id, "saved", outcome.Err == nil)
 	if errors.Is(outcome.Err, moderation.ErrChanged) {
 		return nil, replay.ErrOutdated
+	} else if outcome.Err != nil {
+		return nil, outcome.Err
 	}
-	return outcome.Unreached, outcome.Err
+	return slices.Concat(outcome.Unreached, h.relay.recordings.Load().Mirror(context.Background(), h.claims.Meeting, id)), nil
 }
 
 // oneOfEachRegion draws them anew each time, which spreads the viewers of one link over a region.

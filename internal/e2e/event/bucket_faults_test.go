@@ -107,6 +107,8 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"forgets a caption": forgetsACaption(false), "forgets a caption later": forgetsACaption(true),
 		"tells of an orphan": tellsOfAnOrphan, "hears of a relay later": hearsOfARelayLater,
 		"lists wrongly": listsWrongly, "refuses a condition": refusesACondition,
+		"cuts for a viewer": keepsCuts("viewer"), "cuts a piece": keepsCuts("piece"), "cuts a list": keepsCuts("list"), "cuts for the API": keepsCuts(""),
+		"edits after a backup": keepsEditsThatFollowedABackup, "edits are damaged": playsNothingWithDamagedEdits,
 		"forgets after a stop": forgetsWhatFollowedAStop, "forgets after lost recorders": forgetsWhatLostRecordersSentAfterAStop, "forgets off air": forgetsWhatWasOffAir,
 		"stays abandoned":           staysAbandonedThroughARestore,
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },

@@ -202,14 +202,19 @@ func (u *Upload) write(ctx context.Context, record Record, has recording.Manifes
 	if err := u.bucket.write(ctx, u.info, record.Manifest, has.Append(nil), minio.PutObjectOptions{}); err != nil {
 		return err
 	}
+	return u.bucket.replace(ctx, u.info, recordName, record, record.tag)
+}
+
+// replace writes a document in JSON, if it still has a tag. With none, it must be absent.
+func (b *Bucket) replace(ctx context.Context, info recording.Info, name string, document any, tag string) error {
 	options := minio.PutObjectOptions{ContentType: "application/json"}
-	if record.tag == "" {
+	if tag == "" {
 		options.SetMatchETagExcept("*")
 	} else {
-		options.SetMatchETag(record.tag)
+		options.SetMatchETag(tag)
 	}
-	text, _ := json.MarshalIndent(record, "", "  ") // of plain data
-	return u.bucket.write(ctx, u.info, recordName, text, options)
+	text, _ := json.MarshalIndent(document, "", "  ") // of plain data
+	return b.write(ctx, info, name, text, options)
 }
 
 func (u *Upload) merge(ctx context.Context, has *recording.Manifest, s recording.Summary) error {

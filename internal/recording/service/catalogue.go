@@ -124,7 +124,13 @@ func (s *Service) listBucket(ctx context.Context, meeting string, noted []record
 	for i, folder := range folders {
 		reads.Go(func() (err error) {
 			records[i], err = s.record(ctx, folder)
-			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errUnclaimed) {
+			if err == nil && !s.isLive(folder) {
+				if err = s.recall(ctx, folder); err != nil {
+					folder.Generation, folder.State, folder.InBucket = records[i].Generation, recording.Unreached, true
+					records[i] = bucket.Record{Info: folder}
+				}
+			}
+			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errUnclaimed) || errors.Is(err, recording.ErrWithheld) {
 				return nil
 			}
 			return err

@@ -146,7 +146,7 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 		if err := s.refresh(ctx, v, info, version); err != nil {
 			return view{}, err
 		}
-		v.at, v.version, v.index.Cuts = time.Now(), version, cuts // also one that has no copy
+		v.at, v.version, v.index.Cuts = time.Now(), version, v.cuts // also one that has no copy
 	}
 	return *v, nil
 }
@@ -160,6 +160,9 @@ func (s *Service) refresh(ctx context.Context, v *view, info recording.Info, ver
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, recording.ErrWithheld):
+		v.name = ""
+		return err
 	case len(holders) > 0:
 		v.name = ""
 		return s.refreshFromHolders(ctx, v, holders)
@@ -237,6 +240,10 @@ func (s *Service) refreshFromBucket(ctx context.Context, v *view, info recording
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	record, err := s.record(ctx, info)
+	if err == nil && (v.name == "" || record.Manifest != v.name) {
+		err = s.recall(ctx, info)
+		v.cuts = s.Moderation.Cuts(info.Meeting, info.ID)
+	}
 	if err == nil && record.State == recording.Live {
 		return orphanError{record}
 	}

@@ -20,13 +20,18 @@ const CutRecording protocol.Type = "cut_recording"
 var errUncut = errors.New("nothing was cut, since these relays may be of a release that would play it")
 
 // Cuts is right for a meeting that the store Knows.
-func (s *Store) Cuts(meeting, id string) recording.Windows {
+func (s *Store) Cuts(meeting, id string) recording.Windows { return s.Edits(meeting, id).Cuts }
+
+// Edits is right for a meeting that the store Knows.
+func (s *Store) Edits(meeting, id string) (e recording.Edits) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if ruling := s.ledger.Lookup(edited.of(meeting, id)); ruling.Yes {
-		return recording.UnpackCuts(ruling.Value)
+	cuts, audience := s.ledger.Lookup(edited.of(meeting, id)), s.ledger.Lookup(published.of(meeting, id))
+	if cuts.Yes {
+		e.Cuts = recording.UnpackCuts(cuts.Value)
 	}
-	return nil
+	e.CutAt, e.Hidden, e.HiddenAt = uint64(cuts.At), audience.At != 0 && !audience.Yes, uint64(audience.At)
+	return e
 }
 
 // allCuts has those of a meeting's recordings that have any, by id.
