@@ -118,6 +118,8 @@ type Item struct {
 	Language    string   `json:"language,omitempty"` // of a caption, as in BCP 47
 	// Of is the caption that this one translates. It is deleted with that.
 	Of ItemID `json:"of,omitzero"`
+	// OfAt is that one's date, within a relay.
+	OfAt uint64 `json:"-"`
 	// Backstage keeps it from the audience for good.
 	Backstage bool      `json:"backstage,omitempty"`
 	State     ItemState `json:"state,omitempty"`

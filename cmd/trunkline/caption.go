@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -50,29 +51,63 @@ func (c *captionCommand) join(ctx context.Context) (*captioning.Captioner, error
 	return captioning.Join(ctx, c.URL, c.Token)
 }
 
-func (c *captionCommand) Run(ctx context.Context) error {
+// captionProgram is a recogniser or translator that runs.
+type captionProgram struct {
+	input io.WriteCloser
+	text  io.Reader
+	// end kills it, and gives the error of one that had failed by itself.
+	end func() error
+}
+
+func (c *captionCommand) start(ctx context.Context) (captionProgram, error) {
 	running, stop := context.WithCancel(ctx)
-	defer stop()
 	program := exec.CommandContext(running, c.Command[0], c.Command[1:]...)
 	program.Stderr = os.Stderr
 	input, inErr := program.StdinPipe()
 	text, outErr := program.StdoutPipe()
 	if err := errors.Join(inErr, outErr, program.Start()); err != nil {
-		return exitError{exitBadInput, fmt.Errorf("start the recogniser or translator: %w", err)}
+		stop()
+		return captionProgram{}, exitError{exitBadInput, fmt.Errorf("start the recogniser or translator: %w", err)}
+	}
+	return captionProgram{input, text, func() error {
+		stop()
+		if outcome := program.Wait(); program.ProcessState.ExitCode() > 0 {
+			return outcome
+		}
+		return nil
+	}}, nil
+}
+
+// follow runs a program to its end, and another in place of each that is slow.
+func (c *captionCommand) follow(ctx context.Context, captioner *captioning.Captioner, program captionProgram) error {
+	for {
+		err := captioner.Run(ctx, c.Language, program.input, program.text, slog.Default())
+		if failure := program.end(); failure != nil && errors.Is(err, captioning.ErrRecogniserEnded) {
+			return fmt.Errorf("%w: %w", err, failure)
+		} else if !errors.Is(err, captioning.ErrStartAgain) {
+			return err
+		}
+		if program, err = c.start(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *captionCommand) Run(ctx context.Context) error {
+	program, err := c.start(ctx)
+	if err != nil {
+		return err
 	}
 	captioner, err := c.join(ctx)
 	joined := err == nil
 	if joined {
-		err = captioner.Run(ctx, c.Language, input, text, slog.Default())
+		err = c.follow(ctx, captioner, program)
 		_ = captioner.Leave(context.WithoutCancel(ctx)) // or else the session expires
+	} else {
+		_ = program.end()
 	}
-	stop()
-	outcome := program.Wait()
-	switch refused, is := errors.AsType[*client.RefusedError](err); {
-	case ctx.Err() != nil, joined && is && refused.Reason == protocol.MeetingEnded:
+	if refused, is := errors.AsType[*client.RefusedError](err); ctx.Err() != nil || joined && is && refused.Reason == protocol.MeetingEnded {
 		return nil
-	case errors.Is(err, captioning.ErrRecogniserEnded) && program.ProcessState.ExitCode() > 0:
-		return fmt.Errorf("%w: %w", err, outcome)
 	}
 	return err
 }

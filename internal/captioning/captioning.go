@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -47,6 +48,8 @@ type Captioner struct {
 	// originals is nil for a recogniser. It has each caption before a translator does, and answered tells that a line has followed.
 	originals chan protocol.ItemID
 	answered  chan struct{}
+	// retired says that the translator's input has been ended, since it was slow.
+	retired atomic.Bool
 }
 
 // Join enters the meeting of a captioner's token.
@@ -71,9 +74,14 @@ func (c *Captioner) join(ctx context.Context) error {
 
 // Run writes a program's input, and posts each line that it reads. It returns why it has stopped.
 func (c *Captioner) Run(ctx context.Context, language string, input io.WriteCloser, text io.Reader, log *slog.Logger) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	go c.feed(ctx, input, log)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	c.retired.Store(false)
+	go func() {
+		if c.feed(ctx, input, log); c.retired.Load() { // and it has not ended in time
+			stop(ErrStartAgain)
+		}
+	}()
 	lines, ended := make(chan string), make(chan error, 1)
 	go func() { ended <- readLines(ctx, text, lines) }()
 	var readAt time.Time
@@ -91,6 +99,9 @@ func (c *Captioner) Run(ctx context.Context, language string, input io.WriteClos
 				return err
 			}
 		case err := <-ended:
+			if c.retired.Load() {
+				return ErrStartAgain
+			}
 			return cmp.Or(err, ErrRecogniserEnded)
 		case caption.Of = <-c.originals:
 		case line := <-lines:

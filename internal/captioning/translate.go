@@ -2,21 +2,27 @@ package captioning
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"strings"
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
 const (
 	// mostWaiting is how many captions wait for a translator that does not read them.
 	mostWaiting = 32
-	// answerWithin is how long a translator may print nothing before it gets the next caption.
-	answerWithin = 10 * time.Second
+	// A translator has answerWithin for a line. It has startWithin for its first, which may wait for a model, and to end.
+	answerWithin, startWithin = 10 * time.Second, time.Minute
 )
+
+// ErrStartAgain asks for another Run, with a new translator. Lines have no ids, so one that has missed a caption gets no more:
+// nothing would tell a late line from the next one's.
+var ErrStartAgain = errors.New("the translator has missed a caption")
 
 // IsIn reports whether a caption's tag is a language, or a region's form of it.
 func IsIn(tag, language string) bool {
@@ -48,24 +54,25 @@ func JoinToTranslate(ctx context.Context, relays []string, token, from string) (
 	}
 	c.feed = func(ctx context.Context, input io.WriteCloser, log *slog.Logger) {
 		defer func() { _ = input.Close() }()
-		for warned := false; ; {
+		for answers, patience := true, startWithin; answers; patience = answerWithin {
 			select {
 			case <-ctx.Done():
 				return
 			case caption := <-waiting:
-				silent := !c.ask(ctx, caption, input)
-				if silent && !warned { // most programs hold their lines back when they write to a pipe
-					log.Warn("the translator prints nothing: it must flush a line for each, as with python -u or stdbuf -oL", "after", answerWithin)
-				}
-				warned = silent
+				answers = c.ask(ctx, caption, input, patience)
 			}
 		}
+		// Most programs hold their lines back when they write to a pipe.
+		log.Warn("the translator prints nothing, so it is started again: it must flush a line for each, as with python -u or stdbuf -oL")
+		c.retired.Store(true)
+		_ = input.Close()
+		mono.Sleep(ctx, startWithin)
 	}
 	return c, c.join(ctx)
 }
 
 // ask reports false if no line follows in time. A translator has one caption at a time, so whatever it prints is of that one.
-func (c *Captioner) ask(ctx context.Context, caption protocol.Item, input io.Writer) bool {
+func (c *Captioner) ask(ctx context.Context, caption protocol.Item, input io.Writer, patience time.Duration) bool {
 	select {
 	case c.originals <- caption.ID:
 	case <-ctx.Done():
@@ -78,7 +85,7 @@ func (c *Captioner) ask(ctx context.Context, caption protocol.Item, input io.Wri
 	select {
 	case <-c.answered:
 	case <-ctx.Done():
-	case <-time.After(answerWithin):
+	case <-time.After(patience):
 		return false
 	}
 	return true

@@ -17,6 +17,22 @@ import (
 	"trunkline/protocol"
 )
 
+// startTranslator runs one that writes in capitals, and does as some captions say.
+func startTranslator() (io.WriteCloser, io.ReadCloser) {
+	read, input := io.Pipe()
+	text, printed := io.Pipe()
+	go func() {
+		defer printed.Close()
+		for lines := bufio.NewScanner(read); lines.Scan() && lines.Text() != "quit"; {
+			time.Sleep(map[string]time.Duration{"slow": 15 * time.Second, "stuck": 2 * time.Minute}[lines.Text()])
+			if lines.Text() != "unanswered" {
+				_, _ = fmt.Fprintln(printed, strings.ToUpper(lines.Text()))
+			}
+		}
+	}()
+	return input, text
+}
+
 func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 	relaytest.Virtual(t, func(t *testing.T) {
 		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 1})
@@ -30,19 +46,18 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 		post(protocol.Item{Language: "en", Text: "from before it came"})
 		translator := must(JoinToTranslate(relaytest.Context(t), []string{c.URL("east-1")}, c.Token("robot", token.Captioner), "EN"))
 		defer translator.Close()
-		read, input := io.Pipe()
-		text, printed := io.Pipe()
-		go func() {
-			for lines := bufio.NewScanner(read); lines.Scan(); {
-				if lines.Text() != "unanswered" {
-					_, _ = fmt.Fprintln(printed, strings.ToUpper(lines.Text()))
-				}
-			}
-		}()
 		var log strings.Builder
 		stopped := make(chan error)
 		go func() {
-			stopped <- translator.Run(t.Context(), "ja", input, text, slog.New(slog.NewTextHandler(&log, nil)))
+			for err := ErrStartAgain; ; {
+				if !errors.Is(err, ErrStartAgain) {
+					stopped <- err
+					return
+				}
+				input, text := startTranslator()
+				err = translator.Run(t.Context(), "ja", input, text, slog.New(slog.NewTextHandler(&log, nil)))
+				_ = text.Close()
+			}
 		}()
 
 		time.Sleep(time.Second)
@@ -55,19 +70,19 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 		time.Sleep(time.Minute)
 		post(protocol.Item{Language: "en", Text: "unanswered"})
 		post(protocol.Item{Language: "en", Text: "unanswered"})
-		time.Sleep(time.Minute)
-		for _, text := range []string{"a password", "four"} {
+		time.Sleep(2 * time.Minute)
+		for _, text := range []string{"four", "slow", "a password", "five", "stuck", "six"} {
 			must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: text}))
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(3 * time.Minute)
 		for _, caption := range host.Items(protocol.Caption) {
 			if caption.Text == "a password" {
 				must(0, host.SetState(t.Context(), caption.ID, protocol.ItemDeleted))
 			}
 		}
 		time.Sleep(time.Second)
-		must(0, printed.Close())
-		if err := <-stopped; !errors.Is(err, ErrRecogniserEnded) || strings.Count(log.String(), "must flush") != 1 {
+		post(protocol.Item{Language: "en", Text: "quit"})
+		if err := <-stopped; !errors.Is(err, ErrRecogniserEnded) || strings.Count(log.String(), "must flush") != 4 {
 			t.Errorf("it has stopped with %v, and logged %s", err, &log)
 		}
 		var got []string
@@ -76,7 +91,7 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 				got = append(got, caption.Text)
 			}
 		}
-		if strings.Join(got, "|") != "ONE AND TWO|THREE|FOUR" {
+		if strings.Join(got, "|") != "ONE AND TWO|THREE|FOUR|SLOW|FIVE|SIX" {
 			t.Errorf("the translations are %q", got)
 		}
 	})

@@ -14,6 +14,15 @@ func CaptionOf(item protocol.Item) Sample {
 	return Sample{Stream: Stream{Track: Caption, Source: protocol.SourceID(item.ID >> 32), Incarnation: uint32(item.ID), Text: item.Text, Language: item.Language}, Seq: 1}
 }
 
+// DateOfWords dates a translation by its caption, however late it is, so that a cut takes both or neither.
+// A hundredth of its delay keeps the parts of a long line in order.
+func DateOfWords(item protocol.Item) uint64 {
+	if item.OfAt == 0 || item.OfAt > item.At {
+		return item.At
+	}
+	return item.OfAt + (item.At-item.OfAt)/100
+}
+
 // Retraction says that an item has been deleted. If that was a caption, the Index leaves it out.
 func Retraction(id protocol.ItemID) Sample {
 	return Ruled{Matter{strconv.FormatUint(uint64(id), 10), retracted}, 1, true}.Sample(0)

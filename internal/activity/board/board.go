@@ -55,6 +55,7 @@ type entry struct {
 	// opened says that a record has let it take votes, and disputed that two such name different keys.
 	opened, disputed bool
 	mark             Mark
+	original         *entry // of a translation
 	translations     []*entry
 	totals           [1 + protocol.MaxOptions]int32 // by choice
 }
@@ -131,7 +132,7 @@ func (b *Board) post(p Post) {
 		}
 		if p.Of != 0 {
 			original := b.entry(p.Of)
-			original.translations = append(original.translations, e)
+			e.original, original.translations = original, append(original.translations, e)
 			b.noteOrphans(original)
 		}
 		if p.Born != 0 && !slices.Contains(b.births, p.Born) {

@@ -59,6 +59,9 @@ func itemsOf(entries []*entry, sight Sight) (items []protocol.Item) {
 		if e.seenBy(sight) {
 			item := e.Item
 			item.State, item.Votes = e.state(), e.votes()
+			if e.original != nil {
+				item.OfAt = e.original.At
+			}
 			items = append(items, item)
 		}
 	}

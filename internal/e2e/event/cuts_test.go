@@ -3,6 +3,7 @@ package event
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -277,5 +278,35 @@ func TestNoCaptionThatIsCutIsGivenBeyondAPartitionOrAtItsHeal(t *testing.T) {
 		}
 		w.cut()
 		expect("after the heal", "welcome|goodbye|live")
+	})
+}
+
+func TestACutTakesALateTranslationWithItsCaptionAndNoOther(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		robot := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{w.URL("east-3")}, Token: w.Token("robot", token.Captioner), OnActivity: func(client.News) {}}))
+		defer robot.Close()
+		post := func(text string, of protocol.ItemID) protocol.ItemID {
+			return must(robot.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: text, Of: of}))
+		}
+		w.start()
+		welcome := post("~welcome", 0)
+		time.Sleep(7 * time.Second)
+		secret := post("~secret", 0)
+		post("~willkommen", welcome)
+		time.Sleep(20 * time.Second)
+		post("~geheim", secret)
+		time.Sleep(2 * time.Second)
+		w.stop()
+		expect := func(want string, paths ...string) {
+			t.Helper()
+			for _, path := range paths {
+				if got := fmt.Sprint(regexp.MustCompile(`~\w+`).FindAllString(w.api("west-1", "GET "+path, "", http.StatusOK), -1)); got != want {
+					t.Errorf("%s has %s", path, got)
+				}
+			}
+		}
+		expect("[~welcome ~willkommen ~secret ~geheim]", "/recordings/"+w.id)
+		w.api("east-1", "PUT /recordings/"+w.id+"/cuts", `{"cuts": [{"from_s": 6, "to_s": 10}]}`, http.StatusNoContent)
+		expect("[~welcome ~willkommen]", "/recordings/"+w.id, "/activity")
 	})
 }

@@ -304,7 +304,7 @@ func (r *recorder) takeCaptions(until mono.Time) {
 		r.pending = append(r.pending, dated{min(now, until), recording.Retraction(id)})
 	}
 	for _, item := range captions {
-		posted := time.UnixMilli(int64(item.At))
+		posted := time.UnixMilli(int64(recording.DateOfWords(item)))
 		if at := now.Add(min(0, posted.Sub(r.Moderation.EarlierDate()))); posted.After(r.info.Started) && at <= until {
 			r.pending = append(r.pending, dated{at, recording.CaptionOf(item)})
 		}

@@ -62,7 +62,7 @@ func (s *Store) WithoutCutCaptions(meeting string, generation uint64, items []pr
 			}
 		}
 		items = slices.DeleteFunc(slices.Clone(items), func(item protocol.Item) bool {
-			at := time.UnixMilli(int64(item.At))
+			at := time.UnixMilli(int64(recording.DateOfWords(item)))
 			return item.Kind == protocol.Caption && !at.Before(started) && at.Before(next) && quoted.Has(recording.WindowOf(at.Sub(started)))
 		})
 	}
