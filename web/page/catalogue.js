@@ -322,6 +322,7 @@ export const catalogue = {
   "This browser cannot play recordings. Use a current Chrome, Edge or desktop Firefox, at an https address.": { ja: "このブラウザーでは録画を再生できません。最新の Chrome、Edge、またはデスクトップ版 Firefox で https のアドレスを開いてください。", "pt-BR": "Este navegador não reproduz gravações. Use uma versão atual do Chrome, Edge ou Firefox para computador, em um endereço https." },
   "This browser cannot show this part’s picture, which is H.264.": { ja: "この部分の映像は H.264 のため、このブラウザーでは表示できません。", "pt-BR": "Este navegador não consegue mostrar a imagem deste trecho, que é H.264." },
   "There is no sound. Connect speakers, and open the recording again.": { ja: "音声が出ません。スピーカーを接続してから、録画を開き直してください。", "pt-BR": "Não há som. Conecte alto-falantes e abra a gravação novamente." },
+  "This recording has nothing to play. All of it may have been cut.": { ja: "この録画には再生できる内容がありません。すべてカットされた可能性があります。", "pt-BR": "Esta gravação não tem nada para reproduzir. Ela pode ter sido toda cortada." },
   "The recording has only just begun. It will play in a moment.": { ja: "録画は始まったばかりです。まもなく再生されます。", "pt-BR": "A gravação acabou de começar. Ela será reproduzida em instantes." },
   "You have caught up with the meeting.": { ja: "会議に追いつきました。", "pt-BR": "Você alcançou a reunião." },
   "Back to live": { ja: "ライブに戻る", "pt-BR": "Voltar ao vivo" },

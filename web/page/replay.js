@@ -254,6 +254,7 @@ class Controls {
 
   #noteWords() {
     const { cutOff, lacks, contents } = this.#player;
+    if (!contents.live && !contents.duration) return t("This recording has nothing to play. All of it may have been cut.");
     if (sound.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || sound.ended) {
       return lacks ? t("This browser cannot show this part’s picture, which is H.264.") : sound.muted ? t("There is no sound. Connect speakers, and open the recording again.") : "";
     }
