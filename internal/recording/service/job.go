@@ -47,6 +47,7 @@ type job struct {
 	invitedAt time.Time
 	changedAt time.Time // when the State last did
 	expiredAt time.Time // when the other relays last agreed to that
+	neededAt  time.Time // when a chosen recorder last lacked the past
 	waiters   []func()
 	recorder  *recorder // the last one, or nil
 	chores    chores

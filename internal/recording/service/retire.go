@@ -14,11 +14,7 @@ func (j *job) retire(reach *reach) {
 		return
 	}
 	own, chosen := j.status(), j.rank(j.Self) >= 0
-	enough := len(j.chosen) >= 2 || len(j.chosen) == 1 && j.leaving.Load()
-	fresh := func(r cluster.Relay) bool { // a path may be back before its media is
-		return j.statusOf(r.ID).Running < overlap || !j.leaving.Load() && min(own.Running, time.Since(j.peers[r.ID].metAt)) < overlap
-	}
-	if !chosen && enough && !slices.ContainsFunc(j.chosen, fresh) {
+	if !chosen && j.relieved(reach, own) {
 		j.stopRecorder()
 	}
 	switch {
@@ -33,6 +29,19 @@ func (j *job) retire(reach *reach) {
 	case j.vouchers(reach, own, j.droppingAt) >= 2:
 		j.drop(false)
 	}
+}
+
+// relieved reports whether the chosen recorders can do without this one.
+func (j *job) relieved(reach *reach, own status) bool {
+	enough := len(j.chosen) >= 2 || len(j.chosen) == 1 && j.leaving.Load()
+	fresh := func(r cluster.Relay) bool { // a path may be back before its media is
+		return j.statusOf(r.ID).Running < overlap || !j.leaving.Load() && min(own.Running, time.Since(j.peers[r.ID].metAt)) < overlap
+	}
+	if all := j.sources(reach); slices.ContainsFunc(all, func(s source) bool { return j.rank(s.ID) >= 0 && s.Saves && s.catchesUp(all) }) {
+		j.neededAt = time.Now()
+	}
+	counted := j.leaving.Load() || time.Since(j.neededAt) > steadily // by then the hosts' relays count its successor
+	return enough && counted && !slices.ContainsFunc(j.chosen, fresh)
 }
 
 // bucketRelieves reports whether a listing has just shown all of the copy, in a bucket that every relay reads.
