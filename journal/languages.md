@@ -58,7 +58,10 @@ The English is the key, so the source reads as before, and one line of the catal
 
 A host who deleted a caption left it standing in every other language. The translator could have deleted its own, but it may be gone by then, and a captioner may delete nothing. A board could have hidden them, but the disks, the recordings and earlier releases all go by marks. So any relay that has both the deletion and the translation writes the mark, whichever came first.
 
-A translator's lines have no ids. To count them would go wrong for good after one skipped line, so it gets one caption at a time. The price is 10 s for a line that it skips, and one that answers later than that has its line tied to the next caption.
+A translator's lines have no ids. To count them would go wrong for good after one skipped line, so it gets one caption at a time.
+At first it got the next after 10 s, and a later line was tied to that one. No wait tells a skipped line from a slow one. So its input is now ended, all that it still prints belongs to that caption, and another is started. A first line has a minute, or a slow model would be loaded for ever.
+
+A cut went by the date of the translation, which can be minutes behind. A recording now has it at its caption's time, so a cut takes both or neither, with no new format.
 
 ## Wrong guesses
 

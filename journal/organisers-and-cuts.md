@@ -45,7 +45,24 @@ That is the least that the guarantee needs wherever the other side can decide. I
 One of two voters has every entry that is committed anywhere. So it serves with no lease while its log has no ruling that its ledger lacks. After a restart its disk may have been rolled back, and it waits for the other.
 Caches were the other leak: an index is kept for 2 s, and a piece may wait a minute behind live media. So each index carries the cuts that it was made with, and is checked against the ledger after the last wait.
 
+Captions need the same lease. A relay beyond a partition gave a joiner those that had been cut, and at the heal they could reach its clients before the ruling.
+Without the lease it now gives only captions of the last 3 s, and the rest follow. To ask for it only in a meeting with a recording would miss one that began beyond the partition. Recorders get every caption, since a cut can be undone.
+My first test of this passed without the fix: a token from after the partition is shown nothing earlier anyway.
+
 The leader may be of the last release, so the relay that is asked checks that all have stated the new one. A relay that is rolled back gets no rulings while a cut stands, as for [scenes](scenes.md). With the last release's binary, a cut was refused in a mixed cluster, its recording kept its pieces' names through the upgrade, and a rolled-back relay served nothing until the cut was undone. As for scenes, enough that are rolled back at once can catch up from each other.
+
+## In the bucket
+
+A cluster that had lost its ledger played the bucket's recordings uncut.
+
+| Option | Verdict |
+|---|---|
+| Fields of `recording.json` | An earlier release writes it anew without them, and a live recording has none. |
+| Readers apply the bucket's cuts beside the ledger's | Each cache and check would have two sources, and the organiser's list would lack them. |
+| **`edits.json`, from which a relay has the ledger decide anew what it lacks** | Chosen. The later version stands, and a recording with no such file plays as before. |
+
+A ruling is answered once the bucket has it, or else names the bucket as `unreached` and is sent again. To refuse it would keep an organiser from hiding anything during an outage.
+So the file can lag, and only a hiding is taken from it, never a publication. [One case is open](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md).
 
 ## Reports
 
