@@ -16,6 +16,9 @@ import (
 // The bucket outlasts the ledger, so it has a copy of each recording's cuts and hiding. Relays go by the ledger alone.
 // Before they read a recording from the bucket, they decide anew what the ledger has lost.
 
+// mirrorTries allows for other writers, since each relay that lists the recording may be one.
+const mirrorTries = 3
+
 // Recall is recall for a recording that may be another cluster's.
 func (s *Service) Recall(ctx context.Context, meeting, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
@@ -93,11 +96,14 @@ func (s *Service) adopt(ctx context.Context, info recording.Info, kind protocol.
 func (s *Service) Mirror(ctx context.Context, meeting, id string) (unreached []string) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if info := (recording.Info{Meeting: meeting, ID: id}); s.mirror(ctx, info) != nil {
-		s.mirrorLater(info)
-		return []string{recording.TheBucket}
+	info := recording.Info{Meeting: meeting, ID: id}
+	for range mirrorTries {
+		if s.mirror(ctx, info) == nil {
+			return nil
+		}
 	}
-	return nil
+	s.mirrorLater(info)
+	return []string{recording.TheBucket}
 }
 
 func (s *Service) mirrorLater(info recording.Info) {
