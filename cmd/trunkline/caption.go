@@ -87,7 +87,8 @@ func (c *captionCommand) follow(ctx context.Context, captioner *captioning.Capti
 		} else if !errors.Is(err, captioning.ErrStartAgain) {
 			return err
 		}
-		if program, err = c.start(ctx); err != nil {
+		program, err = c.start(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,8 @@ func (c *Captioner) Run(ctx context.Context, language string, input io.WriteClos
 	defer stop(nil)
 	c.retired.Store(false)
 	go func() {
-		if c.feed(ctx, input, log); c.retired.Load() { // and it has not ended in time
+		c.feed(ctx, input, log)
+		if c.retired.Load() { // and it has not ended in time
 			stop(ErrStartAgain)
 		}
 	}()

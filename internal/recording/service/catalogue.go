@@ -125,7 +125,8 @@ func (s *Service) listBucket(ctx context.Context, meeting string, noted []record
 		reads.Go(func() (err error) {
 			records[i], err = s.record(ctx, folder)
 			if err == nil && !s.isLive(folder) {
-				if err = s.recall(ctx, folder); err != nil {
+				err = s.recall(ctx, folder)
+				if err != nil {
 					folder.Generation, folder.State, folder.InBucket = records[i].Generation, recording.Unreached, true
 					records[i] = bucket.Record{Info: folder}
 				}

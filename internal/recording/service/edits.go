@@ -81,7 +81,8 @@ func (s *Service) adopt(ctx context.Context, info recording.Info, kind protocol.
 		}
 		request := moderation.Request{Meeting: info.Meeting, Message: &protocol.Message{Type: kind, Participant: info.ID}, Cuts: stored.Cuts, IfSeen: true, Arrived: mono.Now()}
 		reading, err := s.Moderation.Read(info.Meeting, request.Message)
-		if request.Seen = reading.Version; err != nil || !lacks() {
+		request.Seen = reading.Version
+		if err != nil || !lacks() {
 			return err
 		}
 		if err := s.Moderation.Do(request).Err; !errors.Is(err, moderation.ErrChanged) {
@@ -109,7 +110,8 @@ func (s *Service) Mirror(ctx context.Context, meeting, id string) (unreached []s
 func (s *Service) mirrorLater(info recording.Info) {
 	s.tend("edits", info, func(ctx context.Context) (err error) {
 		for began := time.Now(); ; {
-			if err = s.mirror(ctx, info); err == nil || time.Since(began) > time.Hour || !mono.Sleep(ctx, min(rarely, steadily+time.Since(began))) {
+			err = s.mirror(ctx, info)
+			if err == nil || time.Since(began) > time.Hour || !mono.Sleep(ctx, min(rarely, steadily+time.Since(began))) {
 				return err // the sweep goes on
 			}
 		}
