@@ -24,6 +24,7 @@
 // A picture whose text is "blank" is black, and its language is the name of a speaker who has no camera, if any (blank.go).
 // An Interpretation is a voice whose stream has a language.
 // A Face is a camera's picture beside the stage. A note of the Scene track with no source is a [Direction] in JSON, and any other has a source's participant (scenes.go).
+// A note of the Ruling track with topic 253 repeats one from the window that is its source. Its text is that stream as a table has it, and a byte for Key (repeats.go).
 // tail-0 to tail-3 have a recorder's last windows, as series of pieces that each follow their window and their length.
 // Pieces from the admin API have one picture for each instant of the stage and of each face, and only the tracks that are played. They decode from their key_piece and face_piece on.
 //

@@ -50,6 +50,7 @@ type framer struct {
 }
 
 func newFramer(directions []Direction, stage []*gop, faces map[protocol.SourceID][]*gop, muted Mutes) *framer {
+	directions = withoutRepeats(directions)
 	f := &framer{directions: directions, names: map[protocol.SourceID]string{}, stage: stage, faces: faces, muted: muted, places: map[int]int{}}
 	for _, d := range directions {
 		f.changes = append(f.changes, d.at)

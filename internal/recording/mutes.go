@@ -51,7 +51,7 @@ func (r *Run) ruled() Ruled {
 func (m Manifest) Rulings() (rulings []Ruled) {
 	for _, piece := range m {
 		for _, r := range piece.Runs {
-			if r.Track == Ruling && r.Incarnation != retracted {
+			if r.Track == Ruling && r.Incarnation != retracted && !r.isRepeat() {
 				rulings = append(rulings, r.ruled())
 			}
 		}
@@ -74,7 +74,7 @@ func (m Manifest) Mutes(ledger Ledger) Mutes {
 
 // withheld is Mutes for a reader. Where the copy may lack a ruling's first note, as just after a heal, its date stands in for that.
 // A ruling can come into force long after its date. So a date erases nothing, and withholds only within those stretches,
-// unless they lead up to a note.
+// unless they lead up to a note, or the piece of that date is missing.
 func (m Manifest) withheld(ledger Ledger) Mutes {
 	if ledger.Start == 0 || ledger.Lacks == nil {
 		return m.Mutes(ledger)
@@ -84,16 +84,18 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 		lacks = lacks.With(Windows{{int(g.From * 1000), cmp.Or(int(g.To*1000), math.MaxInt32)}})
 	}
 	var senders []Matter
-	for _, piece := range m {
-		for _, r := range piece.Runs {
-			if r.Track == Sender {
-				senders = append(senders, Matter{r.Text, uint8(r.Incarnation)})
-			}
+	for _, r := range m.notes {
+		if r.Track == Sender {
+			senders = append(senders, Matter{r.Text, uint8(r.Incarnation)})
 		}
 	}
 	dateOf := func(version uint64) (at time.Duration, mayLack bool) {
 		at = time.UnixMilli(int64(version)).Sub(time.UnixMilli(int64(ledger.Start)))
 		return at, at >= 0 && lacks.Within(Millis(at, at+rulingSpread+time.Millisecond)) != nil
+	}
+	lostAt := func(version uint64) (at time.Duration, mayBeLost bool) {
+		at, _ = dateOf(version)
+		return at, at >= 0 && ledger.Missing.Within(Between(at, at+rulingSpread)) != nil
 	}
 	dated := map[Matter][]hearing{}
 	for _, r := range ledger.historyOf(senders) {
@@ -109,7 +111,7 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 					leadsTo := func(note hearing) bool {
 						return note.Ruled == h.Ruled && Millis(h.at+rulingSpread, note.at-rulingSpread).Without(lacks) == nil
 					}
-					if all || !h.Stops || slices.ContainsFunc(noted, leadsTo) {
+					if _, lost := lostAt(h.Version); all || lost || !h.Stops || slices.ContainsFunc(noted, leadsTo) {
 						hearings = append(hearings, h)
 					}
 				}
@@ -125,6 +127,9 @@ func (m Manifest) withheld(ledger Ledger) Mutes {
 			}
 		}
 	}
+	if ledger.Missing != nil {
+		muted = m.withOffAir(muted, withDated(directions, ledger.scenes(), lostAt))
+	}
 	return m.withOffAir(muted, directions)
 }
 
@@ -135,18 +140,16 @@ func (m Manifest) mutesBy(ledger Ledger, choose func(protocol.SourceID, []Matter
 		topic  uint8
 	}
 	heard, matters := map[Matter][]hearing{}, map[subject][]Matter{}
-	for _, piece := range m {
-		for _, r := range piece.Runs {
-			matter := Matter{r.Text, uint8(r.Incarnation)}
-			if who := (subject{r.Source, matter.Topic}); r.Track == Sender && !slices.Contains(matters[who], matter) {
-				matters[who] = append(matters[who], matter)
-			} else if r.Track == Ruling {
-				h := hearing{r.ruled(), StartOf(piece.Window) + r.From}
-				if h.Stops && h.Version < ledger.Start { // its source's home may hear of it only after the start
-					h.at = -rulingSpread
-				}
-				heard[matter] = append(heard[matter], h)
+	for at, r := range m.notes {
+		matter := Matter{r.Text, uint8(r.Incarnation)}
+		if who := (subject{r.Source, matter.Topic}); r.Track == Sender && !slices.Contains(matters[who], matter) {
+			matters[who] = append(matters[who], matter)
+		} else if r.Track == Ruling {
+			h := hearing{r.ruled(), at}
+			if h.Stops && h.Version < ledger.Start { // its source's home may hear of it only after the start
+				h.at = -rulingSpread
 			}
+			heard[matter] = append(heard[matter], h)
 		}
 	}
 	spans := Mutes{}
@@ -253,5 +256,5 @@ func (m Mutes) forbid(window int, r Run) bool {
 
 // played is false for a piece that has nothing but rulings and scenes, which were made while no source was live.
 func (s *Summary) played() bool {
-	return len(s.Runs) == 0 || slices.ContainsFunc(s.Runs, func(r Run) bool { return r.Track != Ruling && r.Track != Scene })
+	return len(s.Runs) == 0 || slices.ContainsFunc(s.Runs, func(r Run) bool { return r.Track != Ruling && r.Track != Scene || r.isRepeat() && r.Key })
 }

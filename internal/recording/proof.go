@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type Ledger struct {
 	Start uint64
 	// Lacks are the stretches for which the copy may not have every recorder's notes.
 	Lacks []Gap
+	// Missing has the windows among those whose pieces it lacks.
+	Missing Windows
 	// Overruled are stops that lost to a ruling from beyond a partition, as they could up to release 0e3df26c.
 	Overruled []Ruled
 	// Lasts is how long a ruling stands at least, unless its meeting ends.
@@ -77,11 +80,14 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 		return hearings
 	})
 	directions := m.directions()
-	sure := sureScenes(firstsOf(directions), info, slices.DeleteFunc(ledger.scenes(), func(s Chosen) bool { return s.Version < since }))
+	firsts, airs := firstsOf(directions), m.billings()
+	scenes := slices.DeleteFunc(ledger.scenes(), func(s Chosen) bool { return s.Version < since })
+	var noted [][2]time.Duration
 	if info.Missing == nil { // the notes alone show which scene stood
-		sure = append(sure, [2]time.Duration{-Forever, sureUntil(directions)})
+		noted = [][2]time.Duration{{-Forever, sureUntil(withoutRepeats(directions))}}
 	}
 	for source, spans := range m.withOffAir(Mutes{}, directions) {
+		sure := append(sureScenes(firsts, info, joined(scenes, airs[source])), noted...)
 		for _, span := range spans {
 			for _, stood := range sure {
 				if from, to := max(span[0], stood[0]), min(span[1], stood[1]); from < to {
@@ -93,7 +99,19 @@ func (m Manifest) ProvenMutes(info Info, ledger Ledger) Mutes {
 	return proven
 }
 
-// sureScenes has the span for which each noted scene surely stood, by a history of those that cannot have lapsed.
+// joined has the scenes that leave a source out. Each lasts until the first after it that may not.
+func joined(history []Chosen, airs func(pin []byte) bool) []Chosen {
+	off := slices.DeleteFunc(slices.Clone(history), func(s Chosen) bool { return airs(s.Pin) })
+	slices.SortFunc(off, func(a, b Chosen) int { return cmp.Compare(a.Version, b.Version) })
+	for i := len(off) - 2; i >= 0; i-- {
+		if off[i].Until == off[i+1].Version {
+			off[i].Until = off[i+1].Until
+		}
+	}
+	return off
+}
+
+// sureScenes has the span for which each noted scene, or one that is joined to it, surely stood. Its history has those that cannot have lapsed.
 func sureScenes(firsts []Direction, info Info, history []Chosen) (spans [][2]time.Duration) {
 	for i, d := range firsts {
 		place := slices.IndexFunc(history, func(s Chosen) bool { return s.Version == d.Version })
@@ -101,11 +119,14 @@ func sureScenes(firsts []Direction, info Info, history []Chosen) (spans [][2]tim
 			continue
 		}
 		next := Direction{at: Forever}
-		if i+1 < len(firsts) {
-			next = firsts[i+1]
+		until := history[place].Until
+		for _, later := range slices.Backward(firsts[i+1:]) {
+			if !slices.ContainsFunc(history, func(s Chosen) bool { return s.Version == later.Version && s.Until == until }) {
+				next = later
+			}
 		}
 		end := next.at
-		if until := history[place].Until; until != 0 {
+		if until != 0 {
 			scene, replacement := Ruled{Version: d.Version, Stops: true}, Ruled{Version: until}
 			earliest := hearing{scene, d.at}.earliestEnd(info.Started, []Ruled{scene, replacement}, []hearing{{Ruled{Version: next.Version}, next.at}})
 			if next.Version != until {

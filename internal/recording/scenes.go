@@ -51,20 +51,19 @@ func Billing(source protocol.SourceID, kind media.Kind, ofScreen bool, participa
 	return Sample{Stream: Stream{Track: Scene, Source: source, Incarnation: uint32(kind), Text: participant, Language: strconv.FormatUint(version, 10)}, Seq: 1}
 }
 
-// directions are in order of time.
+// directions are in order of time. A repeat has no Author, and only the scene.
 func (m Manifest) directions() (all []Direction) {
-	for _, piece := range m {
-		for _, r := range piece.Runs {
-			if r.Track != Scene || r.Source != 0 {
-				continue
-			}
-			if d := (Direction{at: StartOf(piece.Window) + r.From}); json.Unmarshal([]byte(r.Text), &d) == nil {
-				all = append(all, d)
-			}
+	for at, r := range m.notes {
+		if d := (Direction{at: at}); r.Track == Scene && r.Source == 0 && json.Unmarshal([]byte(r.Text), &d) == nil {
+			all = append(all, d)
 		}
 	}
 	slices.SortStableFunc(all, byTime)
 	return all
+}
+
+func withoutRepeats(directions []Direction) []Direction {
+	return slices.DeleteFunc(slices.Clone(directions), func(d Direction) bool { return d.Author == 0 })
 }
 
 func byTime(a, b Direction) int { return cmp.Compare(a.at, b.at) }
@@ -99,28 +98,30 @@ func withDated(noted []Direction, scenes []Chosen, dateOf func(version uint64) (
 	return directions
 }
 
+// billings says of each source whether a scene has it on air.
+func (m Manifest) billings() map[protocol.SourceID]func(pin []byte) bool {
+	airs := map[protocol.SourceID]func([]byte) bool{}
+	for _, r := range m.notes {
+		if r.Track == Scene && r.Source != 0 && airs[r.Source] == nil {
+			airs[r.Source] = func(pin []byte) bool {
+				return media.DecodePin(string(pin)).Airs(media.Kind(r.Incarnation), false, r.Text)
+			}
+		}
+	}
+	return airs
+}
+
 // withOffAir adds the spans in which a scene left a source out, from when any recorder first knew of it.
 func (m Manifest) withOffAir(muted Mutes, directions []Direction) Mutes {
 	firsts := firstsOf(directions)
-	pins := make([]media.Pin, len(firsts))
-	for i, d := range firsts {
-		pins[i] = media.DecodePin(string(d.Pin))
-	}
-	billed := map[protocol.SourceID]bool{}
-	for _, piece := range m {
-		for _, r := range piece.Runs {
-			if r.Track != Scene || r.Source == 0 || billed[r.Source] {
-				continue
-			}
-			billed[r.Source] = true
-			var hearings []hearing
-			for i, d := range firsts {
-				hearings = append(hearings, hearing{Ruled{Version: d.Version + 1, Stops: !pins[i].Airs(media.Kind(r.Incarnation), false, r.Text)}, d.at})
-			}
-			for _, span := range stoppedBy(hearings, nil) {
-				if span[0] < span[1] {
-					muted[r.Source] = append(muted[r.Source], m.widened(r.Source, span))
-				}
+	for source, airs := range m.billings() {
+		var hearings []hearing
+		for _, d := range firsts {
+			hearings = append(hearings, hearing{Ruled{Version: d.Version + 1, Stops: !airs(d.Pin)}, d.at})
+		}
+		for _, span := range stoppedBy(hearings, nil) {
+			if span[0] < span[1] {
+				muted[source] = append(muted[source], m.widened(source, span))
 			}
 		}
 	}

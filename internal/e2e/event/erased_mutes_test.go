@@ -151,6 +151,23 @@ func TestAMutedVoiceLeavesAnIncompleteRecording(t *testing.T) {
 	})
 }
 
+func TestAMutedVoiceLeavesThoughANoteIsLost(t *testing.T) {
+	t.Parallel()
+	for name, window := range map[string]int{"of its sender": 0, "of the mute": 2} {
+		t.Run(name, func(t *testing.T) {
+			inTapingRuledFromTheWest(t, func(t *testing.T, w *taping) {
+				muted := w.muteBeyondACut()
+				w.healAndLose(window)
+				w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+				time.Sleep(30 * time.Second)
+				if stored, played := w.countOnDisks(muted), len(muted)-w.notPlayed("east-1", muted); stored+played > 0 || len(muted) == 0 {
+					t.Errorf("of %d muted sounds, %d are played, and the disks have %d", len(muted), played, stored)
+				}
+			})
+		})
+	}
+}
+
 // asOfAnEarlierRelease leaves a recording.json only the fields that such a release wrote.
 func asOfAnEarlierRelease(text []byte) []byte {
 	var fields map[string]json.RawMessage

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -51,27 +49,20 @@ func TestWhatWasOffAirLeavesAnIncompleteRecording(t *testing.T) {
 
 func TestWhatWasOffAirLeavesThoughAScenesFirstNoteIsLost(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		window  int
-		symptom string
-	}{"the first scene": {5, "are played, and the disks have"}, "a later scene": {13, " 0 are played, and the disks have"}} {
+	for name, window := range map[string]int{"the first scene": 5, "a later scene": 13} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			known.Bug(t, "bug-a-lost-note-of-a-scene", c.symptom, func(t *testing.T) {
-				relaytest.Virtual(t, func(t *testing.T) {
-					w := tapeRuledFromTheWest(t, config.Recordings{})
-					w.start()
-					w.cut(west...)
-					time.Sleep(5 * time.Second)
-					onAir, offAir := w.offAirBeyondACut("west-1")
-					w.api("west-1", "PUT /scene", `{"layout": "speaker", "people": ["cy"]}`, http.StatusAccepted)
-					time.Sleep(4 * time.Second)
-					offAir = append(offAir, w.listen(6*time.Second)...)
-					w.healAndLose(c.window)
-					w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
-					time.Sleep(30 * time.Second)
-					w.keepsOnly(onAir, offAir)
-				})
+			inTapingRuledFromTheWest(t, func(_ *testing.T, w *taping) {
+				w.start()
+				w.cut(west...)
+				time.Sleep(5 * time.Second)
+				onAir, offAir := w.offAirBeyondACut("west-1")
+				w.api("west-1", "PUT /scene", `{"layout": "speaker", "people": ["cy"]}`, http.StatusAccepted)
+				time.Sleep(4 * time.Second)
+				offAir = append(offAir, w.listen(6*time.Second)...)
+				w.healAndLose(window)
+				w.api("east-1", "DELETE /recording", "", http.StatusNoContent)
+				time.Sleep(30 * time.Second)
+				w.keepsOnly(onAir, offAir)
 			})
 		})
 	}

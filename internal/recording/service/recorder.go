@@ -69,6 +69,7 @@ type recorder struct {
 	deleted  []protocol.ItemID
 
 	noted    noted
+	repeater recording.Repeater
 	screens  map[protocol.SourceID]bool // that it has noted as shared
 	pending  []dated
 	ticks    []tick

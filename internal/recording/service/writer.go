@@ -66,11 +66,14 @@ func (r *recorder) flush(before time.Duration) {
 		p.covered = false
 	}
 	for _, window := range slices.Sorted(maps.Keys(pieces)) {
-		r.unsaved.add(pieces[window])
+		p := pieces[window]
+		repeats := r.repeater.Next(window, p.samples, p.kept && p.samples == nil, before == recording.Forever)
+		p.samples, p.kept = append(p.samples, repeats...), p.kept || repeats != nil
+		r.unsaved.add(p)
 		select {
-		case r.pieces <- pieces[window]:
+		case r.pieces <- p:
 		default: // the disk is unfit, so other relays take over
-			r.account(pieces[window], false)
+			r.account(p, false)
 		}
 	}
 }

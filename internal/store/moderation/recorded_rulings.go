@@ -46,7 +46,7 @@ func (s *Store) LedgerOf(info recording.Info) recording.Ledger {
 		start = uint64(info.Started.UnixMilli())
 	}
 	return recording.Ledger{
-		Start: start, Lacks: info.Lacks(), Scenes: func() []recording.Chosen { return s.Scenes(info.Meeting) },
+		Start: start, Lacks: info.Lacks(), Missing: info.Missing, Scenes: func() []recording.Chosen { return s.Scenes(info.Meeting) },
 		Retracted: s.RetractedCaptions(info.Meeting), History: func(matters []recording.Matter) []recording.Ruled { return s.History(info.Meeting, matters) },
 		Overruled: s.overruled(info.Meeting), Lasts: ledger.StageSpan - time.Hour, SparesHosts: uint8(ledger.OnStage), Hosts: s.hostsIn(info),
 	}
