@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -345,6 +346,18 @@ func TestAHandoverMarksTheLastSoundThatTheClientHad(t *testing.T) {
 		}
 		if marks := listener.client.HandOver(p.now); !slices.Equal(marks, []protocol.Mark{mark}) {
 			t.Errorf("%s: %v, want %v", name, marks, mark)
+		}
+	}
+}
+
+func TestAListingSaysWhereAVoiceBeganAfterItsRest(t *testing.T) {
+	p := newParty(t, 1, 0)
+	for range 2 {
+		var first uint32
+		p.onSound = func(packet *media.Packet) { first = cmp.Or(first, packet.Timestamp) }
+		p.talk(time.Second, usual)
+		if p.talk(2 * time.Second); first == 0 || p.directory[101].Voice.Opened != first {
+			t.Errorf("it began at %d, and the directory has %+v", first, p.directory[101].Voice)
 		}
 	}
 }

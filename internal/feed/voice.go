@@ -12,6 +12,8 @@ type Voice struct {
 	// Began is when that speech began, in Unix milliseconds, and Region is where. The cascade sets them, unless an older relay is on the way.
 	Began  uint64
 	Region uint8
+	// Opened is the RTP timestamp of its first packet after its last rest, or zero. It tells a recorder how much of that start it lacks.
+	Opened uint32
 	// Camera is the one that shares its connection, or zero.
 	Camera protocol.SourceID
 	// Programme says that it is of an encoder that has a picture too, even one that is withheld.

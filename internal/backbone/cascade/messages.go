@@ -105,6 +105,7 @@ const (
 	voiceScreen          = voiceMeasured + 1
 	voiceBegan           = voiceScreen + 1
 	voiceLanguage        = voiceBegan + 1
+	voiceOpened          = voiceLanguage + 1
 )
 
 const (

@@ -130,7 +130,11 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 		m.held = append(m.held[max(0, len(m.held)-mostLeadIn+1):], packet)
 		return
 	}
-	for i, h := range append(m.held, packet) {
+	m.held = append(m.held, packet)
+	if t.source.Rates[protocol.Low] == restingRate { // tend publishes the new rate, and this with it
+		t.source.Voice.Opened = m.held[0].header.Timestamp
+	}
+	for i, h := range m.held {
 		// What the home has not had by now is not worth a listener's wait.
 		h.header.Key, h.sound.Opens, m.passed = h.header.Seq != m.passed+1, i == 0 && !wasOpen, h.header.Seq
 		t.pub.pool.sound = h.sound.Append(t.pub.pool.sound[:0])

@@ -91,7 +91,7 @@ func (f *Follower) review(now mono.Time, h *home, away bool) {
 	gone := away && !h.away
 	h.away = away
 	if gone {
-		h.heardUntil = f.heardUntil(h)
+		h.heardUntil, h.awaySince = f.heardUntil(h), now
 	}
 	if since := f.calledAt.Add(-knownWithin); now.Sub(f.calledAt) > stall {
 		h.blind = h.blind.With(span(since, now))
@@ -132,7 +132,8 @@ func (f *Follower) handle(now mono.Time, event feed.Event, delays map[protocol.S
 			f.sceneAt = now
 		}
 	case feed.SourceGone:
-		if e.Meeting == f.meeting {
+		if v := f.voices.Get(e.ID); v != nil && e.Meeting == f.meeting {
+			v.settle(&v.reopening)
 			f.voices.Delete(e.ID)
 		}
 	case *feed.Frames:
@@ -147,6 +148,9 @@ func (f *Follower) list(now mono.Time, e feed.SourceChanged) {
 	if old := v; old == nil || old.incarnation != e.Incarnation {
 		v = &voice{incarnation: e.Incarnation, home: f.homeOf(now, e.ID), lastAt: f.began.Add(knownWithin), unreachedAt: now.Add(-knownWithin)}
 		f.voices.Set(e.ID, v)
+		if old != nil {
+			old.settle(&old.reopening)
+		}
 		if old != nil && (old.loud || old.brokeAt != 0) && old.sent(now) {
 			old.brokeAt = cmp.Or(old.brokeAt, old.lastAt)
 			f.moved = append(f.moved, movedVoice{old, now})
@@ -157,6 +161,7 @@ func (f *Follower) list(now mono.Time, e feed.SourceChanged) {
 			v.lastAt = max(v.lastAt, now.Add(-Tick))
 		}
 	}
+	v.open(e.Voice.Opened)
 	if !e.Unreachable {
 		v.unreachedAt = 0
 	} else if v.unreachedAt == 0 {
@@ -174,7 +179,7 @@ func (f *Follower) homeOf(now mono.Time, source protocol.SourceID) *home {
 		if id == f.mesh.Self {
 			from = max(f.earliest, now.Add(-feed.CacheSpan))
 		}
-		f.homes.Set(id, &home{from: from, away: id != f.mesh.Self && !f.mesh.InReach(id)}) // then it is on its way back, and has not just gone
+		f.homes.Set(id, &home{from: from, awaySince: now, away: id != f.mesh.Self && !f.mesh.InReach(id)}) // then it is on its way back, and has not just gone
 	}
 	return f.homes.Get(id)
 }
@@ -185,7 +190,8 @@ func (f *Follower) Stop() {
 		h.to = f.calledAt.Add(knownWithin)
 	}
 	for _, v := range f.voices.All() {
-		v.home.lose(v.opening.from, v.opening.to)
+		v.settle(&v.opening)
+		v.settle(&v.reopening)
 		if v.loud && v.sent(f.calledAt) && f.calledAt.Sub(v.lastAt) > recording.LeastBreak {
 			v.home.to = min(v.home.to, v.lastAt)
 		}

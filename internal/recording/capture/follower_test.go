@@ -10,7 +10,6 @@ import (
 	"trunkline/internal/base/cluster"
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -33,6 +32,8 @@ type witness struct {
 	from               int
 	silent, lost, away stretch
 	paused             stretch
+	seen               stretch // within away, by an old route
+	listsLate          int     // by which the listing follows the start of a spell
 	movesAt            int
 	// A scene puts the voice on air at a time, or its sender is gone for good from a time.
 	airsAt, dropsAt int
@@ -42,8 +43,9 @@ type witness struct {
 func (w witness) account() (a recording.Account) {
 	ms, incarnation, home := 0, uint32(1), speakersHome
 	at := func(ms int) mono.Time { return followedFrom.Add(time.Duration(ms) * time.Millisecond) }
-	reached := func(id cluster.RelayID) bool { return id != speakersHome || !w.away.has(ms) }
+	reached := func(id cluster.RelayID) bool { return id != speakersHome || !w.away.has(ms) || w.seen.has(ms) }
 	f := NewFollower(at(w.from), "m", at(0), Mesh{Self: w.self, HomeOf: func(media.SourceKey) cluster.RelayID { return home }, InReach: reached})
+	stamp := func(ms int) uint32 { return uint32(1000+ms) * 48 }
 	var events []feed.Event
 	for ms = w.from; ms <= 20_000; ms += 20 {
 		moves := ms == w.movesAt && ms > 0
@@ -51,6 +53,12 @@ func (w witness) account() (a recording.Account) {
 			incarnation, home = 2, 7
 		}
 		listed := feed.SourceChanged{Source: feed.Source{Meeting: "m", ID: 1, Incarnation: incarnation, Kind: media.Microphone}}
+		for _, start := range []int{0, w.airsAt, w.silent[1], w.movesAt} {
+			if start == 0 && w.airsAt > 0 || ms < start+w.listsLate {
+				continue
+			}
+			listed.Voice.Opened = max(listed.Voice.Opened, stamp(start))
+		}
 		if ms == w.airsAt && ms > 0 && !w.unmuted {
 			events = append(events, feed.SceneChanged{Meeting: "m"}, listed)
 		}
@@ -65,6 +73,7 @@ func (w witness) account() (a recording.Account) {
 			}
 			packet := &media.Packet{Payload: sound.Append(nil)}
 			packet.Seq, packet.Key = media.Seq(1000+ms/20), ms == 0 || w.silent.has(ms-20) || moves
+			packet.Timestamp = stamp(ms)
 			events = append(events, listed, &feed.Frames{
 				Source: media.KeyOf("m", 1), Incarnation: incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: at(ms)}},
 			})
@@ -105,6 +114,13 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 		"a loss that another had before it was cut off": {[]witness{{self: 2, lost: stretch{6400, 7100}}, cutOff, {self: speakersHome, from: 8500}}, nil},
 		"a listing from a home that is just back":       {[]witness{{self: 2, airsAt: 7000, silent: stretch{7000, 20_001}, away: stretch{0, 7600}}}, nil},
 		"a home that went in the recorder's pause":      {[]witness{{self: 2, silent: stretch{3000, 20_001}, paused: stretch{5100, 15_000}, away: stretch{6000, 20_001}}}, recording.Windows{{2, 4}}},
+		"a lost packet at the start of a spell":         {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 6520}}}, nil},
+		"the same, before its listing":                  {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 6520}, listsLate: 500}}, nil},
+		"the same, with no word of its start":           {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 6520}, listsLate: 30_000}}, recording.Windows{{2, 4}}},
+		"a lost start of a spell, and then a move":      {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 7200}, movesAt: 7400}}, recording.Window(3)},
+		"a lost start after an unmute":                  {[]witness{{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7600}}}, recording.Window(3)},
+		"a dead home that a heal shows for a moment":    {[]witness{{self: 2, from: 2000, silent: stretch{1000, 20_001}, away: stretch{0, 20_001}, seen: stretch{12_000, 12_100}}}, nil},
+		"a home that is back, and goes again":           {[]witness{{self: 2, from: 2000, silent: stretch{1000, 20_001}, away: stretch{0, 20_001}, seen: stretch{12_000, 15_200}}}, recording.Windows{{7, 9}}},
 		"a start in the middle of a word":               {[]witness{{self: 2, from: 5000}}, nil},
 	} {
 		var joint recording.Account
@@ -122,10 +138,10 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 }
 
 func TestAPacketThatIsLostAtAnUnmuteIsNoBreak(t *testing.T) {
-	known.Bug(t, "bug-a-lost-first-packet-is-named-unheard", "is named", func(t *testing.T) {
-		account := witness{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7020}}.account()
+	for _, late := range []int{0, 500} {
+		account := witness{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7020}, listsLate: late}.account()
 		if breaks := account.Breaks(); breaks != nil {
-			t.Errorf("%v is named", breaks)
+			t.Errorf("with a listing that is %d ms late, %v is named", late, breaks)
 		}
-	})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/rewrite"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 )
@@ -26,18 +27,43 @@ type voice struct {
 	lastAt      mono.Time // when that was at its home
 	firstAt     mono.Time // likewise, of the first that came
 	loud        bool
-	// opening is what it lacks before its first packet, which a replay may yet bring.
-	opening opening
+	// opening is what it lacks before its first packet, which a replay may yet bring. reopening is the same after a silence.
+	opening, reopening opening
+	opened             uint32 // as its listing has it
 	// unreachedAt is since when its listing has said so, or zero.
 	unreachedAt mono.Time
 	// brokeAt is zero unless its home has been out of reach since its last packet.
 	brokeAt mono.Time
+	// missedAt is when its home had last been away for recordsWithin, unless a packet has come since. At a heal, old routes can show a dead relay for a moment.
+	missedAt mono.Time
 }
 
+// opening is the most that can be lacking before a packet. It is a break once it is due, unless the listing has made it shorter.
 type opening struct {
-	first    media.Seq // or zero, if nothing is lacking
-	from, to mono.Time
-	due      mono.Time
+	first     media.Seq // or zero, if nothing is lacking
+	timestamp uint32    // of that packet
+	from, to  mono.Time
+	due       mono.Time
+}
+
+// narrow takes a feed.Voice's Opened.
+func (o *opening) narrow(opened uint32) {
+	if ticks := int32(o.timestamp - opened); o.first != 0 && opened != 0 && ticks >= 0 {
+		o.from = max(o.from, o.to.Add(-time.Duration(ticks)*time.Second/rewrite.AudioClockRate))
+	}
+}
+
+// open takes what its listing says, which may come before or after the packets.
+func (v *voice) open(opened uint32) {
+	v.opened = opened
+	v.opening.narrow(opened)
+	v.reopening.narrow(opened)
+}
+
+// settle waits no longer.
+func (v *voice) settle(o *opening) {
+	v.home.lose(o.from, o.to)
+	*o = opening{}
 }
 
 // sureUntil is the earliest that it may prove to have broken off.
@@ -68,31 +94,39 @@ func (v *voice) hear(now, at mono.Time, packet *media.Packet) {
 	case packet.Seq < o.first && packet.Key:
 		*o = opening{}
 	case packet.Seq < o.first:
-		o.first, o.to = packet.Seq, min(o.to, at)
+		o.first, o.timestamp, o.to = packet.Seq, packet.Timestamp, min(o.to, at)
 	case packet.Key || packet.Seq <= v.last+1:
 	case v.last == 0:
-		*o = opening{packet.Seq, v.sureUntil(at), at, now.Add(knownWithin)}
+		*o = opening{packet.Seq, packet.Timestamp, v.sureUntil(at), at, now.Add(knownWithin)}
+	case !v.loud && v.brokeAt == 0 && at.Sub(v.lastAt) > recording.LeastBreak:
+		v.settle(&v.reopening)
+		v.reopening = opening{packet.Seq, packet.Timestamp, v.sureUntil(at), at, now.Add(knownWithin)}
 	default:
 		v.lose(at)
 	}
+	v.open(v.opened)
 	if packet.Seq > v.last {
 		sound, _ := media.ParseSound(packet.Payload) // or it is not played
 		v.firstAt = cmp.Or(v.firstAt, at)
-		v.last, v.lastAt, v.loud, v.brokeAt = packet.Seq, at, sound.Level <= loud, 0
+		v.last, v.lastAt, v.loud, v.brokeAt, v.missedAt = packet.Seq, at, sound.Level <= loud, 0, 0
 	}
 }
 
 // review takes whether its home has gone out of reach since the last look, which is long ago after a pause.
 func (v *voice) review(now, lookedAt mono.Time, gone bool) {
 	h := v.home
-	if o := v.opening; o.first != 0 && now >= o.due {
-		h.lose(o.from, o.to)
-		v.opening = opening{}
-	} else if o.first != 0 {
-		h.to = min(h.to, o.from)
+	for _, o := range [...]*opening{&v.opening, &v.reopening} {
+		if o.first != 0 && now >= o.due {
+			v.settle(o)
+		} else if o.first != 0 {
+			h.to = min(h.to, o.from)
+		}
 	}
-	if gone && v.sent(now) {
+	if gone && v.sent(now) && (v.missedAt == 0 || lookedAt.Sub(v.missedAt) > knownWithin) {
 		v.brokeAt, v.loud = v.sureUntil(lookedAt), false
+	}
+	if h.away && now.Sub(h.awaySince) >= recordsWithin {
+		v.missedAt = now
 	}
 	if h.away && v.brokeAt != 0 {
 		v.lose(now)
@@ -106,6 +140,7 @@ type home struct {
 	from, to      mono.Time
 	blind, broken recording.Windows // in milliseconds of mono.Time
 	away          bool
+	awaySince     mono.Time
 	heardUntil    mono.Time // before it last went away
 }
 
