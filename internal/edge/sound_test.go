@@ -361,3 +361,15 @@ func TestAListingSaysWhereAVoiceBeganAfterItsRest(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingSumsTheStallsThatASendersReportsShow(t *testing.T) {
+	p := newParty(t, 1, 0)
+	for _, stall := range []time.Duration{0, 10, 40, 0, -100, 80, 0} {
+		p.people[0].began = p.people[0].began.Add(stall * time.Millisecond)
+		p.people[0].reportEncoding(0)
+		p.talk(time.Second, usual)
+	}
+	if got := p.directory[101].Voice.Stalled; rewrite.Distance(got, 120*48) > 48 {
+		t.Errorf("it has stalled for %d ticks", got)
+	}
+}

@@ -14,6 +14,8 @@ type Voice struct {
 	Region uint8
 	// Opened is the RTP timestamp of its first packet after its last rest, or zero. It tells a recorder how much of that start it lacks.
 	Opened uint32
+	// Stalled is for how many ticks in all its timestamps have stood still, by its sender's reports.
+	Stalled uint32
 	// Camera is the one that shares its connection, or zero.
 	Camera protocol.SourceID
 	// Programme says that it is of an encoder that has a picture too, even one that is withheld.

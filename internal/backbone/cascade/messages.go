@@ -106,6 +106,7 @@ const (
 	voiceBegan           = voiceScreen + 1
 	voiceLanguage        = voiceBegan + 1
 	voiceOpened          = voiceLanguage + 1
+	voiceStalled         = voiceOpened + 1
 )
 
 const (

@@ -88,7 +88,7 @@ func writeVoice(voice *feed.Voice) []byte {
 		w = w.Uint32(voiceCameraTimestamp+tagged.Tag(layer), timestamp)
 	}
 	return w.Bool(voiceProgramme, voice.Programme).Bool(voiceMeasured, voice.Measured).Bool(voiceScreen, voice.Screen).Uint(voiceBegan, voice.Began).
-		Text(voiceLanguage, voice.Language).Uint32(voiceOpened, voice.Opened)
+		Text(voiceLanguage, voice.Language).Uint32(voiceOpened, voice.Opened).Uint32(voiceStalled, voice.Stalled)
 }
 
 func readVoice(message []byte) feed.Voice {
@@ -97,7 +97,7 @@ func readVoice(message []byte) feed.Voice {
 		Loudness: uint8(f.Uint(voiceLoudness)), Camera: protocol.SourceID(f.Uint32(voiceCamera)),
 		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp), Programme: f.Bool(voiceProgramme),
 		Measured: f.Bool(voiceMeasured), Screen: f.Bool(voiceScreen), Began: f.Uint(voiceBegan), Language: f.Text(voiceLanguage),
-		Opened: f.Uint32(voiceOpened),
+		Opened: f.Uint32(voiceOpened), Stalled: f.Uint32(voiceStalled),
 	}
 	for layer := range voice.CameraTimestamps {
 		voice.CameraTimestamps[layer] = f.Uint32(voiceCameraTimestamp + tagged.Tag(layer))

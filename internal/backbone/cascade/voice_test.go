@@ -16,7 +16,7 @@ func TestAVoiceWaitsOnlyBrieflyForALostPacket(t *testing.T) {
 	w.shape("ab", 0, 0)
 	home, far := w.relays["a0"], w.relays["b0"]
 	source := feed.Source{Meeting: meeting, ID: microphone, Incarnation: 1, Kind: media.Microphone, Codec: media.Opus}
-	source.Voice = feed.Voice{Loudness: 90, Camera: 3, Timestamp: 4, CameraTimestamps: [protocol.LayerCount]uint32{5, 6, 7}, Timed: 7, Programme: true, Opened: 8}
+	source.Voice = feed.Voice{Loudness: 90, Camera: 3, Timestamp: 4, CameraTimestamps: [protocol.LayerCount]uint32{5, 6, 7}, Timed: 7, Programme: true, Opened: 8, Stalled: 9}
 	home.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Publish{Source: source})
 	far.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Want{Meeting: meeting, Source: microphone, Layers: 1})
 	source.Since = home.Mesh.Version(w.now, 0)

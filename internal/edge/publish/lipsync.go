@@ -20,6 +20,8 @@ const (
 	// which is far less than the clocks take to wrap.
 	mostDrift = 10 * rewrite.VideoClockRate / 1000
 	tieLife   = 10 * time.Minute
+	// leastStall is more than two reports differ by for the size of a sender's buffers.
+	leastStall = 30 * rewrite.AudioClockRate / 1000
 )
 
 // senderClock is a sender's last report on one layer.
@@ -51,12 +53,26 @@ func (c senderClock) videoDate(timestamp uint32) uint64 {
 	return c.ntp + uint64(int64(int32(timestamp-c.timestamp))<<32/rewrite.VideoClockRate)
 }
 
+// stalls sums the ticks by which a microphone's timestamps have fallen behind its reports' dates.
+type stalls struct {
+	last  senderClock
+	ticks uint32
+}
+
+func (s *stalls) note(report senderClock) {
+	if behind := int32(s.last.at(report.ntp, rewrite.AudioClockRate) - report.timestamp); s.last.ntp != 0 && behind >= leastStall {
+		s.ticks += uint32(behind)
+	}
+	s.last = report
+}
+
 // tieClocks brings what a microphone's entry says of its camera up to date.
 func (m *microphone) tieClocks(now mono.Time) {
 	t := m.track
 	voice, own := &t.source.Voice, t.layers[protocol.Low].clock
-	fresh, drifted := *voice, false
-	fresh.Camera, fresh.Timed, fresh.Timestamp = 0, 0, own.timestamp
+	m.stalls.note(own)
+	fresh, drifted := *voice, m.stalls.ticks != voice.Stalled
+	fresh.Camera, fresh.Timed, fresh.Timestamp, fresh.Stalled = 0, 0, own.timestamp, m.stalls.ticks
 	for _, camera := range t.pub.tracks {
 		if !camera.announced || camera.source.Kind != media.Camera || voice.Screen {
 			continue

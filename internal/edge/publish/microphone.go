@@ -57,6 +57,7 @@ type microphone struct {
 
 	speech speech
 	synced mono.Time // when its clock was last tied to the camera's
+	stalls stalls
 }
 
 type heldSound struct {

@@ -186,6 +186,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 func (c *Capture) list(e feed.SourceChanged) {
 	old, src := c.sources.Get(e.ID), &source{SourceChanged: e}
 	if old != nil && old.Incarnation == e.Incarnation {
+		c.proveStall(old, int32(e.Voice.Stalled-old.Voice.Stalled))
 		old.SourceChanged = e
 		return
 	} else if old != nil {
@@ -203,6 +204,20 @@ func (c *Capture) list(e feed.SourceChanged) {
 	if e.Kind == media.Microphone {
 		src.layers[protocol.Low].clock.rate = rewrite.AudioClockRate
 		c.request(feed.Want{Meeting: c.meeting, Source: e.ID, Layers: media.Only(protocol.Low)})
+	}
+}
+
+// proveStall takes the ticks by which a voice's Stalled has grown. Its camera may have stalled with it.
+func (c *Capture) proveStall(voice *source, ticks int32) {
+	if ticks <= 0 {
+		return
+	}
+	for _, src := range c.sources.All() {
+		for i := range src.layers {
+			if src == voice || src.ID == voice.Voice.Camera {
+				src.layers[i].clock.prove(c.calledAt.Add(-voice.delay), time.Duration(ticks)*time.Second/rewrite.AudioClockRate)
+			}
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ type clock struct {
 	// Just after setAt it follows any sample that is quicker than the first.
 	setAt, fedAt mono.Time
 	leap         leap
+	creep        creep
 	stoodAt      mono.Time // when it last stepped over a stall of its timestamps
 	pauses       []pause   // those stalls
 }
@@ -67,28 +68,46 @@ func (c *clock) settled() bool { return c.fedAt.Sub(c.setAt) >= Tick }
 // review steps over the stalls that have shown by a time at its stream's home.
 func (c *clock) review(now mono.Time) {
 	if pauses := c.leap.end(now); pauses != nil {
-		c.pauses, c.stoodAt, c.least, c.drift = pauses, now, min(c.least, c.leap.usual), min(c.drift, c.leap.usual)
-		for _, p := range pauses {
-			c.at = c.at.Add(p.stood)
-		}
-	} else if now.Sub(c.stoodAt) > reportWithin {
-		c.pauses = nil
+		c.creep.proven -= c.stepOver(now, pauses...)
+	} else if c.pauses != nil && now.Sub(c.stoodAt) > reportWithin {
+		c.pauses, c.creep.proven = nil, max(c.creep.proven, 0)
 	}
+	if stall, found := c.creep.end(now, &c.leap); found {
+		c.leap.shift(stall.stood)
+		c.stepOver(now, stall)
+	}
+}
+
+func (c *clock) stepOver(now mono.Time, pauses ...pause) (stood time.Duration) {
+	for _, p := range pauses {
+		stood += p.stood
+	}
+	c.pauses = append(slices.DeleteFunc(slices.Clone(c.pauses), func(p pause) bool { return now.Sub(c.dateOf(p.before)) > reportWithin }), pauses...)
+	c.at, c.stoodAt, c.least, c.drift = c.at.Add(stood), now, min(c.least, c.leap.usual), min(c.drift, c.leap.usual)
+	c.creep.recent.shift(stood)
+	return stood
+}
+
+// prove takes for how long its sender's latest report shows that the timestamps may have stood still.
+func (c *clock) prove(now mono.Time, stood time.Duration) {
+	c.creep.proven, c.creep.provenAt = c.creep.proven+stood, now
 }
 
 // sure counts the first of some frames whose dates are not in doubt.
 func (c *clock) sure(frames []*media.Frame) int {
-	if watched := c.leap.watched; watched != nil {
-		if i := slices.IndexFunc(frames, func(f *media.Frame) bool { return int32(f.Packets[0].Timestamp-watched[0].timestamp) >= 0 }); i >= 0 {
-			return i
-		}
+	doubted := func(f *media.Frame) bool {
+		since := func(a arrival) bool { return int32(f.Packets[0].Timestamp-a.timestamp) >= 0 }
+		return c.leap.watched != nil && since(c.leap.watched[0]) || c.creep.first.at != 0 && since(c.creep.first)
+	}
+	if i := slices.IndexFunc(frames, doubted); i >= 0 {
+		return i
 	}
 	return len(frames)
 }
 
 // steady reports whether what its sender last reported of it can be taken to hold.
 func (c *clock) steady() bool {
-	return c.leap.watched == nil && (c.stoodAt == 0 || c.fedAt.Sub(c.stoodAt) > reportWithin)
+	return c.leap.watched == nil && c.creep.proven <= 0 && (c.stoodAt == 0 || c.fedAt.Sub(c.stoodAt) > reportWithin)
 }
 
 // stands reports whether a picture is only repeated, under its old timestamp.
@@ -127,6 +146,7 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 	c.least = min(c.least, late)
 	if !stalled {
 		c.leap.note(arrival{timestamp, arrived, late})
+		c.creep.note(arrival{timestamp, arrived, late})
 	}
 	if arrived.Sub(c.reviewedAt) >= reviewEvery && !stalled {
 		c.drift, c.least, c.reviewedAt = c.least, late, arrived
@@ -140,4 +160,5 @@ func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled boo
 	at, c.least, c.drift = at.Add(step), c.least-step, c.drift-step
 	c.timestamp, c.at, c.fedAt = timestamp, at, arrived
 	c.leap.shift(step)
+	c.creep.recent.shift(step)
 }

@@ -9,7 +9,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -61,6 +60,7 @@ func misdatedWith(seed uint64, habits [2]habit, reportEvery time.Duration) (wron
 	for at := time.Duration(0); at < 30*time.Second; at += 10 * ms {
 		if reportEvery > 0 && at%reportEvery == 0 {
 			voice := feed.Voice{Camera: 2, Timed: media.Only(protocol.Low), Timestamp: stamp(0, at), CameraTimestamps: [3]uint32{stamp(1, at)}}
+			voice.Stalled = uint32(at.Milliseconds()*rates[0]) - voice.Timestamp
 			tap.list(feed.Source{ID: 1, Kind: media.Microphone, Voice: voice}, 0)
 		}
 		for i, step := range steps {
@@ -115,11 +115,43 @@ func TestManyShortStallsPutNothingOutOfStep(t *testing.T) {
 }
 
 func TestStallsAsShortAsJitterPutNothingOutOfStep(t *testing.T) {
-	known.Bug(t, "bug-a-stall-of-timestamps", "are misdated", func(t *testing.T) {
-		if wrong := misdated([2]habit{stalls(40*ms, 6), punctual}, time.Second); wrong != [2]time.Duration{} {
-			t.Errorf("%v of sound and pictures are misdated", wrong)
+	t.Parallel()
+	for _, span := range []time.Duration{20 * ms, 40 * ms} {
+		for seed := range uint64(20) {
+			for _, habits := range [][2]habit{{stalls(span, 6), punctual}, {stalls(span, 13), stalls(span, 13)}} {
+				if wrong := misdatedWith(seed, habits, time.Second); wrong != [2]time.Duration{} {
+					t.Errorf("with stalls of %v and seed %d, %v of sound and pictures are misdated", span, seed, wrong)
+				}
+			}
 		}
-	})
+	}
+}
+
+func TestShortStallsMisdateNothingBeyondTheSendersNextReport(t *testing.T) {
+	t.Parallel()
+	for _, reportEvery := range []time.Duration{time.Second, 5 * time.Second} {
+		for seed := range uint64(20) {
+			h := stalls(time.Duration(2+seed%2)*20*ms, 13)
+			if wrong := misdatedWith(seed, [2]habit{h, h}, reportEvery); max(wrong[0], wrong[1]) > reportEvery {
+				t.Errorf("with a report every %v and seed %d, %v of sound and pictures are misdated", reportEvery, seed, wrong)
+			}
+		}
+	}
+}
+
+// A sender's date can leap too.
+func TestAReportAloneMovesNoSound(t *testing.T) {
+	var c clock
+	c.rate = 48_000
+	for i := range 200 {
+		at := followedFrom.Add(time.Duration(i) * 20 * ms)
+		if i == 100 {
+			c.prove(at, time.Second)
+		}
+		if c.follow(uint32(960*i), at, false, false); c.dateOf(uint32(960*i)) != at {
+			t.Fatalf("packet %d is dated %v late", i, c.dateOf(uint32(960*i)).Sub(at))
+		}
+	}
 }
 
 // Jitter can make either look like the other, so it counts the runs in which anything is misdated.
