@@ -524,8 +524,6 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A recording took back sound that a reader had been given](bug-a-recorded-sound-is-taken-back.md)
 - [A post went to an ended meeting on the word of a voter with an empty disk](bug-a-wiped-voter-vouches-for-a-meeting.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
-- [A voice's first packet is lost, and the recording names 2 s as unheard](bug-a-lost-first-packet-is-named-unheard.md) **Open**
-- [If a scene's first note is lost, speech from off air is played or kept](bug-a-lost-note-of-a-scene.md) **Open**
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)
@@ -626,6 +624,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A late keyframe of the last speaker froze a recording's stage](bug-a-late-keyframe-freezes-a-recordings-stage.md)
 - [The outside check compared an export with another copy](bug-an-export-is-compared-with-another-copy.md)
 - [A spotlight on an encoder turned its backup off](bug-a-spotlight-turns-the-backup-off.md)
+- [A voice's first packet was lost, and the recording named 2 s as unheard](bug-a-lost-first-packet-is-named-unheard.md)
+- [If a scene's first note was lost, speech from off air was played or kept](bug-a-lost-note-of-a-scene.md)
 - [A stall of a sender's timestamps put the recording out of step](bug-a-stall-of-timestamps.md)
 - [A stop that commits late takes back what was played meanwhile](bug-a-late-stop-takes-sound-back.md)
 - [A still picture from `ingest` missed latecomers](bug-an-ingested-still-misses-latecomers.md)

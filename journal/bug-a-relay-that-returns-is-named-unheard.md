@@ -17,3 +17,11 @@ A break is now dated from the last look. To date back all that is noticed within
 "a home that went in the recorder's pause" failed before, and `a-recorder-wakes-after-a-home-has-died.json` held in 30 runs after.
 
 In seed 13017626 the test was wrong. The speech that lacked lay between an ending's request and the last sound that was played, and the test looked for evidence only up to the request. It now looks up to that sound.
+
+## A dead relay that a heal shows
+
+Seed 13038818 failed in 13 of 40 runs. A speaker's relay died while a recorder was cut off. At the heal, old routes put that relay in reach for one look, and its going again was noted as a new break. The speaker had moved by then, so no other recorder followed that relay.
+The run's other stretch, at the death, was named rightly.
+
+An absence of 3 s or more now ends only with a packet, or with a second in reach. A relay that is alive records for itself by then, so no real break is hidden.
+"a dead home that a heal shows for a moment" is the row, and `a-heal-shows-a-dead-home-for-a-moment.json` the plan.

@@ -9,6 +9,8 @@
 **Tried.** To take the encoder's delay of 2.5 ms out of a mixed piece, so that both encoders' frames lie alike. The seam into mixing stayed as it was.
 The piece's last frame then lacked the next piece's first samples, and the seam out of it grew to 4 dB.
 
+The encoder cannot be given a decoder's state, and makes no frames that stand alone. Nor can a sender's packets be changed without encoding them anew.
+
 **What to build.** An export could encode all of its sound in one run, for about 110 s of CPU in 90 minutes. Every lone voice would then be encoded twice, and playback would keep the seam.
 
 `TestAVoiceKeepsItsLevelWhereMixingBeginsAndEnds` shows it.

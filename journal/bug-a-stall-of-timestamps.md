@@ -32,8 +32,18 @@ To step over any lateness that outlasts 5 s was not chosen: an encoder on TCP ca
 
 **Cost.** Such samples are stored up to a second later.
 
-**Open.** Stalls of 40 ms or less, and some of 60 ms, arrive just as a growing queue does. The voice is early until its first pause after the next review, or else gains 20 ms in 5 s. Nothing is lost. `TestStallsAsShortAsJitterPutNothingOutOfStep` is marked.
-Only the sender's reports could prove such a stall. The home would have to pass on how their timestamps have moved against their own dates.
-A report comes up to 5 s later, and speech cannot wait that long to be stored. So that would shorten the error, and not end it.
+**Stalls as short as jitter.** Those of 40 ms or less, and some of 60 ms, arrive just as a growing queue does. Only the sender's reports prove them, so the home lists how far a microphone's timestamps have fallen behind their dates.
+A recorder steps over as much of that as the stream is really late, for the voice and for its camera (`capture/creep.go`). So a leap in the sender's date moves nothing. What has grown 100 ms late waits 1.2 s for a report.
+This is the mean span of sound that is misdated by over 100 ms, in 100 runs with six stalls and a talker who never pauses:
 
-**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestRepeatedStallsAreToldFromAGrowingQueue` and `TestALinesDelayIsNotTakenForAStallOfTimestamps` guard it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`.
+| Reports | Stalls of 20 ms | 40 ms | 60 ms |
+|---|---|---|---|
+| None, which is as before | 19 s | 21 s | 4.7 s |
+| Every 5 s | 0 | 0.03 s | 0.09 s |
+| Every second | 0 | 0 | 0.02 s |
+
+With the proof for the voice alone, a camera that had stalled too was 10 s out of step. To deal a step out among the waiting samples by their lateness gained nothing.
+
+**Limit.** Speech cannot wait 5 s to be stored, so it can be early until the next report. With no reports, nothing tells such stalls from a queue. The voice is then early until its first pause after the next review, or else gains 20 ms in 5 s. Nothing is lost.
+
+**Tests.** `TestAStallOfASendersTimestampsPutsNothingOutOfStep` has stalls of 0.16 to 6 s, of either track or both, with and without reports. 47 of its 54 rows failed before. `TestRepeatedStallsAreToldFromAGrowingQueue` and `TestALinesDelayIsNotTakenForAStallOfTimestamps` guard it, with `TestNoSpeechIsPiledUpWhenADelayThatPassedForAStallEnds`. `TestStallsAsShortAsJitterPutNothingOutOfStep` has the short ones.

@@ -38,8 +38,8 @@ About 15,400 fresh seeds ran, on four builds, and eleven failed.
 | 13009699 | [A break was dated after a pause](bug-a-relay-that-returns-is-named-unheard.md#after-a-recorders-pause). Fixed. |
 | 13014923 | [A pause passed for a stuck disk](bug-a-pause-passes-for-a-stuck-disk.md). Fixed. |
 | 13027707 | [A heal showed an ended meeting's post](the-gate.md). Fixed. |
-| 13015773 | [A needless warning](bug-a-lost-first-packet-is-named-unheard.md). Open. |
-| 13038818 | Two stretches were named as unheard with no evidence. Not traced. |
+| 13015773 | [A needless warning](bug-a-lost-first-packet-is-named-unheard.md). Fixed. |
+| 13038818 | [A heal showed a dead relay for a moment](bug-a-relay-that-returns-is-named-unheard.md#a-dead-relay-that-a-heal-shows). Fixed. |
 | 13017626 | The test lacked evidence that there was. |
 | 13013312, 13016967, 13017861, 13019413 | The new rule for cuts counted windows with no sound. |
 | 13015124 | The same rule, but it did not show again. |

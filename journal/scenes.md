@@ -69,7 +69,7 @@ The guess was that nothing was played. The seeded test had found neither of the 
 A decision that replaces a scene leaves a note of it, with both versions. So no gap in the history, as an earlier release's leader leaves, can stretch a scene. A scene that the history lacks is erased by the recorders' notes alone, as before.
 While a copy may lack a scene's first note, its date withholds within the stretches that are named.
 
-Two limits remain [if a scene's first note is lost](bug-a-lost-note-of-a-scene.md). From reading, what followed the stop of a recording that 0e3df26c started also stays stored, since that stop may have been refused. The fault model's rule on releases covers that.
+Notes are repeated, in case [the first is lost](bug-a-lost-note-of-a-scene.md). From reading, what followed the stop of a recording that 0e3df26c started also stays stored, since that stop may have been refused. The fault model's rule on releases covers that.
 
 ## Speed
 
