@@ -364,8 +364,8 @@ func TestAListingSaysWhereAVoiceBeganAfterItsRest(t *testing.T) {
 
 func TestAListingSumsTheStallsThatASendersReportsShow(t *testing.T) {
 	p := newParty(t, 1, 0)
-	for _, stall := range []time.Duration{0, 10, 40, 0, -100, 80, 0} {
-		p.people[0].began = p.people[0].began.Add(stall * time.Millisecond)
+	for _, stall := range []int{0, 10, 40, 0, -100, 80, 0} {
+		p.people[0].began = p.people[0].began.Add(time.Duration(stall) * time.Millisecond)
 		p.people[0].reportEncoding(0)
 		p.talk(time.Second, usual)
 	}
