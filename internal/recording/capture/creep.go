@@ -23,7 +23,8 @@ type creep struct {
 // note has samples wait from when their lateness has grown by leastLeap.
 func (c *creep) note(a arrival) {
 	c.recent = append(c.recent, a).last()
-	if c.excused = min(c.excused, max(c.recent.least(), 0)); a.late <= c.excused+leastLeap {
+	c.excused = min(c.excused, max(c.recent.least(), 0))
+	if a.late <= c.excused+leastLeap {
 		c.first = arrival{}
 	} else if c.first.at == 0 {
 		c.first = a
@@ -44,7 +45,8 @@ func (c *creep) end(now mono.Time, l *leap) (stall pause, found bool) {
 		stall = pause{cmp.Or(c.first, l.watched[0]).timestamp, min(c.proven, l.usual, c.recent.least())}
 		c.proven -= stall.stood
 	}
-	if found = stall.stood > steadyWithin; found {
+	found = stall.stood > steadyWithin
+	if found {
 		c.first = arrival{}
 	} else if c.first.at != 0 && now.Sub(c.first.at) >= proofSpan {
 		c.first, c.excused = arrival{}, c.recent.least()
