@@ -109,7 +109,8 @@ func shownAt(gops []*gop, at time.Duration) *gop {
 func (f *framer) shotsAt(at time.Duration) []protocol.Shot {
 	for ; len(f.directions) > 0 && f.directions[0].at <= at; f.directions = f.directions[1:] {
 		d := f.directions[0]
-		f.standing = slices.Insert(slices.DeleteFunc(f.standing, func(old Direction) bool { return old.Author == d.Author }), 0, d)
+		// An earlier scene's note goes for good, or it would be the latest again once an ending has voided the scene.
+		f.standing = slices.Insert(slices.DeleteFunc(f.standing, func(old Direction) bool { return old.Author == d.Author || old.Version < d.Version }), 0, d)
 	}
 	if len(f.standing) == 0 {
 		return nil

@@ -109,6 +109,31 @@ func TestARecordingHasEveryPictureOfEachSceneAndNothingOffAir(t *testing.T) {
 	})
 }
 
+func TestAnEndingBringsBackNoSceneThatADeadRecorderLastNoted(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		bo := w.join("west-2", "bo", token.Speaker)
+		w.ok(w.host.SetScene(t.Context(), panelOf("bo", "ada")))
+		w.start()
+		time.Sleep(5 * time.Second)
+		holders := w.contents("east-1").Holders
+		w.Crash(holders[slices.IndexFunc(holders, func(name string) bool { return name != "east-2" && name != "west-2" })])
+		time.Sleep(5 * time.Second)
+		w.ok(w.host.SetScene(t.Context(), protocol.Scene{Layout: protocol.SpeakerLayout, People: []string{"ada"}}))
+		offAir := time.Since(w.contents("east-2").Started)
+		time.Sleep(5 * time.Second)
+		w.ok(w.host.EndMeeting(t.Context()))
+		time.Sleep(10 * time.Second)
+		if told, from := w.framings("east-2"); told[0] != "bo@0,25 ada@50,25" || strings.Contains(strings.Join(told[1:], " "), "bo") {
+			t.Errorf("the scenes are %q from %v", told, from)
+		}
+		for _, s := range w.samples("east-2") {
+			if s.At > offAir+time.Second && (s.Source == bo.Source(protocol.Camera) || s.Source == bo.Source(protocol.Microphone)) {
+				t.Fatalf("bo is played at %v, off air", s.At)
+			}
+		}
+	})
+}
+
 func TestWithNoSceneARecordingHasThePresenterBesideTheirSlides(t *testing.T) {
 	inTaping(t, func(t *testing.T, w *taping) {
 		w.start()
