@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { PlayoutClock } from "../src/https/clock.js";
 import { Assembler } from "../src/https/frames.js";
 import { readRTP } from "../src/https/rtp.js";
+import { DecodedSlot } from "../src/https/video.js";
 import { Meeting } from "../src/index.js";
 import { outcomeOf, relays, tokenFor, trackOf, World } from "./world.js";
 
@@ -151,4 +152,32 @@ test("the playout clock allows for a stall, up to a limit and for a while, acros
   const clock = new PlayoutClock(90);
   const delayAfter = (at, late) => clock.arrive((2 ** 32 - 9000 + 90 * at) % 2 ** 32, at + late) + clock.offset - at;
   assert.deepEqual([delayAfter(0, 10), delayAfter(1000, 210), delayAfter(2000, 10), delayAfter(3000, 2000), delayAfter(14_000, 10)], [10, 210, 210, 460, 10]);
+});
+
+test("slides wait as long as a face does for its voice, but for their first picture", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const { VideoDecoder } = globalThis;
+  t.after(() => Object.assign(globalThis, { VideoDecoder }));
+  globalThis.EncodedVideoChunk = Object;
+  globalThis.VideoDecoder = class {
+    state = "configured";
+    configure() {}
+    constructor({ output }) {
+      this.decode = ({ timestamp }) => output({ timestamp, close() {} });
+    }
+  };
+  const [lag, shown] = [{ by: 0, at: -Infinity }, []];
+  const [face, slides] = [() => {}, () => shown.push(Date.now())].map((onframe) => new DecodedSlot(onframe, () => {}, lag));
+  const runTo = (at) => {
+    while (Date.now() < at) t.mock.timers.tick(1);
+  };
+  for (const at of [0, 2]) {
+    runTo(at);
+    face.receive(packetOf(96, 90 * at, "10" + "00aa", true), at);
+    face.follow(90 * at, at + 200);
+    slides.receive(packetOf(96, 50 + 90 * at, "10" + "00aa", true), at);
+  }
+  runTo(300);
+  assert.deepEqual(shown, [0, 202]);
 });

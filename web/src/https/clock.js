@@ -7,6 +7,8 @@ const longestDelay = 450;
 export class PlayoutClock {
   /** What to add to a time of the stream's for the page's. */
   offset = 0;
+  /** The same, for its quickest media. */
+  quickest = 0;
   #ticksPerMs;
   #last = { timestamp: NaN, time: 0 };
   /** The offsets at which media has come, by the second. @type {{since: number, least: number, most: number}[]} */
@@ -37,7 +39,8 @@ export class PlayoutClock {
     }
     second.least = Math.min(second.least, now - time);
     second.most = Math.max(second.most, now - time);
-    this.offset = Math.min(Math.max(...this.#seconds.map(({ most }) => most)), Math.min(...this.#seconds.map(({ least }) => least)) + longestDelay);
+    this.quickest = Math.min(...this.#seconds.map(({ least }) => least));
+    this.offset = Math.min(Math.max(...this.#seconds.map(({ most }) => most)), this.quickest + longestDelay);
     return time;
   }
 }

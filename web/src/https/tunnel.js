@@ -43,7 +43,8 @@ export class Tunnel {
    */
   constructor({ slots, voices }, watcher, line) {
     this.#line = line;
-    this.slots = Array.from({ length: slots }, (_, i) => new DecodedSlot(watcher.onframe, () => this.#tell(pictureLoss(firstVideoSSRC + i))));
+    const lag = { by: 0, at: -Infinity };
+    this.slots = Array.from({ length: slots }, (_, i) => new DecodedSlot(watcher.onframe, () => this.#tell(pictureLoss(firstVideoSSRC + i)), lag));
     const slotOf = (/** @type {number} */ microphone) => {
       const camera = watcher.cameraOf(microphone);
       return this.slots.filter(({ source }) => source === camera).sort((a, b) => b.cameAt - a.cameAt)[0]; // one that it has left keeps its last frame

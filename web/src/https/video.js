@@ -15,6 +15,11 @@ const longestBacklog = 1500;
 const hurriedDrawing = 100;
 const askEvery = 1000;
 
+/**
+ * How long a picture has lately waited for its voice. A tunnel's slots share it, so that slides and silent faces keep to the sound too.
+ * @typedef {{by: number, at: number}} Lag
+ */
+
 /** The same as a VideoSlot, for a tunnel. Frames wait encoded, since a decoder has few pictures to lend. */
 export class DecodedSlot {
   /** Its last picture. @type {Frame | undefined} */
@@ -39,12 +44,15 @@ export class DecodedSlot {
   #askedAt = -Infinity;
   #onframe;
   #askForKeyframe;
+  #lag;
 
   /**
    * @param {(frame: Frame) => void} onframe
    * @param {() => void} askForKeyframe
+   * @param {Lag} lag
    */
-  constructor(onframe, askForKeyframe) {
+  constructor(onframe, askForKeyframe, lag) {
+    this.#lag = lag;
     this.#onframe = onframe;
     this.#askForKeyframe = askForKeyframe;
   }
@@ -75,6 +83,7 @@ export class DecodedSlot {
     if (Math.abs(offset - this.#clock.offset) > longestHold) return;
     const before = this.#voice?.offset ?? offset;
     this.#voice = { offset: before + (offset - before) / 4, at: performance.now() }; // a sound card's clock moves in steps
+    Object.assign(this.#lag, { by: this.#voice.offset - this.#clock.quickest, at: this.#voice.at });
   }
 
   close() {
@@ -84,10 +93,17 @@ export class DecodedSlot {
     this.frame = undefined;
   }
 
+  /** A source's first picture waits for no other's voice. @param {number} now */
+  #offsetAt(now) {
+    if (this.#voice && now - this.#voice.at < followFor) return this.#voice.offset;
+    const lags = this.frame?.source === this.source && now - this.#lag.at < followFor;
+    return Math.max(this.#clock.offset, this.#clock.quickest + (lags ? this.#lag.by : 0));
+  }
+
   #decodeDue = () => {
     clearTimeout(this.#timer);
     const now = performance.now();
-    const offset = this.#voice && now - this.#voice.at < followFor ? this.#voice.offset : this.#clock.offset;
+    const offset = this.#offsetAt(now);
     for (let next; (next = this.#waiting[0]); this.#waiting.shift()) {
       const wait = next.time + offset - now;
       if (wait >= 1) return void (this.#timer = setTimeout(this.#decodeDue, wait));
