@@ -11,7 +11,7 @@ import (
 
 // aiming plays a mouse inside the page, so that a busy machine cannot come between a change and the click that follows it.
 const aiming = `void Object.assign(window, {
-	centreOf: (name) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])(button(name).getBoundingClientRect()),
+	centreOf: (name) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])((ready(name) ?? button(name)).getBoundingClientRect()),
 	mouse: (type, [clientX, clientY]) => document.elementFromPoint(clientX, clientY).dispatchEvent(new PointerEvent(type, { clientX, clientY, detail: 1, bubbles: true, cancelable: true })),
 	once: (holds, act) => new Promise((resolve) => new MutationObserver((_, observer) => {
 		if (!holds()) return;

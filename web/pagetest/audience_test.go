@@ -52,7 +52,7 @@ func TestTheAudienceHasItsOwnControls(t *testing.T) {
 	t.Log("on a phone")
 	gil.Act(chromedp.EmulateViewport(390, 780, chromedp.EmulateMobile, chromedp.EmulateTouch, chromedp.EmulateScale(2)))
 	gil.Await("visible('#stage')[0].clientWidth === 390 && visible('#tiles .tile')[0].clientWidth <= 195")
-	gil.Expect([]string{}, "visible('#room button').filter((node) => Math.min(node.offsetWidth, node.offsetHeight) < 44).map((node) => node.ariaLabel)")
+	gil.AwaitValue([]string{}, "visible('#room button').filter((node) => Math.min(node.offsetWidth, node.offsetHeight) < 44).map((node) => node.ariaLabel)")
 	gil.Screenshot("phone-slide")
 	ada.Act(chromedp.EmulateViewport(340, 600, chromedp.EmulateMobile, chromedp.EmulateTouch, chromedp.EmulateScale(2)))
 	ada.Screenshot("phone-speaker")
@@ -87,8 +87,9 @@ func TestPagingByKeyKeepsTheFocus(t *testing.T) {
 	p.Act(chromedp.EmulateViewport(340, 600))
 	p.Do("(() => { const [list] = visible('#room-choice'); list.selectedIndex = 1; list.onchange(); })()")
 	p.enter()
+	// The next speaker moves the tiles, so they are looked at as soon as the page has taken the key.
+	p.Do("addEventListener('keydown', () => (window.turned = [says('2 of 2'), document.activeElement === visible('#tiles .pin')[0]]))")
 	p.Await("says('1 of 2') && (visible('#tiles .pin')[0].focus(), true)")
 	p.Act(chromedp.KeyEvent(kb.ArrowRight))
-	p.Await("says('2 of 2')")
-	p.Expect(true, "document.activeElement === visible('#tiles .pin')[0]")
+	p.Expect([]bool{true, true}, "turned")
 }

@@ -80,9 +80,8 @@ func TestADoubleClickInTheDemoMakesOneFault(t *testing.T) {
 	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
 	p.Await("says('of 7')")
 	p.Do("void (window.faults = [], window.ask = fetch, window.fetch = (url, how) => how?.method === 'POST' ? (faults.push(url), Promise.resolve(new Response())) : ask(url, how))")
-	p.Do("button('Kill relay').scrollIntoView()")
-	p.Do(aiming)
-	at := rig.Eval[[2]float64](p.Tab, "centreOf('Kill relay')")
+	p.Do("void (button('Kill relay').style.cssText = 'position: fixed; inset: 50%% auto auto 50%%')") // so that no news moves it between two clicks
+	at := p.hover("Kill relay")
 	p.Act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
 	p.Do("[1, 2].forEach(() => button('Squeeze trunk').click())") // two taps
 	p.Expect([]string{"../demo/kill", "../demo/squeeze"}, "faults")
@@ -103,10 +102,7 @@ func TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale(t *testing.T) {
 	p.Expect("Cy", "document.activeElement.textContent")
 
 	p.Do("void (performance.now = () => 0)") // so the pointer never rests
-	p.Do(aiming)
-	p.Do("button('Di').scrollIntoView()")
-	at := rig.Eval[[2]float64](p.Tab, "centreOf('Di')")
-	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
+	at := p.hover("Di")
 	leave()
 	p.Await("!visible('#attendees li:not([data-gone]) button').includes(button('Bo'))")
 	p.Expect("Di", "document.elementFromPoint(...%s).textContent", at)
@@ -125,7 +121,8 @@ func TestTheConsoleOpensWhatWasPointedAtAndKnowsWhenItIsStale(t *testing.T) {
 	p.Await("says('Priya, audience')")
 
 	t.Log("its relay hangs while the operator works")
-	p.Do("void setInterval(() => button('Priya').click(), 1000)")
+	p.Await("button('Priya')")
+	p.Do("void setInterval(() => button('Priya')?.click(), 1000)") // it goes with the sign-out
 	c.Process("east-1").Pause()
 	p.Await("says('This relay does not answer')")
 	p.Screenshot("console-stale")
@@ -142,9 +139,7 @@ func TestTheConsoleKeepsAPersonUnderThePointerWhileThePageGrows(t *testing.T) {
 	p := c.console(open, "east-1")
 	p.Await("button('Cy')")
 	p.Do("void (performance.now = () => 0)") // so the pointer never rests
-	p.Do(aiming)
-	at := rig.Eval[[2]float64](p.Tab, "centreOf('Cy')")
-	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
+	at := p.hover("Cy")
 	p.Do(`(() => {
 		const { json } = Response.prototype;
 		Response.prototype.json = async function () {

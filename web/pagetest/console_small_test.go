@@ -29,7 +29,7 @@ func TestTheConsoleSavesAReportOnceAndShowsAPhoneThatItsRelayIsDead(t *testing.T
 	p.Await("says('Saved large.html')")
 
 	p.Act(chromedp.EmulateViewport(360, 700, chromedp.EmulateMobile))
-	p.Do("button('Save as CSV').scrollIntoView()")
+	p.Await("innerWidth === 360 && (button('Save as CSV').scrollIntoView(), true)")
 	c.Process("east-1").Kill()
 	p.Await("says('This relay does not answer')")
 	p.Expect(true, "scrollY > 700 && ((box) => box.top >= 0 && box.bottom < 700)(visible('#verdict')[0].getBoundingClientRect())")

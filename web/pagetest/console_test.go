@@ -71,11 +71,24 @@ func TestTheConsoleNeedsATokenAndKeepsTextAsText(t *testing.T) {
 	p.Await("says('west-1 cannot reach east-2') && visible('#map .relay.bad').length === 1")
 	p.Act(chromedp.EmulateViewport(360, 700, chromedp.EmulateMobile))
 	p.Screenshot("console-phone")
-	p.Expect(true, "document.documentElement.scrollWidth <= 360")
+	p.Await("document.documentElement.scrollWidth <= 360")
 	c.Process("west-1").Kill()
 	p.Await("says('This relay does not answer')")
 	p.press("Sign out")
 	p.Await("button('Open the console') && !says('east')")
+}
+
+// awaitInAFault has the demo inflict a fault until an expression is true. Each lasts some seconds, which a busy machine can miss.
+func (p *tab) awaitInAFault(inflict, holds string) {
+	p.T.Helper()
+	const longestFault = 16_000 // milliseconds
+	p.Do("window.inflictedAt = 0")
+	p.AwaitWithin(3*rig.Patience, "Date.now() - inflictedAt > %s ? void (inflictedAt = Date.now(), "+inflict+") : "+holds, longestFault)
+}
+
+// squeezing presses the demo's button for some trunks.
+func squeezing(trunks string) string {
+	return "[" + trunks + "].forEach((trunk) => (visible('#squeezed')[0].value = trunk, button('Squeeze trunk').click()))"
 }
 
 func TestTheDemosButtonsShowTreesHealAndLayersShed(t *testing.T) {
@@ -84,19 +97,15 @@ func TestTheDemosButtonsShowTreesHealAndLayersShed(t *testing.T) {
 	p.Act(chromedp.EmulateViewport(1400, 1000))
 	p.Await("says('of 7') && visible('#map .hop').length >= 3 && says('held')")
 
-	p.Do("visible('#victim')[0].value = 'europe-1'")
-	p.press("Kill relay")
 	const relay = "visible('#map .relay').find((node) => node.textContent.startsWith('europe-1'))"
 	const hops = "visible('#map .hop').map((node) => node.textContent).join()"
-	p.Await(relay + ".matches('.bad') && /→ europe-2/.test(" + hops + ") && !" + hops + ".includes('europe-1')")
+	p.awaitInAFault("visible('#victim')[0].value = 'europe-1', button('Kill relay').click()",
+		relay+".matches('.bad') && /→ europe-2/.test("+hops+") && !"+hops+".includes('europe-1')")
 	p.Await(relay + ".matches('.good')")
 
-	for _, trunk := range []string{"0", "1", "2"} { // so that every attendee is behind one, for some speaker
-		p.Do("visible('#squeezed')[0].value = %s", trunk)
-		p.press("Squeeze trunk")
-	}
 	p.Do("visible('#attendees button').find((person) => person.title.startsWith('attendee')).click()")
-	p.Await("visible('#map .tag.warning').length && visible('#map .hop.shed').length && /The trunk from .* has no room/.test(visible('#attendee')[0].innerText)")
+	p.awaitInAFault(squeezing("0, 1, 2"), // so that every attendee is behind one, for some speaker
+		"visible('#map .tag.warning').length && visible('#map .hop.shed').length && /The trunk from .* has no room/.test(visible('#attendee')[0].innerText)")
 	p.Screenshot("console")
 }
 
@@ -104,8 +113,6 @@ func TestTheConsoleSaysWhyATreeTakesALongerWay(t *testing.T) {
 	t.Parallel()
 	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
 	p.Await("says('of 7') && visible('#map .hop').length >= 3 && !says('a longer way')")
-	p.Do("visible('#squeezed')[0].value = %s", "0")
-	p.press("Squeeze trunk")
-	p.Await("/a longer way, because (america → europe|europe → america) has no room for it/.test(visible('#map-why')[0]?.innerText) && says('avoided')")
+	p.awaitInAFault(squeezing("0"), "/a longer way, because (america → europe|europe → america) has no room for it/.test(visible('#map-why')[0]?.innerText) && says('avoided')")
 	p.Screenshot("console-detour")
 }

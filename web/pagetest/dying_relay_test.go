@@ -30,7 +30,7 @@ func (c *cluster) asItsRelayDies(p *tab, buttons ...string) {
 	}
 	relay := c.relayOf(p)
 	relay.Pause()
-	p.Do("%s.forEach((name) => ready(name).click())", append([]string{}, buttons...))
+	p.Await("%[1]s.every(ready) && (%[1]s.forEach((name) => ready(name).click()), true)", append([]string{}, buttons...))
 	relay.Kill()
 	p.Await("says('via ') && !says(%s)", "via "+relay.Name)
 }

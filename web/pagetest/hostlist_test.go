@@ -81,7 +81,7 @@ func TestEveryHostHasTheSameTrueList(t *testing.T) {
 	const second = "Ivo: Host, microphone off"
 	ivo.lists(list[0], host, second, list[2], list[3])
 	ivo.Screenshot("host-list-phone")
-	ivo.Expect(true, "visible('#people button').every((node) => node.getBoundingClientRect().right <= 340)")
+	ivo.Await("visible('#people button').every((node) => node.getBoundingClientRect().right <= 340)")
 	ivo.press("Let back in: Bo")
 	ivo.press("Allow to unmute: Ada")
 	ivo.press("Move to audience: Gil")
@@ -106,6 +106,7 @@ func TestEveryHostHasTheSameTrueList(t *testing.T) {
 }
 
 func TestADoubleClickDoesNothingDestructive(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	hana := c.attend(open, "Hana", token.Host, "east-1")
 	for _, name := range []string{"Ada", "Bo"} {
@@ -124,8 +125,7 @@ func TestADoubleClickDoesNothingDestructive(t *testing.T) {
 
 	hana.clickTwice("Bring on stage: Ada", true)
 	hana.lists("Ada: Guest, microphone off", host, "Bo: In the audience, hand raised")
-	hana.press("Remove: Bo")
-	hana.Do("button('Remove', '#confirm').click()") // too soon to be meant
+	hana.Do("(ready('Remove: Bo').click(), button('Remove', '#confirm').click())") // too soon to be meant
 	hana.clickTwice("Remove", true)
 	hana.lists("Ada: Guest, microphone off", host, "Bo: Removed")
 

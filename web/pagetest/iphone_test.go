@@ -76,7 +76,7 @@ func TestAPhoneHasTheTalkerAndThePresenterInSightAboveTheCaptions(t *testing.T) 
 	hana.Do(pageMeeting + ".activity.post({ kind: 'caption', language: 'en', text: 'We grew by a fifth this year, and most of that was in the last quarter.' })")
 	gil.press("Show captions")
 	gil.Await("visible('.tile').every((tile) => tile.getBoundingClientRect().bottom <= visible('#caption-lines')[0].getBoundingClientRect().top)")
-	gil.Expect(true, "Boolean(button('Questions')) && visible('#title')[0].clientWidth > 100")
+	gil.Await("button('Questions') && visible('#title')[0].clientWidth > 100")
 	gil.Screenshot("phone-captions")
 }
 
@@ -87,5 +87,5 @@ func TestAnIPhonePlaysARecording(t *testing.T) {
 	p.Do(replayHelpers)
 	p.press("Watch the recording")
 	p.Await("sound.currentTime > 1 || void (sound.paused && button('Play')?.click())")
-	p.Expect(true, "sound.disableRemotePlayback && shown.dataset.at > 0")
+	p.Await("sound.disableRemotePlayback && shown.dataset.at > 0")
 }

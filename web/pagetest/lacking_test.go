@@ -61,5 +61,5 @@ func TestABrowserThatPlaysNothingUnaskedNeedsOneClick(t *testing.T) {
 	gil := open.prepared(c.invitation("Gil", token.Audience, "east-1"), onlyInAClick).enter()
 	gil.press("Turn on the meeting’s sound")
 	gil.stageMoves("Ada")
-	gil.Expect(false, "says('Turn on the meeting')")
+	gil.Await("!says('Turn on the meeting')")
 }

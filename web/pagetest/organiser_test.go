@@ -22,6 +22,13 @@ const keepFiles = `(() => {
 	new MutationObserver(() => document.body.innerText.match(/Making the file|Downloading/g)?.forEach((words) => told.add(words))).observe(document.body, { subtree: true, childList: true });
 })()`
 
+// slowListing keeps the list of recordings from the page until it asks to publish one.
+const slowListing = `void ((ask, published = Promise.withResolvers()) => (window.fetch = async (url, how) => {
+	if (String(url).endsWith("/published")) published.resolve();
+	if (String(url).endsWith("/recordings")) await published.promise;
+	return ask(url, how);
+}))(fetch)`
+
 const focused = `(document.activeElement.ariaLabel ?? (document.activeElement.labels?.[0] ?? document.activeElement).innerText).trim()`
 
 // typeAt moves the focus by keyboard to the control whose name begins so, and types there.
@@ -120,15 +127,23 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	olga.Await("document.querySelector('#replay-picture').dataset.at && button('Start here')")
 	olga.key("Pause")
 	whole := rig.Eval[float64](olga.Tab, length)
-	at := func(seconds float64, name, says string) {
+	// A busy camera leaves gaps and changes its size, so the picture that must outlast a cut is one that is there. The black one is 128 wide.
+	const picture = "(({ dataset, width }) => ({ at: Number(dataset.at), width }))(document.querySelector('#replay-picture'))"
+	olga.Describe = "[" + picture + ", window.sample, document.body.innerText]"
+	olga.Do("(" + sound + ".currentTime = 12, " + sound + ".play())")
+	olga.Await("(window.sample = " + picture + ").at > 12 && sample.width !== 128 && (window.first = sample.at)")
+	olga.Await("(window.sample = " + picture + ").at > Math.max(first, 12.3) && sample.width !== 128 && (" + sound + ".pause(), true)")
+	at := func(left, seconds float64, name, says string) {
 		t.Helper()
+		olga.Await("Math.abs("+length+" - %s) < 0.01", left) // so the player has taken in the last cut
 		olga.Do(sound+".currentTime = %s", seconds)
 		olga.key(name)
 		olga.Await("says(%s) && !says('Saving')", says)
 	}
-	at(1, "Start here", "The start, up to 0:02")
-	at(5, "Cut from here", "Cut from 0:07 to here")
-	at(9, "Cut from 0:07", "0:06 to 0:12")
+	at(whole, 1, "Start here", "The start, up to 0:02")
+	at(whole-2, 5, "Cut from here", "Cut from 0:07 to here")
+	at(whole-2, 9, "Cut from 0:07", "0:06 to 0:12")
+	olga.Await("Math.abs("+length+" - %s) < 0.01", whole-8)
 	olga.Do("(button('End here').click(), button('Undo').click())") // while the first is being saved
 	olga.Await("says('Undone.') && !says('The end, from')")
 	// The player may yet have to take that in, so the seek and the press are one step.
@@ -137,9 +152,10 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	olga.Await(length + " === 8")
 	olga.key("Undo")
 	olga.Await("!says('The end, from') && Math.abs("+length+" - %s) < 0.01", whole-8)
-	olga.Do(sound + ".currentTime = 4.5")
-	olga.Await("((shown) => Math.abs(shown.dataset.at - 4.4) < 0.4 && shown.width > 128)(document.querySelector('#replay-picture'))") // and so not the black one
+	olga.Do(sound + ".currentTime = sample.at - 8 + 0.01")
+	olga.Await("(({ at, width }) => Math.abs(at - (sample.at - 8)) < 0.1 && width === sample.width)(" + picture + ")")
 	olga.Screenshot("organiser-cutting")
+	olga.Do(slowListing)
 	olga.key("Close", "Publish", "Publish it")
 	olga.Await("says('Published to everybody') && says('2 cuts') && document.activeElement.innerText === 'Hide'")
 
@@ -159,6 +175,7 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	olga.key("Get the questions")
 	olga.Await("files['questions.csv']")
 	olga.key("Get the report")
+	olga.AwaitWithin(10*rig.Patience, "files.webm || !/Making the file|Downloading/.test(document.body.innerText)") // an export has the lowest priority
 	olga.Await("files.html && files.webm && told.has('Making the file') && told.has('Downloading')")
 	olga.Expect(true, "/^id-gil,Gil,audience,.*,gil@firm.example,$/m.test(await files['attendance.csv'].text()) && /^id-lee,Lee,replay,.*,lee@firm.example,2/m.test(await files['attendance.csv'].text())")
 	olga.Expect(true, "(await files['questions.csv'].text()).includes(%s) && (await files.html.text()).includes('Watched the replay')", "'=What of "+hostileName)

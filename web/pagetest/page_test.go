@@ -116,9 +116,11 @@ func TestAMeetingOnThePage(t *testing.T) {
 	other.Await("!says('screen')")
 
 	t.Log("the relay that served the page is killed")
+	home := c.relayOf(other)
 	other.Do("new MutationObserver(() => (window.warned ||= says('Reconnecting…'))).observe(document.body, {subtree: true, childList: true})")
 	c.Process("west-1").Kill()
-	other.Await("window.warned && says('via ') && !says('via west-1')")
+	home.Kill() // which is another after a slow first answer
+	other.Await("window.warned && says('via ') && !says(%s)", "via "+home.Name)
 	other.stageMoves("Ada Okafor")
 
 	ada.press("Leave the meeting")
@@ -230,13 +232,13 @@ func TestTheCrowdFitsAPhone(t *testing.T) {
 	p.Act(chromedp.EmulateViewport(340, 600, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
 	const fits = "document.documentElement.scrollWidth <= 340 && visible('button').every((node) => node.getBoundingClientRect().right <= 340)"
 	p.Screenshot("phone-lobby")
-	p.Expect(true, fits)
+	p.Await(fits)
 	p.Do("(() => { const [list] = visible('#room-choice'); list.selectedIndex = 1; list.onchange(); })()")
 	p.enter()
 	p.Await("/4\\d people/.test(document.body.innerText) && picture('#stage .tile') && !button('Mute') && !button('Unmute')")
 	p.Await("names('#stage')[0] !== %s && picture('#stage .tile')", rig.Eval[string](p.Tab, "names('#stage')[0]"))
 	p.Screenshot("phone")
-	p.Expect(true, fits)
+	p.Await(fits)
 
 	p.Await("says('1 of 2') && visible('#tiles .playing').length === 2")
 	before := rig.Eval[[]string](p.Tab, "names('#tiles')")

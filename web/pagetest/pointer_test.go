@@ -9,19 +9,30 @@ import (
 
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
 )
+
+// hover moves the browser's own mouse to a button, and follows that if a redraw moves it meanwhile.
+func (p *tab) hover(name string) (at [2]float64) {
+	p.T.Helper()
+	p.Do(aiming)
+	relaytest.Await(p.T, "the pointer to be on "+name, func() bool {
+		at = rig.Eval[[2]float64](p.Tab, "(ready(%[1]s).scrollIntoView({block: 'nearest'}), centreOf(%[1]s))", name)
+		p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
+		return rig.Eval[bool](p.Tab, "ready(%[1]s).matches(':hover') && centreOf(%[1]s).join() === %[2]s.join()", name, at)
+	})
+	return at
+}
 
 // point moves the browser's own mouse to a button, and presses it for a while. So a button that is covered or replaced gets no click.
 func (p *tab) point(name string, held time.Duration) {
 	p.T.Helper()
 	p.Await("ready(%s)", name)
 	p.settle()
-	p.Do("ready(%s).scrollIntoView({block: 'nearest'})", name)
-	at := rig.Eval[[2]float64](p.Tab, "(({ x, y, width, height }) => [x + width / 2, y + height / 2])(ready(%s).getBoundingClientRect())", name)
+	at := p.hover(name)
 	mouse := func(kind input.DispatchMouseEventType) {
 		p.Act(chromedp.MouseEvent(kind, at[0], at[1], chromedp.ButtonLeft, chromedp.ClickCount(1)))
 	}
-	p.Act(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, at[0], at[1]))
 	mouse(chromedp.MousePressed)
 	time.Sleep(held)
 	mouse(chromedp.MouseReleased)

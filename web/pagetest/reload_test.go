@@ -37,6 +37,7 @@ func (p *tab) fill(field, text string) {
 const inside = "button('Leave the meeting')"
 
 func TestAReloadReturnsToTheMeetingAsItWas(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	host := open.page(c.invitation("Hana", token.Host, "east-1"))
 	host.press("Turn camera off")
@@ -66,9 +67,7 @@ func TestAReloadReturnsToTheMeetingAsItWas(t *testing.T) {
 
 	t.Log("coming back to the page is no reload")
 	ada.Act(chromedp.Navigate(c.URL("west-1") + "/healthz"))
-	ada.Do("history.back()")
-	time.Sleep(time.Second) // a script cannot be run while the page changes
-	ada.Await("button('Join') && button('Turn camera off')")
+	ada.TurnUntil("Boolean(button('Join') && button('Turn camera off'))", "history.back()")
 
 	t.Log("one who has left stays out")
 	ada.enter()
@@ -79,6 +78,7 @@ func TestAReloadReturnsToTheMeetingAsItWas(t *testing.T) {
 }
 
 func TestPeopleAreToldWhatHoldsForAsLongAsItDoes(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	host := open.page(c.invitation("Hana", token.Host, "east-1"))
 	host.press("Turn camera off")
@@ -101,7 +101,7 @@ func TestPeopleAreToldWhatHoldsForAsLongAsItDoes(t *testing.T) {
 	gil.press("Unmute")
 	gil.Await("says('A host has not allowed that')")
 	gil.Screenshot("phone-notices")
-	gil.Expect(true, `visible('.pin').length > 0 && visible('#room button:not(.idle *)').every((node) => {
+	gil.Await(`says('A host has not allowed that') && visible('.pin').length > 0 && visible('#room button:not(.idle *)').every((node) => {
 		const { x, y, width, height } = node.getBoundingClientRect();
 		return node.contains(document.elementFromPoint(x + width / 2, y + height / 2));
 	})`)
@@ -157,6 +157,7 @@ func TestABadLinkIsNamedBeforeTheCameraStarts(t *testing.T) {
 }
 
 func TestThePageAndTheLibraryWorkUnderAFolder(t *testing.T) {
+	t.Parallel()
 	w := rig.NewWorld(t, rig.StartBrowser(t))
 	mux := http.NewServeMux()
 	mux.Handle("/tools/meet/", http.StripPrefix("/tools/meet", httputil.NewSingleHostReverseProxy(rig.Must(url.Parse(w.URL("west-1")))(t))))

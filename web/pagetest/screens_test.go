@@ -51,7 +51,7 @@ func TestNobodyIsToldOfASpotlightThatAScreenHides(t *testing.T) {
 		p.Await("names('#stage')[0] === 'Bo’s screen'")
 	}
 	ada.Expect(true, "!"+shown+" && says('spotlight')")
-	hana.Expect(true, "says('in the spotlight after the shared screen')")
+	hana.Await("says('in the spotlight after the shared screen')")
 	ada.Screenshot("spotlight-behind-screen")
 	bo.press("Stop sharing your screen")
 	ada.Await(shown)

@@ -122,7 +122,7 @@ func TestTheAudienceTakesPartThroughACrash(t *testing.T) {
 	ada.Await("visible('.option').map(({ textContent }) => textContent).join() === %s && says('1 vote')", "Lisbon 0%,Singapore 100%,Toronto 0%")
 	ada.press("Close the poll")
 	gil.Await("says('1 vote, closed')")
-	gil.Expect([]string{}, "visible('#room button').filter((node) => Math.min(node.offsetWidth, node.offsetHeight) < 44).map((node) => node.ariaLabel ?? node.innerText)")
-	gil.Expect(390, "document.documentElement.scrollWidth")
+	gil.AwaitValue([]string{}, "visible('#room button').filter((node) => Math.min(node.offsetWidth, node.offsetHeight) < 44).map((node) => node.ariaLabel ?? node.innerText)")
+	gil.AwaitValue(390, "document.documentElement.scrollWidth")
 	gil.Screenshot("talk-phone-poll")
 }

@@ -14,11 +14,18 @@ import (
 // tiles describes all that a page shows, in order.
 const tiles = "visible('#pictures .tile').map((tile) => tile.ariaLabel + (tile.querySelector('[aria-label=muted]').hidden ? '' : ', muted')).join('|')"
 
-// attendAt keeps a person on the relay of their link.
+// attendAt keeps a person on the relay of their link. Until the tab has had an answer, no other can win a race against that.
 func (c *cluster) attendAt(open opener, name string, role token.Role, relay string) *tab {
 	const noAdvice = `{
 		const { parse } = JSON;
-		JSON.parse = (...given) => ((value) => (value?.type === "prefer" ? {} : value?.prefer ? { ...value, prefer: "" } : value))(parse(...given));
+		JSON.parse = (...given) => {
+			const value = parse(...given);
+			if (value?.type === "answer") sessionStorage.placed = true;
+			return value?.type === "prefer" ? {} : value?.prefer ? { ...value, prefer: "" } : value;
+		};
+		window.WebSocket = new Proxy(WebSocket, {
+			construct: (Plain, [url, ...rest]) => new Plain(sessionStorage.placed ? url : Object.assign(new URL(url), { host: location.host }), ...rest),
+		});
 	}`
 	p := open.prepared(c.invitation(name, role, relay), onlyWebRTC+noAdvice).enter()
 	p.Expect(relay, pageMeeting+".relay.name")

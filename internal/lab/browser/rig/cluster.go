@@ -26,7 +26,7 @@ const MeetingName = "Quarterly all-hands"
 var scratch string
 
 // coresPerTest is for a browser and up to six relays. An encoder that is short of CPU drops layers.
-const coresPerTest = 8
+const coresPerTest = 5
 
 // Main runs a package's tests, with a folder for the binary. Unless -parallel says otherwise, each has coresPerTest.
 func Main(m *testing.M) {

@@ -2,9 +2,7 @@ package rig
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -73,7 +71,7 @@ func StartChromium(t *testing.T, options ...chromedp.ExecAllocatorOption) Opener
 			byUser := func(p *runtime.EvaluateParams) { p.UserGesture = new(true) }
 			return chromedp.Run(ctx, chromedp.Evaluate[string](expression, chromedp.EvalAwaitPromise, byUser))
 		}}
-		p.Act()
+		Must(0, chromedp.Do(ctx))(t)                              // the tab lasts as long as the context of its first action
 		Must(chromedp.Call(ctx, network.Disable, cdp.Empty{}))(t) // or the driver parses a copy of every message
 		p.forbidErrors()
 		p.Act(chromedp.Navigate(url))
@@ -108,71 +106,10 @@ func (p *Tab) forbidErrors() {
 // Act does what only Chromium's driver can.
 func (p *Tab) Act(steps ...chromedp.Action[chromedp.Void]) {
 	p.T.Helper()
-	if err := chromedp.Do(p.Ctx, steps...); err != nil {
+	ctx, cancel := context.WithTimeout(p.Ctx, Patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
 		p.T.Fatal(err)
-	}
-}
-
-// Eval returns an expression's value. Each %s in it stands for the next argument, as JSON.
-func Eval[T any](p *Tab, format string, args ...any) (value T) {
-	p.T.Helper()
-	literals := make([]any, len(args))
-	for i, arg := range args {
-		literals[i] = Must(json.Marshal(arg))(p.T)
-	}
-	ctx, cancel := context.WithTimeout(p.Ctx, Patience)
-	defer cancel()
-	text, err := p.run(ctx, "(async () => JSON.stringify((await ("+fmt.Sprintf(format, literals...)+")) ?? null))()")
-	if err == nil {
-		err = json.Unmarshal([]byte(text), &value)
-	}
-	if err != nil {
-		p.T.Fatalf("%s: %v", format, err)
-	}
-	return value
-}
-
-// Do is Eval with no value.
-func (p *Tab) Do(format string, args ...any) {
-	p.T.Helper()
-	Eval[any](p, format, args...)
-}
-
-// Await waits until an expression is true.
-func (p *Tab) Await(format string, args ...any) {
-	p.T.Helper()
-	for deadline := time.Now().Add(Patience); !Eval[bool](p, "Boolean(await ("+format+"))", args...); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			p.T.Fatalf("never true: %s %v\nthe page says: %v", format, args, Eval[any](p, p.Describe))
-		}
-	}
-}
-
-// Turn runs a script that leads to another page, and waits until that has loaded. Scripts fail meanwhile.
-func (p *Tab) Turn(format string, args ...any) {
-	p.T.Helper()
-	p.TurnUntil("true", format, args...)
-}
-
-// TurnUntil is Turn, through any number of pages to one on which an expression is true.
-func (p *Tab) TurnUntil(holds, format string, args ...any) {
-	p.T.Helper()
-	p.Do("void (window.turning = setTimeout(() => "+format+"))", args...)
-	ctx, cancel := context.WithTimeout(p.Ctx, Patience)
-	defer cancel()
-	for loaded := ""; loaded != "true"; time.Sleep(50 * time.Millisecond) {
-		if ctx.Err() != nil {
-			p.T.Fatalf("%s leads to no other page on which %s\nthe page says: %v", format, holds, Eval[any](p, p.Describe))
-		}
-		loaded, _ = p.run(ctx, "String(!window.turning && document.readyState === 'complete' && "+holds+")")
-	}
-}
-
-// Expect checks that an expression has a value now.
-func (p *Tab) Expect(want any, format string, args ...any) {
-	p.T.Helper()
-	if got := Eval[json.RawMessage](p, format, args...); string(got) != string(Must(json.Marshal(want))(p.T)) {
-		p.T.Errorf("%s %v is %s, not %v", format, args, got, want)
 	}
 }
 
