@@ -111,7 +111,7 @@ class Replay {
       const { api, meeting, title } = this.#of;
       const { body } = await api.call("POST", ofMeeting(meeting, "/ticket"));
       await watch(new Archive(body.token), title(), this.#listing, (player, signal) => new Cutter(api, this.#path("/cuts"), player, signal));
-      await this.#of.load();
+      this.#of.load().catch(() => {}); // a wait for it would drop the next press, and the page's own next load tells of a failure
     });
   }
 
