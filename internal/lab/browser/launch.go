@@ -21,12 +21,15 @@ func FindChromium() (string, error) {
 	return "", ErrNoChromium
 }
 
+// omniboxPages are loaded unseen for each window, which takes a second of CPU.
+const omniboxPages = "WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup"
+
 // ChromiumFlags are those of a headless Chromium that has a fake camera and microphone, plays sound
 // unasked, works on loopback and resolves no names. Each value is a string, or whether to give the flag.
 func ChromiumFlags() map[string]any {
 	flags := map[string]any{
 		"no-sandbox":                       os.Geteuid() == 0, // it refuses to start as root otherwise
-		"disable-features":                 "WebRtcHideLocalIpsWithMdns,MediaRouter",
+		"disable-features":                 "WebRtcHideLocalIpsWithMdns,MediaRouter," + omniboxPages,
 		"host-resolver-rules":              "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 		"use-fake-device-for-media-stream": "fps=30",
 		"autoplay-policy":                  "no-user-gesture-required",
