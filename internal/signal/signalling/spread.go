@@ -41,7 +41,7 @@ func (n *Node) placementState() placement.State {
 	places := float64(n.config.Cluster().Limits.MaxAttendees - n.watchers)
 	return placement.State{
 		Recovering: n.config.Reach().Recovering,
-		Attendees:  n.watchers + n.strangers.Len() - n.departing,
+		Attendees:  max(0, n.watchers+n.strangers.Len()-n.departing), // those that depart include senders
 		Fit:        serving && places > 0 && load <= maxLoad && !n.logFull(),
 		Busy:       load > busyLoad, Overloaded: load >= fullLoad, Contended: n.config.Shards.Contended(),
 		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
@@ -69,7 +69,9 @@ func (n *Node) placeNewcomer(c *Conn, hello *protocol.Message) {
 	}
 }
 
+// setDeparting counts no connection that has closed, though news of its session may still come.
 func (c *Conn) setDeparting(departing bool) {
+	departing = departing && !c.closed
 	if departing && !c.departing {
 		c.node.departing++
 	} else if !departing && c.departing {

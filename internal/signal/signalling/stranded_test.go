@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )
 
@@ -112,5 +113,18 @@ func TestAPassingLastResortLeavesADesertedRelayUnfit(t *testing.T) {
 	w.joinWith(protocol.Message{Token: w.token("passing"), LastResort: true}).conn.Disconnected()
 	if w.run(2 * evacuationSpan); w.node.Unfit() != protocol.Stranded {
 		t.Errorf("it refuses joins, and is unfit for %q", w.node.Unfit())
+	}
+}
+
+func TestAClientThatHasLeftAStrandedRelayIsCountedOutOnce(t *testing.T) {
+	w := readyWorld(t)
+	w.join(w.token("stays"), "")
+	gone := w.joinWith(protocol.Message{Token: w.token("moves"), Linger: true})
+	w.node.SetStranded(w.now, true)
+	gone.conn.Disconnected()
+	gone.conn.session.fenced(session.ErrSuperseded)
+	w.node.SetStranded(w.now, false)
+	if w.run(2 * moveSpan); w.node.placementState().Attendees != 1 {
+		t.Errorf("it has one attendee, and reports %d", w.node.placementState().Attendees)
 	}
 }
