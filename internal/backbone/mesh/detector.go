@@ -16,7 +16,7 @@ type health struct {
 }
 
 // faults is a set of things that a relay finds wrong with itself.
-type faults uint8
+type faults uint16
 
 // The faults, from the mildest.
 const (
@@ -26,6 +26,8 @@ const (
 	badLAN
 	// readsLate: packets lie long in its link socket.
 	readsLate
+	// lacksCores: its machine has too few, and a neighbour's has enough. See machine.go.
+	lacksCores
 	// greyTrunks: it is grey across trunks only, or its region cannot spare it.
 	greyTrunks
 	// stutters: it is stopping.
@@ -40,7 +42,7 @@ const (
 
 // What follows from the faults. Nothing else in the mesh looks at their evidence.
 const (
-	yieldsTrunks = greyTrunks | greyLinks | stutters | straggles
+	yieldsTrunks = lacksCores | greyTrunks | greyLinks | stutters | straggles
 	repelsTrees  = readsLate | stutters
 	losesClients = deaf | greyLinks | straggles
 	lastResort   = justWoken | greyLinks | straggles
@@ -58,6 +60,7 @@ var faultWords = []struct {
 	{straggles, inspect.Lags, "this relay lags and its neighbours do not, so they take its clients and trunks: check its CPU", "this relay keeps up again"},
 	{greyLinks, inspect.Grey, "this relay's links are much worse than its neighbours', so others take its clients and trunks: check its network", "this relay takes clients again"},
 	{greyTrunks, inspect.GreyTrunks, "this relay's links are much worse than its neighbours', so others take its trunks: check its network", "this relay takes trunks again"},
+	{lacksCores, inspect.Crowded, "this relay's machine has too few cores and a neighbour's has enough, so others take its trunks: check what else runs there", "this relay's machine no longer keeps it off the trunks"},
 	{readsLate, inspect.ReadsLate, "this relay reads its links late, so trees go round its trunks if they can: check its CPU", "this relay reads its links in time again"},
 	{badLAN, inspect.BadLAN, "all links inside the region are bad, and no one relay is the cause: check the network between them", "the links inside the region are no longer all bad"},
 }
@@ -74,6 +77,7 @@ type verdict struct {
 type detector struct {
 	verdict
 	lag     lag
+	machine shortage
 	rank    rank
 	silence silence
 	survey  survey
@@ -94,6 +98,7 @@ func (h *health) detect(now mono.Time, gap time.Duration) {
 	d.lag.follow(now, gap)
 	d.silence.follow(now, gap, h.peers)
 	h.surveyLinks(now)
+	h.judgeMachine(now)
 	h.judge(now)
 	if found := d.findFaults(now); found != d.faults {
 		changed := found ^ d.faults
@@ -111,6 +116,7 @@ func (d *detector) findFaults(now mono.Time) (found faults) {
 	add(justWoken, d.lag.wokeAt != 0 && now.Sub(d.lag.wokeAt) < meetCluster)
 	add(badLAN, d.survey.lan.bad)
 	add(readsLate, now < d.lag.starvedUntil)
+	add(lacksCores, d.machine.yields)
 	add(greyTrunks, d.survey.probation.fault != 0 && !d.survey.replaced)
 	add(stutters, d.rank.health == stopping)
 	add(deaf, d.silence.deaf)
@@ -137,6 +143,8 @@ func (d *detector) evidence(fault faults) string {
 		return "its process keeps being stopped"
 	case straggles:
 		return "packets wait for it most of the time, and not for its neighbours"
+	case lacksCores:
+		return "it waits for cores, as does a relay that has fallen behind, and a neighbour does not"
 	case readsLate:
 		return "packets wait for over " + longestQueue.String() + " in its link socket"
 	case badLAN:

@@ -62,6 +62,7 @@ type status struct {
 	grey      bool // by its neighbours' votes, whether or not it may leave
 	health    Health
 	crowded   bool // whatever else it is
+	swamped   bool // see lag.swamped
 	busy      bool // with media on a trunk
 	crossings []crossing
 	doubted   bool // its origin may have restarted since
@@ -132,7 +133,7 @@ func (v *view) doubt(relay *Relay) {
 
 func (h *health) ownStatus() status {
 	own := status{draining: h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
-	own.health, own.crowded = h.detector.rank.health, h.lastSettle < h.detector.lag.until[crowded] && !h.detector.lag.rationed()
+	own.health, own.crowded, own.swamped = h.detector.rank.health, h.detector.lag.crowded(h.lastSettle), h.detector.lag.swamped(h.lastSettle)
 	for _, peer := range h.peers {
 		if peer.greeted {
 			theirs := &peer.theirs

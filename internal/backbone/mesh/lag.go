@@ -8,7 +8,7 @@ import (
 )
 
 // A relay lags while its link packets wait for it, by the kernel's dates. The cause may be a quota, a hypervisor or stops of
-// its process. A wait for a core is left out: other relays of that machine wait too, and a move would only load it more.
+// its process. Waits for a core are counted apart: other relays of that machine wait too, and a move to those frees nothing.
 const (
 	// leastStall is longer than a packet waits for a relay that has CPU, also in the burst of work at a change of speaker.
 	leastStall = 40 * time.Millisecond
@@ -25,14 +25,15 @@ const (
 // lag measures how much longer a relay has lately stalled than it has run.
 type lag struct {
 	unread time.Duration // the longest that a packet of this turn has waited
-	// behind counts all stalls, and stopped the long ones. One alone never takes either beyond a lease.
-	behind, stopped time.Duration
+	// behind counts all stalls but waits for a core, held those too, and stopped the long ones. One alone takes none beyond a lease.
+	behind, held, stopped time.Duration
 	// until is when the evidence for each health lapses.
 	until  [stopping + 1]mono.Time
 	lastAt mono.Time // of the last stall that left it behind
 	wokeAt mono.Time // from a stop that outlasted its links
 	// Until starvedUntil it has no CPU even to forward in time. Without the traffic it catches up, so that stands while it halts.
 	starvedUntil mono.Time
+	swampedAt    mono.Time // of the last wait for a core that left it held for over a lease
 
 	halts         bool    // see SetHalting
 	contended     bool    // see SetContended
@@ -45,7 +46,14 @@ type lag struct {
 // follow is told the time since the last turn.
 func (l *lag) follow(now mono.Time, gap time.Duration) {
 	late := l.unread > longestQueue
-	stall := l.takeStall(now, gap)
+	stall, forCore := l.takeStall(now, gap)
+	l.held = fallBehind(l.held, stall, gap)
+	if forCore && stall > 0 && l.held > link.Lease {
+		l.swampedAt = now
+	}
+	if forCore {
+		stall = 0
+	}
 	l.behind = fallBehind(l.behind, stall, gap)
 	if l.load > fullLoad || l.load > tightLoad && l.rationed() { // near its quota even an idle relay can take no work
 		l.until[short] = now.Add(stallSpan)
@@ -54,7 +62,7 @@ func (l *lag) follow(now mono.Time, gap time.Duration) {
 		l.until[recovering] = now.Add(waitSpan)
 	}
 	if stall > 0 && l.behind >= stopGap || l.stopsPictures { // which may be how it keeps up
-		l.lastAt, l.until[lagging] = now, now.Add(stallSpan)
+		l.noteLag(now)
 	}
 	if late && stall > 0 && l.behind > link.Lease || l.halts && now < l.starvedUntil {
 		l.starvedUntil = now.Add(steadyAfter)
@@ -72,8 +80,10 @@ func (l *lag) follow(now mono.Time, gap time.Duration) {
 	}
 }
 
-// takeStall returns how much of the gap before this turn was a stall, and no wait for a core.
-func (l *lag) takeStall(now mono.Time, gap time.Duration) (stall time.Duration) {
+func (l *lag) noteLag(now mono.Time) { l.lastAt, l.until[lagging] = now, now.Add(stallSpan) }
+
+// takeStall returns how much of the gap before this turn was a stall, and whether that was a wait for a core.
+func (l *lag) takeStall(now mono.Time, gap time.Duration) (stall time.Duration, forCore bool) {
 	waited := l.waits.queued - l.queued
 	if gap >= stopGap {
 		stall = gap
@@ -86,11 +96,17 @@ func (l *lag) takeStall(now mono.Time, gap time.Duration) (stall time.Duration) 
 	}
 	if stall > 0 && waited > stall*3/4 || gap >= stopGap && waited > gap/2 || l.contended && gap < stopGap {
 		l.until[crowded] = now.Add(steadyAfter)
-		if !l.rationed() || gap >= link.Lease { // a kernel may count a quota's stops as waits
-			return 0
-		}
+		forCore = !l.rationed() || gap >= link.Lease // a kernel may count a quota's stops as waits
 	}
-	return stall
+	return stall, forCore
+}
+
+// crowded reports whether it has lately waited for a core.
+func (l *lag) crowded(now mono.Time) bool { return now < l.until[crowded] && !l.rationed() }
+
+// swamped reports whether those waits have lately kept it from its work.
+func (l *lag) swamped(now mono.Time) bool {
+	return l.swampedAt != 0 && now.Sub(l.swampedAt) < steadyAfter
 }
 
 func fallBehind(behind, stall, gap time.Duration) time.Duration {

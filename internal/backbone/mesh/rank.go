@@ -29,7 +29,7 @@ const (
 	lagVote, waryVote, lateVote = tick, 4 * tick, 8 * tick
 	// leastOut lets its work leave, though it keeps up as soon as some has.
 	leastOut = time.Second
-	// A relay is recovering for leastRecovery. That doubles at each relapse within relapseSpan, up to mostProbation.
+	// A relay is recovering for leastRecovery. That doubles if it is out again after that and within relapseSpan, up to mostProbation.
 	leastRecovery = 10 * time.Second
 	// callEvery spaces the calls for a sick neighbour's clients.
 	callEvery = tick
@@ -75,12 +75,12 @@ func (h *health) judge(now mono.Time) {
 		r.betterAt, r.out, r.shared, r.outrun = 0, false, false, r.outrun && l.stopped > 0
 	}
 	r.out = r.out || d.survey.replaced
-	if r.out && !wasOut {
+	if r.out && !wasOut && !r.spell.lasts(now) { // or it is still the same sickness
 		r.spell.begin(now, leastRecovery)
 	}
 	if r.out {
 		r.spell.endedAt = now
-	} else if r.spell.endedAt != 0 && now.Sub(r.spell.endedAt) < r.spell.length {
+	} else if r.spell.lasts(now) {
 		found = max(found, recovering)
 	}
 	r.health, h.changed = found, h.changed || found != r.health
@@ -198,7 +198,7 @@ func (h *health) TakeCalls() (sick []Call) {
 
 // Recovering reports whether this relay was out lately, and has a neighbour that had better get new clients.
 func (h *health) Recovering(now mono.Time) bool {
-	if s := &h.detector.rank.spell; s.endedAt == 0 || now.Sub(s.endedAt) >= s.length {
+	if !h.detector.rank.spell.lasts(now) {
 		return false
 	}
 	for _, p := range h.peers {
@@ -214,6 +214,8 @@ type spell struct {
 	length  time.Duration
 	endedAt mono.Time
 }
+
+func (s *spell) lasts(now mono.Time) bool { return s.endedAt != 0 && now.Sub(s.endedAt) < s.length }
 
 func (s *spell) begin(now mono.Time, least time.Duration) {
 	if s.endedAt != 0 && now.Sub(s.endedAt) < relapseSpan {

@@ -47,12 +47,14 @@ func TestOnlyARelayThatLagsBesideABetterOneIsOut(t *testing.T) {
 		load         float64 // of the others
 		out          bool
 	}{
-		"one":                       {1, 5 * tick, 0, 0, true},
-		"most, at first":            {2, 5 * tick, 0, 0, false},
-		"most":                      {2, 12 * tick, 0, 0, true},
-		"all":                       {3, 30 * tick, 0, 0, false},
-		"one that waits for a core": {1, 30 * tick, tick, 0, false},
-		"one among full ones":       {1, 30 * tick, 0, 0.9, false},
+		"one":                          {1, 5 * tick, 0, 0, true},
+		"most, at first":               {2, 5 * tick, 0, 0, false},
+		"most":                         {2, 12 * tick, 0, 0, true},
+		"all":                          {3, 30 * tick, 0, 0, false},
+		"one that waits for a core":    {1, 8 * tick, tick, 0, true},
+		"one that has waited a little": {1, 4 * tick, tick, 0, false},
+		"all wait for a core":          {3, 30 * tick, tick, 0, false},
+		"one among full ones":          {1, 30 * tick, 0, 0.9, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newMachine()
@@ -91,6 +93,27 @@ func TestARelayThatKeepsUpByStoppingPicturesIsOutAndThenLast(t *testing.T) {
 	}
 	if w.run(leastRecovery, w.relays); m.Recovering(w.now) {
 		t.Error("it never gets clients again")
+	}
+}
+
+func TestOnlyARelapseAfterItsRecoveryIsHeldAgainstARelay(t *testing.T) {
+	w := newMachine()
+	m := w.relays[0]
+	fit := func() {
+		m.SetStrain(1, true)
+		w.run(3*tick, w.relays)
+		m.SetStrain(0, false)
+		w.run(2*leastOut, w.relays)
+	}
+	for range 4 {
+		fit()
+	}
+	if w.run(leastRecovery, w.relays); m.Recovering(w.now) {
+		t.Error("each fit of one sickness has counted")
+	}
+	fit()
+	if w.run(leastRecovery, w.relays); !m.Recovering(w.now) {
+		t.Error("a second sickness has not")
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// machine runs two regions of three relays, which carry nothing.
+// machine runs two regions of relays, which carry nothing.
 type machine struct {
 	now    mono.Time
 	relays []*Mesh
@@ -34,12 +34,14 @@ func (idleUpper) PeerDown(mono.Time, *Peer)    {}
 func (idleUpper) PeerReloaded(*Peer)           {}
 func (idleUpper) RoutesChanged(mono.Time)      {}
 
-func newMachine() *machine {
+func newMachine() *machine { return newRegions(3) }
+
+func newRegions(size int) *machine {
 	w := &machine{now: mono.Time(time.Hour), unread: map[cluster.RelayID][][]byte{}}
 	layout := &cluster.Layout{Regions: []cluster.Region{{Name: "a"}, {Name: "b"}}, Trunks: []cluster.Trunk{{Between: [2]int{0, 1}}}}
-	for i := range 6 {
-		region := &layout.Regions[i/3]
-		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.RelayID(i + 1), Name: fmt.Sprint(region.Name, i), Region: i / 3})
+	for i := range 2 * size {
+		region := &layout.Regions[i/size]
+		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.RelayID(i + 1), Name: fmt.Sprint(region.Name, i), Region: i / size})
 	}
 	for _, relay := range layout.Relays() {
 		w.relays = append(w.relays, New(w.now, Config{

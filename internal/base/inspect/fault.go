@@ -17,9 +17,10 @@ const (
 	Lags       FaultKind = "lags"
 	Grey       FaultKind = "grey"
 	GreyTrunks FaultKind = "grey_trunks"
+	Crowded    FaultKind = "crowded"
 	ReadsLate  FaultKind = "reads_late"
 	BadLAN     FaultKind = "bad_lan"
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Stutters, Lags, Grey, GreyTrunks, ReadsLate, BadLAN}
+var FaultKinds = []FaultKind{Stutters, Lags, Grey, GreyTrunks, Crowded, ReadsLate, BadLAN}
