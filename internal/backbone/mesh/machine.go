@@ -35,7 +35,7 @@ func (h *health) judgeMachine(now mono.Time) {
 		return
 	}
 	s.since = cmp.Or(s.since, now)
-	s.yields = s.yields || now.Sub(s.since) >= vote || !h.isGateway() // so its standbys have made way before a gateway does
+	s.yields = s.yields || l.swampedAt == now && now.Sub(s.since) >= vote || !h.isGateway() // so its standbys have made way before a gateway does
 }
 
 // waitsBesideSwamped is never true of a gateway, since a trunk that moves costs every stream a keyframe.
