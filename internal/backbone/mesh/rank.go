@@ -99,18 +99,21 @@ func (h *health) lagsAlone(now mono.Time) bool {
 }
 
 // voteOn is how long a relay of the region may lag before it is out, or zero if no other keeps up.
+// Only a quota makes a relay stop pictures, so then even one that waits for a core now and then is a better place.
 func (h *health) voteOn(sick *Relay) time.Duration {
 	var relays, fit, fittest int
+	anyPlays := sick == h.self && h.detector.lag.stopsPictures
 	for relay := range h.roster.each(h.self.Region, h.part) {
 		relays++
-		health, serves := h.detector.rank.health, !h.Draining()
+		health, serves, waits := h.detector.rank.health, !h.Draining(), false
 		if p := h.peerOf(relay); relay != h.self {
 			serves = p != nil && p.report != nil && !p.Link.Overdue(h.lastSettle)
 			if serves {
-				health, serves = p.report.status.health, !p.report.status.draining
+				status := &p.report.status
+				health, serves, waits = status.health, !status.draining, status.health == crowded && status.crowded && !status.swamped
 			}
 		}
-		if relay != sick && serves && health <= recovering {
+		if relay != sick && serves && (health <= recovering || waits && anyPlays) {
 			fit++
 			if health == well {
 				fittest++
@@ -160,27 +163,36 @@ func (h *health) noteArrival(now, arrived mono.Time, from *Peer) {
 	}
 }
 
-// watchNeighbours acts for those that may have no CPU to act for themselves. Only a relay that keeps up can judge.
+// watchNeighbours acts for those that may have no CPU to act for themselves. Only a relay with CPU to spare can judge,
+// but any that keeps up calls the clients of one that is out.
 func (h *health) watchNeighbours(now mono.Time) {
 	r := &h.detector.rank
-	if r.health > recovering || h.Draining() {
+	if r.health > crowded || h.Draining() {
 		return
 	}
+	judges := r.health <= recovering
 	for _, p := range h.peers {
 		if p.OnTrunk() || p.report == nil {
 			continue
 		}
 		status := &p.report.status
-		silent := p.Link.Overdue(now) && !status.crowded
+		silent := judges && p.Link.Overdue(now) && !status.crowded
 		// A trunk that moves costs every stream a keyframe, so it waits out the ordinary lease, though never the longer one.
 		if silent && status.busy && h.inherits(p) && now.Sub(p.Link.LastHeard()) >= link.Lease {
 			h.suspect(now, p)
 		}
-		lags := status.health >= lagging && (status.draining || h.voteOn(p.Relay) == lagVote)
+		lags := status.health >= lagging && (status.draining || judges && h.voteOn(p.Relay) == lagVote)
 		if (silent || lags) && now.Sub(p.calledAt) >= callEvery {
 			p.calledAt, r.calls = now, append(r.calls, Call{Name: p.Name})
 		}
 	}
+	if judges {
+		h.watchRegions(now)
+	}
+}
+
+func (h *health) watchRegions(now mono.Time) {
+	r := &h.detector.rank
 	for _, t := range h.trunks {
 		if len(t.pairs) > 0 {
 			t.linkedAt = now

@@ -96,6 +96,22 @@ func TestARelayThatKeepsUpByStoppingPicturesIsOutAndThenLast(t *testing.T) {
 	}
 }
 
+func TestARelayThatStopsPicturesIsLeftForNeighboursThatWaitForCores(t *testing.T) {
+	for _, stopsPictures := range []bool{true, false} {
+		w := newMachine()
+		for _, m := range w.relays[1:] {
+			m.SetHalting(w.now, true)
+			m.SetContended(true)
+		}
+		w.run(tick, w.relays)
+		m := w.relays[0]
+		m.SetStrain(1, stopsPictures)
+		if called := w.ration(waryVote+3*tick, 0, 1); m.Stranded(w.now) != stopsPictures || called["a0"] != stopsPictures {
+			t.Errorf("it stops pictures %t, is stranded %t, and the clients of %v are called", stopsPictures, m.Stranded(w.now), called)
+		}
+	}
+}
+
 func TestOnlyARelapseAfterItsRecoveryIsHeldAgainstARelay(t *testing.T) {
 	w := newMachine()
 	m := w.relays[0]
