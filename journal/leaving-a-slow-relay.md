@@ -45,9 +45,45 @@ A Chromium whose relay ran for a millisecond in each 95 or 290 left it in 0.3 to
 
 We expected the overlap to matter most. It is the keyframe: a client with no marks that comes just after the first wave waits a second for the gate.
 
+## A machine that lacks cores
+
+A wait for a core was never lag, since on one machine a move frees nothing. So on [real hosts](runs-on-many-hosts.md#what-was-traced) a starved machine kept its trunks for 14 s, beside two that were well.
+
+To reproduce it, three of a region's nine relays, with the gateway among them, shared one core with 40 or 80 busy loops for 10 s.
+
+| | Runs | The trunk left after | Frozen seconds | Violations |
+|---|---|---|---|---|
+| Before, 40 loops | 1 | Never | 37 | 0 |
+| After, 40 loops | 2 | 0.7 and 1.0 s | 3.9 and 5.6 | 0 |
+| Before, 80 loops | 1 | 0.5 s, since the gateway fell silent | 8.4 | 76 |
+| After, 80 loops | 1 | 2.2 s | 19 | 0 |
+
+`mesh/machine.go` has the rules. A relay that waits have put 400 ms behind is *swamped*, and a neighbour that has not waited for 3 s shows that other cores exist.
+
+| Tried or weighed | Result |
+|---|---|
+| Naming the machine by its boot id | Not built. Clones of one snapshot can share an id, and relays on separate cores of one machine always do. |
+| Only the swamped relay yields | Its idle standby on the same machine gets the trunk, as on the real hosts. So relays that wait much take none. |
+| Every relay that has waited once yields, beside a swamped one | Well relays wait once in the rush of clients. The trunk changed hands three times in half a second. |
+| Standbys and gateway yield after the same vote | The trunk passed through a sick standby. Standbys now yield at once. |
+| Clients leave for any relay that keeps up | Not built. A relay that has just restarted on the same machine keeps up, and would get [the whole rush](bug-an-empty-relay-gets-the-whole-rush.md). |
+
+With twelve relays on one core, one trunk moved in the first of two runs, which also broke promises at its crash, on a host that withheld three times as much as in the run before the change.
+A gateway must now still be behind when its vote ends, and no trunk moved in the second run.
+
+## Neighbours that had waited
+
+A throttled relay stopped its tiles, and kept their viewers for over 3 s. Its neighbours were at 8% load, but had waited for cores during the joins, and counted as crowded for 6 s more.
+Only a quota makes a relay stop pictures, so now such neighbours count for it, and they call its clients once it is out. On four cores two runs of three broke `resume_3s` before, and none of six after.
+
+## A relay that stayed empty
+
+We blamed the time of recovery, which doubled at each fit of one sickness. It no longer does, but the cause was a count. A client's connection could close before the news came that it had resumed elsewhere.
+That marked it as departing for good. The relay reported minus 17 attendees, which its neighbours read as 16 million.
+
 ## Limits
 
-- A wait for a core is never lag. Relays cannot tell whether they share a machine, and on one a move frees nothing. So a noisy neighbour is left only by placement, an attendee at a time.
+- A machine that lacks cores keeps its clients while it has over half of its region's relays. The others may only be idle on that same machine.
 - An idle relay cannot feel its quota. If a whole region is throttled and one of its relays is idle, that one gets the clients and then sheds.
   Of 800 harsh simulated seeds 15 failed before, and 12 after, under the narrower excuse. Four of those are new, and the three that we read were of this kind.
   A relay that has found itself near its quota now counts as short. That took 300 harsh seeds from 9 failures to 5, and mended 5042, 5088 and 5161.

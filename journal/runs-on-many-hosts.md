@@ -154,6 +154,7 @@ The hosts are joined by tunnels, and [the rule for those](addresses-and-tunnels.
 - **`one_copy` in run 6.** The examples are packets that were over 6 s old, which the audit no longer knew. The hosts' network held packets for up to 5.2 s then.
 - **`acks_survive`.** The examples are all refusals with `no_quorum`, and none is a wrong view.
 - **The outages do not fit these hosts.** A lost region's 2,700 clients ask for 7 Gbps from other hosts, and the tunnels gave 2.6. They also delayed the links by up to 5.7 s.
+- **Throttled relays stayed empty,** all four in run 8 and three in run 3. They [miscounted their attendees](leaving-a-slow-relay.md#a-relay-that-stayed-empty). Fixed.
 
 ### What was not
 
@@ -262,7 +263,7 @@ About one host in seven still loses whole cores at times. That run, polled and d
 ### What was traced
 
 - **Runs 1 to 4.** In runs 3 and 4 every violation that a host counted by itself is of one host, which had lost five or six cores. In run 2 all kept examples are of the worst host's region. The examples of `acks_survive` are all refusals with `no_quorum`.
-- **A slow machine keeps its trunks.** In run 3 that host had three relays of `eu-central`. Two found their links bad, but the third kept one trunk and took another, for 14 s. Six regions behind it missed their switches, which is most of `resume_3s`. **This is the product's, and is not fixed.**
+- **A slow machine keeps its trunks.** In run 3 that host had three relays of `eu-central`. Two found their links bad, but the third kept one trunk and took another, for 14 s. Six regions behind it missed their switches, which is most of `resume_3s`. This was the product's, and [is fixed](leaving-a-slow-relay.md#a-machine-that-lacks-cores).
 - **`recording_whole` in run 1** was the lab's. The other hosts froze their relays while the first still read the recording. Fixed.
 - **`base_last` in runs 6 and 7.** All are on shops' lines, which were a third full, and each such line had dropped a multiple of 750 kB. A viewer took its neighbours' bursts for a download. When that lapsed it looked for a policer, with a megabyte of padding at once.
   The simulator shows it only with busy relays. A policer that is only presumed now gets trains of 64 kB. We first suspected newcomers, and then the lab's dates; and forgetting the policer's saved tokens changed nothing.
@@ -270,7 +271,7 @@ About one host in seven still loses whole cores at times. That run, polled and d
 - **Its worst resumes** are of the silent zone.
 - **Seven `base_last` in run 8, and nine tenths of its slowest switches,** are of one switch, at 78 s. That speaker's keyframe was asked for only after 335 ms, which fits the limit of one a second.
   Near regions were served sooner, so from the cache. We think that three such replays at once overflowed each shop's queue. It is not reproduced. **Not fixed.** The probes' overflows did not return.
-- **The other three of run 8** came within a second of the throttle, in `eu-central`. Two viewers of its throttled relay had a tile back after 3.2 s, with a notice. One on a neighbour lacked a base layer for a second. **Not fixed.**
+- **The other three of run 8** came within a second of the throttle, in `eu-central`. Two viewers of its throttled relay had a tile back after 3.2 s, with a notice. The same showed on one machine, and [is fixed there](leaving-a-slow-relay.md#neighbours-that-had-waited). One on a neighbour lacked a base layer for a second. **That is not fixed.**
 
 ### What was not
 
@@ -278,7 +279,6 @@ About one host in seven still loses whole cores at times. That run, polled and d
 - In run 4, five `messages_survive` were totals one vote behind, in the failing host's region, and the recording lacked 840 ms.
 - Why the crowd was once late in runs 6 and 8. Each time it was on one host, and another one. **So no run of the bad day is valid,** and the next step has not been earned.
 - The p99 of acknowledgements was 358 and 395 ms in runs 6 and 8, against 228 in run 3 and 147 in run 9.
-- In run 8 all four throttled relays still had under ten attendees a minute later, and in run 3 three did.
 
 ### For sizing
 
