@@ -27,8 +27,8 @@ export class Projector {
   #ready = [];
   /** Frames before this time only lead up to a seek's. */
   #showFrom = 0;
-  /** The codec that this browser cannot decode, while its pictures last. */
-  lacks = "";
+  /** The keyframes since the picture on the canvas that this browser cannot decode. @type {Set<{at: number, codec: string}>} */
+  #refused = new Set();
   /** Whether it knows where to decode from. */
   cued = false;
 
@@ -39,6 +39,11 @@ export class Projector {
   constructor(canvas, source) {
     this.#canvas = canvas;
     this.#source = source;
+  }
+
+  /** The codec that this browser cannot decode, while its pictures last. */
+  get lacks() {
+    return [...this.#refused].find(({ at }) => at <= this.#source.now() * 1e6)?.codec ?? "";
   }
 
   /** The first segment that it still needs. */
@@ -60,7 +65,7 @@ export class Projector {
    */
   cue(first, last) {
     const now = this.#source.now() * 1e6;
-    [this.#cursor, this.#showFrom, this.cued, this.lacks] = [{ place: first, frame: 0 }, -1, true, ""];
+    [this.#cursor, this.#showFrom, this.cued, this.#refused] = [{ place: first, frame: 0 }, -1, true, new Set()];
     for (let place = first; place <= last; place++) {
       this.#source.segment(place)?.frames.forEach(({ at, codec }, frame) => {
         if (at <= now) this.#showFrom = at;
@@ -127,18 +132,17 @@ export class Projector {
    * @param {string} format
    */
   #open({ at, codec = "", width, height, turns = 0, name = "" }, format) {
+    const refused = this.#refused;
     const decoder = new VideoDecoder({
       output: (picture) => {
-        this.lacks = "";
         // The frames that lead up to a seek's can take most of a second, so their keyframe stands in.
         if (picture.timestamp === at && at < this.#showFrom) this.#draw({ picture, turns, name });
         this.#ready.push({ picture, turns, name });
         this.advance();
       },
       error: (error) => {
-        if (decoder !== this.#decoder) return;
-        if (error.name === "NotSupportedError") this.lacks = codec;
-        this.#close();
+        if (error.name === "NotSupportedError") refused.add({ at, codec }); // a decode may have found it closed first
+        if (decoder === this.#decoder) this.#close();
       },
     });
     decoder.ondequeue = this.advance;
@@ -156,6 +160,7 @@ export class Projector {
   #draw({ picture, turns, name }) {
     const canvas = this.#canvas;
     const { displayWidth, displayHeight, timestamp } = picture;
+    for (const keyframe of this.#refused) if (keyframe.at < timestamp) this.#refused.delete(keyframe);
     const [width, height] = name ? cardSize : turns % 2 ? [displayHeight, displayWidth] : [displayWidth, displayHeight];
     if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
     Object.assign(canvas.dataset, { at: timestamp / 1e6, name });
