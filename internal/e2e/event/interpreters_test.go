@@ -160,6 +160,25 @@ func TestAnInterpreterHasASlotHoweverManyTalk(t *testing.T) {
 	})
 }
 
+// The host beside the listener keeps the voices coming that the listener is no longer to hear.
+func TestAVoiceThatIsOffAirOrOfAnotherLanguageKeepsNoSlot(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		w.api("east-1", "PUT /scene", `{"layout": "speaker", "people": ["ada"]}`, http.StatusNoContent)
+		w.join("east-1", "ada", token.Speaker)
+		w.join("east-1", "bo", token.Speaker)
+		w.interpret("east-2", "kenji", "ja")
+		w.listenAs(client.Config{Relays: []string{w.URL("west-1")}, Token: w.Token("host", token.Host)}, "ja")
+		narrow := w.listenAs(client.Config{Relays: []string{w.URL("west-1")}, Token: w.Token("narrow", token.Audience), Voices: 1}, "")
+		w.hears(map[*listener]string{narrow: "ada"})
+		w.api("east-1", "PUT /scene", `{"layout": "speaker", "people": ["bo"]}`, http.StatusNoContent)
+		w.hears(map[*listener]string{narrow: "bo"})
+		w.ok(narrow.SetLanguage("ja"))
+		w.hears(map[*listener]string{narrow: "kenji"})
+		w.ok(narrow.SetLanguage(""))
+		w.hears(map[*listener]string{narrow: "bo"})
+	})
+}
+
 func TestAnInterpreterRehearsesAndIsOnAirInEveryScene(t *testing.T) {
 	inWorld(t, func(_ *testing.T, w *world) {
 		w.api("east-1", "PUT /event", "{}", http.StatusNoContent)

@@ -172,7 +172,7 @@ func (l *Listener) mayHaveHeard(now mono.Time, src *Source, packet *media.Packet
 }
 
 // slotFor returns the slot that a voice has, or else the one that has been idle longest, or else that of a far weaker voice.
-// A measured voice gives way to that of the stage.
+// A voice that goes on for others alone leaves its slot idle. A measured voice gives way to that of the stage.
 func (l *Listener) slotFor(now mono.Time, src *Source) *slot {
 	var weakest, measured *slot
 	least := src.strength().Add(-displaceBy)
@@ -183,7 +183,7 @@ func (l *Listener) slotFor(now mono.Time, src *Source) *slot {
 		case s.source == src:
 			return s
 		case s.source == nil:
-		case now.Sub(s.source.voice.heardAt) > idleAfter:
+		case now.Sub(s.source.voice.heardAt) > idleAfter || !l.isOwed(s.source):
 			strength = s.source.voice.heardAt.Add(-displaceBy)
 		case src.Voice.Language != "" || s.source.Voice.Language != "":
 			strength = s.source.strength()
