@@ -23,7 +23,8 @@ type Call struct {
 	Status          int    // zero if no reply came
 	ETag            string
 	Unreached       []string
-	Applied, Held   bool // it is refused, but is in force; as a hold
+	Promise         string // unless it is versions
+	Applied, Held   bool   // it is refused, but is in force; as a hold
 }
 
 func (c Call) confirmed() bool {
@@ -72,6 +73,7 @@ type change struct {
 	value             string
 	rank              int
 	ifMatch, sequence string
+	token, body       string // the first is an admin's by default
 }
 
 type apiReply struct {
@@ -81,6 +83,9 @@ type apiReply struct {
 	Source                    uint32
 	Generation                uint64
 	Unreached                 []string
+	Scene                     Scene
+	Meeting                   string
+	Events                    []Organised
 }
 
 // callAPI has a connection of its own for each request, so that net/http repeats none.
@@ -91,10 +96,10 @@ func (r *run) callAPI(relay int, method, path string, w change) (c Call, reply a
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, method, r.cluster.url(relay)+"/api/v1"+path, nil)
+	req, err := http.NewRequestWithContext(ctx, method, r.cluster.url(relay)+"/api/v1"+path, strings.NewReader(w.body))
 	must(err)
 	req.Close = true
-	for name, value := range map[string]string{"Authorization": "Bearer " + r.cluster.adminToken(), "If-Match": w.ifMatch, "Trunkline-Sequence": w.sequence} {
+	for name, value := range map[string]string{"Authorization": "Bearer " + cmp.Or(w.token, r.cluster.adminToken()), "If-Match": w.ifMatch, "Trunkline-Sequence": w.sequence} {
 		if value != "" {
 			req.Header.Set(name, value)
 		}
@@ -219,7 +224,7 @@ func (r *run) shuffledNumbers() {
 		n := numbers[i]
 		numbers = slices.Delete(numbers, i, i+1)
 		steps = append(steps, func() {
-			r.write(r.anyRelay(), g, change{g.value(n + 1), n, seen, fmt.Sprint("numbers:", n)})
+			r.write(r.anyRelay(), g, change{value: g.value(n + 1), rank: n, ifMatch: seen, sequence: fmt.Sprint("numbers:", n)})
 			r.read(r.anyRelay(), g)
 		})
 	}
@@ -289,13 +294,13 @@ func (r *run) hostRepeats() {
 func (r *run) callerRepeats() {
 	g := r.freshRegister()
 	defer r.watch(g)
-	first := r.write(r.anyRelay(), g, change{g.value(0), 2, "", "ada:2"})
+	first := r.write(r.anyRelay(), g, change{value: g.value(0), rank: 2, sequence: "ada:2"})
 	if !first.confirmed() {
 		return
 	}
-	if other := r.write(first.Relay, g, change{g.value(1), 3, "", "bo:1"}); other.confirmed() {
+	if other := r.write(first.Relay, g, change{value: g.value(1), rank: 3, sequence: "bo:1"}); other.confirmed() {
 		n := 1 + r.pick(2)
-		r.write(r.laggard(other), g, change{g.value(0), n, "", fmt.Sprint("ada:", n)})
+		r.write(r.laggard(other), g, change{value: g.value(0), rank: n, sequence: fmt.Sprint("ada:", n)})
 	}
 }
 
@@ -303,9 +308,9 @@ func (r *run) callerRepeats() {
 func (r *run) heldUp() {
 	g := r.freshRegister()
 	defer r.watch(g)
-	first := r.write(r.anyRelay(), g, change{g.value(0), 1, "", "first:1"})
-	if first.confirmed() && r.write(r.anyRelay(), g, change{g.value(1), 3, "", "other:1"}).confirmed() {
-		r.write(r.anyRelay(), g, change{g.value(0), 2, first.ETag, []string{"late:1", "first:2", ""}[r.pick(3)]})
+	first := r.write(r.anyRelay(), g, change{value: g.value(0), rank: 1, sequence: "first:1"})
+	if first.confirmed() && r.write(r.anyRelay(), g, change{value: g.value(1), rank: 3, sequence: "other:1"}).confirmed() {
+		r.write(r.anyRelay(), g, change{value: g.value(0), rank: 2, ifMatch: first.ETag, sequence: []string{"late:1", "first:2", ""}[r.pick(3)]})
 	}
 }
 
@@ -364,14 +369,14 @@ func (r *run) generations() {
 		time.Sleep(100 * ms)
 		return
 	}
-	ending := change{"yes", 2, before.ETag, "closer:1"}
+	ending := change{value: "yes", rank: 2, ifMatch: before.ETag, sequence: "closer:1"}
 	ended := r.write(r.anyRelay(), g, ending)
 	r.again(func(relay int) { r.readByJoin(relay, g.path(), claim(before.ETag, 0)) })
 	after := r.read(r.anyRelay(), g)
 	if !ended.confirmed() || after.Status != http.StatusOK || len(after.Unreached) > 0 {
 		return
 	}
-	r.write(r.anyRelay(), g, change{"yes", 1, before.ETag, "late:1"})
+	r.write(r.anyRelay(), g, change{value: "yes", rank: 1, ifMatch: before.ETag, sequence: "late:1"})
 	r.write(r.anyRelay(), g, ending)
 	r.again(func(relay int) { r.readByJoin(relay, g.path()+"/next", claim(after.ETag, -10*time.Minute)) })
 }

@@ -17,7 +17,8 @@ var promises = [][2]string{
 	{"versions", "P44 P75-78"}, {"webhooks", "P62"}, {"survivors", "P79"}, {"one_session", "P81 P82"},
 	{"backstage", "P84 P85 P93"}, {"sign_in", "P87"}, {"activity", "P89-92"}, {"totals", "P94"}, {"sockets", "P97"}, {"head_count", "P98"},
 	{"members", "P100-105"}, {"recordings", "P106-111"}, {"recording_whole", "P108"}, {"watching", "P112"}, {"offices", "P115-118"}, {"attendees", "P121 P122"},
-	{"exports", "P114"}, {"feeds", "P119 P120"},
+	{"exports", "P114"}, {"feeds", "P119 P120"}, {"over_https", "P167"}, {"off_air", "P168"}, {"on_air", "P169"}, {"languages", "P171 P172"},
+	{"translations", "P173"}, {"organisers", "P174 P175"}, {"cuts", "P176-178"}, {"lobby", "P179"}, {"feed_out", "P180"}, {"left_when_slow", "P30 P181"},
 }
 
 var maxExamples = 6
@@ -36,6 +37,7 @@ type checker struct {
 	changes       []T // the starts and ends of faults, in order
 	networks      map[int]*network
 	higher        []map[T]bool // by relay and tenth of a second: it sent a client a higher layer
+	scenes        *scenes
 	played        map[playKey]bool
 }
 
@@ -56,6 +58,7 @@ func check(rec *Record) (string, Result) {
 		c.changes = append(c.changes, f.From, f.To)
 	}
 	slices.Sort(c.changes)
+	c.scenes = &scenes{c, c.changesOf(sceneOf(air)), map[[2]int]int{}}
 	c.checkClients()
 	c.checkPaths()
 	c.checkParity()
@@ -72,6 +75,13 @@ func check(rec *Record) (string, Result) {
 	c.checkMembers()
 	c.checkRecordings()
 	c.checkFeeds()
+	c.checkOffAir()
+	c.checkOnAir()
+	c.checkLanguages()
+	c.checkTranslations()
+	c.checkCuts()
+	c.checkFeedOut()
+	c.checkSlow()
 	c.checkOffices()
 	c.checkRolls()
 	c.checkAttendance()
@@ -83,7 +93,7 @@ func check(rec *Record) (string, Result) {
 	}
 	c.Checked["keeps_running"] += rec.Regions * perRegion
 	for _, death := range rec.Died {
-		c.violate("keeps_running", rec.End, "a relay ended by itself: %s", death)
+		c.wrong("keeps_running", rec.End, "a relay ended by itself: %s", death)
 	}
 
 	var b strings.Builder
@@ -121,7 +131,21 @@ func (f Fault) String() string {
 	return strings.Join(strings.Fields(f.Kind+" "+names(f.Relays)+" "+f.Detail), " ")
 }
 
+// violate notes a breach that a slow machine could explain.
 func (c *checker) violate(promise string, at T, format string, args ...any) {
+	c.judge(true, promise, at, format, args...)
+}
+
+// wrong notes one that it cannot.
+func (c *checker) wrong(promise string, at T, format string, args ...any) {
+	c.judge(false, promise, at, format, args...)
+}
+
+func (c *checker) judge(timed bool, promise string, at T, format string, args ...any) {
+	if timed && c.Untimed {
+		c.remark("not counted, since a slow machine could explain it: "+promise, at, format, args...)
+		return
+	}
 	c.Broken[promise]++
 	c.example(promise, maxExamples, at, format, args...)
 }

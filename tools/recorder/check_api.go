@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -22,8 +23,11 @@ func (c Call) mayApply() bool {
 	return c.confirmed() || c.Status == 0 || c.Status == http.StatusGatewayTimeout || c.Applied
 }
 
-// calm is the end of the first span after an instant in which no fault is in force.
+// calm is the end of the first span after an instant in which no fault is in force. A busy machine has none.
 func (c *checker) calm(at, span T) T {
+	if c.Untimed {
+		return never
+	}
 	for _, f := range c.Faults {
 		if f.overlaps(at, at+span) {
 			at = max(at, f.To)
@@ -70,7 +74,8 @@ func (c *checker) checkCalls() {
 	}
 	for _, call := range append(slices.Clip(c.Calls), c.floors(len(changes[pin.path()]) > 0)...) {
 		all := changes[call.Register]
-		least := c.standing(all, call.Relay, call.From, !c.linearizable(call) || call.plays())
+		served := call.plays() && call.Value != "gone" // which no relay may, once a deletion or a hiding is answered
+		least := c.standing(all, call.Relay, call.From, c.Earlier || !c.linearizable(call) && !served)
 		sent := func(match func(Call) bool) bool {
 			return slices.ContainsFunc(all, func(w Call) bool { return w.From <= call.To && w.mayApply() && match(w) })
 		}
@@ -86,9 +91,10 @@ func (c *checker) checkCalls() {
 		default:
 			continue
 		}
-		c.Checked["versions"]++
+		promise := cmp.Or(call.Promise, "versions")
+		c.Checked[promise]++
 		if wrong {
-			c.violate("versions", call.From, "%s: %s, where %d stands%s", call.Register, call, least, history(all, call.To))
+			c.judge(strings.HasPrefix(call.How, "floor") || call.How == "its session", promise, call.From, "%s: %s, where %d stands%s", call.Register, call, least, history(all, call.To))
 		}
 	}
 }

@@ -79,6 +79,7 @@ func (c *checker) checkClients() {
 		c.checkRequests(p)
 		c.checkSockets(p)
 		c.checkCount(p)
+		c.checkTunnels(p)
 		c.counts["changes of relay"] += len(p.Conns) - 1
 		c.counts["keyframe requests by viewers"] += p.PLIs
 		if p.Sender {
@@ -142,7 +143,7 @@ func (c *checker) checkOrder(p *Person) (frames []Played) {
 		promise := map[bool]string{false: "ordered_once", true: "sound_once"}[g.Slot > slots]
 		c.Checked[promise]++
 		if sender, known := c.senderOf[g.CSRC]; g.Damaged || !known || sender != int(g.Sender) {
-			c.violate(promise, g.At, "%s got a damaged or mislabelled packet", p)
+			c.judge(!g.Damaged, promise, g.At, "%s got a damaged or mislabelled packet", p)
 			continue
 		}
 		key := [2]uint8{g.Sender, g.Layer}

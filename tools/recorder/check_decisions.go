@@ -23,7 +23,7 @@ func (c *checker) linearizable(call Call) bool {
 	return !c.Earlier && (call.Rank > 0 || call.How == "" && strings.HasPrefix(call.Register, "/meetings/"))
 }
 
-// plays reports a read of a recording. A relay plays its own copy until it hears of a deletion.
+// plays reports a read of a recording, which a relay answers by itself for 3 s after it has lost most voters.
 func (c Call) plays() bool { return c.Rank == 0 && strings.Contains(c.Register, "/recordings/") }
 
 // outOfTouch reports that all through a span a relay reached nothing beyond its region, of three or more, and so not most voters.
@@ -75,7 +75,7 @@ func (c *checker) checkDecisions() {
 			}
 			later := func(before Call) bool { return before.To < call.From && before.version() > call.version() }
 			if i := slices.IndexFunc(calls, later); i >= 0 && call.Status == http.StatusOK && call.ETag != "" {
-				c.violate("versions", call.From, "%s: %s, after %s", register, call, calls[i])
+				c.wrong("versions", call.From, "%s: %s, after %s", register, call, calls[i])
 			}
 		}
 	}

@@ -27,7 +27,7 @@ func (c *checker) checkOffers(p *Person, k *Conn) {
 			c.violate(promise, o.At, "%s on %s was sent %s %s, origin %#x, again with no report of its own", p, relayName(k.Relay), c.People[c.senderOf[o.Source]], layerNames[o.layer()], o.Origin)
 		case o.Again:
 		case had && int32(o.Origin<<2-before<<2) <= 0:
-			c.violate(promise, o.At, "%s on %s was sent %s %s, origin %#x, as new after %#x", p, relayName(k.Relay), c.People[c.senderOf[o.Source]], layerNames[o.layer()], o.Origin, before)
+			c.wrong(promise, o.At, "%s on %s was sent %s %s, origin %#x, as new after %#x", p, relayName(k.Relay), c.People[c.senderOf[o.Source]], layerNames[o.layer()], o.Origin, before)
 		default:
 			last[key] = o.Origin
 		}

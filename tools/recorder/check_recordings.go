@@ -71,12 +71,11 @@ func (c *checker) checkRecordings() {
 // judgeMissing lets a recording name only a power cut that has also cost a disk. Its last 2.5 s are not vouched for,
 // and nobody can say that the lost disk had no more. A gap has whole pieces.
 func (c *checker) judgeMissing(take *Take, p Playback) {
-	const piece = 2 * second
 	for _, gap := range p.Missing {
 		from, to := take.From+T(gap.From*float64(second)), take.From+T(gap.To*float64(second))
 		if gap.To == 0 || !slices.ContainsFunc(c.Faults, func(f Fault) bool {
 			lost := slices.ContainsFunc(f.Disks, func(disk string) bool { return disk != "kept" })
-			return lost && c.dark(f.From, f.To) && from > f.From-2500*ms-piece && to < f.To+2*piece
+			return lost && c.dark(f.From, f.To) && from > f.From-2500*ms-pieceSpan && to < f.To+2*pieceSpan
 		}) {
 			c.violate("recordings", from, "%s is incomplete from %v s to %v s", p, gap.From, gap.To)
 		}
@@ -104,11 +103,11 @@ func (c *checker) stopped(take *Take) T {
 
 // judgeSamples wants each to be intact, of this meeting and this time, once, and in its sender's order.
 func (c *checker) judgeSamples(take *Take, p Playback) map[sampleID]bool {
-	has, last := map[sampleID]bool{}, map[[2]uint8]uint32{}
+	has, last := map[sampleID]bool{}, map[[3]uint8]uint32{}
 	stopped := c.stopped(take)
 	for _, g := range p.Samples {
 		c.Checked["recordings"]++
-		stream, wrong := [2]uint8{g.Sender, g.Layer}, ""
+		stream, wrong := [3]uint8{g.Sender, g.Layer, uint8(g.Slot)}, ""
 		switch {
 		case g.Damaged || c.senderOf[g.CSRC] != int(g.Sender):
 			wrong = "damaged or mislabelled"
@@ -141,7 +140,7 @@ func (c *checker) owed(take *Take, t Tag) bool {
 	if c.unreached(take.Unreached, c.People[t.Sender].lastRelay(at), Span{from, from}) {
 		from = c.healed(from)
 	}
-	return !c.mayBeMuted(t, 0) && at > from+second && at < take.To-second && !c.dark(at, at+map[bool]T{false: 500 * ms, true: 2500 * ms}[c.Earlier])
+	return !c.mayBeMuted(t, 0) && c.scenes.surelyOnAir(t) && at > from+second && at < take.To-second && !c.dark(at, at+map[bool]T{false: 500 * ms, true: 2500 * ms}[c.Earlier])
 }
 
 // judgeVoices wants all that listeners heard. Of what only one region heard, a recording may lack the 3 s that a fault takes to be noticed.
@@ -149,7 +148,7 @@ func (c *checker) judgeVoices(take *Take, p Playback, has map[sampleID]bool) {
 	heard := map[Tag]uint{} // a bit for each region
 	for _, listener := range c.People {
 		for _, g := range listener.Got {
-			if listener.Room == take.Room && g.Layer == voice && (take.Room != show || listener.Kind == "audience") && !has[g.id()] && c.owed(take, g.Tag) {
+			if listener.Room == take.Room && g.Layer == voice && !listener.crew() && !has[g.id()] && c.owed(take, g.Tag) {
 				heard[g.Tag] |= 1<<regionOf(listener.Conns[g.Conn].Relay) | 1<<regionOf(c.People[g.Sender].lastRelay(g.Captured))
 			}
 		}

@@ -129,7 +129,7 @@ func (c *checker) judgeAck(s *session, r *request, l Logged) {
 			c.counts["resumes with the token alone"]++
 		}
 		if held := l.M.View; held == nil || held.Version < r.acked || asJSON(held) != s.views[held.Version] {
-			c.violate("acks_survive", l.At, "%s: %s found %s, but view %d was acknowledged", s.Person, r.M.Type, asJSON(held), r.acked)
+			c.wrong("acks_survive", l.At, "%s: %s found %s, but view %d was acknowledged", s.Person, r.M.Type, asJSON(held), r.acked)
 		}
 	}
 	s.joined = s.joined || r.M.Type == "join"

@@ -78,7 +78,7 @@ var controlPlants = []plant{
 }
 
 func TestASoundRecordBreaksNothing(t *testing.T) {
-	for _, rec := range []*Record{showRecord(), tapedRecord()} {
+	for _, rec := range []*Record{showRecord(), tapedRecord(), airRecord()} {
 		if report, result := check(rec); len(result.Broken) > 0 {
 			t.Error(report)
 		}
@@ -89,6 +89,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	catches(t, soundRecord, slices.Concat(plants, controlPlants))
 	catches(t, showRecord, showPlants)
 	catches(t, tapedRecord, tapedPlants)
+	catches(t, airRecord, airPlants)
 }
 
 func catches(t *testing.T, sound func() *Record, plants []plant) {

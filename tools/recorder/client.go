@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/pion/webrtc/v4"
 )
@@ -67,6 +69,7 @@ type call struct {
 	number         int
 	tap            *tap
 	pc             *webrtc.PeerConnection
+	tunnel         *tunnel // in its place
 	outbox         chan Logged
 	lastID, leave  uint64
 	heard, quiet   T
@@ -85,6 +88,13 @@ func (k *call) end(why string) {
 	select {
 	case k.ended <- why:
 	default:
+	}
+}
+
+func (k *call) hangUp() {
+	_ = k.ws.CloseNow()
+	if k.pc != nil {
+		k.pc.Close()
 	}
 }
 
@@ -123,20 +133,22 @@ func (c *client) join(d *door) *call {
 		k.move, k.company = "stranded", d.hello.Company
 	}
 	c.role.prepare(k)
-	k.pc.OnConnectionStateChange(func(s webrtc.PeerConnectionState) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if s == webrtc.PeerConnectionStateConnected && c.call == k && k.rec.MediaUp == 0 {
-			k.rec.MediaUp = c.run.now()
-			c.role.mediaUp(k)
-		} else if s == webrtc.PeerConnectionStateFailed {
-			k.end("transport failed")
-		}
-	})
-	join := Message{Type: "join", Token: c.token, Offer: offer(k.pc), LastResort: d.lastResort}
+	join := Message{Type: "join", Token: c.token, LastResort: d.lastResort}
+	if k.tunnel != nil {
+		join.HTTPS = &k.tunnel.Tunnel
+	} else {
+		k.pc.OnConnectionStateChange(func(s webrtc.PeerConnectionState) {
+			if s == webrtc.PeerConnectionStateConnected {
+				c.connected(k)
+			} else if s == webrtc.PeerConnectionStateFailed {
+				k.end("transport failed")
+			}
+		})
+		join.Offer = offer(k.pc)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	k.number, k.rec = len(c.Conns), &Conn{Span: Span{c.run.now(), never}, Relay: d.relay}
+	k.number, k.rec = len(c.Conns), &Conn{Span: Span{c.run.now(), never}, Relay: d.relay, HTTPS: k.tunnel != nil}
 	c.Conns, c.call, join.Resume, join.Again = append(c.Conns, k.rec), k, c.resume, c.again && c.resume == ""
 	c.hear(k, &d.hello)
 	if c.Style != "token" {
@@ -154,6 +166,15 @@ func (c *client) join(d *door) *call {
 		}
 	}()
 	return k
+}
+
+func (c *client) connected(k *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.call == k && k.rec.MediaUp == 0 {
+		k.rec.MediaUp = c.run.now()
+		c.role.mediaUp(k)
+	}
 }
 
 // attend runs one connection to its end, and returns the next door if it has found one.
@@ -225,8 +246,7 @@ func (c *client) attend(d *door) (next *door) {
 		if lingers {
 			sleep(c.run.ctx, 5*second)
 		}
-		_ = k.ws.CloseNow()
-		k.pc.Close()
+		k.hangUp()
 	}()
 	if k.refusal == "removed" || k.refusal == "meeting_ended" {
 		sleep(c.run.ctx, 250*ms)
@@ -302,14 +322,21 @@ func (c *client) listen(k *call) {
 		defer close(inbox)
 		for beat := never; ; {
 			var m Message
-			if wsjson.Read(c.run.ctx, k.ws, &m) != nil {
+			kind, data, err := k.ws.Read(c.run.ctx)
+			if err != nil || kind == websocket.MessageText && json.Unmarshal(data, &m) != nil {
 				return
 			}
 			if now := c.run.now(); beat != never || m.Heartbeats {
 				c.noteSilence(k, Span{beat, now})
 				beat = now
 			}
-			if m.Type == "answer" {
+			switch {
+			case kind == websocket.MessageBinary:
+				c.hearTunnel(k, data)
+				continue
+			case m.Type == "answer" && k.tunnel != nil:
+				k.tunnel.send([]byte{tunnelCheck})
+			case m.Type == "answer":
 				k.tap.learn(m.SDP)
 			}
 			inbox <- Logged{At: c.run.now() + c.downWait(), M: m}
@@ -327,11 +354,22 @@ func (c *client) listen(k *call) {
 			c.hear(k, &l.M)
 		}
 		c.mu.Unlock()
-		if current && l.M.Type == "answer" {
+		if current && l.M.Type == "answer" && k.pc != nil {
 			_ = k.pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: l.M.SDP})
 		}
 	}
 	k.end("socket ended")
+}
+
+func (c *client) hearTunnel(k *call, message []byte) {
+	now := c.run.now()
+	k.tap.heard.Store(int64(now))
+	c.connected(k)
+	if k.tunnel == nil || !k.tunnel.take(message, now) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		k.rec.Malformed++
+	}
 }
 
 func (c *client) noteSilence(k *call, s Span) {

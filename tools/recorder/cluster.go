@@ -133,7 +133,7 @@ func (c *cluster) begin() error {
 		c.start(i)
 	}
 	for _, i := range c.members() {
-		if err := c.awaitReady(i, 15*second); err != nil {
+		if err := c.awaitReady(i, 2*time.Minute); err != nil {
 			return err
 		}
 	}
@@ -224,8 +224,12 @@ func (c *cluster) stop() {
 // snapshot copies every running relay's disk, for a later restart with an old one.
 func (c *cluster) snapshot() {
 	for _, i := range c.members() {
-		must(os.RemoveAll(c.data(i) + ".old"))
-		must(os.CopyFS(c.data(i)+".old", os.DirFS(c.data(i))))
+		err := fs.ErrNotExist
+		for errors.Is(err, fs.ErrNotExist) { // the relay has renamed a file meanwhile
+			must(errors.Join(os.MkdirAll(c.data(i), 0o700), os.RemoveAll(c.data(i)+".old")))
+			err = os.CopyFS(c.data(i)+".old", os.DirFS(c.data(i)))
+		}
+		must(err)
 	}
 }
 

@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,12 +18,20 @@ func (r *run) film(take Take) {
 	_, err := r.command("recording", "export", "--meeting", take.Room, "--recording", take.ID, path)
 	r.expect("exports", "trunkline recording export", "<nil>", fmt.Sprint(err))
 	file, _ := os.ReadFile(path)
-	for i := range file {
-		if tag, found := tagAt(file[i:]); found && tag.last() {
-			f.Samples = append(f.Samples, Got{Tag: tag})
-		}
+	for _, tag := range tagsIn(file) {
+		f.Samples = append(f.Samples, Got{Tag: tag})
 	}
 	r.rec.Films = append(r.rec.Films, f)
+}
+
+// tagsIn finds the last packet of each picture and sound, in any container.
+func tagsIn(data []byte) (tags []Tag) {
+	for i := range data {
+		if tag, found := tagAt(data[i:]); found && tag.last() {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
 }
 
 // tagAt reads the packet that some bytes begin with. A picture's ends where its checksum fits.
@@ -32,11 +42,11 @@ func tagAt(data []byte) (Tag, bool) {
 	if len(data) < frameHeaderLen || !bytes.Equal(data[3:6], []byte{0x9d, 0x01, 0x2a}) {
 		return Tag{}, false
 	}
-	packet := append(make([]byte, 4), data[:min(len(data), maxPayload)]...)
-	for n := range packet {
-		if tag, found := readTag(packet[:n+1], false); found {
-			return tag, true
+	for n, sum := 0, uint32(0); n+4 <= min(len(data), maxPayload); n++ {
+		if n >= frameHeaderLen+tagLen && binary.BigEndian.Uint32(data[n:]) == sum {
+			return readTag(append(make([]byte, 4), data[:n+4]...), false)
 		}
+		sum = crc32.Update(sum, crc32.IEEETable, data[n:n+1])
 	}
 	return Tag{}, false
 }

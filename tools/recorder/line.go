@@ -143,7 +143,7 @@ func (s *socket) next(buf []byte) (datagram, error) {
 		due, outcome := s.mile.pass(now, n)
 		s.mile.Unlock()
 		d := datagram{due: due, data: buf[:n], addr: addr, number: -1}
-		if n >= 12 && buf[0]>>6 == 2 && (buf[1] < 192 || buf[1] > 223) {
+		if isRTP(d.data) {
 			s.note(&d, now, outcome)
 		}
 		if outcome == delivered {
@@ -151,6 +151,8 @@ func (s *socket) next(buf []byte) (datagram, error) {
 		}
 	}
 }
+
+func isRTP(p []byte) bool { return len(p) >= 12 && p[0]>>6 == 2 && (p[1] < 192 || p[1] > 223) }
 
 func (s *socket) note(d *datagram, now T, outcome uint8) {
 	s.mu.Lock()

@@ -23,7 +23,7 @@ type options struct {
 	binary, earlier, out, check, trace, dir string
 	port, regions, viewers, senders, jobs   int
 	seed                                    uint64
-	keep, plant                             bool
+	keep, plant, untimed                    bool
 }
 
 func main() {
@@ -37,6 +37,7 @@ func main() {
 	flag.IntVar(&maxExamples, "examples", maxExamples, "breaches to print for each promise")
 	flag.IntVar(&o.jobs, "jobs", max(1, runtime.NumCPU()/3), "scenarios side by side; each needs three cores, 2 GB and 200 ports")
 	flag.BoolVar(&o.keep, "keep", false, "keep the records of runs that broke nothing too")
+	flag.BoolVar(&o.untimed, "untimed", false, "for a busy machine: count only the breaches that no slowness explains")
 	flag.IntVar(&o.port, "port", 20000, "the first port")
 	flag.IntVar(&o.regions, "regions", 4, "regions of three relays in the ring, 3 to 6")
 	flag.IntVar(&o.viewers, "viewers", 110, "attendees")
@@ -152,7 +153,16 @@ func runAll(o options, names []string) (held bool, err error) {
 
 func table(names []string, results []Result) (held bool) {
 	held = true
-	fmt.Printf("| %-16s | %-14s | %11s | %6s | Where\n|---|---|---|---|---\n", "Promise", "Numbers", "Checked", "Broken")
+	for i, result := range results {
+		verdict := "held"
+		if result.Checked == nil {
+			verdict = "DID NOT RUN"
+		} else if len(result.Broken) > 0 {
+			verdict = fmt.Sprint("BROKE ", strings.TrimPrefix(fmt.Sprint(result.Broken), "map"))
+		}
+		fmt.Printf("%-22s %s\n", names[i], verdict)
+	}
+	fmt.Printf("\n| %-16s | %-14s | %11s | %6s | Where\n|---|---|---|---|---\n", "Promise", "Numbers", "Checked", "Broken")
 	for _, promise := range promises {
 		var checked, broken int
 		var where []string

@@ -270,9 +270,9 @@ func newcomers(r *run) {
 	fresh := []int{0, 3, 4}
 	race := func() {
 		g, far, relay := r.freshRegister(), 2*perRegion+r.pick(firstRelays), fresh[r.pick(len(fresh))]
-		first := r.write(far, g, change{g.value(0), 1, "", "first:1"})
-		if first.confirmed() && r.write(far, g, change{g.value(1), 3, "", "other:1"}).confirmed() {
-			r.heels(0, func() { r.read(relay, g) }, func() { r.write(relay, g, change{g.value(0), 2, first.ETag, "late:1"}) })
+		first := r.write(far, g, change{value: g.value(0), rank: 1, sequence: "first:1"})
+		if first.confirmed() && r.write(far, g, change{value: g.value(1), rank: 3, sequence: "other:1"}).confirmed() {
+			r.heels(0, func() { r.read(relay, g) }, func() { r.write(relay, g, change{value: g.value(0), rank: 2, ifMatch: first.ETag, sequence: "late:1"}) })
 		}
 	}
 	churn := func() {

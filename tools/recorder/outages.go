@@ -184,6 +184,26 @@ func longCut(r *run) {
 	r.each(func() { r.partition(relaysOf(0), r.except(relaysOf(0)), false, 40*second) })
 }
 
+// upgradeRecorded replaces the earlier release one relay at a time, while the meeting is recorded. What is new is refused until the last.
+func upgradeRecorded(r *run) {
+	scene := Scene{Layout: "speaker", People: cast[:1]}
+	for i, relay := range r.all() {
+		if i > 0 {
+			r.expect("off_air", "a scene beside the earlier release", "400", fmt.Sprint(r.setScene(0, "idle-1", i, scene).Status))
+		}
+		r.upgradeOne(relay)
+	}
+	r.rest()
+	r.expect("off_air", "a scene after the upgrade", "204", fmt.Sprint(r.setScene(0, "idle-1", r.cluster.size(), scene).Status))
+}
+
+func (r *run) upgradeOne(relay int) {
+	r.cluster.upgrade(relay)
+	r.drain(relay)
+	r.expect("keeps_running", relayName(relay)+" after its upgrade", "ready: true", fmt.Sprint("ready: ", r.cluster.awaitReady(relay, 15*second) == nil))
+	time.Sleep(3 * second)
+}
+
 // upgrade replaces the earlier release one relay at a time, the file's first last, with rulings, a pin and waiting webhook events.
 func upgrade(r *run) {
 	r.webhookDown.Store(true)
@@ -202,10 +222,7 @@ func upgrade(r *run) {
 				refusal, _ := r.callAPI(1, http.MethodPut, backstage.path(), change{})
 				r.expect("backstage", "going backstage beside the earlier release", "400", fmt.Sprint(refusal.Status))
 			}
-			r.cluster.upgrade(relay)
-			r.drain(relay)
-			r.expect("keeps_running", relayName(relay)+" after its upgrade", "ready: true", fmt.Sprint("ready: ", r.cluster.awaitReady(relay, 15*second) == nil))
-			time.Sleep(3 * second)
+			r.upgradeOne(relay)
 		}
 		r.webhookDown.Store(false)
 	}, func() { r.inTurn(false) }, r.briefMeeting, r.briefMeeting, r.reread)

@@ -27,6 +27,7 @@ type Record struct {
 	Seed               uint64
 	Regions, PerRegion int
 	Webhook            bool // the cluster had a receiver
+	Untimed            bool // only what no slowness explains is a breach
 	Steady             bool // nobody came or went, and nobody was cut off
 	Joins              bool // only the first three relays of each region ran at the start
 	Start, End         T    // everybody had joined; the run was stopped
@@ -46,6 +47,12 @@ type Record struct {
 	Playbacks          []Playback
 	Films              []Playback // as exported
 	Feeds              []Feed
+	Aired              []Aired
+	Captions           []Caption
+	Transcripts        []Export
+	Servings           []Serving
+	FeedOut            []Frame
+	FedOut             Span // while it was owed
 	Events             []Event
 	Stalls             []Span // of the recorder itself, 50 ms or more
 	ProxyDrops         int    // datagrams that overflowed the proxy's own sockets
@@ -108,7 +115,9 @@ type Person struct {
 	Name, Room, Kind, Style string
 	Sender, Stubborn        bool
 	Listens                 bool
-	Guest                   bool // it comes and goes, so nobody is owed its picture, and it is owed none
+	HTTPS                   bool   // it takes its media on the WebSocket, from a relay that offers that
+	Language                string // of an interpreter
+	Guest                   bool   // it comes and goes, so nobody is owed its picture, and it is owed none
 	Line                    Line
 	Dials                   []T
 	Conns                   []*Conn
@@ -133,12 +142,14 @@ type Line struct {
 
 type Conn struct {
 	Span
-	Relay    int
-	Office   bool // its media comes from an office relay
-	MediaUp  T
-	Why      string // it ended
-	Offers   []Offer
-	Silences []Span // of over 0.5 s on a WebSocket that has heartbeats
+	Relay     int
+	Office    bool // its media comes from an office relay
+	HTTPS     bool
+	Malformed int // binary messages
+	MediaUp   T
+	Why       string // it ended
+	Offers    []Offer
+	Silences  []Span // of over 0.5 s on a WebSocket that has heartbeats
 }
 
 // Offer is the open header of one RTP packet of media that a relay sent to a client, before the last mile.

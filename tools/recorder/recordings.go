@@ -19,7 +19,7 @@ type Take struct {
 	Deleted   bool     // somebody has asked for that
 }
 
-// Playback is all pieces of a finished recording, as one relay gave them. A sample's At is its place in the recording.
+// Playback is all pieces of a finished recording, as one relay gave them. A sample's At is its place in the recording, and a face's Slot is 1.
 type Playback struct {
 	Span
 	Relay   int
@@ -33,7 +33,7 @@ type Playback struct {
 // Gap is in seconds since a recording began. With no To, it goes on to the end.
 type Gap struct {
 	From float64 `json:"from_s"`
-	To   float64 `json:"to_s"`
+	To   float64 `json:"to_s,omitempty"`
 }
 
 type contents struct {
@@ -51,7 +51,7 @@ func (t Take) path() string { return "/meetings/" + t.Room + "/recordings/" + t.
 
 // readPiece is written from internal/recording/doc.go. It returns the pictures and sounds.
 func readPiece(piece []byte, start T) (samples []Got) {
-	const headerLen, voiceTrack = 17, 2
+	const headerLen, voiceTrack, faceTrack, interpreterTrack = 17, 2, 7, 9
 	end := headerLen + binary.BigEndian.Uint32(piece[5:])
 	table, data := bytes.NewBuffer(piece[headerLen+8:end]), bytes.NewBuffer(piece[end:])
 	number := func() int {
@@ -69,12 +69,12 @@ func readPiece(piece []byte, start T) (samples []Got) {
 	}
 	for range number() {
 		stream := streams[number()]
-		g := Got{At: start + T(number())*time.Microsecond, CSRC: uint32(stream.source)}
+		g := Got{At: start + T(number())*time.Microsecond, CSRC: uint32(stream.source), Slot: int16(bit(stream.track == faceTrack, 0))}
 		number()      // sequence number
 		number()      // and the one before
 		table.Next(2) // flags, level
-		if body := data.Next(number()); stream.track <= voiceTrack && string(body) != black {
-			tag, whole := readSample(body, stream.track == voiceTrack)
+		if body := data.Next(number()); (stream.track <= voiceTrack || stream.track == faceTrack || stream.track == interpreterTrack) && string(body) != black {
+			tag, whole := readSample(body, stream.track == voiceTrack || stream.track == interpreterTrack)
 			g.Tag, g.Damaged = tag, !whole
 			samples = append(samples, g)
 		}

@@ -70,7 +70,7 @@ func record(o options, s scenario, dir string) (*Record, error) {
 	defer cancel()
 	o.regions, perRegion = cmp.Or(s.regions, o.regions), cmp.Or(s.relays, perRegion)
 	r := &run{ctx: ctx, began: time.Now(), scenario: s, random: rand.New(rand.NewPCG(o.seed, 2)),
-		rec:     &Record{Scenario: s.name, Earlier: s.earlier, Seed: o.seed, Regions: o.regions, PerRegion: perRegion, Webhook: s.webhook, Steady: s.steady, Joins: s.joins},
+		rec:     &Record{Scenario: s.name, Earlier: s.earlier, Seed: o.seed, Regions: o.regions, PerRegion: perRegion, Webhook: s.webhook, Steady: s.steady, Untimed: o.untimed, Joins: s.joins},
 		cluster: &cluster{binary: o.binary, dir: dir, port: o.port, regions: o.regions, webhook: s.webhook, signIn: s.signIn, tls: s.tls, bucket: s.bucket, joins: s.joins, founded: s.founded, zones: s.zones || s.joins}}
 	r.cluster.binaries = slices.Repeat([]string{map[bool]string{false: o.binary, true: o.earlier}[s.earlier]}, r.cluster.size())
 	receiver, err := r.serveWebhook()
@@ -121,6 +121,9 @@ func (r *run) gather(o options, s scenario) {
 		one.start(one.region*perRegion + r.random.IntN(perRegion))
 	}
 	time.Sleep(time.Second)
+	for slices.ContainsFunc(r.senders, func(s *sender) bool { return s.camera.source.Load() == 0 }) {
+		time.Sleep(100 * ms)
+	}
 	r.giveFloor(0)
 	for i := range o.viewers {
 		p := &Person{Name: fmt.Sprint("viewer-", i), Kind: kinds[i%len(kinds)], Style: styles[i%len(styles)], Listens: i/4%2 == 0}
@@ -128,6 +131,7 @@ func (r *run) gather(o options, s scenario) {
 		if len(s.lines) > 0 && i%3 == 1 {
 			p.Line = s.lines[i/3%len(s.lines)]
 		}
+		p.HTTPS = i%7 == 3 && p.Line.Capacity == 0 && !s.office
 		v := &viewer{client: r.newClient(p, meeting, "audience", i%o.regions)}
 		v.role, v.wanders = v, p.Kind == "wanderer"
 		v.choose()

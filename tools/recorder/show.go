@@ -73,8 +73,12 @@ func (r *run) surprise() {
 	s.leave()
 }
 
-// play is a WHEP player with a host's token.
 func (r *run) play() {
+	r.whep(show, r.anyOrNewest(), func(g Got) { r.rec.Played = append(r.rec.Played, g) })
+}
+
+// whep plays for 4 s, with a host's token. It holds the run's lock for each packet.
+func (r *run) whep(room string, relay int, got func(Got)) {
 	pc := newPeer(nil, func(data []byte) {
 		var packet rtp.Packet
 		if packet.Unmarshal(data) != nil || len(packet.Payload) < 2 {
@@ -86,14 +90,14 @@ func (r *run) play() {
 		if tag, ok := readTag(packet.Payload, packet.PayloadType == 111); ok {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.rec.Played = append(r.rec.Played, Got{At: r.now(), Tag: tag})
+			got(Got{At: r.now(), Tag: tag})
 		}
 	})
 	defer pc.Close()
 	addSlots(pc, webrtc.RTPCodecTypeVideo, 1)
 	addSlots(pc, webrtc.RTPCodecTypeAudio, 1)
 	pc.OnTrack(drainTrack)
-	status, answer := r.request(r.anyOrNewest(), http.MethodPost, "/whep/"+show, r.cluster.token(show, guestName(), "host"), "application/sdp", offer(pc))
+	status, answer := r.request(relay, http.MethodPost, "/whep/"+room, r.cluster.token(room, guestName(), "host"), "application/sdp", offer(pc))
 	if status == http.StatusCreated && pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: string(answer)}) == nil {
 		time.Sleep(4 * second)
 	}

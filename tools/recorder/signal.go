@@ -73,6 +73,9 @@ type Message struct {
 	Heartbeats       bool               `json:"heartbeats,omitempty"`
 	Office           bool               `json:"office,omitempty"`
 	Recording        Recording          `json:"recording,omitzero"`
+	HTTPS            *Tunnel            `json:"https,omitempty"`
+	HasHTTPS         bool               `json:"has_https,omitempty"`
+	Language         string             `json:"language,omitempty"`
 	Count            int                `json:"count,omitempty"`
 }
 

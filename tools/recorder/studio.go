@@ -98,11 +98,11 @@ func (r *run) startIngest(relay int) {
 		r.cluster.binary, "ingest", "--url", r.cluster.url(relay), "--file", clip, "--loop", "--codec", "vp8")
 }
 
-// ingestHome is the relay that the API names for the feed.
-func (r *run) ingestHome() int {
+// homeOf is the relay that the API names for a program.
+func (r *run) homeOf(room, who string) int {
 	var page struct{ Attendees []struct{ Relay string } }
-	r.get(r.anyRelay(), "/meetings/"+studioRoom+"/attendees?prefix=studio", &page)
-	r.expect("feeds", "the feed's connections", "1", fmt.Sprint(len(page.Attendees)))
+	r.get(r.anyRelay(), "/meetings/"+room+"/attendees?prefix="+who, &page)
+	r.expect("feeds", "the connections of "+who, "1", fmt.Sprint(len(page.Attendees)))
 	if len(page.Attendees) == 0 {
 		return 0
 	}
@@ -153,7 +153,7 @@ func feedFaults(r *run) {
 		r.rest()
 		from := r.now()
 		for _, disk := range disks[:2] {
-			r.each(func() { r.crash(r.ingestHome(), 2*second, disk) }, func() { r.crash(int(home.Load()), 2*second, disk) })
+			r.each(func() { r.crash(r.homeOf(studioRoom, "studio"), 2*second, disk) }, func() { r.crash(int(home.Load()), 2*second, disk) })
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -19,6 +19,7 @@ type Item struct {
 	State       string   `json:"state,omitempty"`
 	Options     []string `json:"options,omitempty"`
 	Language    string   `json:"language,omitempty"`
+	Of          string   `json:"of,omitempty"`
 	Anonymous   bool     `json:"anonymous,omitempty"`
 	Backstage   bool     `json:"backstage,omitempty"`
 	Votes       []int    `json:"votes,omitempty"`

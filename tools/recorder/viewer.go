@@ -175,11 +175,14 @@ func (v *viewer) hear(k *call, m *Message) {
 func (v *viewer) mediaUp(*call) {}
 
 func (v *viewer) prepare(k *call) {
-	k.pc = newPeer(k.tap, func(packet []byte) { v.receive(k, packet) })
-	addSlots(k.pc, webrtc.RTPCodecTypeVideo, slots+1)
-	if v.Listens {
-		addSlots(k.pc, webrtc.RTPCodecTypeAudio, 3)
+	receive, voices := func(packet []byte) { v.receive(k, packet) }, 3*int(bit(v.Listens, 0))
+	if v.HTTPS && k.hello.HasHTTPS {
+		k.tunnel = newTunnel(k, voices, receive)
+		return
 	}
+	k.pc = newPeer(k.tap, receive)
+	addSlots(k.pc, webrtc.RTPCodecTypeVideo, slots+1)
+	addSlots(k.pc, webrtc.RTPCodecTypeAudio, voices)
 	k.pc.OnTrack(drainTrack)
 }
 
@@ -224,7 +227,7 @@ func (v *viewer) receive(k *call, data []byte) {
 		}
 		for delete(s.missing, seq); int16(seq-s.newest) > 0; {
 			s.newest++
-			if s.newest != seq {
+			if s.newest != seq && k.tunnel == nil {
 				s.missing[s.newest] = new(hole)
 			}
 		}
@@ -291,7 +294,7 @@ func (v *viewer) repair(k *call, ssrc uint32, s *slot, now T) {
 	}
 	if len(seqs) > 0 {
 		slices.SortFunc(seqs, func(a, b uint16) int { return int(int16(a - b)) })
-		_ = k.pc.WriteRTCP([]rtcp.Packet{k.tap.nack(ssrc, seqs)})
+		k.sendRTCP(k.tap.nack(ssrc, seqs))
 	}
 }
 
@@ -311,13 +314,15 @@ func (v *viewer) tick(k *call) {
 		if stuck && now-s.askedAt > 1200*ms || v.Kind == "pester" && now-s.askedAt > 90*ms {
 			s.askedAt = now
 			v.PLIs++
-			_ = k.pc.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{SenderSSRC: 1, MediaSSRC: ssrc}})
+			k.sendRTCP(&rtcp.PictureLossIndication{SenderSSRC: 1, MediaSSRC: ssrc})
 		}
 	}
 	if now >= k.reportAt {
 		k.reportAt = now + 100*ms - tick/2
-		if packets := k.tap.feedback(); len(packets) > 0 {
-			_ = k.pc.WriteRTCP(packets)
+		if k.tunnel != nil {
+			k.tunnel.report()
+		} else if packets := k.tap.feedback(); len(packets) > 0 {
+			k.sendRTCP(packets...)
 		}
 	}
 }
