@@ -37,19 +37,22 @@ func (c *client) learn(m *Message) {
 	}
 }
 
-// order is the relay that shares gives, then the client's own region, and then the others as the list has them.
+// order is the relay that shares gives, then the region of the relay that it leaves, and then the others as the list has them. One that only wanders goes home.
 // Each region is shuffled, and the relay that the client has lost comes last. It has no relay that the client was not told of.
 func (c *client) order(left int) []int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	regions, first := []int{c.region}, -1
+	regions, first := []int{regionOf(left)}, -1
+	if k := c.call; k != nil && !k.silent && k.move == "" {
+		regions[0] = c.region
+	}
 	for _, relay := range c.list {
 		regions = append(regions, regionOf(relay))
 	}
 	lot := c.random.IntN(100)
 	for _, name := range slices.Sorted(maps.Keys(c.shares)) {
 		lot -= c.shares[name]
-		if lot < 0 && first < 0 && regionOf(relayNumber(name)) == c.region {
+		if lot < 0 && first < 0 && regionOf(relayNumber(name)) == regions[0] {
 			first = relayNumber(name)
 		}
 	}
