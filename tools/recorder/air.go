@@ -101,19 +101,16 @@ type listener struct {
 	language string
 }
 
-// look reports whether the view is new.
-func (l *listener) look() bool {
+func (l *listener) look() {
 	var tiles []Tile
 	for _, d := range l.cameras {
 		if source := d.source.Load(); source != 0 {
 			tiles = append(tiles, Tile{source, "low"})
 		}
 	}
-	if l.view.Version > 0 && slices.Equal(tiles, l.view.Tiles) {
-		return false
+	if l.view.Version == 0 || !slices.Equal(tiles, l.view.Tiles) {
+		l.view = View{Version: l.view.Version + 1, Stage: &Tile{Layer: "low"}, Tiles: tiles}
 	}
-	l.view = View{Version: l.view.Version + 1, Stage: &Tile{Layer: "low"}, Tiles: tiles}
-	return true
 }
 
 func (l *listener) fill(join *Message) {

@@ -138,9 +138,10 @@ func (c *client) join(d *door) *call {
 		join.HTTPS = &k.tunnel.Tunnel
 	} else {
 		k.pc.OnConnectionStateChange(func(s webrtc.PeerConnectionState) {
-			if s == webrtc.PeerConnectionStateConnected {
+			switch s {
+			case webrtc.PeerConnectionStateConnected:
 				c.connected(k)
-			} else if s == webrtc.PeerConnectionStateFailed {
+			case webrtc.PeerConnectionStateFailed:
 				k.end("transport failed")
 			}
 		})
