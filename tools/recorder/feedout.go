@@ -31,7 +31,8 @@ type Frame struct {
 // shows gives the studio of a picture and its brightness, if it is of one.
 func (f Frame) shows() (colour string, level int) {
 	for i, name := range []string{"red", "green", "blue"} {
-		if level = int(f.RGB[i]); level > 100 && f.RGB[(i+1)%3] < 40 && f.RGB[(i+2)%3] < 40 {
+		level = int(f.RGB[i])
+		if level > 100 && f.RGB[(i+1)%3] < 40 && f.RGB[(i+2)%3] < 40 {
 			return name, level
 		}
 	}
@@ -55,7 +56,8 @@ func (r *run) receiveFeed(url string) {
 	must(err)
 	must(cmd.Start())
 	for f := (Frame{}); err == nil; {
-		if _, err = io.ReadFull(pixels, f.RGB[:]); err == nil {
+		_, err = io.ReadFull(pixels, f.RGB[:])
+		if err == nil {
 			f.At = r.now()
 			r.mu.Lock()
 			r.rec.FeedOut = append(r.rec.FeedOut, f)
