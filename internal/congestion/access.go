@@ -47,6 +47,9 @@ func (e *AccessEstimator) Sent(now mono.Time, seq uint16, bytes int) {
 // Within a report, call Arrived and Lost in order of seq. Repeats and unknown packets are ignored.
 func (e *AccessEstimator) Arrived(seq uint16, at time.Duration) {
 	packet, before := e.arrive(seq, at)
+	if before != nil {
+		e.noteWait(before, packet)
+	}
 	if packet != nil && e.Shared() {
 		e.sharing.tick.arrive(packet, before)
 	}
@@ -135,7 +138,7 @@ func (e *AccessEstimator) Probe(now mono.Time) (packets, bytes int) {
 		return 0, 0
 	}
 	mostHead, starts := maxTrainBytes, !e.prober.sending()
-	if e.Shared() || e.bucket.presumed {
+	if e.Shared() || e.bucket.presumed || e.HasNeighbours() || e.download.until != 0 {
 		mostHead = mostSharedHead
 	}
 	packets, bytes = e.probe(now, mostHead)

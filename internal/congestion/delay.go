@@ -72,7 +72,11 @@ func (e *estimator) onDelay(now mono.Time) {
 	if d.excess < sureExcess*e.jitter.noise() || d.last-d.since < slowFor || !e.mayDoubt(now) {
 		return
 	}
-	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.download.sure {
+	slowest := e.needed()
+	if e.HasNeighbours() { // they slow its packets too, and its pace leaves them room
+		slowest = min(slowest, e.ample)
+	}
+	if guess := max(d.took.rate(), minCapacity); guess < slowest && !e.download.sure {
 		guess = max(guess, e.history.window().delivered.rate())
 		e.doubt(now, search{cause: slowPackets, guess: guess, pace: guess})
 	}

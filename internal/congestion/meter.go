@@ -74,7 +74,6 @@ func (m *meter) arrive(seq uint16, at time.Duration) (packet, before *record) {
 	if follows && index > h.oldest {
 		before = h.at(index - 1)
 		m.spacing.add(h, index)
-		m.noteWait(before, packet)
 	}
 	if m.report.arrived == 0 || packet.delay()-m.report.fastest.delay < 0 {
 		m.report.fastest, m.report.fastestIndex = sample{packet.delay(), packet.bytes}, index

@@ -27,6 +27,7 @@ type Pacer struct {
 	backlog      bool
 	shortBy      time.Duration // of pacerBurst, before a queue that holds little
 	catchUp      time.Duration
+	ahead        time.Duration
 }
 
 // SetRate sets the rate, which must be positive. A higher one also pays off the debt sooner.
@@ -49,6 +50,9 @@ func (p *Pacer) SetQueue(holds time.Duration) {
 	p.shortBy = min(max(0, pacerBurst-holds/2), pacerBurst*3/4)
 }
 
+// SetAhead says how long before Next the caller sends, so that it is held to the rate all the same.
+func (p *Pacer) SetAhead(ahead time.Duration) { p.ahead = ahead }
+
 // Ready reports whether a packet may leave now.
 func (p *Pacer) Ready(now mono.Time) bool { return p.paidUntil <= now }
 
@@ -67,7 +71,7 @@ func (p *Pacer) Spend(now mono.Time, bytes int) {
 			saved = max(leastCatchUp, p.catchUp)
 		}
 		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + cost
-		p.paidUntil = min(p.paidUntil, now.Add(maxDebt)+cost)
+		p.paidUntil = min(p.paidUntil, now.Add(max(maxDebt, p.ahead))+cost)
 	}
 }
 

@@ -1,6 +1,11 @@
 package congestion
 
-import "trunkline/internal/congestion/sharedlink"
+import (
+	"time"
+
+	"trunkline/internal/congestion/sharedlink"
+	"trunkline/internal/sys/mono"
+)
 
 // A frame leaves for all its viewers at once. On a line that they share, their packets wait for each other long before it
 // is full, and the queue is gone again by the next frame. A download's queue stands, and jitter shows in pairs too.
@@ -10,13 +15,16 @@ const (
 	// An access link meets transient queues if one has ended before leastTransient of about its last waitMemory bursts.
 	leastTransient = 0.08
 	waitMemory     = 48
+	// Half as many show that it has neighbours. Their frames may leave at other times for a while, so that counts for neighbourMemory.
+	neighbourMemory = 30 * time.Second
 )
 
 // waits follows how long the first packet of each burst has waited for others' traffic.
 type waits struct {
-	ended          float32 // the mean share that found no queue, after one that did
-	queued         bool    // the last one did
-	bursts, waited uint8   // since the last take, up to waitMemory
+	ended          float32   // the mean share that found no queue, after one that did
+	queued         bool      // the last one did
+	metAt          mono.Time // when it last showed neighbours
+	bursts, waited uint8     // since the last take, up to waitMemory
 }
 
 func (w *waits) take() sharedlink.Signs {
@@ -25,7 +33,7 @@ func (w *waits) take() sharedlink.Signs {
 	return signs
 }
 
-// noteWait takes a packet that has arrived right after the one before.
+// noteWait takes an access link's packet that has arrived right after the one before.
 func (m *meter) noteWait(before, packet *record) {
 	s, w := &m.spacing, &m.waits
 	if before.sent == packet.sent || before.fate != arrived || s.pairs < surePairs {
@@ -36,6 +44,9 @@ func (m *meter) noteWait(before, packet *record) {
 	w.ended -= w.ended / waitMemory
 	if w.queued && !queued {
 		w.ended += 1.0 / waitMemory
+	}
+	if w.ended >= leastTransient/2 {
+		w.metAt = m.updated
 	}
 	if w.bursts == waitMemory {
 		w.bursts, w.waited = w.bursts/2, w.waited/2
@@ -48,3 +59,8 @@ func (m *meter) noteWait(before, packet *record) {
 
 // MeetsTransientQueues reports whether packets often wait briefly for others' traffic.
 func (m *meter) MeetsTransientQueues() bool { return m.waits.ended >= leastTransient }
+
+// HasNeighbours reports whether other viewers seem to be on the line. They all get their keyframes and replays at one moment.
+func (m *meter) HasNeighbours() bool {
+	return m.waits.metAt != 0 && m.updated.Sub(m.waits.metAt) < neighbourMemory
+}

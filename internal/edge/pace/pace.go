@@ -57,6 +57,7 @@ type Pacer struct {
 func (p *Pacer) SetRate(rate units.Rate, burst, queue time.Duration) {
 	p.bucket.SetRate(rate)
 	p.bucket.SetQueue(queue)
+	p.bucket.SetAhead(burst)
 	p.burst = burst
 }
 

@@ -27,6 +27,8 @@ const (
 	slowRate   = 15 * units.Mbps
 	slowFactor = 2
 	slowBurst  = 10 * time.Millisecond
+	// A line that a few viewers share is not rationed under a light load. So beyond its first burst, each paces itself as one of usualSharers.
+	usualSharers = 3
 	// A client whose first report is overdue may lack its keys, because media has crowded out
 	// the end of the handshake. It gets muteRate for muteSpan.
 	muteSpan = 3 * time.Second
@@ -133,6 +135,9 @@ func (a *accessLink) setPace() {
 		a.pace = open
 	}
 	a.slow = burst == slowBurst && a.estimator.BurstRate() < slowRate
+	if share := max(a.pace/usualSharers, slowFactor*a.Used); share < a.pace && a.estimator.HasNeighbours() && !a.estimator.Fast() {
+		a.pace, burst = share, share.Time(a.pace.Bytes(burst))
+	}
 	if a.stream != nil { // a clog stops nothing that the pacer has passed
 		burst = min(burst, a.pace.Time(a.stream.Window()/4))
 	}

@@ -7,3 +7,9 @@ func TestAViewersProbesDoNotOverflowARoomyLine(t *testing.T) {
 	t.Parallel()
 	runFile(t, "testdata/packed-shops.yaml")
 }
+
+// Each viewer's replay took the whole of a line that was too lightly loaded to be rationed.
+func TestNeighboursReplaysDoNotOverflowARoomyLine(t *testing.T) {
+	t.Parallel()
+	runFile(t, "testdata/packed-shops-replay.yaml")
+}
