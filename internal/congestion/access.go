@@ -24,6 +24,7 @@ const (
 type AccessEstimator struct {
 	estimator
 	bursts     bursts
+	drain      drain
 	sharing    sharing
 	uneasyAt   mono.Time // when a report last showed a queue or a run of losses
 	allowedAt  mono.Time // when the trains so far are within their allowance
@@ -81,6 +82,7 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))
 		e.bucket, e.prober = bucket{known: true, presumed: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-downloadMemory)}, prober{dueAt: now}
 	}
+	draining, cut := e.readDrain(now)
 	t := e.readProbe(now)
 	if t.outcome == spread && e.capacity == 0 {
 		e.bursts.prove(&t)
@@ -93,11 +95,11 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 	case now.Sub(e.heardAt) >= newFor || d.sure:
 	case e.Policer() != 0: // that explains a burst that was cut short
 		d.until = 0
-	case d.until == 0 && !e.Fast() && e.cutShort():
+	case d.until == 0 && !e.Fast() && !draining && e.cutShort():
 		d.suspect(now)
 	}
 	e.watchDownload(now, r)
-	e.heed(now, r, r.lost > 0 && e.history.cutsBurst(e.loss.next))
+	e.heed(now, r, cut || r.lost > 0 && !draining && e.history.cutsBurst(e.loss.next))
 	return e.Budget() != before
 }
 

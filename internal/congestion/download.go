@@ -90,11 +90,10 @@ func (e *estimator) onClimb(now mono.Time) {
 }
 
 // weigh asks whether a report has waited for others. Jitter can hold a whole report up, but seldom a whole window.
-// So can a neighbour's frame.
 func (e *estimator) weigh(now mono.Time, r report) {
 	d, noise, lost := &e.download, e.delayNoise(), min(max(0, r.lost), signLosses)
 	own := d.floor.delay + e.history.ownWait(r.fastestIndex, cmp.Or(e.spacing.lineRate(), e.needed())) + e.skew
-	if d.climb.above(own) < leastWait/2+5*noise/4 && (lost == 0 || e.HasNeighbours() || r.fastest.delay-own < leastWait+3*noise/2) {
+	if d.climb.above(own) < leastWait/2+5*noise/4 && (lost == 0 || r.fastest.delay-own < leastWait+3*noise/2) {
 		d.evidence -= lost
 		if !d.sure {
 			d.evidence = max(d.evidence, 0)

@@ -137,7 +137,7 @@ func (sub *Subscriber) vote() {
 
 // tellPolicer follows an allocation, and has the region told of the first policer that the viewer has measured.
 func (sub *Subscriber) tellPolicer(now mono.Time) {
-	if a := &sub.access; a.limited && a.seat.policedAt == 0 && a.estimator.Policer() != 0 {
+	if a := &sub.access; a.seat.policedAt == 0 && a.estimator.Policer() != 0 {
 		a.seat.policedAt = now
 		sub.vote()
 	}

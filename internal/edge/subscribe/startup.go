@@ -40,6 +40,7 @@ const (
 	trickleStep  = 25 * time.Millisecond
 	// drainBytes empty a policer's bucket, within drainSpan. That leaves a round trip of the link's first second to find the rate.
 	drainBytes = 512 << 10
+	drainParts = 12
 	drainSpan  = 800 * time.Millisecond
 	// A shard begins that for one link in each drainCost, and for a second's worth at once. The others have only their guard.
 	drainCost = 10 * time.Millisecond
@@ -143,10 +144,12 @@ func (sub *Subscriber) drainPolicer(now mono.Time, padded *slot) mono.Time {
 		u.drained = drainBytes
 		return mono.Never
 	case now >= u.drainAt:
+		late, before := now.Sub(cmp.Or(u.drainAt, now)), u.drained
 		u.drainAt = now
 		a.setPace()
-		u.drained += sub.pad(now, padded, drainBytes-u.drained, true)
-		u.drainAt = max(a.pacer.Idle(), now.Add(pace.Step))
+		part := min(drainBytes/drainParts+a.pace.Bytes(late), drainBytes-u.drained)
+		a.estimator.Drain(func() { u.drained += sub.pad(now, padded, part, true) })
+		u.drainAt = now.Add(max(a.pace.Time(u.drained-before)-late, pace.Step))
 	}
 	return u.drainAt
 }
