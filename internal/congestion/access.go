@@ -140,7 +140,7 @@ func (e *AccessEstimator) Probe(now mono.Time) (packets, bytes int) {
 		return 0, 0
 	}
 	mostHead, starts := maxTrainBytes, !e.prober.sending()
-	if e.Shared() || e.bucket.presumed || e.HasNeighbours() || e.download.until != 0 {
+	if e.Shared() || e.bucket.presumed || e.HasNeighbours() {
 		mostHead = mostSharedHead
 	}
 	packets, bytes = e.probe(now, mostHead)

@@ -54,10 +54,10 @@ func TestAStartUpProbeThatIsCutOffPassesForNoDownload(t *testing.T) {
 	}
 }
 
-// Their trains used to go on for seconds, and spoil each other. That failed 13 of these seeds.
+// Their trains spoil each other unless the first padding gives the rate. That failed a quarter to a third of these seeds.
 func TestNewcomersWhoProbeOnePolicerTogetherSeldomLoseBasePackets(t *testing.T) {
 	t.Parallel()
-	if failed := failures(t, "policed-offices-fill-up", 32); failed > 8 {
+	if failed := failures(t, "policed-offices-fill-up", 32); failed > 2 {
 		t.Errorf("%d of 32 seeds break a promise", failed)
 	}
 }
