@@ -63,7 +63,10 @@ func (e *estimator) timePacket(packet *record, follows bool) {
 }
 
 // needed is the rate below which a link's slowness matters.
-func (e *estimator) needed() units.Rate { return cmp.Or(e.capacity, max(e.ample, lowBandwidthRate/4)) }
+func (e *estimator) needed() units.Rate { return cmp.Or(e.capacity, e.roomy()) }
+
+// roomy is a rate that the load seldom overflows.
+func (e *estimator) roomy() units.Rate { return max(e.ample, lowBandwidthRate/4) }
 
 // onDelay doubts a link whose packets have been slow for long enough.
 func (e *estimator) onDelay(now mono.Time) {
@@ -74,7 +77,7 @@ func (e *estimator) onDelay(now mono.Time) {
 	}
 	slowest := e.needed()
 	if e.HasNeighbours() { // they slow its packets too, and its pace leaves them room
-		slowest = min(slowest, e.ample)
+		slowest = min(slowest, e.roomy())
 	}
 	if guess := max(d.took.rate(), minCapacity); guess < slowest && !e.download.sure {
 		guess = max(guess, e.history.window().delivered.rate())
