@@ -91,16 +91,21 @@ func (e *AccessEstimator) Update(now mono.Time) bool {
 		e.basesUntil = now.Add(startupLinger)
 	}
 	e.readBurst(now)
-	switch d := &e.download; {
-	case now.Sub(e.heardAt) >= newFor || d.sure:
-	case e.Policer() != 0: // that explains a burst that was cut short
-		d.until = 0
-	case d.until == 0 && !e.Fast() && !draining && e.cutShort():
-		d.suspect(now)
+	if now.Sub(e.heardAt) < newFor && !e.download.sure {
+		e.watchNewLine(now, draining)
 	}
 	e.watchDownload(now, r)
 	e.heed(now, r, cut || r.lost > 0 && !draining && e.history.cutsBurst(e.loss.next))
 	return e.Budget() != before
+}
+
+// watchNewLine takes a burst that was cut short for a sign of a download, unless a policer explains it.
+func (e *AccessEstimator) watchNewLine(now mono.Time, draining bool) {
+	if d := &e.download; e.Policer() != 0 {
+		d.until = 0
+	} else if d.until == 0 && !e.Fast() && !draining && e.cutShort() {
+		d.suspect(now)
+	}
 }
 
 // Budget is the argument for Allocate.
