@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"slices"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/directory"
@@ -17,6 +19,7 @@ type meeting struct {
 	video     *subscribe.Meeting
 	sound     *audio.Meeting
 	curtain   curtain
+	airing    []*directory.Entry // see noteAiring
 }
 
 // source is the parts' states of a listed source.
@@ -58,8 +61,10 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 		m.shard.sources[entry.Key] = source{video, m.sound.List(entry)}
 	}
 	m.shard.sources[entry.Key].sound.NoteReach(now)
-	if change.Airing {
+	if change.Airing && change.Listed {
 		m.video.Recast(now)
+	} else if change.Airing {
+		m.noteAiring(entry)
 	}
 	if change.Codec {
 		video.Refit(now)
@@ -70,6 +75,26 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	} else if change.Layers {
 		video.ReallocateViewers(now)
 	}
+}
+
+// noteAiring keeps a source until the end of a run of changes. A new scene changes nearly all, and every client must hear of them.
+func (m *meeting) noteAiring(entry *directory.Entry) {
+	if len(m.airing) == 0 {
+		m.shard.recasting = append(m.shard.recasting, m)
+	}
+	if !slices.Contains(m.airing, entry) {
+		m.airing = append(m.airing, entry)
+	}
+}
+
+// recast ends such a run.
+func (s *Shard) recast(now mono.Time) {
+	for _, m := range s.recasting {
+		m.directory.TellAiring(m.airing)
+		m.video.Recast(now)
+		m.airing = nil
+	}
+	s.recasting = nil
 }
 
 func (m *meeting) removeSource(now mono.Time, event feed.SourceGone) {

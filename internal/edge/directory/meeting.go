@@ -171,7 +171,7 @@ type Change struct {
 	Codec     bool // is new
 	Restarted bool // it has a new incarnation: call Entry.Restart
 	Layers    bool // other ones can be had now. A mere change of rates is none.
-	Airing    bool // it has come on air, or gone off it
+	Airing    bool // it has come on air, or gone off it: call TellAiring if it was listed
 }
 
 // ChangeSource updates a source's entry, and tells the members that may know of it.
@@ -204,7 +204,6 @@ func (m *Meeting) ChangeSource(now mono.Time, event feed.SourceChanged) (*Entry,
 	}
 	if change.Airing && wasListed {
 		m.directory = nil
-		m.tellAiring(e)
 	}
 	return e, change
 }

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"trunkline/internal/edge/notice"
 	"trunkline/protocol"
 )
@@ -33,23 +35,49 @@ func (mb *Member) SetCrew(crew bool) (changed bool) {
 	return changed
 }
 
-// tellAiring takes a source that has just come on air, or gone off it.
-func (m *Meeting) tellAiring(e *Entry) {
-	news := e.listing()
-	if e.OffAir {
-		news = ending(e.ID, e.Incarnation)
-	}
+// TellAiring takes the sources that have just come on air, or gone off it. Each client gets one message for them all.
+func (m *Meeting) TellAiring(changed []*Entry) {
+	var whole *notice.Notice
 	for _, mb := range m.members {
-		if !mb.SeesOffAir(e) && (e.OffAir || mb.mayKnowOf(e)) {
-			mb.Outbox.Send(news)
+		untold := func(e *Entry) bool { return mb.SeesOffAir(e) || !e.OffAir && !mb.mayKnowOf(e) }
+		if !slices.ContainsFunc(changed, untold) {
+			if whole == nil {
+				whole = airing(changed)
+			}
+			mb.Outbox.Send(whole)
+		} else if !mb.Crew {
+			if own := slices.DeleteFunc(slices.Clone(changed), untold); len(own) > 0 {
+				mb.Outbox.Send(airing(own))
+			}
 		}
 	}
 }
 
-func ending(id protocol.SourceID, incarnation uint32) *notice.Notice {
-	message := protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}}
-	if incarnation > 0 {
-		message.GoneIn = map[protocol.SourceID]uint32{id: incarnation}
+func airing(changed []*Entry) *notice.Notice {
+	message := protocol.Message{Type: protocol.Sources}
+	for _, e := range changed {
+		if e.OffAir {
+			addGone(&message, e.ID, e.Incarnation)
+		} else {
+			message.Sources = append(message.Sources, e.describe())
+		}
 	}
 	return notice.New(message)
+}
+
+func ending(id protocol.SourceID, incarnation uint32) *notice.Notice {
+	message := protocol.Message{Type: protocol.Sources}
+	addGone(&message, id, incarnation)
+	return notice.New(message)
+}
+
+func addGone(message *protocol.Message, id protocol.SourceID, incarnation uint32) {
+	message.Gone = append(message.Gone, id)
+	if incarnation == 0 {
+		return
+	}
+	if message.GoneIn == nil {
+		message.GoneIn = map[protocol.SourceID]uint32{}
+	}
+	message.GoneIn[id] = incarnation
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A loop decodes a message of up to sharedLength once, and remembers up to sharedCount of them.
-// Floor notices and acknowledgements are the same for many. So is news of activity, of any length.
+// Floor notices and acknowledgements are the same for many. So are news of activity and lists of sources, of any length.
 const (
 	sharedLength = 96
 	sharedCount  = 1024
@@ -34,7 +34,7 @@ type line struct {
 
 // decode returns a message that nobody may change.
 func (s *switchboard) decode(encoded []byte) (*protocol.Message, error) {
-	shared := len(encoded) <= sharedLength || bytes.HasPrefix(encoded, []byte(`{"type":"activity"`))
+	shared := len(encoded) <= sharedLength || bytes.HasPrefix(encoded, []byte(`{"type":"activity"`)) || bytes.HasPrefix(encoded, []byte(`{"type":"sources"`))
 	if shared {
 		if message := s.decoded[string(encoded)]; message != nil {
 			return message, nil
