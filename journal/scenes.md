@@ -83,7 +83,19 @@ Notes are repeated, in case [the first is lost](bug-a-lost-note-of-a-scene.md). 
 | | 2 | 497 | 794 | 952 | 33 |
 
 The guess was that the demand's way to the home mattered. It was worth 15 ms at the median, for twice the load on trunks, so that was dropped.
-With all 48 relays and 360 viewers the five cores fell short, and the run was void: p50 798 ms and p99 1,308, with `recording_whole` held. It has not been run with 12,000.
+
+`scenarios/harborline-scenes.yaml` changes between all three layouts through `harborline-show`'s faults. With 6,000 viewers its first three seeds were void, and changes took up to 2.1 s at p99.
+Each source that came or went had a message of its own, 52 to every viewer. After each the relay filled every view again, and the viewer might state a new one.
+A shard now takes a run of such changes together, and the lab decodes a list once for all its attendees. With 8 relays, 360 viewers and five panels on three cores, once each:
+
+| | A change, p50 and p99 | Switch excess, p99 | Frozen in all | The lab's requests late, p99 |
+|---|---|---|---|---|
+| A message for each source | 724, 1,152 ms | 708 ms | 7.5 s | 60 ms, and so void |
+| **One message** | 534, 882 | 134 | 1.8 | 4 |
+
+Those void runs broke `base_last` three times at a change, and `explicit_refusal` once just after one. The two that were read name a tile that had gone off air, of which its viewer had not heard a second later.
+A change that has a sender beyond a partition counts as missed by everybody, as on seed 4202.
+In one of four small runs the recording's stage went back by 293 ms at a plain switch, on busy cores. It did not recur, and is not traced.
 
 ## The recording
 
@@ -103,3 +115,24 @@ A seek fetches every piece since a resting slide's keyframe. Faces would have ma
 
 Each input of ffmpeg is a file. Through one pipe, a resting screen would keep the decoded faces of a whole stretch in memory.
 160 s of test scenes in flat colours took 29 core-seconds for WebM and 21 for MP4. Real pictures will take longer.
+
+## One whole event
+
+Chromium held it twice from the organiser's page to the published replay: four faces and then slides with one, a viewer on WebRTC and one on HTTPS, and a feed out by RTMP to ffmpeg. The relay of the host, both viewers, the feed and two faces was killed.
+Each picture showed a clock in bars, and each voice's pitch rose with that clock. All shared three cores. The second time, the sound was this much behind its own sender's pictures, in milliseconds:
+
+| Output | Medians of the four faces | Slides | Pictures over 80 ms apart |
+|---|---|---|---|
+| WebRTC | −21 to 53 | 1 | 1 in 70 |
+| HTTPS | −21 to 54 | −37 | 1 in 230 |
+| The replay | −4 to 69 | −13 | 1 in 40 |
+| Its export | −11 to 60 | −15 | 1 in 45 |
+| The feed out | 4 to 84 | −18 | 1 in 9 |
+
+The same face was the furthest off in every output, so most of that is likely its sender's. It was not measured there.
+
+| Seen | Outcome |
+|---|---|
+| The export closed on the earlier panel, with the names of those off air. An ending voids the scene, so the dead recorder's last note was the latest again. | A later scene's note now ends the earlier ones for good. |
+| Over HTTPS the slides were 183 ms before the sound, since only a voice's own camera waited for it. | Pictures with no voice now wait as long. A silent face still keeps to its own last voice for 10 s, which was up to 270 ms from another's. |
+| The replay, the export and the feed had more contrast than the page. | It stands. A canvas is filmed in [full range](colour-space.md), and a recording has no place to say so. |
