@@ -105,3 +105,26 @@ func catches(t *testing.T, sound func() *Record, plants []plant) {
 		})
 	}
 }
+
+func TestABusyMachineIsBlamedForDelaysAndNotForWrongAnswers(t *testing.T) {
+	for _, tc := range []struct {
+		sound  func() *Record
+		plants []plant
+		what   string
+		counts bool
+	}{
+		{soundRecord, controlPlants, "a confirmed change is lost", true},
+		{soundRecord, controlPlants, "a refused change takes effect", true},
+		{soundRecord, controlPlants, "an unreached relay never learns of it", false},
+		{soundRecord, controlPlants, "a decision is refused in a calm", false},
+		{airRecord, airPlants, "an outsider opens it", true},
+		{airRecord, airPlants, "a revoked link lets in", true},
+		{airRecord, airPlants, "somebody on air is not seen", false},
+	} {
+		rec, p := tc.sound(), tc.plants[slices.IndexFunc(tc.plants, func(p plant) bool { return p.what == tc.what })]
+		rec.Untimed = p.into(rec)
+		if report, result := check(rec); (len(result.Broken) > 0) != tc.counts {
+			t.Errorf("%s: counts is not %t:\n%s", tc.what, tc.counts, report)
+		}
+	}
+}
