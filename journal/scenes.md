@@ -12,6 +12,8 @@ It is the pin's register, so it is committed, lapses and ends as a pin does. Tha
 | Ids in numbered notes | The next scene's notes can come first, and the last scene then loses its people. |
 | **Eight bytes of each id's hash in the register, and a note under each hash** | Chosen. One ruling has all that is enforced, and only the words wait for the notes. Twelve people fit. |
 
+That was not quite so: the API answers in those words. On seed 14003375 a read that overlapped the decision gave its version with nobody on air, and a change on that version then replaced a scene that its caller had never seen. Such a read is now refused, like that of a document whose parts are late.
+
 An unpin from an old page would have cleared the scene, and put the crew on air. So the leader refuses pins and unpins under a scene.
 
 ## Who withholds

@@ -79,7 +79,7 @@ func (s *Service) readDecided(r *http.Request, kind protocol.Type) (_ moderation
 
 func (s *Service) readAfter(wait func(context.Context, string) error, r *http.Request, kind protocol.Type) (moderation.Reading, *Problem) {
 	reading, err := s.Moderation.Read(r.PathValue("meeting"), registerOf(r, kind)) // bad input waits for nothing
-	if err == nil {
+	if !errors.Is(err, moderation.ErrInvalid) {
 		err = wait(r.Context(), r.PathValue("meeting"))
 	}
 	if err == nil {

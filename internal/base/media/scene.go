@@ -53,6 +53,11 @@ func (p Pin) Scene(participantOf func(Mark) string) *protocol.Scene {
 	return scene
 }
 
+// AllNamedIn reports whether what Scene gave has left nobody out.
+func (p Pin) AllNamedIn(scene *protocol.Scene) bool {
+	return len(scene.People) == len(p.marks()) && (scene.From != "") == p.Layout.HasContent()
+}
+
 func (p Pin) marks() []Mark {
 	if end := slices.Index(p.people[:], Mark{}); end >= 0 {
 		return p.people[:end]

@@ -31,7 +31,11 @@ func (s *Store) Read(meeting string, request *protocol.Message) (Reading, error)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.read(s.driver.Now(), q), nil
+	reading := s.read(s.driver.Now(), q)
+	if reading.Scene != nil && !reading.Pin.AllNamedIn(reading.Scene) {
+		return reading, errCastLate
+	}
+	return reading, nil
 }
 
 func (s *Store) read(now mono.Time, q ledger.Question) Reading {

@@ -3,6 +3,7 @@ package moderation
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -17,6 +18,8 @@ import (
 
 // endsScene is the value that tells a ClearScene from an UnpinFloor, which must not put the crew on air.
 const endsScene = "scene"
+
+var errCastLate = errors.New("a scene has just been chosen, and the names of its people have yet to come here: ask again")
 
 // sceneValue is that of a SetScene or a ClearScene.
 func sceneValue(request *protocol.Message) string {

@@ -2,12 +2,14 @@ package moderation
 
 import (
 	"errors"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/store/disklog"
+	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
 )
 
@@ -43,5 +45,29 @@ func TestNoSceneBeginsBesideARelayThatMayBeOlder(t *testing.T) {
 		old.start()
 		w.run(10 * time.Second)
 		w.relays[0].must(panel)
+	}
+}
+
+func TestASceneIsNotReadWithoutItsPeople(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []protocol.Scene{
+		{Layout: protocol.PanelLayout, People: []string{"ana", "ben"}},
+		{Layout: protocol.ScreenLayout, From: "ana"},
+	} {
+		w := newWorld(t, 1, 5)
+		w.voters = w.voters[:3]
+		w.begin()
+		late, request := w.relays[4], Request{Message: &protocol.Message{Type: protocol.SetScene, Scene: &scene}}
+		late.read(request)
+		w.unpushed = late
+		w.relays[0].must(request)
+		late.store.ledger.Learn(w.now, []ledger.Ruling{w.relays[0].store.ledger.Lookup(pinOf("m"))})
+		if reading, err := late.store.Read("m", request.Message); !errors.Is(err, errCastLate) {
+			t.Errorf("with no names, %+v is read as %+v: %v", scene, reading.Scene, err)
+		}
+		late.read(request)
+		if reading, err := late.store.Read("m", request.Message); err != nil || !reflect.DeepEqual(reading.Scene, &scene) {
+			t.Errorf("%+v is read as %+v: %v", scene, reading.Scene, err)
+		}
 	}
 }
