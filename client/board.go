@@ -11,7 +11,7 @@ import (
 // News says that a meeting's Items, Rules or choices may have changed.
 type News struct {
 	// Fresh are the items that the client has not had before, on any relay. One author's new ones come in their order.
-	// So a line from before the join, or an unacknowledged one, is only added to Items, if its author's next has come.
+	// So a line from before the join, an unacknowledged one or a withheld caption is only added to Items, if its author's next has come.
 	Fresh []protocol.Item
 	// JoinedAt and ResumedAt are the dates of the first join and of the latest, on the clock of an item's At.
 	JoinedAt, ResumedAt uint64
@@ -42,6 +42,11 @@ func (b *board) isHistory(item *protocol.Item) bool {
 	return item.Participant != "" && item.At <= b.joinedAt && item.At < b.read[item.Participant]
 }
 
+// isPassedCaption reports whether a page has a caption that a relay has withheld, while its author's next went on.
+func (b *board) isPassedCaption(item *protocol.Item, a *protocol.Activity) bool {
+	return item.Kind == protocol.Caption && (a.Begins || a.Older) && item.Participant != "" && item.At < b.read[item.Participant]
+}
+
 // take applies a notice, and returns the items that are new.
 func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 	if b.items == nil {
@@ -59,7 +64,7 @@ func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 		if deleted != 0 && item.At > deleted {
 			deleted, known = 0, false
 		}
-		if !known && !overtaken && (a.Older || !b.isHistory(&item)) {
+		if !known && !overtaken && !b.isPassedCaption(&item, a) && (a.Older || !b.isHistory(&item)) {
 			fresh = append(fresh, item)
 		}
 		b.deleted[item.ID], b.read[item.Participant] = deleted, max(b.read[item.Participant], item.At)

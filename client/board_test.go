@@ -45,3 +45,16 @@ func TestADeletedItemComesBackOnlyIfItIsPostedAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithheldCaptionIsListedAndNotFreshAfterItsAuthorsNext(t *testing.T) {
+	caption := func(at uint64) protocol.Item {
+		return protocol.Item{Place: protocol.Place{ID: protocol.ItemID(at), At: at}, Kind: protocol.Caption, Participant: "cap"}
+	}
+	var b board
+	b.take(&protocol.Activity{Begins: true, Complete: true, Version: 100})
+	b.take(&protocol.Activity{Begins: true, Version: 110, Items: []protocol.Item{caption(109)}})
+	fresh := b.take(&protocol.Activity{Begins: true, Complete: true, Version: 120, Items: []protocol.Item{caption(101), caption(109), caption(111)}})
+	if len(fresh) != 1 || fresh[0].At != 111 || len(b.items) != 3 {
+		t.Errorf("%v are fresh, and %d are listed", fresh, len(b.items))
+	}
+}

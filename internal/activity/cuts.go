@@ -60,3 +60,19 @@ func (r *room) sendUncut(a protocol.Activity, to []*Member) {
 	r.sendNews(less, slices.DeleteFunc(slices.Clone(to), func(m *Member) bool { return m.isOperator() }))
 	r.sendNews(a, slices.DeleteFunc(slices.Clone(to), func(m *Member) bool { return !m.isOperator() }))
 }
+
+// setPastApart takes the past captions out of a page. As news they would come after their authors' next.
+func (r *room) setPastApart(items []protocol.Item, hidden uint64) (rest []protocol.Item, past *notice) {
+	older := protocol.Activity{Older: true}
+	for _, item := range items {
+		if !r.isPast(item) {
+			rest = append(rest, item)
+		} else if item.At > hidden {
+			older.Items = append(older.Items, item)
+		}
+	}
+	if len(older.Items) == 0 {
+		return rest, nil
+	}
+	return rest, new(r.encode(older))
+}

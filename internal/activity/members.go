@@ -37,6 +37,7 @@ type Member struct {
 	owed    int
 	pagedAt mono.Time
 	partial bool // its pages leave something out
+	skipped bool // past captions, and it may have had later ones
 }
 
 // broadcast is what a room has yet to tell its members.
@@ -196,6 +197,7 @@ type notice struct {
 type page struct {
 	notice
 	left int
+	past *notice // the captions that follow it as older ones
 }
 
 type pageKey struct {
@@ -203,8 +205,8 @@ type pageKey struct {
 	owed    int
 	hidden  uint64
 	partial bool
-	// uncut is for a recorder. unsure leaves out all captions that may have been cut.
-	uncut, unsure bool
+	// uncut is for a recorder. unsure leaves out all captions that may have been cut, and skipped follows such a page.
+	uncut, unsure, skipped bool
 }
 
 // tellNewcomers gives each the next page that it has waited for. A page is as the board is now, so it undoes no news.
@@ -216,7 +218,7 @@ func (r *room) tellNewcomers() {
 			return true
 		}
 		k := pageKey{sight: m.sight(), owed: m.owed, hidden: r.hiddenUpTo(&m.Who), partial: m.partial, uncut: m.isOperator()}
-		k.unsure = !m.begun && !k.uncut && unsure
+		k.unsure, k.skipped = !m.begun && !k.uncut && unsure, !m.begun && m.skipped
 		if (k.hidden != 0 || k.unsure) && !m.begun && r.node.touch.in && now.Sub(m.pagedAt) < firstPageWait { // it will soon know
 			return false
 		}
@@ -231,7 +233,11 @@ func (r *room) tellNewcomers() {
 		due := m.pagedAt.Add(time.Duration(len(p.text)) * pageByteTime)
 		if now >= due || len(p.message.Activity.Items) == 0 || !m.begun && now.Sub(m.pagedAt) >= firstPageWait {
 			r.send(p.notice, []*Member{m})
+			if p.past != nil {
+				r.send(*p.past, []*Member{m})
+			}
 			if !m.begun {
+				m.skipped = k.unsure
 				r.tellVotes(r.votesOf(&m.Who), []*Member{m})
 				b.regroup = true
 			}
@@ -248,6 +254,7 @@ func (r *room) tellNewcomers() {
 // page is the first, if none is owed yet.
 func (r *room) page(k pageKey) page {
 	a, left := protocol.Activity{}, k.owed-1
+	var past *notice
 	if k.owed > 0 {
 		a = r.board.OlderPage(left, k.sight)
 	} else {
@@ -258,12 +265,15 @@ func (r *room) page(k pageKey) page {
 		if !k.uncut {
 			a.Items = r.withoutCuts(a.Items)
 		}
+		if k.skipped {
+			a.Items, past = r.setPastApart(a.Items, k.hidden)
+		}
 	}
 	if a.Complete && k.partial { // a client drops nothing by itself then
 		a.Gone = r.board.Gone(k.sight)
 	}
 	a.Complete = a.Complete && !k.partial
-	return page{r.encode(withoutUpTo(k.hidden, a)), left}
+	return page{r.encode(withoutUpTo(k.hidden, a)), left, past}
 }
 
 func (r *room) encode(a protocol.Activity) notice {

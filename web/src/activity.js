@@ -221,7 +221,7 @@ export class Activity extends Emitter {
   /** The meeting calls this. @param {Notice} notice */
   apply({ begins, older, complete, earlier, items = [], gone = [], totals = {}, mine, reactions, rules, version = 0 }) {
     const joinedAt = this.#joinedAt ?? version - (this.#answeredAt === undefined ? 0 : performance.now() - this.#answeredAt);
-    const fresh = older ? [] : items.filter((item) => (this.#joinedAt === undefined ? version > 0 && item.at > joinedAt : this.#isNews(item, joinedAt)));
+    const fresh = older ? [] : items.filter((item) => (this.#joinedAt === undefined ? version > 0 && item.at > joinedAt : this.#isNews(item, joinedAt, begins)));
     if (begins) {
       this.#joinedAt = joinedAt;
       this.#doubted = new Set(this.#items.keys());
@@ -250,9 +250,15 @@ export class Activity extends Emitter {
     this.emit("change", undefined);
   }
 
-  /** A relay that lags sends as news what the first page left out as history. @param {Item} item @param {number} joinedAt */
-  #isNews({ id, at, participant }, joinedAt) {
-    return !this.#deleted.has(id) && (at > joinedAt || at >= (this.#read.get(participant) ?? 0));
+  /**
+   * A relay that lags sends as news what the first page left out as history. And a page may have a caption that was withheld.
+   * @param {Item} item
+   * @param {number} joinedAt
+   * @param {boolean} [paged]
+   */
+  #isNews({ id, at, kind, participant }, joinedAt, paged) {
+    const mayBePassed = at <= joinedAt || (paged && kind === "caption");
+    return !this.#deleted.has(id) && (!mayBePassed || at >= (this.#read.get(participant) ?? 0));
   }
 
   /** @param {Request} request */

@@ -158,6 +158,17 @@ test("a relay that lags announces no line from before the join after its author'
   assert.deepEqual([fresh, texts(activity)], [["second", "beyond the cut"], ["first", "beyond the cut", "second"]]);
 });
 
+test("a withheld caption is not announced after its author's next", () => {
+  const activity = new Activity();
+  const fresh = [];
+  const caption = (id, at) => ({ ...line(id, at), kind: "caption", participant: "cap" });
+  activity.on("item", ({ id }) => fresh.push(id));
+  activity.apply({ begins: true, complete: true, version: 100 });
+  activity.apply({ begins: true, version: 110, items: [caption("second", 109)] });
+  activity.apply({ begins: true, complete: true, version: 120, items: [caption("first", 101), caption("second", 109), caption("third", 111)] });
+  assert.deepEqual(fresh, ["second", "third"]);
+});
+
 test("an anonymous question that a lost relay may have is sent on with its key", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const [orders, first, second] = [new Orders(), home(), home()];
