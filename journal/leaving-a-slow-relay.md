@@ -71,6 +71,12 @@ To reproduce it, three of a region's nine relays, with the gateway among them, s
 With twelve relays on one core, one trunk moved in the first of two runs, which also broke promises at its crash, on a host that withheld three times as much as in the run before the change.
 A gateway must now still be behind when its vote ends, and no trunk moved in the second run.
 
+The next run on real hosts showed two faults of these rules. The table is from before their fixes.
+
+- **Relays that only kept off trunks counted as sick,** since they said `draining`. A throttled relay took six of them for its like, and called its clients back for 2 s. The status now tells the two apart.
+- **The rush of one relay's clients swamped the next,** which sent them on. Clients now leave only a relay that is 1.2 s behind. With 40 loops that cost nothing, at 5.5 frozen seconds.
+  With 80, the well relays were short too, the clients stayed, and 55 requests were refused or unanswered. Each is one run.
+
 ## Neighbours that had waited
 
 A throttled relay stopped its tiles, and kept their viewers for over 3 s. Its neighbours were at 8% load, but had waited for cores during the joins, and counted as crowded for 6 s more.

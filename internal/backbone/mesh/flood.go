@@ -59,6 +59,7 @@ type status struct {
 	knows     places // has in its file
 	accused   places
 	draining  bool
+	serves    bool // though it is draining, which is only for want of cores
 	grey      bool // by its neighbours' votes, whether or not it may leave
 	health    Health
 	crowded   bool // whatever else it is
@@ -67,6 +68,9 @@ type status struct {
 	crossings []crossing
 	doubted   bool // its origin may have restarted since
 }
+
+// stays reports whether the relay may be given clients.
+func (s *status) stays() bool { return !s.draining || s.serves }
 
 // crossing is a live link across a trunk.
 type crossing struct {
@@ -132,7 +136,7 @@ func (v *view) doubt(relay *Relay) {
 }
 
 func (h *health) ownStatus() status {
-	own := status{draining: h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
+	own := status{draining: h.avoidsTrunks(), serves: h.avoidsTrunks() && !h.Draining(), grey: h.detector.survey.probation.fault == greyLinks, busy: h.busy(), accused: h.detector.accused}
 	own.health, own.crowded, own.swamped = h.detector.rank.health, h.detector.lag.crowded(h.lastSettle), h.detector.lag.swamped(h.lastSettle)
 	for _, peer := range h.peers {
 		if peer.greeted {

@@ -123,7 +123,7 @@ func (gw *gateways) elect(now mono.Time, t *trunk, outranked bool) {
 		peer.Link.SetOverlap(t.inherited.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
 		peer.Link.SetLowBandwidth(now < t.lowBandwidthUntil)
-		mine := greeting{claimant: claimant{gw.part, gw.reach}, holds: true, draining: gw.health.Draining(), yields: outranked, unheard: gw.part&^gw.self.only()&^heard | gw.health.detector.suspects}
+		mine := greeting{claimant: claimant{gw.part, gw.reach}, holds: true, draining: gw.health.avoidsTrunks(), yields: outranked, unheard: gw.part&^gw.self.only()&^heard | gw.health.detector.suspects}
 		mine.turn = t.turn
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !gw.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)

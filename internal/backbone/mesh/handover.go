@@ -50,8 +50,13 @@ func (lk *linker) retire(now mono.Time, peer *Peer) {
 // Drain makes this relay give its trunks to others, where there are any.
 func (h *health) Drain() { h.shuttingDown, h.changed = true, true }
 
-// Draining reports whether Drain has been called, or the relay yields its trunks for a fault.
-func (h *health) Draining() bool { return h.shuttingDown || h.detector.faults.any(yieldsTrunks) }
+// Draining reports whether Drain has been called, or the relay is too faulty for its trunks.
+func (h *health) Draining() bool {
+	return h.shuttingDown || h.detector.faults.any(yieldsTrunks&^lacksCores)
+}
+
+// avoidsTrunks is what the election calls draining. A relay that only lacks cores may be as good as any for all else.
+func (h *health) avoidsTrunks() bool { return h.Draining() || h.detector.faults.any(lacksCores) }
 
 // Drained reports whether no trunk is left that another relay could take over. A region's last relay
 // keeps its trunks until a neighbour that its exit will cut off has had the time to say so.

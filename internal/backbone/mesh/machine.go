@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/backbone/link"
 	"trunkline/internal/sys/mono"
 )
 
@@ -12,7 +13,8 @@ import (
 // at all has cores of its own, and one that waits much may be on the same machine, and fall behind as soon as it has a trunk.
 //
 //   - While any neighbour keeps up, a swamped relay gives up its trunks, and those that wait much take none.
-//   - While half of the region keeps up, a swamped relay lags, and so loses its clients too. Fewer may only be idle on that same machine.
+//   - While half of the region keeps up, one that is a long lease behind lags, and so loses its clients too. Fewer may only be idle on that
+//     same machine. And the rush of a neighbour's clients may swamp a relay for a moment, which must not send them on again.
 
 // shortage follows a want of cores in the region.
 type shortage struct {
@@ -27,7 +29,7 @@ func (h *health) judgeMachine(now mono.Time) {
 	if l.crowded(now) && (s.yields || l.swamped(now) || h.waitsBesideSwamped()) {
 		vote = h.voteOn(h.self)
 	}
-	if l.swampedAt == now && (vote != 0 && vote < lateVote || h.detector.rank.out) {
+	if l.swampedAt == now && (vote != 0 && vote < lateVote && l.held > link.HaltingLease || h.detector.rank.out) {
 		l.noteLag(now)
 	}
 	if vote == 0 {

@@ -58,9 +58,30 @@ func TestAMachineThatLacksCoresLosesItsTrunk(t *testing.T) {
 			for _, m := range region {
 				m.SetContended(false)
 			}
-			if w.run(2*steadyAfter, w.relays); slices.ContainsFunc(region, (*Mesh).Draining) {
+			if w.run(2*steadyAfter, w.relays); slices.ContainsFunc(region, (*Mesh).avoidsTrunks) {
 				t.Error("a relay that has cores again keeps off the trunks")
 			}
 		})
+	}
+}
+
+func TestRelaysThatOnlyKeepOffTrunksAreNotTakenForSick(t *testing.T) {
+	w := newRegions(6)
+	region := w.relays[:6]
+	slices.SortStableFunc(region, func(a, b *Mesh) int { return len(a.peers) - len(b.peers) }) // the first has no link across the trunk
+	swamped, waiting := region[0], region[1:5]
+	for _, m := range waiting {
+		m.SetHalting(w.now, true)
+		m.SetContended(true)
+	}
+	w.ration(6*tick, tick, 1)
+	if i := slices.IndexFunc(waiting, func(m *Mesh) bool { return m.avoidsTrunks() }); i < 0 || swamped.Stranded(w.now) {
+		t.Fatalf("no neighbour keeps off the trunks, or the swamped relay is out already:\n%s", &w.log)
+	}
+	for range 3 {
+		w.stop(3*tick, w.relays[1:])
+	}
+	if !swamped.Stranded(w.now) {
+		t.Error("a relay that keeps being stopped beside them keeps its clients")
 	}
 }

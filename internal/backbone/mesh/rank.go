@@ -110,7 +110,7 @@ func (h *health) voteOn(sick *Relay) time.Duration {
 			serves = p != nil && p.report != nil && !p.Link.Overdue(h.lastSettle)
 			if serves {
 				status := &p.report.status
-				health, serves, waits = status.health, !status.draining, status.health == crowded && status.crowded && !status.swamped
+				health, serves, waits = status.health, status.stays(), status.health == crowded && status.crowded && !status.swamped
 			}
 		}
 		if relay != sick && serves && (health <= recovering || waits && anyPlays) {
@@ -142,7 +142,7 @@ func (h *health) stopsAlone(now mono.Time) bool {
 			continue
 		}
 		live++
-		if p.greeted && !p.theirs.draining || reports && !p.report.status.draining {
+		if p.greeted && !p.theirs.draining || reports && p.report.status.stays() {
 			steady++
 		}
 	}
@@ -181,7 +181,7 @@ func (h *health) watchNeighbours(now mono.Time) {
 		if silent && status.busy && h.inherits(p) && now.Sub(p.Link.LastHeard()) >= link.Lease {
 			h.suspect(now, p)
 		}
-		lags := status.health >= lagging && (status.draining || judges && h.voteOn(p.Relay) == lagVote)
+		lags := status.health >= lagging && (!status.stays() || judges && h.voteOn(p.Relay) == lagVote)
 		if (silent || lags) && now.Sub(p.calledAt) >= callEvery {
 			p.calledAt, r.calls = now, append(r.calls, Call{Name: p.Name})
 		}

@@ -51,8 +51,8 @@ func TestOnlyARelayThatLagsBesideABetterOneIsOut(t *testing.T) {
 		"most, at first":               {2, 5 * tick, 0, 0, false},
 		"most":                         {2, 12 * tick, 0, 0, true},
 		"all":                          {3, 30 * tick, 0, 0, false},
-		"one that waits for a core":    {1, 8 * tick, tick, 0, true},
-		"one that has waited a little": {1, 4 * tick, tick, 0, false},
+		"one that waits for a core":    {1, 16 * tick, tick, 0, true},
+		"one that has waited a little": {1, 10 * tick, tick, 0, false},
 		"all wait for a core":          {3, 30 * tick, tick, 0, false},
 		"one among full ones":          {1, 30 * tick, 0, 0.9, false},
 	} {

@@ -28,6 +28,7 @@ const (
 	statusHealth
 	statusCrowded
 	statusSwamped
+	statusServes
 )
 
 // The fields of an advert.
@@ -71,7 +72,7 @@ func (v *view) writeStatus(own status) []byte {
 	w := tagged.Writer(nil).Bytes(statusHears, v.roster.write(here, own.hears)).
 		Bytes(statusUnheard, v.roster.write(here, v.roster.whole(here)&^own.hears&^v.self.only())).Bool(statusDraining, own.draining).
 		Bytes(statusAccused, v.roster.write(here, own.accused)).Bool(statusBusy, own.busy).Bool(statusGrey, own.grey).
-		Uint(statusHealth, uint64(own.health)).Bool(statusCrowded, own.crowded).Bool(statusSwamped, own.swamped)
+		Uint(statusHealth, uint64(own.health)).Bool(statusCrowded, own.crowded).Bool(statusSwamped, own.swamped).Bool(statusServes, own.serves)
 	for _, c := range own.crossings {
 		w = w.Item(statusCrossing, v.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
@@ -86,7 +87,7 @@ func (v *view) writeStatus(own status) []byte {
 func (v *view) readStatus(region int, f *tagged.Fields) status {
 	read := status{hears: v.roster.read(region, f.Bytes(statusHears)), draining: f.Bool(statusDraining), grey: f.Bool(statusGrey)}
 	read.knows = read.hears | v.roster.read(region, f.Bytes(statusUnheard))
-	read.accused, read.busy = v.roster.read(region, f.Bytes(statusAccused)), f.Bool(statusBusy)
+	read.accused, read.busy, read.serves = v.roster.read(region, f.Bytes(statusAccused)), f.Bool(statusBusy), f.Bool(statusServes)
 	read.health, read.crowded, read.swamped = Health(min(f.Uint(statusHealth), uint64(stopping))), f.Bool(statusCrowded), f.Bool(statusSwamped)
 	for c := range f.Messages(statusCrossing) {
 		if far, part := v.readFar(&c); far != nil {

@@ -23,7 +23,7 @@ const (
 // It leaves out the relays of absent.
 func (gw *gateways) isCandidate(t *trunk, absent places) bool {
 	better := t.linked() &^ gw.self.only()
-	if !gw.health.Draining() {
+	if !gw.health.avoidsTrunks() {
 		better &= t.ahead(gw.self)
 	}
 	watched := gw.health.detector.faults.any(greyTrunks) // only its links can show that it has healed

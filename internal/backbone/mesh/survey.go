@@ -120,7 +120,7 @@ func (h *health) sortPart() (grey, fit places) {
 	for relay := range h.roster.each(h.self.Region, h.part) {
 		if status := h.statusOf(relay); status.grey {
 			grey |= relay.only()
-		} else if !status.draining {
+		} else if status.stays() {
 			fit |= relay.only()
 		}
 	}
