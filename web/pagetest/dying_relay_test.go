@@ -18,6 +18,12 @@ func (p *tab) noteTexts(id string) {
 	})()`, id)
 }
 
+// insist has a host repeat a ruling that could not be decided, as the page asks while relays are away.
+func (p *tab) insist(ruling string) {
+	p.T.Helper()
+	p.Await(pageMeeting + ".host." + ruling + ".catch((error) => ['no_quorum', 'unconfirmed', 'disconnected'].includes(error.reason) ? false : Promise.reject(error))")
+}
+
 func (c *cluster) relayOf(p *tab) *fleet.Relay {
 	return c.Process(rig.Eval[string](p.Tab, pageMeeting+".relay.name"))
 }
@@ -120,7 +126,7 @@ func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
 
 	gil.Do(holdSends)
 	c.relayOf(gil).Kill()
-	hana.Do(pageMeeting + ".host.setRole('id-Gil', 'speaker')")
+	hana.insist("setRole('id-Gil', 'speaker')")
 	gil.Do("releaseSends()")
 	gil.Await("says('You are on stage') && button('Raise your hand')")
 	hana.lists("Gil: On stage, microphone off", host, "Bo"+hand)

@@ -1,10 +1,29 @@
 package pagetest
 
 import (
+	"net/http"
+	"net/url"
 	"testing"
+	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
+	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
 )
+
+// awaitVoters waits until a page's relay has most voters in reach, or has seen that it does not. A read that needs them tells.
+func (c *cluster) awaitVoters(p *tab, inReach bool) {
+	c.T.Helper()
+	path := admin.Prefix + "/meetings/" + url.PathEscape(rig.MeetingName) + "/generation"
+	request := rig.Must(http.NewRequestWithContext(c.T.Context(), http.MethodGet, c.URL(c.relayOf(p).Name)+path, nil))(c.T)
+	request.Header.Set("Authorization", "Bearer "+rig.Must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(c.T))
+	want := map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable}[inReach]
+	relaytest.Await(c.T, "a read of "+path+" to give "+http.StatusText(want), func() bool {
+		code, _, _ := relaytest.Call(request)
+		return code == want
+	})
+}
 
 func TestAHostWithTooFewServersHoldsASpeakerAndLiftsThat(t *testing.T) {
 	t.Parallel()
@@ -16,6 +35,7 @@ func TestAHostWithTooFewServersHoldsASpeakerAndLiftsThat(t *testing.T) {
 	for _, name := range []string{"east-1", "east-2", "east-3"} {
 		resumes = append(resumes, c.Process(name).Pause())
 	}
+	c.awaitVoters(hana, false) // a try that has reached the leader can be decided after its hold was lifted
 	hana.press("Mute: Ada")
 	ada.Await("says('A host has muted you')")
 	hana.Await("says('On hold, until more servers are in reach') && says('That is a hold')")

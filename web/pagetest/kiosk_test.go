@@ -32,7 +32,7 @@ func TestALobbysScreenNeedsNobody(t *testing.T) {
 
 	hold := func(host string) *tab {
 		hana := open.page(c.invitation(host, token.Host, "east-2")).enter()
-		hana.Do(pageMeeting + ".host.goLive()")
+		hana.insist("goLive()")
 		screen.stageMoves(host)
 		screen.Expect(0.0, controls)
 		return hana

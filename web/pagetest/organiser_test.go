@@ -111,7 +111,7 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	gil.press("Questions")
 	gil.typeIn("#questions textarea", "=What of "+hostileName+"?")
 	gil.Do("visible('#questions form')[0].requestSubmit()")
-	olga.Await("/ · (0:(1[4-9]|[2-5]\\d)|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)") // past 0:12.5, whose picture is looked at below
+	olga.Await("/ · (0:(1[6-9]|[2-5]\\d)|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)") // past the piece from 0:12, whose picture is looked at below
 	c.Process("east-1").Kill()
 	gil.stageMoves("Ada")
 	olga.Await("/ · (0:(2[5-9]|[3-5]\\d)|[1-9]:\\d\\d) · being recorded/.test(document.body.innerText)")
@@ -152,7 +152,7 @@ func TestAnEventIsHeldFromTheOrganisersPageToItsReplay(t *testing.T) {
 	olga.Await(length + " === 8")
 	olga.key("Undo")
 	olga.Await("!says('The end, from') && Math.abs("+length+" - %s) < 0.01", whole-8)
-	olga.Do(sound + ".currentTime = sample.at - 8 + 0.01")
+	olga.Await(sound + ".duration > sample.at - 8 && (" + sound + ".currentTime = sample.at - 8 + 0.01)") // the sound keeps its former end until it has a later piece
 	olga.Await("(({ at, width }) => Math.abs(at - (sample.at - 8)) < 0.1 && width === sample.width)(" + picture + ")")
 	olga.Screenshot("organiser-cutting")
 	olga.Do(slowListing)

@@ -18,15 +18,15 @@ import (
 
 var recordedMeeting = flag.Bool("recorded-meeting", needs.Wide(), "record a meeting of real browsers, and play and export it")
 
-// noteParts keeps when the player first showed the studio, and the codecs that it has decoded.
+// noteParts keeps the times of the pictures that the player shows of the studio and of names, and the codecs that it has decoded.
 const noteParts = `(() => {
 	const { configure } = VideoDecoder.prototype;
-	Object.assign(window, { codecs: new Set(), blueAt: 0 });
+	Object.assign(window, { codecs: new Set(), blues: new Set(), cards: new Set() });
 	VideoDecoder.prototype.configure = function (config) {
 		codecs.add(config.codec.slice(0, 3));
 		return configure.call(this, config);
 	};
-	setInterval(() => (blueAt ||= colour() === "blue" && Number(shown.dataset.at)), 50);
+	new MutationObserver(() => (shown.dataset.name ? cards : colour() === "blue" ? blues : undefined)?.add(Number(shown.dataset.at))).observe(shown, { attributeFilter: ["data-at"] });
 })()`
 
 func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
@@ -117,11 +117,11 @@ func TestARecordedMeetingIsWatchedAndExported(t *testing.T) {
 		p.Expect([]string{"vp8", "avc"}, "[...codecs]")
 		playable := names[:1] // Firefox has H.264 only from the system
 		if chromium || rig.Eval[bool](p.Tab, "(await VideoDecoder.isConfigSupported({ codec: 'avc1.42c01e' })).supported") {
-			playable, blueAt = names, rig.Eval[float64](p.Tab, "blueAt")+0.5
+			playable, blueAt = names, rig.Eval[float64](p.Tab, "[...blues][blues.size >> 1] + 0.01") // the studio may first have the stage for only a moment
 			p.Do("seek(%s)", blueAt)
 			p.Await("colour() === 'blue'")
 		}
-		p.Do("seek(%s)", blueAt-3)
+		p.Do("seek([...cards].findLast((at) => at < %s) + 0.01)", blueAt)
 		p.Await("['Ada', 'Hana'].includes(shown.dataset.name)")
 		if chromium {
 			p.Screenshot("replay-name")

@@ -148,14 +148,15 @@ func TestAHostIsGivenOneAnswer(t *testing.T) {
 	t.Log("a ruling that cannot be decided")
 	hana.Do("(async ({ host }) => { const { setRole } = host; host.setRole = (...given) => (window.ruled = setRole.apply(host, given)); })(" + pageMeeting + ")")
 	resumes := []func(){c.Process("east-2").Pause(), c.Process("east-3").Pause()}
-	time.Sleep(3 * time.Second) // until its relay has seen that
+	c.awaitVoters(hana, false)
 	hana.press("Bring on stage: Ada")
 	hana.Expect("no_quorum", "ruled.catch(({ reason }) => reason)")
 	hana.Await("button('Bring on stage: Ada') && says('Nothing was done')")
 	for _, resume := range resumes {
 		resume()
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(5 * time.Second) // in which what was refused must not come about
+	c.awaitVoters(hana, true)
 	hana.press("Bring on stage: Ada")
 	hana.Await("!says('Not yet in force everywhere') && button('Move to audience: Ada')")
 	hana.Expect("", problem)
@@ -169,11 +170,12 @@ func TestAnEndingThatIsNotSavedIsNotCalledComplete(t *testing.T) {
 	hana.press("End the meeting")
 	t.Cleanup(c.Process("east-3").Pause())
 	resume := c.Process("east-2").Pause()
-	time.Sleep(3 * time.Second) // until its relay has seen that
+	c.awaitVoters(hana, false)
 	hana.press("End it for everyone")
 	hana.Await("says('Nothing was done') && !says('The meeting is over')")
 	resume()
-	time.Sleep(5 * time.Second)
+	time.Sleep(5 * time.Second) // in which what was refused must not come about
+	c.awaitVoters(hana, true)
 	hana.press("End the meeting")
 	hana.press("End it for everyone")
 	hana.Await("says('The meeting is over') && says('out of reach')")
