@@ -229,6 +229,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The simulator](simulator.md) | Why it is made of the lab's own parts, and the faults that it found. |
 | [One seeded test of whole relays](one-seeded-test.md) | An oracle of five rules that sees only what users do. What it finds, its rates, and what it excuses. |
 | [A quick CI](a-quick-ci.md) | Every step runs at once, and priorities decide who waits. |
+| [Races of the page's tests](races-of-page-tests.md) | A step waits for its element, and only a check that something has not happened looks once. |
 | [A steady gate](a-steady-gate.md) | Whole relays on virtual time, costs counted in CPU, a probe for what needs real time, and the faults planted to prove them. |
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
 | [What early fixes cost](what-early-fixes-cost.md) | The price of each fix of 0.3.0 and 0.4.0. |
