@@ -98,6 +98,8 @@ A shard now takes a run of such changes together, and the lab decodes a list onc
 Those void runs broke `base_last` three times at a change, and `explicit_refusal` once just after one. The two that were read name a tile that had gone off air, of which its viewer had not heard a second later.
 A change that has a sender beyond a partition counts as missed by everybody, as on seed 4202.
 In one of four small runs the recording's stage went back by 293 ms at a plain switch, on busy cores. It did not recur, and is not traced.
+With 16 relays and 182 viewers, seed 4202 then had a slide of 3.6 s before as its screen's home crashed. A screen is shown however old its picture is, and the gap was filled from a layer that had been wanted for a moment. A layer that stopped before the one shown no longer counts.
+In those four runs a change outside the partition took 470 to 1,000 ms at the median, and 710 to 1,560 at p99. So the aim of 1 s is missed. In one, some viewers beyond the partition had a count of votes that was one short 5 s after the heal, which is not traced.
 
 ## The recording
 

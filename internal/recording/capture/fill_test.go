@@ -68,3 +68,45 @@ func TestAPictureGoesOnInTheFirstLayerThatIsBackAfterAFault(t *testing.T) {
 		}
 	}
 }
+
+// A screen's lower layer was wanted for a moment, seconds ago. Its cache has an earlier slide.
+func TestAScreenNeverGoesBackToWhatAnotherLayerHadLongAgo(t *testing.T) {
+	const step, broken, back = 50 * ms, 4 * time.Second, 4300 * ms
+	for name, withheld := range map[string]media.LayerSet{"its layer breaks": 0, "its layer is withheld": media.Only(protocol.High)} {
+		var newest byte
+		tap := newTap(func(_ mono.Time, s recording.Sample) {
+			if s.Track != recording.Screen {
+				return
+			}
+			if s.Data[0] < newest {
+				t.Errorf("%s: it has picture %d of the %v layer after picture %d", name, s.Data[0], s.Layer, newest)
+			}
+			newest = s.Data[0]
+		})
+		screen := feed.Source{ID: 1, Kind: media.Screen, Rates: [3]units.Rate{1, 1, 1}}
+		tap.list(screen, 0)
+		send := func(layer protocol.Layer, at time.Duration, key bool) {
+			tap.send(1, media.Header{Layer: layer, Key: key, Timestamp: uint32(at / ms * 90)}, []byte{0x10, byte(at / step)})
+			if recent := tap.recent[[2]int{1, int(layer)}]; key {
+				recent[len(recent)-1].Previous = 0
+			}
+		}
+		for at := time.Duration(0); at <= 5*time.Second; at += step {
+			if at < 300*ms {
+				send(protocol.Medium, at, at == 0)
+			}
+			switch {
+			case at == broken:
+				tap.list(screen, withheld)
+			case at >= back && withheld != 0:
+				send(protocol.Medium, at, at == back)
+			case at < broken || at >= back:
+				send(protocol.High, at, at == 0 || at == back)
+			}
+			tap.pass(step)
+		}
+		if newest < 95 {
+			t.Errorf("%s: it ends with picture %d of 100", name, newest)
+		}
+	}
+}

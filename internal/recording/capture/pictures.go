@@ -137,7 +137,7 @@ func (c *Capture) fill(now mono.Time, s *lane, until mono.Time) {
 	var filling []*media.Frame
 	from := until
 	for layer := range protocol.Layer(protocol.LayerCount) {
-		if c.laneOf(s.source, layer) != nil {
+		if c.laneOf(s.source, layer) != nil || s.outdates(s.source, layer) {
 			continue
 		}
 		st := &s.source.layers[layer]

@@ -174,7 +174,13 @@ func (c *Capture) switchLayer(now mono.Time, s *lane, wait time.Duration) {
 // playable reports whether a layer of the target is being shown, or could be.
 func (s *lane) playable(layer protocol.Layer) bool {
 	st := &s.target.layers[layer]
-	return s.source == s.target && s.layer == layer && st.last == st.newest() || st.fromKeyframe(st.recent) != nil
+	return s.source == s.target && s.layer == layer && st.last == st.newest() || st.fromKeyframe(st.recent) != nil && !s.outdates(s.target, layer)
+}
+
+// outdates reports whether the layer that is shown has gone on after another of its source stopped.
+// A source that may rest is shown however old its picture is, which would then be an earlier slide.
+func (s *lane) outdates(src *source, layer protocol.Layer) bool {
+	return (src.Kind == media.Screen || src.MayRest()) && s.shown.Source == src.ID && src.layers[s.shown.Layer].readyAt().Sub(src.layers[layer].readyAt()) > patience
 }
 
 // lags reports whether a camera's layer has stopped while a lower one goes on.
