@@ -81,11 +81,9 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 		return nil, unavailable(err)
 	}
 	all := ack.Activity
-	if isCaption := func(item protocol.Item) bool { return item.Kind == protocol.Caption }; slices.ContainsFunc(all.Items, isCaption) {
-		if err := s.Moderation.Assure(r.Context(), meeting); err != nil && len(ack.Unreached) == 0 {
+	if slices.ContainsFunc(all.Items, func(item protocol.Item) bool { return item.Kind == protocol.Caption }) { // any may have been cut
+		if err := s.Moderation.Assure(r.Context(), meeting); err != nil {
 			return nil, unavailable(err)
-		} else if err != nil { // any may have been cut, and the reply says that it lacks something
-			all.Items = slices.DeleteFunc(slices.Clone(all.Items), isCaption)
 		}
 	}
 	all.Items = s.Moderation.WithoutCutCaptions(meeting, generation, all.Items)

@@ -273,9 +273,7 @@ func TestNoCaptionThatIsCutIsGivenBeyondAPartitionOrAtItsHeal(t *testing.T) {
 		expect("beyond the partition", "")
 		w.caption("west-1", "live")
 		expect("with a new caption", "live")
-		if sheet := w.api("west-2", "GET /activity", "", http.StatusOK); strings.Contains(sheet, "secret") {
-			t.Error("the export has", sheet)
-		}
+		w.api("west-2", "GET /activity", "", http.StatusServiceUnavailable)
 		w.cut()
 		expect("after the heal", "welcome|goodbye|live")
 	})
