@@ -1,6 +1,6 @@
 # A fourteenth check: what is on air, and who holds it
 
-The manual had come to promise much that [the recorder](../tools/recorder/README.md) did not check. [Its list](../tools/recorder/promises.md) now runs to P181, with ten new checks and 32 planted faults for them.
+The manual had come to promise much that [the recorder](../tools/recorder/README.md) did not check. [Its list](../tools/recorder/promises.md) now runs to P181, with ten new checks and 31 planted faults for them.
 One viewer in seven has its media over HTTPS. A deleted recording is no longer excused on an unreached relay.
 Each scenario ran on two cores with seed 1, 20 to 40 viewers and 5 to 8 senders. 43 scenarios ran, most of them once.
 
