@@ -81,6 +81,15 @@ The next run on real hosts showed two faults of these rules. The table is from b
 
 A throttled relay stopped its tiles, and kept their viewers for over 3 s. Its neighbours were at 8% load, but had waited for cores during the joins, and counted as crowded for 6 s more.
 Only a quota makes a relay stop pictures, so now such neighbours count for it, and they call its clients once it is out. On four cores two runs of three broke `resume_3s` before, and none of six after.
+One viewer of a run on three cores was still 3.5 s late, and thirteen more runs did not show it again.
+
+With all relays at 50% on cores that other programs used too, relays went out and promises broke in three runs of four before these changes, and in four of five after.
+Most went out for stutters, since a contended relay does not excuse a quota's stops. One went out for lag alone, which this rule may have caused. **That is not fixed.**
+
+## Refusals and late totals on a starved machine
+
+All three relays of a region shared a core with 100 busy loops for 10 s, in two runs. All 548 breaches of `acks_survive` were refusals as `no_quorum`, with most of the cell starved, and none was a wrong answer.
+Chat and captions were up to 11 s late, where 5 s are allowed, and every list and total was right at the end. So we take the totals that were one vote behind on real hosts for lateness. They did not show here.
 
 ## A relay that stayed empty
 
