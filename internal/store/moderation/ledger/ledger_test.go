@@ -45,6 +45,7 @@ type relay struct {
 	copied     bool // its disk is a backup
 	clockAhead Date
 	lag        time.Duration // of what it sends to other regions
+	changes    []Ruling      // what Changed has told of
 }
 
 func newWorld(t *testing.T, seed uint64, regions, size int) *world {
@@ -75,7 +76,7 @@ func (w *world) start(r *relay) {
 	}
 	node, err := New(Config{
 		Past:   past,
-		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(Ruling) {}, Fetched: func() {},
+		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(ruling Ruling) { r.changes = append(r.changes, ruling) }, Fetched: func() {},
 		Date: func(now mono.Time) Date { return someDay + r.clockAhead + Date(time.Duration(now).Milliseconds()) },
 		Send: func(to cluster.RelayID, packet []byte) { w.send(r, w.relays[to-1], packet) },
 		Discard: func(error) bool {

@@ -35,7 +35,7 @@ type Config struct {
 	Save func(quorum.Commit)
 	// Discard, if set, is disklog.Log's. It is called when a deleted document is left in a log of which others have all.
 	Discard func(failure error) bool
-	// Changed tells of each ruling that is news, and again when one that was Unreached is so no longer.
+	// Changed tells of each ruling that is news, and again when one comes to be Unreached, or is so no longer.
 	Changed func(Ruling)
 	// Fetched says that Knows may now have another answer.
 	Fetched func()

@@ -81,11 +81,11 @@ func (p *push) replace(by Ruling) {
 	}
 }
 
-// Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
-// that issued it knows of them, until it restarts.
+// Unreached names the relays that have had their time to confirm the ruling that stands on a question, and have not.
+// Only the relay that issued it knows of them, until it restarts.
 func (n *Node) Unreached(question Question) []string {
 	standing := n.Lookup(question)
-	if i := slices.IndexFunc(n.pushes, func(p *push) bool { return p.ruling.Question == question && p.ruling.At == standing.At }); i >= 0 {
+	if i := slices.IndexFunc(n.pushes, func(p *push) bool { return p.ruling.Question == question && p.ruling.At == standing.At }); i >= 0 && n.pushes[i].done == nil {
 		return n.unreached(n.pushes[i])
 	}
 	return nil
@@ -135,7 +135,11 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 			if p.undone {
 				err = ErrUndone
 			}
-			done(n.unreached(p), err)
+			unreached := n.unreached(p)
+			done(unreached, err)
+			if len(unreached) > 0 {
+				n.config.Changed(p.ruling)
+			}
 		}
 		switch {
 		case answered:
