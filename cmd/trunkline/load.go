@@ -119,13 +119,13 @@ func (c *loadCommand) access() (clusterAPI, error) {
 	return api, err
 }
 
-// plan writes a scenario for the relays that are ready, with the trunks' measured delays.
+// plan writes a scenario for the relays that are ready for clients, with the trunks' measured delays.
 func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, error) {
 	var urls []string
 	relays, attendees, senders := map[string]int{}, map[string]int{}, map[string]int{}
 	var regions, homes []string // homes has each relay's region
 	for _, relay := range status.Relays {
-		if relay.Health == nil || !relay.Health.Ready || c.Region != "" && relay.Region != c.Region {
+		if relay.Health == nil || !relay.Health.Ready || relay.Tiebreaker || c.Region != "" && relay.Region != c.Region {
 			continue
 		}
 		relays[relay.Region]++
@@ -135,7 +135,7 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 		urls, homes = append(urls, config.SignalURL(relay.URL)), append(homes, relay.Region)
 	}
 	if len(urls) == 0 && c.Region != "" {
-		return nil, nil, fmt.Errorf("no relay of a region %q is ready", c.Region)
+		return nil, nil, fmt.Errorf("no relay of a region %q is ready for clients", c.Region)
 	} else if len(urls) == 0 {
 		return nil, nil, errors.New("no relay is ready")
 	}

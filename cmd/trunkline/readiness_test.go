@@ -10,7 +10,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/base/inspect"
 	"trunkline/internal/config"
@@ -79,6 +81,18 @@ func TestTwoMachinesLoadOneMeetingWithAToken(t *testing.T) {
 	}
 	machines.Wait()
 	command(t, []string{"report", "--config", c.File(), "--meeting", "trunkline:load:dry run/1"}, 0, "People: 10.")
+}
+
+func TestALoadTestSendsNobodyToATiebreaker(t *testing.T) {
+	ready := &inspect.Health{Ready: true}
+	status := &admin.Status{Relays: []admin.Relay{
+		{Region: "east", URL: "https://east-1.example.com", Health: ready},
+		{Region: "north", URL: "https://north-1.example.com", Health: ready, Tiebreaker: true},
+	}}
+	_, urls, err := (&loadCommand{Attendees: 4, Senders: 2, Tiles: 1, For: time.Minute}).plan(status)
+	if err != nil || len(urls) != 1 || !strings.Contains(urls[0], "east-1") {
+		t.Errorf("it aims at %v, with %v", urls, err)
+	}
 }
 
 func TestALoadTestEndsWithAPlainVerdict(t *testing.T) {

@@ -18,6 +18,8 @@ type Relay struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	URL    string `json:"url"`
+	// Tiebreaker says that its region is one, and so takes no clients.
+	Tiebreaker bool `json:"tiebreaker,omitempty"`
 	Membership
 	// LinkVersion is zero for one that was neither reached nor heard.
 	LinkVersion int `json:"link_version,omitempty"`
@@ -94,6 +96,7 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 	}
 	for i, member := range layout.Relays() {
 		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL, Membership: s.membershipOf(member)}
+		relay.Tiebreaker = layout.Regions[member.Region].Tiebreaker
 		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
 			relay.Health, relay.LinkVersion = answers[found].Health, wire.Version
 		}

@@ -1050,6 +1050,7 @@ components:
         member: {type: integer, description: The number under which it joined by itself. Absent for a relay of the file}
         stage: {type: string, enum: [joining, active, leaving]}
         voter: {type: boolean, description: It is one of those that agree on the members}
+        tiebreaker: {type: boolean, description: Its region takes no clients}
         link_version: {type: integer, description: "Of the protocol between relays. Absent for a relay that was neither reached nor heard"}
         health: {$ref: "#/components/schemas/Health"}
     Health:

@@ -59,6 +59,15 @@ func TestStatusNamesTheRegionWhoseLossWouldStopDecisions(t *testing.T) {
 	})
 }
 
+func TestStatusSaysWhichRelayIsATiebreaker(t *testing.T) {
+	withTiebreaker(t, func(t *testing.T, w *world) {
+		marked := slices.DeleteFunc(w.status("west-1").Relays, func(relay admin.Relay) bool { return !relay.Tiebreaker })
+		if len(marked) != 1 || marked[0].Name != "north-1" {
+			t.Errorf("the status marks %+v", marked)
+		}
+	})
+}
+
 func TestWithATiebreakerEitherRegionDecidesAlone(t *testing.T) {
 	t.Parallel()
 	for lost, left := range map[string]string{"east": "west-1", "west": "east-1"} {
