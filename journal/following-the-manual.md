@@ -51,3 +51,27 @@ Most of the cut was rules that comments beside the code already gave, with their
 What only the manual had moved to package comments: the formats of the session log, recordings and lab reports, the arguments about stalls, and the simulator's modes.
 
 Shorter sentences were not the way. Earlier cuts had left riddles such as "that one", so the protocol page was reworded, and kept its length.
+
+## Again, for 0.12.0
+
+Both walks, the README's relays and the demo were followed once more, by a model that had written none of it. Seven servers and an office each had their own namespaces, and installed the Debian package with `apt`.
+The provider was the npm package `oidc-provider`, and three Chromiums played a host, a speaker and a viewer in the office. The machine was heavily loaded by other work.
+
+| Step | What happened | Change |
+|---|---|---|
+| Bringing a guest on stage | With every relay well, the host's list said "Not yet in force everywhere" in three tries of four, and went on saying it. The list was built between the ruling and its receipts, and nothing rebuilt it if they all came in time. | A relay counts as unreached only once the ruling has been answered for, and that rebuilds the list. None of twelve rulings was then marked. |
+| | Under a scene, the guest was off air. | The walk says to add them. |
+| `load` | It gave a seventh of its viewers and a third of its senders to the tiebreaker, which takes no clients. 14% of viewers counted as abroad. | The status marks a tiebreaker, and `load` passes it over. |
+| | With 100 viewers it ended with `NO VERDICT` twice, since the machine was short of cores. With 12 it was `READY`. | The walk says what that means. |
+| Resetting a rehearsal | Its recording stays in the hosts' list, beside the real one. | The walk says to delete it. |
+| A clip | The file plays from when `ingest` starts, and its feed must be chosen. | New words |
+| Captions | PocketSphinx printed nothing while one microphone never paused. | New words |
+| The ending | The link did not say that the event had ended, since the walk's start was still ahead. | New words |
+| `sign-in.secret` | In a clone, git offered to add it. | It is ignored. |
+| A token signed with openssl | It was refused for want of a `role`, which the manual seemed to make optional. | New words |
+
+Two alarms were false. A script's click on **Mute**, just after the tab had opened, did nothing: the page ignores a click on a list that has only just changed, and says so.
+And a relay that joins is listed as `unheard` by a live recording, but only for some seconds.
+
+These also ran as the manual has them: an upgrade of seven relays by package, a rotation of the key, a relay that joins and leaves, links for a staff list, and a feed out by HLS. The manual's flags and metrics were compared with the program's.
+systemd, `sysctl --system`, Docker, screen sharing and a company's provider were again not run, and the office had no NAT.
