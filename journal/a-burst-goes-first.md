@@ -82,6 +82,33 @@ It also tried to serve slow lines first, but its round trip from feedback took 9
 With a fifth, one run of half the audience had 148 and 303, on a host that withheld 25 core-seconds: so acknowledgements still pay on a machine with room. One member of a cell that waits can hold up the others' too.
 The one full-size run with a fifth is the one that cut layers. **No whole run with faults is valid:** the host withheld about 750 core-seconds of both, and both broke promises.
 
+## A second look at the tail
+
+Four more runs of the same method, with every mix of the variants, gave 61, 42, 82 and 59 switches. The hosts withheld 81, 395, 263 and 29 core-seconds, and only the last two runs were valid.
+Each cell is the change in percent of the geometric mean over switches, by run. One standard error is about 5 for p50, 6 for p90, 7 to 12 for p99, and 1 for CPU. **None was kept.**
+
+| Variant | Runs | p50 | p90 | p99 | Relays' CPU |
+|---|---|---|---|---|---|
+| A tick of 24 ms from 300 ms after a burst | 1, 4 | −4, +9 | +2, +7 | +6, +5 | **−4.3, −3.4** |
+| A flush for every third frame | 1, 2, 3 | 0, −3, +6 | +2, −4, +3 | −5, 0, +7 | **−3.6, −4.5, −2.6** |
+| Notices and keyframes first for clients that lose packets, as homes do | 1 | +10 | +4 | −4 | 0 |
+| Saves begin once a relay has finished and wakes on time | 1 | +2 | +5 | +10 | +1 |
+| E: two steps more for each 30 ms that a relay stays pressed, up to 20 in all | 2, 3 | −4, −7 | **−12, −7** | −24, −5 | 0, 0 |
+| F: four steps fewer for one that has finished, until 200 ms | 2, 3 | −7, −6 | −3, −8 | −3, −10 | +1, 0 |
+| E and F within the ten steps that the systemd unit allows | 4 | −1 | +1 | 0 | 0 |
+| Up to six steps more in the first 75 ms | 3 | −4 | −3 | −7 | −2 |
+| Pressed for up to 500 ms, and no saves meanwhile | 2, 3 | −2, +3 | −4, +7 | −14, +1 | +2, +1 |
+| Every relay collects in a lull, at 0.6 of the way to its goal | 2 | −4 | −3 | +13 | −2 |
+| The same at 0.4 | 3 | +2 | −7 | −9 | **+3.9** |
+
+The switch comes before CPU. The longer tick may cost it, and froze 26% more in run 4, with an error of 16. Rarer flushes delay every frame.
+Early saves took the acknowledgement's p50 from 366 to 331 ms, but its p99 from 449 to 480. Run 4 broke one promise, and neither which nor why was recorded.
+
+The longer tick with the bounded E and F may help `crowded-machine`. Four seeds froze for 6, 11, 12 and 47 s against 46 to 79, but the host withheld less from them, 8 core-seconds against 31.
+
+A relay of 250 is pressed for 80 to 95 ms at the median, and gets about 45 ms of CPU in that time. Go starts a collection within 600 ms of one burst in six, and those bursts have 1.6 times as many slow switches or more.
+Seven tenths of the garbage is packets, and not views.
+
 ## What is left
 
 The slowest 1% now wait 123 ms for the notice and 72 to be served, and half of them are homes. The notice waits for a core at each hop. Frozen pictures are due about equally to frames that reach a relay late, to late flushes, and to both.

@@ -27,8 +27,8 @@ with a term for each relay, for each run and for attendees. That gives each swit
 | [The cipher's instructions](wide-aes-gcm.md#fewer-instructions) | **−3.2%** | | Yes |
 | Huge pages while contended | −0.9% | +1.6 | Yes, though that is within the noise |
 | A contended heap of twice what is live, not 2.5 times | +1.2% | **−5.4** | Yes |
-| A busy tick of 24 ms, not 12 | **−4.2%** | | Not yet: it adds to every hop, and its effect on the switch is not measured |
-| Profile-guided compilation | **−3.4%** | | No: see below |
+| A busy tick of 24 ms, not 12 | **−4.2%** | | No: [it may cost the switch](a-burst-goes-first.md#a-second-look-at-the-tail) |
+| Profile-guided compilation | **−3.4%** | | Yes: [see below](#the-profile) |
 | One shard for up to 600 clients | −0.7% | | No |
 | Padding of up to a quarter, and a send worth twice as much | −0.2% | | No |
 | No IP identification, which loopback's senders draw from one counter | −0.1% | | No |
@@ -45,8 +45,13 @@ Those runs, with half of each switch on, took 11.6 to 11.8 cores of relays and 1
 | [The cipher's instructions](wide-aes-gcm.md#fewer-instructions) | From 12.4 to 10.4% of a worker, in a small run | Yes |
 | No sweep for the client's probe of a silent home. Each packet puts that off, but the deadline was only moved when it came: 6 of 23 reads a second. | With the next, 1.6 and 4% for each byte opened, as two workers of one small run | Yes |
 | Unused slots and cold fields are not read ahead, and a replay window's newest word lies beside its index | Reading ahead fell from 7.8 to 6.8% at full size | Yes |
-| Profile-guided compilation | 2.9 and 3.7%, side by side | No: a build takes 170 core-seconds more, and the test of the cipher's machine code would not read the binary that ships |
+| Profile-guided compilation | 2.9 and 3.7%, side by side | [Yes](#the-profile) |
 | 13 cores, not 14 | Switch p99 of 730, 350, 910 and 405 ms, against 464, missed, 423 and 414 | No: feedback was 63 to 91 ms late, and one run of four was void |
+
+## The profile
+
+`cmd/trunkline/default.pgo` is a minute of three full relays and their crowd, and `bench/pgo/renew` makes it anew. Its gain is that of the tables, which had another profile, and was not measured again.
+A first build takes up to 230 core-seconds, so CI passes `-pgo=off`. Only the cipher's tests run with the profile too, since they read its machine code.
 
 ## Memory
 

@@ -58,6 +58,9 @@ type ends struct {
 	header, text, tag stored
 }
 
+// A copy that a profile had inlined would escape the test of its instructions.
+//
+//go:noinline
 func (s *schedule) expand(key []byte) {
 	round := archsimd.LoadUint8x16Slice(key).AsUint32x4()
 	for r, constant := range [...]uint32{1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36, 0} {
