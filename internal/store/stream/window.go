@@ -22,7 +22,7 @@ const (
 	makeUp = 5 * time.Millisecond
 	// firstRoundTrip stands in until one is measured.
 	firstRoundTrip = 100 * time.Millisecond
-	// A request is lost after twice the round trip and leastPatience, doubled for each loss in a row.
+	// A request is lost after twice the round trip and leastPatience, doubled for each flight in a row that times out.
 	leastPatience, maxPatience = 100 * time.Millisecond, 10 * time.Second
 	// A window starts afresh after idleAfter of little use, since the path may have changed.
 	idleAfter = 2 * time.Second
@@ -42,6 +42,7 @@ type window struct {
 	busyAt          mono.Time // when half of it was last in use
 	nextAt          mono.Time
 	cutAt           mono.Time
+	backedOffAt     mono.Time // when patience was last doubled
 	answeredUpTo    mono.Time // when the newest request with a reply was sent
 }
 
@@ -114,6 +115,14 @@ func (w *window) cut(now mono.Time, cause request) {
 	}
 }
 
+// backOff doubles the patience, once for all the requests that were under way. No other peer is asked for their bytes meanwhile.
+func (w *window) backOff(now mono.Time, cause request) {
+	w.stalled = true
+	if cause.sentAt >= w.backedOffAt {
+		w.patience, w.backedOffAt = min(2*w.patience, maxPatience), now
+	}
+}
+
 // deadline is when the oldest request counts as lost.
 func (w *window) deadline() mono.Time {
 	if len(w.flight) == 0 {
@@ -133,7 +142,7 @@ func (w *window) oldestIsLost(now mono.Time) bool {
 // lose gives the oldest request up. A trunk's random loss of a few percent does not slow the rest.
 func (w *window) lose(now mono.Time) request {
 	if !w.overtaken() && w.answeredUpTo < w.flight[0].sentAt {
-		w.stalled, w.patience = true, min(2*w.patience, maxPatience)
+		w.backOff(now, w.flight[0])
 	}
 	lost := w.takeOldest()
 	w.loss = w.loss*0.95 + 0.05
