@@ -47,3 +47,4 @@ Its seed and two more broke nothing when they ran again with 24 viewers, nor did
 | `open/policed-chain.yaml`, 18 of 48 seeds | Tiles are up to a second late, or a trunk lacks a base layer, once a speaker's relay has 35% of its CPU. In its own seed, a source's route turns to the other way round the ring. The first trunk there, which is policed and starts at that relay, is allowed the base layer, but a keyframe crosses it 1.1 s late, as the quota ends. The audit blames the former way, which no longer gets the tickets. Why that trunk stands is not traced, and no fix was tried. |
 | Thin seed 8800227 | A squeezed trunk still had room for its load, and its few losses raised no doubt before the load tripled. A doubt at losses beside slow pairs did not mend it. Its scenario failed on 1 of 200 other seeds. The seed has passed since the estimator was split, which we take for chance. |
 | Harsh seed 8800461 | A tile is 0.25 s late in a one-way split, on a thin ring. A full trunk had shed it 0.8 s before the split, which then took 2.4 s: each is within 3 s, and their sum is not. The split passes on 120 other seeds, so the seed itself is marked. No fix was tried. |
+| `harborline-scenes.yaml` on real processes, one of four small runs on busy cores | The recording's stage went back by 293 ms at a plain switch just after the partition healed, which broke `recording_whole`. Its report was not kept. Five other recordings of that scenario have no step back of 150 ms. A guess is that the new speaker's first frames were held up on a trunk, and so [dated late](bug-a-recorded-picture-is-dated-late.md). It has no test, and no fix was tried. |

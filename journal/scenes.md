@@ -97,9 +97,9 @@ A shard now takes a run of such changes together, and the lab decodes a list onc
 
 Those void runs broke `base_last` three times at a change, and `explicit_refusal` once just after one. The two that were read name a tile that had gone off air, of which its viewer had not heard a second later.
 A change that has a sender beyond a partition counts as missed by everybody, as on seed 4202.
-In one of four small runs the recording's stage went back by 293 ms at a plain switch, on busy cores. It did not recur, and is not traced.
+In one of four small runs the recording's stage went back by 293 ms at a plain switch, on busy cores. It did not recur, and is [not traced](bug-seeds-that-are-not-traced.md#more-of-them).
 With 16 relays and 182 viewers, seed 4202 then had a slide of 3.6 s before as its screen's home crashed. A screen is shown however old its picture is, and the gap was filled from a layer that had been wanted for a moment. A layer that stopped before the one shown no longer counts.
-In those four runs a change outside the partition took 470 to 1,000 ms at the median, and 710 to 1,560 at p99. So the aim of 1 s is missed. In one, some viewers beyond the partition had a count of votes that was one short 5 s after the heal, which is not traced.
+In those four runs a change outside the partition took 470 to 1,000 ms at the median, and 710 to 1,560 at p99. So the aim of 1 s is missed. In one, some viewers beyond the partition had a count of votes that was one short 5 s after the heal. [A fetch could stall](bug-a-lost-flight-stalls-a-fetch.md), which fits it.
 
 ## The recording
 
@@ -139,4 +139,4 @@ The same face was the furthest off in every output, so most of that is likely it
 |---|---|
 | The export closed on the earlier panel, with the names of those off air. An ending voids the scene, so the dead recorder's last note was the latest again. | A later scene's note now ends the earlier ones for good. |
 | Over HTTPS the slides were 183 ms before the sound, since only a voice's own camera waited for it. | Pictures with no voice now wait as long. A silent face still keeps to its own last voice for 10 s, which was up to 270 ms from another's. |
-| The replay, the export and the feed had more contrast than the page. | It stands. A canvas is filmed in [full range](colour-space.md), and a recording has no place to say so. |
+| The replay, the export and the feed had more contrast than the page. | [It stands](bug-a-recording-loses-a-colour-space.md). A canvas is filmed in [full range](colour-space.md), and a recording has no place to say so. |
