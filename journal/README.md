@@ -526,6 +526,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A post went to an ended meeting on the word of a voter with an empty disk](bug-a-wiped-voter-vouches-for-a-meeting.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
+- [A recording loses the colour space of VP8](bug-a-recording-loses-a-colour-space.md) **Open**
+- [A lost flight of replies stalled a fetch](bug-a-lost-flight-stalls-a-fetch.md)
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)
