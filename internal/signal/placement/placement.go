@@ -32,9 +32,11 @@ const (
 
 	// A relay keeps fewClients whatever the others have, since a small meeting is cheapest on one relay.
 	fewClients = 16
-	// It also keeps slack and slackShare over the mean, so that ordinary comings and goings move nobody.
-	slack, slackShare = 1, 0.04
-	// Each Interval it moves moveShare of what it has too many, but no more than mostMoves.
+	// It also takes slack and slackShare over the mean. It begins to move clients only at margin and marginShare
+	// beyond that, so that ordinary comings and goings move nobody.
+	slack, slackShare   = 1, 0.04
+	margin, marginShare = 2, 0.02
+	// Each Interval it then moves moveShare of what it has too many, but no more than mostMoves, and at least half as many as at first.
 	moveShare, mostMoves = 0.125, 16
 
 	// After a shortage of CPU a relay offers no room for waryFactor times as long, up to mostWary.
@@ -100,6 +102,7 @@ type Board struct {
 	polledAt, refreshAt       mono.Time
 	roomFrom, overloadedSince mono.Time
 	contended                 bool
+	step                      int // the fewest moves in an Interval, until it has none too many
 
 	shares    protocol.Shares
 	restateAt mono.Time
@@ -187,7 +190,18 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	case b.contended:
 		return 0
 	}
-	return min(int(math.Ceil(moveShare*excess(now, b.neighbours(), self.Attendees))), mostMoves)
+	return b.rebalance(excess(now, b.neighbours(), self.Attendees), self.Attendees)
+}
+
+// rebalance returns how many clients to move. They go in few and short rounds, since each second of moves costs the whole meeting a keyframe.
+func (b *Board) rebalance(excess float64, attendees int) int {
+	if excess == 0 || b.step == 0 && excess <= margin+marginShare*float64(attendees) {
+		b.step = 0
+		return 0
+	}
+	moves := min(int(math.Ceil(moveShare*excess)), mostMoves)
+	b.step = max(b.step, (moves+1)/2)
+	return min(max(moves, b.step), int(excess))
 }
 
 func (b *Board) tellAll(now mono.Time) {

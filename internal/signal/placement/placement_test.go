@@ -186,3 +186,17 @@ func TestSharesAreRestatedOnlyWhenTheyShift(t *testing.T) {
 		t.Errorf("stated %d times in calm and %d after a loss, as %v", calm, lost, r.boards[0].Shares())
 	}
 }
+
+// Each second in which somebody moves costs the whole meeting a keyframe.
+func TestARestartedRelayFillsInOneShortRound(t *testing.T) {
+	r := newRegion(0, 80, 80)
+	r.run(4 * time.Second)
+	moves := r.moves
+	for range 3 {
+		r.states[0].Attendees--
+		r.run(10 * time.Second)
+	}
+	if slices.Max(r.counts()) > 58 || r.moves != moves {
+		t.Errorf("%v after %d moves, of which %d were late", r.counts(), r.moves, r.moves-moves)
+	}
+}
