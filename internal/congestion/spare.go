@@ -82,7 +82,7 @@ func (e *AccessEstimator) readBursts(signs *sharedlink.Signs) {
 	case !cut || drain == fill && arrivals.span > 2*e.jitter.noise()+leastQueue:
 		signs.Spare = units.Unlimited
 	case drain == fill:
-		signs.Taken = sharedlink.Taken{Bursts: 1, Least: took, Most: took}
+		signs.Taken = sharedlink.Taken{Bursts: 1, Least: took, Most: took, Sum: took}
 	default:
 		signs.Spare = max(1, rateOf(h.took(fill.first, fill.last), int64(h.at(fill.first).sent-h.at(drain.last).sent)))
 		if p.depth == deepestBurst { // the bucket may not have been full

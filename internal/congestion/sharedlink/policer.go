@@ -20,6 +20,9 @@ const (
 	wellOver = 1.5
 	// The first checkers viewers are sent the bursts of a check.
 	checkers = 6
+	// They leave within checkSpan. One that takes under leastTaken bytes has found no tokens.
+	checkSpan  = 5 * Tick / 4
+	leastTaken = 12 << 10
 	// A line is probed every quickProbeGap while its base layers lack room that it may have, and else while any layer does.
 	quickProbeGap = time.Second
 	usualProbeGap = 10 * time.Second
@@ -44,13 +47,18 @@ type probing struct {
 }
 
 // Taken is how many bytes have arrived of some viewers' bursts.
-type Taken struct{ Bursts, Least, Most int }
+type Taken struct{ Bursts, Least, Most, Sum int }
 
 func (t *Taken) add(other Taken) {
 	if t.Bursts == 0 || other.Bursts > 0 && other.Least < t.Least {
 		t.Least = other.Least
 	}
-	t.Bursts, t.Most = t.Bursts+other.Bursts, max(t.Most, other.Most)
+	t.Bursts, t.Most, t.Sum = t.Bursts+other.Bursts, max(t.Most, other.Most), t.Sum+other.Sum
+}
+
+// separate reports whether the bursts have met several policers: they took alike, or more than one of a rate has earned since the first.
+func (t *Taken) separate(rate units.Rate) bool {
+	return t.Bursts >= leastViewers && (4*t.Least > 3*t.Most || t.Least > leastTaken && t.Sum-t.Most > rate.Bytes(checkSpan))
 }
 
 // notePolicer takes what viewers have measured. It does not wait for the relay that decides, since a newcomer may be close.
@@ -78,7 +86,7 @@ func (c *controller) check(now mono.Time, u *Usage) {
 	}
 	t.add(u.Signs.Taken)
 	switch over := now.Sub(p.at) >= probeSpan; {
-	case u.Signs.Spare == units.Unlimited || over && t.Bursts >= leastViewers && 4*t.Least > 3*t.Most:
+	case u.Signs.Spare == units.Unlimited || over && t.separate(c.policer):
 		c.state, c.since, c.policer, c.presumed = Open, now, 0, false
 	case over && 4*t.Least < t.Most:
 		c.presumed, p.at, p.viewers = false, 0, 0

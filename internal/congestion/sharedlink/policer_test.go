@@ -66,3 +66,26 @@ func TestStrainFromBeforeARationDoesNotEndIt(t *testing.T) {
 		t.Errorf("the state is %d at first, and %d once the strain has lasted", early, p.state)
 	}
 }
+
+func TestBurstsTellSeparatePolicersFromOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		took     []int
+		separate bool
+	}{
+		"alike":                       {[]int{50_000, 50_000, 45_000}, true},
+		"unlike":                      {[]int{270_000, 35_000, 100_000, 65_000}, true},
+		"one, with two at an instant": {[]int{150_000, 80_000, 80_000, 1_000}, false},
+		"one, at three instants":      {[]int{150_000, 30_000, 50_000}, false},
+	} {
+		p := newPoliced()
+		p.run(probeSpan)
+		for _, took := range c.took {
+			p.usage.Signs.Taken.add(Taken{Bursts: 1, Least: took, Most: took, Sum: took})
+		}
+		p.run(Tick)
+		p.usage.Signs.Taken = Taken{}
+		if p.run(probeSpan); (p.state == Open) != c.separate {
+			t.Errorf("%s: the state is %d", name, p.state)
+		}
+	}
+}

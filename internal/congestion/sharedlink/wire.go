@@ -60,6 +60,7 @@ func numbers(u *Usage, d *decision) (line, early []number) {
 	return line, []number{
 		1: count(&u.Queuing), 2: flag(&u.Rising), 3: count(&s.Bursts), 4: count(&s.Waited), 5: fraction(&d.waited), 6: rate(&u.Widest), 7: rate(&u.Policer),
 		8: serial(&d.probes), 9: rate(&s.Spare), 10: flag(&d.presumed), 11: count(&s.Taken.Bursts), 12: count(&s.Taken.Least), 13: count(&s.Taken.Most),
+		14: count(&s.Taken.Sum),
 	}
 }
 
