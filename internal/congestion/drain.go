@@ -33,8 +33,8 @@ func (e *AccessEstimator) readDrain(now mono.Time) (pending, cut bool) {
 	if end < last {
 		e.readTail(&t, d.first, end, last)
 	}
-	if t.outcome != overflowed {
-		return last < d.last, last == d.last && (t.outcome == starved || t.outcome == thinned) && h.delivery(end, last).holes > 1
+	if t.outcome != overflowed || h.took(end, last) < 2*ProofBytes { // a few packets give too rough a rate
+		return last < d.last, last == d.last && t.outcome != passed && t.outcome != spread && h.delivery(end, last).holes > 1
 	}
 	e.setCapacity(now, t.least)
 	e.prober = prober{startAt: now, dueAt: now.Add(leastProbeGap)}
