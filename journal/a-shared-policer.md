@@ -81,6 +81,25 @@ On the seeds that guided the work, 9 of 24 still failed until trains were kept o
 
 **Not built.** To elect one viewer of an address to probe would end the rest. It needs a message for every new address, and holds back joins behind a VPN.
 
+## The first padding gives the rate
+
+In the runs that still failed, the first viewer had often not measured the policer at all. Its start-up padding lost hundreds of packets, but that only raised a doubt. The trains that followed began at the viewer's load, and passed on saved tokens.
+That padding is itself the best train. It now leaves in twelve even parts, and what the policer takes of them is its rate. Under about 4 Mbps that is too few packets, and trains follow as before.
+A policer of over 20 Mbps had also never been told to the region.
+
+These are breaches of `base_last` as six viewers join each of eight offices in 4.5 s, on seeds that had guided nothing.
+
+| Policer | Before | After |
+|---|---|---|
+| 20 Mbps, 150 kB | 6 in 32 seeds | 1 in 24 |
+| 35 Mbps, 200 kB | 222 in 32 | 145 in 32 with the reading alone, and 1 in 24 once it is told |
+| 12 Mbps, 60 kB, 3 ms of jitter | 2 in 32 | 0 in 40. This line guided two corrections. |
+
+It also takes half to a third of the padding. To demand that the first parts had visibly crossed on tokens broke `base_last` 262 times on the third line, since a keyframe had spent them.
+
+**Unlike policers at one address** passed for one, since their bursts took unlike amounts. Twenty viewers were then held to one line's rate. One policer passes only what it has earned since the first burst, so the check now adds them up too.
+In 16 drawn meetings of that kind, late resumes fell from 178 to 25, and frozen seconds from 5.7 to 1.7. Breaches of `base_last` **rose** from 19 to 42, probably since a viewer that has inherited a rate finds its own by losses.
+
 ## Phones
 
 On 1.4 Mbps with 1% of loss, half of the frozen time came from false doubts. Three losses in 24 packets started a search, which slowed the pace and sent a train that filled the whole 150 ms queue.
@@ -113,3 +132,19 @@ False alarms, the nearly full queue and the cut burst each fail tests of whole s
 None was deleted. These lines are too kind to judge by: even with no standing-queue detector they barely differ, since none of them changes its capacity.
 
 So the rebuild stopped at one `meter`, and a `TrunkEstimator` for a trunk's own methods. A viewer and a trunk still share one controller, and the package grew.
+
+A second try used 16 drawn meetings of each of seven kinds of line, with whole relays. These are breaches of `base_last`.
+
+| Off | Shallow queues | Policers | Squeezes | Offices | Frozen seconds on plain lines |
+|---|---|---|---|---|---|
+| Nothing | 6 | 42 | 29 | 31 | 0.22 |
+| A doubt at a cut burst | 5 | 48 | 34 | 34 | 0.22 |
+| A doubt at a cut first burst | 2 | 42 | 34 | 34 | 0.22 |
+| A bottleneck from bursts | 4 | 42 | 33 | 34 | 0.31 |
+| Trimming | 8 | 40 | 34 | 32 | 0.22 |
+| A nearly full queue | 9 | 42 | 33 | 30 | 0.22 |
+| Our share of a line | 6 | 42 | 29 | 31 | 0.22 |
+| A climbing delay | 6 | 42 | 29 | 33 | 0.22 |
+
+Only the bottleneck surely matters here. The last two are for downloads, and those meetings could not judge them: in up to three of 16, twenty separate lines with downloads at one address passed for one shared line, and that swamped all else.
+Again none was deleted. The other four come to about 70 lines.
