@@ -48,6 +48,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Office relays](office-relays.md) | Only media moves into an office. Its relay links to every near one, and gets a meeting only against their passes. |
 | [Shared lines](shared-lines.md) | One relay rations all of a region's viewers at an address, from their pooled reports. The estimator has one state. |
 | [A shared policer](a-shared-policer.md) | An office is rationed at the policer that its first viewer has measured, and bursts check that. No detector could go. **Overturned in part:** four have since become one. |
+| [Neighbours on a roomy line](neighbours-on-a-roomy-line.md) | A viewer that meets others' packets paces its replays and trains for them, with no ration. |
 | [One sign of a download](one-sign-of-a-download.md) | A controller for each kind of link reads one meter. One test of losses replaces four detectors. |
 | [Phones on a busy relay](phones-on-a-busy-relay.md) | Thin lines are flushed first, and their frames are spaced evenly around keyframes. |
 | [Transient queues](transient-queues.md) | Viewers wait for each other long before their line is full, so it is rationed before it overflows. |

@@ -140,4 +140,4 @@ Without those signs the second row had 12 and 61. To let a climb begin the verdi
 `TestDrawnLines` allows no overflow now. About one drawn line in 150 still has one beside a download, and 7 of 300 jittery ones shed a base layer for over 1.5 s.
 `TestNoDrawnLineOverflowsBesideADownload` and `TestADownloadUnderJitterNeverShedsABaseLayerForLong` are expected to fail.
 
-`open/failover-beside-a-download.yaml` still breaks `resume_3s` on 6 of 40 seeds, by up to 2 s in those that we read. Its mark had been dropped when its own seed passed, and is back.
+`open/failover-beside-a-download.yaml` broke `resume_3s` on 6 of 40 seeds, by up to 2 s in those that we read. Since [a policer is read from the first padding](a-shared-policer.md#the-first-padding-gives-the-rate) and viewers [pace themselves for neighbours](neighbours-on-a-roomy-line.md), none of 41 does, so that mark is gone. We do not know which change did it.

@@ -32,8 +32,18 @@ None of these broke a promise. One slow switch sets a p99: a draft had 1,388 ms 
 | The medium layer meanwhile | Not built. A screen has only two. |
 | Spacing for clients that move | Not built. Their old relay plays on for only 1.6 s, so a move for balance would lower their picture. |
 
+## Moves for balance
+
+Clients that move then caused most extra keyframes: 11 of about 24 in one simulated run. A restarted relay filled for ten seconds, ever more slowly, and each second cost a keyframe. After that, ordinary leavers set off single moves.
+A relay now begins to move clients only 2% and two people beyond its limit, and never slows to under half of its first pace. To keep that whole pace made 40% more needless moves in a rush through one link.
+
+| Simulated, a tenth of the audience, four seeds that guided nothing | Stage share | Asked-layer share | Frozen share p50, office; home | Load spread at the end |
+|---|---|---|---|---|
+| Before | 0.971 | 0.988 | 0.1 to 0.2%; 1.2 to 1.8% | 1.07 to 1.10 |
+| After | 0.976 | 0.991 | 0 to 0.3%; 0.6 to 1.3% | 1.08 to 1.10 |
+
 ## What is left
 
-Clients that move now cause most extra keyframes. A relay takes newcomers up to the very limit beyond which it moves its own clients, so ordinary leavers set off single moves: about half of the keyframes of a real run with no fault.
-In one trial a relay began to move clients only 2% and two people beyond that limit. Those keyframes went, and the stage share rose from 0.977 to 0.982, and the asked-layer share from 0.979 to 0.986. Load spread ended at 1.08, against 1.06 at the start of other runs.
+The stage share still misses 0.98. Offices have 0.99, homes 0.97, and viewers behind a policer of 6 Mbps 0.86, since nearly every keyframe freezes them.
+The switch excess p99 is 113 to 649 ms in offices and 401 to 653 at home. The slowest that we read were whole regions behind a trunk that loses packets in bursts.
 Sending a large frame on before it is whole would save the sender's line, about 40 ms of each gap.
