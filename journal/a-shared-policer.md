@@ -97,6 +97,8 @@ These are breaches of `base_last` as six viewers join each of eight offices in 4
 
 It also takes half to a third of the padding. To demand that the first parts had visibly crossed on tokens broke `base_last` 262 times on the third line, since a keyframe had spent them.
 
+One reading that was a fifth above the last counted in full, where a smaller step counted half. Each now counts for nine tenths at most. That mended one traced seed of `jittery-policer`, and was not measured alone.
+
 **Unlike policers at one address** passed for one, since their bursts took unlike amounts. Twenty viewers were then held to one line's rate. One policer passes only what it has earned since the first burst, so the check now adds them up too.
 In 16 drawn meetings of that kind, late resumes fell from 178 to 25, and frozen seconds from 5.7 to 1.7. Breaches of `base_last` **rose** from 19 to 42, probably since a viewer that has inherited a rate finds its own by losses.
 

@@ -145,7 +145,7 @@ func (e *AccessEstimator) Probe(now mono.Time) (packets, bytes int) {
 		return 0, 0
 	}
 	mostHead, starts := maxTrainBytes, !e.prober.sending()
-	if e.Shared() || e.bucket.presumed || e.HasNeighbours() {
+	if e.Shared() || e.bucket.presumed {
 		mostHead = mostSharedHead
 	}
 	packets, bytes = e.probe(now, mostHead)

@@ -77,7 +77,7 @@ func (e *estimator) onDelay(now mono.Time) {
 	}
 	slowest := e.needed()
 	if e.HasNeighbours() { // they slow its packets too, and its pace leaves them room
-		slowest = e.roomy()
+		slowest = min(slowest, e.roomy())
 	}
 	if guess := max(d.took.rate(), minCapacity); guess < slowest && !e.download.sure {
 		guess = max(guess, e.history.window().delivered.rate())

@@ -121,8 +121,8 @@ func (e *estimator) raise(now mono.Time, t *train) {
 func (e *estimator) trim(t *train, before units.Rate) {
 	switch pairs := e.spacing.usual.rate(); {
 	case e.vital:
-	case t.outcome == overflowed && !e.download.sure && t.least < before.Times(1/apart): // one reading may be a tenth too high
-		e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
+	case t.outcome == overflowed && !e.download.sure: // one reading may be a tenth too high, however far it is from the last
+		e.capacity = min(max((before+e.capacity)/2, e.capacity.Times(0.9)), max(t.most, minCapacity))
 	case t.outcome == spread && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart):
 		e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show
 	}

@@ -61,7 +61,6 @@ func (m *meter) noteWait(before, packet *record) {
 func (m *meter) MeetsTransientQueues() bool { return m.waits.ended >= leastTransient }
 
 // HasNeighbours reports whether other viewers seem to be on the line. They all get their keyframes and replays at one moment.
-// On a line that it fills by itself, the waits are for its own packets.
 func (e *estimator) HasNeighbours() bool {
-	return e.waits.metAt != 0 && e.updated.Sub(e.waits.metAt) < neighbourMemory && e.needed() >= e.roomy()
+	return e.waits.metAt != 0 && e.updated.Sub(e.waits.metAt) < neighbourMemory
 }
