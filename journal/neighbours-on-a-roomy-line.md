@@ -40,3 +40,5 @@ The next run of the bad day on real hosts had no overflow on a shop's line. It h
 
 **Wrong guesses.** We expected a replay of 250 kB, but it has only the lowest temporal layer until its end. And the sign seemed safe on lone lines, where it held for 3 of 2,000 stages in `ordinary-lines`.
 But on a full line of 1 Mbps under heavy jitter it held half of the time.
+
+Since these changes reshuffled its draws, sound seed 42 lacks a base layer for a second as its trunk is squeezed to 585 kbps. It is marked among [the seeds that are not traced](bug-seeds-that-are-not-traced.md), and its scenario passes on 59 other seeds.
