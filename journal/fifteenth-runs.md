@@ -28,6 +28,8 @@ The switch takes 0.7 of the old time, the relays 0.96 of the CPU and the lab 0.9
 
 **What is worse.** Acknowledgements pay for the switch, as was chosen. A stage's resume had a p99 of 580 to 658 ms [before](fourteenth-runs.md), on other seeds. That, and B's two slow runs with faults, are not traced.
 The misses of calm switches come in the 20 s after a fault.
+In a later run all 50 had their picture and were told `source_stalled` too, and 46 were on a relay that had restarted and was filling. For 2.3 s after a move, a tile that went on stage passed for one that had come lowered.
+That no longer holds for a client that has had the layer here. A test shows the notice and its end, and the all-hands was not run again.
 
 ## The seeded test
 

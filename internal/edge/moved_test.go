@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/feed"
+	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
 
@@ -64,4 +65,24 @@ func TestAMovedClientIsSoonToldOfAPictureThatStands(t *testing.T) {
 	w.answerQuestions()
 	w.run(2 * time.Second)
 	v.expect(1, protocol.High, "")
+}
+
+func TestAMovedClientIsToldOfANewStagesLowerLayerAtOnceOnlyIfItHasHadNoBetter(t *testing.T) {
+	for stuck, want := range map[media.LayerSet]bool{0: false, media.Only(protocol.High): true} {
+		w := newWorld(t)
+		w.addCameras(2)
+		w.stuck = stuck
+		session := viewerSession(2)
+		session.Resumed = true
+		v := w.addViewer(session, netem.Shape{})
+		v.watch(1, 2)
+		w.run(1500 * ms)
+		w.stuck = media.Only(protocol.High)
+		v.watch(2, 1)
+		w.run(200 * ms)
+		told := slices.ContainsFunc(v.statuses(2), func(status protocol.Message) bool { return status.Reason == protocol.SourceStalled })
+		if told != want {
+			t.Errorf("with layers %v stuck, it was told of a stall: %t", stuck, told)
+		}
+	}
 }

@@ -50,6 +50,7 @@ type request struct {
 	stage      bool
 	borrowed   media.LayerSet // its Target is slow to come, so these will do meanwhile
 	cameFrozen bool           // its last source's picture stood
+	hadLayer   bool           // this relay was sending the client the layer that it asks for, of another source
 	wanted     media.LayerSet // its part of the source's demand
 
 	assignedAt mono.Time // when it got its source

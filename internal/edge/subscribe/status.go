@@ -175,9 +175,10 @@ func (s *Scheduler) causeOfDelay() protocol.Reason {
 }
 
 // cameLowered reports whether the client has just moved, and had not been playing the target. Its last relay may have waited to say so too.
+// A client that has had that layer here brings no such wait to its next speaker.
 func (s *slot) cameLowered(now mono.Time) bool {
 	arrivedAt := s.sub.arrivedAt
-	return arrivedAt != 0 && now.Sub(arrivedAt) < usualHandshake+notice.StalledAfter && s.Target != media.NoLayer && !s.cursor[s.Target].Known(now)
+	return arrivedAt != 0 && !s.hadLayer && now.Sub(arrivedAt) < usualHandshake+notice.StalledAfter && s.Target != media.NoLayer && !s.cursor[s.Target].Known(now)
 }
 
 // untoldSince is since when the slot has played below the layer that is due with no notice, or zero.

@@ -186,8 +186,10 @@ func (v *layout) assign(now mono.Time) {
 	picks := v.listPicks()
 	defer clear(picks)
 	var stageSlot *slot
+	var playing media.LayerSet
 	lowered := v.untoldSinceByLayer()
 	for _, s := range v.showing {
+		playing |= media.Only(s.Playing)
 		if i := slices.IndexFunc(picks, func(p pick) bool { return p.Source == s.source.Key.ID }); i >= 0 && s.fits(s.source.Entry) {
 			picks[i].slot = s
 			continue
@@ -229,6 +231,7 @@ func (v *layout) assign(now mono.Time) {
 		s.asked, s.stage = p.Layer, p.stage
 		if fresh {
 			s.shortfall.Inherit(lowered[s.asked])
+			s.hadLayer = playing.Has(s.asked)
 		}
 		v.showing = append(v.showing, s)
 	}
