@@ -24,7 +24,7 @@ A gap is closed when every known holder has answered, as many copies are older t
 At first two old copies were enough. In 1 of 80 runs of 16 random faults, that hid 4 s which only a replacement had, before it lost its disk.
 Then the usual number of recorders was asked for. A tester of the fix showed that a pair with one relay down could never meet that, so each copy notes when each other one began.
 A count of copies also let a replacement stand in for a recorder that had lost its disk, which failed a test now and then. When a copy is found gone, what the others lack of its time is no longer closed.
-The same tester had one recorder return 80 s late, when another had dropped its copy. No copy goes now while it may be needed as such a witness. That includes the copy of a relay that is unfit for now: on seed 14016865 the only witness had bad links for 5 s, and dropped it.
+The same tester had one recorder return 80 s late, when another had dropped its copy. No copy goes now while it may be needed as such a witness. That includes the copy of a relay that is unfit for now: on seed 14016865 the only witness had bad links for 5 s, and dropped it. It holds while the recording is live too: with a later stop, the same plan failed 17 runs of 40, and now none.
 Replacements that no surviving holder has heard of [are known from the ledger](bug-a-gap-is-taken-for-a-power-cut.md).
 
 Nor is anything missing before the first copy of all, which on a busy relay can begin seconds after the ruling.

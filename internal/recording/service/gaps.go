@@ -85,14 +85,15 @@ func (j *job) allPresent(reach *reach) bool {
 }
 
 // mayCloseGap reports whether this copy may yet be needed to show that a gap was unattended.
+// A live recording keeps none for a relay that is away.
 func (j *job) mayCloseGap(reach *reach) bool {
 	all, r := j.sources(reach), j.chores.receipt
 	for i := range all {
 		all[i].Unfit = false // it is a witness again when its relay is well
 	}
 	joint := jointAccount(all)
-	open := !j.live.Load() && joint.Lacking().Without(joint.Lost) != nil && (r == nil || r.record.State != recording.Ready)
-	return open && (!j.allPresent(reach) || j.unattended(reach, all, joint.Extent()) != nil)
+	open := joint.Lacking().Without(joint.Lost) != nil && (r == nil || r.record.State != recording.Ready)
+	return open && (!j.live.Load() && !j.allPresent(reach) || j.unattended(reach, all, joint.Extent()) != nil)
 }
 
 // awaitsLarger reports whether a member is away that has much more than any of the copies in reach.
