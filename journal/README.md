@@ -249,6 +249,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Another second reading](eleventh-reading.md) | Two loosened tests each hid a bug, and two promises were traded for saving through a cut. |
 | [A second reading of recordings and offices](twelfth-reading.md) | The faster judge gives the same verdicts. Three loosened tests each hid a fault, and the judge had four gaps. |
 | [A second reading of leaves and rushes](thirteenth-reading.md) | A narrowed test hid a lost session, and three excuses of the judges were too wide. |
+| [A second reading of repaired tests](fourteenth-reading.md) | A fix of recordings had a sibling, and two deleted tests took a behaviour with them. |
 | [Trials of sessions and of what operators see](tenth-trials.md) | Real processes showed no older view and no revived session. They did show a dip of the head count. |
 | [Starved runs, read again](starved-runs-read-again.md) | What runs with too little CPU break, and whether the relays or the lab did it. |
 | [Tests that were changed](tests-that-were-changed.md) | Which changes to tests had loosened them, and which are strict again. |
