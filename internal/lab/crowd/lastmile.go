@@ -159,8 +159,8 @@ func (l *lane) firstUrgent() *parcel {
 	for i := l.first; i < len(l.parcels); i++ {
 		switch p := &l.parcels[i]; {
 		case p.kind == datagram && !p.urgent:
-		case p.kind == text && (l.keenOnAcks || p.call.handsOver) && p.message.Type == protocol.Ack:
-			return p
+		case p.kind == text && (l.keenOnAcks || p.call.handsOver || p.message.Item != nil) && p.message.Type == protocol.Ack:
+			return p // the next post may wait for this one's
 		case p.kind == text && (p.answered || p.message.View == nil && slices.Contains(needNoAnswer, p.message.Type)):
 		default:
 			return p

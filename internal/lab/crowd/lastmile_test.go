@@ -122,4 +122,7 @@ func TestAnAcknowledgementIsUrgentOnlyWhereAFaultOrARequestAwaitsIt(t *testing.T
 	if l.keenOnAcks, c.handsOver = false, true; l.nextUrgent() != 7 {
 		t.Errorf("that of a handover is due at %v", l.nextUrgent())
 	}
+	if c.handsOver, l.parcels[0].message.Item = false, new(protocol.Item); l.nextUrgent() != 7 {
+		t.Errorf("that of a post is due at %v", l.nextUrgent())
+	}
 }

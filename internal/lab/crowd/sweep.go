@@ -39,8 +39,8 @@ const (
 // reschedule works out when the member is next due.
 func (m *member) reschedule() {
 	m.cue = m.nextCue()
-	m.playAt = min(m.cue, m.woken, m.down.nextUrgent())
-	m.sweepAt = mono.Never
+	mayAsk := min(m.cue, m.woken, m.down.nextUrgent())
+	m.playAt, m.sweepAt = mayAsk, mono.Never
 	switch {
 	case m.home == nil || m.home.socket == nil:
 		m.playAt = min(m.playAt, m.clientDeadline())
@@ -65,8 +65,9 @@ func (m *member) reschedule() {
 			m.sweepBy = min(m.swept.Add(2*relaxedSweep), m.client.QuietUntil().Add(way))
 		}
 	}
+	// One that was hurried plays its media after the others, but whatever may need a request keeps its turn.
 	// What is in the member's past already is due at once, and not late.
-	if due := max(m.swept, m.hurried, min(m.playAt, m.up.nextUrgent())); due != m.due {
+	if due := max(m.swept, min(max(m.hurried, m.playAt), mayAsk, m.up.nextUrgent())); due != m.due {
 		m.due = due
 		m.loop.agenda.move(m.number, due)
 	}

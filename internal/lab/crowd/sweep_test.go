@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
+	"trunkline/protocol"
 )
 
 func TestALossIsNotLeftToARoutineSweep(t *testing.T) {
@@ -23,6 +24,22 @@ func TestALossIsNotLeftToARoutineSweep(t *testing.T) {
 		m.reschedule()
 		if wait := l.agenda.first().Sub(now); wait > max(20*time.Millisecond, time.Duration(untilLoss+1)*packetEvery) || untilLoss > steadyHorizon && wait < relaxedSweep {
 			t.Errorf("%d packets before a loss, it is due in %v", untilLoss, wait)
+		}
+	}
+}
+
+func TestAHurriedMembersNextNoticeKeepsItsTurn(t *testing.T) {
+	const swept = mono.Time(time.Hour)
+	arrived, hurried := swept.Add(time.Millisecond), swept.Add(150*time.Millisecond)
+	for answered, want := range map[bool]mono.Time{false: arrived, true: hurried} {
+		l := &loop{grid: 1}
+		l.agenda.add()
+		l.routine.add()
+		m := &member{loop: l, phase: gone, thin: true, swept: swept, heard: swept, hurried: hurried, woken: mono.Never, checkAt: mono.Never, due: mono.Never}
+		m.home = &call{connected: true, socket: new(udp.Socket)}
+		m.down.put(parcel{at: arrived, kind: text, call: m.home, answered: answered, message: &protocol.Message{Type: protocol.Floor}})
+		if m.reschedule(); l.agenda.first() != want {
+			t.Errorf("answered %v: it is due %v after its sweep, want %v", answered, l.agenda.first().Sub(swept), want.Sub(swept))
 		}
 	}
 }
