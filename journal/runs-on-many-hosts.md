@@ -309,3 +309,13 @@ Trunks follow the senders and not the audience. Each region lists two to four, t
 
 **The limit of streams stays.** Looking at all streams less often, and going on where a listing stopped, cut that 13 ms to 1.7 and a restart's CPU to a third. But each turn of a replica that catches up visits every stream that it lacks, so an empty disk would take minutes.
 And such a firm would next meet the limits in bytes, at 4 kB of chat a meeting. Old meetings need a store outside memory, which was not built.
+
+## The bad day again
+
+**The questions,** written before the runs. One machine of 32 cores is full at 12,000 attendees.
+
+1. With the crowd's requests served in their turn, is a run of the bad day at 25,000 valid?
+2. Does it keep every promise, now that a starved machine loses its trunks and a shop's replays are paced?
+3. If so, do 50,000 on 58 hosts, and then 100,000 on 107?
+
+The first needs 28 hosts, and five spares for those that lose cores.
