@@ -319,3 +319,5 @@ And such a firm would next meet the limits in bytes, at 4 kB of chat a meeting. 
 3. If so, do 50,000 on 58 hosts, and then 100,000 on 107?
 
 The first needs 28 hosts, and five spares for those that lose cores.
+
+The second run was valid, but its hosts had no cores to spare for a handover. That left a fourth: does it keep every promise with at most 750 attendees a host? That needs 123 relays and 42 hosts.
