@@ -11,7 +11,9 @@ import (
 const (
 	// A draining relay has marksPatience and pongTrips round trips to give its marks. That covers a lost TCP segment.
 	marksPatience = 400 * time.Millisecond
-	stillPlaying  = 150 * time.Millisecond
+	// A sick one has only sickPatience, as in the browser. It plays badly meanwhile, and a wait at the keyframe gate may follow.
+	sickPatience = 150 * time.Millisecond
+	stillPlaying = 150 * time.Millisecond
 	// overlapSpan is the longest that it is then listened to: a wait at the keyframe gate, and a keyframe's round trip.
 	overlapSpan = 1600 * time.Millisecond
 )
@@ -69,6 +71,9 @@ func (c *Client) advanceHandover(now mono.Time) {
 		h.takeOver(c.playout.Marks(), now)
 	case h.connected && !f.asked:
 		f.asked, f.until = true, now.Add(marksPatience+pongTrips*c.roundTrip)
+		if f.sick() {
+			f.until = now.Add(sickPatience)
+		}
 		f.request(&protocol.Message{Type: protocol.HandOver}, now)
 	}
 }

@@ -47,3 +47,21 @@ func TestADrainingRelayIsKeptUntilTheNextHasTakenOver(t *testing.T) {
 }
 
 var refuseHandOver = map[protocol.Type]protocol.Reason{protocol.HandOver: protocol.BadRequest}
+
+func TestASickRelaysMarksAreAwaitedOnlyBriefly(t *testing.T) {
+	simulate(t, "a-1 a-2", Config{TokenAlone: true}, func(w *world) {
+		w.wantHome(200*time.Millisecond, "a-1")
+		w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded, Company: protocol.Company{Regions: 1}})
+		for w.home != "" {
+			w.run(time.Millisecond)
+		}
+		w.relay("a-1").paused = true
+		for w.home == "" {
+			w.run(time.Millisecond)
+		}
+		w.run(200 * time.Millisecond)
+		if asks, takes := w.take(protocol.HandOver), w.take(protocol.TakeOver); len(asks) != 1 || len(takes) != 1 {
+			t.Errorf("%d hand_over and %d take_over, want one of each", len(asks), len(takes))
+		}
+	})
+}
