@@ -321,3 +321,5 @@ And such a firm would next meet the limits in bytes, at 4 kB of chat a meeting. 
 The first needs 28 hosts, and five spares for those that lose cores.
 
 The second run was valid, but its hosts had no cores to spare for a handover. That left a fourth: does it keep every promise with at most 750 attendees a host? That needs 123 relays and 42 hosts.
+
+The fourth broke only `base_last`, twice, for clients with no marks that had left a throttled relay. That left a fifth: is that gone when such a client waits less for that relay's marks?
