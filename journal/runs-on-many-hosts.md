@@ -316,10 +316,60 @@ And such a firm would next meet the limits in bytes, at 4 kB of chat a meeting. 
 
 1. With the crowd's requests served in their turn, is a run of the bad day at 25,000 valid?
 2. Does it keep every promise, now that a starved machine loses its trunks and a shop's replays are paced?
-3. If so, do 50,000 on 58 hosts, and then 100,000 on 107?
+3. If so, do 50,000, and then 100,000?
 
 The first needs 28 hosts, and five spares for those that lose cores.
 
 The second run was valid, but its hosts had no cores to spare for a handover. That left a fourth: does it keep every promise with at most 750 attendees a host? That needs 123 relays and 42 hosts.
 
 The fourth broke only `base_last`, twice, for clients with no marks that had left a throttled relay. That left a fifth: is that gone when such a client waits less for that relay's marks?
+
+### Seven runs
+
+"Bad day" is `global-bad-day.yaml --audience 0.25`, seed 301, and "half" is `--audience 0.5`, seed 304. The relays are `--relays` 0.25, 0.38 and 0.75. The all-hands is as above.
+Runs 1 to 3 shared machines, as did 4 and 5, and 6 and 7. Each run had another choice of them. Every build also printed the crowd's late requests. All cost 239 core-hours.
+
+| # | Run | Build | Relays; hosts | Cores | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99; p99 of the whole run | Stage share; asked layer | Worst resume; join p99 | Attendees a core | Control, Mbps |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| | Target | | | | | valid | | 0 | p99 150; 300 | 0.995; 0.99 | 2,000; 2,000 | 1,300 | 2 |
+| 1 | Bad day | E | 81; 27 | 8 | 111 | void | 4.3 / 319 | 7,914 `resume_3s`, 2,548 `explicit_refusal`, 1,228 `base_last`, 44 `ordered_once`, 35 `acks_survive`, 7 `messages_survive` | 108 / miss; 676 | 0.981; 0.989 | 2,523; 382 | 740 | 10.2 |
+| 2 | Bad day | F | 81; 27 | 8 | 82 | valid | 4.6 / 111 | 74 `resume_3s`, 48 `base_last`, 19 `explicit_refusal`, 1 `one_copy` | 93 / 1,148; 321 | 0.991; 0.994 | 2,681; 298 | 746 | 6.6 |
+| 3 | All-hands, seed 302 | F | 48; 14 | 8 | 34 | valid | 1.4 / 95 | 0 | 70 / 117; 171 | 0.999; 0.999 | 1,623; 574 | 847 | 1.3 |
+| 4 | Bad day | F | 123; 41 | 8 | 114 | void | 5.05 / 223 | 7 `resume_3s`, 6 `base_last`, 1 `explicit_refusal` | 94 / 1,212; 228 | 0.992; 0.995 | 2,309; 302 | 657 | 4.9 |
+| 5 | Bad day | G | 123; 41 | 7 | 61 | valid | 2.7 / 106 | 2 `base_last` | 86 / 223; 207 | 0.993; 1.000 | 2,345; 294 | 683 | 4.2 |
+| 6 | Bad day | H | 123; 41 | 7 | 74 | **valid** | 1.5 / 89 | **0** | 73 / 131; 147 | 0.996; 1.000 | 1,990; 286 | 778 | 10.3 |
+| 7 | Half | H | 249; 83 | 7 | 135 | void | 4.0 / 492 | 82 `base_last`, 59 `resume_3s`, 11 `acks_survive`, 4 `explicit_refusal`, 4 `keyframe_rate` | 86 / 494; 628 | 0.989; 0.995 | 2,065; 295 | 761 | 9.5 |
+
+E is `4bfdc8a3`, with the crowd's fix below and replays that are paced for a shop's neighbours. F is the head some minutes later, and in run 4 later again. G is `36c5b0ca` with the crowd's fix. H is a later head with the shorter wait for marks.
+The worst resume is that after a crash, and leaves the throttle out.
+
+Run 6 meets every target but those for cost and control. It is one run, on the third choice of machines for its seed, and its hosts were the fastest. So it does not show how much the last change gained.
+**50,000 has not passed, and so 100,000 was not run.** Run 7 was not repeated, since nothing had been fixed.
+
+### Why the lab was late
+
+- **A hurried attendee lost its turn.** The crowd answers a notice before it plays the waiting media, and then sent that attendee to the back of its loop's queue, with any second notice. After a crash its request waited twice as long as the loop was behind.
+  On one machine, in one run each, the requests' lag fell from 25 to 10 ms at p99, and from 57 to 18 at p99.9. We infer that this voided the two earlier runs, whose attendees were on time.
+- **A host of 1,100 attendees has no cores for a handover.** It uses half of them at rest. When a throttled relay's 370 clients moved, the crowd ran 510 ms late on a slow machine, and 147 on a fast one. So from run 4 on a host has about 750 at most.
+- **Eight polling cores are more than the machine may have.** With all eight online, a quiet host lost 4 to 9 core-seconds in a run of 23 s. With one taken offline, most lost under 2. We think that the hypervisor's own work for the network comes out of the same quota.
+  Those two short runs had no events, and both were void for other hosts' losses.
+- **Some hosts still lose half of their cores for seconds.** Four short runs, leaving out a quarter of the hosts, did not find the two of run 7. The host that spoilt run 1 had been among the best.
+
+We had suspected garbage collection and blocking dials. We found no sign of either, and did not measure the first.
+
+### What was traced
+
+- **Run 1.** One host of `us-central` lost up to six cores for 13 s. All kept examples are of its clients, and other regions kept their media. Its sockets dropped 456,948 packets, which we take for the cause of `ordered_once`.
+  The `messages_survive` were the product's: a relay that recovered gave a withheld caption as news. Fixed.
+- **Run 2.** One host of `eu-central` lost 2.5 cores for 0.6 s. Its three relays passed their clients round, which kept it full for 5 s. Well relays that only kept off the trunks then counted as sick, so a throttled one kept its viewers. [That is fixed](leaving-a-slow-relay.md).
+- **Run 4.** All are of three hosts that lost 3.5 to 5 cores.
+- **Run 5.** Both are viewers in shops, with no marks of their own, that had just moved during the throttle. Each lacked one far tile for 2 s, while its neighbours had higher layers.
+  On one machine such a client waited 510 ms for its old relay's marks, then for its tile's dating, and then for the keyframe gate. The Go client now gives a sick relay 150 ms, as the browser does. The breach itself was not reproduced.
+- **Run 7.** All kept examples are in `eu-central`, from 52 s on. Two of its hosts each lost over two cores for 16 to 18 s. The `acks_survive` are refusals with `no_quorum`. None is from the throttle of twelve relays.
+  **A machine that loses half of its cores for that long still breaks promises.**
+
+### What was not
+
+- In run 2, the `one_copy`: 3 kB entered an office's line again, in the second in which its region's host stalled. And at least five `base_last` of shops' viewers at one switch, while their host lost 1.4 cores.
+- In run 7, the four `keyframe_rate`. They fall within 0.13 s, just after a host's crowd was 0.8 s late, and on four different relays.
+- Control. In run 6 the median trunk peaked at 1.5 Mbps. The worst was between `ca-east` and `us-east`, in the 2 s after the crash of the speaker's home.
