@@ -84,7 +84,7 @@ Renewing a verdict at each wait for others changed nothing.
 
 On real processes the outside check's `lines-bulk`, seed 3101, broke nothing in one run, also before those changes.
 
-**Tests.** `TestAProbationLastsWhileLossesComeWithLateReports` and `TestADownloadUnderJitterShedsNoBaseLayerForLong`.
+**Tests.** `TestADownloadUnderJitterShedsNoBaseLayerForLong`. The rule on late reports, and its tests, [have since gone](one-sign-of-a-download.md).
 
 **Cost.** On lines of 4 to 8 Mbps with 15 to 20 ms of jitter, 1 to 2% of loss and a shallow queue or a policer, the asked-layer share fell from 0.98 to 0.96, and frozen seconds rose from 0.35 to 0.46.
 In an earlier version, a jittery policer below the base layers' rate passed for a share once, which raised its frozen seconds from 38 to 44. That was not measured again.
@@ -93,7 +93,7 @@ In an earlier version, a jittery policer below the base layers' rate passed for 
 Taking any overflow behind a wait for a share mended only half of the shedding.
 Pairs from before a squeeze made a line that had become thin pass for a share, which `TestThinLinkKeepsBaseLayersAndRecovers` caught. On all but a new line only later pairs count now.
 
-A probation could still end between two of the download's losses. So late losses now begin one too, but only on a line that has been suspected before and has shown no deep queue (`TestLossesWithLateReportsBringAProbationBack`).
+A probation could still end between two of the download's losses. So late losses now begin one too, but only on a line that has been suspected before and has shown no deep queue (a rule that has since gone).
 Of seeds 1 to 60, 16 broke `base_last` before and 5 after. On 12 seeds of lines with 20 to 50 ms of jitter, random loss and no download, the asked-layer share stayed at 0.98.
 Without the condition on the queue, a line took 6 s to recover from a squeeze, not 5.
 
