@@ -9,6 +9,7 @@
 **How it shows.** Under a quota of about a quarter of the usual CPU or less, a notice or an answer comes after 3 s, a resume gets `no_quorum`, or a second holds a higher layer and lacks a base layer.
 So it does when a crash sends clients to a relay whose quota fitted it while it was nearly empty, or [hundreds to one relay of a saturated machine](bug-an-empty-relay-gets-the-whole-rush.md). Of 388 harsh seeds with a quota under 35%, 52 failed.
 With twelve real relays all at 25%, the outside check had 1 violation on a quiet machine, and 29 to 77 on a busy one, before and after these changes alike.
+`all-quota50` broke promises in 4 of 5 runs on four busy cores, and [a machine that loses half of its cores for 16 s](runs-on-many-hosts.md#seven-runs) does too.
 
 **Cause.** Reading links, senders and pings takes the whole quota. One turn then lasts several periods, and a resume needs several turns on each of several relays.
 A starved gateway has one turn in 200 ms, in which a paced trunk takes only a few packets.
