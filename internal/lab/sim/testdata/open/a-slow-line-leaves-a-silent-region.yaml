@@ -1,5 +1,5 @@
 name: a-slow-line-leaves-a-silent-region
-seed: 293
+seed: 8
 duration: 8s
 regions: {east: 5, west: 1, north: 1, south: 1}
 trunk_defaults: {loss: 1%}
@@ -14,6 +14,6 @@ meetings:
     senders: {east: 4, north: 6, south: 10}
     join_over: 1s
     views:
-      - {share: 100%, mode: explicit, stage: high, tiles: 3, access: {capacity: 1400kbps, delay: 30ms, jitter: 5ms, loss: 1%, queue: 150ms}}
+      - {share: 100%, mode: explicit, stage: high, tiles: 3, access: {capacity: 1400kbps, delay: 75ms, jitter: 5ms, loss: 2%, queue: 150ms}}
 events:
   - {at: 3s, within: 1s, crash: east, silent: true}
