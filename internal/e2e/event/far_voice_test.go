@@ -9,16 +9,29 @@ import (
 	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 )
 
 func TestAVoiceIsWholeThoughItsRegionIsCutOffFromAllRecorders(t *testing.T) {
 	t.Parallel()
-	relaytest.Virtual(t, cutOffAFarVoice)
+	relaytest.Virtual(t, func(t *testing.T) { recordAFarVoiceThroughACut(t, "far-1", "far-2", "far-3", "far-4") })
 }
 
-func cutOffAFarVoice(t *testing.T) {
+// far-2 has the trunk to the recorders. The speaker and the witness stay in reach of them by another.
+func TestAVoiceIsWholeThoughItsWayToAllRecordersChanges(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "bug-a-detour-takes-a-moment-of-a-recorded-voice", "were heard it lacks [1", func(t *testing.T) {
+		for try := 0; try < 16 && !t.Failed(); try++ { // about one run in five loses nothing
+			t.Run("cut", func(t *testing.T) {
+				relaytest.Virtual(t, func(t *testing.T) { recordAFarVoiceThroughACut(t, "far-2") })
+			})
+		}
+	})
+}
+
+func recordAFarVoiceThroughACut(t *testing.T, side ...string) {
 	regions := []relaytest.Region{{Name: "east", Relays: 2}, {Name: "west", Relays: 1}, {Name: "far", Relays: 4}}
 	w := &taping{world: &world{relaytest.Describe(t, config.Limits{}, regions...), t}, counts: true}
 	w.startLed()
@@ -33,7 +46,7 @@ func cutOffAFarVoice(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	ada := w.join("far-1", "ada", token.Speaker)
 	time.Sleep(5 * time.Second)
-	w.cut("far-1", "far-2", "far-3", "far-4")
+	w.cut(side...)
 	time.Sleep(10 * time.Second)
 	w.cut()
 	ada.Close()
