@@ -435,6 +435,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
 - [A restore from before two key rotations does not play the bucket's later recordings](bug-a-restored-key-hides-recordings.md) **Open**
 - [A restore while the bucket is down undoes later cuts](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md) **Open**
+- [A detour takes a moment of a recorded voice](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) **Open**
 - [A heal after an ending can be named as unheard](bug-a-heal-after-an-ending-is-named-unheard.md) **Open**
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that came too late left a second record of its visit](bug-a-late-resume-leaves-a-second-visit.md)
