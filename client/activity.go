@@ -154,8 +154,7 @@ func (c *Client) noteReply(before *protocol.Place, reply *protocol.Message) {
 // onActivity runs on the driver's goroutine, with the lock.
 func (c *Client) onActivity(activity *protocol.Activity) {
 	if activity != nil && c.config.OnActivity != nil {
-		news := News{Fresh: c.board.take(activity), Reactions: activity.Reactions}
-		news.JoinedAt, news.ResumedAt = c.board.joinedAt, c.board.resumedAt
+		news := c.board.newsOf(activity)
 		c.callbacks.push(0, func() { c.config.OnActivity(news) })
 	}
 }

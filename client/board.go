@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"slices"
 
 	"trunkline/protocol"
 )
@@ -13,6 +14,8 @@ type News struct {
 	// Fresh are the items that the client has not had before, on any relay. One author's new ones come in their order.
 	// So a line from before the join, an unacknowledged one or a withheld caption is only added to Items, if its author's next has come.
 	Fresh []protocol.Item
+	// Passed are those that are only added.
+	Passed []protocol.Item
 	// JoinedAt and ResumedAt are the dates of the first join and of the latest, on the clock of an item's At.
 	JoinedAt, ResumedAt uint64
 	// Reactions counts those since the last News.
@@ -45,6 +48,19 @@ func (b *board) isHistory(item *protocol.Item) bool {
 // isPassedCaption reports whether a page has a caption that a relay has withheld, while its author's next went on.
 func (b *board) isPassedCaption(item *protocol.Item, a *protocol.Activity) bool {
 	return item.Kind == protocol.Caption && (a.Begins || a.Older) && item.Participant != "" && item.At < b.read[item.Participant]
+}
+
+// newsOf applies a notice.
+func (b *board) newsOf(a *protocol.Activity) News {
+	unseen := slices.DeleteFunc(slices.Clone(a.Items), func(item protocol.Item) bool {
+		_, known := b.deleted[item.ID]
+		return known
+	})
+	fresh := b.take(a)
+	passed := slices.DeleteFunc(unseen, func(item protocol.Item) bool {
+		return slices.ContainsFunc(fresh, func(other protocol.Item) bool { return other.ID == item.ID })
+	})
+	return News{Fresh: fresh, Passed: passed, JoinedAt: b.joinedAt, ResumedAt: b.resumedAt, Reactions: a.Reactions}
 }
 
 // take applies a notice, and returns the items that are new.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func IsIn(tag, language string) bool {
 func JoinToTranslate(ctx context.Context, relays []string, token, from string) (*Captioner, error) {
 	waiting := make(chan protocol.Item, mostWaiting)
 	take := func(news client.News) {
-		for _, item := range news.Fresh {
+		for _, item := range slices.Concat(news.Passed, news.Fresh) {
 			stale := item.At <= news.JoinedAt || item.At+uint64(postPatience.Milliseconds()) < news.ResumedAt
 			if stale || item.Kind != protocol.Caption || item.Backstage || item.Of != 0 || !IsIn(item.Language, from) {
 				continue

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +94,46 @@ func TestEachNewCaptionOfALanguageIsTranslatedOnceThroughACrash(t *testing.T) {
 		}
 		if strings.Join(got, "|") != "ONE AND TWO|THREE|FOUR|SLOW|FIVE|SIX" {
 			t.Errorf("the translations are %q", got)
+		}
+	})
+}
+
+// At a heal, a relay withholds past captions until it knows all cuts, and lets live ones pass them.
+func TestACaptionThatALaterOneHasPassedIsTranslated(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3})
+		host := must(relaytest.Join(relaytest.Context(t), client.Config{Relays: []string{c.URL("east-1")}, Token: c.Token("ada", token.Host), OnActivity: func(client.News) {}}))
+		defer host.Close()
+		translator := must(JoinToTranslate(relaytest.Context(t), []string{c.URL("west-1")}, c.Token("robot", token.Captioner), "en"))
+		defer translator.Close()
+		input, text := startTranslator()
+		defer text.Close()
+		go func() { _ = translator.Run(t.Context(), "ja", input, text, slog.New(slog.DiscardHandler)) }()
+
+		var west []netip.AddrPort
+		for _, name := range []string{"west-1", "west-2", "west-3"} {
+			west = append(west, must(c.Config.Relay(name)).Link.Listen.AddrPort)
+		}
+		time.Sleep(5 * time.Second)
+		for i := range 20 {
+			if side, changes := map[int][]netip.AddrPort{3: west, 14: nil}[i]; changes {
+				relaytest.Network(t).Cut(side...)
+			}
+			must(host.Post(t.Context(), protocol.Item{Kind: protocol.Caption, Language: "en", Text: fmt.Sprint("line ", i)}))
+			time.Sleep(600 * time.Millisecond)
+		}
+		time.Sleep(30 * time.Second)
+		translations := map[protocol.ItemID]int{}
+		for _, caption := range host.Items(protocol.Caption) {
+			translations[caption.Of]++
+		}
+		for _, caption := range host.Items(protocol.Caption) {
+			if caption.Of == 0 && translations[caption.ID] != 1 {
+				t.Errorf("%q has %d translations", caption.Text, translations[caption.ID])
+			}
+		}
+		if translations[0] != 20 {
+			t.Errorf("%d captions are listed", translations[0])
 		}
 	})
 }
