@@ -119,6 +119,9 @@ func (r *Relay) serveWhileJoining(host schedule.Host) (stop func(), err error) {
 	r.registerMembers(mux)
 	admin.RegisterWhileJoining(mux, admin.Config{Cluster: r.cluster.Load, Name: r.name, Members: r.members})
 	registerProbes(mux, r.members.Joining)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { // 404 would say that a recording or a session has gone
+		http.Error(w, "this relay has yet to join its cluster", http.StatusServiceUnavailable)
+	})
 	return r.serveWhileWaiting(host, mux)
 }
 

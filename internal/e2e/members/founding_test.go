@@ -219,3 +219,15 @@ func TestAClusterThatHasShrunkToOneRelayRestartsByItself(t *testing.T) {
 		p.read("east-4", "heckler", 4)
 	})
 }
+
+func TestARelayThatHasYetToJoinDeniesNoRecording(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		f := describe(t, 0, 0)
+		p := pods{f, f.Config}
+		p.upUnawaited("east-1")
+		time.Sleep(5 * time.Second)
+		if code, why := p.request(p.HTTP("east-1"), "GET", "/v1/recordings/20270110-150025-6cc4530c", ""); code != 503 {
+			t.Errorf("it answers %d %s", code, why)
+		}
+	})
+}
