@@ -31,6 +31,20 @@ On two cores that scenario and `upgrade-and-replace` starved their 18 relays, an
 A client that lost its relay went back to the region where it had begun, even if that was cut off. Its pictures then stood until the heal, in four scenarios.
 The protocol's list, and its transcript of a crash abroad, lead to a neighbour of the lost relay. The recorder's clients now go there. No check changed for this.
 
+## After the last changes
+
+73 scenarios ran on 10ee9233, one on each two or four of 24 idle cores, and 66 held. 18 more did not fit.
+
+| Scenario | Breach | Outcome |
+|---|---|---|
+| `air-cuts` | A relay between a speaker and all recorders went silent, and the recording lost 0.58 s of that voice with no word. | [Open](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) |
+| `air`, `air-cuts`, `air-disks` | Seven captions were never translated. After a heal or a restart they came as older ones, which the translator ignored. | Fixed: the Go client reports them in `News.Passed`. |
+| `members-troubled` | A relay with an empty disk that had yet to rejoin answered 404 for a recording. | Fixed: it answers 503. |
+| `air-disks` | A picture stood for 7.4 s. Its sender had moved across a cut by its own choice, which the check excused only for viewers. | The check now treats both alike. |
+| `drains` | A relay took over 4 s to exit. Three of its region had stopped together, so it was leaving, as the manual says. | The check does not allow for that, and is unchanged. |
+| `organisers` | A stuttering relay kept four clients for 4.3 s, and no picture stood for over 1.3 s. | Not traced |
+| `hop-disks` | All restarted during a cut. | [Open](bug-a-restart-scatters-clients.md) |
+
 ## In CI
 
 CI ran only the planted faults. Time limits cannot be judged on its busy machine, and a rule that voids a run after a stall would void nearly all.
