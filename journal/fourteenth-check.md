@@ -33,7 +33,7 @@ The protocol's list, and its transcript of a crash abroad, lead to a neighbour o
 
 ## After the last changes
 
-73 scenarios ran on 10ee9233, one on each two or four of 24 idle cores, and 66 held. 18 more did not fit.
+76 scenarios ran on 10ee9233, one on each two or four of 24 idle cores, and 69 held. 18 more did not fit.
 
 | Scenario | Breach | Outcome |
 |---|---|---|
