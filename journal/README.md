@@ -244,6 +244,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The all-hands with recordings and offices](twelfth-runs.md) | Full size freezes less at the same cost. Large relays, outages, offices and one recording broke promises. |
 | [The all-hands after brief flushes](thirteenth-runs.md) | Every run behind the manual's figures, in turn with earlier builds. |
 | [The all-hands after the burst was put first](fifteenth-runs.md) | The p99 is 270 ms and its figures count. Acknowledgements and some resumes are slower. |
+| [The all-hands with scenes and HTTPS](sixteenth-runs.md) | The p99 stays at 270 ms. HTTPS is slow on lossy lines, and a valid run with scenes miscounted votes. |
 | [The all-hands after the steady path](fourteenth-runs.md) | The relays take 0.94 of the CPU, the p99 is as before, and a few switches are missed. |
 | [A second reading](tenth-reading.md) | Of the judge, the gate and the proofs of what cannot be known. Virtual time hides some races, and four proofs cover less than was claimed. |
 | [Another second reading](eleventh-reading.md) | Two loosened tests each hid a bug, and two promises were traded for saving through a cut. |
