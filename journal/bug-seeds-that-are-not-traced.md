@@ -50,3 +50,8 @@ Its seed and two more broke nothing when they ran again with 24 viewers, nor did
 | `harborline-scenes.yaml` on real processes, one of four small runs on busy cores | The recording's stage went back by 293 ms at a plain switch just after the partition healed, which broke `recording_whole`. Its report was not kept. Five other recordings of that scenario have no step back of 150 ms. A guess is that the new speaker's first frames were held up on a trunk, and so [dated late](bug-a-recorded-picture-is-dated-late.md). It has no test, and no fix was tried. |
 | [The bad day on many hosts](runs-on-many-hosts.md#the-bad-day-again) | Where a host lost cores: 3 kB entered an office's line twice, four keyframe requests came too soon, and 44 packets broke `ordered_once` while the lab's sockets dropped 457,000. None is traced or has a test. |
 | [The outside check's](fourteenth-check.md) `members-replaced`, on four cores | Pictures were back after 3.0 to 3.5 s when 9 of 18 relays left at once. It has no test. |
+
+## Totals after a heal
+
+In a region that was cut off, a question's total can be a few votes short 5 s after the heal, which breaks `messages_survive`. `harborline-scenes` at half its audience showed it 84 times on seed 4202, in [a valid run](sixteenth-runs.md#scenes) on a host that withheld 303 core-seconds.
+[A stalled fetch](bug-a-lost-flight-stalls-a-fetch.md) fitted an earlier case, and was fixed before this one. We found no path on which a total stays short. But only two examples were kept, both of that instant, so the run does not show that it ended. It has no test.
