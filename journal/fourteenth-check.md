@@ -45,6 +45,8 @@ The protocol's list, and its transcript of a crash abroad, lead to a neighbour o
 | `organisers` | A stuttering relay kept four clients for 4.3 s, and no picture stood for over 1.3 s. | Not traced |
 | `hop-disks` | All restarted during a cut. | [Open](bug-a-restart-scatters-clients.md) |
 
+After those fixes, all 125 cases of earlier bugs passed in one run, four with a probe that was adapted. The three `air` scenarios and `members-troubled` ran once more and held. The loss at a detour did not show again, though nothing had changed for it.
+
 ## In CI
 
 CI ran only the planted faults. Time limits cannot be judged on its busy machine, and a rule that voids a run after a stall would void nearly all.
