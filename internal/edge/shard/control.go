@@ -47,8 +47,12 @@ func (p *Pool) vacateFirst() {
 
 func (l *loop) timing() schedule.Timing {
 	timing := l.economy.timing()
-	if l.control && !timing.Scarce {
+	switch {
+	case timing.Scarce:
+	case l.control:
 		timing.Tick, timing.Patience = controlTick, controlPatience
+	case l.economy.rests(l.now.Sub(l.burstAt)):
+		timing.Tick = shortTick
 	}
 	return timing
 }
