@@ -9,8 +9,7 @@ import (
 )
 
 // The system shares cores by thread, whatever each has to do. So a relay that queues for them asks for a share by its clients,
-// for more until it has sent a new speaker's first picture, and for less while the others have yet to.
-// With no core to spare, it saves its clients' views only after that.
+// and for more until it has sent a new speaker's first picture. With no core to spare, it saves its clients' views only after that.
 // journal/a-burst-goes-first.md has what each gains.
 
 const (
@@ -19,13 +18,6 @@ const (
 	stepWeight              = 1.25
 	lightClients            = fullClients / 2
 	loadSteps, pressedSteps = 6, 4
-	// The last relay sets the wait, so one that is still pressed takes lateSteps more for each lateSpan after the first.
-	lateSteps = 2
-	lateSpan  = 30 * time.Millisecond
-	// mostSteps is what the systemd unit allows.
-	mostSteps = 10
-	// One that has finished takes pressedSteps fewer until yieldFor into the burst.
-	yieldFor = 200 * time.Millisecond
 	// savesWait lets the farthest relay on the machine hear of the speaker, and send the picture too.
 	savesWait = 300 * time.Millisecond
 )
@@ -45,28 +37,14 @@ func (l *loop) followBurst(now mono.Time) {
 			l.schedule.Postpone(at.Add(savesWait))
 		}
 	}
-	if steps := l.economy.burstSteps(now.Sub(l.burstAt), l.shard.Pressed(now)); steps != l.steps {
+	if pressed := l.economy.queues && l.shard.Pressed(now); pressed != l.pressed {
 		p := l.pool
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		l.steps = steps
+		l.pressed = pressed
 		p.weigh()
 	}
 }
-
-// burstSteps is what a loop adds to its priority, so long after its last burst began.
-func (e economy) burstSteps(age time.Duration, pressed bool) int {
-	switch {
-	case e.queues && pressed:
-		return pressedSteps + lateSteps*max(0, int(age/lateSpan)-1)
-	case e.queues && age < yieldFor:
-		return -pressedSteps
-	}
-	return 0
-}
-
-// rests reports whether the loops wake less often, so long after a burst began. That leaves the machine more for the next.
-func (e economy) rests(age time.Duration) bool { return e.busy && e.queues && age > savesWait }
 
 // weigh needs the mutex.
 func (p *Pool) weigh() {
@@ -78,8 +56,9 @@ func (p *Pool) weigh() {
 		}
 		steps = min(int(math.Round(math.Log(max(clients/lightClients, 1))/math.Log(stepWeight))), loadSteps)
 	}
-	steps += slices.MaxFunc(p.loops, func(a, b *loop) int { return a.steps - b.steps }).steps
-	steps = min(max(steps, 0), mostSteps)
+	if slices.ContainsFunc(p.loops, func(l *loop) bool { return l.pressed }) {
+		steps += pressedSteps
+	}
 	if steps != p.steps && p.prefer != nil {
 		p.steps = steps
 		p.prefer(steps)

@@ -47,12 +47,8 @@ func (p *Pool) vacateFirst() {
 
 func (l *loop) timing() schedule.Timing {
 	timing := l.economy.timing()
-	switch {
-	case timing.Scarce:
-	case l.control:
+	if l.control && !timing.Scarce {
 		timing.Tick, timing.Patience = controlTick, controlPatience
-	case l.economy.rests(l.now.Sub(l.burstAt)):
-		timing.Tick = shortTick
 	}
 	return timing
 }
