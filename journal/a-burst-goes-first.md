@@ -104,7 +104,7 @@ Each cell is the change in percent of the geometric mean over switches, by run. 
 The switch comes before CPU. The longer tick may cost it, and froze 26% more in run 4, with an error of 16. Rarer flushes delay every frame.
 Early saves took the acknowledgement's p50 from 366 to 331 ms, but its p99 from 449 to 480. Run 4 broke one promise, and neither which nor why was recorded.
 
-The longer tick with the bounded E and F may help `crowded-machine`. Four seeds froze for 6, 11, 12 and 47 s against 46 to 79, but the host withheld less from them, 8 core-seconds against 31.
+The longer tick with the bounded E and F (`abd5a780`) may help `crowded-machine`. Four seeds froze for 6, 11, 12 and 47 s against 46 to 79, but the host withheld less from them, 8 core-seconds against 31.
 
 A relay of 250 is pressed for 80 to 95 ms at the median, and gets about 45 ms of CPU in that time. Go starts a collection within 600 ms of one burst in six, and those bursts have 1.6 times as many slow switches or more.
 Seven tenths of the garbage is packets, and not views.
