@@ -23,4 +23,4 @@ Since a client [says how long it has had no media](bug-a-silent-region-fills-the
 **What is left.** Silence takes 0.65 s to tell, the dead neighbours 0.25 s, and the far dial and join 0.35 s. Where no cached keyframe will do, the gate and a round trip to a far sender bring that to 2.8 s. One lost packet or TCP segment then adds 0.2 s.
 The browser's dials do not race yet.
 
-**Test.** `TestOpenBugs`. With a round trip of 60 ms and 1% of loss it showed on 1 of 330 seeds, and then on none of 41. So the file has 150 ms and 2%, where 11 of 16 show it.
+**Test.** `TestOpenBugs`. With a round trip of 60 ms and 1% of loss it showed on 1 of 330 seeds, and then on none of 41. So the file has 150 ms and 2%, where 11 of 16 show it. Those breaches were not traced to the same cause. The former line and seed must now hold, as `regressions/resume_3s/a-phone-leaves-a-silent-region.yaml`.
