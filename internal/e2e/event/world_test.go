@@ -15,6 +15,7 @@ import (
 	"trunkline/internal/admin"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
+	"trunkline/internal/membership"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/udp"
@@ -39,16 +40,18 @@ func describe(t *testing.T) *world {
 	return &world{relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3}), t}
 }
 
-// startLed also waits out the first election.
+// startLed also waits out the first election, and until each voter's empty disk has caught up. Before that, a cut can rightly stop all decisions.
 func (w *world) startLed() {
 	w.StartAll()
-	relaytest.Await(w.t, "a leader", func() bool {
+	relaytest.Await(w.t, "a leader, and voters that have caught up", func() bool {
+		led, awaited := false, len(membership.FirstVoters(w.Config.Declared().Relays()))
 		for _, running := range w.Relays {
-			if running.Moderation().Deciding().Leads {
-				return true
+			status := running.Moderation().Deciding()
+			if led = led || status.Decides; status.Votes && !status.Forgot {
+				awaited--
 			}
 		}
-		return false
+		return led && awaited <= 0
 	})
 }
 

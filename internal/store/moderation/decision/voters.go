@@ -171,6 +171,8 @@ func (n *Node) Retire(now mono.Time) {
 // Status is a relay's place in the log.
 type Status struct {
 	Votes, Leads bool
+	// Decides says that it leads, and has all earlier decisions.
+	Decides bool
 	// Needed says that it votes, and can wait to be replaced. A log that is idle may never do that.
 	Needed bool
 	// HandsOver says that it drains, and that the others have yet to get a leader who can do without it.
@@ -186,6 +188,7 @@ type Status struct {
 // Status is as of the last Advance.
 func (n *Node) Status() Status {
 	s := Status{Votes: slices.Contains(n.log.Snapshot().Voters, n.config.Self), Leads: n.leader != nil}
+	s.Decides = s.Leads && n.leader.decides
 	s.Needed = s.Votes && !n.idle()
 	s.HandsOver = n.draining && s.Votes && len(n.log.Snapshot().Voters) > 2 && (s.Leads || n.handedOver && n.log.Leader() == 0)
 	s.Behind = s.Votes && n.state.floor > 0 && !n.complete() && !n.idle()
