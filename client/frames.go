@@ -23,6 +23,8 @@ type Frame struct {
 	Key    bool
 	// Passed says that it only leads up to a resting source's present picture. Decode it, and do not show it.
 	Passed bool
+	// Colour is what its sender has stated with it. A keyframe's holds until the next, and only VP8 needs it.
+	Colour protocol.ColourSpace
 	// Timestamp counts 90,000 a second. It takes a new base when the client changes relay.
 	Timestamp uint32
 	Data      []byte // the receiver's to keep
@@ -114,7 +116,7 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 	}
 	frame := Frame{
 		Source: last.Source, Layer: last.Origin.Layer(), Codec: Codec(codec.Name(last.Codec)),
-		Key: whole.Key, Passed: last.Copy == protocol.EarlyCopy, Timestamp: last.Timestamp, Data: assembled.data,
+		Key: whole.Key, Passed: last.Copy == protocol.EarlyCopy, Colour: last.Colour, Timestamp: last.Timestamp, Data: assembled.data,
 	}
 	for _, frame := range a.copies.sift(frame, last.Copy) {
 		a.copies.note(frame)

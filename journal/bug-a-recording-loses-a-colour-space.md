@@ -1,13 +1,40 @@
-# A recording loses the colour space of VP8
+# A recording lost the colour space of VP8
 
-**What still happens.** VP8 in full range, as Chromium films a canvas, has too much contrast in a replay, an export and a feed out. The live page is right.
+**Fixed.** VP8 in full range, as Chromium films a canvas, had too much contrast in a replay, an export and a feed out. The live page was right.
 
-**Open.** H.264 states its colour space in the stream, and VP8 in limited BT.601 needs no note. Real cameras and screens were not measured.
+**Cause.** VP8's [colour space travels as a note](colour-space.md) behind a keyframe. The recorder took the note off, and a sample had no place for it.
+The Go client, which the feed out uses, did not ask for it. A decoder that is told nothing takes limited BT.601.
 
-**Cause.** VP8's [colour space travels as a note](colour-space.md) behind a keyframe. The recorder takes the note off, and a sample has no place for it. A decoder that is told nothing takes limited BT.601, and so draws a green of (30, 200, 30) as (34, 247, 26).
+**Fix.** A piece's table ends with the four bytes of each picture that has them. The player gives them to its decoder, and the Go client's `Frame` has them.
+An export, a feed out and the pictures after a cut label their input for ffmpeg, and begin anew when the label changes.
 
-**Tried.** Nothing. The note is not stored, so no later fix can mend a recording that has been made.
+Chromium shared a canvas of (30, 200, 30) through a relay:
 
-**What to build.** A piece would keep the four bytes with each keyframe, in a form that the last release can skip. The player would give them to its decoder. An export and a feed out would convert each picture, since the colour space can change at every switch of source.
+| Drawn by | Before | After |
+|---|---|---|
+| The player | 39, 245, 28 | 34, 199, 31 |
+| A WebM export | 35, 246, 27 | 29, 200, 30 |
+| An MP4 export | 35, 244, 26 | 31, 199, 31 |
+| The feed's HLS | 33, 245, 23 | 32, 200, 32 |
 
-`TestARecordingKeepsTheColourSpaceOfVP8` shows it for the stored piece. A feed out has no test.
+| Where to store it | Verdict |
+|---|---|
+| **After the table's samples** | Chosen. Earlier releases stop reading there, and a piece with no colours is the same byte for byte. |
+| A second format of piece | Earlier releases would refuse it. |
+| In the stream's text | An earlier recorder's copy of a picture would be another stream's, and a merge would keep both. |
+| In a picture's unused byte for a level | It would outlast an earlier release's merge, but one byte cannot hold all that a sender can state. |
+| Behind the frame's data | It could not be told from a sender's own last bytes. |
+
+A WebM track has one colour space, and a recording can have many. So such VP8 is encoded anew there, where it was copied.
+We guessed that slides would then need a cap on the quantiser. Six slides of text in 1080p came out the same with `-qmax 10` and without, at 55 dB, so there is none.
+
+**What is left.**
+
+- Earlier recordings cannot be mended. During an upgrade, a piece that an earlier release records or rewrites has no colours.
+- A WebM export with no ffmpeg copies the pictures as they are.
+- A colour space that changes between keyframes is stored, but is used only from the next keyframe, as over HTTPS.
+- ffmpeg converts the matrix and the range, and not the primaries or the transfer.
+
+**Tests.** `TestARecordingKeepsTheColourSpaceOfVP8` and `TestColoursFollowAllThatEarlierReleasesRead` are of the piece, and `TestTheGoClientGetsTheColourSpaceOfACanvas` of the client.
+These check decoded pixels: `TestAnExportHasTheSameColourFromEveryColourSpace`, `TestEveryColourSpaceBecomesThatOfTheOutput`, `TestAPictureAfterACutKeepsItsColour` and
+`TestTheReplayHasTheSameColourFromEveryColourSpace`. The first three passed with ffmpeg 5.1 and 9.0.

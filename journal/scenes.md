@@ -139,4 +139,4 @@ The same face was the furthest off in every output, so most of that is likely it
 |---|---|
 | The export closed on the earlier panel, with the names of those off air. An ending voids the scene, so the dead recorder's last note was the latest again. | A later scene's note now ends the earlier ones for good. |
 | Over HTTPS the slides were 183 ms before the sound, since only a voice's own camera waited for it. | Pictures with no voice now wait as long. A silent face still keeps to its own last voice for 10 s, which was up to 270 ms from another's. |
-| The replay, the export and the feed had more contrast than the page. | [It stands](bug-a-recording-loses-a-colour-space.md). A canvas is filmed in [full range](colour-space.md), and a recording has no place to say so. |
+| The replay, the export and the feed had more contrast than the page. | [Since fixed](bug-a-recording-loses-a-colour-space.md). A canvas is filmed in [full range](colour-space.md), and a recording had no place to say so. |

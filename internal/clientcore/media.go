@@ -139,6 +139,7 @@ func (c *Client) connect(h *home, now mono.Time) {
 		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC, Audio: section.Audio})
 		config.LevelID = max(config.LevelID, section.Extensions.AudioLevel)
 		config.CopyID = max(config.CopyID, section.Extensions.Copy)
+		config.ColourID = max(config.ColourID, section.Extensions.Colour)
 		config.DateID = max(config.DateID, section.Extensions.CaptureTime)
 		config.OriginID, config.TransportSeqID = section.Extensions.Origin, section.Extensions.TransportCC
 		for _, agreed := range section.Formats {

@@ -21,6 +21,7 @@
 // NNNNNN.piece holds window N, laid out as piece.go says. A stream's track, codec and layer, and a sample's flags and level,
 // take a byte each. [Track] and [Vantage] have their numbers, and the codecs from 0 are VP8, H.264 and Opus.
 // A sample's data is a VP8 frame, an H.264 access unit in Annex B, or an Opus packet. It is empty once it is erased, and so is a caption's text (erasure.go).
+// A VP8 keyframe with no colour space is in limited BT.601.
 // A picture whose text is "blank" is black, and its language is the name of a speaker who has no camera, if any (blank.go).
 // An Interpretation is a voice whose stream has a language.
 // A Face is a camera's picture beside the stage. A note of the Scene track with no source is a [Direction] in JSON, and any other has a source's participant (scenes.go).

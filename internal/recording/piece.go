@@ -16,13 +16,14 @@ import (
 )
 
 // A piece of format 1 is a header, a table and the samples' data. Fixed numbers are big-endian, and the rest are varints.
-// A text follows its length.
+// A text follows its length. A reader skips the rest of a table, as those that know of no colours do.
 //
 //	header  "TLRP", the format (1 byte), the table's length (4), the table's XXH3 (8)
-//	table   the data's XXH3 (8), a count and the streams, a count and the samples in order of time
+//	table   the data's XXH3 (8), a count and the streams, a count and the samples in order of time, and if there are any a count and the colours
 //	stream  track, codec, layer, source, incarnation, text, language
 //	sample  its stream's place, microseconds, Seq, Previous, flags, level, the length of its data
 //	flags   1 for a keyframe, plus twice the turns, plus eight times the vantage
+//	colour  its sample's place, a [protocol.ColourSpace] (4)
 const (
 	magic  = "TLRP"
 	format = 1
@@ -54,6 +55,7 @@ func Encode(samples []Sample) []byte {
 		size += len(s.Data)
 	}
 	table := pack.Writer{}.Uint64(sum.Sum64()).Uint(uint64(len(places))).Fixed(streams).Uint(uint64(len(samples))).Fixed(rows)
+	table = appendColours(table, samples)
 	piece := make(pack.Writer, 0, HeaderSize+len(table)+size).Fixed([]byte(magic)).Byte(format).Uint32(uint32(len(table))).Uint64(xxh3.Hash(table)).Fixed(table)
 	for _, s := range samples {
 		piece = piece.Fixed(s.Data)
@@ -129,10 +131,37 @@ func readTable(piece []byte) (t table, err error) {
 		size := int(r.UintUpTo(math.MaxInt32))
 		t.samples, t.sizes, t.dataSize = append(t.samples, s), append(t.sizes, size), t.dataSize+size
 	}
+	if r.More() {
+		readColours(&r, t.samples)
+	}
 	if !r.OK() {
 		return t, ErrDamaged
 	}
 	return t, nil
+}
+
+func appendColours(w pack.Writer, samples []Sample) pack.Writer {
+	var colours pack.Writer
+	var count uint64
+	for place, s := range samples {
+		if s.Colour != (protocol.ColourSpace{}) {
+			colours, count = colours.Uint(uint64(place)).Fixed(s.Colour[:]), count+1
+		}
+	}
+	if count == 0 {
+		return w
+	}
+	return w.Uint(count).Fixed(colours)
+}
+
+func readColours(r *pack.Reader, samples []Sample) {
+	for range r.Count() {
+		if place := r.Uint(); place < uint64(len(samples)) {
+			copy(samples[place].Colour[:], r.Fixed(len(protocol.ColourSpace{})))
+		} else {
+			r.Fail()
+		}
+	}
 }
 
 func appendStream(w pack.Writer, s Stream) pack.Writer {

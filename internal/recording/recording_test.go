@@ -1,6 +1,8 @@
 package recording
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +12,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"trunkline/internal/base/media"
 	"trunkline/protocol"
@@ -34,6 +38,29 @@ func TestAPieceOfFormat1Opens(t *testing.T) {
 		if got, err := Parse(piece); err != nil || !reflect.DeepEqual(got, fixture()) {
 			t.Errorf("got %+v, %v", got, err)
 		}
+	}
+}
+
+// Earlier releases read a table as far as its samples go, and must find there what they would have written.
+func TestColoursFollowAllThatEarlierReleasesRead(t *testing.T) {
+	samples := fixture()
+	samples[0].Colour = protocol.ColourSpace{1, 13, 1, 0x20}
+	earlier, err := os.ReadFile("testdata/format-1.piece")
+	if err != nil || !bytes.Equal(Encode(fixture()), earlier) {
+		t.Fatal("a piece with no colours is not as it was, or", err)
+	}
+	end, _ := HeadSize(earlier)
+	piece := Encode(samples)
+	if want := slices.Concat(earlier[HeaderSize:end], []byte{1, 0, 1, 13, 1, 0x20}, earlier[end:]); !bytes.Equal(piece[HeaderSize:], want) {
+		t.Errorf("after its header it has %v, want %v", piece[HeaderSize:], want)
+	}
+	if got, err := Parse(piece); err != nil || !reflect.DeepEqual(got, samples) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	piece[end+1] = byte(len(samples))
+	binary.BigEndian.PutUint64(piece[HeaderSize-8:], xxh3.Hash(piece[HeaderSize:end+6]))
+	if _, err := Parse(piece); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the colour of a sample that it lacks gives %v", err)
 	}
 }
 

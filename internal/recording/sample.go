@@ -72,6 +72,8 @@ type Sample struct {
 	// Turns is by how many quarters a picture is to be turned clockwise.
 	Turns uint8
 	Level media.Level // of sound
+	// Colour is what a picture's sender has stated with it. A keyframe's holds until the next, and only VP8 needs it.
+	Colour protocol.ColourSpace
 	// Data is a VP8 frame, an Opus packet, or an H.264 access unit in Annex B, with its SPS and PPS if it is a Key.
 	Data []byte
 }

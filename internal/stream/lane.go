@@ -53,7 +53,8 @@ type lane struct {
 // shape is what a decoder cannot change.
 type shape struct {
 	matroska.Track
-	turns int
+	turns    int
+	labelled string // the filters that state its colour space
 }
 
 type coded struct {
@@ -75,7 +76,8 @@ func (l *lane) add(frame client.Frame, now time.Duration, turns int) {
 	if frame.Key {
 		l.shape = shape{}
 		if p, known := codec.Describe(formats[frame.Codec], frame.Data); known && p.Width > 0 && p.Height > 0 {
-			l.shape = shape{matroska.Track{Number: 1, Codec: matroska.Pictures[formats[frame.Codec]], Width: p.Width, Height: p.Height}, turns}
+			track := matroska.Track{Number: 1, Codec: matroska.Pictures[formats[frame.Codec]], Width: p.Width, Height: p.Height}
+			l.shape = shape{track, turns, ffmpeg.Labelled(formats[frame.Codec], frame.Colour)}
 		}
 	}
 	expected, at := l.clock.at(frame.Timestamp), l.clock.due(frame.Timestamp, now)
@@ -159,7 +161,7 @@ func (l *lane) run(ctx context.Context, program ffmpeg.Program, of shape, input 
 		size.X, size.Y = size.Y, size.X
 	}
 	size = fit(size, image.Rect(0, 0, min(size.X, l.height*16/9), min(size.Y, l.height))).Size()
-	options := fmt.Sprintf(decoderOptions, ffmpeg.Turned(of.turns), size.X, size.Y)
+	options := fmt.Sprintf(decoderOptions, of.labelled+ffmpeg.Turned(of.turns), size.X, size.Y)
 	return program.Run(ctx, strings.Fields(options), input, func(output io.Reader) error {
 		for {
 			decoded, pixels := newPicture(size)

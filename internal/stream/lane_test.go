@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"trunkline/client"
+	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/ffmpeg"
+	"trunkline/internal/webrtc/codec"
 )
 
 var encoders = map[client.Codec]string{client.VP8: "libvpx -auto-alt-ref 0", client.H264: "libx264 -profile:v baseline"}
@@ -58,6 +60,26 @@ func TestEachFrameBecomesAPictureByItself(t *testing.T) {
 			if luma := int(l.shown.Y[0]); l.shown.Rect.Size() != c.want || luma < 40*n+30 || luma > 40*n+50 {
 				t.Errorf("frame %d of %v is %v, with a luma of %d", n, c, l.shown.Rect.Size(), luma)
 			}
+		}
+	}
+}
+
+func TestEveryColourSpaceBecomesThatOfTheOutput(t *testing.T) {
+	t.Parallel()
+	program, l := findFFmpeg(t), newLane(360, 0)
+	for i, shade := range recordingtest.Shades {
+		at, data := time.Duration(i)*time.Second, encoded(t, "-f lavfi -i "+shade.Options())[0].Data
+		l.add(client.Frame{Codec: client.Codec(codec.Name(shade.Codec)), Key: true, Colour: shade.Stated, Timestamp: uint32(i * pictureRate), Data: data}, at, 0)
+	}
+	close(l.frames)
+	l.decode(t.Context(), program, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	if len(l.decoded) != len(recordingtest.Shades) {
+		t.Fatalf("there are %d pictures", len(l.decoded))
+	}
+	for i, p := range l.decoded {
+		luma, blue, red := 1.164*(float64(p.Y[0])-blackLuma), float64(p.Cb[0])-noChroma, float64(p.Cr[0])-noChroma // in limited BT.709
+		if rgb := []byte{byte(int(luma + 1.793*red)), byte(int(luma - 0.213*blue - 0.533*red)), byte(int(luma + 2.112*blue))}; !recordingtest.IsGreen(rgb) {
+			t.Errorf("%+v becomes %v", recordingtest.Shades[i], rgb)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import { remember } from "./memory.js";
  * @typedef {{id: string, started: string, duration: number, live: boolean, missing?: Gap[], interrupted?: Gap[], audience?: "hosts" | "attendees" | "everybody", version?: number}} Summary Only a host is told `audience`, and its `version`.
  * @typedef {{at: number, text: string, language?: string, seen?: number}} Note `seen` is when a chapter's speaker comes on the stage, if that is later.
  * @typedef {Summary & {span: number, tags: number[], windows?: number[], blackouts?: {resumes_s: number, duration_s: number, keyframe_s: number}[], back: number[], faces_back?: number[], scenes?: {at_s: number, shots?: import("../src/index.js").Shot[]}[], languages?: string[], captions: Note[], chapters: Note[]}} Contents
- * @typedef {{at: number, size: number, source?: number, codec?: string, width?: number, height?: number, turns?: number, name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec. `name` is that of a speaker who has no camera.
+ * @typedef {{at: number, size: number, source?: number, codec?: string, width?: number, height?: number, turns?: number, colour?: number[], name?: string, data: Uint8Array}} Frame `at` is in microseconds. Only a keyframe has a codec, and may have the four bytes of a `colour` space. `name` is that of a speaker who has no camera.
  * @typedef {{head: Uint8Array<ArrayBuffer>, sound: Uint8Array<ArrayBuffer>, frames: Frame[], faces?: Frame[]}} Segment `frames` are the stage's.
  */
 

@@ -1,12 +1,14 @@
 // Draws a recording's pictures to a clock. A media element would stall wherever a screen rests or nobody has a camera.
 
+import { colourSpaceOf } from "../src/colours.js";
+
 /** @import { Frame } from "./archive.js" */
 
 /** How many frames may wait to be decoded, and to be shown. A hardware decoder stops if more of its frames are held. */
 const mostQueued = 6;
 const mostReady = 3;
 
-/** VP8 cannot state them, and WebCodecs would assume BT.709. @type {VideoColorSpaceInit} */
+/** For VP8 whose sender has stated none, where WebCodecs would assume BT.709. @type {VideoColorSpaceInit} */
 const vp8Colours = { matrix: "smpte170m", primaries: "bt709", transfer: "bt709", fullRange: false };
 
 /** The canvas for a speaker's name. */
@@ -100,7 +102,7 @@ export class Projector {
       this.#cursor = { place: cursor.place + 1, frame: 0 };
       return true;
     }
-    const format = [frame.codec, frame.width, frame.height, frame.turns, frame.name].join();
+    const format = [frame.codec, frame.width, frame.height, frame.turns, frame.colour, frame.name].join();
     if (frame.codec && this.#decoder && format !== this.#format) {
       this.drain();
       return false;
@@ -131,7 +133,7 @@ export class Projector {
    * @param {Frame} keyframe
    * @param {string} format
    */
-  #open({ at, codec = "", width, height, turns = 0, name = "" }, format) {
+  #open({ at, codec = "", width, height, turns = 0, colour, name = "" }, format) {
     const refused = this.#refused;
     const decoder = new VideoDecoder({
       output: (picture) => {
@@ -146,7 +148,7 @@ export class Projector {
       },
     });
     decoder.ondequeue = this.advance;
-    const colorSpace = codec === "vp8" ? vp8Colours : undefined;
+    const colorSpace = codec !== "vp8" ? undefined : colour ? colourSpaceOf(new DataView(Uint8Array.from(colour).buffer)) : vp8Colours;
     decoder.configure({ codec, colorSpace, codedWidth: width, codedHeight: height, optimizeForLatency: true });
     [this.#decoder, this.#format] = [decoder, format];
   }

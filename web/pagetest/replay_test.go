@@ -13,6 +13,7 @@ import (
 
 	"trunkline/internal/auth/token"
 	layout "trunkline/internal/base/cluster"
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/export"
@@ -77,6 +78,23 @@ func (open opener) watching(link, offer string) *tab {
 	p.Describe = "[sound.currentTime, sound.readyState, sound.paused, sound.error?.message, shown.dataset.at, document.body.innerText.slice(0, 400)].join()"
 	p.press(offer)
 	return p
+}
+
+func TestTheReplayHasTheSameColourFromEveryColourSpace(t *testing.T) {
+	t.Parallel()
+	show := recordingtest.NewShades(t, recordingtest.Shades)
+	p := startChromium(t).watching(serveShow(t, show, new(atomic.Bool)), "Watch the recording")
+	p.Await("shown.dataset.at > 0")
+	p.Do("sound.pause()")
+	for i, shade := range recordingtest.Shades {
+		if at := (time.Duration(i) * recordingtest.ShadeSpan).Seconds(); shade.Codec == media.VP8 {
+			p.Do("void (sound.currentTime = %s)", at+0.1)
+			p.Await("shown.dataset.at == %s", at)
+			if rgb := rig.Eval[[3]byte](p.Tab, "[...shown.getContext('2d').getImageData(9, 9, 1, 1).data.slice(0, 3)]"); !recordingtest.IsGreen(rgb[:]) {
+				t.Errorf("%+v is drawn as %v", shade, rgb)
+			}
+		}
+	}
 }
 
 func TestARecordingPlaysAndSeeks(t *testing.T) {

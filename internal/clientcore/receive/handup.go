@@ -22,13 +22,14 @@ type Packet struct {
 	Slot      int
 	Seq       uint16 // in the slot; for a repair, that of the original
 	Codec     media.Codec
-	Level     media.Level   // of sound
-	Copy      protocol.Copy // with Last
-	First     bool          // starts a frame
-	Last      bool          // ends a frame
-	Key       bool          // with First: the frame needs no earlier one
-	Repair    bool          // came as RTX
-	Padding   bool          // holds no media; only At, Slot, Seq and Repair are set
+	Level     media.Level          // of sound
+	Copy      protocol.Copy        // with Last
+	Colour    protocol.ColourSpace // likewise
+	First     bool                 // starts a frame
+	Last      bool                 // ends a frame
+	Key       bool                 // with First: the frame needs no earlier one
+	Repair    bool                 // came as RTX
+	Padding   bool                 // holds no media; only At, Slot, Seq and Repair are set
 	// Decodable is set when it is handed up: nothing is missing between a keyframe and this packet.
 	Decodable bool
 }

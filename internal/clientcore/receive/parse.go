@@ -3,6 +3,8 @@ package receive
 import (
 	"bytes"
 	"encoding/binary"
+
+	"trunkline/protocol"
 )
 
 // rtpView is the parts of an RTP packet (RFC 3550) that a client uses. It is parsed by hand
@@ -15,7 +17,8 @@ type rtpView struct {
 	payloadType                   uint8
 	levelID, level                uint8 // of the audio level extension; set the id before parse
 	copyID, copy                  uint8 // likewise
-	dateID                        uint8
+	dateID, colourID              uint8
+	colour                        protocol.ColourSpace
 	marker                        bool
 	hasOrigin, hasTransportSeq    bool
 }
@@ -87,6 +90,8 @@ func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) 
 			v.transportSeq, v.hasTransportSeq = binary.BigEndian.Uint16(block), true
 		case id == v.copyID:
 			v.copy = block[0]
+		case id == v.colourID && size >= len(v.colour):
+			v.colour = protocol.ColourSpace(block)
 		case id == v.dateID && size >= 8:
 			v.date = uint32(binary.BigEndian.Uint64(block) >> 16 * videoRate >> 16)
 		case id == v.levelID:

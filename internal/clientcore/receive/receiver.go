@@ -29,7 +29,7 @@ type Config struct {
 	Slots   []Slot
 	Formats []Format
 	// The ids of the header extensions.
-	OriginID, TransportSeqID, LevelID, CopyID, DateID uint8
+	OriginID, TransportSeqID, LevelID, CopyID, ColourID, DateID uint8
 	// SSRC is the client's own, in RTCP.
 	SSRC uint32
 	// Send takes plain RTCP, which is valid only during the call.
@@ -109,7 +109,7 @@ func (r *Receiver) Advance(now mono.Time) {
 // HandleRTP takes a decrypted packet. One that SRTP calls
 // replayed may only fill a gap: it can be a plain resend from before SRTP's window.
 func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time) {
-	view := rtpView{levelID: r.config.LevelID, copyID: r.config.CopyID, dateID: r.config.DateID}
+	view := rtpView{levelID: r.config.LevelID, copyID: r.config.CopyID, colourID: r.config.ColourID, dateID: r.config.DateID}
 	if !view.parse(data, r.config.OriginID, r.config.TransportSeqID) {
 		return
 	}
@@ -176,7 +176,7 @@ func (r *Receiver) describe(packet *Packet, view *rtpView) bool {
 	}
 	packet.Codec = r.config.Formats[i].Codec
 	info, _ := codec.Inspect(packet.Codec, view.payload) // a malformed payload starts nothing
-	packet.Payload, packet.Timestamp, packet.Copy = view.payload, view.timestamp, protocol.Copy(view.copy)
+	packet.Payload, packet.Timestamp, packet.Copy, packet.Colour = view.payload, view.timestamp, protocol.Copy(view.copy), view.colour
 	packet.Source, packet.Origin = protocol.SourceID(view.csrc), origin
 	packet.First, packet.Key, packet.Last = info.MayStart, info.MayStart && info.Key, view.marker || info.Whole
 	return true

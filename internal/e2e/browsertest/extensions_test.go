@@ -1,10 +1,14 @@
 package browsertest
 
 import (
+	"sync/atomic"
 	"testing"
 
+	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
 )
 
 // The relay must read the two-byte form (RFC 8285) to tell the layers apart, and to pass the colour space on.
@@ -22,4 +26,20 @@ func TestASenderWithExtensionIdsAbove14IsSeen(t *testing.T) {
 	viewer.Watch("red", "camera", rig.Small)
 	viewer.Plays("red", "red", rig.LowWidth)
 	red.Expect(true, `/^a=extmap:[23]\d \S+:rtp-stream-id/m.test(connection.remoteDescription.sdp)`)
+}
+
+func TestTheGoClientGetsTheColourSpaceOfACanvas(t *testing.T) {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))
+	w.Speaker("green", "east-1")
+	var stated atomic.Bool
+	viewer := rig.Must(relaytest.Join(t.Context(), client.Config{
+		Relays: []string{w.URL("east-1")}, Token: w.Token("viewer", token.Audience),
+		OnFrame: func(f client.Frame) { stated.CompareAndSwap(false, f.Key && f.Colour != protocol.ColourSpace{}) },
+	}))(t)
+	defer viewer.Close()
+	relaytest.Await(t, "the camera", func() bool { return len(viewer.Sources()) > 0 })
+	if err := viewer.SetView(t.Context(), protocol.View{Stage: &protocol.Tile{Source: viewer.Sources()[0].ID}}); err != nil {
+		t.Fatal(err)
+	}
+	relaytest.Await(t, "a keyframe with a colour space", stated.Load)
 }

@@ -33,8 +33,8 @@ func film(t *testing.T, stream recording.Stream, encoder string) (lead, rest []r
 	return lead, rest
 }
 
-// colours decodes a lane by itself, and gives a letter for each picture.
-func colours(t *testing.T, samples []recording.Sample, lane protocol.SourceID) (letters string) {
+// pixels decodes a lane by itself, and gives each picture's colour in RGB.
+func pixels(t *testing.T, samples []recording.Sample, lane protocol.SourceID) []byte {
 	file := matroska.Head(matroska.Track{Number: 1, Codec: matroska.VP8, Width: 320, Height: 180})
 	for _, s := range samples {
 		if laneOf(s) == lane {
@@ -45,7 +45,12 @@ func colours(t *testing.T, samples []recording.Sample, lane protocol.SourceID) (
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for pixel := range slices.Chunk(recordingtest.FFmpeg(t, "-i %s -vf scale=1:1 -fps_mode passthrough -enc_time_base 1:1000 -pix_fmt rgb24 -f rawvideo -", path), 3) {
+	return recordingtest.FFmpeg(t, "-i %s -vf scale=1:1 -fps_mode passthrough -enc_time_base 1:1000 -pix_fmt rgb24 -f rawvideo -", path)
+}
+
+// colours gives a letter for each of those.
+func colours(t *testing.T, samples []recording.Sample, lane protocol.SourceID) (letters string) {
+	for pixel := range slices.Chunk(pixels(t, samples, lane), 3) {
 		letters += map[[2]bool]string{{true, false}: "r", {false, true}: "g"}[[2]bool{pixel[0] > 200, pixel[1] > 200}]
 	}
 	return letters
@@ -84,5 +89,17 @@ func TestASlideThatWasTurnedInACutIsShownAfterIt(t *testing.T) {
 	}
 	if card, err := Mend(t.Context(), blank(), nil, []recording.Sample{recording.NameCard(4, 1, "Cy", 9)}); err != nil || len(card) != 1 || card[0].Name() != "Cy" {
 		t.Errorf("a name card becomes %+v: %v", card, err)
+	}
+}
+
+func TestAPictureAfterACutKeepsItsColour(t *testing.T) {
+	piece, _ := recordingtest.NewShades(t, recordingtest.Shades[:1]).Named(t.Context(), "0")
+	samples, _ := recording.Parse(piece)
+	mended, err := Mend(t.Context(), blank(), samples[1:2], samples[:1])
+	if err != nil || len(mended) != 1 {
+		t.Fatalf("there are %d pictures: %v", len(mended), err)
+	}
+	if rgb := pixels(t, mended, 0); !recordingtest.IsGreen(rgb) || mended[0].Colour != (protocol.ColourSpace{}) {
+		t.Errorf("it is %v in limited BT.601, and states %v", rgb, mended[0].Colour)
 	}
 }

@@ -187,6 +187,8 @@ func (c *Capture) take(now mono.Time, s *lane, layer protocol.Layer, frames []*m
 			s.keyAt, s.sinceKey = now, 0
 		}
 		s.shown = recording.Sample{Stream: stream, Seq: frame.LastSeq(), Previous: frame.Previous, Key: frame.Key(), Turns: src.Turns, Data: unpack(frame)}
+		_, notes := codec.Detach(frame.Packets[len(frame.Packets)-1])
+		copy(s.shown.Colour[:], notes.Colour)
 		c.emit(s.lastAt, s.shown)
 	}
 }

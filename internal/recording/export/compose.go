@@ -41,7 +41,7 @@ func (c *composer) source(s stretch, to encoding, folder string) ([]string, erro
 		box := titles.Place(shot.Box, c.height)
 		var err error
 		if r := s.reels[shot.Source]; len(r.pictures) > 0 && shot.Main() == (shot.Source == 0) {
-			err = g.lay(r.file(), "matroska", ffmpeg.Fitted(int(r.turns), box.Dx(), box.Dy(), to.matrix), fmt.Sprintf("%d+(%d-w)/2:%d+(%d-h)/2", box.Min.X, box.Dx(), box.Min.Y, box.Dy()))
+			err = g.lay(r.file(), "matroska", r.labelled+ffmpeg.Fitted(int(r.turns), box.Dx(), box.Dy(), to.matrix), fmt.Sprintf("%d+(%d-w)/2:%d+(%d-h)/2", box.Min.X, box.Dx(), box.Min.Y, box.Dy()))
 		}
 		if err == nil && shot.Name != "" {
 			label := c.names.Label(shot.Name, box, c.height, shot.Source == 0 && !shot.Main())

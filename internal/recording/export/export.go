@@ -1,8 +1,8 @@
 // Package export makes one file of a recording, with its voices mixed, its captions and its chapters.
 //
 // WebM takes VP8 as it was sent, in all its sizes, and so needs no other program. Other pictures go through ffmpeg:
-// H.264 for WebM, which cannot hold it, and everything for MP4, whose players expect one size. They go in stretches that
-// begin at a keyframe, so all cores can work, and a change of codec needs no care. So does a scene, which is drawn anew (compose.go).
+// for WebM, H.264 and any VP8 that is not in limited BT.601, and for MP4 everything, since its players expect one size. They go in stretches
+// that begin at a keyframe, so all cores can work, and a change of codec needs no care. So does a scene, which is drawn anew (compose.go).
 package export
 
 import (
@@ -68,7 +68,9 @@ func (j Job) Write(ctx context.Context, path string) error {
 	program, err := ffmpeg.Find()
 	hasPanel := slices.ContainsFunc(j.Index.Framings, func(f recording.Framing) bool { return len(f.Shots) > 0 && !f.Shots[0].Main() })
 	switch {
-	case j.Format == WebM && (len(j.Index.Framings) == 0 || err != nil && !hasPanel):
+	case j.Format == WebM && err != nil && !hasPanel:
+		return j.writeMatroska(ctx, path, nil, keepVP8)
+	case j.Format == WebM && len(j.Index.Framings) == 0:
 		return j.writeMatroska(ctx, path, nil, toVP8)
 	case j.Format == WebM && err != nil:
 		return fmt.Errorf("the recording has a panel: %w", err)

@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/recording"
 	"trunkline/internal/recording/recordingtest"
 	"trunkline/internal/sys/ffmpeg"
+	"trunkline/protocol"
 )
 
 func jobFor(show *recordingtest.Show, format Format) Job {
@@ -63,6 +64,28 @@ func TestAnExportHasEveryPictureVoiceCaptionAndChapter(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnExportHasTheSameColourFromEveryColourSpace(t *testing.T) {
+	show, path := recordingtest.NewShades(t, recordingtest.Shades), filepath.Join(t.TempDir(), "show")
+	for _, framings := range [][]recording.Framing{nil, {{Shots: []protocol.Shot{{Box: protocol.Box{Size: 100}}}}}} {
+		for _, format := range []Format{WebM, MP4} {
+			show.Whole.Framings = framings
+			if err := jobFor(show, format).Write(t.Context(), path); err != nil {
+				t.Fatal(err)
+			}
+			pixels := recordingtest.FFmpeg(t, "-xerror -i %s -an -sn -fps_mode passthrough -enc_time_base 1:1000 -vf crop=2:2,scale=1:1:flags=accurate_rnd -pix_fmt rgb24 -f rawvideo -", path)
+			pictures := slices.Collect(slices.Chunk(pixels, 3))
+			if len(pictures) < 2*len(recordingtest.Shades) || slices.ContainsFunc(pictures, func(rgb []byte) bool { return !recordingtest.IsGreen(rgb) }) {
+				t.Errorf("%s with %d scenes has %v", format, len(framings), pictures)
+			}
+		}
+	}
+	show = recordingtest.NewShades(t, recordingtest.Shades[:1])
+	t.Setenv("PATH", "")
+	if err := jobFor(show, WebM).Write(t.Context(), path); err != nil {
+		t.Errorf("VP8 in full range with no ffmpeg: %v", err)
 	}
 }
 

@@ -24,10 +24,11 @@ import (
 // stretchSpan is long enough to pay for starting ffmpeg.
 const stretchSpan = 15 * time.Second
 
-// reel is one source's pictures from a keyframe on, with one codec, size and rotation.
+// reel is one source's pictures from a keyframe on, with one codec, size, rotation and colour space.
 type reel struct {
 	track    matroska.Track
 	turns    uint8
+	labelled string // the filters that state its colour space
 	pictures []matroska.Block
 }
 
@@ -160,12 +161,15 @@ func (c *cutter) take(at time.Duration, s recording.Sample) {
 // begin starts a lane's gop, and another stretch if the open one cannot have that.
 func (c *cutter) begin(at time.Duration, lane protocol.SourceID, key recording.Sample) {
 	picture, decodable := codec.Describe(key.Codec, key.Data)
-	gop := reel{track: matroska.Track{Number: matroska.PictureTrack, Codec: matroska.Pictures[key.Codec], Width: picture.Width, Height: picture.Height}, turns: key.Turns}
+	gop := reel{track: matroska.Track{Number: matroska.PictureTrack, Codec: matroska.Pictures[key.Codec], Width: picture.Width, Height: picture.Height}}
+	gop.turns, gop.labelled = key.Turns, ffmpeg.Labelled(key.Codec, key.Colour)
 	delete(c.gops, lane)
 	if decodable {
 		c.gops[lane] = gop
 	}
-	differs := func(other reel) bool { return other.track != gop.track || other.turns != gop.turns }
+	differs := func(other reel) bool {
+		return other.track != gop.track || other.turns != gop.turns || other.labelled != gop.labelled
+	}
 	switch open := &c.open; {
 	case lane == 0 && c.shots == nil && (differs(open.reel) || len(open.pictures) > 0 && at-open.pictures[0].At >= stretchSpan):
 		c.closeAt(at)
@@ -184,13 +188,20 @@ type encoding struct {
 // converter gives no options for a stretch that stays as it is.
 type converter func(stretch) encoding
 
+// keepVP8 is for when there is no ffmpeg, and so has VP8 in whatever colour space it came.
+func keepVP8(s stretch) encoding {
+	s.labelled = ""
+	return toVP8(s)
+}
+
+// toVP8 gives limited BT.601, since a track has only one colour space, and some players take no other for VP8.
 func toVP8(s stretch) encoding {
-	if s.track.Codec == matroska.VP8 {
+	if s.track.Codec == matroska.VP8 && s.labelled == "" {
 		return encoding{codec: matroska.VP8}
 	}
 	const bitsAPixel = 2 // in a second
 	rate := max(bitsAPixel*s.track.Width*s.track.Height, 1e6)
-	return encoding{matroska.VP8, "bt601", "scale=out_color_matrix=bt601", fmt.Sprintf("-c:v libvpx -deadline realtime -cpu-used -16 -static-thresh 100 -b:v %d", rate)}
+	return encoding{matroska.VP8, "bt601", "scale=out_color_matrix=bt601:out_range=tv", fmt.Sprintf("-c:v libvpx -deadline realtime -cpu-used -16 -static-thresh 100 -b:v %d", rate)}
 }
 
 func toH264(height int) converter {
@@ -235,7 +246,7 @@ func (s stretch) convert(ctx context.Context, how converter, scenes *composer) (
 		s.track = matroska.Track{Width: scenes.height * 16 / 9, Height: scenes.height}
 	}
 	to, from := how(s), time.Duration(0)
-	source := strings.Fields("-f matroska -i pipe:0 -vf " + to.filters)
+	source := strings.Fields("-f matroska -i pipe:0 -vf " + s.labelled + to.filters)
 	switch {
 	case s.shots != nil && s.end-s.from >= time.Millisecond:
 		folder, err := os.MkdirTemp(filepath.Dir(scenes.beside), filepath.Base(scenes.beside)+".")

@@ -93,7 +93,8 @@ func NewScenes(t testing.TB, length time.Duration) *Show {
 	return s
 }
 
-func showOf(t testing.TB, length time.Duration, parts []part) *Show {
+// showOf takes the colour spaces that the first parts state.
+func showOf(t testing.TB, length time.Duration, parts []part, colours ...protocol.ColourSpace) *Show {
 	t.Helper()
 	windows := make([][]recording.Sample, Span/recording.PieceSpan)
 	for source, part := range parts {
@@ -106,6 +107,9 @@ func showOf(t testing.TB, length time.Duration, parts []part) *Show {
 				at := part.from + b.At
 				window := &windows[recording.WindowOf(at)]
 				*window = append(*window, recording.Sample{Stream: stream, At: at % recording.PieceSpan, Key: b.Key && part.track.IsPicture(), Level: 12, Data: b.Data})
+				if b.Key && source < len(colours) {
+					(*window)[len(*window)-1].Colour = colours[source]
+				}
 			})
 		})
 	}

@@ -37,6 +37,8 @@ type frame struct {
 	Width  int    `json:"width,omitempty"`
 	Height int    `json:"height,omitempty"`
 	Turns  uint8  `json:"turns,omitempty"`
+	// Colour is only of use for VP8.
+	Colour protocol.ColourSpace `json:"colour,omitzero"`
 	// Name is to be written on it.
 	Name string `json:"name,omitempty"`
 }
@@ -97,7 +99,8 @@ func frameOf(piece recording.Piece, sample recording.Sample) frame {
 	}
 	if sample.Key {
 		picture, _ := codec.Describe(sample.Codec, sample.Data) // or the player finds it damaged
-		f.Codec, f.Width, f.Height, f.Turns, f.Name = picture.Codec, picture.Width, picture.Height, sample.Turns, sample.Name()
+		f.Codec, f.Width, f.Height = picture.Codec, picture.Width, picture.Height
+		f.Turns, f.Colour, f.Name = sample.Turns, sample.Colour, sample.Name()
 	}
 	return f
 }

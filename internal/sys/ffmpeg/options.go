@@ -1,8 +1,12 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
+
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
 )
 
 const (
@@ -19,3 +23,16 @@ func Fitted(turns, width, height int, matrix string) string {
 
 // Turned is the start of a list of filters, which does only the turning.
 func Turned(turns int) string { return strings.Repeat("transpose=clock,", turns) }
+
+// Labelled is the start of a list of filters, which tells a later scale the matrix and range of a sender's pictures.
+// It is empty where the decoder has them right: for H.264, and for VP8 in limited BT.601.
+func Labelled(format media.Codec, colour protocol.ColourSpace) string {
+	matrix, levels := map[uint8]string{1: "bt709", 9: "bt2020nc"}[colour.Matrix()], "tv"
+	if colour.FullRange() {
+		levels = "pc"
+	}
+	if format != media.VP8 || matrix == "" && !colour.FullRange() {
+		return ""
+	}
+	return fmt.Sprintf("setparams=range=%s:colorspace=%s,", levels, cmp.Or(matrix, "bt470bg"))
+}

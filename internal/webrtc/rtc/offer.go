@@ -51,8 +51,8 @@ var (
 	offeredExtensions = Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportCC: 4, AudioLevel: 5, Origin: 6}
 )
 
-// The ids of an extension which only video slots have, and of one which only audio slots have.
-const copyID, captureTimeID = 7, 9
+// The ids of two extensions which only video slots have, and of one which only audio slots have.
+const copyID, colourID, captureTimeID = 7, 8, 9
 
 // NewOffer makes an offer with fresh credentials.
 func NewOffer(identity *Identity, shape Shape) (*Offer, error) {
@@ -104,7 +104,7 @@ func (d *description) addSection(direction string, formats []Format) *Section {
 		section.Extensions.AudioLevel = 0
 	}
 	if direction == recvOnly && !section.Audio {
-		section.Extensions.Copy = copyID
+		section.Extensions.Copy, section.Extensions.Colour = copyID, colourID
 	}
 	if direction == recvOnly || section.Audio {
 		section.Extensions.RID, section.Extensions.RepairedRID = 0, 0
