@@ -77,7 +77,7 @@ func (l *lane) add(frame client.Frame, now time.Duration, turns int) {
 		l.shape = shape{}
 		if p, known := codec.Describe(formats[frame.Codec], frame.Data); known && p.Width > 0 && p.Height > 0 {
 			track := matroska.Track{Number: 1, Codec: matroska.Pictures[formats[frame.Codec]], Width: p.Width, Height: p.Height}
-			l.shape = shape{track, turns, ffmpeg.Labelled(formats[frame.Codec], frame.Colour)}
+			l.shape = shape{track, turns, ffmpeg.Labelled(frame.Codec == client.VP8, frame.Colour)}
 		}
 	}
 	expected, at := l.clock.at(frame.Timestamp), l.clock.due(frame.Timestamp, now)

@@ -107,7 +107,7 @@ func encode(ctx context.Context, gop, tail []recording.Sample) (made []recording
 	const bitsAPixel = 4 // in a second, at most
 	options := fmt.Sprintf("-copyts -threads 1 -filter_threads 1 -f matroska -i pipe:0 -vf trim=start=%f,%sscale=out_color_matrix=bt601:out_range=tv -pix_fmt yuv420p "+
 		"-c:v libvpx -threads 1 -deadline realtime -cpu-used -8 -crf 8 -qmax 24 -b:v %d -fps_mode passthrough -enc_time_base 1:1000 -f matroska pipe:1",
-		(time.Duration(len(gop))*step - step/2).Seconds(), ffmpeg.Labelled(gop[0].Codec, gop[0].Colour), bitsAPixel*picture.Width*picture.Height)
+		(time.Duration(len(gop))*step - step/2).Seconds(), ffmpeg.Labelled(gop[0].Codec == media.VP8, gop[0].Colour), bitsAPixel*picture.Width*picture.Height)
 	err = program.Run(ctx, strings.Fields(options), io.NopCloser(bytes.NewReader(file)), func(output io.Reader) error {
 		return matroska.Read(output, func(b matroska.Block) {
 			if i := int(b.At.Round(step)/step) - len(gop); i >= 0 && i < len(tail) {

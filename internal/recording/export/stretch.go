@@ -162,7 +162,7 @@ func (c *cutter) take(at time.Duration, s recording.Sample) {
 func (c *cutter) begin(at time.Duration, lane protocol.SourceID, key recording.Sample) {
 	picture, decodable := codec.Describe(key.Codec, key.Data)
 	gop := reel{track: matroska.Track{Number: matroska.PictureTrack, Codec: matroska.Pictures[key.Codec], Width: picture.Width, Height: picture.Height}}
-	gop.turns, gop.labelled = key.Turns, ffmpeg.Labelled(key.Codec, key.Colour)
+	gop.turns, gop.labelled = key.Turns, ffmpeg.Labelled(key.Codec == media.VP8, key.Colour)
 	delete(c.gops, lane)
 	if decodable {
 		c.gops[lane] = gop

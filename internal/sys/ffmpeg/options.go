@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -26,12 +25,12 @@ func Turned(turns int) string { return strings.Repeat("transpose=clock,", turns)
 
 // Labelled is the start of a list of filters, which tells a later scale the matrix and range of a sender's pictures.
 // It is empty where the decoder has them right: for H.264, and for VP8 in limited BT.601.
-func Labelled(format media.Codec, colour protocol.ColourSpace) string {
+func Labelled(isVP8 bool, colour protocol.ColourSpace) string {
 	matrix, levels := map[uint8]string{1: "bt709", 9: "bt2020nc"}[colour.Matrix()], "tv"
 	if colour.FullRange() {
 		levels = "pc"
 	}
-	if format != media.VP8 || matrix == "" && !colour.FullRange() {
+	if !isVP8 || matrix == "" && !colour.FullRange() {
 		return ""
 	}
 	return fmt.Sprintf("setparams=range=%s:colorspace=%s,", levels, cmp.Or(matrix, "bt470bg"))
