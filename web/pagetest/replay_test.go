@@ -71,19 +71,19 @@ func serveShow(t *testing.T, show recording.Library, hangs *atomic.Bool) (link s
 	return first.URL + "/#token=" + rig.Must(token.Issue(layout.Key{}, claims))(t)
 }
 
-func (open opener) watching(link, offer string) *tab {
+func (open opener) watching(link string) *tab {
 	p := open(link)
 	p.Do(helpers)
 	p.Do(replayHelpers)
 	p.Describe = "[sound.currentTime, sound.readyState, sound.paused, sound.error?.message, shown.dataset.at, document.body.innerText.slice(0, 400)].join()"
-	p.press(offer)
+	p.press("Watch the recording")
 	return p
 }
 
 func TestTheReplayHasTheSameColourFromEveryColourSpace(t *testing.T) {
 	t.Parallel()
 	show := recordingtest.NewShades(t, recordingtest.Shades)
-	p := startChromium(t).watching(serveShow(t, show, new(atomic.Bool)), "Watch the recording")
+	p := startChromium(t).watching(serveShow(t, show, new(atomic.Bool)))
 	p.Await("shown.dataset.at > 0")
 	p.Do("sound.pause()")
 	for i, shade := range recordingtest.Shades {
@@ -102,7 +102,7 @@ func TestARecordingPlaysAndSeeks(t *testing.T) {
 	show := recordingtest.NewShow(t, 90*time.Minute)
 	inBothBrowsers(t, func(t *testing.T, open opener, chromium bool) {
 		var hangs atomic.Bool
-		p := open.watching(serveShow(t, show, &hangs), "Watch the recording")
+		p := open.watching(serveShow(t, show, &hangs))
 		p.Await("shown.dataset.at > 0 && !sound.paused")
 		p.Do("key('>'), key('>'), key('>')")
 		p.Expect(2.0, "sound.playbackRate")

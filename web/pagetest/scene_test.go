@@ -111,7 +111,7 @@ func TestThePlayerShowsARecordingsScenes(t *testing.T) {
 	show := recordingtest.NewScenes(t, time.Minute)
 	show.Whole.Chapters = []recording.Note{{Text: "Ada"}, {At: 14500 * time.Millisecond, Text: "Ada again", Unseen: time.Second / 2}}
 	inBothBrowsers(t, func(t *testing.T, open opener, chromium bool) {
-		p := open.watching(serveShow(t, show, new(atomic.Bool)), "Watch the recording")
+		p := open.watching(serveShow(t, show, new(atomic.Bool)))
 		p.Await("shown.dataset.at > 0 && !sound.paused")
 		p.Do("key('k')")
 		bo := " Bo:green"

@@ -21,6 +21,6 @@ func (s whollyCut) Index(context.Context, string, string) (*recording.Index, err
 func TestAReplayThatIsWhollyCutSaysSo(t *testing.T) {
 	t.Parallel()
 	link := serveShow(t, whollyCut{recordingtest.NewShow(t, recordingtest.Span)}, new(atomic.Bool))
-	p := startChromium(t).watching(link, "Watch the recording")
+	p := startChromium(t).watching(link)
 	p.Await("says('nothing to play') && !says('Loading')")
 }
