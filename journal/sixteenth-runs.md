@@ -94,4 +94,4 @@ Of fresh seeds, 4,592 of 4,593 passed at 44a02019, and 9,998 of 10,000 at 69e741
 |---|---|
 | 14003375 | [A scene was read without its people](scenes.md#where-a-scene-is-kept). Fixed. |
 | 14016865 | [An unfit witness dropped its copy](the-account-of-a-recording.md#gaps-that-are-no-loss). Fixed. |
-| 14013650 | [A needless `unheard`](bug-a-heal-after-an-ending-is-named-unheard.md). Open. |
+| 14013650 | [A needless `unheard`](bug-a-heal-after-an-ending-is-named-unheard.md). Fixed. |

@@ -362,6 +362,21 @@ func TestAListingSaysWhereAVoiceBeganAfterItsRest(t *testing.T) {
 	}
 }
 
+func TestAListingSaysWhereAVoiceCameOnAir(t *testing.T) {
+	p := newParty(t, 1, 0)
+	show := func(who string) {
+		p.shard.Handle(p.now, feed.SceneChanged{Meeting: room, Pin: media.PinOfScene(&protocol.Scene{Layout: protocol.SpeakerLayout, People: []string{who}})})
+	}
+	show("another")
+	p.talk(2*time.Second, usual)
+	var first uint32
+	p.onSound = func(packet *media.Packet) { first = cmp.Or(first, packet.Timestamp) }
+	show("b")
+	if p.talk(time.Second, usual); first == 0 || p.directory[101].Voice.Opened != first {
+		t.Errorf("it came on air at %d, and the directory has %+v", first, p.directory[101].Voice)
+	}
+}
+
 func TestAListingSumsTheStallsThatASendersReportsShow(t *testing.T) {
 	p := newParty(t, 1, 0)
 	for _, stall := range []int{0, 10, 40, 0, -100, 80, 0} {

@@ -12,7 +12,8 @@ type Voice struct {
 	// Began is when that speech began, in Unix milliseconds, and Region is where. The cascade sets them, unless an older relay is on the way.
 	Began  uint64
 	Region uint8
-	// Opened is the RTP timestamp of its first packet after its last rest, or zero. It tells a recorder how much of that start it lacks.
+	// Opened is the RTP timestamp of its first packet since it last rested or was off air, or zero.
+	// It tells a recorder how much of that start it lacks.
 	Opened uint32
 	// Stalled is for how many ticks in all its timestamps have stood still, by its sender's reports.
 	Stalled uint32

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"trunkline/internal/auth/token"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
 )
 
 // unheardOf has the windows in which a listing says that a relay may have had more.
@@ -77,6 +79,29 @@ func (w *taping) stopInAPartition() {
 	if len(voices) != 2 {
 		w.t.Errorf("it has %d voices", len(voices))
 	}
+}
+
+// The recorders have heard of the scene long before the voice's home, and so have its listing as on air from the first.
+func TestAVoiceThatComesOnAirAtAHealIsNotNamed(t *testing.T) {
+	inTaping(t, func(t *testing.T, w *taping) {
+		w.api("east-1", "PUT /scene", withAda, http.StatusNoContent)
+		w.cut(west...)
+		time.Sleep(5 * time.Second)
+		bo := w.join("west-1", "bo", token.Speaker)
+		w.api("east-1", "PUT /scene", `{"layout": "panel", "people": ["ada", "bo"]}`, http.StatusAccepted)
+		w.start()
+		time.Sleep(5 * time.Second)
+		w.cut()
+		time.Sleep(10 * time.Second)
+		w.stop()
+		time.Sleep(10 * time.Second)
+		if from, to := w.spanOf(w.samples("east-1"), recording.Voice, bo.Source(protocol.Microphone)); to-from < 5*time.Second {
+			t.Errorf("it has the voice from %v to %v", from, to)
+		}
+		if got := w.contents("east-1").Listing; got.Unheard != nil {
+			t.Errorf("it is listed as %+v", got)
+		}
+	})
 }
 
 func TestTheLastSecondsOfARecorderAreNamedOnlyIfItsDiskIsLost(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -19,15 +18,4 @@ func TestPlansThatOnceFailed(t *testing.T) {
 			relaytest.Virtual(t, func(t *testing.T) { report(t, p, enact(t, p)) })
 		})
 	}
-}
-
-// About one try in six shows it.
-func TestAHealAfterAnEndingNamesNothingAsUnheard(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "bug-a-heal-after-an-ending-is-named-unheard", `"Relays":["west-2"]`, func(t *testing.T) {
-		p := load("testdata/open/a-voice-of-an-ended-meeting.json")
-		for try := 0; try < 100 && !t.Failed(); try++ {
-			relaytest.Virtual(t, func(t *testing.T) { report(t, p, enact(t, p)) })
-		}
-	})
 }

@@ -51,6 +51,7 @@ type microphone struct {
 	delayed []heldSound // for the camera, ahead of the gate
 	held    []heldSound
 	passed  media.Seq // the newest packet that it has let through
+	unaired bool      // that packet was off air
 	meter   meter
 	packets ratelimit.Bucket
 	levels  *opuslevel.Meter // nil while its sender states them
@@ -132,9 +133,7 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 		return
 	}
 	m.held = append(m.held, packet)
-	if t.source.Rates[protocol.Low] == restingRate { // tend publishes the new rate, and this with it
-		t.source.Voice.Opened = m.held[0].header.Timestamp
-	}
+	m.listOpening()
 	for i, h := range m.held {
 		// What the home has not had by now is not worth a listener's wait.
 		h.header.Key, h.sound.Opens, m.passed = h.header.Seq != m.passed+1, i == 0 && !wasOpen, h.header.Seq
@@ -145,6 +144,18 @@ func (m *microphone) gateSound(now mono.Time, packet heldSound) {
 	m.meter.add(now, len(opus), false)
 	t.pub.wake(m.tend(now))
 	m.claimSpeaker(now)
+}
+
+// listOpening tells recorders if the voice begins with the held packets, after a rest or by coming on air.
+func (m *microphone) listOpening() {
+	t, waited := m.track, m.unaired
+	m.unaired = t.offAir()
+	if t.source.Rates[protocol.Low] == restingRate { // tend publishes the new rate, and this with it
+		t.source.Voice.Opened = m.held[0].header.Timestamp
+	} else if waited && !m.unaired {
+		t.source.Voice.Opened = m.held[0].header.Timestamp
+		t.pub.pool.request(feed.Publish{Source: t.source})
+	}
 }
 
 // tend publishes what has changed about a voice, and returns when silence would change more.

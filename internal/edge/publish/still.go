@@ -98,7 +98,7 @@ func (u *uplink) repeatIfWanted(now mono.Time) {
 }
 
 func (t *track) offAir() bool {
-	return !t.pub.Meeting.Pin.Airs(t.source.Kind, t.source.Voice.Screen, t.source.Participant)
+	return t.source.Voice.Language == "" && !t.pub.Meeting.Pin.Airs(t.source.Kind, t.source.Voice.Screen, t.source.Participant)
 }
 
 // hasUnaired reports whether two of the kept frames, which are sorted, came off air. One alone was still showing as it came on air.

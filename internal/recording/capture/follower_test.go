@@ -37,7 +37,8 @@ type witness struct {
 	movesAt            int
 	// A scene puts the voice on air at a time, or its sender is gone for good from a time.
 	airsAt, dropsAt int
-	unmuted         bool // at airsAt, by no scene
+	unmuted         bool // at airsAt, by no scene, or by one of which it has heard at another time
+	opensLate       int  // by which the listing's Opened follows the first packet on air
 }
 
 func (w witness) account() (a recording.Account) {
@@ -57,7 +58,7 @@ func (w witness) account() (a recording.Account) {
 			if start == 0 && w.airsAt > 0 || ms < start+w.listsLate {
 				continue
 			}
-			listed.Voice.Opened = max(listed.Voice.Opened, stamp(start))
+			listed.Voice.Opened = max(listed.Voice.Opened, stamp(start+w.opensLate))
 		}
 		if ms == w.airsAt && ms > 0 && !w.unmuted {
 			events = append(events, feed.SceneChanged{Meeting: "m"}, listed)
@@ -119,6 +120,8 @@ func TestABreakInAVoiceIsNamedUnlessSomeRecorderHadIt(t *testing.T) {
 		"the same, with no word of its start":           {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 6520}, listsLate: 30_000}}, recording.Windows{{2, 4}}},
 		"a lost start of a spell, and then a move":      {[]witness{{self: 2, silent: stretch{3000, 6500}, lost: stretch{6500, 7200}, movesAt: 7400}}, recording.Window(3)},
 		"a lost start after an unmute":                  {[]witness{{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7600}}}, recording.Window(3)},
+		"a home that airs a voice late, and says so":    {[]witness{{self: 2, airsAt: 7000, unmuted: true, opensLate: 40}}, nil},
+		"a loss, and word only of a later spell":        {[]witness{{self: 2, airsAt: 7000, unmuted: true, lost: stretch{7000, 7600}, opensLate: 1000}}, recording.Window(3)},
 		"a dead home that a heal shows for a moment":    {[]witness{{self: 2, from: 2000, silent: stretch{1000, 20_001}, away: stretch{0, 20_001}, seen: stretch{12_000, 12_100}}}, nil},
 		"a home that is back, and goes again":           {[]witness{{self: 2, from: 2000, silent: stretch{1000, 20_001}, away: stretch{0, 20_001}, seen: stretch{12_000, 15_200}}}, recording.Windows{{7, 9}}},
 		"a start in the middle of a word":               {[]witness{{self: 2, from: 5000}}, nil},

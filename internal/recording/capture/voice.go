@@ -46,10 +46,12 @@ type opening struct {
 	due       mono.Time
 }
 
-// narrow takes a feed.Voice's Opened.
+// narrow takes a feed.Voice's Opened. That can be just after the first packet on air, since a home's cascade hears of a
+// scene before its edge does. One that follows a later rest is at least a break after it.
 func (o *opening) narrow(opened uint32) {
-	if ticks := int32(o.timestamp - opened); o.first != 0 && opened != 0 && ticks >= 0 {
-		o.from = max(o.from, o.to.Add(-time.Duration(ticks)*time.Second/rewrite.AudioClockRate))
+	lack := time.Duration(int32(o.timestamp-opened)) * time.Second / rewrite.AudioClockRate
+	if o.first != 0 && opened != 0 && lack > -recording.LeastBreak {
+		o.from = max(o.from, o.to.Add(-max(0, lack)))
 	}
 }
 
