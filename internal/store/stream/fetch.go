@@ -55,7 +55,7 @@ func (n *Node) reconsider() {
 	}
 }
 
-// lacks returns the next bytes to ask for, and the peer to ask. That is one in the region if any has them.
+// lacks returns the next bytes to ask for, and the peer to ask. That is one in the region if any has them, and the first with room.
 func (r *localCopy) lacks() (lacking span, source *peer) {
 	for len(r.lost) > 0 && r.lost[0].to <= r.top() {
 		r.lost = r.lost[1:]
@@ -78,7 +78,10 @@ func (p *peer) betterThan(other *peer) bool {
 	if p.window.stalled != other.window.stalled {
 		return other.window.stalled
 	}
-	return p.local && !other.local
+	if p.local != other.local {
+		return p.local
+	}
+	return p.window.opensAt() < other.window.opensAt()
 }
 
 // claim notes that the first bytes that it lacks have been asked for.

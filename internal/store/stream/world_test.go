@@ -24,6 +24,7 @@ type world struct {
 	trunks map[[2]int]*trunk
 	apart  func(a, b *host) bool
 	boots  uint64
+	pass   func(region int, at mono.Time) mono.Time // when a trunk's datagram has passed a region's relays
 }
 
 type trunk struct {
@@ -43,7 +44,7 @@ type host struct {
 func newWorld(shape netem.Shape, regions ...int) *world {
 	w := &world{
 		layout: new(cluster.Layout), shape: shape, now: mono.Time(time.Hour), byID: map[cluster.RelayID]*host{},
-		trunks: map[[2]int]*trunk{}, apart: func(_, _ *host) bool { return false },
+		trunks: map[[2]int]*trunk{}, apart: func(_, _ *host) bool { return false }, pass: func(_ int, at mono.Time) mono.Time { return at },
 	}
 	for region, count := range regions {
 		w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: fmt.Sprint(region)})
@@ -111,11 +112,11 @@ func (h *host) send(id cluster.RelayID, datagram []byte) {
 		if t.bytes += len(datagram); datagram[0] == kindReply {
 			t.replyBytes += len(datagram)
 		}
-		fate := t.Send(w.now, len(datagram))
+		fate := t.Send(w.pass(h.Region, w.now), len(datagram))
 		if fate.Outcome != netem.Delivered {
 			return
 		}
-		if at, t.longestTrip = fate.At, max(t.longestTrip, fate.At.Sub(w.now)); fate.Twice {
+		if at, t.longestTrip = w.pass(to.Region, fate.At), max(t.longestTrip, fate.At.Sub(w.now)); fate.Twice {
 			copies++
 		}
 	}
