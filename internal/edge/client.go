@@ -100,6 +100,9 @@ func (c *Client) Detach(ended bool) {
 	*c = Client{}
 }
 
+// StillConnecting says that the client has sent a flight of its handshake, so its own end is not up.
+func (c *Client) StillConnecting(now mono.Time) { c.subscriber.StillConnecting(now) }
+
 // HandOver returns the marks for the client's next relay. Its sound stops here and now, and so do its sources, which resume there.
 func (c *Client) HandOver(now mono.Time) []protocol.Mark {
 	if !c.attached() {

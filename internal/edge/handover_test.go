@@ -57,6 +57,25 @@ func TestAClientWhoseMarksNeverComeIsServedAnyway(t *testing.T) {
 	v.expect(1, protocol.High, "")
 }
 
+// Its last relay plays on meanwhile, so it would be sent each packet by both.
+func TestAClientIsHeldWhileItRepeatsItsHandshake(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	session := viewerSession(1)
+	session.Resumed, session.Overlap = true, true
+	v := w.addViewer(session, netem.Shape{})
+	v.watch(1)
+	for range 20 {
+		w.run(200 * ms)
+		v.client.StillConnecting(w.now)
+	}
+	if w.run(longestHold - 100*ms); len(v.played) > 0 {
+		t.Fatal("it plays before it can have asked for its marks")
+	}
+	w.run(time.Second + 100*ms)
+	v.expect(1, protocol.High, "")
+}
+
 func TestASourceOutlastsItsSendersHandover(t *testing.T) {
 	w := newWorld(t)
 	c := w.addCamera(1, 1)

@@ -21,6 +21,8 @@ const longestHold = 2 * time.Second
 type handover struct {
 	held  bool // its last relay still serves it, so it is sent nothing
 	given bool // its next relay starts all streams from now on
+	// flightAt is when it last repeated its handshake, while held.
+	flightAt mono.Time
 }
 
 // HandOver returns the marks for the client's next relay. Its sound stops here and now.
@@ -49,7 +51,7 @@ func (sub *Subscriber) TakeOver(now mono.Time, marks []protocol.Mark) {
 	if !sub.handover.held {
 		return
 	}
-	sub.handover.held = false
+	sub.handover.held, sub.handover.flightAt = false, 0
 	sub.TakeMarks(now, marks)
 	for _, s := range sub.showing {
 		s.assignedAt, s.ChangedAt = now, now
@@ -57,9 +59,16 @@ func (sub *Subscriber) TakeOver(now mono.Time, marks []protocol.Mark) {
 	sub.ReallocateSoon(now)
 }
 
+// StillConnecting says that the client has yet to get the end of the handshake. Its last relay plays on until it has.
+func (sub *Subscriber) StillConnecting(now mono.Time) {
+	if sub.handover.held {
+		sub.handover.flightAt = now
+	}
+}
+
 // stillHeld starts a client without marks if they are overdue.
 func (sub *Subscriber) stillHeld(now mono.Time) bool {
-	if sub.conn.Link != nil && now.Sub(sub.connectedAt) >= longestHold {
+	if sub.conn.Link != nil && now.Sub(max(sub.connectedAt, sub.handover.flightAt)) >= longestHold {
 		sub.TakeOver(now, nil)
 	}
 	return sub.handover.held

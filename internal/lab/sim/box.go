@@ -322,6 +322,9 @@ func (c *boxClient) datagram(packet []byte) {
 			return
 		}
 		c.conn.deliver(packet)
+		if packet[0] == lastFlight {
+			c.media.StillConnecting(now)
+		}
 		if packet[0] == lastFlight && c.onConnect != nil {
 			c.media.Connect(now, &downlink{conn: c.conn})
 			c.onConnect()

@@ -101,6 +101,9 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 		switch {
 		case isFlight(packet):
 			c.sendDatagram(packet)
+			if packet[0] == lastFlight && c.media != nil {
+				c.media.StillConnecting(now)
+			}
 			if packet[0] == lastFlight && c.onConnect != nil {
 				c.process.addChore(&c.process.load.handshakes, handshakeCost, func() {})
 				c.media.SetAddress(now, c.client.Address())
