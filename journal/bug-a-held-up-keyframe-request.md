@@ -29,6 +29,22 @@ So can a `keyframe` message that a blocked page or a starved relay holds for ove
 
 **Tests.** `TestRequestsComeASecondApartThoughOneIsHeldUp` failed before. `TestRequestsComeASecondApartThoughNothingShowsThatOneIsHeldUp` is expected to fail.
 
+## A line that stalls twice
+
+[A run on many hosts](runs-on-many-hosts.md#what-was-not) had four early requests, just after a host's crowd was 0.8 s late. It kept no record, so we tried such stalls in the simulator.
+Eight senders took turns for 30 s, and each way of their lines stalled by itself, about once a second.
+
+| The senders' lines | Runs | Early requests |
+|---|---|---|
+| 10% loss, or stalls of up to 0.25 or 0.5 s | 20 each | 0 |
+| Stalls of up to 0.8 s | 150 | 1, after 545 ms |
+| Those, and 10% loss | 150 | 5, after 675 to 992 ms |
+
+**The judge is right, and the relay is wrong.** In all six a PLI was held up for 0.5 to 0.8 s, and no keyframe had come when the relay repeated it, 1.3 s after sending it.
+In two the sender was silent just then, but only the first silence after a request counts. In the other four its packets came, so the PLI looked lost.
+
+Counting later silences would mend those two, and delay the repeat of each request that a stuttering line has really lost. It was not built. The expected failure has that case, as `two silences`.
+
 ## A layer that stands
 
 On starved cores the outside check had five requests 0.82 to 0.98 s after the last. Each time the sender made no frame of that layer between the two, while its other packets came.

@@ -7,7 +7,7 @@ The later checks of that run held, a chat line took 14.9 s over a cut of 10 s, a
 In three traced heals that region's first replica had its 75 kB after 1.7 to 2.1 s, so the backlog's size was not the cause.
 
 **Cause.** A [fetch's window](streams.md) doubled its patience for each request that timed out, and not for each flight. If a burst took all the replies, the first was given up after 1 s, the next after 2 s, and so on up to 10 s.
-A reply to any later request ends that at once, but none need be sent: the halved window is still full, or the retry goes to another peer. Bytes that are in flight are asked of nobody else.
+A reply to any later request ends that at once, but none needed to be sent: the halved window was still full, or the retry went to another peer. Bytes that are in flight are asked of nobody else.
 
 **Fix.** The patience doubles once for all the requests that were under way, as the window halves once.
 

@@ -48,10 +48,5 @@ Its seed and two more broke nothing when they ran again with 24 viewers, nor did
 | Thin seed 8800227 | A squeezed trunk still had room for its load, and its few losses raised no doubt before the load tripled. A doubt at losses beside slow pairs did not mend it. Its scenario failed on 1 of 200 other seeds. The seed has passed since the estimator was split, which we take for chance. |
 | Harsh seed 8800461 | A tile is 0.25 s late in a one-way split, on a thin ring. A full trunk had shed it 0.8 s before the split, which then took 2.4 s: each is within 3 s, and their sum is not. The split passes on 120 other seeds, so the seed itself is marked. No fix was tried. |
 | `harborline-scenes.yaml` on real processes, one of four small runs on busy cores | The recording's stage went back by 293 ms at a plain switch just after the partition healed, which broke `recording_whole`. Its report was not kept. Five other recordings of that scenario have no step back of 150 ms. A guess is that the new speaker's first frames were held up on a trunk, and so [dated late](bug-a-recorded-picture-is-dated-late.md). It has no test, and no fix was tried. |
-| [The bad day on many hosts](runs-on-many-hosts.md#the-bad-day-again) | Where a host lost cores: 3 kB entered an office's line twice, four keyframe requests came too soon, and 44 packets broke `ordered_once` while the lab's sockets dropped 457,000. None is traced or has a test. |
+| [The bad day on many hosts](runs-on-many-hosts.md#the-bad-day-again) | Where a host lost cores, 3 kB entered an office's line twice. That is not traced, and has no test. Its [four early keyframe requests](bug-a-held-up-keyframe-request.md#a-line-that-stalls-twice) and [44 breaches of `ordered_once`](bug-two-relays-serve-a-slow-mover.md) have causes that fit them. |
 | [The outside check's](fourteenth-check.md) `members-replaced`, on four cores | Pictures were back after 3.0 to 3.5 s when 9 of 18 relays left at once. It has no test. |
-
-## Totals after a heal
-
-In a region that was cut off, a question's total can be a few votes short 5 s after the heal, which breaks `messages_survive`. `harborline-scenes` at half its audience showed it 84 times on seed 4202, in [a valid run](sixteenth-runs.md#scenes) on a host that withheld 303 core-seconds.
-[A stalled fetch](bug-a-lost-flight-stalls-a-fetch.md) fitted an earlier case, and was fixed before this one. We found no path on which a total stays short. But only two examples were kept, both of that instant, so the run does not show that it ended. It has no test.

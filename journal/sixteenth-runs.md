@@ -80,7 +80,7 @@ At half the audience, on seeds 4201 to 4203. At a42b0940, `harborline-show` had 
 
 No run's figures count. Each had a trunk overhead above 1.25, and too few base layers on thin lines.
 
-**A valid run broke a promise, and that is [not traced](bug-seeds-that-are-not-traced.md#totals-after-a-heal).** Seed 4202 broke `messages_survive` 84 times. The two examples that were kept are from `sa-east`, 5 s after its partition healed. One question had 148 votes where 149 or 150 were due, and another 256 for 257 to 259.
+**A valid run broke a promise, by [a slow fetch](bug-totals-after-a-heal.md), as we infer.** Seed 4202 broke `messages_survive` 84 times. The two examples that were kept are from `sa-east`, 5 s after its partition healed. One question had 148 votes where 149 or 150 were due, and another 256 for 257 to 259.
 
 The void run broke `resume_3s` 1,681 times, `messages_survive` 1,397, `base_last` 35, `explicit_refusal` 10, `recording_whole` 3 and `acks_survive` 2. Those two were joins refused as `no_quorum`.
 

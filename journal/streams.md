@@ -14,6 +14,7 @@ The ledger's transfer cannot carry them: between two regions 10,000 missed recor
 | How does it keep out of media's way? | On a trunk its datagrams wait until no media does, and go at the pacer's rate. They keep 16 kbps, or a full trunk would look like a dead region. | Plain datagrams. They leave at once, and media pays their debt. |
 
 The window doubles in each round trip. It halves when all replies of half a round trip are 25 ms late, or a quarter are lost, and then grows by 40%. Halving at any loss would stall it on a trunk that loses 2%.
+A silence between replies [does not count as lateness](bug-totals-after-a-heal.md).
 
 **Measured** on virtual time. Each catch-up is of 10,000 records of 100 bytes.
 

@@ -16,6 +16,8 @@ type holdUp struct {
 	deaf    bool // it answers no request
 	stands  bool // the layer sends nothing, though the sender's other packets come
 	unasked bool // it makes a keyframe of its own meanwhile
+	// stutters has it send one packet halfway, and stay silent for twice as long.
+	stutters bool
 }
 
 // check has viewers want keyframes all the time, and times the requests at the sender.
@@ -27,11 +29,15 @@ func (h holdUp) check(t *testing.T) {
 	var requests []mono.Time // when each gets there
 	start := mono.Time(time.Hour)
 	release, keyAt, got := start.Add(h.lasts), mono.Time(0), 0
+	back := release
+	if h.stutters {
+		back = release.Add(h.lasts)
+	}
 	if h.unasked {
 		keyAt = start.Add(oneWay)
 	}
 	for now := start; now < start.Add(8*time.Second); now = now.Add(ms) {
-		if !h.silent || now < start.Add(oneWay) || now >= release.Add(oneWay) {
+		if !h.silent || now < start.Add(oneWay) || now >= back.Add(oneWay) || h.stutters && now == start.Add(h.lasts/2) {
 			g.hear(now)
 			if !h.stands || now == start {
 				g.mediaAt = now
@@ -48,7 +54,7 @@ func (h holdUp) check(t *testing.T) {
 				t.Fatalf("%+v: two requests came %v apart", h, now.Sub(requests[got-1]))
 			}
 			if !h.deaf {
-				keyAt = now.Add(3 * oneWay)
+				keyAt = max(now, back).Add(3 * oneWay)
 			}
 		}
 	}
@@ -73,7 +79,9 @@ func TestRequestsComeASecondApartThoughOneIsHeldUp(t *testing.T) {
 }
 
 func TestRequestsComeASecondApartThoughNothingShowsThatOneIsHeldUp(t *testing.T) {
-	for name, h := range map[string]holdUp{"one way": {lasts: 1500 * ms}, "deaf": {lasts: 200 * ms, deaf: true}} {
+	for name, h := range map[string]holdUp{
+		"one way": {lasts: 1500 * ms}, "deaf": {lasts: 200 * ms, deaf: true}, "two silences": {lasts: 800 * ms, silent: true, stutters: true},
+	} {
 		t.Run(name, func(t *testing.T) { known.Bug(t, "bug-a-held-up-keyframe-request", "two requests came", h.check) })
 	}
 }
