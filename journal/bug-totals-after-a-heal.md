@@ -62,4 +62,4 @@ Two smaller changes came with it.
 | `votes-behind-base-layers` | Records go behind all media, and are sure of only 16 kbps. With 450 kbps of base layers on a trunk of 600, the region took 7.5 to 8.3 s. With a higher layer on one of 500, it took 3.5 s at most. | A larger share would come out of base layers. It was not tried. |
 | `lines-after-a-long-cut` | Clients are told of 250 items a second, so that a flood fills nobody's line. After a cut of 90 s the relays had all in 2 s, and their clients not in 6. | Starting clients again from a first page would skip old chat, but sends all questions again, and a recorder needs every caption. It was not tried. |
 
-With 18 relays that each stood still for a third of the time, in stops of up to 300 ms, whole flights were lost. Two of four seeds then took over 7 s. That was before a request could follow a timeout.
+With 18 relays that each stood still for a third of the time, in stops of up to 300 ms, whole flights were lost. Two of four seeds then still take 7 and 11 s, where three took over 11. That has no test.
