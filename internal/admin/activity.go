@@ -82,7 +82,7 @@ func (s *Service) readActivity(r *http.Request, generation uint64) (*Activity, *
 	}
 	all := ack.Activity
 	if slices.ContainsFunc(all.Items, func(item protocol.Item) bool { return item.Kind == protocol.Caption }) { // any may have been cut
-		if err := s.Moderation.Assure(r.Context(), meeting); err != nil {
+		if err := s.assureCaptions(r.Context(), meeting, generation); err != nil {
 			return nil, unavailable(err)
 		}
 	}

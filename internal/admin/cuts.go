@@ -92,6 +92,14 @@ func assured[T any](ctx context.Context, s *Service, meeting, id string, read fu
 	}
 }
 
+// assureCaptions returns nil when the ledger has every cut that a generation's captions may quote.
+func (s *Service) assureCaptions(ctx context.Context, meeting string, generation uint64) error {
+	if err := s.Recordings.RecallCuts(ctx, meeting, generation); err != nil {
+		return err
+	}
+	return s.Moderation.Assure(ctx, meeting)
+}
+
 func (s *Service) indexOf(ctx context.Context, meeting, id string) (*recording.Index, error) {
 	return assured(ctx, s, meeting, id, func() (*recording.Index, error) { return s.Recordings.Index(ctx, meeting, id) })
 }

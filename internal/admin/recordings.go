@@ -22,6 +22,8 @@ type Archive interface {
 	// Recall has the ledger take the cuts and the hiding that only the bucket has. Mirror gives the bucket the ledger's.
 	Recall(ctx context.Context, meeting, id string) error
 	Mirror(ctx context.Context, meeting, id string) (unreached []string)
+	// RecallCuts has the ledger take those that a restore may have taken from a generation's captions.
+	RecallCuts(ctx context.Context, meeting string, generation uint64) error
 }
 
 // Recorded says whether a meeting is being recorded.

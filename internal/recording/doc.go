@@ -31,4 +31,5 @@
 //
 // A bucket has PREFIX/MEETING/ID/NNNNNN-HASH.piece, by the table's hash. bucket/folders.go says how MEETING is written. Its recording.json names a manifest, which lists
 // the pieces that count (summary.go). start.json has the same form, with no manifest, and comes with the first piece.
+// edits.json has the cuts and the hiding. PREFIX/MEETING/ID.tombstone outlasts the folder, with those and whether it was deleted.
 package recording

@@ -19,7 +19,7 @@ func (r *Relay) openActivity(self config.Relay) (*service.Service, error) {
 		Date:    func(mono.Time) time.Time { return r.moderation.EarlierDate() },
 		Deliver: func(task func()) { r.signalling.Deliver(task) },
 		Reach:   r.reachOnceCurrent, SteadyDate: r.moderation.SteadyDate, Generation: r.moderation.Generation,
-		CaptionDeleted: r.captionDeleted, WithoutCutCaptions: r.moderation.WithoutCutCaptions, KnowsCuts: r.moderation.Assured, InTouch: r.inTouchWithout,
+		CaptionDeleted: r.captionDeleted, WithoutCutCaptions: r.moderation.WithoutCutCaptions, KnowsCuts: r.knowsCuts, InTouch: r.inTouchWithout,
 		Forgot: func() bool { return !isClosed(r.moderation.Current()) || r.moderation.Deciding().Forgot },
 		Keys:   func() []cluster.Key { return r.cluster.Load().Keys() }, Older: func() bool { return len(r.moderation.Older()) > 0 },
 	}, self.DataDir, r.log)

@@ -58,6 +58,12 @@ func (r *Relay) captionDeleted(meeting string, id protocol.ItemID) {
 	}
 }
 
+// knowsCuts is activity.Config.KnowsCuts. The ledger and the bucket are asked at the same time.
+func (r *Relay) knowsCuts(meeting string) bool {
+	assured, service := r.moderation.Assured(meeting), r.recordings.Load()
+	return service != nil && service.KnowsCuts(meeting, r.moderation.Generation(meeting)) && assured
+}
+
 // hosted is moderation.Config.Listen. No host comes before these parts.
 func (r *Relay) hosted(meeting string, has bool) {
 	r.backbone.Load().Listen(meeting, has)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"trunkline/internal/auth/token"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 )
@@ -101,27 +100,4 @@ func playsNothingWithDamagedEdits(t *testing.T, s *store) {
 	}
 	s.lose([]string{key})
 	w.isReady()
-}
-
-func TestARestoreWhileTheBucketIsDownServesNoLaterCut(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "bug-a-restore-beside-a-dead-bucket-undoes-cuts", "what is cut is served", func(t *testing.T) {
-		address := startSeaweedFS(t)
-		relaytest.Virtual(t, func(t *testing.T) {
-			s := newStore(t, address, "down")
-			w := tape(t, s.kept)
-			s.showPage(http.StatusServiceUnavailable) // so the backup has copies
-			w.finish(8 * time.Second)
-			restore := w.backUp()
-			s.answer(s.proxy.ServeHTTP)
-			w.awaitDrop()
-			w.api("east-1", "PUT /recordings/"+w.id+"/cuts", firstWindows, http.StatusNoContent)
-			s.showPage(http.StatusServiceUnavailable)
-			restore()
-			time.Sleep(15 * time.Second)
-			if code, text := w.ask("west-2", w.Token("eve", token.Host), "/"+w.id); code == http.StatusOK && decoded[played](text).Windows[0] == 0 {
-				t.Error("what is cut is served")
-			}
-		})
-	})
 }

@@ -93,9 +93,7 @@ func (w *taping) keepFor(span time.Duration) {
 }
 
 func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
-	t.Parallel()
-	address := startSeaweedFS(t)
-	for name, test := range map[string]func(*testing.T, *store){
+	inStores(t, map[string]func(*testing.T, *store){
 		"started again": startedAgainBeyondACut, "loses pieces": losesPieces, "shows a page": showsAPage, "is down": isDown, "hangs": hangs,
 		"loses a reply": losesAReply, "is added": isAdded, "is shared": isShared, "refuses a deletion": refusesADeletion,
 		"keeps versions": keepsVersions, "stores late": storesLate, "outlives keys and disks": outlivesKeysAndDisks,
@@ -114,7 +112,14 @@ func TestABucketIsTrustedOnlyOnProof(t *testing.T) {
 		"outlives shorter keeps":    func(t *testing.T, s *store) { outlivesShorterKeeps(t, tape(t, s.kept)) },
 		"stays expired":             func(t *testing.T, s *store) { staysExpired(t, tape(t, s.kept)) },
 		"waits for a late recorder": func(t *testing.T, s *store) { returnsLate(t, tape(t, s.kept)) },
-	} {
+	})
+}
+
+// inStores gives each test a folder of its own.
+func inStores(t *testing.T, tests map[string]func(*testing.T, *store)) {
+	t.Parallel()
+	address := startSeaweedFS(t)
+	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			relaytest.Virtual(t, func(t *testing.T) { test(t, newStore(t, address, strings.ReplaceAll(name, " ", "-"))) })

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -131,7 +132,7 @@ func TestARecordingIsKeptInABucket(t *testing.T) {
 			t.Errorf("it lists %s", list)
 		}
 		w.api("east-3", "DELETE /recordings/"+w.id, "", http.StatusNoContent)
-		if left := objectsIn(address); len(left) != 1 {
+		if left := objectsIn(address); len(left) != 2 || !strings.HasPrefix(left[1], path.Join("recordings", relaytest.Meeting, w.id+".tombstone")) {
 			t.Errorf("after the deletion the bucket has %v", left)
 		}
 	})

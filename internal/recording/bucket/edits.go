@@ -23,6 +23,15 @@ type editsFile struct {
 	HiddenAt uint64          `json:"hidden_version"`
 }
 
+func fileOf(e recording.Edits) editsFile {
+	return editsFile{format, e.Cuts.Gaps(), e.CutAt, e.Hidden, e.HiddenAt}
+}
+
+func (f editsFile) edits() (_ recording.Edits, valid bool) {
+	cuts, err := recording.CutsOf(f.Cuts)
+	return recording.Edits{Cuts: cuts, CutAt: f.CutAt, Hidden: f.Hidden, HiddenAt: f.HiddenAt}, err == nil && f.Format == format
+}
+
 // Edits reads a recording's. The tag is for SetEdits, also with ErrBadEdits.
 func (b *Bucket) Edits(ctx context.Context, info recording.Info) (none recording.Edits, tag string, _ error) {
 	text, tag, err := b.read(ctx, info, editsName)
@@ -33,14 +42,14 @@ func (b *Bucket) Edits(ctx context.Context, info recording.Info) (none recording
 	}
 	var file editsFile
 	unread := json.Unmarshal(text, &file)
-	cuts, err := recording.CutsOf(file.Cuts)
-	if unread != nil || err != nil || file.Format != format {
+	edits, valid := file.edits()
+	if unread != nil || !valid {
 		return none, tag, ErrBadEdits
 	}
-	return recording.Edits{Cuts: cuts, CutAt: file.CutAt, Hidden: file.Hidden, HiddenAt: file.HiddenAt}, tag, nil
+	return edits, tag, nil
 }
 
 // SetEdits replaces them, if they are as they were read.
 func (b *Bucket) SetEdits(ctx context.Context, info recording.Info, e recording.Edits, tag string) error {
-	return b.replace(ctx, info, editsName, editsFile{format, e.Cuts.Gaps(), e.CutAt, e.Hidden, e.HiddenAt}, tag)
+	return b.replace(ctx, info, editsName, fileOf(e), tag)
 }

@@ -34,13 +34,20 @@ func meetingOf(folder string) (string, error) {
 	return url.QueryUnescape(folder)
 }
 
-// meetingFolders gives the one for new recordings, and then an earlier release's, if there is one.
-func (b *Bucket) meetingFolders(ctx context.Context, meeting string) ([]string, error) {
-	name := escaped(meeting)
-	if len(name) <= longestFolder {
-		return []string{b.target.Prefix + name + "/"}, nil
+// meetingFolder is the one for new recordings.
+func (b *Bucket) meetingFolder(meeting string) string {
+	if name := escaped(meeting); len(name) <= longestFolder {
+		return b.target.Prefix + name + "/"
 	}
-	folders := []string{b.target.Prefix + packing.EncodeToString([]byte(meeting)) + packedSuffix + "/"}
+	return b.target.Prefix + packing.EncodeToString([]byte(meeting)) + packedSuffix + "/"
+}
+
+// meetingFolders gives that, and then an earlier release's, if there is one.
+func (b *Bucket) meetingFolders(ctx context.Context, meeting string) ([]string, error) {
+	name, folders := escaped(meeting), []string{b.meetingFolder(meeting)}
+	if len(name) <= longestFolder {
+		return folders, nil
+	}
 	alike, err := b.subfolders(ctx, b.target.Prefix+name[:longestFolder/2]) // a store may refuse the whole name
 	if slices.Contains(alike, name) {
 		folders = append(folders, b.target.Prefix+name+"/")
@@ -62,10 +69,19 @@ func (b *Bucket) folderOf(ctx context.Context, info recording.Info) (string, err
 }
 
 // Folders gives the Meeting and ID of each recording, whole or not, of one meeting.
-func (b *Bucket) Folders(ctx context.Context, meeting string) (found []recording.Info, _ error) {
+func (b *Bucket) Folders(ctx context.Context, meeting string) ([]recording.Info, error) {
+	return b.recordingsOf(ctx, meeting, "/")
+}
+
+// FoldersAndTombstones adds those that have left a Tombstone.
+func (b *Bucket) FoldersAndTombstones(ctx context.Context, meeting string) ([]recording.Info, error) {
+	return b.recordingsOf(ctx, meeting, "/", tombstoneSuffix)
+}
+
+func (b *Bucket) recordingsOf(ctx context.Context, meeting string, suffixes ...string) (found []recording.Info, _ error) {
 	folders, err := b.meetingFolders(ctx, meeting)
 	for _, folder := range folders {
-		infos, failure := b.recordingsIn(ctx, folder, meeting)
+		infos, failure := b.recordingsIn(ctx, folder, meeting, suffixes...)
 		found, err = append(found, infos...), cmp.Or(err, failure)
 	}
 	return found, err
@@ -76,15 +92,15 @@ func (b *Bucket) AllFolders(ctx context.Context) (found []recording.Info, _ erro
 	names, err := b.subfolders(ctx, b.target.Prefix)
 	for _, name := range names {
 		if meeting, foreign := meetingOf(name); foreign == nil {
-			infos, failure := b.recordingsIn(ctx, b.target.Prefix+name+"/", meeting)
+			infos, failure := b.recordingsIn(ctx, b.target.Prefix+name+"/", meeting, "/")
 			found, err = append(found, infos...), cmp.Or(err, failure)
 		}
 	}
 	return found, err
 }
 
-func (b *Bucket) recordingsIn(ctx context.Context, folder, meeting string) (found []recording.Info, _ error) {
-	ids, err := b.subfolders(ctx, folder)
+func (b *Bucket) recordingsIn(ctx context.Context, folder, meeting string, suffixes ...string) (found []recording.Info, _ error) {
+	ids, err := b.names(ctx, folder, suffixes...)
 	for _, id := range ids {
 		if started, ok := recording.ParseID(id); ok {
 			found = append(found, recording.Info{Meeting: meeting, ID: id, Started: started})
@@ -93,11 +109,18 @@ func (b *Bucket) recordingsIn(ctx context.Context, folder, meeting string) (foun
 	return found, err
 }
 
-func (b *Bucket) subfolders(ctx context.Context, prefix string) (names []string, _ error) {
+func (b *Bucket) subfolders(ctx context.Context, prefix string) ([]string, error) {
+	return b.names(ctx, prefix, "/")
+}
+
+// names gives those that have one of some suffixes, without it.
+func (b *Bucket) names(ctx context.Context, prefix string, suffixes ...string) (names []string, _ error) {
 	objects, err := b.list(ctx, minio.ListObjectsOptions{Prefix: prefix})
 	for _, object := range objects {
-		if strings.HasSuffix(object.Key, "/") {
-			names = append(names, path.Base(object.Key))
+		for _, suffix := range suffixes {
+			if name, has := strings.CutSuffix(object.Key, suffix); has {
+				names = append(names, path.Base(name))
+			}
 		}
 	}
 	return names, err

@@ -53,7 +53,10 @@ func (s *Service) List(ctx context.Context, meeting string) (recording.Catalogue
 	}
 	maps.DeleteFunc(infos, func(_ string, info recording.Info) bool { return s.gone(reach, info) })
 	for id, info := range infos {
-		if info.State == recording.Incomplete && !info.InBucket && copies[id] == nil {
+		if !s.recalled(info) {
+			info.State = recording.Unreached
+			infos[id] = info
+		} else if info.State == recording.Incomplete && !info.InBucket && copies[id] == nil {
 			s.announceLoss(info)
 		}
 	}
@@ -130,6 +133,8 @@ func (s *Service) listBucket(ctx context.Context, meeting string, noted []record
 					folder.Generation, folder.State, folder.InBucket = records[i].Generation, recording.Unreached, true
 					records[i] = bucket.Record{Info: folder}
 				}
+			} else if s.inLedger(folder) {
+				_ = s.recallOnce(ctx, folder) // or it is listed as unreached
 			}
 			if errors.Is(err, recording.ErrNotFound) || errors.Is(err, errUnclaimed) || errors.Is(err, recording.ErrWithheld) {
 				return nil

@@ -58,6 +58,9 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	if j.Bucket == nil || meta.State == recording.Live && p.rank != 0 {
 		return none, nil
 	}
+	if j.recallOnce(ctx, j.info) == nil && j.Moderation.Deleted(j.info.Meeting, j.info.ID) { // a doubt holds up no upload
+		return none, nil
+	}
 	if c.upload == nil {
 		c.upload = j.upload(j.info, p.held.Piece)
 	}

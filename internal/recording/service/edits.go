@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"trunkline/internal/recording"
@@ -14,27 +13,34 @@ import (
 )
 
 // The bucket outlasts the ledger, so it has a copy of each recording's cuts and hiding. Relays go by the ledger alone.
-// Before they read a recording from the bucket, they decide anew what the ledger has lost.
+// Before they read a recording from the bucket, or one that a restore may have brought back (restores.go), they decide anew what the ledger has lost.
 
 // mirrorTries allows for other writers, since each relay that lists the recording may be one.
 const mirrorTries = 3
 
 // Recall is recall for a recording that may be another cluster's.
 func (s *Service) Recall(ctx context.Context, meeting, id string) error {
+	info := recording.Info{Meeting: meeting, ID: id}
+	if !s.recalled(info) {
+		return s.recallOnce(ctx, info)
+	}
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	info := recording.Info{Meeting: meeting, ID: id}
-	if own, err := s.keepsEdits(ctx, info); !own {
+	if own, err := s.owns(ctx, info); !own {
 		return err
 	}
 	return s.recall(ctx, info)
 }
 
-// keepsEdits reports whether a recording is this cluster's, and may have some in the bucket.
-func (s *Service) keepsEdits(ctx context.Context, info recording.Info) (bool, error) {
-	if s.Bucket == nil || s.Moderation.Deleted(info.Meeting, info.ID) {
+func (s *Service) inLedger(info recording.Info) bool {
+	return s.Moderation.Noted(info.Meeting, info.ID) || s.isLive(info)
+}
+
+// owns reports whether a recording is this cluster's, and may have edits in the bucket.
+func (s *Service) owns(ctx context.Context, info recording.Info) (bool, error) {
+	if s.Bucket == nil {
 		return false, nil
-	} else if s.Moderation.Noted(info.Meeting, info.ID) || s.isLive(info) {
+	} else if s.inLedger(info) {
 		return true, nil
 	}
 	_, err := s.record(ctx, info)
@@ -47,6 +53,9 @@ func (s *Service) keepsEdits(ctx context.Context, info recording.Info) (bool, er
 // recall gives nil once the ledger lacks nothing that the bucket has. The bucket catches up in the background.
 func (s *Service) recall(ctx context.Context, info recording.Info) error {
 	stored, _, err := s.adoptEdits(ctx, info)
+	if err == nil {
+		err = s.finishRecall(ctx, info)
+	}
 	if err == nil && !stored.Equal(s.Moderation.Edits(info.Meeting, info.ID)) {
 		s.mirrorLater(info)
 	}
@@ -61,19 +70,22 @@ func (s *Service) adoptEdits(ctx context.Context, info recording.Info) (stored r
 	} else if err != nil {
 		return stored, tag, err
 	}
-	for _, kind := range []protocol.Type{moderation.HideRecording, moderation.CutRecording} {
-		if err := s.adopt(ctx, info, kind, stored); err != nil {
-			return stored, tag, fmt.Errorf("%w: %v", recording.ErrWithheld, err) //nolint:errorlint // no caller may take it for another failure
-		}
+	return stored, tag, s.adoptBoth(ctx, info, stored)
+}
+
+func (s *Service) adoptBoth(ctx context.Context, info recording.Info, stored recording.Edits) error {
+	if err := s.adopt(ctx, info, moderation.HideRecording, stored); err != nil {
+		return withheld(err)
 	}
-	return stored, tag, nil
+	return withheld(s.adopt(ctx, info, moderation.CutRecording, stored))
 }
 
 // adopt makes one ruling, unless the ledger has it or a later one. This relay may only be behind, and others may be at it too.
 func (s *Service) adopt(ctx context.Context, info recording.Info, kind protocol.Type, stored recording.Edits) error {
 	lacks := func() bool {
 		cuts, hiding := s.Moderation.Edits(info.Meeting, info.ID).Lacks(stored)
-		return cuts && kind == moderation.CutRecording || hiding && kind == moderation.HideRecording
+		return cuts && kind == moderation.CutRecording || hiding && kind == moderation.HideRecording ||
+			kind == moderation.DeleteRecording && !s.Moderation.Deleted(info.Meeting, info.ID)
 	}
 	for lacks() {
 		if err := s.Moderation.Sync(ctx, info.Meeting); err != nil {
@@ -120,7 +132,9 @@ func (s *Service) mirrorLater(info recording.Info) {
 
 // mirror reads the ledger after the bucket, and writes only over what it has read. So it undoes no later write.
 func (s *Service) mirror(ctx context.Context, info recording.Info) error {
-	if own, err := s.keepsEdits(ctx, info); !own {
+	if s.Moderation.Deleted(info.Meeting, info.ID) {
+		return s.Purge(ctx, info.Meeting, info.ID)
+	} else if own, err := s.owns(ctx, info); !own {
 		return err
 	}
 	stored, tag, err := s.adoptEdits(ctx, info)

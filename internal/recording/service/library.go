@@ -153,6 +153,14 @@ func (s *Service) tryView(ctx context.Context, meeting, id string, age time.Dura
 
 func (s *Service) refresh(ctx context.Context, v *view, info recording.Info, version uint64) error {
 	holders, unheard := s.findHolders(ctx, v, info, version)
+	if len(holders) > 0 || s.inLedger(info) {
+		if err := s.recallOnce(ctx, info); err != nil {
+			return err
+		} else if s.Moderation.Deleted(info.Meeting, info.ID) {
+			return recording.ErrNotFound
+		}
+		v.cuts = s.Moderation.Cuts(info.Meeting, info.ID)
+	}
 	err := recording.ErrNotFound
 	if s.Bucket != nil && !s.isLive(info) {
 		err = s.refreshFromBucket(ctx, v, info, holders)

@@ -53,8 +53,10 @@ type status struct {
 	Silent  recording.Windows `json:"silent,omitempty"`
 	// Dropping says that nobody may rely on its copy.
 	Dropping bool `json:"dropping,omitempty"`
-	// The last status of an answer is the relay's own, and has these two. Owes answers a greeting: a copy is yet to be made again.
+	// The last status of an answer is the relay's own, and has the rest. Owes answers a greeting: a copy is yet to be made again.
 	Owes bool `json:"owes,omitempty"`
+	// Warm is the time since the cluster's cold start. Only a relay with a bucket tells it.
+	Warm time.Duration `json:"warm_ns,omitempty"`
 	outlets
 }
 
@@ -103,7 +105,9 @@ func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (stat
 	}
 	err = cmp.Or(err, json.Unmarshal(text, &statuses))
 	if len(statuses) > 0 {
-		s.noteOutlets(to, statuses[len(statuses)-1].outlets)
+		own := statuses[len(statuses)-1]
+		s.noteOutlets(to, own.outlets)
+		s.noteWarm(own.Warm)
 	}
 	return append(statuses, status{}), err
 }
@@ -116,7 +120,7 @@ func (s *Service) answer(_ context.Context, from cluster.RelayID, text []byte) [
 		s.jobFor(q.Info, nil)
 	}
 	var statuses []status
-	own := status{Unfit: s.unfit(), outlets: s.ownOutlets()}
+	own := status{Unfit: s.unfit(), Warm: s.warm(), outlets: s.ownOutlets()}
 	for _, j := range s.allJobs() {
 		if q.Up > 0 && j.greeted(from, time.Now().Add(-q.Up)) {
 			own.Owes = true

@@ -10,6 +10,7 @@
 //   - A copy is dropped only if a listing shows all of it in the bucket, or if two others say that they have it, when they are asked
 //     after this one has stopped vouching for them. So no two rest on each other.
 //   - Nothing is listed or read until the relay has the meeting's rulings, so an old disk brings no deleted recording back.
+//     After a cold start it needs the bucket's too.
 //   - The cascade's goroutine only appends to a queue. Neither it nor the election waits for a disk.
 package service
 
@@ -92,6 +93,9 @@ type Service struct {
 	views     map[[2]string]*view
 	outlets   map[cluster.RelayID]outlets
 	awaited   map[cluster.RelayID]bool // those that are yet to be greeted: true unless they are silent
+	coldStart time.Time                // since when some relay has always been running, as far as this one has heard
+	recalls   map[[2]string]bool       // by meeting and id
+	folders   map[string]folders       // by meeting
 }
 
 // reach is the cluster as this relay last saw it.
@@ -127,6 +131,7 @@ func Start(config Config) *Service {
 		tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
+	s.coldStart, s.recalls, s.folders = s.started, map[[2]string]bool{}, map[string]folders{}
 	s.diskSince = diskSince(config.Dir, config.NewDisk || config.Restored)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)

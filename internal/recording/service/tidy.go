@@ -53,11 +53,17 @@ func (s *Service) Purge(ctx context.Context, meeting, id string) error {
 	if !s.Moderation.Noted(meeting, id) {
 		if _, err := s.record(ctx, info); errors.Is(err, errForeign) {
 			return nil
-		} else if err != nil && !errors.Is(err, recording.ErrNotFound) && !errors.Is(err, bucket.ErrDamaged) {
+		} else if errors.Is(err, recording.ErrNotFound) || errors.Is(err, bucket.ErrDamaged) { // it may be another cluster's, so it gets no tombstone
+			return s.Bucket.Delete(ctx, info)
+		} else if err != nil {
 			return err
 		}
 	}
-	return s.Bucket.Delete(ctx, info)
+	err := s.bury(ctx, info)
+	if err != nil && s.Moderation.Deleted(meeting, id) { // the sweep finds only one that has a folder
+		s.mirrorLater(info)
+	}
+	return err
 }
 
 // purgeUploads is for a holder, whose last puts the store may carry out after they were given up.

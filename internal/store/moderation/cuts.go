@@ -45,14 +45,20 @@ func (s *Store) allCuts(meeting string) map[string]recording.Windows {
 	return all
 }
 
+// MayQuote reports whether a generation's captions can be of a recording. An ending is dated ahead.
+func MayQuote(generation uint64, id string) bool {
+	started, _ := recording.ParseID(id)
+	return !time.UnixMilli(int64(generation)).After(started.Add(2 * token.ClockSkew))
+}
+
 // WithoutCutCaptions leaves out the captions that would quote a cut. An id has its recording's start, to the second below.
 // A cut to the end also takes those that follow the recording, up to the next recording or meeting.
 func (s *Store) WithoutCutCaptions(meeting string, generation uint64, items []protocol.Item) []protocol.Item {
 	for id, cuts := range s.allCuts(meeting) {
-		started, _ := recording.ParseID(id)                                            // a ruling's id is valid
-		if time.UnixMilli(int64(generation)).After(started.Add(2 * token.ClockSkew)) { // an ending is dated ahead
+		if !MayQuote(generation, id) {
 			continue
 		}
+		started, _ := recording.ParseID(id) // a ruling's id is valid
 		quoted, next := cuts.Quoted(), started.Add(recording.Forever)
 		for _, other := range s.NotedRecordings(meeting) {
 			if other.ID == id {

@@ -1,0 +1,198 @@
+package event
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/auth/token"
+	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/protocol"
+)
+
+// A backup is of a recording that has not reached the bucket, so it has the copies.
+type backup struct {
+	*taping
+	store              *store
+	at, viewer, secret string // the API's path, a token, and the path of the first segment
+	restore            func()
+}
+
+func backUpCopies(t *testing.T, s *store) *backup {
+	w := tape(t, s.kept)
+	b := &backup{taping: w, store: s, viewer: w.Token("eve", token.Audience)}
+	s.showPage(http.StatusServiceUnavailable)
+	w.start()
+	w.caption("east-1", "~secret")
+	time.Sleep(6 * time.Second)
+	w.stop()
+	w.ada.Close()
+	_, text := w.ask("west-1", b.viewer, "/"+w.id)
+	b.at, b.secret = "/recordings/"+w.id, fmt.Sprintf("/%s/0?tag=%d", w.id, decoded[played](text).Tags[0])
+	b.restore = w.backUp()
+	return b
+}
+
+func (b *backup) mendBucket() { b.store.answer(b.store.proxy.ServeHTTP) }
+
+// rule makes requests once only the bucket has the recording.
+func (b *backup) rule(requests ...[2]string) {
+	b.mendBucket()
+	b.awaitDrop()
+	for _, request := range requests {
+		b.api("east-1", strings.Replace(request[0], " ", " "+b.at, 1), request[1], http.StatusNoContent)
+	}
+}
+
+// joinerSees reports whether somebody who joins now is ever given the caption within some seconds.
+func (b *backup) joinerSees(relay string) (seen bool) {
+	joiner := must(relaytest.Join(relaytest.Context(b.t), client.Config{Relays: []string{b.URL(relay)}, Token: b.viewer, OnActivity: func(client.News) {}}))
+	defer joiner.Close()
+	for range 80 {
+		time.Sleep(50 * time.Millisecond)
+		seen = seen || len(joiner.Items(protocol.Caption)) > 0
+	}
+	return seen
+}
+
+var (
+	aCut      = [2]string{"PUT /cuts", firstWindows}
+	aHiding   = [2]string{"DELETE /published"}
+	aDeletion = [2]string{"DELETE "}
+)
+
+// waitsForTheBucket takes what the first segment gets once that is back, and whether the caption is then given.
+func waitsForTheBucket(request [2]string, segment int, captioned bool) func(*testing.T, *store) {
+	return func(t *testing.T, s *store) {
+		b := backUpCopies(t, s)
+		b.rule(request)
+		s.showPage(http.StatusServiceUnavailable)
+		b.restore()
+		time.Sleep(15 * time.Second)
+		for _, path := range []string{"", "/" + b.id, b.secret} {
+			if code, _ := b.ask("west-2", b.viewer, path); code != http.StatusServiceUnavailable {
+				t.Errorf("%q gets %d", path, code)
+			}
+		}
+		for _, path := range []string{b.at, b.at + "/export", b.at + "/cuts", "/activity"} {
+			if code, _ := b.try("east-3", "GET "+path, ""); code != http.StatusServiceUnavailable {
+				t.Errorf("%s gets %d", path, code)
+			}
+		}
+		if list := b.list("east-2").Recordings; len(list) != 1 || list[0].State != recording.Unreached {
+			t.Errorf("it lists %+v", list)
+		}
+		if b.joinerSees("west-3") {
+			t.Error("a joiner gets the caption")
+		}
+
+		b.mendBucket()
+		time.Sleep(15 * time.Second)
+		if code, _ := b.ask("west-2", b.viewer, b.secret); code != segment {
+			t.Errorf("once the bucket is back, the segment gets %d", code)
+		}
+		if b.joinerSees("west-3") != captioned {
+			t.Error("once the bucket is back, a joiner gets the caption:", !captioned)
+		}
+		b.awaitDrop()
+		if left := s.pieces(); (len(left) == 0) != (request == aDeletion) {
+			t.Errorf("the bucket has %v", left)
+		}
+	}
+}
+
+// cutsCaptions has a joiner or the API come first, before any sweep.
+func cutsCaptions(joiner bool, between func(*backup)) func(*testing.T, *store) {
+	return func(t *testing.T, s *store) {
+		b := backUpCopies(t, s)
+		b.mendBucket()
+		b.awaitDrop()
+		b.restore = b.backUp() // with no holder, nothing else reads the bucket
+		b.rule(aCut)
+		between(b)
+		time.Sleep(15 * time.Second)
+		if joiner && b.joinerSees("west-3") || !joiner && strings.Contains(b.api("west-2", "GET /activity", "", http.StatusOK), "~secret") {
+			t.Error("the caption is given")
+		}
+	}
+}
+
+func (b *backup) deleteAndRestore() {
+	b.rule(aDeletion)
+	b.restore()
+}
+
+func (b *backup) loseOnlyTheLedger() {
+	b.rule(aDeletion)
+	b.crashAll()
+	for _, relay := range b.Config.Relays {
+		b.ok(os.RemoveAll(filepath.Join(relay.DataDir, "moderation")))
+	}
+	b.StartAll()
+}
+
+func (b *backup) expireAndRestore() {
+	b.keepFor(time.Second)
+	time.Sleep(time.Minute)
+	if left := b.store.pieces(); len(left) > 0 {
+		b.t.Fatalf("the sweep has left %v", left)
+	}
+	b.restore()
+}
+
+func buriesAfterAnOutage(t *testing.T, s *store) {
+	b := backUpCopies(t, s)
+	b.api("east-1", "DELETE "+b.at, "", http.StatusServiceUnavailable)
+	time.Sleep(2 * time.Minute)
+	b.mendBucket()
+	time.Sleep(40 * time.Second)
+	b.restore()
+	time.Sleep(15 * time.Second)
+	b.api("west-2", "GET "+b.at, "", http.StatusNotFound)
+}
+
+func heedsNoOtherClustersTombstone(t *testing.T, s *store) {
+	b := backUpCopies(t, s)
+	s.put(path.Join(s.prefix, relaytest.Meeting, b.id+".tombstone"), `{"format": 1, "deleted": true, "cluster": "0123456789abcdef"}`)
+	b.mendBucket()
+	b.restore()
+	time.Sleep(15 * time.Second)
+	b.opens("after the restore", b.secret, true, b.viewer)
+}
+
+func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
+	b := backUpCopies(t, s)
+	for _, relay := range b.Config.Relays {
+		b.Restart(relay.Name)
+		time.Sleep(5 * time.Second)
+	}
+	b.opens("after the restarts", b.secret, true, b.viewer)
+	b.api("east-3", "GET "+b.at+"/export", "", http.StatusOK)
+	if !b.joinerSees("west-3") {
+		t.Error("a joiner gets no caption")
+	}
+}
+
+func TestARestoreWhileTheBucketIsDownServesNoLaterCut(t *testing.T) {
+	restore := func(b *backup) { b.restore() }
+	inStores(t, map[string]func(*testing.T, *store){
+		"a cut":                     waitsForTheBucket(aCut, http.StatusConflict, false),
+		"a hiding":                  waitsForTheBucket(aHiding, http.StatusGone, true),
+		"a deletion":                waitsForTheBucket(aDeletion, http.StatusGone, true),
+		"a deletion in an outage":   buriesAfterAnOutage,
+		"a foreign deletion":        heedsNoOtherClustersTombstone,
+		"restarts alone":            playsThroughRestartsInAnOutage,
+		"captions for a joiner":     cutsCaptions(true, restore),
+		"captions for the API":      cutsCaptions(false, restore),
+		"captions after a deletion": cutsCaptions(false, (*backup).deleteAndRestore),
+		"captions after the expiry": cutsCaptions(false, (*backup).expireAndRestore),
+		"captions without a ledger": cutsCaptions(true, (*backup).loseOnlyTheLedger),
+	})
+}
