@@ -62,7 +62,7 @@ A cluster that had lost its ledger played the bucket's recordings uncut.
 | **`edits.json`, from which a relay has the ledger decide anew what it lacks** | Chosen. The later version stands, and a recording with no such file plays as before. |
 
 A ruling is answered once the bucket has it, or else names the bucket as `unreached` and is sent again. To refuse it would keep an organiser from hiding anything during an outage.
-So the file can lag, and only a hiding is taken from it, never a publication. [One case is open](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md).
+So the file can lag, and only a hiding is taken from it, never a publication. [After a cold start](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md), even copies on disk wait for it.
 
 ## Reports
 
