@@ -18,4 +18,13 @@ Meanwhile a source that was never listed, or was last listed as out of reach, is
 **Cost.** While a relay is silent, an id that never was is `source_unreachable` too. The list of sources still holds only those that are confirmed.
 
 **Still open.** A view names no microphone, so no `status` can name one that the relay has never heard of. Its listeners hear nothing, and are not told why.
-A join could name the microphones that its client knows. That was not built, and `TestAListenerWhoResumesBeyondACutIsToldWhyItHearsNothing` is expected to fail.
+`TestAListenerWhoResumesBeyondACutIsToldWhyItHearsNothing` is expected to fail. Four ways were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Each resume names the microphones that its client knows | It is exact. But every move's join grows, and so does what a relay sends to an office relay. |
+| Only a join at a relay whose `hello` has `apart` names them | It misses a listener on the greater side. |
+| The relay goes by the join's `marks` | A browser's join has none, and they name only what has played lately. |
+| A `status` with no source | Any silent relay would raise it in any meeting. If it came only when no microphone is listed, one local voice would hide it. |
+
+The page would need words too: it shows no status of a microphone, and has no tile for a source that is not listed.

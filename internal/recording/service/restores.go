@@ -18,11 +18,14 @@ import (
 // A restore takes rulings from the ledger, and may not show on the disks. But it stops every relay. So a relay gives nothing of
 // a recording from before the last such cold start until it has recalled that recording's rulings from the bucket.
 
-// folders is what the bucket has of a meeting.
-type folders struct {
-	recordings []recording.Info
-	listed     bool // or the last try has failed
+// past is what RecallCuts last found of a meeting.
+type past struct {
+	stored       []recording.Info
+	listed       bool
+	recalledFrom uint64 // a generation, or zero. A later one quotes no other earlier recording.
 }
+
+func (p past) has(generation uint64) bool { return p.recalledFrom != 0 && p.recalledFrom <= generation }
 
 func (s *Service) warm() time.Duration {
 	if s.Bucket == nil {
@@ -96,63 +99,63 @@ func withheld(err error) error {
 	return fmt.Errorf("%w: %v", recording.ErrWithheld, err) //nolint:errorlint // see above
 }
 
-// RecallCuts gives nil once the ledger has every cut that the bucket has of a generation's captions. The store must know the meeting.
+// RecallCuts gives nil once the ledger has every cut that the bucket has of a generation's captions.
 // While the bucket cannot be listed, it goes by the ledger's recordings, since a backup has those with their captions.
 func (s *Service) RecallCuts(ctx context.Context, meeting string, generation uint64) error {
 	if s.Bucket == nil {
 		return nil
+	} else if err := s.Moderation.Await(ctx, meeting); err != nil {
+		return err
 	}
-	found, _ := s.foldersOf(meeting)
+	found := s.pastOf(meeting)
 	if !found.listed {
-		found = s.listFolders(ctx, meeting)
+		listing, cancel := context.WithTimeout(ctx, listPatience)
+		defer cancel()
+		stored, err := s.Bucket.FoldersAndTombstones(listing, meeting)
+		found.stored, found.listed = stored, err == nil
 	}
 	var reads errgroup.Group
 	reads.SetLimit(listWidth)
-	for _, info := range s.unrecalled(meeting, generation, found) {
+	for _, info := range s.unrecalled(meeting, generation, found.stored) {
 		reads.Go(func() error { return s.recallOnce(ctx, info) })
 	}
-	return reads.Wait()
+	err := cmp.Or(reads.Wait(), ctx.Err())
+	if err == nil {
+		found.recalledFrom = min(generation, cmp.Or(found.recalledFrom, generation))
+	} else if found.has(generation) {
+		found.recalledFrom = 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pasts[meeting] = found
+	return err
 }
 
-// KnowsCuts is RecallCuts that does not wait. After false, ask again.
+// KnowsCuts is RecallCuts that does not wait, and is cheap. After false, ask again.
 func (s *Service) KnowsCuts(meeting string, generation uint64) bool {
 	if s.Bucket == nil {
 		return true
 	}
-	found, tried := s.foldersOf(meeting)
-	knows := tried && len(s.unrecalled(meeting, generation, found)) == 0
-	if !knows || !found.listed {
+	found := s.pastOf(meeting)
+	if !found.has(generation) || !found.listed {
 		s.tend("captions of "+meeting, recording.Info{Meeting: meeting}, func(ctx context.Context) error {
 			err := s.RecallCuts(ctx, meeting, generation)
 			mono.Sleep(ctx, steadily)
 			return err
 		})
 	}
-	return knows
+	return found.has(generation)
 }
 
-func (s *Service) foldersOf(meeting string) (_ folders, tried bool) {
+func (s *Service) pastOf(meeting string) past {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found, tried := s.folders[meeting]
-	return found, tried
-}
-
-func (s *Service) listFolders(ctx context.Context, meeting string) folders {
-	listing, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
-	recordings, err := s.Bucket.FoldersAndTombstones(listing, meeting)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.folders[meeting].listed && ctx.Err() == nil {
-		s.folders[meeting] = folders{recordings, err == nil}
-	}
-	return s.folders[meeting]
+	return s.pasts[meeting]
 }
 
 // unrecalled gives the recordings whose cuts a generation's captions may quote.
-func (s *Service) unrecalled(meeting string, generation uint64, found folders) []recording.Info {
-	all := slices.SortedFunc(slices.Values(append(s.noted(meeting), found.recordings...)), func(a, b recording.Info) int { return cmp.Compare(a.ID, b.ID) })
+func (s *Service) unrecalled(meeting string, generation uint64, stored []recording.Info) []recording.Info {
+	all := slices.SortedFunc(slices.Values(append(s.noted(meeting), stored...)), func(a, b recording.Info) int { return cmp.Compare(a.ID, b.ID) })
 	all = slices.CompactFunc(all, func(a, b recording.Info) bool { return a.ID == b.ID })
 	return slices.DeleteFunc(all, func(info recording.Info) bool { return !moderation.MayQuote(generation, info.ID) || s.recalled(info) })
 }

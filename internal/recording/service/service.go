@@ -95,7 +95,7 @@ type Service struct {
 	awaited   map[cluster.RelayID]bool // those that are yet to be greeted: true unless they are silent
 	coldStart time.Time                // since when some relay has always been running, as far as this one has heard
 	recalls   map[[2]string]bool       // by meeting and id
-	folders   map[string]folders       // by meeting
+	pasts     map[string]past          // by meeting
 }
 
 // reach is the cluster as this relay last saw it.
@@ -131,7 +131,7 @@ func Start(config Config) *Service {
 		tended: map[string]bool{}, reviews: map[string]bool{}, longest: longestKeep{turn: semaphore.NewWeighted(1)},
 	}
 	s.started, s.outlets, s.awaited = time.Now(), map[cluster.RelayID]outlets{}, map[cluster.RelayID]bool{}
-	s.coldStart, s.recalls, s.folders = s.started, map[[2]string]bool{}, map[string]folders{}
+	s.coldStart, s.recalls, s.pasts = s.started, map[[2]string]bool{}, map[string]past{}
 	s.diskSince = diskSince(config.Dir, config.NewDisk || config.Restored)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)

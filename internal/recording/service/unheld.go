@@ -32,7 +32,7 @@ func (s *Service) tend(key string, info recording.Info, work func(context.Contex
 	s.tended[key+info.ID] = true
 	s.running.Go(func() {
 		if err := work(s.stopping); err != nil && s.stopping.Err() == nil {
-			s.Log.Warn("a recording that only the bucket has was not brought up to date", "meeting", info.Meeting, "recording", info.ID, "error", err)
+			s.Log.Warn("a recording was not brought up to date with the bucket", "meeting", info.Meeting, "recording", info.ID, "error", err)
 			mono.Sleep(s.stopping, lingerFor)
 		}
 		s.mu.Lock()
