@@ -52,8 +52,8 @@ func (b *backup) rule(requests ...[2]string) {
 }
 
 // joinerSees reports whether somebody who joins now is ever given the caption within some seconds.
-func (b *backup) joinerSees(relay string) (seen bool) {
-	joiner := must(relaytest.Join(relaytest.Context(b.t), client.Config{Relays: []string{b.URL(relay)}, Token: b.viewer, OnActivity: func(client.News) {}}))
+func (b *backup) joinerSees() (seen bool) {
+	joiner := must(relaytest.Join(relaytest.Context(b.t), client.Config{Relays: []string{b.URL("west-3")}, Token: b.viewer, OnActivity: func(client.News) {}}))
 	defer joiner.Close()
 	for range 80 {
 		time.Sleep(50 * time.Millisecond)
@@ -89,7 +89,7 @@ func waitsForTheBucket(request [2]string, segment int, captioned bool) func(*tes
 		if list := b.list("east-2").Recordings; len(list) != 1 || list[0].State != recording.Unreached {
 			t.Errorf("it lists %+v", list)
 		}
-		if b.joinerSees("west-3") {
+		if b.joinerSees() {
 			t.Error("a joiner gets the caption")
 		}
 
@@ -98,7 +98,7 @@ func waitsForTheBucket(request [2]string, segment int, captioned bool) func(*tes
 		if code, _ := b.ask("west-2", b.viewer, b.secret); code != segment {
 			t.Errorf("once the bucket is back, the segment gets %d", code)
 		}
-		if b.joinerSees("west-3") != captioned {
+		if b.joinerSees() != captioned {
 			t.Error("once the bucket is back, a joiner gets the caption:", !captioned)
 		}
 		b.awaitDrop()
@@ -118,7 +118,7 @@ func cutsCaptions(joiner bool, between func(*backup)) func(*testing.T, *store) {
 		b.rule(aCut)
 		between(b)
 		time.Sleep(15 * time.Second)
-		if joiner && b.joinerSees("west-3") || !joiner && strings.Contains(b.api("west-2", "GET /activity", "", http.StatusOK), "~secret") {
+		if joiner && b.joinerSees() || !joiner && strings.Contains(b.api("west-2", "GET /activity", "", http.StatusOK), "~secret") {
 			t.Error("the caption is given")
 		}
 	}
@@ -175,7 +175,7 @@ func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
 	}
 	b.opens("after the restarts", b.secret, true, b.viewer)
 	b.api("east-3", "GET "+b.at+"/export", "", http.StatusOK)
-	if !b.joinerSees("west-3") {
+	if !b.joinerSees() {
 		t.Error("a joiner gets no caption")
 	}
 }

@@ -119,10 +119,13 @@ func (s *Service) RecallCuts(ctx context.Context, meeting string, generation uin
 	for _, info := range s.unrecalled(meeting, generation, found.stored) {
 		reads.Go(func() error { return s.recallOnce(ctx, info) })
 	}
-	err := cmp.Or(reads.Wait(), ctx.Err())
-	if err == nil {
+	err := reads.Wait()
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err == nil:
 		found.recalledFrom = min(generation, cmp.Or(found.recalledFrom, generation))
-	} else if found.has(generation) {
+	case found.has(generation):
 		found.recalledFrom = 0
 	}
 	s.mu.Lock()
