@@ -32,6 +32,9 @@ A relay also lists the meeting's folder once, in case the ledger was lost and th
 It lies beside the folder, where an earlier release neither lists nor removes it. It names its cluster, and no other deletes by it.
 If it cannot be written, the folder still goes, the reply is 503, and the relay tries again for an hour.
 
+At first a holder uploaded its copy even if it could not read the tombstone. In one run of 30 the bucket returned between the two, and had the deleted recording until the sweep.
+Now only a damaged file or a lack of voters lets an upload go ahead in doubt, and a relay that takes a deletion from a tombstone purges the folder again.
+
 To get a deleted recording back from a backup, remove its tombstone before the restore.
 
 ## Cost and limits
@@ -44,5 +47,5 @@ To get a deleted recording back from a backup, remove its tombstone before the r
 
 ## Tests
 
-`TestARestoreWhileTheBucketIsDownServesNoLaterCut` has eleven cases, of which nine fail without the fix. The other two guard against doing too much: restarts one by one in an outage, and another cluster's tombstone.
+`TestARestoreWhileTheBucketIsDownServesNoLaterCut` has twelve cases, of which ten fail without the fix. The other two guard against doing too much: restarts one by one in an outage, and another cluster's tombstone.
 `TestARecordingIsKeptInABucket` wanted a deletion to leave nothing in the bucket. It now wants exactly the tombstone.

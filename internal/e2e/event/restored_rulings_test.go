@@ -34,10 +34,18 @@ func backUpCopies(t *testing.T, s *store) *backup {
 	time.Sleep(6 * time.Second)
 	w.stop()
 	w.ada.Close()
-	_, text := w.ask("west-1", b.viewer, "/"+w.id)
-	b.at, b.secret = "/recordings/"+w.id, fmt.Sprintf("/%s/0?tag=%d", w.id, decoded[played](text).Tags[0])
+	b.at, b.secret = "/recordings/"+w.id, b.firstSegment()
 	b.restore = w.backUp()
 	return b
+}
+
+// firstSegment gives its path, whose tag depends on the copy that is read.
+func (b *backup) firstSegment() string {
+	code, text := b.ask("west-2", b.viewer, "/"+b.id)
+	if code != http.StatusOK {
+		b.t.Fatalf("a viewer gets %d: %s", code, text)
+	}
+	return fmt.Sprintf("/%s/0?tag=%d", b.id, decoded[played](text).Tags[0])
 }
 
 func (b *backup) mendBucket() { b.store.answer(b.store.proxy.ServeHTTP) }
@@ -68,8 +76,8 @@ var (
 	aDeletion = [2]string{"DELETE "}
 )
 
-// waitsForTheBucket takes what the first segment gets once that is back, and whether the caption is then given.
-func waitsForTheBucket(request [2]string, segment int, captioned bool) func(*testing.T, *store) {
+// waitsForTheBucket takes what a viewer gets once that is back, and whether the caption is then given.
+func waitsForTheBucket(request [2]string, want int, captioned bool) func(*testing.T, *store) {
 	return func(t *testing.T, s *store) {
 		b := backUpCopies(t, s)
 		b.rule(request)
@@ -95,8 +103,8 @@ func waitsForTheBucket(request [2]string, segment int, captioned bool) func(*tes
 
 		b.mendBucket()
 		time.Sleep(15 * time.Second)
-		if code, _ := b.ask("west-2", b.viewer, b.secret); code != segment {
-			t.Errorf("once the bucket is back, the segment gets %d", code)
+		if code, text := b.ask("west-2", b.viewer, "/"+b.id); code != want || code == http.StatusOK && decoded[played](text).Windows[0] != 2 {
+			t.Errorf("once the bucket is back, a viewer gets %d: %s", code, text)
 		}
 		if b.joinerSees() != captioned {
 			t.Error("once the bucket is back, a joiner gets the caption:", !captioned)
@@ -158,13 +166,31 @@ func buriesAfterAnOutage(t *testing.T, s *store) {
 	b.api("west-2", "GET "+b.at, "", http.StatusNotFound)
 }
 
+// A bucket that returns just after a holder has asked for the tombstone looks like this for a moment.
+func uploadsNothingThatMayBeDeleted(t *testing.T, s *store) {
+	b := backUpCopies(t, s)
+	b.rule(aDeletion)
+	s.answer(func(reply http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".tombstone") {
+			reply.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			s.proxy.ServeHTTP(reply, r)
+		}
+	})
+	b.restore()
+	time.Sleep(10 * time.Second)
+	if left := s.pieces(); len(left) > 0 {
+		t.Errorf("the bucket has %v", left)
+	}
+}
+
 func heedsNoOtherClustersTombstone(t *testing.T, s *store) {
 	b := backUpCopies(t, s)
 	s.put(path.Join(s.prefix, relaytest.Meeting, b.id+".tombstone"), `{"format": 1, "deleted": true, "cluster": "0123456789abcdef"}`)
 	b.mendBucket()
 	b.restore()
 	time.Sleep(15 * time.Second)
-	b.opens("after the restore", b.secret, true, b.viewer)
+	b.opens("after the restore", b.firstSegment(), true, b.viewer)
 }
 
 func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
@@ -173,7 +199,7 @@ func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
 		b.Restart(relay.Name)
 		time.Sleep(5 * time.Second)
 	}
-	b.opens("after the restarts", b.secret, true, b.viewer)
+	b.opens("after the restarts", b.firstSegment(), true, b.viewer)
 	b.api("east-3", "GET "+b.at+"/export", "", http.StatusOK)
 	if !b.joinerSees() {
 		t.Error("a joiner gets no caption")
@@ -183,10 +209,11 @@ func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
 func TestARestoreWhileTheBucketIsDownServesNoLaterCut(t *testing.T) {
 	restore := func(b *backup) { b.restore() }
 	inStores(t, map[string]func(*testing.T, *store){
-		"a cut":                     waitsForTheBucket(aCut, http.StatusConflict, false),
+		"a cut":                     waitsForTheBucket(aCut, http.StatusOK, false),
 		"a hiding":                  waitsForTheBucket(aHiding, http.StatusGone, true),
 		"a deletion":                waitsForTheBucket(aDeletion, http.StatusGone, true),
 		"a deletion in an outage":   buriesAfterAnOutage,
+		"an unread deletion":        uploadsNothingThatMayBeDeleted,
 		"a foreign deletion":        heedsNoOtherClustersTombstone,
 		"restarts alone":            playsThroughRestartsInAnOutage,
 		"captions for a joiner":     cutsCaptions(true, restore),

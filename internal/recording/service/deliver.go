@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,9 @@ func (j *job) store(ctx context.Context, p plan, meta replica.Meta) (none *bucke
 	if j.Bucket == nil || meta.State == recording.Live && p.rank != 0 {
 		return none, nil
 	}
-	if j.recallOnce(ctx, j.info) == nil && j.Moderation.Deleted(j.info.Meeting, j.info.ID) { // a doubt holds up no upload
+	if err := j.tryRecall(ctx, j.info); err != nil && !errors.Is(err, recording.ErrWithheld) { // a damaged file or a lack of voters holds up no upload
+		return none, err
+	} else if j.Moderation.Deleted(j.info.Meeting, j.info.ID) {
 		return none, nil
 	}
 	if c.upload == nil {

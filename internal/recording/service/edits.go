@@ -20,12 +20,12 @@ const mirrorTries = 3
 
 // Recall is recall for a recording that may be another cluster's.
 func (s *Service) Recall(ctx context.Context, meeting, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
 	info := recording.Info{Meeting: meeting, ID: id}
 	if !s.recalled(info) {
 		return s.recallOnce(ctx, info)
 	}
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
 	if own, err := s.owns(ctx, info); !own {
 		return err
 	}

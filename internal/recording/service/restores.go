@@ -65,10 +65,15 @@ func (s *Service) noteRecall(info recording.Info) {
 
 // recallOnce gives nil once a recording is recalled, and else ErrWithheld. It may be another cluster's.
 func (s *Service) recallOnce(ctx context.Context, info recording.Info) error {
+	return withheld(s.tryRecall(ctx, info))
+}
+
+// tryRecall gives a failure of the bucket as it is.
+func (s *Service) tryRecall(ctx context.Context, info recording.Info) error {
 	if s.recalled(info) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	ctx, cancel := context.WithTimeout(ctx, shift)
 	defer cancel()
 	own, err := s.owns(ctx, info)
 	if own {
@@ -76,7 +81,7 @@ func (s *Service) recallOnce(ctx context.Context, info recording.Info) error {
 	} else if err == nil {
 		err = s.finishRecall(ctx, info)
 	}
-	return withheld(err)
+	return err
 }
 
 // finishRecall follows the reading of the edits, which go only once there is a tombstone.

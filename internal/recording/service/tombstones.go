@@ -64,8 +64,12 @@ func (s *Service) adoptTombstone(ctx context.Context, info recording.Info) error
 	case err != nil:
 		return err
 	}
-	if err := s.adoptBoth(ctx, info, stone.Edits); err != nil || !stone.Deleted {
+	if err := s.adoptBoth(ctx, info, stone.Edits); err != nil || !stone.Deleted || s.Moderation.Deleted(info.Meeting, info.ID) {
 		return err
 	}
-	return withheld(s.adopt(ctx, info, moderation.DeleteRecording, stone.Edits))
+	if err := s.adopt(ctx, info, moderation.DeleteRecording, stone.Edits); err != nil {
+		return withheld(err)
+	}
+	s.mirrorLater(info) // which purges what a holder may have uploaded again
+	return nil
 }
