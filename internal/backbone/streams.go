@@ -19,6 +19,11 @@ func (b *Backbone) WatchChanges(changed func(inspect.Change)) {
 	b.call(func(mono.Time) { b.node.OnChange = live })
 }
 
+// WatchSound sets cascade.Node's OnSound. It runs on the backbone's goroutine, and must not block.
+func (b *Backbone) WatchSound(heard func(now mono.Time, room string, packet *media.Packet)) {
+	b.call(func(mono.Time) { b.node.OnSound = heard })
+}
+
 // SendBulk is SendDatagram for a payload that waits behind media at each trunk.
 func (b *Backbone) SendBulk(to cluster.RelayID, payload []byte) {
 	payload = slices.Clone(payload)

@@ -22,6 +22,9 @@ const overtakenBy = 2
 
 // forwarder sends demand up each source's tree, and packets down it.
 type forwarder struct {
+	// OnSound, unless it is nil, gets each packet that this relay takes in as a microphone's home. It must not call back.
+	OnSound func(now mono.Time, room string, packet *media.Packet)
+
 	*tables
 	directory    *directory
 	unaffordable media.LayerSet // for want of CPU
@@ -88,6 +91,9 @@ func (fw *forwarder) accept(now mono.Time, s *source, arrival cached) {
 	c := st.add(arrival)
 	if c == nil {
 		return
+	}
+	if fw.OnSound != nil && c.Kind == media.Microphone && fw.isHome(s) {
+		fw.OnSound(now, s.meeting, c.Packet)
 	}
 	takers := fw.takers[:0]
 	for _, b := range s.branches {

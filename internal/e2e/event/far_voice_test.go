@@ -9,7 +9,6 @@ import (
 	"trunkline/client"
 	"trunkline/internal/auth/token"
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/recording"
 	"trunkline/internal/relay/relaytest"
 )
@@ -22,13 +21,11 @@ func TestAVoiceIsWholeThoughItsRegionIsCutOffFromAllRecorders(t *testing.T) {
 // far-2 has the trunk to the recorders. The speaker and the witness stay in reach of them by another.
 func TestAVoiceIsWholeThoughItsWayToAllRecordersChanges(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-a-detour-takes-a-moment-of-a-recorded-voice", "were heard it lacks [1", func(t *testing.T) {
-		for try := 0; try < 16 && !t.Failed(); try++ { // about one run in five loses nothing
-			t.Run("cut", func(t *testing.T) {
-				relaytest.Virtual(t, func(t *testing.T) { recordAFarVoiceThroughACut(t, "far-2") })
-			})
-		}
-	})
+	for try := 0; try < 16 && !t.Failed(); try++ { // about one run in five loses nothing
+		t.Run("cut", func(t *testing.T) {
+			relaytest.Virtual(t, func(t *testing.T) { recordAFarVoiceThroughACut(t, "far-2") })
+		})
+	}
 }
 
 func recordAFarVoiceThroughACut(t *testing.T, side ...string) {

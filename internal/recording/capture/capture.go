@@ -53,8 +53,9 @@ type Capture struct {
 	stage         lane
 	faces         []*lane
 	scene         scene
+	voices        []*source // that are listed, or lately were
 
-	began, calledAt, stalledUntil mono.Time
+	began, calledBefore, calledAt, stalledUntil mono.Time
 }
 
 type source struct {
@@ -63,6 +64,7 @@ type source struct {
 	programme feed.Programme
 	delay     time.Duration // from its home
 	airedAt   mono.Time     // when a scene put it on air, or zero
+	intake
 }
 
 type stream struct {
@@ -101,6 +103,7 @@ func New(now mono.Time, meeting string, request func(...feed.Request), emit func
 func (c *Capture) Close() {
 	for _, src := range c.sources.All() {
 		c.flushSound(c.calledAt, src)
+		src.endIntake(c.calledAt)
 	}
 	for s := range c.lanes {
 		c.open(c.calledAt, s, 0)
@@ -127,7 +130,7 @@ func (c *Capture) Advance(now mono.Time, events []feed.Event, delays map[protoco
 	if now.Sub(c.calledAt) > mostDelay { // the stage may have changed unseen
 		c.stage.shown = recording.Sample{}
 	}
-	c.calledAt = now
+	c.calledBefore, c.calledAt = c.calledAt, now
 	for _, event := range events {
 		c.handle(now, event, delays)
 	}
@@ -162,6 +165,7 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 	case feed.SourceGone:
 		if src := c.sources.Get(e.ID); src != nil && e.Meeting == c.meeting {
 			c.flushSound(now, src)
+			src.endIntake(c.calledBefore)
 			c.sources.Delete(e.ID)
 			if s := &c.stage; e.ID == s.shown.Source || s.source != nil && e.ID == s.source.ID {
 				s.goneAt = now.Add(-Tick)
@@ -191,6 +195,7 @@ func (c *Capture) list(e feed.SourceChanged) {
 		return
 	} else if old != nil {
 		c.flushSound(c.calledAt, old)
+		old.endIntake(c.calledAt)
 		src.layers[protocol.Low].lastAt = old.layers[protocol.Low].lastAt
 	}
 	for i := range src.layers {
@@ -203,6 +208,7 @@ func (c *Capture) list(e feed.SourceChanged) {
 	c.noteAired(src)
 	if e.Kind == media.Microphone {
 		src.layers[protocol.Low].clock.rate = rewrite.AudioClockRate
+		c.beginIntake(src)
 		c.request(feed.Want{Meeting: c.meeting, Source: e.ID, Layers: media.Only(protocol.Low)})
 	}
 }
@@ -226,11 +232,13 @@ func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
 	sound, ok := media.ParseSound(packet.Payload)
 	if ok && st.clock.at != 0 && packet.Seq < st.first { // its opening, which the rest has overtaken
 		c.emit(st.clock.dateOf(packet.Timestamp), soundOf(src, packet))
+		src.take(packet.Seq)
 	}
 	if !ok || packet.Seq <= st.last {
 		return
 	}
 	st.first = cmp.Or(st.first, packet.Seq)
+	src.take(packet.Seq)
 	src.programme.Note(now, sound.Opus)
 	arrived := frame.Ready.Add(-src.delay)
 	c.emitSure(now, src, arrived)
@@ -263,6 +271,7 @@ func (c *Capture) emitSound(now mono.Time, src *source, count int) {
 		for _, frame := range st.recent[:count] {
 			sample := soundOf(src, frame.Packets[0])
 			c.emit(st.date(frame.Packets[0].Timestamp, sample), sample)
+			src.play(st.lastAt)
 		}
 	}
 	st.recent = slices.Delete(st.recent, 0, count)

@@ -62,7 +62,7 @@ type status struct {
 
 func (s *status) holds() bool { return s.Meta.Since != 0 }
 
-// request asks for a piece, or else for a copy's changes.
+// request asks for sound, for a piece, or else for a copy's changes.
 type request struct {
 	ID     string `json:"id"`
 	Window *int   `json:"window,omitempty"`
@@ -75,6 +75,8 @@ type request struct {
 	Unsaved bool `json:"unsaved,omitempty"`
 	// Compares says that it is urgent, and asks for what the copy seeks too.
 	Compares bool `json:"compares,omitempty"`
+	// Sound is a backfill.Question. It comes with no ID, so a release that does not know it has no such copy.
+	Sound []byte `json:"sound,omitempty"`
 }
 
 func isUrgent(text []byte) bool {
@@ -181,6 +183,9 @@ func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, asked 
 func (s *Service) serve(ctx context.Context, _ cluster.RelayID, text []byte) ([]byte, error) {
 	var r request
 	_ = json.Unmarshal(text, &r) // what is malformed matches nothing
+	if r.Sound != nil {
+		return s.ownSound.answer(r.Sound)
+	}
 	var answer []byte
 	var unread error
 	if err := s.unlessDiskHangs(ctx, func() { answer, unread = s.fromDisk(r) }); err != nil {

@@ -175,7 +175,7 @@ func (j *job) startRecorder(ctx context.Context, held *replica.Replica) {
 	j.Log.Info("recording", "meeting", j.info.Meeting, "recording", j.info.ID)
 	capturing, halt := context.WithCancel(ctx)
 	j.recorder, j.recorders[j.info.Meeting], r.halt = r, r, halt
-	j.running.Go(func() { r.capture(capturing, started) })
+	j.running.Go(func() { r.capture(ctx, capturing, started) })
 	late := r.first > 0 || !j.begins() // a start may be a repeat
 	j.running.Go(func() { r.write(ctx, late) })
 }
@@ -188,8 +188,8 @@ func (j *job) stopRecorder() {
 	}
 }
 
-// capture takes the time of the last start.
-func (r *recorder) capture(ctx context.Context, started mono.Time) {
+// capture takes the time of the last start. It ends with capturing, but for its last backfill.
+func (r *recorder) capture(ctx, capturing context.Context, started mono.Time) {
 	meeting, heard := r.info.Meeting, max(started, mono.Time(r.origin.Load()))
 	defer r.Moderation.FollowPin(meeting)() // first, or it would be greeted with those who are off air
 	c := capture.New(mono.Now(), meeting, r.tap.Send, func(at mono.Time, s recording.Sample) {
@@ -201,20 +201,24 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	})
 	c.Start, c.Author = started, 1+rand.Uint32N(math.MaxUint32)
 	follower := r.newFollower(heard)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	filler := &backfiller{recorder: r, cancel: cancel, taker: c, startAt: mono.Now(), roundsAt: mono.Now(), homes: map[cluster.RelayID]*voiceHome{}}
 	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)
 	var empty time.Duration
 	for running := true; running; {
-		running = mono.Sleep(ctx, capture.Tick)
+		running = mono.Sleep(capturing, capture.Tick)
 		r.Service.mu.Lock()
 		now, events := mono.Now(), r.events
 		r.events = make([]feed.Event, 0, len(events))
 		r.Service.mu.Unlock()
 		delays := r.Backbone.Delays(meeting)
-		c.Advance(now, events, delays)
+		filler.withCapture(func(c *capture.Capture) { c.Advance(now, events, delays) })
 		follower.Advance(now, events, delays)
 		r.noteVoices(follower)
+		filler.advance(ctx, now, follower)
 		r.rolling.Store(c.Rolling())
 		if c.Rolling() {
 			r.readyAt = min(r.readyAt, now)
@@ -235,7 +239,8 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 		r.empty.Store(int64(empty))
 		r.tickedAt = now
 	}
-	c.Close()
+	filler.withCapture((*capture.Capture).Close)
+	awaitBackfill := filler.finish(ctx, r.tickedAt)
 	r.Service.mu.Lock()
 	delete(r.recorders, meeting)
 	r.Service.mu.Unlock()
@@ -251,6 +256,7 @@ func (r *recorder) capture(ctx context.Context, started mono.Time) {
 	}
 	leave()
 	r.flush(recording.Forever)
+	awaitBackfill()
 	close(r.pieces)
 }
 

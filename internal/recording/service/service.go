@@ -32,6 +32,7 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/inquiry"
 	"trunkline/internal/recording"
+	"trunkline/internal/recording/backfill"
 	"trunkline/internal/recording/bucket"
 	"trunkline/internal/recording/replica"
 	"trunkline/internal/recording/transfer"
@@ -73,6 +74,7 @@ type Service struct {
 	inquiry   *inquiry.Exchange
 	transfer  *transfer.Exchange
 	tap       *backbone.Tap
+	ownSound  ownSound
 	copying   *semaphore.Weighted
 	bridging  *semaphore.Weighted // leaves all cores but one to live media
 	leaving   atomic.Bool
@@ -137,6 +139,8 @@ func Start(config Config) *Service {
 	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
 	s.transfer.Hasten(isUrgent, config.SendUrgently)
 	s.tap = config.Backbone.Tap(s.deliver)
+	s.ownSound.cache = backfill.NewCache(mono.Now())
+	config.Backbone.WatchSound(s.ownSound.add)
 	s.look()
 	replicas, err := s.disk.Replicas()
 	if err != nil {
