@@ -31,7 +31,7 @@ const FrameSpan = CacheSpan + 600*time.Millisecond
 type Request any
 
 // Event is what a shard gets: SourceChanged, SourceGone, ActiveSpeakerChanged, SceneChanged, CountChanged,
-// KeyframeWanted, HighWatched, SenderDoubted, Vouched, Farthest, Displaced, Broken or *Frames.
+// KeyframeWanted, HighWatched, SenderDoubted, Vouched, Farthest, Displaced, Forbidden, Broken or *Frames.
 type Event any
 
 // Watch states a shard's part in a meeting. The first one is answered with the meeting's sources,
@@ -160,6 +160,9 @@ type SourceGone struct {
 	// Ended says that its home or a host has ended it. One that has only expired may be live out of reach.
 	Ended bool
 }
+
+// Forbidden tells a recorder that a host has ruled against a source, whose home may not have heard yet.
+type Forbidden struct{ Source media.SourceKey }
 
 // ActiveSpeakerChanged tells who speaks. Source is zero when nobody does.
 type ActiveSpeakerChanged struct {

@@ -42,6 +42,11 @@ func (d *directory) Forbid(now mono.Time, meeting, participant string, stops fun
 		switch {
 		case !e.listsPerson() || e.state == ended || cmp.Or(e.FullName, e.Participant) != participant:
 		case e.isStopped(stops):
+			for _, w := range m.watches {
+				if w.Records {
+					d.emit(w.tap, feed.Forbidden{Source: e.source.key})
+				}
+			}
 			e.forbidden = e.edition()
 			d.tendEntry(now, e)
 		case e.home == d.Mesh.Self() && e.state == live:

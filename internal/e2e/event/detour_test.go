@@ -81,6 +81,15 @@ func (w *chain) blackOut() {
 	w.lose(func(_, _ string) bool { return false })
 }
 
+// beginDetour leaves the trunks with one relay between, and cuts that off.
+func (w *chain) beginDetour() {
+	w.cut("mid-1")
+	time.Sleep(3 * time.Second)
+	w.cut()
+	time.Sleep(4 * time.Second)
+	w.cut("mid-2")
+}
+
 func (w *chain) speak(signed string) *farVoice {
 	v := &farVoice{Client: must(relaytest.Join(relaytest.Context(w.t), client.Config{
 		Relays: []string{w.URL("far-1")}, Token: signed, Tracks: []client.Track{{Kind: protocol.Microphone}},
@@ -152,12 +161,12 @@ func TestVoicesAreWholeThroughEachChangeOfWay(t *testing.T) {
 func TestLastWordsAreRecordedThoughNoGapShowsTheirLoss(t *testing.T) {
 	inChain(t, func(w *chain) {
 		ada := w.speak(w.Token("ada", token.Speaker))
-		time.Sleep(2 * time.Second)
-		w.cut("mid-1", "mid-2")
+		w.beginDetour()
 		time.Sleep(200 * time.Millisecond)
 		ada.silent.Store(true)
 		time.Sleep(soundStep)
 		ada.Close()
+		time.Sleep(3 * time.Second)
 		w.cut()
 		time.Sleep(5 * time.Second)
 		w.finish()
@@ -177,6 +186,51 @@ func TestALossJustBeforeAStopIsFilledAndNothingAfterIt(t *testing.T) {
 		time.Sleep(12 * time.Second)
 		if end := w.has(recording.Voice, ada.first, last); end > stopped+5 {
 			w.t.Errorf("it was stopped at sound %d, and has %d", stopped, end)
+		}
+	})
+}
+
+// The recorders hear of either within 7 sounds, and the speaker's relay only once it has a new way.
+func TestADetourBringsBackNothingThatWasMutedOrOffAir(t *testing.T) {
+	for what, body := range map[string]string{"PUT /attendees/ada/muted/microphone": "", "PUT /scene": withoutAda} {
+		t.Run(what, func(t *testing.T) {
+			inChain(t, func(w *chain) {
+				ada := w.speak(w.Token("ada", token.Speaker))
+				w.beginDetour()
+				asked := w.number()
+				w.api("east-1", what, body, http.StatusAccepted)
+				time.Sleep(3 * time.Second)
+				w.cut()
+				time.Sleep(5 * time.Second)
+				w.finish()
+				var end uint32
+				for _, s := range w.samples("east-1") {
+					if s.Track == recording.Voice {
+						end = numberOf(s.Data)
+					}
+				}
+				if end < ada.first || end > asked+7 {
+					w.t.Errorf("a host ruled at sound %d, and its last is %d", asked, end)
+				}
+			})
+		})
+	}
+}
+
+func TestALossIsNamedIfItsHomeCrashesBeforeItIsFilled(t *testing.T) {
+	inChain(t, func(w *chain) {
+		w.speak(w.Token("ada", token.Speaker))
+		w.beginDetour()
+		at := time.Since(w.list("east-1").Recordings[0].Started).Seconds() + 0.2
+		time.Sleep(300 * time.Millisecond)
+		w.Crash("far-1")
+		w.cut()
+		w.Restart("far-1")
+		time.Sleep(8 * time.Second)
+		w.finish()
+		named := w.list("east-1").Recordings[0].Unheard
+		if !slices.ContainsFunc(named, func(u recording.Unheard) bool { return u.From <= at && at < u.To && slices.Contains(u.Relays, "far-1") }) {
+			w.t.Errorf("it lacks the voice at %.1f s, and names %v", at, named)
 		}
 	})
 }

@@ -20,12 +20,13 @@ const (
 	usualSound = 60 * time.Millisecond
 )
 
-// intake is what a Capture has had of a voice while that was listed. Its Windows are sets of Seq, but for played.
+// intake is what a Capture has had of a voice while that was listed.
 type intake struct {
 	// Sound from outside since and until is refused, whatever its home says: that may have been late to hear of a mute or a scene.
 	since, until   mono.Time
-	taken, refused recording.Windows
-	played         recording.Windows // the milliseconds in which a programme was not standing by
+	taken, refused recording.Windows // sets of Seq
+	// In milliseconds: when a programme was not standing by, and what followed a ruling against the voice.
+	played, forbidden recording.Windows
 }
 
 // Dated is a sample whose At is not set, and its date.
@@ -52,8 +53,7 @@ func (in *intake) take(seq media.Seq) { extend(&in.taken, int(seq), int(seq)+1) 
 
 func (src *source) play(at mono.Time) {
 	if src.Voice.Programme {
-		ms := span(at, at.Add(usualSound))[0]
-		extend(&src.played, ms[0], ms[1])
+		extend(&src.played, millisOf(at), millisOf(at.Add(usualSound)))
 	}
 }
 
@@ -68,6 +68,11 @@ func (c *Capture) beginIntake(src *source) {
 
 // endIntake refuses what could not have come live by a time.
 func (src *source) endIntake(by mono.Time) { src.until = by.Add(-src.delay) }
+
+// forbid lasts only a while, since the ruling may be lifted before the home hears of it. From then on recording.Mutes leaves the voice out.
+func (src *source) forbid(at mono.Time) {
+	src.forbidden = src.forbidden.With(span(at.Add(-src.delay), at.Add(backfill.Keep)))
+}
 
 // listingsOf has a source for each time that a voice has been listed.
 func (c *Capture) listingsOf(voice backfill.Voice) (sources []*source) {
@@ -133,7 +138,7 @@ func (c *Capture) Backfill(packets []backfill.Packet) (samples []Dated) {
 			st.clock.set(p.Timestamp, p.At)
 		}
 		st.lastAt = max(st.lastAt, st.clock.dateOf(p.Timestamp))
-		if min(st.lastAt, p.At) < src.since || max(st.lastAt, p.At) >= src.until || c.standsBy(c.calledAt, src) || c.stoodIn(src, st.lastAt) {
+		if !src.admits(p.At) || !src.admits(st.lastAt) || c.standsBy(c.calledAt, src) || c.stoodIn(src, st.lastAt) {
 			extend(&src.refused, int(p.Seq), int(p.Seq)+1)
 			continue
 		}
@@ -145,10 +150,16 @@ func (c *Capture) Backfill(packets []backfill.Packet) (samples []Dated) {
 	return samples
 }
 
+func (in *intake) admits(at mono.Time) bool {
+	return in.since <= at && at < in.until && !in.forbidden.Has(millisOf(at))
+}
+
+func millisOf(at mono.Time) int { return int(at.Sub(0).Milliseconds()) }
+
 // stoodIn reports whether it has a voice's programme at some time from another encoder.
 func (c *Capture) stoodIn(src *source, at mono.Time) bool {
 	return src.Voice.Programme && slices.ContainsFunc(c.voices, func(other *source) bool {
-		return other.ID != src.ID && other.Participant == src.Participant && other.played.Has(int(at.Sub(0).Milliseconds()))
+		return other.ID != src.ID && other.Participant == src.Participant && other.played.Has(millisOf(at))
 	})
 }
 

@@ -172,6 +172,10 @@ func (c *Capture) handle(now mono.Time, event feed.Event, delays map[protocol.So
 			}
 			c.request(feed.Want{Meeting: c.meeting, Source: e.ID})
 		}
+	case feed.Forbidden:
+		if src := c.sources.Get(e.Source.ID); src != nil && e.Source == media.KeyOf(c.meeting, src.ID) {
+			src.forbid(c.calledBefore)
+		}
 	case feed.ActiveSpeakerChanged:
 		if e.Meeting == c.meeting {
 			c.activeSpeaker = e

@@ -5,6 +5,7 @@
 // invites those. Each of them does the same, and records if it chooses itself. Relays that disagree only make more copies.
 //
 //   - A chosen holder takes what it lacks from every other. That fills a gap, and makes a lost copy again.
+//   - A recorder takes the sound that it lacks from each voice's home (package backfill).
 //   - A recorder that is not chosen stops only when the chosen ones have been running for a while.
 //   - A copy is ready when its recording.Account covers every window up to the stop, and else says what is missing.
 //   - A copy is dropped only if a listing shows all of it in the bucket, or if two others say that they have it, when they are asked
