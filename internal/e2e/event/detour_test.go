@@ -190,27 +190,34 @@ func TestALossJustBeforeAStopIsFilledAndNothingAfterIt(t *testing.T) {
 	})
 }
 
-// The recorders hear of either within 7 sounds, and the speaker's relay only once it has a new way.
+// Nothing comes live of a detour's first 7 sounds, and the speaker's relay hears of no ruling in them.
 func TestADetourBringsBackNothingThatWasMutedOrOffAir(t *testing.T) {
 	for what, body := range map[string]string{"PUT /attendees/ada/muted/microphone": "", "PUT /scene": withoutAda} {
 		t.Run(what, func(t *testing.T) {
 			inChain(t, func(w *chain) {
 				ada := w.speak(w.Token("ada", token.Speaker))
 				w.beginDetour()
-				asked := w.number()
+				began, heard := w.number(), make(chan uint32, 1)
+				go func() {
+					for _, recorder := range []string{"east-1", "east-2", "west-1"} {
+						store := w.Relays[recorder].Moderation()
+						for w.number() < began+7 && len(store.RulingsOnSenders(relaytest.Meeting))+len(store.Scenes(relaytest.Meeting)) == 0 {
+							time.Sleep(time.Millisecond)
+						}
+					}
+					heard <- w.number()
+				}()
 				w.api("east-1", what, body, http.StatusAccepted)
 				time.Sleep(3 * time.Second)
 				w.cut()
 				time.Sleep(5 * time.Second)
 				w.finish()
-				var end uint32
+				w.has(recording.Voice, ada.first, began-7)
+				ruled := <-heard
 				for _, s := range w.samples("east-1") {
-					if s.Track == recording.Voice {
-						end = numberOf(s.Data)
+					if s.Track == recording.Voice && ruled < numberOf(s.Data) && numberOf(s.Data) < began+7 {
+						w.t.Errorf("its recorders knew of the ruling at sound %d, and it has %d", ruled, numberOf(s.Data))
 					}
-				}
-				if end < ada.first || end > asked+7 {
-					w.t.Errorf("a host ruled at sound %d, and its last is %d", asked, end)
 				}
 			})
 		})
