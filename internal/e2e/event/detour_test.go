@@ -201,10 +201,11 @@ func TestADetourBringsBackNothingThatWasMutedOrOffAir(t *testing.T) {
 				go func() {
 					for _, recorder := range []string{"east-1", "east-2", "west-1"} {
 						store := w.Relays[recorder].Moderation()
-						for w.number() < began+7 && len(store.RulingsOnSenders(relaytest.Meeting))+len(store.Scenes(relaytest.Meeting)) == 0 {
+						for w.number() < began+9 && len(store.RulingsOnSenders(relaytest.Meeting))+len(store.Scenes(relaytest.Meeting)) == 0 {
 							time.Sleep(time.Millisecond)
 						}
 					}
+					time.Sleep(10 * time.Millisecond) // a relay only estimates a path's delay
 					heard <- w.number()
 				}()
 				w.api("east-1", what, body, http.StatusAccepted)
@@ -215,7 +216,7 @@ func TestADetourBringsBackNothingThatWasMutedOrOffAir(t *testing.T) {
 				w.has(recording.Voice, ada.first, began-7)
 				ruled := <-heard
 				for _, s := range w.samples("east-1") {
-					if s.Track == recording.Voice && ruled < numberOf(s.Data) && numberOf(s.Data) < began+7 {
+					if s.Track == recording.Voice && ruled-2 < numberOf(s.Data) && numberOf(s.Data) < began+7 { // it could not have come by then
 						w.t.Errorf("its recorders knew of the ruling at sound %d, and it has %d", ruled, numberOf(s.Data))
 					}
 				}
