@@ -13,8 +13,8 @@ import (
 const (
 	// knownWithin is how soon a relay knows that it has lost a path, or has the start of a voice.
 	knownWithin = time.Second
-	// recordsWithin is how soon a speaker's relay records beyond a partition. From then on its disk tells what was said.
-	recordsWithin = 3 * time.Second
+	// RecordsWithin is how soon a speaker's relay records beyond a partition. From then on its disk tells what was said.
+	RecordsWithin = 3 * time.Second
 	// loud is a level at which no spell of sound ends.
 	loud media.Level = 40
 )
@@ -34,7 +34,7 @@ type voice struct {
 	unreachedAt mono.Time
 	// brokeAt is zero unless its home has been out of reach since its last packet.
 	brokeAt mono.Time
-	// missedAt is when its home had last been away for recordsWithin, unless a packet has come since. At a heal, old routes can show a dead relay for a moment.
+	// missedAt is when its home had last been away for RecordsWithin, unless a packet has come since. At a heal, old routes can show a dead relay for a moment.
 	missedAt mono.Time
 }
 
@@ -84,7 +84,7 @@ func (v *voice) sent(now mono.Time) bool {
 // lose notes a break that has lasted until a time.
 func (v *voice) lose(to mono.Time) {
 	if v.brokeAt != 0 {
-		v.home.lose(v.brokeAt, min(to, v.brokeAt.Add(recordsWithin)))
+		v.home.lose(v.brokeAt, min(to, v.brokeAt.Add(RecordsWithin)))
 	} else {
 		v.home.lose(v.sureUntil(to), to)
 	}
@@ -127,7 +127,7 @@ func (v *voice) review(now, lookedAt mono.Time, gone bool) {
 	if gone && v.sent(now) && (v.missedAt == 0 || lookedAt.Sub(v.missedAt) > knownWithin) {
 		v.brokeAt, v.loud = v.sureUntil(lookedAt), false
 	}
-	if h.away && now.Sub(h.awaySince) >= recordsWithin {
+	if h.away && now.Sub(h.awaySince) >= RecordsWithin {
 		v.missedAt = now
 	}
 	if h.away && v.brokeAt != 0 {

@@ -28,21 +28,28 @@ const (
 type backfiller struct {
 	*recorder
 	cancel   context.CancelFunc
-	startAt  mono.Time
 	roundsAt mono.Time
+	inTouch  map[cluster.RelayID]stretch
 	homes    map[cluster.RelayID]*voiceHome
 
 	taking sync.Mutex // guards taker
 	taker  *capture.Capture
 }
 
+type stretch struct{ since, until mono.Time }
+
 type voiceHome struct {
 	listedAt mono.Time     // when it last had a voice
 	done     chan struct{} // closed once its last round is
 }
 
+func (r *recorder) newBackfiller(c *capture.Capture, cancel context.CancelFunc) *backfiller {
+	return &backfiller{recorder: r, cancel: cancel, taker: c, inTouch: map[cluster.RelayID]stretch{}, homes: map[cluster.RelayID]*voiceHome{}}
+}
+
 // advance begins a round with each home, once a second. A slow round holds up only its own home's next.
 func (b *backfiller) advance(ctx context.Context, now mono.Time, follower *capture.Follower) {
+	b.noteReach(now)
 	for id := range follower.Homes {
 		if b.homes[id] == nil {
 			b.homes[id] = &voiceHome{done: make(chan struct{})}
@@ -67,6 +74,17 @@ func (b *backfiller) advance(ctx context.Context, now mono.Time, follower *captu
 	}
 }
 
+// noteReach leaves a partition to the recorders beyond it. Their recording.Trace would take backfilled sound for a sign that their copy has come.
+func (b *backfiller) noteReach(now mono.Time) {
+	for _, relay := range b.reach.Load().relays {
+		touch, met := b.inTouch[relay.ID]
+		if !met || now.Sub(touch.until) >= capture.RecordsWithin {
+			touch.since = now.Add(-capture.Tick)
+		}
+		b.inTouch[relay.ID] = stretch{touch.since, now}
+	}
+}
+
 // finish begins a last round with each home, for all that a closed capture could have had live. It gives a function that waits for them.
 func (b *backfiller) finish(ctx context.Context, closedAt mono.Time) (wait func()) {
 	for id := range b.homes {
@@ -82,20 +100,23 @@ func (b *backfiller) finish(ctx context.Context, closedAt mono.Time) (wait func(
 }
 
 func (b *backfiller) begin(ctx context.Context, id cluster.RelayID, until mono.Time, last bool) {
+	since := b.inTouch[id].since
+	if b.inTouch[id].until < b.tickedAt || until <= since {
+		return
+	}
 	before, done := b.homes[id].done, make(chan struct{})
 	b.homes[id].done = done
 	b.running.Go(func() {
 		defer close(done)
 		<-before
-		if relay, _ := b.reach.Load().layout.Find(id); b.reach.Load().has(id) {
-			b.round(ctx, relay, until, last)
-		}
+		relay, _ := b.reach.Load().layout.Find(id)
+		b.round(ctx, relay, stretch{since, until}, last)
 	})
 }
 
 // round vouches for a home's voices as far as it has saved all that they have said. That takes back any break in them.
-func (b *backfiller) round(ctx context.Context, home cluster.Relay, until mono.Time, last bool) {
-	listing, shift, err := b.list(ctx, home.ID, until)
+func (b *backfiller) round(ctx context.Context, home cluster.Relay, of stretch, last bool) {
+	listing, shift, err := b.list(ctx, home.ID, of)
 	if err != nil { // also from a release that keeps no sound
 		return
 	}
@@ -107,7 +128,7 @@ func (b *backfiller) round(ctx context.Context, home cluster.Relay, until mono.T
 	b.withCapture(func(c *capture.Capture) {
 		samples, whole = c.Backfill(packets), c.Whole(listing, mono.Time(b.origin.Load()))
 	})
-	if (samples != nil || last) && !b.saveAfter(ctx, until, samples) {
+	if (samples != nil || last) && !b.saveAfter(ctx, of.until, samples) {
 		return
 	}
 	whole = whole.Within(recording.Millis(0, recording.StartOf(int(b.awaited.Load()))))
@@ -124,12 +145,12 @@ func (b *backfiller) withCapture(do func(*capture.Capture)) {
 }
 
 // list gives a listing on this relay's clock, and what that adds to the home's. It asks again if it was slow.
-func (b *backfiller) list(ctx context.Context, home cluster.RelayID, until mono.Time) (backfill.Listing, time.Duration, error) {
+func (b *backfiller) list(ctx context.Context, home cluster.RelayID, of stretch) (backfill.Listing, time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		delay, askedAt := b.Backbone.Delay(home), mono.Now()
-		q := backfill.Question{Meeting: b.info.Meeting, Oldest: askedAt.Sub(b.startAt) + delay, Newest: askedAt.Sub(until) + delay}
+		q := backfill.Question{Meeting: b.info.Meeting, Oldest: askedAt.Sub(of.since) + delay, Newest: askedAt.Sub(of.until) + delay}
 		text, _ := json.Marshal(request{Sound: q.Encode(), Compares: true}) // of plain data
 		data, unread := b.transfer.Get(ctx, home, text)
 		listing, damaged := backfill.ParseListing(data)

@@ -203,7 +203,7 @@ func (r *recorder) capture(ctx, capturing context.Context, started mono.Time) {
 	follower := r.newFollower(heard)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	filler := &backfiller{recorder: r, cancel: cancel, taker: c, startAt: mono.Now(), roundsAt: mono.Now(), homes: map[cluster.RelayID]*voiceHome{}}
+	filler := r.newBackfiller(c, cancel)
 	r.Moderation.NoteHost(r.info, 0)
 	generation := r.Moderation.Generation(meeting)
 	leave := r.followCaptions(generation)
