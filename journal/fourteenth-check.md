@@ -37,7 +37,7 @@ The protocol's list, and its transcript of a crash abroad, lead to a neighbour o
 
 | Scenario | Breach | Outcome |
 |---|---|---|
-| `air-cuts` | A relay between a speaker and all recorders went silent, and the recording lost 0.58 s of that voice with no word. | [Open](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) |
+| `air-cuts` | A relay between a speaker and all recorders went silent, and the recording lost 0.58 s of that voice with no word. | [Fixed](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) |
 | `air`, `air-cuts`, `air-disks` | Seven captions were never translated. After a heal or a restart they came as older ones, which the translator ignored. | Fixed: the Go client reports them in `News.Passed`. |
 | `members-troubled` | A relay with an empty disk that had yet to rejoin answered 404 for a recording. | Fixed: it answers 503. |
 | `air-disks` | A picture stood for 7.4 s. Its sender had moved across a cut by its own choice, which the check excused only for viewers. | The check now treats both alike. |
