@@ -88,7 +88,8 @@ func (c *Capture) listingsOf(voice backfill.Voice) (sources []*source) {
 func (c *Capture) untaken(run backfill.Run) (all, wanted recording.Windows) {
 	all = recording.Windows{{int(run.First), int(run.Last) + 1}}
 	for i, src := range c.listingsOf(run.Voice) {
-		if all = all.Without(src.taken); i == 0 {
+		all = all.Without(src.taken)
+		if i == 0 {
 			wanted = all
 		}
 		wanted = wanted.Within(all).Without(src.refused)
@@ -134,7 +135,8 @@ func (c *Capture) Backfill(packets []backfill.Packet) (samples []Dated) {
 			}
 		}
 		st := cmp.Or(streams[p.Voice], &stream{clock: src.layers[protocol.Low].clock})
-		if streams[p.Voice] = st; st.clock.at == 0 || st.clock.dateOf(p.Timestamp).Sub(p.At).Abs() > stall {
+		streams[p.Voice] = st
+		if st.clock.at == 0 || st.clock.dateOf(p.Timestamp).Sub(p.At).Abs() > stall {
 			st.clock.set(p.Timestamp, p.At)
 		}
 		st.lastAt = max(st.lastAt, st.clock.dateOf(p.Timestamp))

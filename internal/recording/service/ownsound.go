@@ -30,7 +30,8 @@ func (o *ownSound) add(now mono.Time, room string, packet *media.Packet) {
 func (o *ownSound) expire() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.expiring = o.cache.Expire(mono.Now()); o.expiring {
+	o.expiring = o.cache.Expire(mono.Now())
+	if o.expiring {
 		time.AfterFunc(steadily, o.expire)
 	}
 }
