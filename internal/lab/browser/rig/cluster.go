@@ -4,6 +4,7 @@ package rig
 import (
 	"flag"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -28,9 +29,9 @@ var scratch string
 // coresPerTest is for a browser and up to six relays. An encoder that is short of CPU drops layers.
 const coresPerTest = 5
 
-// Main runs a package's tests, with a folder for the binary. Unless -parallel says otherwise, each has coresPerTest.
+// Main runs a package's tests, with a folder for the binary. Unless -parallel says otherwise, each has about coresPerTest.
 func Main(m *testing.M) {
-	err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.NumCPU()/coresPerTest)))
+	err := flag.Set("test.parallel", fmt.Sprint(max(1, math.Round(float64(runtime.NumCPU())/coresPerTest))))
 	if err != nil {
 		panic(err)
 	}
