@@ -236,7 +236,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [What early fixes cost](what-early-fixes-cost.md) | The price of each fix of 0.3.0 and 0.4.0. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
-| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md), [a twelfth](twelfth-check.md), [a thirteenth](thirteenth-check.md) and [a fourteenth](fourteenth-check.md) | The promises, checked by recorders that share no code with the lab. |
+| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md), [a ninth](ninth-check.md), [a tenth](tenth-check.md), [an eleventh](eleventh-check.md), [a twelfth](twelfth-check.md), [a thirteenth](thirteenth-check.md), [a fourteenth](fourteenth-check.md) and [a fifteenth](fifteenth-check.md) | The promises, checked by recorders that share no code with the lab. |
 | [A review of the tests](review-of-tests.md), [of loosened ones](loosened-tests.md) and [of changed ones](changed-tests.md) | Whether changed tests are as strict as before. |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | Outages, offices, thin lines, one relay and large clusters, as the manual had them. |
 | [The all-hands after these changes](tenth-runs.md) | It costs what it did. A busy host spoiled most of the second comparison. |
@@ -435,9 +435,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
 - [A restore from before two key rotations does not play the bucket's later recordings](bug-a-restored-key-hides-recordings.md) **Open**
-- [A restore while the bucket is down undoes later cuts](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md) **Open**
-- [A detour takes a moment of a recorded voice](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) **Open**
-- [A heal after an ending can be named as unheard](bug-a-heal-after-an-ending-is-named-unheard.md) **Open**
+- [A restore while the bucket was down undid later cuts](bug-a-restore-beside-a-dead-bucket-undoes-cuts.md)
+- [A detour took a moment of a recorded voice](bug-a-detour-takes-a-moment-of-a-recorded-voice.md)
+- [A voice that came on air at a heal was named as unheard](bug-a-heal-after-an-ending-is-named-unheard.md)
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that came too late left a second record of its visit](bug-a-late-resume-leaves-a-second-visit.md)
 - [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
@@ -531,8 +531,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A post went to an ended meeting on the word of a voter with an empty disk](bug-a-wiped-voter-vouches-for-a-meeting.md)
 - [After two faults in a row, a recording stayed `incomplete` with no disk lost](bug-a-recording-stays-incomplete.md)
 - [A recording's sound has a seam where mixing begins or ends](bug-a-seam-in-a-recordings-sound.md) **Open**
-- [A recording loses the colour space of VP8](bug-a-recording-loses-a-colour-space.md) **Open**
+- [A recording lost the colour space of VP8](bug-a-recording-loses-a-colour-space.md)
 - [A lost flight of replies stalled a fetch](bug-a-lost-flight-stalls-a-fetch.md)
+- [A region's totals and chat were late after a heal](bug-totals-after-a-heal.md) **Open**
+- [Two relays sent a slow mover the same packets](bug-two-relays-serve-a-slow-mover.md)
 - [A start beyond a cut continued a deleted recording](bug-a-start-continues-a-deleted-recording.md)
 - [A start that no disk has saved comes again after a crash](bug-a-start-that-no-disk-saved.md)
 - [A leave waits for a lull in rulings](bug-a-leave-waits-for-a-lull-in-rulings.md)

@@ -51,7 +51,7 @@ Two smaller changes came with it.
 
 **Wrong guesses.** That bytes which were both pushed and fetched used up the window. And that every silence could be left out: at 500 kbps each datagram makes one of 18 ms, and the queue grew by a fifth. So only those over 25 ms are.
 
-**Not shown.** The real run kept no trace, so this cause fits it and is not proved for it. It has not run again.
+**Not shown.** The real run kept no trace, so this cause fits it and is not proved for it. [Three more seeds](sixteenth-runs.md#scenes-on-a-quiet-host) broke nothing with the fix or without it.
 
 ## Open
 

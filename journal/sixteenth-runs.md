@@ -95,3 +95,21 @@ Of fresh seeds, 4,592 of 4,593 passed at 44a02019, and 9,998 of 10,000 at 69e741
 | 14003375 | [A scene was read without its people](scenes.md#where-a-scene-is-kept). Fixed. |
 | 14016865 | [An unfit witness dropped its copy](the-account-of-a-recording.md#gaps-that-are-no-loss). Fixed. |
 | 14013650 | [A needless `unheard`](bug-a-heal-after-an-ending-is-named-unheard.md). Fixed. |
+
+## Scenes on a quiet host
+
+`harborline-scenes` at half its audience, on seeds 5101 to 5103. The builds ran in turn, before and after the fixes of [a recorded voice](bug-a-detour-takes-a-moment-of-a-recorded-voice.md) and of [late totals](bug-totals-after-a-heal.md).
+
+| | Before, 616ae1d5 | After |
+|---|---|---|
+| Withheld | 6, 5, 5 | 3, 33, 2 |
+| Valid, with no violation | All | All |
+| Switch excess p99 | 228, 259, 215 | 205, 267, 210 |
+| A message's excess p99 | 1,484, 1,696, 998 | 1,284, 1,704, 952 |
+| A change of scene, p99 | 1,084, missed, 1,044 | 1,000, missed, 1,028 |
+| The most that the recording lacks | 0, 0, 80 | 0, 0, 0 |
+| Relays' cores | 9.3, 9.2, 9.1 | 9.1, 9.3, 8.9 |
+| Trunk overhead | 1.32, 1.33, 1.31 | 1.31, 1.34, 1.32 |
+| Control on a trunk in its worst second, Mbps | 15, 59, 15 | 15, 44, 16 |
+
+The fixes cost nothing that shows. The runs do not show a gain either, since the earlier build broke nothing here. No figure counts, as the trunk overhead is above 1.25.
