@@ -16,6 +16,9 @@ import (
 // Keep is how long a home keeps sound. It covers the slowest change of way, and the comparison after it.
 const Keep = 10 * time.Second
 
+// longestStep is between two packets of a Run. A sender may pause and leave out no number, which would mislead Run.TimeOf.
+const longestStep = 200 * time.Millisecond
+
 // Cache is a home's.
 type Cache struct {
 	began    mono.Time
@@ -67,7 +70,7 @@ func (c *Cache) list(now mono.Time, q Question) Listing {
 	for _, p := range c.meetings[q.Meeting] {
 		switch i, known := last[p.Voice]; {
 		case p.At < l.From || p.At > l.To:
-		case known && l.Runs[i].Last+1 == p.Seq:
+		case known && l.Runs[i].Last+1 == p.Seq && p.At.Sub(l.Runs[i].To) <= longestStep:
 			l.Runs[i].Last, l.Runs[i].To = p.Seq, p.At
 		default:
 			last[p.Voice], l.Runs = len(l.Runs), append(l.Runs, Run{Span{p.Voice, p.Seq, p.Seq}, p.At, p.At})

@@ -58,6 +58,26 @@ func TestAHomeListsWhatWasOnAirAsFarBackAsItKeeps(t *testing.T) {
 	}
 }
 
+// A recorder vouches for all but the times of the packets that it lacks.
+func TestAListingDatesEachPacketThoughItsSenderPaused(t *testing.T) {
+	c, dates := NewCache(began), map[media.Seq]mono.Time{}
+	for seq := media.Seq(1); seq <= 20; seq++ {
+		dates[seq] = dateOf(seq + seq/11*60)
+		c.Add(dates[seq], "m", &media.Packet{Header: media.Header{Source: media.KeyOf("m", 1), Seq: seq}})
+	}
+	for _, run := range listed(t, c, dates[20], Question{Meeting: "m", Oldest: Keep}).Runs {
+		for seq := run.First; seq <= run.Last; seq++ {
+			if off := run.TimeOf(seq).Sub(dates[seq]); off != 0 {
+				t.Errorf("packet %d is dated %v off", seq, off)
+			}
+			delete(dates, seq)
+		}
+	}
+	if len(dates) > 0 {
+		t.Errorf("it does not list %v", dates)
+	}
+}
+
 func TestAHomeGivesWhatIsAskedForUntilItExpires(t *testing.T) {
 	c := spoken()
 	c.Expire(dateOf(150))
