@@ -193,6 +193,17 @@ func heedsNoOtherClustersTombstone(t *testing.T, s *store) {
 	b.opens("after the restore", b.firstSegment(), true, b.viewer)
 }
 
+func givesCaptionsBesideADamagedStranger(t *testing.T, s *store) {
+	b := backUpCopies(t, s)
+	s.put(path.Join(s.prefix, relaytest.Meeting, recording.NewID(time.Now().Add(-time.Minute), 7), "recording.json"), "{")
+	b.mendBucket()
+	b.restore()
+	time.Sleep(15 * time.Second)
+	if !strings.Contains(b.api("west-2", "GET /activity", "", http.StatusOK), "~secret") || !b.joinerSees() {
+		t.Error("the caption is not given")
+	}
+}
+
 func playsThroughRestartsInAnOutage(t *testing.T, s *store) {
 	b := backUpCopies(t, s)
 	for _, relay := range b.Config.Relays {
@@ -215,6 +226,7 @@ func TestARestoreWhileTheBucketIsDownServesNoLaterCut(t *testing.T) {
 		"a deletion in an outage":   buriesAfterAnOutage,
 		"an unread deletion":        uploadsNothingThatMayBeDeleted,
 		"a foreign deletion":        heedsNoOtherClustersTombstone,
+		"a damaged stranger":        givesCaptionsBesideADamagedStranger,
 		"restarts alone":            playsThroughRestartsInAnOutage,
 		"captions for a joiner":     cutsCaptions(true, restore),
 		"captions for the API":      cutsCaptions(false, restore),

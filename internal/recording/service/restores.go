@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trunkline/internal/recording"
+	"trunkline/internal/recording/bucket"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 )
@@ -76,6 +77,11 @@ func (s *Service) tryRecall(ctx context.Context, info recording.Info) error {
 	ctx, cancel := context.WithTimeout(ctx, shift)
 	defer cancel()
 	own, err := s.owns(ctx, info)
+	if errors.Is(err, bucket.ErrDamaged) { // whose it is matters only if it has edits
+		if stored, _, unread := s.Bucket.Edits(ctx, info); unread == nil && stored.Equal(recording.Edits{}) {
+			err = nil
+		}
+	}
 	if own {
 		err = s.recall(ctx, info)
 	} else if err == nil {
