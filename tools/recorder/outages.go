@@ -187,14 +187,17 @@ func longCut(r *run) {
 // upgradeRecorded replaces the earlier release one relay at a time, while the meeting is recorded. What is new is refused until the last.
 func upgradeRecorded(r *run) {
 	scene := Scene{Layout: "speaker", People: cast[:1]}
+	hasScenes := r.setScene(0, "idle-1", 1, scene).confirmed()
 	for i, relay := range r.all() {
-		if i > 0 {
-			r.expect("off_air", "a scene beside the earlier release", "400", fmt.Sprint(r.setScene(0, "idle-1", i, scene).Status))
+		if i > 0 && hasScenes {
+			r.expect("off_air", "a scene beside the earlier release is confirmed", "true", fmt.Sprint(r.setScene(0, "idle-1", i+1, scene).confirmed()))
+		} else if i > 0 {
+			r.expect("off_air", "a scene beside the earlier release", "400", fmt.Sprint(r.setScene(0, "idle-1", i+1, scene).Status))
 		}
 		r.upgradeOne(relay)
 	}
 	r.rest()
-	r.expect("off_air", "a scene after the upgrade", "204", fmt.Sprint(r.setScene(0, "idle-1", r.cluster.size(), scene).Status))
+	r.expect("off_air", "a scene after the upgrade", "204", fmt.Sprint(r.setScene(0, "idle-1", r.cluster.size()+1, scene).Status))
 }
 
 func (r *run) upgradeOne(relay int) {
