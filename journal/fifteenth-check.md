@@ -28,7 +28,7 @@ Its senders state no colour space, so it has no new piece. The `Parse` of fc06ac
 | After a cold start, a damaged `recording.json` that the ledger did not know, such as another cluster's, gave its meeting's activity a 503 for good. Joiners got no past captions. | Its owner matters only if it has edits. The case "a damaged stranger". |
 | A listing dated packets evenly across a sender's pause, in one case 2.8 s off. A recorder whose fetch then failed would vouch for time that it lacked. | A run ends at a pause. `TestAListingDatesEachPacketThoughItsSenderPaused`. |
 
-If the bucket refuses only the tombstone, the folder goes, but the 503 says that the recording "is still in the bucket". That is unchanged.
+If the bucket refuses only the tombstone, the folder goes, but the 503 said that the recording "is still in the bucket". It now names both.
 
 ## What held
 

@@ -169,7 +169,7 @@ func (s *Service) deleteRecording(r *http.Request, change moderation.Request) an
 		return reply
 	}
 	if err := s.Recordings.Purge(r.Context(), change.Meeting, id); err != nil {
-		return &Problem{code: http.StatusServiceUnavailable, Applied: true, Message: "it is deleted, but is still in the bucket, which is tried again each hour: " + err.Error()}
+		return &Problem{code: http.StatusServiceUnavailable, Applied: true, Message: "it is deleted, but the bucket still has it or lacks its tombstone, and is tried again: " + err.Error()}
 	}
 	return reply
 }
