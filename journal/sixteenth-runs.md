@@ -113,3 +113,30 @@ Of fresh seeds, 4,592 of 4,593 passed at 44a02019, and 9,998 of 10,000 at 69e741
 | Control on a trunk in its worst second, Mbps | 15, 59, 15 | 15, 44, 16 |
 
 The fixes cost nothing that shows. The runs do not show a gain either, since the earlier build broke nothing here. No figure counts, as the trunk overhead is above 1.25.
+
+## Full size, with sound
+
+`harborline-sound` on one machine, with 380e3cd6 in turn with 0.11.0. Each build ran under its own lab, on seeds 5204 to 5206.
+
+| | 0.11.0 | 380e3cd6 |
+|---|---|---|
+| Withheld | 173, 1, 1 | 11, 1, 1 |
+| Valid | **None**: the lab's feedback ran late | All |
+| Violations | 1,183, 1, 0 | 0, 0, 0 |
+| Switch excess p50 | 348, 172, 174 | 123, 103, 107 |
+| Switch excess p99, for a target of 200 | Missed, 566, 568 | **674, 278, 346** |
+| Asked-layer share | 0.799, 0.981, 0.980 | **0.981**, 0.992, 0.991 |
+| Frozen share p99 | 0.365, 0.046, 0.052 | 0.049, 0.023, 0.020 |
+| Acknowledgement p99 | 694, 420, 435 | **586, 503, 509** |
+| Relays' cores | 13.2, 12.8, 13.0 | 13.3, 12.8, 12.9 |
+
+**On a busy host it breaks promises.** Just before, seeds 5201 to 5203 ran in turn with 616ae1d5, and all six runs were void. The same work took about 9% more CPU there, which filled the machine.
+
+| | 616ae1d5 | 380e3cd6 |
+|---|---|---|
+| Withheld | 1,314, 172, 34 | 309, 39, 19 |
+| Violations | 317,532, 3,354, 147 | 398, 105, 98 |
+| Asked-layer share | 0.34, 0.65, 0.74 | 0.55, 0.80, 0.85 |
+
+Most were of `resume_3s`, and the rest of `base_last`, `explicit_refusal` and `acks_survive`. The last were in both runs of 5201, and those that we kept are resumes that were refused as `no_quorum`.
+None is traced. The host grew quieter with each run, so the columns compare nothing.
