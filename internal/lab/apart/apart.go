@@ -33,7 +33,7 @@ func run(t *testing.T, command []string, mark string, env []string) (out string,
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	command = append(command, "-test.run="+strings.Join(levels, "/"), "-test.timeout=30m", "-test.v")
+	command = append(command, "-test.run="+strings.Join(levels, "/"), "-test.timeout=60m", "-test.v")
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			command = append(command, "-"+f.Name+"="+f.Value.String())

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -35,14 +37,16 @@ func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
 }
 
 // alwaysHolds stops at the first seed that breaks a promise, from the file's own on. It has enough of them to show a bug that one in a hundred has.
-func alwaysHolds(name string) func(*testing.T) {
+// It passes over a symptom that another marked test has.
+func alwaysHolds(name string, but ...string) func(*testing.T) {
 	return func(t *testing.T) {
 		s, err := scenario.Load("testdata/" + name + ".yaml")
 		if err != nil {
 			t.Fatal(err)
 		}
 		for next := uint64(1); next <= 1001; next++ {
-			if failure := runSeed(s).Failure(); failure != "" {
+			failure := runSeed(s).Failure()
+			if failure != "" && !slices.ContainsFunc(but, func(symptom string) bool { return strings.Contains(failure, symptom) }) {
 				t.Fatalf("seed %d: %s", s.Seed, failure)
 			}
 			s.Seed = next

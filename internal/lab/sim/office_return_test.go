@@ -21,7 +21,13 @@ func TestAnOfficeRelayThatReturnsOverflowsNoBasePackets(t *testing.T) {
 
 func TestAMoveToAnOfficeRelayNeverBreaksAPromise(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-a-second-after-a-move-in-an-office", "base packets overflowed", alwaysHolds("open/a-move-to-an-office-relay"))
+	const overflow, lack = "base packets overflowed", "it was offered higher layers and nothing of"
+	for symptom, other := range map[string]string{overflow: lack, lack: overflow} {
+		t.Run(symptom, func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "bug-a-second-after-a-move-in-an-office", symptom, alwaysHolds("open/a-move-to-an-office-relay", other))
+		})
+	}
 }
 
 // Over a third of the seeds once did.
