@@ -35,4 +35,4 @@ The probes do wait there. But in four of six traced failures the link's first ke
 - A viewer who moves just as the speaker changes can lack that picture for a second. The next relay needs a keyframe, and the gate may hold that.
 - Behind a policer with random loss a tile can be over 3 s late. [At full size](twelfth-runs.md#the-show-outages-and-offices) one took 6.2 s, before these fixes.
 
-**Shown by** `TestAMoveToAnOfficeRelayNeverBreaksAPromise`, with a mark for each of two symptoms: an overflow, and a viewer who lacks one picture. They came on 2 and 5 of 200 seeds, and after a change that only moved the draws on 3 and 3.
+**Shown by** `TestAMoveToAnOfficeRelayNeverBreaksAPromise`, with a mark for each of two symptoms: an overflow, and a viewer who lacks one picture. They came on 2 and 5 of 200 seeds, and after changes elsewhere on 3 and 3.

@@ -45,9 +45,11 @@ func alwaysHolds(name string, but ...string) func(*testing.T) {
 			t.Fatal(err)
 		}
 		for next := uint64(1); next <= 1001; next++ {
-			failure := runSeed(s).Failure()
-			if failure != "" && !slices.ContainsFunc(but, func(symptom string) bool { return strings.Contains(failure, symptom) }) {
-				t.Fatalf("seed %d: %s", s.Seed, failure)
+			failure := slices.DeleteFunc(slices.Collect(strings.Lines(runSeed(s).Failure())), func(line string) bool {
+				return slices.ContainsFunc(but, func(symptom string) bool { return strings.Contains(line, symptom) })
+			})
+			if len(failure) > 0 {
+				t.Fatalf("seed %d: %s", s.Seed, strings.Join(failure, ""))
 			}
 			s.Seed = next
 		}

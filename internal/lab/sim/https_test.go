@@ -24,6 +24,8 @@ func TestViewersOnHTTPSKeepThePromises(t *testing.T) {
 		}
 		for _, view := range result.Clients.Views {
 			switch delay := view.StageDelay.P99; {
+			case (view.Name == "main/office" || view.Name == "main/home") && *delay > 700:
+				t.Errorf("seed %d: the stage of %s is %.0f ms late at the 99th percentile", seed, view.Name, *delay)
 			case view.Name == "main/office" && *delay > 100:
 				lateOffices.Add(1)
 			case view.Name == "main/home" && *delay > 600:
@@ -31,7 +33,7 @@ func TestViewersOnHTTPSKeepThePromises(t *testing.T) {
 			}
 		}
 	})
-	if offices, homes := lateOffices.Load(), lateHomes.Load(); offices > 15 || homes > 2 {
+	if offices, homes := lateOffices.Load(), lateHomes.Load(); offices > 14 || homes > 1 {
 		t.Errorf("of 20 seeds, the stage's delay is over its limit at the 99th percentile on %d in the office, and %d at home", offices, homes)
 	}
 }
